@@ -1,0 +1,68 @@
+# One folder is one target. A folder's CMakeLists.txt names only what it depends on.
+include(GoogleTest)
+
+# Adds each root's own CMakeLists.txt, and those of the folders directly below it.
+function(seawall_add_folders)
+  foreach(root IN LISTS ARGN)
+    file(GLOB lists CONFIGURE_DEPENDS ${root}/CMakeLists.txt ${root}/*/CMakeLists.txt)
+    foreach(list IN LISTS lists)
+      get_filename_component(folder ${list} DIRECTORY)
+      add_subdirectory(${folder})
+    endforeach()
+  endforeach()
+endfunction()
+
+# A static library of every .cpp and .proto in this folder and below, but for main.cpp and *.bpf.cpp.
+# src/rules/rule.hpp is included as "rules/rule.hpp", and lab/world/wire.hpp as "lab/world/wire.hpp".
+function(seawall_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "(/main|\\.bpf)\\.cpp$")
+  add_library(${name} STATIC ${sources})
+  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PUBLIC ${ARGN})
+  seawall_compile_protos(${name})
+endfunction()
+
+# src/flows/directory.proto becomes "flows/directory.pb.h".
+function(seawall_compile_protos target)
+  file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
+  get_filename_component(root ${CMAKE_CURRENT_SOURCE_DIR} DIRECTORY)
+  set(out ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${out})
+  foreach(proto IN LISTS protos)
+    file(RELATIVE_PATH stem ${root} ${proto})
+    string(REGEX REPLACE "\\.proto$" "" stem ${stem})
+    add_custom_command(
+      OUTPUT ${out}/${stem}.pb.cc ${out}/${stem}.pb.h
+      COMMAND protobuf::protoc -I${root} --cpp_out=${out} ${proto}
+      DEPENDS ${proto})
+    target_sources(${target} PRIVATE ${out}/${stem}.pb.cc)
+    target_include_directories(${target} SYSTEM PUBLIC ${out})
+    target_link_libraries(${target} PUBLIC protobuf::libprotobuf)
+  endforeach()
+endfunction()
+
+# Builds a file into a target as `std::string_view seawall::embedded::SYMBOL()`, which its user declares.
+function(seawall_embed target symbol file)
+  get_filename_component(path ${file} ABSOLUTE)
+  set(source ${PROJECT_BINARY_DIR}/generated/embedded/${symbol}.cc)
+  configure_file(${PROJECT_SOURCE_DIR}/cmake/embedded.cc.in ${source} @ONLY)
+  set_source_files_properties(${source} PROPERTIES OBJECT_DEPENDS ${path} COMPILE_OPTIONS -Wno-c23-extensions)
+  target_sources(${target} PRIVATE ${source})
+endfunction()
+
+# A GoogleTest program of every .cpp in this folder. Tests that start the built programs pass SYSTEM:
+# they run one at a time, and not in the sanitizer build.
+function(seawall_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "SYSTEM" "" "")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE ${arg_UNPARSED_ARGUMENTS} test_support GTest::gmock GTest::gtest_main)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  if(arg_SYSTEM)
+    set(properties LABELS system RUN_SERIAL TRUE TIMEOUT 600)
+  else()
+    set(properties LABELS unit TIMEOUT 300)
+  endif()
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
+endfunction()

@@ -1,0 +1,52 @@
+#include "base/files.hpp"
+
+#include <fcntl.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "base/error.hpp"
+#include "base/unique_fd.hpp"
+
+namespace seawall {
+
+std::string read_file(const Path& path) {
+  const UniqueFd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string content;
+  std::array<char, 1 << 16> block;
+  while (file) {
+    const ssize_t count = ::read(file.get(), block.data(), block.size());
+    if (count == 0) return content;
+    if (count < 0) break;
+    content.append(block.data(), count);
+  }
+  throw InputError("cannot read {}: {}", path.string(), std::generic_category().message(errno));
+}
+
+void write_file(const Path& path, std::string_view content, mode_t mode) {
+  const std::string attempt = "write " + path.string();
+  const Path draft = path.string() + ".new";
+  const UniqueFd file(
+      check_errno(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), attempt));
+  while (!content.empty()) {
+    content.remove_prefix(check_errno(::write(file.get(), content.data(), content.size()), attempt));
+  }
+  check_errno(::fsync(file.get()), attempt);
+  check_errno(::rename(draft.c_str(), path.c_str()), attempt);
+  const Path folder = std::filesystem::absolute(path).parent_path();
+  const UniqueFd directory(check_errno(::open(folder.c_str(), O_RDONLY | O_CLOEXEC), attempt));
+  check_errno(::fsync(directory.get()), attempt);
+}
+
+TempDirectory::TempDirectory() {
+  std::string pattern = std::filesystem::temp_directory_path() / "seawall-XXXXXX";
+  check_errno(::mkdtemp(pattern.data()) == nullptr ? -1 : 0, "make a temporary directory");
+  path_ = pattern;
+}
+
+TempDirectory::~TempDirectory() {
+  std::error_code ignored;
+  std::filesystem::remove_all(path_, ignored);
+}
+
+}  // namespace seawall

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace seawall {
+
+using Path = std::filesystem::path;
+
+/// Throws InputError, naming the file, if it cannot be read.
+std::string read_file(const Path& path);
+
+/// Replaces the file whole and durably: a crash leaves the old content or the new.
+void write_file(const Path& path, std::string_view content, mode_t mode = 0644);
+
+/// A fresh directory that is removed, with its content, when this goes.
+class TempDirectory {
+ public:
+  TempDirectory();
+  TempDirectory(const TempDirectory&) = delete;
+  TempDirectory& operator=(const TempDirectory&) = delete;
+  ~TempDirectory();
+
+  [[nodiscard]] const Path& path() const { return path_; }
+
+ private:
+  Path path_;
+};
+
+}  // namespace seawall

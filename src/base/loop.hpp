@@ -1,0 +1,61 @@
+// Each daemon runs its components on one Asio event loop, so they share state without locks.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/time.hpp"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace seawall {
+
+namespace asio = boost::asio;
+using Loop = asio::io_context;
+
+/// Calls back once, at a time that can be moved. It never calls after it has been destroyed.
+class Timer {
+ public:
+  Timer(Loop& loop, std::function<void(Instant now)> on_due);
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer();
+
+  void set(Instant due);
+  /// Like set(), unless the timer is already set for an earlier time.
+  void set_no_later_than(Instant due);
+  void cancel();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+/// Calls back as soon as the loop runs, and then every period. Ticks missed in a pause are not made up.
+class Ticker {
+ public:
+  Ticker(Loop& loop, Duration period, std::function<void(Instant now)> on_tick);
+
+ private:
+  Timer timer_;
+};
+
+/// Calls back whenever a descriptor, which it does not own, has something to read.
+class ReadWatch {
+ public:
+  ReadWatch(Loop& loop, int fd, std::function<void()> on_readable);
+  ReadWatch(const ReadWatch&) = delete;
+  ReadWatch& operator=(const ReadWatch&) = delete;
+  ~ReadWatch();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+/// Runs `work` on the loop, after what is already queued. Any thread may call it.
+void post(Loop& loop, std::function<void()> work);
+
+}  // namespace seawall

@@ -1,0 +1,39 @@
+// What every command shares: the global options, a way to the controllers, and a way to print.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+#include "http/api.hpp"
+#include "node/node.hpp"
+
+namespace seawall::cli {
+
+class Context {
+ public:
+  Context();
+  ~Context();
+
+  node::Directories directories;  ///< --config (or SEAWALL_CONFIG), --state and --runtime
+  bool json = false;              ///< --json
+
+  /// Calls the leading controller and returns its JSON. Throws the API's error: InputError for a 4xx. The
+  /// call is repeated while there is no leader, so a write must be safe to repeat.
+  http::Json call(const std::string& method, const std::string& path, const http::Query& query = {},
+                  const http::Json& body = nullptr);
+
+  /// Prints `value` under --json, and otherwise calls `for_people`.
+  void print(const http::Json& value, const std::function<void()>& for_people) const;
+
+ private:
+  struct Connection;
+  std::unique_ptr<Connection> connection_;
+};
+
+/// Prints aligned columns. The first row is the header.
+void print_table(const std::vector<std::vector<std::string>>& rows);
+
+}  // namespace seawall::cli

@@ -1,0 +1,122 @@
+// The operator's description of the whole mesh. Every node holds the same one, as mesh.toml.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/files.hpp"
+#include "base/location.hpp"
+#include "base/random.hpp"
+#include "base/tagged.hpp"
+
+namespace seawall::config {
+
+/// What a certificate lets its holder be: one of the three daemons, or an API user.
+enum class Role : std::uint8_t { site, gateway, controller, reader, writer };
+std::string_view to_string(Role role);
+
+/// Derived from the node's name, so it stays the same when other nodes come and go. Never zero.
+using NodeId = Tagged<struct NodeIdTag, std::uint32_t>;
+constexpr NodeId node_id(std::string_view name) {
+  return {static_cast<std::uint32_t>(stable_hash(name) >> 16) | 1U};
+}
+
+using Asn = std::uint32_t;
+
+/// What sites, gateways and controllers have in common.
+struct Member {
+  std::string name;
+  NodeId id;
+  Role role = Role::site;
+  IpAddress address;  ///< On the backhaul.
+  Location location;
+};
+
+struct ServiceTls {
+  Path certificate;  ///< These files exist on gateways alone.
+  Path key;
+  std::optional<Path> client_ca;
+};
+
+struct Service {
+  std::string name;
+  Endpoint endpoint;              ///< The public address and port.
+  std::optional<ServiceTls> tls;  ///< Plain HTTP without it.
+};
+
+enum class Relation : std::uint8_t { transit, peer };
+
+/// One BGP session of a site.
+struct Neighbour {
+  std::string name;
+  Asn asn = 0;
+  IpAddress address;
+  IpAddress local_address;
+  std::string interface;
+  Relation relation = Relation::transit;
+  double capacity_gbps = 0;  ///< The site's own, unless the link is smaller.
+};
+
+struct Site : Member {
+  double capacity_gbps = 0;
+  double capacity_mpps = 0;
+  std::vector<Neighbour> neighbours;
+};
+
+struct Gateway : Member {
+  std::string origin;
+};
+
+struct Origin {
+  std::string name;
+  Location location;
+  std::uint32_t cap_rps = 0;
+  std::map<std::string, std::vector<Endpoint>> applications;  ///< By service name.
+  std::vector<Gateway> gateways;
+};
+
+struct Controller : Member {};
+
+struct User {
+  std::string name;
+  Role role = Role::reader;
+};
+
+struct Ports {
+  std::uint16_t mesh = 7400;  ///< UDP, at gateways and controllers: tunnels and all control traffic.
+  std::uint16_t api = 7443;
+  std::uint16_t dashboard = 7480;  ///< On loopback, at every node: metrics, and at controllers the dashboard.
+  std::uint16_t etcd_client = 7479;
+  std::uint16_t etcd_peer = 7481;
+};
+
+struct MeshConfig {
+  std::string name;
+  Asn asn = 0;
+  std::vector<Prefix> prefixes;  ///< All that may ever be announced.
+  std::vector<Service> services;
+  std::vector<Site> sites;
+  std::vector<Origin> origins;
+  std::vector<Controller> controllers;
+  std::vector<User> users;
+  Ports ports;
+
+  /// Each returns null for a name or id that the mesh does not have.
+  [[nodiscard]] const Member* find_member(NodeId id) const;
+  [[nodiscard]] const Site* find_site(NodeId id) const;
+  [[nodiscard]] const Gateway* find_gateway(NodeId id) const;
+  [[nodiscard]] const Origin* find_origin(std::string_view origin_name) const;
+
+  /// In the order of the file.
+  [[nodiscard]] std::vector<const Gateway*> gateways() const;
+  [[nodiscard]] std::vector<const Member*> members() const;
+};
+
+/// Throws InputError, naming `origin` and the line.
+MeshConfig parse_mesh_config(std::string_view text, const std::string& origin);
+
+}  // namespace seawall::config

@@ -1,0 +1,60 @@
+// What every daemon is made of: an event loop, the config, the mesh, an API, metrics and a life cycle.
+// A daemon builds a Node, builds its components on it, and calls run().
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/files.hpp"
+#include "base/loop.hpp"
+#include "config/mesh_config.hpp"
+#include "http/api.hpp"
+#include "mesh/mesh.hpp"
+#include "node/metrics.hpp"
+
+namespace seawall::node {
+
+struct Directories {
+  Path config = "/etc/seawall";     ///< As `seawall init` wrote it. The certificate says which node this is.
+  Path state = "/var/lib/seawall";  ///< The node's disk.
+  Path runtime = "/run/seawall";    ///< Sockets, and whatever must not outlive a reboot.
+};
+
+class Node {
+ public:
+  /// Throws InputError if the config is bad, or its certificate is not that of a node in this role.
+  Node(config::Role role, Directories directories);
+  ~Node();
+
+  Loop& loop();
+  mesh::Mesh& mesh();
+  /// Served on runtime/api.sock, and through any controller below /v1/nodes/NAME.
+  http::Router& api();
+
+  [[nodiscard]] const Directories& directories() const;
+  /// A reload replaces the content, so keep no pointers into it.
+  [[nodiscard]] const config::MeshConfig& config() const;
+  [[nodiscard]] const config::Member& self() const;
+
+  /// Adds a small section to the status that goes to the controllers every second.
+  void add_status(const std::string& section, std::function<http::Json()> describe);
+  void add_metrics(std::function<void(Metrics&)> collect);
+
+  /// Called after SIGHUP, if the new config is good.
+  void on_reload(std::function<void()> handler);
+  /// Called on SIGTERM or SIGINT. The loop stops once every handler has called `done`.
+  void on_shutdown(std::function<void(std::function<void()> done)> handler);
+  /// Tells systemd that start-up is over.
+  void notify_ready();
+
+  /// Runs the loop until a shutdown has finished or stop() is called.
+  void run();
+  void stop();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace seawall::node

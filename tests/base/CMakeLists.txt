@@ -1,0 +1,1 @@
+seawall_tests(base_tests base)
