@@ -1,0 +1,31 @@
+#include "base/error.hpp"
+#include "lab/cli/commands.hpp"
+
+namespace seawall::lab::cli {
+
+void on_command(CLI::App& command, std::function<int()> action) {
+  command.callback([action = std::move(action)] { throw CLI::RuntimeError(action()); });
+}
+
+}  // namespace seawall::lab::cli
+
+int main(int argc, char** argv) {
+  using namespace seawall::lab::cli;
+  CLI::App app("A sealed stand-in for the internet, which tests Seawall from the outside.", "seawall-lab");
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::RuntimeError& finished) {
+    return finished.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadInput;
+  } catch (const seawall::InputError& error) {
+    fmt::print(stderr, "seawall-lab: {}\n", error.what());
+    return kBadInput;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "seawall-lab: {}\n", error.what());
+    return kInvalidRun;
+  }
+}
