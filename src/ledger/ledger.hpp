@@ -1,0 +1,65 @@
+// The retry ledger: a request with an Idempotency-Key reaches an application at most once, at whichever
+// origin its retries arrive. docs/ledger.md has the design.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "ledger/request.hpp"
+
+namespace seawall::node {
+class Node;
+}
+
+namespace seawall::ledger {
+
+/// The sole right to send one keyed request. If it is destroyed before mark_sent(), the key is free again. If
+/// it is destroyed after that without complete(), the outcome is lost until an operator resolves it.
+class Claim {
+ public:
+  class Holder;
+
+  explicit Claim(std::unique_ptr<Holder> holder);
+  Claim(Claim&&) noexcept;
+  Claim& operator=(Claim&&) noexcept;
+  ~Claim();
+
+  /// Call it just before the first byte goes to the application.
+  void mark_sent();
+  /// Stores the answer, in any form that the proxy can replay. The client need not wait for that. Call it
+  /// even if the client has left: its retry will want the answer.
+  void complete(std::string_view answer);
+  /// The application answered, with more than kMaxAnswerBytes.
+  void complete_without_answer();
+
+ private:
+  std::unique_ptr<Holder> holder_;
+};
+
+struct Decision {
+  Verdict verdict = Verdict::unavailable;
+  std::optional<Claim> claim;  ///< With Verdict::proceed.
+  std::string answer;          ///< With Verdict::replay.
+};
+
+/// Use it from the loop's thread only. It adds its own status, metrics and API to the node.
+class Ledger {
+ public:
+  explicit Ledger(node::Node& node);
+  ~Ledger();
+
+  /// Calls back exactly once, within a few seconds and never before it returns.
+  void claim(const KeyedRequest& request, std::function<void(Decision)> on_decision);
+
+  /// Whether enough origins are voting for claims to succeed.
+  [[nodiscard]] bool available() const;
+
+ private:
+  class Shell;
+  std::unique_ptr<Shell> shell_;
+};
+
+}  // namespace seawall::ledger

@@ -1,0 +1,41 @@
+// What the proxy tells the ledger about a request, and what the ledger can say back.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace seawall::ledger {
+
+constexpr size_t kMaxKeyBytes = 255;
+/// A longer answer reaches its client but is not stored; a repeat gets Verdict::answer_withheld.
+constexpr size_t kMaxAnswerBytes = size_t{1} << 20;
+
+/// The views need only last for the call. None of this is stored in the clear.
+struct KeyedRequest {
+  std::string_view service;
+  std::string_view key;  ///< The Idempotency-Key, without surrounding quotes.
+  /// Whose key it is, in a form that outlives a token: the client certificate's subject, or the value of the
+  /// header that `ledger.account_header` names. If empty, all clients of the service share one set of keys.
+  std::string_view account;
+  /// What the client proved itself with, such as its Authorization header. It does not make a key new, and
+  /// only the same credential can read the stored answer.
+  std::string_view credential;
+  std::string_view method;
+  std::string_view target;
+  std::string_view body;  ///< The decoded body, or a digest of it if that is how the proxy always passes it.
+};
+
+enum class Verdict : std::uint8_t {
+  proceed,          ///< The key is ours. Take a permit and send the request.
+  replay,           ///< Answer with the stored copy.
+  running,          ///< 409: an earlier attempt has not finished. Close the connection after it.
+  outcome_lost,     ///< 409: an earlier attempt may have reached the application. Close likewise.
+  answer_withheld,  ///< 409: it was carried out, but under another credential or with too long an answer.
+  mismatch,         ///< 422: the key was used for another method, target or body.
+  unavailable,      ///< 503 with Retry-After: no majority, or the ledger is full. The key is not used up.
+};
+constexpr size_t kVerdictCount = 7;
+
+std::string_view to_string(Verdict verdict);
+
+}  // namespace seawall::ledger
