@@ -1,0 +1,19 @@
+// Where real clients arrive is the only direct evidence of how the internet routes to us.
+#pragma once
+
+#include <functional>
+
+#include "base/address.hpp"
+
+namespace seawall::flows {
+
+/// A packet of an open connection. Each connection is reported when this site first carries it, when it
+/// changes link, and then at most every ten seconds while it sends.
+struct Arrival {
+  IpAddress client;
+  size_t link = 0;  ///< An index into the site's neighbours.
+};
+
+using ArrivalHandler = std::function<void(const Arrival&)>;
+
+}  // namespace seawall::flows
