@@ -1,0 +1,44 @@
+// A gateway's end of the rule log. It holds the log for sites that cannot reach a controller, vouches for
+// their leases, and tells the controllers whom to block and whom a rule must not cut off.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/time.hpp"
+
+namespace seawall::node {
+class Node;
+}
+
+namespace seawall::rollout {
+
+constexpr size_t kMaxSampledClients = 1024;
+
+/// The connections of a gateway that look like real clients'.
+struct ClientSample {
+  std::uint64_t connections = 0;
+  std::vector<IpAddress>
+      addresses;  ///< Of up to kMaxSampledClients of them, picked evenly. Repeats are fine.
+};
+
+/// One for each gateway, in the process that has the mesh. Adds the status section "rules" and its metrics.
+class Relay {
+ public:
+  /// `sample_clients` is called on the loop every two seconds.
+  Relay(node::Node& node, std::function<ClientSample()> sample_clients);
+  ~Relay();
+
+  /// Asks for a rule in the list "abusers" that drops `source` for `lifetime`. A repeat renews it. Protected
+  /// addresses are left out, and a request may be lost when the controllers change leader.
+  void block(const IpAddress& source, Duration lifetime);
+
+ private:
+  class Shell;
+  std::unique_ptr<Shell> shell_;
+};
+
+}  // namespace seawall::rollout
