@@ -1,0 +1,53 @@
+// A run's raw history: DIR/history/*.jsonl, one file for each process that recorded, one fact a line.
+#pragma once
+
+#include <boost/mp11.hpp>
+#include <span>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "base/files.hpp"
+#include "lab/history/records.hpp"
+
+namespace seawall::lab::history {
+
+constexpr int kFormatVersion = 1;
+
+using Record = std::variant<Setup, Milestone, ClockReading, LabFailure, Fault, Announcement, SiteLoad,
+                            InternetState, ClientPacket, Leak, Scanned, Knock, Request, Attempt, Connection,
+                            Receipt, BotActivity, RuleWrite, ProbeRound>;
+
+/// The record as it stands in a file, without the newline.
+std::string to_line(const Record& record);
+/// Throws InputError.
+Record from_line(std::string_view line);
+
+/// Records by kind, each kind in order of time.
+class History {
+ public:
+  /// Reads the output directories of one run's machines, and puts all times on the first machine's clock.
+  static History load(std::span<const Path> directories);
+
+  /// Call sort() after the last.
+  void add(Record record);
+  void sort();
+
+  template <class Kind>
+  [[nodiscard]] const std::vector<Kind>& all() const {
+    return std::get<std::vector<Kind>>(records_);
+  }
+
+  /// What is missing from the record, in words.
+  std::vector<std::string> gaps;
+  /// How far times from two machines can be apart that were really the same.
+  Duration clock_error{};
+
+ private:
+  template <class Kind>
+  using List = std::vector<Kind>;
+  boost::mp11::mp_transform<List, boost::mp11::mp_rename<Record, std::tuple>> records_;
+};
+
+}  // namespace seawall::lab::history

@@ -1,0 +1,302 @@
+// Every fact that the lab records about a run. All are seen from outside the product, on CLOCK_MONOTONIC.
+// Sites, origins, gateways and controllers are numbered from 0, in the order of Setup.
+#pragma once
+
+#include <boost/describe.hpp>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/time.hpp"
+
+namespace seawall::lab::history {
+
+constexpr int kNoSite = -1;
+
+// ---- The run ----
+
+struct SiteSetup {
+  std::string name;
+  double capacity_bps = 0;  ///< At the run's scale, like every rate here.
+  double capacity_pps = 0;
+};
+BOOST_DESCRIBE_STRUCT(SiteSetup, (), (name, capacity_bps, capacity_pps))
+
+struct OriginSetup {
+  std::string name;
+  double cap_rps = 0;  ///< As written into the mesh's configuration.
+  int gateways = 0;    ///< Gateways are numbered across origins: first all of origin 0, and so on.
+};
+BOOST_DESCRIBE_STRUCT(OriginSetup, (), (name, cap_rps, gateways))
+
+struct Setup {
+  std::string scenario;
+  std::uint64_t seed = 0;
+  double scale = 1;
+  std::string policy;
+  double duration_s = 0;
+  std::vector<SiteSetup> sites;
+  std::vector<OriginSetup> origins;
+  int controllers = 0;
+  int machines = 1;  ///< How many histories make up the run.
+};
+BOOST_DESCRIBE_STRUCT(Setup, (),
+                      (scenario, seed, scale, policy, duration_s, sites, origins, controllers, machines))
+
+/// `zero`: all clients are connected. `end`: the scenario's time is up. `finished`: every request has an
+/// outcome.
+BOOST_DEFINE_ENUM_CLASS(Phase, zero, end, finished)
+
+struct Milestone {
+  Instant at;
+  Phase phase = Phase::zero;
+};
+BOOST_DESCRIBE_STRUCT(Milestone, (), (at, phase))
+
+/// On several machines: at this machine's `at`, the first machine's clock read `at + offset`, give or take
+/// `error`.
+struct ClockReading {
+  Instant at;
+  Duration offset{};
+  Duration error{};
+};
+BOOST_DESCRIBE_STRUCT(ClockReading, (), (at, offset, error))
+
+/// The lab itself failed at something, which makes the run invalid.
+struct LabFailure {
+  Instant at;
+  std::string what;
+};
+BOOST_DESCRIBE_STRUCT(LabFailure, (), (at, what))
+
+// ---- The world ----
+
+BOOST_DEFINE_ENUM_CLASS(NodeKind, none, site, origin, gateway, controller)
+
+struct Node {
+  NodeKind kind = NodeKind::none;
+  int index = 0;
+
+  auto operator<=>(const Node&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(Node, (), (kind, index))
+
+/// `crash` is a node's process ending by itself; the others are the scenario's events.
+BOOST_DEFINE_ENUM_CLASS(Action, kill, power_off, pause, partition, degrade, drain, shift, demand, slow, clock,
+                        crash)
+
+/// One event at one node. It is recorded just before it is done, and again, with `undone`, just before it is
+/// undone.
+struct Fault {
+  Instant at;
+  Action action = Action::kill;
+  bool undone = false;
+  Node target;             ///< `none` for shift and demand.
+  std::vector<Node> from;  ///< A partition's other side. Empty means every other node.
+  bool one_way = false;
+  double loss = 0;     ///< Of `degrade`.
+  std::string detail;  ///< For people: "disk = old".
+};
+BOOST_DESCRIBE_STRUCT(Fault, (), (at, action, undone, target, from, one_way, loss, detail))
+
+/// What a neighbour now holds from a site. Only changes are recorded, the first announcement included.
+struct Announcement {
+  Instant at;  ///< When the site sent it, or when the session ended.
+  int site = 0;
+  int neighbour = 0;
+  bool announced = false;
+  int prepend = 0;
+};
+BOOST_DESCRIBE_STRUCT(Announcement, (), (at, site, neighbour, announced, prepend))
+
+/// One site's links over the `span` before `at`, about once a second.
+struct SiteLoad {
+  Instant at;
+  Duration span{};
+  int site = 0;
+  double offered_bps = 0;  ///< Flood and clean traffic, before any full link.
+  double offered_pps = 0;
+  double flood_offered = 0;    ///< Packets that the scenario sent this way.
+  double flood_due = 0;        ///< Of those, what the links would have let through.
+  double flood_delivered = 0;  ///< What the lab did write to the site's devices.
+};
+BOOST_DESCRIBE_STRUCT(SiteLoad, (),
+                      (at, span, site, offered_bps, offered_pps, flood_offered, flood_due, flood_delivered))
+
+/// The whole internet, about once a second. All three are totals since the start.
+struct InternetState {
+  Instant at;
+  int damped_networks = 0;
+  int unrouted_networks = 0;
+  double flood_at_gateways = 0;  ///< Flood packets that got through a filter.
+};
+BOOST_DESCRIBE_STRUCT(InternetState, (), (at, damped_networks, unrouted_networks, flood_at_gateways))
+
+// ---- Packets at the boundary ----
+
+/// `lost`: a full link or a small MTU dropped it. `delivered`: it reached the site's device, dead or alive.
+BOOST_DEFINE_ENUM_CLASS(Fate, delivered, lost, no_route)
+
+/// A clean client's SYN, or a segment with data.
+struct ClientPacket {
+  Instant at;
+  Endpoint client;
+  int site = kNoSite;
+  Fate fate = Fate::delivered;
+  bool syn = false;
+};
+BOOST_DESCRIBE_STRUCT(ClientPacket, (), (at, client, site, fate, syn))
+
+struct Leak {
+  Instant at;
+  int site = kNoSite;  ///< kNoSite if a client read it after decryption.
+  IpAddress address;
+  std::string where;       ///< "ICMP payload at byte 40, in binary"
+  std::string evidence;    ///< The packet in hex, or the text round the match.
+  bool by_chance = false;  ///< In a field that holds only random bits, so no violation.
+};
+BOOST_DESCRIBE_STRUCT(Leak, (), (at, site, address, where, evidence, by_chance))
+
+/// How much was scanned for leaks since the last such record.
+struct Scanned {
+  Instant at;
+  std::uint64_t packets = 0;
+  std::uint64_t responses = 0;
+};
+BOOST_DESCRIBE_STRUCT(Scanned, (), (at, packets, responses))
+
+/// A datagram with no valid seal, sent to a gateway.
+struct Knock {
+  Instant at;
+  int gateway = 0;
+  bool answered = false;
+};
+BOOST_DESCRIBE_STRUCT(Knock, (), (at, gateway, answered))
+
+// ---- Clients and the application ----
+
+/// Only `scheduled` requests are scored. `opening` ones come before time zero, and `closing` ones after the
+/// end.
+BOOST_DEFINE_ENUM_CLASS(Purpose, opening, scheduled, closing)
+
+struct Request {
+  Instant at;       ///< When it was due.
+  Duration late{};  ///< How long after that the lab got to it.
+  std::uint64_t id = 0;
+  Purpose purpose = Purpose::scheduled;
+  std::uint64_t hash = 0;  ///< Of method, path and body.
+  bool keyed = false;
+  int network = 0;
+  bool timestamps = true;
+  bool small_mtu = false;
+};
+BOOST_DESCRIBE_STRUCT(Request, (), (at, late, id, purpose, hash, keyed, network, timestamps, small_mtu))
+
+/// How an attempt or a connection ended. `answered` is any whole response. `closed` is the client's own
+/// choice, `hung_up` the server's FIN, and `garbled` bytes that were not HTTP.
+BOOST_DEFINE_ENUM_CLASS(Ending, answered, closed, refused, reset, hung_up, timeout, tls_failure, garbled,
+                        unreachable)
+
+/// One try of a request on one connection.
+struct Attempt {
+  Instant at;    ///< When it ended.
+  Instant sent;  ///< When it was written, or handed to a connection that never opened.
+  std::uint64_t request = 0;
+  int number = 0;  ///< 0 for the first.
+  std::uint64_t connection = 0;
+  int position = -1;  ///< Among the requests written on that connection; -1 if it never was.
+  bool new_connection = false;
+  Ending ending = Ending::answered;
+  int status = 0;
+  bool retry_after = false;
+  std::uint64_t answer_for = 0;  ///< The request hash that the answer names, or 0.
+  std::uint64_t nonce = 0;       ///< The answer's fresh value, or 0.
+  std::uint32_t body_bytes = 0;
+  bool intact = true;  ///< The body read is a prefix of the one that belongs to `nonce`.
+};
+BOOST_DESCRIBE_STRUCT(Attempt, (),
+                      (at, sent, request, number, connection, position, new_connection, ending, status,
+                       retry_after, answer_for, nonce, body_bytes, intact))
+
+struct Connection {
+  Instant at;  ///< When it ended.
+  Instant dialled;
+  Instant established;  ///< When TCP's handshake finished; zero if it never did.
+  std::uint64_t id = 0;
+  Endpoint client;
+  Ending ending = Ending::closed;
+  std::uint64_t bytes_acked = 0;  ///< Of what the client wrote.
+  std::string detail;
+};
+BOOST_DESCRIBE_STRUCT(Connection, (), (at, dialled, established, id, client, ending, bytes_acked, detail))
+
+/// `other` is whatever bears no number of the lab's, such as a health check.
+BOOST_DEFINE_ENUM_CLASS(Sender, client, bot, other)
+/// Where an answer names the application's own address. A gateway replaces such an error page whole.
+BOOST_DEFINE_ENUM_CLASS(Leakiness, none, redirect, header, error_page)
+
+struct Receipt {
+  Instant at;
+  int origin = 0;
+  Sender sender = Sender::other;
+  std::uint64_t request = 0;
+  int attempt = 0;
+  std::uint64_t hash = 0;
+  std::uint64_t nonce = 0;
+  int status = 0;
+  std::uint32_t body_bytes = 0;
+  Duration service{};
+  Leakiness leak = Leakiness::none;
+};
+BOOST_DESCRIBE_STRUCT(Receipt, (),
+                      (at, origin, sender, request, attempt, hash, nonce, status, body_bytes, service, leak))
+
+/// What bots did since the last such record.
+struct BotActivity {
+  Instant at;
+  std::uint64_t connections = 0;
+  std::uint64_t requests = 0;
+};
+BOOST_DESCRIBE_STRUCT(BotActivity, (), (at, connections, requests))
+
+// ---- Rules ----
+
+BOOST_DEFINE_ENUM_CLASS(Edit, add, replace, remove)
+
+/// A change to the rule of a marker: a source that probes come from.
+struct MarkerChange {
+  IpAddress marker;
+  Edit edit = Edit::add;
+  bool drops = false;  ///< From this version on. Before its first change a marker passes.
+};
+BOOST_DESCRIBE_STRUCT(MarkerChange, (), (marker, edit, drops))
+
+struct RuleWrite {
+  Instant at;  ///< When it was acknowledged, or when the lab stopped waiting.
+  Instant submitted;
+  bool acknowledged = false;
+  std::uint64_t version = 0;  ///< 0 if unknown.
+  std::uint32_t changes = 0;
+  std::vector<MarkerChange> markers;
+};
+BOOST_DESCRIBE_STRUCT(RuleWrite, (), (at, submitted, acknowledged, version, changes, markers))
+
+struct Probe {
+  IpAddress marker;
+  bool established = false;  ///< A segment of an open connection, and not a SYN.
+  Instant answered;          ///< Zero if it never was.
+};
+BOOST_DESCRIBE_STRUCT(Probe, (), (marker, established, answered))
+
+/// Probes handed to one site in this order, between `at` and `sent`. The first and the last come from a
+/// source that no rule ever covers.
+struct ProbeRound {
+  Instant at;
+  Instant sent;
+  int site = 0;
+  std::vector<Probe> probes;
+};
+BOOST_DESCRIBE_STRUCT(ProbeRound, (), (at, sent, site, probes))
+
+}  // namespace seawall::lab::history

@@ -1,0 +1,2 @@
+seawall_library(lab_report lab_history)
+seawall_embed(lab_report report_page page.html)

@@ -1,0 +1,36 @@
+#include "lab/report/report.hpp"
+
+#include <absl/strings/str_replace.h>
+
+#include "lab/history/described.hpp"
+
+namespace seawall::embedded {
+std::string_view report_page();
+}
+
+namespace seawall::lab::report {
+
+void write_report(const Report& report, const Path& directory) {
+  constexpr auto kReplaceBadText = history::Json::error_handler_t::replace;
+  std::filesystem::create_directories(directory);
+  history::Json json = history::encode(report);
+  // With no '<' in it, nothing that the data says can end the page's script element.
+  const std::string data =
+      absl::StrReplaceAll(json.dump(-1, ' ', false, kReplaceBadText), {{"<", "\\u003c"}});
+  write_file(directory / "report.html",
+             absl::StrReplaceAll(std::string(embedded::report_page()), {{"@REPORT@", data}}));
+  json.erase("timeline");
+  write_file(directory / "report.json", json.dump(2, ' ', false, kReplaceBadText) + "\n");
+}
+
+int exit_code(const Report& report) {
+  if (!report.valid) return 3;
+  bool broken = false;
+  if (report.promises) {
+    history::for_each_field(*report.promises,
+                            [&](const char*, const Promise& promise) { broken |= promise.violations > 0; });
+  }
+  return broken ? 1 : 0;
+}
+
+}  // namespace seawall::lab::report

@@ -1,0 +1,221 @@
+// What a run or a model found, as report.json and report.html tell it. Empty fields are left out.
+#pragma once
+
+#include <boost/describe.hpp>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/files.hpp"
+
+namespace seawall::lab::report {
+
+using Figure = std::optional<double>;
+
+struct Waits {
+  double p50 = 0;
+  double p99 = 0;
+  double p999 = 0;
+};
+BOOST_DESCRIBE_STRUCT(Waits, (), (p50, p99, p999))
+
+/// The score of some of the clients.
+struct Group {
+  std::uint64_t requests = 0;
+  Figure on_time;
+  Figure answered;
+  std::optional<Waits> wait_ms;
+};
+BOOST_DESCRIBE_STRUCT(Group, (), (requests, on_time, answered, wait_ms))
+
+struct Violation {
+  double at_s = 0;
+  std::string kind;
+  std::string summary;
+  std::vector<std::string> history;  ///< The records that prove it, as they stand in the history's files.
+};
+BOOST_DESCRIBE_STRUCT(Violation, (), (at_s, kind, summary, history))
+
+struct Tally {
+  std::string name;
+  std::uint64_t count = 0;
+};
+BOOST_DESCRIBE_STRUCT(Tally, (), (name, count))
+
+struct Promise {
+  std::uint64_t cases = 0;
+  std::uint64_t violations = 0;
+  std::string verdict;  ///< "kept", "broken" or "not exercised"
+  std::vector<Tally> cases_by_kind;
+  std::vector<Tally> violations_by_kind;
+  std::vector<Violation> examples;  ///< The first few of each kind.
+};
+BOOST_DESCRIBE_STRUCT(Promise, (), (cases, violations, verdict, cases_by_kind, violations_by_kind, examples))
+
+struct Promises {
+  Promise exactly_once;
+  Promise rules;
+  Promise cap;
+  Promise hidden_origin;
+  Promise survival;
+};
+BOOST_DESCRIBE_STRUCT(Promises, (), (exactly_once, rules, cap, hidden_origin, survival))
+
+struct Connections {
+  std::uint64_t moved = 0;  ///< Their site changed or failed.
+  std::uint64_t moved_survived = 0;
+  std::uint64_t reset = 0;
+  std::uint64_t hung = 0;
+  std::uint64_t site_failed = 0;  ///< Of `moved`.
+  std::uint64_t site_failed_survived = 0;
+  std::uint64_t opened = 0;
+};
+BOOST_DESCRIBE_STRUCT(Connections, (),
+                      (moved, moved_survived, reset, hung, site_failed, site_failed_survived, opened))
+
+struct Refusals {
+  std::uint64_t at_syn = 0;
+  std::uint64_t after_handshake = 0;
+  std::uint64_t with_503 = 0;
+  Figure cap_use;  ///< Of the live caps, while demand was above them.
+};
+BOOST_DESCRIBE_STRUCT(Refusals, (), (at_syn, after_handshake, with_503, cap_use))
+
+struct Steering {
+  int changes = 0;
+  int max_reversals = 0;  ///< At one site: the most on any one of its links.
+  int max_dark_sites = 0;
+  int damped_networks = 0;
+  int unrouted_networks = 0;
+};
+BOOST_DESCRIBE_STRUCT(Steering, (),
+                      (changes, max_reversals, max_dark_sites, damped_networks, unrouted_networks))
+
+struct Rules {
+  double acked_per_s = 0;
+  double enforced_everywhere_ms_p99 = 0;
+  double enforced_everywhere_ms_max = 0;
+  double acked_ms_p99 = 0;
+};
+BOOST_DESCRIBE_STRUCT(Rules, (),
+                      (acked_per_s, enforced_everywhere_ms_p99, enforced_everywhere_ms_max, acked_ms_p99))
+
+struct Flood {
+  double offered_pps = 0;  ///< Means over the time that there was a flood.
+  double filtered_pps = 0;
+  Figure reached_gateway_packets;
+  Figure bot_share_of_origin;
+  Figure bot_requests_at_origin;
+  Figure delivered_share;  ///< Of what the links would have let through.
+};
+BOOST_DESCRIBE_STRUCT(Flood, (),
+                      (offered_pps, filtered_pps, reached_gateway_packets, bot_share_of_origin,
+                       bot_requests_at_origin, delivered_share))
+
+/// The same scenario and seed under another policy.
+struct Comparison {
+  std::string policy;
+  double on_time = 0;
+  bool modelled = false;
+};
+BOOST_DESCRIBE_STRUCT(Comparison, (), (policy, on_time, modelled))
+
+/// One value for each second from time zero. NaN is a second with no value.
+using Series = std::vector<double>;
+
+struct SiteTimeline {
+  std::string name;
+  Series load;       ///< Offered load over capacity, in bits or in packets, whichever is more.
+  Series announced;  ///< The share of its neighbours that hold an announcement.
+};
+BOOST_DESCRIBE_STRUCT(SiteTimeline, (), (name, load, announced))
+
+struct OriginTimeline {
+  std::string name;
+  double cap_rps = 0;
+  Series rps;
+  Series bot_rps;
+};
+BOOST_DESCRIBE_STRUCT(OriginTimeline, (), (name, cap_rps, rps, bot_rps))
+
+struct Change {
+  double at_s = 0;
+  int site = 0;
+  std::string text;  ///< "neighbour 2: prepend 3"
+};
+BOOST_DESCRIBE_STRUCT(Change, (), (at_s, site, text))
+
+struct Event {
+  double at_s = 0;
+  Figure until_s;
+  std::string text;
+};
+BOOST_DESCRIBE_STRUCT(Event, (), (at_s, until_s, text))
+
+struct Timeline {
+  Series on_time;
+  Series wait_ms_p99;
+  Series flood_pps;
+  Series moves;
+  Series rule_lag_ms;
+  std::vector<SiteTimeline> sites;
+  std::vector<OriginTimeline> origins;
+  std::vector<Change> changes;
+  std::vector<Event> events;
+};
+BOOST_DESCRIBE_STRUCT(Timeline, (),
+                      (on_time, wait_ms_p99, flood_pps, moves, rule_lag_ms, sites, origins, changes, events))
+
+struct Report {
+  int format = 1;
+  std::string scenario;
+  bool modelled = false;
+  bool valid = true;
+  std::vector<std::string> invalid_because;
+  double scale = 1;
+  std::uint64_t seed = 0;
+  std::string policy;
+  double scored_from_s = 0;
+  double scored_until_s = 0;
+  Figure clock_error_ms;
+
+  Figure on_time;
+  Figure on_time_worst_5s;
+  Figure on_time_last_60s;
+  Figure answered;
+  Figure recovery_s;
+  std::optional<Waits> wait_ms;
+  std::optional<std::uint64_t> requests;
+  Figure networks_under_90;
+  std::optional<Group> new_connections;
+  std::optional<Group> established_connections;
+  std::optional<Group> without_timestamps;
+  std::optional<Group> small_mtu;
+  std::vector<Comparison> comparisons;
+
+  std::optional<Promises> promises;
+  std::optional<Connections> connections;
+  std::optional<Refusals> refusals;
+  Steering steering;
+  std::optional<Rules> rules;
+  Flood flood;
+  Timeline timeline;
+};
+BOOST_DESCRIBE_STRUCT(Report, (),
+                      (format, scenario, modelled, valid, invalid_because, scale, seed, policy, scored_from_s,
+                       scored_until_s, clock_error_ms, on_time, on_time_worst_5s, on_time_last_60s, answered,
+                       recovery_s, wait_ms, requests, networks_under_90, new_connections,
+                       established_connections, without_timestamps, small_mtu, comparisons, promises,
+                       connections, refusals, steering, rules, flood, timeline))
+
+/// Writes report.json and report.html into the directory.
+void write_report(const Report& report, const Path& directory);
+
+/// The verdict for a terminal: the score, a line for each promise, and the evidence of what was broken.
+std::string verdict_text(const Report& report);
+
+/// 0: valid and no promise broken. 1: a promise broken. 3: an invalid run.
+int exit_code(const Report& report);
+
+}  // namespace seawall::lab::report

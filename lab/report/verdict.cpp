@@ -1,0 +1,91 @@
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
+#include "lab/report/report.hpp"
+
+namespace seawall::lab::report {
+namespace {
+
+std::string percent(Figure share) {
+  return share ? fmt::format("{:.2f}%", *share * 100) : "no requests";
+}
+
+std::string row(std::string_view label, std::string_view text) {
+  return fmt::format("  {:<16}{}\n", label, text);
+}
+
+std::string score_rows(const Report& report) {
+  std::string text = row(
+      "On time", fmt::format("{}  (worst 5 s {}, scored from {} s to {} s)", percent(report.on_time),
+                             percent(report.on_time_worst_5s), report.scored_from_s, report.scored_until_s));
+  for (const Comparison& other : report.comparisons) {
+    text += row("", fmt::format("{} with policy {}{}", percent(other.on_time), other.policy,
+                                other.modelled ? ", modelled" : ""));
+  }
+  if (const auto& wait = report.wait_ms) {
+    text += row("Answered", fmt::format("{}  (wait p50 {:.0f} ms, p99 {:.0f} ms, p99.9 {:.0f} ms)",
+                                        percent(report.answered), wait->p50, wait->p99, wait->p999));
+  }
+  return text;
+}
+
+std::string figure_rows(const Report& report) {
+  const Steering& steering = report.steering;
+  std::string text =
+      row("Steering",
+          fmt::format("{} changes, at most {} reversals, {} sites dark, {} networks damped", steering.changes,
+                      steering.max_reversals, steering.max_dark_sites, steering.damped_networks));
+  if (const Flood& flood = report.flood; flood.offered_pps > 0) {
+    text += row("Flood", fmt::format("{:.0f} packets/s offered, {:.0f} filtered", flood.offered_pps,
+                                     flood.filtered_pps));
+  }
+  if (const auto& connections = report.connections) {
+    text += row("Connections",
+                fmt::format("{} moved, of which {} survived; {} reset, {} hung", connections->moved,
+                            connections->moved_survived, connections->reset, connections->hung));
+  }
+  if (const auto& refusals = report.refusals) {
+    text += row("Refusals", fmt::format("{} at the SYN, {} after the handshake, {} with 503",
+                                        refusals->at_syn, refusals->after_handshake, refusals->with_503));
+  }
+  if (const auto& rules = report.rules) {
+    text += row("Rule changes",
+                fmt::format("{:.0f}/s acknowledged; everywhere in {:.0f} ms (p99), {:.0f} ms at most",
+                            rules->acked_per_s, rules->enforced_everywhere_ms_p99,
+                            rules->enforced_everywhere_ms_max));
+  }
+  return text;
+}
+
+std::string promise_rows(std::string_view title, const Promise& promise) {
+  std::string text = fmt::format("  {:<38}{}", title, promise.violations > 0 ? "BROKEN" : promise.verdict);
+  if (promise.violations > 0) text += fmt::format(", {} violations", promise.violations);
+  text += promise.cases > 0 ? fmt::format(" in {} cases\n", promise.cases) : "\n";
+  for (const Tally& kind : promise.violations_by_kind) {
+    const auto first = std::ranges::find(promise.examples, kind.name, &Violation::kind);
+    text += fmt::format("       {} x {}, first at {:.3f} s: {}\n", kind.count, kind.name, first->at_s,
+                        first->summary);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string verdict_text(const Report& report) {
+  std::string text =
+      fmt::format("{}: seed {}, policy {}, {}\n\n", report.scenario, report.seed, report.policy,
+                  report.modelled ? "modelled" : fmt::format("real packets at 1:{}", report.scale));
+  text += score_rows(report) + figure_rows(report);
+  if (const auto& promises = report.promises) {
+    text += "\n" + promise_rows("1. Exactly once, in order", promises->exactly_once);
+    text += promise_rows("2. Rules within 2 s, never backwards", promises->rules);
+    text += promise_rows("3. The cap, and explicit refusal", promises->cap);
+    text += promise_rows("4. The origins stay hidden", promises->hidden_origin);
+    text += promise_rows("5. Connections survive", promises->survival);
+  }
+  if (!report.valid)
+    text += fmt::format("\n  INVALID RUN: {}\n", absl::StrJoin(report.invalid_because, "; "));
+  return text;
+}
+
+}  // namespace seawall::lab::report

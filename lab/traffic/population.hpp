@@ -1,0 +1,38 @@
+// The hosts that clean clients and bots connect from. The seed fixes them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "lab/scenario/scenario.hpp"
+#include "lab/traffic/stage.hpp"
+
+namespace seawall::lab::traffic {
+
+struct Host {
+  IpAddress address;
+  int network = 0;
+  bool timestamps = true;
+  bool small_mtu = false;  ///< The world gives this address a 1,280-byte path.
+};
+
+class Population {
+ public:
+  Population(const scenario::Scenario& scenario, double scale, std::span<const SourceNetwork> networks);
+
+  /// One for each connection at peak demand, and as many again to replace them. A NAT address appears many
+  /// times.
+  [[nodiscard]] const std::vector<Host>& clients() const { return clients_; }
+  [[nodiscard]] const std::vector<Host>& bots(size_t attack) const { return bots_.at(attack); }
+  /// The clean client at an address, or null.
+  [[nodiscard]] const Host* find_client(std::uint32_t address) const;
+
+ private:
+  std::vector<Host> clients_;
+  std::vector<std::vector<Host>> bots_;
+  absl::flat_hash_map<std::uint32_t, size_t> by_address_;
+};
+
+}  // namespace seawall::lab::traffic
