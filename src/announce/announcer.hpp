@@ -9,15 +9,27 @@
 #include "announce/announcement.hpp"
 #include "base/files.hpp"
 #include "base/loop.hpp"
+#include "base/unique_fd.hpp"
 #include "config/mesh_config.hpp"
 
 namespace seawall::announce {
 
 class Announcer {
  public:
-  /// Starts the keeper as `program keep-bgp`, or takes over the one that an earlier run left in `runtime`.
-  /// `config` must outlive this. Nothing is announced before hold_until().
-  Announcer(Loop& loop, const config::MeshConfig& config, config::NodeId site, Path runtime, Path program);
+  /// What one run leaves to the next in a handover.
+  struct Legacy {
+    UniqueFd keeper;
+    Announcements wanted;
+  };
+
+  struct Options {
+    config::NodeId site;
+    Path runtime;
+    Path program;  ///< The keeper is started as `program keep-bgp`.
+  };
+
+  /// `config` must outlive this. Without a legacy, nothing is announced before hold_until().
+  Announcer(Loop& loop, const config::MeshConfig& config, Options options, Legacy legacy = {});
   ~Announcer();
 
   /// What to announce while the hold lasts. Neighbours hear of a change within tens of milliseconds.
@@ -36,8 +48,9 @@ class Announcer {
 
   /// Applies a reloaded config. Sessions whose settings are the same stay up.
   void reconfigure();
-  /// Leaves the present announcements standing for `grace` after this process has gone, for its successor.
-  void hand_over(Duration grace);
+  /// Gives up the keeper. If a hold is running, it is stretched by `grace`, in which the successor must pass
+  /// no packet and start a hold of its own.
+  Legacy hand_over(Duration grace);
 
  private:
   class Parts;

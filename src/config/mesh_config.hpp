@@ -12,6 +12,7 @@
 #include "base/location.hpp"
 #include "base/random.hpp"
 #include "base/tagged.hpp"
+#include "config/bgp_settings.hpp"
 
 namespace seawall::config {
 
@@ -59,6 +60,7 @@ struct Neighbour {
   std::string interface;
   Relation relation = Relation::transit;
   double capacity_gbps = 0;  ///< The site's own, unless the link is smaller.
+  BgpSettings bgp;
 };
 
 struct Site : Member {

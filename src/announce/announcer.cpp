@@ -1,0 +1,191 @@
+#include "announce/announcer.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "announce/bird_config.hpp"
+#include "announce/keeper.hpp"
+#include "announce/keeper.pb.h"
+#include "base/error.hpp"
+#include "base/process.hpp"
+
+namespace seawall::announce {
+
+class Announcer::Parts {
+ public:
+  Parts(Loop& loop, const config::MeshConfig& config, Options options, Legacy legacy)
+      : wanted(std::move(legacy.wanted)),
+        loop_(loop),
+        config_(config),
+        options_(std::move(options)),
+        inherited_(legacy.keeper),
+        channel_(std::move(legacy.keeper)),
+        retry_(loop, [this](Instant) { send_order(); }) {
+    reconfigure();
+  }
+
+  ~Parts() {
+    watch_.reset();
+    channel_.reset();
+    if (keeper_) keeper_->wait();
+  }
+
+  void reconfigure() {
+    passwords_ = read_passwords(site());
+    sessions.clear();
+    for (const auto& neighbour : site().neighbours) sessions.push_back({.neighbour = neighbour.name});
+    send_configs();
+  }
+
+  void send_configs() {
+    configs_due_ = true;
+    send_order();
+  }
+
+  void hold_until(Instant deadline) {
+    // A predecessor's hold runs on until we have one of our own.
+    if (deadline == deadline_ || (inherited_ && deadline <= Clock::now())) return;
+    inherited_ = false;
+    deadline_ = deadline;
+    send_order();
+  }
+
+  [[nodiscard]] bool withdrawn() const {
+    return withdrawn_after_ && (inherited_ || *withdrawn_after_ == deadline_);
+  }
+
+  UniqueFd hand_over(Duration grace) {
+    if (const Instant now = Clock::now(); now < deadline_) hold_until(now + grace);
+    watch_.reset();
+    retry_.cancel();
+    if (keeper_) keeper_->detach();
+    keeper_.reset();
+    return std::move(channel_);
+  }
+
+  Announcements wanted;
+  std::vector<Session> sessions;
+  std::vector<std::function<void()>> handlers;
+
+ private:
+  [[nodiscard]] const config::Site& site() const { return *config_.find_site(options_.site); }
+
+  void start_keeper() {
+    std::array<int, 2> ends{};
+    check_errno(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket pair");
+    channel_.reset(ends[0]);
+    const UniqueFd theirs(ends[1]);
+    keeper_.emplace(Command{.arguments = {options_.program, "keep-bgp", "--runtime", options_.runtime},
+                            .parent_death_signal = 0,
+                            .before_exec = [&] { ::dup2(theirs.get(), STDIN_FILENO); }});
+    inherited_ = false;
+    configs_due_ = true;
+  }
+
+  void send_order() {
+    if (!channel_) start_keeper();
+    if (!watch_) watch_.emplace(loop_, channel_.get(), [this] { take_reports(); });
+    if (inherited_) return;
+    wire::Order order;
+    order.set_hold_until_ns(deadline_.time_since_epoch().count());
+    if (configs_due_) {
+      Announcements silent;
+      for (const auto& neighbour : site().neighbours) silent[neighbour.name].announced = false;
+      order.set_announcing_config(bird_config(config_, site(), passwords_, wanted));
+      order.set_silent_config(bird_config(config_, site(), passwords_, silent));
+    }
+    if (send_on(channel_.get(), order)) {
+      configs_due_ = false;
+    } else {
+      retry_.set(Clock::now() + 50ms);
+    }
+  }
+
+  void take_reports() {
+    wire::Report report;
+    Received received;
+    while ((received = receive_on(channel_.get(), report)) == Received::message) take(report);
+    if (received == Received::nothing) return;
+    spdlog::error("the keeper of the BGP sessions has gone; starting another");
+    watch_.reset();
+    channel_.reset();
+    keeper_.reset();
+    take({});
+    retry_.set(Clock::now() + 1s);
+  }
+
+  void take(const wire::Report& report) {
+    withdrawn_after_.reset();
+    if (report.has_withdrawn_after_ns()) {
+      withdrawn_after_ = Instant(std::chrono::nanoseconds(report.withdrawn_after_ns()));
+    }
+    for (size_t i = 0; i < sessions.size(); ++i) {
+      const auto found = std::ranges::find(report.protocols(), protocol_name(site().neighbours[i]),
+                                           &wire::Report::Protocol::name);
+      const auto& protocol = found == report.protocols().end() ? wire::Report::Protocol() : *found;
+      Session& session = sessions[i];
+      if (session.established != protocol.established()) {
+        spdlog::info("the BGP session with {} is {}", session.neighbour,
+                     protocol.established() ? "up" : "down");
+      }
+      session = {session.neighbour, protocol.established(), protocol.exporting(), protocol.detail()};
+    }
+    for (const auto& handler : handlers) handler();
+  }
+
+  Loop& loop_;
+  const config::MeshConfig& config_;
+  Options options_;
+  Passwords passwords_;
+  bool inherited_;
+  bool configs_due_ = false;
+  Instant deadline_;
+  std::optional<Instant> withdrawn_after_;
+  std::optional<Process> keeper_;
+  UniqueFd channel_;
+  std::optional<ReadWatch> watch_;
+  Timer retry_;
+};
+
+Announcer::Announcer(Loop& loop, const config::MeshConfig& config, Options options, Legacy legacy)
+    : parts_(std::make_unique<Parts>(loop, config, std::move(options), std::move(legacy))) {}
+
+Announcer::~Announcer() = default;
+
+void Announcer::set(Announcements wanted) {
+  if (wanted == parts_->wanted) return;
+  parts_->wanted = std::move(wanted);
+  parts_->send_configs();
+}
+
+const Announcements& Announcer::wanted() const {
+  return parts_->wanted;
+}
+
+void Announcer::hold_until(Instant deadline) {
+  parts_->hold_until(deadline);
+}
+
+bool Announcer::withdrawn() const {
+  return parts_->withdrawn();
+}
+
+const std::vector<Session>& Announcer::sessions() const {
+  return parts_->sessions;
+}
+
+void Announcer::on_change(std::function<void()> handler) {
+  parts_->handlers.push_back(std::move(handler));
+}
+
+void Announcer::reconfigure() {
+  parts_->reconfigure();
+}
+
+Announcer::Legacy Announcer::hand_over(Duration grace) {
+  return {parts_->hand_over(grace), parts_->wanted};
+}
+
+}  // namespace seawall::announce

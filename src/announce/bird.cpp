@@ -1,0 +1,115 @@
+#include "announce/bird.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <array>
+#include <fstream>
+#include <thread>
+
+#include "base/error.hpp"
+
+namespace seawall::announce {
+namespace {
+
+constexpr const char* kConfigFile = "bird.conf";
+constexpr timeval kReplyTimeout = {.tv_sec = 2};
+constexpr sockaddr_un kControlSocket = {.sun_family = AF_UNIX, .sun_path = "bird.ctl"};
+
+// Not write_file(): a withdrawal must not wait for a disk.
+void write_config(const std::string& config) {
+  if (!(std::ofstream(kConfigFile) << config << std::flush)) throw Error("cannot write {}", kConfigFile);
+}
+
+Process start(const std::string& config) {
+  write_config(config);
+  return Process({.arguments = {"bird", "-f", "-c", kConfigFile, "-s", kControlSocket.sun_path},
+                  .parent_death_signal = SIGTERM});
+}
+
+// Each line of a reply opens with a code and a dash, or a space. The last has a code and a space.
+std::optional<std::string_view> final_line(std::string_view reply) {
+  if (!reply.ends_with('\n')) return std::nullopt;
+  reply.remove_suffix(1);
+  const std::string_view line = reply.substr(reply.rfind('\n') + 1);
+  if (line.size() < 5 || !absl::ascii_isdigit(line[0]) || line[4] != ' ') return std::nullopt;
+  return line;
+}
+
+}  // namespace
+
+wire::Report parse_protocols(std::string_view reply) {
+  constexpr size_t kDetailColumn = 5;  // after name, protocol, table, state and time
+  wire::Report report;
+  wire::Report::Protocol* session = nullptr;
+  for (const auto line : absl::StrSplit(std::string(reply), '\n')) {
+    if (absl::StartsWith(line, "1002-")) {
+      const std::vector<std::string> words = absl::StrSplit(line.substr(5), ' ', absl::SkipEmpty());
+      session = words.size() >= kDetailColumn && words[1] == "BGP" ? report.add_protocols() : nullptr;
+      if (session == nullptr) continue;
+      session->set_name(words[0]);
+      session->set_detail(absl::StrJoin(words.begin() + kDetailColumn, words.end(), " "));
+      session->set_established(session->detail().starts_with("Established"));
+    } else if (session != nullptr && absl::StrContains(line, " Routes: ")) {
+      session->set_exporting(!absl::StrContains(line, " 0 exported"));
+    }
+  }
+  return report;
+}
+
+Bird::Bird(const std::string& config) : config_(config), process_(start(config)) {
+  connect();
+  read_reply();
+}
+
+Bird::~Bird() {
+  process_.signal(SIGTERM);
+  const Instant limit = Clock::now() + 200ms;
+  while (!process_.poll() && Clock::now() < limit) std::this_thread::sleep_for(5ms);
+}
+
+void Bird::connect() {
+  control_.reset(check_errno(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
+  ::setsockopt(control_.get(), SOL_SOCKET, SO_RCVTIMEO, &kReplyTimeout, sizeof kReplyTimeout);
+  const Instant limit = Clock::now() + 10s;
+  while (::connect(control_.get(), reinterpret_cast<const sockaddr*>(&kControlSocket),
+                   sizeof kControlSocket) < 0) {
+    if (const auto code = process_.poll()) throw Error("BIRD exited with {} as it started", *code);
+    if (Clock::now() > limit) throw Error("BIRD did not open its control socket");
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+void Bird::configure(const std::string& config) {
+  if (config == config_) return;
+  write_config(config);
+  ask("configure\n");
+  config_ = config;
+}
+
+wire::Report Bird::describe() {
+  return parse_protocols(ask("show protocols all\n"));
+}
+
+std::string Bird::ask(std::string_view command) {
+  check_errno(::send(control_.get(), command.data(), command.size(), MSG_NOSIGNAL), "write to BIRD");
+  return read_reply();
+}
+
+std::string Bird::read_reply() {
+  std::string reply;
+  std::array<char, 8192> buffer;
+  while (!final_line(reply)) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::read(control_.get(), buffer.data(), buffer.size()));
+    if (check_errno(size, "read from BIRD") == 0) throw Error("BIRD closed its control socket");
+    reply.append(buffer.data(), size);
+  }
+  if (const auto line = *final_line(reply); line[0] >= '8') throw Error("BIRD refused a command: {}", line);
+  return reply;
+}
+
+}  // namespace seawall::announce

@@ -1,0 +1,128 @@
+#include "announce/bird_config.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace seawall::announce {
+namespace {
+
+constexpr size_t kMaxPasswordBytes = 80;  // the kernel's limit
+const config::Community kGracefulShutdown = {65535, 0};
+
+std::string_view family_of(const IpAddress& address) {
+  return address.is_v4() ? "ipv4" : "ipv6";
+}
+
+bool can_quote(std::string_view text) {
+  return std::ranges::all_of(text, [](char c) { return absl::ascii_isprint(c) && c != '"' && c != '\\'; });
+}
+
+std::string static_routes(const std::vector<Prefix>& prefixes, std::string_view family) {
+  std::string text = fmt::format("protocol static declared_{0} {{\n  {0};\n", family);
+  for (const Prefix& prefix : prefixes) {
+    if (family_of(prefix.address()) == family)
+      text += fmt::format("  route {} blackhole;\n", prefix.to_string());
+  }
+  return text + "}\n";
+}
+
+std::string export_filter(const config::BgpSettings& settings, config::Asn asn, Announcement announcement) {
+  if (!announcement.announced) return "none";
+  std::string text = "filter {\n      if source != RTS_STATIC then reject;\n";
+  std::vector<config::Community> communities = settings.communities;
+  size_t prepends = std::min(announcement.prepends, kMaxPrepends);
+  if (prepends > 0 && !settings.prepend_communities.empty()) {
+    const size_t step = std::min(std::exchange(prepends, 0), settings.prepend_communities.size());
+    communities.push_back(settings.prepend_communities[step - 1]);
+  }
+  if (announcement.leaving) communities.push_back(kGracefulShutdown);
+  for (size_t i = 0; i < prepends; ++i) text += fmt::format("      bgp_path.prepend({});\n", asn);
+  for (const auto& community : communities) {
+    text += fmt::format("      bgp_{}community.add(({}));\n", community.size() == 3 ? "large_" : "",
+                        fmt::join(community, ", "));
+  }
+  return text + "      accept;\n    }";
+}
+
+std::string session_options(const config::Neighbour& neighbour, const Passwords& passwords) {
+  const config::BgpSettings& settings = neighbour.bgp;
+  std::string text = fmt::format("  hold time {};\n", settings.hold_time_s);
+  if (const auto password = passwords.find(neighbour.name); password != passwords.end()) {
+    text += fmt::format("  password \"{}\";\n", password->second);
+  }
+  if (settings.ttl_security) text += "  ttl security on;\n";
+  if (settings.bfd)
+    text += fmt::format("  bfd {{ interval {} ms; multiplier 3; }};\n", settings.bfd_interval_ms);
+  return text;
+}
+
+// Graceful restart is off because a neighbour must drop our routes as soon as a session ends.
+constexpr std::string_view kSession = R"(
+protocol bgp {name} {{
+  local {local} as {asn};
+  neighbor {remote} as {remote_asn};
+  graceful restart off;
+  long lived graceful restart off;
+  connect delay time 1;
+  connect retry time 2;
+  error wait time 1, 4;
+{options}  {family} {{
+    import none;
+    export {filter};
+  }};
+}}
+)";
+
+}  // namespace
+
+Passwords read_passwords(const config::Site& site) {
+  Passwords passwords;
+  for (const auto& neighbour : site.neighbours) {
+    if (!neighbour.bgp.password_file) continue;
+    std::string password = read_file(*neighbour.bgp.password_file);
+    if (password.starts_with("\xEF\xBB\xBF")) password.erase(0, 3);
+    absl::StripAsciiWhitespace(&password);
+    if (password.empty() || password.size() > kMaxPasswordBytes || !can_quote(password)) {
+      throw InputError("{}: a BGP password is one line of 1 to {} ASCII characters, without \" or \\",
+                       neighbour.bgp.password_file->string(), kMaxPasswordBytes);
+    }
+    passwords[neighbour.name] = std::move(password);
+  }
+  return passwords;
+}
+
+std::string protocol_name(const config::Neighbour& neighbour) {
+  std::string readable = neighbour.name.substr(0, 40);
+  std::ranges::replace_if(readable, [](char c) { return !absl::ascii_isalnum(c); }, '_');
+  return fmt::format("to_{}_{:08x}", readable, static_cast<std::uint32_t>(stable_hash(neighbour.name)));
+}
+
+std::string bird_config(const config::MeshConfig& mesh, const config::Site& site, const Passwords& passwords,
+                        const Announcements& announcements) {
+  const IpAddress router_id = site.address.is_v4() ? site.address : IpAddress::from_v4(site.id.value);
+  std::string text = fmt::format(
+      "# Written by Seawall, and replaced at every change.\n"
+      "router id {};\nlog stderr {{ warning, error, remote, auth, fatal, bug }};\nprotocol device {{}}\n",
+      router_id.to_string());
+  if (std::ranges::any_of(site.neighbours, [](const auto& neighbour) { return neighbour.bgp.bfd; })) {
+    text += "protocol bfd {}\n";
+  }
+  text += static_routes(mesh.prefixes, "ipv4") + static_routes(mesh.prefixes, "ipv6");
+  for (const auto& neighbour : site.neighbours) {
+    const auto found = announcements.find(neighbour.name);
+    const Announcement announcement = found == announcements.end() ? Announcement{} : found->second;
+    text +=
+        fmt::format(kSession, fmt::arg("name", protocol_name(neighbour)),
+                    fmt::arg("local", neighbour.local_address.to_string()), fmt::arg("asn", mesh.asn),
+                    fmt::arg("remote", neighbour.address.to_string()), fmt::arg("remote_asn", neighbour.asn),
+                    fmt::arg("options", session_options(neighbour, passwords)),
+                    fmt::arg("family", family_of(neighbour.address)),
+                    fmt::arg("filter", export_filter(neighbour.bgp, mesh.asn, announcement)));
+  }
+  return text;
+}
+
+}  // namespace seawall::announce

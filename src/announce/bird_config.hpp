@@ -1,0 +1,24 @@
+// BIRD's whole configuration, written from the mesh's. Only the declared prefixes can be exported, nothing is
+// imported, and no text of the operator's is ever read as syntax.
+#pragma once
+
+#include <string>
+
+#include "announce/announcement.hpp"
+#include "config/mesh_config.hpp"
+
+namespace seawall::announce {
+
+/// TCP-MD5 passwords, by neighbour name.
+using Passwords = std::map<std::string, std::string>;
+
+/// Throws InputError if a file is missing, or holds what BIRD cannot quote.
+Passwords read_passwords(const config::Site& site);
+
+/// The name of a neighbour's session in BIRD.
+std::string protocol_name(const config::Neighbour& neighbour);
+
+std::string bird_config(const config::MeshConfig& mesh, const config::Site& site, const Passwords& passwords,
+                        const Announcements& announcements);
+
+}  // namespace seawall::announce

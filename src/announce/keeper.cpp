@@ -1,0 +1,123 @@
+#include "announce/keeper.hpp"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "announce/bird.hpp"
+#include "base/error.hpp"
+
+namespace seawall::announce {
+namespace {
+
+constexpr Duration kIdlePoll = 500ms;
+/// While a change is on its way out. BIRD writes an update in the turn of its loop after it counts it, so a
+/// withdrawal is reported only when two polls in a row show it.
+constexpr Duration kBusyPoll = 10ms;
+constexpr Duration kBusySpell = 200ms;
+
+class Keeper {
+ public:
+  explicit Keeper(int channel) : channel_(channel) {}
+
+  void run() {
+    while (take_orders()) {
+      const Instant now = Clock::now();
+      if (!silent_config_.empty()) step(now);
+      wait_until(now < deadline_ ? std::min(deadline_, next_poll_) : next_poll_);
+    }
+  }
+
+ private:
+  bool take_orders() {
+    wire::Order order;
+    Received received;
+    while ((received = receive_on(channel_, order)) == Received::message) {
+      deadline_ = Instant(std::chrono::nanoseconds(order.hold_until_ns()));
+      if (order.silent_config().empty()) continue;
+      announcing_config_ = order.announcing_config();
+      silent_config_ = order.silent_config();
+      changed_ = true;
+      last_report_.clear();
+    }
+    return received != Received::closed;
+  }
+
+  void step(Instant now) {
+    const bool holding = now < deadline_;
+    if (std::exchange(changed_, false) || holding != std::exchange(holding_, holding)) {
+      holding_ = holding;
+      busy_until_ = now + kBusySpell;
+      silent_polls_ = 0;
+    } else if (now < next_poll_) {
+      return;
+    }
+    wire::Report report = drive_bird();
+    const bool silent = std::ranges::none_of(report.protocols(), &wire::Report::Protocol::exporting);
+    silent_polls_ = silent && !holding ? std::min(silent_polls_ + 1, 2) : 0;
+    if (silent_polls_ == 2) report.set_withdrawn_after_ns(deadline_.time_since_epoch().count());
+    if (auto text = report.SerializeAsString(); text != last_report_ && send_on(channel_, report)) {
+      last_report_ = std::move(text);
+    }
+    const bool busy = now < busy_until_ || (!holding && silent_polls_ < 2);
+    next_poll_ = Clock::now() + (busy && bird_ ? kBusyPoll : kIdlePoll);
+  }
+
+  wire::Report drive_bird() {
+    try {
+      if (!bird_) bird_.emplace(silent_config_);
+      bird_->configure(Clock::now() < deadline_ ? announcing_config_ : silent_config_);
+      return bird_->describe();
+    } catch (const Error& error) {
+      spdlog::error("restarting BIRD: {}", error.what());
+      bird_.reset();
+      return {};
+    }
+  }
+
+  void wait_until(Instant due) const {
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(due - Clock::now());
+    pollfd channel = {.fd = channel_, .events = POLLIN};
+    ::poll(&channel, 1, silent_config_.empty() ? -1 : static_cast<int>(std::max(wait, 0ms).count()));
+  }
+
+  int channel_;
+  std::string announcing_config_;
+  std::string silent_config_;
+  Instant deadline_;
+  bool changed_ = false;
+  bool holding_ = false;
+  int silent_polls_ = 0;
+  Instant busy_until_;
+  Instant next_poll_;
+  std::string last_report_;
+  std::optional<Bird> bird_;
+};
+
+}  // namespace
+
+void run_keeper(int channel, const Path& runtime) {
+  std::filesystem::current_path(runtime);
+  ::umask(077);  // the config may hold passwords
+  ::setsid();    // a Ctrl-C is the daemon's to handle
+  Keeper(channel).run();
+}
+
+bool send_on(int channel, const google::protobuf::MessageLite& message) {
+  const std::string text = '\1' + message.SerializeAsString();  // the format version; never an empty packet
+  return ::send(channel, text.data(), text.size(), MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+}
+
+Received receive_on(int channel, google::protobuf::MessageLite& message) {
+  const ssize_t size = ::recv(channel, nullptr, 0, MSG_DONTWAIT | MSG_PEEK | MSG_TRUNC);
+  if (size < 0 && errno == EAGAIN) return Received::nothing;
+  if (size <= 0) return Received::closed;
+  std::string text(size, '\0');
+  ::recv(channel, text.data(), text.size(), MSG_DONTWAIT);
+  return text[0] == '\1' && message.ParseFromString(text.substr(1)) ? Received::message : Received::closed;
+}
+
+}  // namespace seawall::announce

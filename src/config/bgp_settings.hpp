@@ -1,0 +1,33 @@
+// What a provider asks of a BGP session, beyond addresses and AS numbers.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/files.hpp"
+
+namespace seawall::config {
+
+class TomlTable;
+
+/// Two numbers (RFC 1997) or three (RFC 8092).
+using Community = std::vector<std::uint32_t>;
+
+struct BgpSettings {
+  /// Holds the TCP-MD5 password, at the site alone: mesh.toml itself goes to every node.
+  std::optional<Path> password_file;
+  bool ttl_security = false;
+  std::uint32_t hold_time_s = 9;
+  bool bfd = false;
+  std::uint32_t bfd_interval_ms = 300;
+  std::vector<Community> communities;  ///< On every announcement.
+  /// If given, a prepend of N sends the Nth of these (or the last) and leaves the path alone.
+  std::vector<Community> prepend_communities;
+};
+
+/// Reads these keys from a neighbour's table.
+BgpSettings read_bgp_settings(TomlTable& neighbour);
+
+}  // namespace seawall::config
