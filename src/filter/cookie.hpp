@@ -1,0 +1,135 @@
+// The SYN cookie: the sequence number of a SYN-ACK, which any site and the chosen gateway can check without
+// having seen the SYN. Freestanding.
+//
+//   31      27  26  25 24  23    21  20                    0
+//   | gateway | key | MSS | scaling |          MAC          |
+//
+// The MAC is SipHash-1-3, under a key of that gateway's present run, of the flow, the client's initial
+// sequence number and the five option bits. So a cookie dies with its run, and no neighbouring sequence
+// number passes for the first.
+#pragma once
+
+#include "filter/core/siphash.hpp"
+#include "packet/headers.hpp"
+
+namespace seawall::filter {
+
+/// A gateway's number in cookies. Every site and the gateway itself must agree on it.
+using GatewaySlot = uint8_t;
+constexpr uint32_t kGatewaySlots = 32;
+
+/// What every SYN-ACK promises, and an adopted socket must therefore match.
+constexpr uint16_t kServerWindow = 65535;
+constexpr uint8_t kServerWindowScale = 7;  ///< If the cookie's options have a window scale.
+
+constexpr uint8_t kNoWindowScale = 0xff;
+
+/// What a client offered. A cookie rounds each value down, which costs speed at worst.
+struct CookieOptions {
+  uint16_t mss = 536;
+  uint8_t window_scale = kNoWindowScale;
+  bool sack = false;
+
+  constexpr bool operator==(const CookieOptions&) const = default;
+};
+
+struct CookieKey {
+  uint64_t low = 0;
+  uint64_t high = 0;
+
+  /// The all-zero key stands for "none", and no cookie holds under it.
+  [[nodiscard]] constexpr bool is_set() const { return (low | high) != 0; }
+  constexpr bool operator==(const CookieKey&) const = default;
+};
+
+/// A gateway has two keys at a time. To rotate, it replaces the one that is not signing and then signs with
+/// it.
+struct CookieKeys {
+  CookieKey keys[2];
+  uint32_t signing = 0;  ///< 0 or 1
+};
+
+class Cookie {
+ public:
+  static constexpr uint32_t kMacBits = 21;
+
+  /// From the wire: the acknowledgement number of the client's first segments, less one.
+  constexpr explicit Cookie(uint32_t value) : value_(value) {}
+
+  /// Everything but the MAC, which sign() adds.
+  static constexpr Cookie draft(GatewaySlot gateway, uint32_t key_index, CookieOptions offered) {
+    return Cookie(
+        (uint32_t{gateway} << 6 | key_index << 5 | encode_mss(offered.mss) << 3 | encode_scaling(offered))
+        << kMacBits);
+  }
+
+  /// `client_isn` is the sequence number of the SYN: that of the client's first segments, less one.
+  [[nodiscard]] constexpr Cookie sign(const CookieKey& key, const packet::Flow& flow,
+                                      uint32_t client_isn) const {
+    const Message message = message_for(flow, client_isn);
+    uint64_t hash = 0;
+    siphash15(key.low, key.high, message.low, message.high, hash);
+    return with_mac(hash);
+  }
+
+  [[nodiscard]] constexpr bool holds(const CookieKeys& keys, const packet::Flow& flow,
+                                     uint32_t client_isn) const {
+    const CookieKey& key = keys.keys[key_index()];
+    return key.is_set() && sign(key, flow, client_isn).value_ == value_;
+  }
+
+  [[nodiscard]] constexpr uint32_t value() const { return value_; }
+  [[nodiscard]] constexpr GatewaySlot gateway() const { return value_ >> 27; }
+  [[nodiscard]] constexpr uint32_t key_index() const { return value_ >> 26 & 1; }
+
+  /// What the SYN-ACK agreed to. Timestamps take no bit: they are on if the client's segments carry them.
+  [[nodiscard]] constexpr CookieOptions options() const {
+    const uint32_t scaling = value_ >> kMacBits & 7;
+    return {.mss = static_cast<uint16_t>(kMssValues >> (value_ >> 24 & 3) * 16),
+            .window_scale = static_cast<uint8_t>(kScaleValues >> scaling * 8),
+            .sack = scaling != 0};
+  }
+
+  /// The SYN-ACK's timestamp, from which the gateway's clock for this flow must go on. It is even, because
+  /// Linux reads the lowest bit of TCP_TIMESTAMP as "in microseconds", and never zero, which means "no echo".
+  [[nodiscard]] constexpr uint32_t timestamp() const { return (value_ | 1) << 1; }
+
+  /// The two halves of sign(), for callers that hash many cookies at once.
+  struct Message {
+    uint64_t low;
+    uint64_t high;
+  };
+  [[nodiscard]] constexpr Message message_for(const packet::Flow& flow, uint32_t client_isn) const {
+    const uint32_t service = flow.service ^ flow.service_port * 0x9e3779b1U;
+    return {.low = uint64_t{flow.client} << 32 | client_isn,
+            .high = uint64_t{value_ >> kMacBits & 0xff} << 48 | uint64_t{flow.client_port} << 32 | service};
+  }
+  [[nodiscard]] constexpr Cookie with_mac(uint64_t hash) const {
+    return Cookie((value_ & ~kMacMask) | (static_cast<uint32_t>(hash) & kMacMask));
+  }
+
+ private:
+  static constexpr uint32_t kMacMask = (1U << kMacBits) - 1;
+
+  // Small tables are packed into one number, lowest entry first, which XDP reads without a memory access.
+  static constexpr uint64_t kMssValues = 536 | 1220ULL << 16 | 1340ULL << 32 | 1440ULL << 48;
+  // Scaling 0 is "no SACK and no window scale", and 1 is SACK alone.
+  static constexpr uint64_t kScaleValues = 0x0a'08'07'06'04'02'ff'ff;
+  // The scaling for each window scale from 0 to 15.
+  static constexpr uint64_t kScalingOfScale = 0x7777'7766'5433'2211;
+
+  static constexpr uint32_t encode_mss(uint32_t mss) {
+    const auto reaches = [mss](int index) { return ((kMssValues >> index * 16 & 0xffff) - 1 - mss) >> 63; };
+    return reaches(1) + reaches(2) + reaches(3);
+  }
+
+  static constexpr uint32_t encode_scaling(CookieOptions offered) {
+    if (!offered.sack) return 0;
+    if (offered.window_scale == kNoWindowScale) return 1;
+    return offered.window_scale > 15 ? 7 : kScalingOfScale >> offered.window_scale * 4 & 7;
+  }
+
+  uint32_t value_;
+};
+
+}  // namespace seawall::filter

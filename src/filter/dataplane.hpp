@@ -1,0 +1,126 @@
+// A site's filter in the kernel, as its daemon sees it. Use it from the event loop's thread.
+//
+// It starts detached, with no rules, flows or gateways, and serving nothing. Fill it, attach(), and keep
+// calling serve_until(). It proves to the kernel that the loop turns, so half a second after the daemon dies
+// or freezes the filter answers and forwards nothing. It stays attached then, and goes on shielding the host.
+//
+// A handover shares no kernel state: the new process fills its own Dataplane and calls attach(), which swaps
+// the program on each interface atomically. The old process reads what is left in its queue, and goes.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/loop.hpp"
+#include "config/mesh_config.hpp"
+#include "filter/cookie.hpp"
+#include "filter/verdict.hpp"
+#include "packet/headers.hpp"
+#include "rules/rule.hpp"
+
+namespace seawall::node {
+class Node;
+}
+
+namespace seawall::filter {
+
+/// An index into config::Site::neighbours. One past the last stands for any other sender on their interfaces.
+using LinkIndex = std::uint8_t;
+
+/// A packet that passed the filter.
+struct CleanPacket {
+  ByteView ip;        ///< The IPv4 packet as it arrived, without padding. Valid during the call.
+  packet::Flow flow;  ///< For Verdict::too_big, the flow that the ICMP error quotes.
+  LinkIndex link = 0;
+  /// `handshake`: it bears a valid cookie, Cookie(acknowledgement - 1), whether or not its flow is known.
+  /// `established`: its flow was added, or it closely follows a handshake that this filter let through.
+  Verdict verdict = Verdict::established;
+};
+
+/// A gateway's share of the new connections that are not refused.
+struct Door {
+  GatewaySlot gateway = 0;
+  double weight = 0;
+};
+
+struct Tally {
+  std::uint64_t packets = 0;
+  std::uint64_t bytes = 0;  ///< Of Ethernet frames, without preamble, checksum or gap.
+};
+
+/// Totals since the Dataplane was made.
+struct LinkCounters {
+  std::array<Tally, kVerdictCount> by_verdict{};
+
+  [[nodiscard]] const Tally& operator[](Verdict verdict) const {
+    return by_verdict[static_cast<size_t>(verdict)];
+  }
+  /// All that reached the filter on this link.
+  [[nodiscard]] Tally offered() const;
+};
+
+class Dataplane {
+ public:
+  /// Loads the program, with tables sized by `mesh`. `max_packet_bytes` is the longest IP packet that the
+  /// tunnel carries, from which SYN-ACKs get their MSS. Throws Error with the remedy.
+  Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes);
+  /// Leaves the program attached, as a crash would. Call detach() for a planned stop.
+  ~Dataplane();
+
+  /// Attaches to every neighbour's interface, in the driver if it can and otherwise in generic mode. It
+  /// replaces an earlier Seawall filter, and throws Error if some other program is there.
+  void attach();
+  /// Leaves alone an interface that a successor has taken.
+  void detach();
+  /// Takes new services, neighbours, members and limits. The sizes of the tables stay.
+  void reconfigure(const config::MeshConfig& mesh, const config::Site& site);
+
+  /// The lease gate: from `deadline` on, nothing addressed to a service is answered or forwarded.
+  /// Instant::max() leaves the gate open, as a withdrawn site needs.
+  void serve_until(Instant deadline);
+
+  /// Staged changes are invisible to packets until commit() switches to all of them at once.
+  void stage(std::span<const rules::Change> changes);
+  /// Drops what is staged, and starts the next version from no rules. The present one stays in force.
+  void reset_rules();
+  /// Throws Error, leaving the present version in force, if the new one passes rules::Capacity.
+  void commit(rules::Version version);
+  [[nodiscard]] rules::Version enforced_version() const;
+  /// Visits the rules in force, in no order.
+  void for_each_rule(const std::function<void(const rules::Rule&)>& visit) const;
+
+  /// Adding a flow twice, or removing an absent one, does nothing. False if the table is full, or if the flow
+  /// is not to a service.
+  bool add_flow(const packet::Flow& flow);
+  void remove_flow(const packet::Flow& flow);
+
+  /// Cookies of this gateway are made and checked with these keys from now on. `{}` retires it.
+  void set_keys(GatewaySlot gateway, const CookieKeys& keys);
+  /// SYNs to a service go to the doors by weight, but for `refused_share` of them, which get a reset. With
+  /// no weight above zero, all get a reset.
+  void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share = 0);
+  /// SYNs to a service get no answer at all until the next set_doors(). This is how it starts.
+  void fall_silent(const Endpoint& service);
+
+  /// Called on the loop for each clean packet, in the order of arrival. Packets that waited through a pause,
+  /// or until the gate had closed, are dropped instead.
+  void on_packet(std::function<void(const CleanPacket&)> handler);
+
+  /// By LinkIndex, so there is one more than there are neighbours.
+  [[nodiscard]] std::vector<LinkCounters> counters() const;
+
+  /// Adds the filter's status section, metrics and API (captures, top sources, count rules) to a node.
+  void publish(node::Node& node);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace seawall::filter

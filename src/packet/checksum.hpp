@@ -1,0 +1,39 @@
+// The internet checksum (RFC 1071), over numbers in host order. Freestanding.
+#pragma once
+
+#include "packet/headers.hpp"
+
+namespace seawall::packet {
+
+class Checksum {
+ public:
+  /// Adds a field of 16 or 32 bits that begins at an even offset.
+  constexpr Checksum& add(uint32_t field) {
+    sum_ += field;
+    return *this;
+  }
+
+  /// Only the last run of bytes may have an odd size.
+  constexpr Checksum& add_bytes(const uint8_t* bytes, uint64_t size) {
+    for (uint64_t i = 0; i + 1 < size; i += 2) add(uint32_t{bytes[i]} << 8 | bytes[i + 1]);
+    return size % 2 == 0 ? *this : add(uint32_t{bytes[size - 1]} << 8);
+  }
+
+  constexpr Checksum& add_pseudo_header(uint32_t source, uint32_t destination, uint8_t protocol,
+                                        uint32_t transport_bytes) {
+    return add(source).add(destination).add(protocol).add(transport_bytes);
+  }
+
+  /// The value for the checksum field. It is zero if a correct checksum was among what was added.
+  [[nodiscard]] constexpr uint16_t finish() const {
+    uint64_t sum = (sum_ & 0xffffffff) + (sum_ >> 32);
+    sum = (sum & 0xffff) + (sum >> 16);
+    sum = (sum & 0xffff) + (sum >> 16);
+    return static_cast<uint16_t>(~(sum + (sum >> 16)));
+  }
+
+ private:
+  uint64_t sum_ = 0;
+};
+
+}  // namespace seawall::packet

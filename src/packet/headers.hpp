@@ -1,0 +1,162 @@
+// The layout of the headers on the wire. Freestanding, because the XDP program includes it too.
+#pragma once
+
+#include <stdint.h>
+
+namespace seawall::packet {
+
+/// Converts between host and network order, in either direction.
+template <class Number>
+constexpr Number swap_network(Number value) {
+  if constexpr (__BYTE_ORDER__ == __ORDER_BIG_ENDIAN__) return value;
+  if constexpr (sizeof(Number) == 2) return __builtin_bswap16(value);
+  if constexpr (sizeof(Number) == 4) return __builtin_bswap32(value);
+}
+
+/// A field in network order that reads and writes as a host number.
+template <class Number>
+struct [[gnu::packed, gnu::may_alias]] BigEndian {
+  Number raw;
+
+  constexpr operator Number() const { return swap_network<Number>(raw); }
+  constexpr BigEndian& operator=(Number value) {
+    raw = swap_network(value);
+    return *this;
+  }
+};
+using Be16 = BigEndian<uint16_t>;
+using Be32 = BigEndian<uint32_t>;
+
+constexpr uint16_t kEtherIpv4 = 0x0800;
+constexpr uint16_t kEtherArp = 0x0806;
+constexpr uint16_t kEtherVlan = 0x8100;
+constexpr uint16_t kEtherIpv6 = 0x86dd;
+constexpr uint16_t kEtherLacp = 0x8809;
+constexpr uint16_t kEtherOuterVlan = 0x88a8;
+constexpr uint16_t kEtherLldp = 0x88cc;
+
+constexpr uint8_t kIcmp = 1;
+constexpr uint8_t kTcp = 6;
+constexpr uint8_t kUdp = 17;
+constexpr uint8_t kGre = 47;
+constexpr uint8_t kIcmpv6 = 58;
+
+constexpr uint8_t kFin = 0x01;
+constexpr uint8_t kSyn = 0x02;
+constexpr uint8_t kRst = 0x04;
+constexpr uint8_t kPsh = 0x08;
+constexpr uint8_t kAck = 0x10;
+
+constexpr uint8_t kOptionEnd = 0;
+constexpr uint8_t kOptionNop = 1;
+constexpr uint8_t kOptionMss = 2;
+constexpr uint8_t kOptionWindowScale = 3;
+constexpr uint8_t kOptionSackPermitted = 4;
+constexpr uint8_t kOptionTimestamps = 8;
+
+constexpr uint16_t kDontFragment = 0x4000;
+constexpr uint16_t kMoreFragments = 0x2000;
+constexpr uint16_t kFragmentOffset = 0x1fff;
+
+constexpr uint8_t kIcmpUnreachable = 3;
+constexpr uint8_t kIcmpTooBigCode = 4;
+
+struct Mac {
+  uint8_t bytes[6];
+
+  constexpr bool operator==(const Mac&) const = default;
+};
+
+struct EthernetHeader {
+  Mac destination;
+  Mac source;
+  Be16 type;
+};
+
+struct VlanTag {
+  Be16 id;
+  Be16 type;
+};
+
+struct Ipv4Header {
+  uint8_t version_and_words;
+  uint8_t traffic_class;
+  Be16 total_bytes;
+  Be16 id;
+  Be16 fragment;
+  uint8_t ttl;
+  uint8_t protocol;
+  Be16 checksum;
+  Be32 source;
+  Be32 destination;
+
+  [[nodiscard]] constexpr uint32_t version() const { return version_and_words >> 4; }
+  [[nodiscard]] constexpr uint32_t header_bytes() const { return (version_and_words & 15U) * 4; }
+  [[nodiscard]] constexpr bool is_fragment() const {
+    return (fragment & (kMoreFragments | kFragmentOffset)) != 0;
+  }
+};
+
+struct Ipv6Header {
+  Be32 version_class_and_label;
+  Be16 payload_bytes;
+  uint8_t next_header;
+  uint8_t hop_limit;
+  uint8_t source[16];
+  uint8_t destination[16];
+};
+
+/// How both TCP and UDP begin.
+struct Ports {
+  Be16 source;
+  Be16 destination;
+};
+
+struct TcpHeader {
+  Be16 source_port;
+  Be16 destination_port;
+  Be32 sequence;
+  Be32 acknowledgement;
+  uint8_t words;  ///< In the upper four bits.
+  uint8_t flags;
+  Be16 window;
+  Be16 checksum;
+  Be16 urgent;
+
+  [[nodiscard]] constexpr uint32_t header_bytes() const { return (words >> 4U) * 4; }
+};
+
+struct UdpHeader {
+  Be16 source_port;
+  Be16 destination_port;
+  Be16 total_bytes;
+  Be16 checksum;
+};
+
+struct IcmpHeader {
+  uint8_t type;
+  uint8_t code;
+  Be16 checksum;
+  Be16 unused;
+  Be16 mtu;  ///< Of a "too big" error.
+};
+
+static_assert(sizeof(EthernetHeader) == 14 && sizeof(Ipv4Header) == 20 && sizeof(TcpHeader) == 20);
+
+/// One TCP connection to a service, in host order.
+struct Flow {
+  uint32_t client = 0;
+  uint32_t service = 0;
+  uint16_t client_port = 0;
+  uint16_t service_port = 0;
+
+  constexpr bool operator==(const Flow&) const = default;
+
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const Flow& flow) {
+    return Hash::combine(static_cast<Hash&&>(hash), flow.client, flow.service, flow.client_port,
+                         flow.service_port);
+  }
+};
+
+}  // namespace seawall::packet

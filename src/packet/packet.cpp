@@ -1,0 +1,260 @@
+#include "packet/packet.hpp"
+
+#include <algorithm>
+#include <cstddef>
+
+#include "packet/checksum.hpp"
+
+namespace seawall::packet {
+namespace {
+
+constexpr size_t kQuotedTransportBytes = 8;
+
+template <class Header>
+const Header* header_of(ByteView bytes) {
+  return bytes.size() < sizeof(Header) ? nullptr : reinterpret_cast<const Header*>(bytes.data());
+}
+
+/// The new header is zeroed, and the reference is good until `out` grows again.
+template <class Header>
+Header& append(Bytes& out) {
+  out.resize(out.size() + sizeof(Header));
+  return *reinterpret_cast<Header*>(&out[out.size() - sizeof(Header)]);
+}
+
+void append(Bytes& out, std::initializer_list<uint8_t> bytes) {
+  out.insert(out.end(), bytes);
+}
+
+Bytes begin_packet(const Ip& ip, uint8_t protocol, size_t payload_bytes) {
+  constexpr size_t kMostHeaderBytes = 120;
+  Bytes out;
+  out.reserve(kMostHeaderBytes + payload_bytes);
+  auto& header = append<Ipv4Header>(out);
+  header.version_and_words = 0x45 + ip.options.size() / 4;
+  header.id = ip.id;
+  header.fragment = ip.fragment;
+  header.ttl = ip.ttl;
+  header.protocol = protocol;
+  header.source = ip.source;
+  header.destination = ip.destination;
+  out.insert(out.end(), ip.options.begin(), ip.options.end());
+  return out;
+}
+
+Bytes finish_packet(Bytes out, ByteView payload) {
+  out.insert(out.end(), payload.begin(), payload.end());
+  reinterpret_cast<Ipv4Header*>(out.data())->total_bytes = out.size();
+  set_checksums(out);
+  return out;
+}
+
+void append_options(Bytes& out, const TcpOptions& options) {
+  if (options.mss) {
+    append(out, {kOptionMss, 4});
+    append<Be16>(out) = *options.mss;
+  }
+  if (options.timestamps) {
+    if (options.sack_permitted) {
+      append(out, {kOptionSackPermitted, 2, kOptionTimestamps, 10});
+    } else {
+      append(out, {kOptionNop, kOptionNop, kOptionTimestamps, 10});
+    }
+    append<Be32>(out) = options.timestamps->value;
+    append<Be32>(out) = options.timestamps->echo;
+  }
+  if (options.window_scale) append(out, {kOptionNop, kOptionWindowScale, 3, *options.window_scale});
+  if (options.sack_permitted && !options.timestamps) {
+    append(out, {kOptionNop, kOptionNop, kOptionSackPermitted, 2});
+  }
+}
+
+/// As in Linux, a malformed option ends the list and keeps what came before it.
+TcpOptions parse_options(ByteView bytes) {
+  TcpOptions options;
+  while (bytes.size() >= 2 && bytes[0] != kOptionEnd) {
+    const uint8_t kind = bytes[0];
+    const size_t size = kind == kOptionNop ? 1 : bytes[1];
+    if (kind != kOptionNop && (size < 2 || size > bytes.size())) break;
+    if (kind == kOptionMss && size == 4) options.mss = *header_of<Be16>(bytes.subspan(2));
+    if (kind == kOptionWindowScale && size == 3) options.window_scale = bytes[2];
+    if (kind == kOptionSackPermitted && size == 2) options.sack_permitted = true;
+    if (kind == kOptionTimestamps && size == 10) {
+      options.timestamps = {*header_of<Be32>(bytes.subspan(2)), *header_of<Be32>(bytes.subspan(6))};
+    }
+    bytes = bytes.subspan(size);
+  }
+  return options;
+}
+
+bool is_whole(const IpPacket& packet) {
+  return (packet.ip.fragment & (kMoreFragments | kFragmentOffset)) == 0;
+}
+
+/// Where the payload holds its checksum, if it has one.
+std::optional<size_t> transport_checksum_offset(const IpPacket& packet) {
+  std::optional<size_t> offset;
+  if (packet.protocol == kTcp) offset = offsetof(TcpHeader, checksum);
+  if (packet.protocol == kUdp) offset = offsetof(UdpHeader, checksum);
+  if (packet.protocol == kIcmp) offset = offsetof(IcmpHeader, checksum);
+  return offset && is_whole(packet) && *offset + 2 <= packet.payload.size() ? offset : std::nullopt;
+}
+
+uint16_t transport_sum(const IpPacket& packet) {
+  Checksum sum;
+  if (packet.protocol != kIcmp) {
+    sum.add_pseudo_header(packet.ip.source, packet.ip.destination, packet.protocol, packet.payload.size());
+  }
+  return sum.add_bytes(packet.payload.data(), packet.payload.size()).finish();
+}
+
+uint16_t header_sum(ByteView packet) {
+  return Checksum().add_bytes(packet.data(), header_of<Ipv4Header>(packet)->header_bytes()).finish();
+}
+
+}  // namespace
+
+Bytes build_ip(const Ip& ip, uint8_t protocol, ByteView payload) {
+  return finish_packet(begin_packet(ip, protocol, payload.size()), payload);
+}
+
+Bytes build_tcp(const TcpPacket& tcp) {
+  Bytes out = begin_packet(tcp.ip, kTcp, tcp.payload.size());
+  const size_t start = out.size();
+  auto& header = append<TcpHeader>(out);
+  header.source_port = tcp.source_port;
+  header.destination_port = tcp.destination_port;
+  header.sequence = tcp.sequence;
+  header.acknowledgement = tcp.acknowledgement;
+  header.flags = tcp.flags;
+  header.window = tcp.window;
+  append_options(out, tcp.options);
+  out[start + offsetof(TcpHeader, words)] = (out.size() - start) / 4 << 4;
+  return finish_packet(std::move(out), tcp.payload);
+}
+
+Bytes build_udp(const Ip& ip, uint16_t source_port, uint16_t destination_port, ByteView payload) {
+  Bytes out = begin_packet(ip, kUdp, payload.size());
+  auto& header = append<UdpHeader>(out);
+  header.source_port = source_port;
+  header.destination_port = destination_port;
+  header.total_bytes = sizeof(UdpHeader) + payload.size();
+  return finish_packet(std::move(out), payload);
+}
+
+Bytes build_icmp(const Ip& ip, uint8_t type, uint8_t code, uint32_t rest, ByteView payload) {
+  Bytes out = begin_packet(ip, kIcmp, payload.size());
+  append(out, {type, code, 0, 0});
+  append<Be32>(out) = rest;
+  return finish_packet(std::move(out), payload);
+}
+
+Bytes build_too_big(const Ip& ip, uint16_t mtu, ByteView offending) {
+  const auto* header = header_of<Ipv4Header>(offending);
+  const size_t quoted = header == nullptr ? 0 : header->header_bytes() + kQuotedTransportBytes;
+  return build_icmp(ip, kIcmpUnreachable, kIcmpTooBigCode, mtu,
+                    offending.first(std::min(quoted, offending.size())));
+}
+
+Bytes build_frame(const Ethernet& ethernet, ByteView payload) {
+  Bytes out;
+  out.reserve(sizeof(EthernetHeader) + ethernet.vlans.size() * sizeof(VlanTag) + payload.size());
+  append<Mac>(out) = ethernet.destination;
+  append<Mac>(out) = ethernet.source;
+  for (size_t i = 0; i < ethernet.vlans.size(); ++i) {
+    append<Be16>(out) = i + 1 < ethernet.vlans.size() ? kEtherOuterVlan : kEtherVlan;
+    append<Be16>(out) = ethernet.vlans[i];
+  }
+  append<Be16>(out) = ethernet.type;
+  out.insert(out.end(), payload.begin(), payload.end());
+  return out;
+}
+
+std::optional<IpPacket> parse_ip(ByteView packet) {
+  const auto* header = header_of<Ipv4Header>(packet);
+  if (header == nullptr || header->version() != 4) return std::nullopt;
+  const size_t header_bytes = header->header_bytes();
+  const size_t total_bytes = header->total_bytes;
+  if (header_bytes < sizeof(Ipv4Header) || total_bytes < header_bytes || total_bytes > packet.size()) {
+    return std::nullopt;
+  }
+  return IpPacket{.ip = {.source = header->source,
+                         .destination = header->destination,
+                         .ttl = header->ttl,
+                         .id = header->id,
+                         .fragment = header->fragment,
+                         .options = packet.first(header_bytes).subspan(sizeof(Ipv4Header))},
+                  .protocol = header->protocol,
+                  .payload = packet.first(total_bytes).subspan(header_bytes)};
+}
+
+std::optional<TcpPacket> parse_tcp(ByteView packet) {
+  const auto outer = parse_ip(packet);
+  if (!outer || outer->protocol != kTcp || !is_whole(*outer)) return std::nullopt;
+  const auto* header = header_of<TcpHeader>(outer->payload);
+  if (header == nullptr) return std::nullopt;
+  const size_t header_bytes = header->header_bytes();
+  if (header_bytes < sizeof(TcpHeader) || header_bytes > outer->payload.size()) return std::nullopt;
+  return TcpPacket{.ip = outer->ip,
+                   .source_port = header->source_port,
+                   .destination_port = header->destination_port,
+                   .sequence = header->sequence,
+                   .acknowledgement = header->acknowledgement,
+                   .flags = header->flags,
+                   .window = header->window,
+                   .options = parse_options(outer->payload.first(header_bytes).subspan(sizeof(TcpHeader))),
+                   .payload = outer->payload.subspan(header_bytes)};
+}
+
+std::optional<TooBig> parse_too_big(ByteView packet) {
+  const auto outer = parse_ip(packet);
+  if (!outer || outer->protocol != kIcmp || !is_whole(*outer)) return std::nullopt;
+  const auto* icmp = header_of<IcmpHeader>(outer->payload);
+  if (icmp == nullptr || icmp->type != kIcmpUnreachable || icmp->code != kIcmpTooBigCode) return std::nullopt;
+  const ByteView quote = outer->payload.subspan(sizeof(IcmpHeader));
+  const auto* quoted = header_of<Ipv4Header>(quote);
+  if (quoted == nullptr || quoted->protocol != kTcp || quoted->header_bytes() < sizeof(Ipv4Header) ||
+      quoted->header_bytes() + kQuotedTransportBytes > quote.size()) {
+    return std::nullopt;
+  }
+  const ByteView transport = quote.subspan(quoted->header_bytes());
+  const auto* ports = header_of<Ports>(transport);
+  return TooBig{.ip = outer->ip,
+                .mtu = icmp->mtu,
+                .flow = {quoted->destination, quoted->source, ports->destination, ports->source},
+                .sequence = *header_of<Be32>(transport.subspan(sizeof(Ports)))};
+}
+
+ByteView ip_of_frame(ByteView frame) {
+  for (size_t at = offsetof(EthernetHeader, type); at + 2 <= frame.size(); at += sizeof(VlanTag)) {
+    const uint16_t type = *header_of<Be16>(frame.subspan(at));
+    if (type == kEtherIpv4) return frame.subspan(at + 2);
+    if (type != kEtherVlan && type != kEtherOuterVlan) break;
+  }
+  return {};
+}
+
+bool checksums_hold(ByteView packet) {
+  const auto parsed = parse_ip(packet);
+  if (!parsed || header_sum(packet) != 0) return false;
+  const auto offset = transport_checksum_offset(*parsed);
+  if (!offset) return true;
+  const bool omitted = parsed->protocol == kUdp && *header_of<Be16>(parsed->payload.subspan(*offset)) == 0;
+  return omitted || transport_sum(*parsed) == 0;
+}
+
+void set_checksums(std::span<uint8_t> packet) {
+  const auto parsed = parse_ip(packet);
+  if (!parsed) return;
+  auto& header = *reinterpret_cast<Ipv4Header*>(packet.data());
+  header.checksum = 0;
+  header.checksum = header_sum(packet);
+  if (const auto offset = transport_checksum_offset(*parsed)) {
+    auto& field = *reinterpret_cast<Be16*>(&packet[header.header_bytes() + *offset]);
+    field = 0;
+    const uint16_t sum = transport_sum(*parsed);
+    field = sum == 0 && parsed->protocol == kUdp ? 0xffff : sum;
+  }
+}
+
+}  // namespace seawall::packet
