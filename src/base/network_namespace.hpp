@@ -1,0 +1,46 @@
+// A network stack of our own. It has no name and lives only as long as something holds it, so it cannot
+// be left behind. Its only devices are TUN and TAP, whose far ends are descriptors of this process: no link
+// leads to the host's network.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/unique_fd.hpp"
+
+namespace seawall {
+
+enum class Framing : std::uint8_t { ip, ethernet };
+
+class NetworkNamespace {
+ public:
+  /// An empty one, with loopback up.
+  static NetworkNamespace create();
+  /// The one that the calling thread is in.
+  static NetworkNamespace current();
+
+  [[nodiscard]] int fd() const { return fd_.get(); }
+
+  /// Runs `work` with the calling thread inside. Sockets and children that it makes stay there.
+  void visit(const std::function<void()>& work) const;
+  /// A non-blocking IPv4 socket.
+  [[nodiscard]] UniqueFd open_socket(int type) const;
+
+  /// Returns the far end of a new device, non-blocking. The device goes when that is closed.
+  [[nodiscard]] UniqueFd add_device(const std::string& name, Framing framing) const;
+  /// Runs lines of `ip -batch`.
+  void configure(const std::vector<std::string>& lines) const;
+  /// `key` is a path below /proc/sys/net, whose settings belong to one namespace.
+  void set(const std::string& key, const std::string& value) const;
+
+ private:
+  explicit NetworkNamespace(UniqueFd fd) : fd_(std::move(fd)) {}
+
+  UniqueFd fd_;
+};
+
+/// The `ip` lines that give a device its address (as ADDRESS/LENGTH) and bring it up.
+std::vector<std::string> bring_up(const std::string& device, const std::string& address);
+
+}  // namespace seawall
