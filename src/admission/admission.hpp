@@ -13,6 +13,7 @@
 
 #include "admission/standing.hpp"
 #include "base/address.hpp"
+#include "flows/room.hpp"
 
 namespace seawall::node {
 class Node;
@@ -47,21 +48,24 @@ class Admission {
   explicit Admission(node::Node& node);
   ~Admission();
 
-  /// Calls back exactly once, possibly before it returns. Waiting requests are served by standing, then in
-  /// turn by source, then in order. If the client has left meanwhile, return the permit unused.
+  /// Calls back exactly once, possibly before it returns. Waiting requests are served by standing and then in
+  /// order, except that no source may crowd out the others. If the client has left, return the permit unused.
   void request(const IpAddress& source, Standing standing, OnDecision on_decision);
 
-  /// The door: how many more requests a second this gateway could take, or 0 if sites should send it no new
-  /// connections. It closes early, so serve a handshake that arrives all the same.
-  [[nodiscard]] double room_rps() const;
-  /// Called ten times a second, and at once when the door opens or closes.
-  void on_room(std::function<void(double room_rps)> handler);
+  /// How many client connections are open. It lets new ones be spread before their requests show.
+  void set_connections(std::uint32_t count);
+
+  /// The door. It closes early, so serve a handshake that arrives all the same.
+  [[nodiscard]] flows::Room room() const;
+  /// Called ten times a second.
+  void on_room(std::function<void(flows::Room)> handler);
+  /// Whether requests are waiting for permits, or the door is shut.
+  [[nodiscard]] bool under_pressure() const;
   /// The requests a second that this gateway may send at present.
   [[nodiscard]] std::uint32_t share_rps() const;
 
  private:
-  class Shell;
-  std::unique_ptr<Shell> shell_;
+  std::shared_ptr<Gate> gate_;
 };
 
 }  // namespace seawall::admission

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 
 namespace seawall::admission {
@@ -9,8 +8,7 @@ namespace seawall::admission {
 enum class Standing : std::uint8_t {
   established,  ///< It has had an answer before.
   fresh,        ///< This is its first request.
-  suspect,  ///< Its source looks like a bot. Suspects get a small part of the cap, and never close the door.
+  suspect,      ///< It behaves like a bot. Suspects get what the others leave, and never close the door.
 };
-constexpr size_t kStandingCount = 3;
 
 }  // namespace seawall::admission

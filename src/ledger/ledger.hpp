@@ -29,6 +29,8 @@ class Claim {
 
   /// Call it just before the first byte goes to the application.
   void mark_sent();
+  /// Takes mark_sent() back, when it is certain that no byte was sent after all.
+  void mark_unsent();
   /// Stores the answer, in any form that the proxy can replay. The client need not wait for that. Call it
   /// even if the client has left: its retry will want the answer.
   void complete(std::string_view answer);

@@ -1,0 +1,180 @@
+#include "admission/governor.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace seawall::admission {
+namespace {
+
+constexpr std::uint32_t kFormat = 1;
+constexpr Duration kStandingQueue = 1500ms;
+constexpr double kHeadroom = 1.15;
+constexpr double kBorrowAboveLoad = 0.75;
+
+}  // namespace
+
+Governor::Governor(NodeId self, const config::MeshConfig& config, Instant now)
+    : self_(self), last_without_queue_(now), last_tick_(now) {
+  reconfigure(config, now);
+}
+
+void Governor::reconfigure(const config::MeshConfig& config, Instant now) {
+  peers_.clear();
+  std::uint32_t home = 0;
+  for (size_t index = 0; index < config.origins.size(); ++index) {
+    const config::Origin& origin = config.origins[index];
+    for (size_t rank = 0; rank < origin.gateways.size(); ++rank) {
+      if (origin.gateways[rank].id != self_) {
+        peers_[origin.gateways[rank].id].origin = index;
+        continue;
+      }
+      origin_ = index;
+      home = (origin.cap_rps + rank) / origin.gateways.size();  // over all ranks, exactly the cap
+    }
+  }
+  share_.set_home(home, now);
+}
+
+void Governor::advance(Instant now) {
+  pool_.advance(now);
+  share_.advance(now);
+  if (waiting_.count() == 0) last_without_queue_ = now;
+}
+
+void Governor::decide(const OnPermit& on_permit, bool granted) {
+  if (granted) pool_.take();
+  ++(granted ? counters_.granted : counters_.refused);
+  on_permit(granted);
+}
+
+void Governor::request(const IpAddress& source, Standing standing, OnPermit on_permit, Instant now) {
+  advance(now);
+  const bool suspect = standing == Standing::suspect;
+  ++(suspect ? suspect_arrivals_ : arrivals_);
+  if (!suspect && waiting_.count() == 0 && share_.allows_another(pool_)) return decide(on_permit, true);
+  if (!waiting_.enter(source, standing, on_permit, share_.total(), now)) return decide(on_permit, false);
+  ++counters_.waited;
+}
+
+Duration Governor::patience(Instant now) const {
+  return door_.closed() && now - last_without_queue_ > kStandingQueue ? kShortWait : kLongWait;
+}
+
+// Permits taken in a bunch come free in a bunch a second later, for as long as there is a queue. In between,
+// even the first in line would find none. So the queue is served at an even pace, a little above the share.
+OnPermit Governor::pop_next(Instant now) {
+  if (!share_.allows_another(pool_)) return {};
+  const double share = share_.total();
+  if (waiting_.count() > 0) {
+    if (now < queue_pace_.next) return {};
+    queue_pace_.step(kHeadroom * share, now);
+    return waiting_.pop_next();
+  }
+  if (waiting_.suspect_count() == 0 || now < suspect_pace_.next) return {};
+  const double spare = share - kHeadroom * std::max(demand_.value, steady_demand_.value);
+  suspect_pace_.step(std::max({spare, share / 50, 1.0}), now);
+  return waiting_.pop_suspect();
+}
+
+bool Governor::serve_one(Instant now) {
+  advance(now);
+  OnPermit next = pop_next(now);
+  const bool granted = static_cast<bool>(next);
+  if (!granted) next = waiting_.pop_overdue(patience(now), now);
+  if (!next) return false;
+  decide(next, granted);
+  return true;
+}
+
+std::optional<Instant> Governor::next_wake(Instant now) const {
+  const auto overdue = waiting_.next_overdue(patience(now));
+  if (!overdue) return std::nullopt;
+  if (share_.allows_another(pool_))
+    return std::min(*overdue, (waiting_.count() > 0 ? queue_pace_ : suspect_pace_).next);
+  return std::min(*overdue, pool_.next_free().value_or(*overdue));
+}
+
+Report Governor::measure(Duration elapsed, Instant now) {
+  const double seconds = std::max(to_seconds(elapsed), 1e-3);
+  const double demand = std::exchange(arrivals_, 0) / seconds + pool_.in_flight();
+  demand_.add(demand, elapsed);
+  steady_demand_.add(demand, elapsed);
+  suspect_demand_.add(std::exchange(suspect_arrivals_, 0) / seconds, elapsed);
+  settled_connections_.add(connections_, elapsed);
+
+  Report report;
+  report.set_format(kFormat);
+  report.set_sent_at_ns(now.time_since_epoch().count());
+  report.set_home(share_.home());
+  report.set_demand(demand_.value);
+  report.set_steady_demand(steady_demand_.value);
+  report.set_connections(connections_);
+  report.set_new_connections(std::max(0.0, connections_ - settled_connections_.value));
+  return report;
+}
+
+Surroundings Governor::survey(const Report& own, Instant now) const {
+  Surroundings loads;
+  loads.gateway.add(own);
+  loads.origin = loads.mesh = loads.gateway;
+  std::set<size_t> origins{origin_};
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.is_live(now)) continue;
+    loads.mesh.add(peer.report);
+    if (peer.origin == origin_) loads.origin.add(peer.report);
+    origins.insert(peer.origin);
+  }
+  loads.live_origins = static_cast<int>(origins.size());
+  return loads;
+}
+
+// A lender keeps enough to be no more loaded than its origin as a whole. What it can spare beyond that goes
+// to its siblings in proportion to what they ask.
+void Governor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, const Load& origin, Instant now) {
+  const double home = share_.home();
+  if (home == 0) return;
+  const double need = steady_demand_.value + suspect_demand_.value + waiting();
+  const double origin_load = std::clamp(origin.steady_demand / origin.home, kBorrowAboveLoad, 0.97);
+  const double spare = std::max(0.0, home - std::max({need / origin_load, home / 10, 1.0}));
+  const double wants = std::max(0.0, need / kBorrowAboveLoad - home);
+
+  double asked = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.origin == origin_ && peer.is_live(now)) asked += peer.report.wants();
+  }
+  for (auto& [id, report] : reports) {
+    const Peer& peer = peers_.at(id);
+    if (peer.origin != origin_) continue;
+    report.set_wants(std::lround(wants));
+    if (!peer.is_live(now) || asked == 0) continue;
+    const auto offer = static_cast<std::uint32_t>(peer.report.wants() * std::min(1.0, spare / asked));
+    report.set_loan(share_.lend(id, offer, pool_.held(), now));
+    report.set_loan_since_ns(peer.report.sent_at_ns());
+  }
+}
+
+std::vector<std::pair<NodeId, Report>> Governor::tick(Instant now) {
+  advance(now);
+  const Duration elapsed = now - std::exchange(last_tick_, now);
+  const Report own = measure(elapsed, now);
+  const Surroundings loads = survey(own, now);
+  door_.update(loads, elapsed);
+
+  std::vector<std::pair<NodeId, Report>> reports;
+  reports.reserve(peers_.size());
+  for (const auto& [id, peer] : peers_) reports.emplace_back(id, own);
+  add_loans(reports, loads.origin, now);
+  return reports;
+}
+
+void Governor::handle_report(NodeId from, const Report& report, Instant now) {
+  const auto peer = peers_.find(from);
+  const bool sane = std::isfinite(report.demand() + report.steady_demand() + report.new_connections());
+  if (peer == peers_.end() || report.format() != kFormat || !sane) return;
+  peer->second.report = report;
+  peer->second.heard = now;
+  const Instant since{Duration(report.loan_since_ns())};
+  if (peer->second.origin == origin_ && since <= now) share_.borrow(from, report.loan(), since);
+}
+
+}  // namespace seawall::admission

@@ -1,0 +1,97 @@
+// All of one gateway's admission logic, free of sockets and clocks. Call tick() every kTickPeriod, and
+// serve_one() from next_wake(). Time only advances.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "admission/door.hpp"
+#include "admission/share.hpp"
+#include "admission/waiting_room.hpp"
+
+namespace seawall::admission {
+
+constexpr Duration kTickPeriod = 100ms;
+
+class Governor {
+ public:
+  struct Counters {
+    std::uint64_t granted = 0;
+    std::uint64_t refused = 0;
+    std::uint64_t waited = 0;
+  };
+
+  Governor(NodeId self, const config::MeshConfig& config, Instant now);
+  void reconfigure(const config::MeshConfig& config, Instant now);
+
+  /// Calls back once, now or from serve_one(). A granted permit ends with finish() or return_unused().
+  void request(const IpAddress& source, Standing standing, OnPermit on_permit, Instant now);
+  void finish(Instant now) { pool_.finish(now); }
+  void return_unused() { pool_.return_unused(); }
+  void set_connections(std::uint32_t count) { connections_ = count; }
+
+  /// Grants or refuses one waiting request. False if none is ready for either.
+  bool serve_one(Instant now);
+  [[nodiscard]] std::optional<Instant> next_wake(Instant now) const;
+
+  /// Returns a report for each other gateway, to be sent as a datagram.
+  std::vector<std::pair<NodeId, Report>> tick(Instant now);
+  void handle_report(NodeId from, const Report& report, Instant now);
+
+  [[nodiscard]] const Door& door() const { return door_; }
+  [[nodiscard]] const Share& share() const { return share_; }
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] double demand() const { return steady_demand_.value; }
+  [[nodiscard]] size_t waiting() const { return waiting_.count() + waiting_.suspect_count(); }
+
+ private:
+  struct Peer {
+    size_t origin = 0;
+    Report report;
+    std::optional<Instant> heard;
+
+    [[nodiscard]] bool is_live(Instant now) const { return heard && now - *heard < 1s && report.home() > 0; }
+  };
+
+  /// Spaces events evenly, and makes up for a timer that fires late.
+  struct Pace {
+    Instant next;
+
+    void step(double per_second, Instant now) {
+      next = std::max(next, now - 50ms) + from_seconds(1 / per_second);
+    }
+  };
+
+  void advance(Instant now);
+  void decide(const OnPermit& on_permit, bool granted);
+  [[nodiscard]] Duration patience(Instant now) const;
+  OnPermit pop_next(Instant now);
+
+  Report measure(Duration elapsed, Instant now);
+  [[nodiscard]] Surroundings survey(const Report& own, Instant now) const;
+  void add_loans(std::vector<std::pair<NodeId, Report>>& reports, const Load& origin, Instant now);
+
+  NodeId self_;
+  size_t origin_ = 0;
+  std::map<NodeId, Peer> peers_;
+
+  PermitPool pool_;
+  Share share_;
+  WaitingRoom waiting_;
+  Door door_;
+  Instant last_without_queue_;
+  Pace queue_pace_;
+  Pace suspect_pace_;
+
+  Instant last_tick_;
+  std::uint32_t arrivals_ = 0;
+  std::uint32_t suspect_arrivals_ = 0;
+  std::uint32_t connections_ = 0;
+  Average demand_{0.5};
+  Average steady_demand_{2};
+  Average suspect_demand_{2};
+  Average settled_connections_{60};
+  Counters counters_;
+};
+
+}  // namespace seawall::admission

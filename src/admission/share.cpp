@@ -1,0 +1,55 @@
+#include "admission/share.hpp"
+
+#include <algorithm>
+
+namespace seawall::admission {
+
+void Share::Loans::add(NodeId sibling, std::uint32_t permits, Instant until) {
+  if (permits == 0) return;
+  sum_ += permits - std::min(permits, with(sibling));
+  loans_.push_back({sibling, permits, until});
+  next_expiry_ = std::min(next_expiry_, until);
+}
+
+void Share::Loans::expire(Instant now) {
+  if (now < next_expiry_) return;
+  Loans remaining;
+  for (const Loan& loan : loans_) {
+    if (loan.until > now) remaining.add(loan.sibling, loan.permits, loan.until);
+  }
+  *this = std::move(remaining);
+}
+
+std::uint32_t Share::Loans::with(NodeId sibling) const {
+  std::uint32_t largest = 0;
+  for (const Loan& loan : loans_) {
+    if (loan.sibling == sibling) largest = std::max(largest, loan.permits);
+  }
+  return largest;
+}
+
+void Share::set_home(std::uint32_t home, Instant now) {
+  if (home == next_home_) return;
+  next_home_ = home;
+  home_ = std::min(home_, home);
+  starts_at_ = now + kStartDelay;
+}
+
+void Share::advance(Instant now) {
+  if (now >= starts_at_) home_ = next_home_;
+  lent_.expire(now);
+  borrowed_.expire(now);
+}
+
+std::uint32_t Share::lend(NodeId borrower, std::uint32_t wanted, std::uint32_t held, Instant now) {
+  const std::uint32_t idle = own() - std::min(own(), held);
+  const std::uint32_t permits = std::min(wanted, lent_.with(borrower) + idle);
+  lent_.add(borrower, permits, now + kLoanTerm + kCoolingTime);
+  return permits;
+}
+
+void Share::borrow(NodeId lender, std::uint32_t permits, Instant since) {
+  borrowed_.add(lender, permits, since + kLoanTerm);
+}
+
+}  // namespace seawall::admission

@@ -1,0 +1,61 @@
+// Requests that found no permit free, in the order in which they will be served.
+//
+// Within a lane that order is first come, first served. Taking turns by address would give a merchant, or a
+// hundred clients behind one address, no more than one idle client gets. Instead, whatever a source has
+// waiting beyond a twentieth of the share moves to a later lane.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "admission/standing.hpp"
+#include "base/address.hpp"
+#include "base/time.hpp"
+
+namespace seawall::admission {
+
+using OnPermit = std::function<void(bool granted)>;
+
+/// A passing burst is waited out. Under lasting overload, a long queue would only make every answer late.
+constexpr Duration kLongWait = 2s;
+constexpr Duration kShortWait = 300ms;
+
+class WaitingRoom {
+ public:
+  /// False if the request's lane is full; `on_permit` is then left alone.
+  bool enter(const IpAddress& source, Standing standing, OnPermit& on_permit, std::uint32_t share,
+             Instant now);
+
+  /// Each returns an empty function if there is no such request.
+  OnPermit pop_next();
+  OnPermit pop_suspect() { return pop(suspects); }
+  OnPermit pop_overdue(Duration patience, Instant now);
+
+  [[nodiscard]] std::optional<Instant> next_overdue(Duration patience) const;
+  [[nodiscard]] size_t suspect_count() const { return lanes_[suspects].size(); }
+  /// Without suspects.
+  [[nodiscard]] size_t count() const {
+    return lanes_[established].size() + lanes_[fresh].size() + lanes_[surplus].size();
+  }
+
+ private:
+  enum Lane : std::uint8_t { established, fresh, surplus, suspects };
+
+  struct Waiter {
+    IpAddress source;
+    Instant since;
+    OnPermit on_permit;
+  };
+
+  OnPermit pop(Lane lane);
+  [[nodiscard]] Instant deadline(Lane lane, Duration patience) const;
+
+  std::array<std::deque<Waiter>, 4> lanes_;
+  absl::flat_hash_map<IpAddress, std::uint32_t> in_front_lanes_;
+};
+
+}  // namespace seawall::admission

@@ -1,0 +1,1 @@
+seawall_tests(admission_tests admission)
