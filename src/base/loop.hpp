@@ -55,6 +55,20 @@ class ReadWatch {
   std::shared_ptr<State> state_;
 };
 
+/// A member that lets an object hand out callbacks which do nothing once it is gone.
+class Lifetime {
+ public:
+  template <class Callback>
+  auto guard(Callback callback) const {
+    return [alive = std::weak_ptr(token_), callback = std::move(callback)](auto&&... arguments) mutable {
+      if (!alive.expired()) callback(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+ private:
+  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+};
+
 /// Runs `work` on the loop, after what is already queued. Any thread may call it.
 void post(Loop& loop, std::function<void()> work);
 

@@ -25,6 +25,12 @@ class Context {
   http::Json call(const std::string& method, const std::string& path, const http::Query& query = {},
                   const http::Json& body = nullptr);
 
+  /// The same, for a body that is not JSON or an answer that is not.
+  http::Response call_raw(const http::Request& request);
+  /// Calls the daemon on this machine through its socket, which works without the controllers.
+  http::Json call_local(const std::string& method, const std::string& path, const http::Query& query = {},
+                        const http::Json& body = nullptr) const;
+
   /// Prints `value` under --json, and otherwise calls `for_people`.
   void print(const http::Json& value, const std::function<void()>& for_people) const;
 

@@ -90,10 +90,11 @@ struct User {
 
 struct Ports {
   std::uint16_t mesh = 7400;  ///< UDP, at gateways and controllers: tunnels and all control traffic.
-  std::uint16_t api = 7443;
-  std::uint16_t dashboard = 7480;  ///< On loopback, at every node: metrics, and at controllers the dashboard.
-  std::uint16_t etcd_client = 7479;
-  std::uint16_t etcd_peer = 7481;
+  std::uint16_t api = 7443;   ///< HTTPS, at controllers.
+  /// Read-only HTTP on loopback, for metrics and the dashboard. 0 is off.
+  std::uint16_t controller_http = 7480;
+  std::uint16_t gateway_http = 7481;
+  std::uint16_t site_http = 7482;
 };
 
 struct MeshConfig {

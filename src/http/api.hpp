@@ -14,6 +14,9 @@ using Query = std::map<std::string, std::string>;
 
 constexpr size_t kMaxBodyBytes = size_t{60} << 20;
 
+/// JSON as text, with bytes that are not UTF-8 replaced.
+std::string to_text(const Json& value, int indent = -1);
+
 struct Request {
   std::string method;
   std::string path;  ///< Decoded, without the query.

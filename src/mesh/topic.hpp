@@ -19,7 +19,7 @@ enum class Topic : std::uint8_t {
   plan = 17,      ///< What sites should announce.
   status = 18,    ///< Each node's account of itself.
   api = 19,       ///< API calls passed on to a node.
-  store = 20,     ///< The controllers' agreement to found the store.
+  store = 20,     ///< etcd's own traffic, and how each controller's member stands.
   clients = 21,   ///< Where live clients are, for the guard on rule changes.
 };
 

@@ -21,6 +21,11 @@ struct Directories {
   Path runtime = "/run/seawall";    ///< Sockets, and whatever must not outlive a reboot.
 };
 
+/// In the runtime directory.
+constexpr const char* kApiSocket = "api.sock";
+
+std::string_view version();
+
 class Node {
  public:
   /// Throws InputError if the config is bad, or its certificate is not that of a node in this role.
@@ -32,11 +37,18 @@ class Node {
   /// Served on runtime/api.sock, and through any controller below /v1/nodes/NAME.
   http::Router& api();
 
+  /// Sees each call that arrives over HTTP before the router does, and returns true to take it.
+  void intercept_api(std::function<bool(const http::Request&, const http::Respond&)> intercept);
+  /// Calls another node's API through the mesh. Only controllers are obeyed.
+  void call_api(config::NodeId node, const http::Request& request, http::Respond respond);
+
   [[nodiscard]] const Directories& directories() const;
   /// A reload replaces the content, so keep no pointers into it.
   [[nodiscard]] const config::MeshConfig& config() const;
   [[nodiscard]] const config::Member& self() const;
 
+  /// {"version", "uptime_s", and each section}
+  [[nodiscard]] http::Json status() const;
   /// Adds a small section to the status that goes to the controllers every second.
   void add_status(const std::string& section, std::function<http::Json()> describe);
   void add_metrics(std::function<void(Metrics&)> collect);

@@ -1,0 +1,17 @@
+#include "base/workers.hpp"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+namespace seawall {
+
+Workers::Workers(Loop& loop, size_t thread_count)
+    : loop_(loop), pool_(std::make_unique<asio::thread_pool>(thread_count)) {}
+
+Workers::~Workers() = default;
+
+void Workers::start(std::function<void()> task) {
+  asio::post(*pool_, std::move(task));
+}
+
+}  // namespace seawall

@@ -1,0 +1,3 @@
+seawall_library(cli controller CLI11::CLI11)
+add_executable(seawall main.cpp)
+target_link_libraries(seawall PRIVATE cli)

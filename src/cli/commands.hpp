@@ -1,0 +1,15 @@
+// Each group of commands lives in a file of its own, and adds itself to the program here.
+// A command fails by throwing: InputError exits with 2, and any other error with 1.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cli/context.hpp"
+
+namespace seawall::cli {
+
+void add_init_command(CLI::App& app, Context& context);
+void add_daemon_commands(CLI::App& app, Context& context);
+void add_status_command(CLI::App& app, Context& context);
+
+}  // namespace seawall::cli

@@ -1,0 +1,111 @@
+#include "cli/context.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <thread>
+
+#include "http/client.hpp"
+#include "identity/profile.hpp"
+
+namespace seawall::cli {
+namespace {
+
+constexpr Duration kCallTimeout = 120s;
+/// Long enough for an election.
+constexpr Duration kRetryPeriod = 10s;
+
+http::Request make_request(const std::string& method, const std::string& path, const http::Query& query,
+                           const http::Json& body) {
+  return {.method = method, .path = path, .query = query, .body = body.is_null() ? "" : http::to_text(body)};
+}
+
+std::string error_in(const http::Response& response) {
+  const http::Json body = http::Json::parse(response.body, nullptr, false);
+  return body.is_object() ? body.value("error", response.body) : response.body;
+}
+
+http::Response require_success(http::Response response) {
+  if (response.status / 100 == 2) return response;
+  if (response.status / 100 == 4) throw InputError("{}", error_in(response));
+  throw Error("{}", error_in(response));
+}
+
+}  // namespace
+
+struct Context::Connection {
+  std::vector<std::pair<std::string, http::Client>> controllers;  // the last to answer comes first
+};
+
+Context::Context() = default;
+Context::~Context() = default;
+
+http::Response Context::call_raw(const http::Request& request) {
+  if (request.body.size() > http::kMaxBodyBytes) {
+    throw InputError("a call may carry at most {} MiB", http::kMaxBodyBytes >> 20);
+  }
+  if (!connection_) {
+    const auto profile = identity::Profile::load(directories.config);
+    if (profile.self.role < config::Role::reader) {
+      throw InputError("{} is a node's profile; point --config at a user's, such as admin",
+                       directories.config.string());
+    }
+    connection_ = std::make_unique<Connection>();
+    for (const config::Controller& controller : profile.mesh.controllers) {
+      const Endpoint endpoint{controller.address, profile.mesh.ports.api};
+      connection_->controllers.emplace_back(fmt::format("{} ({})", controller.name, endpoint.to_string()),
+                                            http::Client(endpoint, profile.folder));
+    }
+  }
+  auto& controllers = connection_->controllers;
+  for (const Instant deadline = Clock::now() + kRetryPeriod;; std::this_thread::sleep_for(200ms)) {
+    std::string failures;
+    bool any_is_up = false;
+    for (auto& controller : controllers) {
+      http::Response response = controller.second.send(request, kCallTimeout);
+      if (response.status != 0 && response.status != 503) {
+        std::swap(controller, controllers.front());
+        return require_success(std::move(response));
+      }
+      any_is_up |= response.status != 0;
+      failures += fmt::format("\n  {}: {}", controller.first, error_in(response));
+    }
+    if (!any_is_up || Clock::now() > deadline) throw Error("no controller could answer{}", failures);
+  }
+}
+
+http::Json Context::call(const std::string& method, const std::string& path, const http::Query& query,
+                         const http::Json& body) {
+  return http::Json::parse(call_raw(make_request(method, path, query, body)).body);
+}
+
+http::Json Context::call_local(const std::string& method, const std::string& path, const http::Query& query,
+                               const http::Json& body) const {
+  const Path socket = directories.runtime / node::kApiSocket;
+  http::Response response = http::Client(socket).send(make_request(method, path, query, body), kCallTimeout);
+  if (response.status == 0) throw Error("no daemon answers at {}; see --runtime", socket.string());
+  return http::Json::parse(require_success(std::move(response)).body);
+}
+
+void Context::print(const http::Json& value, const std::function<void()>& for_people) const {
+  json ? fmt::print("{}\n", http::to_text(value, 2)) : for_people();
+}
+
+void print_table(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column)
+      widths[column] = std::max(widths[column], row[column].size());
+  }
+  for (const auto& row : rows) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column)
+      line += fmt::format("{:{}}  ", row[column], widths[column]);
+    // What other users wrote must not drive this terminal.
+    std::ranges::replace_if(line, absl::ascii_iscntrl, ' ');
+    absl::StripTrailingAsciiWhitespace(&line);
+    fmt::print("{}\n", line);
+  }
+}
+
+}  // namespace seawall::cli

@@ -1,0 +1,16 @@
+#include "cli/commands.hpp"
+#include "controller/controller.hpp"
+
+namespace seawall::cli {
+
+void add_daemon_commands(CLI::App& app, Context& context) {
+  CLI::App* controller = app.add_subcommand("controller", "Run a controller");
+  const CLI::Option* force =
+      controller->add_flag("--force-store")
+          ->description("Take this controller's disk as the whole store, when the others are lost for good");
+  controller->callback([&context, force] {
+    controller::run(context.directories, *force ? store::Force::yes : store::Force::no);
+  });
+}
+
+}  // namespace seawall::cli

@@ -1,0 +1,36 @@
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "identity/provision.hpp"
+
+namespace seawall::cli {
+
+void add_init_command(CLI::App& app, Context& context) {
+  struct Options {
+    Path description;
+    Path out;
+    std::vector<std::string> renew;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App* init =
+      app.add_subcommand("init", "Turn a description of the mesh into a profile for each node and user");
+  init->add_option("file", options->description, "The mesh, in TOML")->required();
+  init->add_option("--out", options->out, "Where the profiles go; use the same folder every time")
+      ->type_name("DIR")
+      ->required();
+  init->add_option("--renew", options->renew, "Replace this holder's certificate, and revoke the old one")
+      ->type_name("NAME");
+  init->callback([&context, options] {
+    const auto result = identity::provision(options->description, options->out,
+                                            {options->renew.begin(), options->renew.end()});
+    context.print(
+        {{"profiles", result.profile_count}, {"issued", result.issued}, {"revoked", result.revoked}}, [&] {
+          fmt::print("Wrote {} profiles to {}.\n", result.profile_count, options->out.string());
+          if (!result.issued.empty()) fmt::print("New certificates: {}\n", fmt::join(result.issued, ", "));
+          if (!result.revoked.empty()) fmt::print("Revoked: {}\n", fmt::join(result.revoked, ", "));
+          fmt::print("Copy each node's profile to its /etc/seawall, then start or reload the node.\n");
+        });
+  });
+}
+
+}  // namespace seawall::cli

@@ -1,0 +1,225 @@
+// Reads mesh.toml, and refuses a mesh that could not work.
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "base/error.hpp"
+#include "config/mesh_config.hpp"
+#include "config/toml_table.hpp"
+
+namespace seawall::config {
+namespace {
+
+constexpr size_t kMaxNameLength = 40;
+constexpr size_t kMaxSites = 1000;
+constexpr size_t kMaxControllers = 7;
+constexpr std::int64_t kMaxAsn = 0xffff'fffe;
+
+/// Names end up in file names, certificates, URLs and BIRD's config, so they are kept plain.
+std::string read_name(const TomlValue& value, std::string_view punctuation = "-_") {
+  std::string name = value.text();
+  const auto allowed = [&](char c) {
+    return absl::ascii_isalnum(c) || punctuation.find(c) != punctuation.npos;
+  };
+  if (name.empty() || name.size() > kMaxNameLength || !absl::ascii_isalnum(name.front()) ||
+      !std::ranges::all_of(name, allowed)) {
+    value.fail(fmt::format("must be 1 to {} letters, digits or \"{}\", starting with a letter or digit",
+                           kMaxNameLength, punctuation));
+  }
+  return name;
+}
+
+Location read_location(TomlTable& table) {
+  const auto value = table.find("location");
+  if (!value) return {};
+  const auto degrees = value->list();
+  if (degrees.size() != 2) value->fail("must be [latitude, longitude]");
+  return {degrees[0].number(-90, 90), degrees[1].number(-180, 180)};
+}
+
+/// Reads each [[key]] table, of which there must be at least one.
+template <class Read>
+auto read_tables(TomlTable& parent, std::string_view key, Read read) {
+  std::vector<std::invoke_result_t<Read, TomlTable&>> items;
+  for (const TomlValue& value : parent.require(key).list()) {
+    TomlTable table(value);
+    items.push_back(read(table));
+    table.finish();
+    if (std::ranges::count(items, items.back().name, &decltype(items)::value_type::name) > 1) {
+      table.require("name").fail(fmt::format("\"{}\" is used twice", items.back().name));
+    }
+  }
+  if (items.empty()) parent.require(key).fail("needs at least one entry");
+  return items;
+}
+
+class MeshParser {
+ public:
+  explicit MeshParser(Path folder) : folder_(std::move(folder)) {}
+
+  MeshConfig parse(TomlTable& root) {
+    mesh_.name = read_name(root.require("name"));
+    mesh_.asn = root.require("asn").integer(1, kMaxAsn);
+    for (const TomlValue& value : root.require("prefixes").list())
+      mesh_.prefixes.push_back(read_prefix(value));
+    mesh_.services = read_tables(root, "service", std::bind_front(&MeshParser::read_service, this));
+    mesh_.sites = read_tables(root, "site", std::bind_front(&MeshParser::read_site, this));
+    mesh_.origins = read_tables(root, "origin", std::bind_front(&MeshParser::read_origin, this));
+    mesh_.controllers = read_tables(root, "controller", [this](TomlTable& table) {
+      Controller controller{read_member(table, Role::controller)};
+      controller.location = read_location(table);
+      return controller;
+    });
+    if (mesh_.sites.size() > kMaxSites) root.require("site").fail(fmt::format("is limited to {}", kMaxSites));
+    if (mesh_.controllers.size() > kMaxControllers) {
+      root.require("controller").fail(fmt::format("is limited to {}", kMaxControllers));
+    }
+    read_users(root);
+    if (const auto ports = root.find("ports")) read_ports(TomlTable(*ports));
+    read_settings(root);
+    root.finish();
+    return std::move(mesh_);
+  }
+
+ private:
+  /// The sections that tune one component each.
+  void read_settings(TomlTable& /*root*/) {}
+
+  static Prefix read_prefix(const TomlValue& value) {
+    const Prefix prefix = value.prefix();
+    if (!prefix.address().is_v4()) value.fail("must be IPv4; IPv6 services are not supported yet");
+    if (prefix.length() < 8) value.fail("must be /8 or longer");
+    return prefix;
+  }
+
+  [[nodiscard]] bool is_announced(const IpAddress& address) const {
+    return std::ranges::any_of(mesh_.prefixes,
+                               [&](const Prefix& prefix) { return prefix.contains(address); });
+  }
+
+  Service read_service(TomlTable& table) {
+    Service service{.name = read_name(table.require("name"))};
+    const TomlValue address = table.require("address");
+    service.endpoint = {address.address(), 443};
+    table.read("port", service.endpoint.port, 1, 65535);
+    if (!is_announced(service.endpoint.address)) address.fail("must lie within one of the prefixes");
+    if (!service_endpoints_.insert(service.endpoint).second)
+      address.fail("and port belong to another service");
+
+    const auto client_ca = table.find("client_ca");
+    const bool has_key = table.find("key").has_value();
+    if (table.find("certificate") || has_key || client_ca) {
+      service.tls = {folder_ / table.require("certificate").text(), folder_ / table.require("key").text()};
+      if (client_ca) service.tls->client_ca = folder_ / client_ca->text();
+    }
+    return service;
+  }
+
+  /// Nodes and users share one space of names, because each gets a folder and a certificate.
+  std::string claim_name(const TomlValue& value) {
+    std::string name = read_name(value);
+    const auto [holder, fresh] = names_.emplace(node_id(name), name);
+    if (!fresh) value.fail(fmt::format("\"{}\" clashes with \"{}\"; choose another", name, holder->second));
+    return name;
+  }
+
+  Member read_member(TomlTable& table, Role role) {
+    Member member{.name = claim_name(table.require("name")), .role = role};
+    member.id = node_id(member.name);
+    const TomlValue address = table.require("address");
+    member.address = address.address();
+    if (is_announced(member.address)) address.fail("must be a backhaul address, outside the prefixes");
+    if (role != Role::site && !listeners_.insert(member.address).second) {
+      address.fail("belongs to another gateway or controller; each needs its own");
+    }
+    if (!backhaul_is_v4_) backhaul_is_v4_ = member.address.is_v4();
+    if (backhaul_is_v4_ != member.address.is_v4())
+      address.fail("must be of the same family as the other nodes'");
+    return member;
+  }
+
+  Site read_site(TomlTable& table) {
+    Site site{read_member(table, Role::site)};
+    site.location = read_location(table);
+    site.capacity_gbps = table.require("capacity_gbps").number(1e-9, 1e6);
+    site.capacity_mpps = site.capacity_gbps * 1000 / (84 * 8);  // line rate in the smallest frames
+    table.read("capacity_mpps", site.capacity_mpps, 1e-9, 1e6);
+    site.neighbours =
+        read_tables(table, "neighbour", [&](TomlTable& entry) { return read_neighbour(entry, site); });
+    return site;
+  }
+
+  static Neighbour read_neighbour(TomlTable& table, const Site& site) {
+    Neighbour neighbour{.name = read_name(table.require("name"))};
+    neighbour.asn = table.require("asn").integer(1, kMaxAsn);
+    neighbour.address = table.require("address").address();
+    neighbour.local_address = table.require("local_address").address();
+    neighbour.interface = read_name(table.require("interface"), "-_.");
+    if (const auto relation = table.find("relation")) {
+      neighbour.relation = static_cast<Relation>(relation->one_of({"transit", "peer"}));
+    }
+    neighbour.capacity_gbps = site.capacity_gbps;
+    table.read("capacity_gbps", neighbour.capacity_gbps, 1e-9, 1e6);
+    neighbour.bgp = read_bgp_settings(table);
+    return neighbour;
+  }
+
+  Origin read_origin(TomlTable& table) {
+    Origin origin{.name = read_name(table.require("name")), .location = read_location(table)};
+    origin.cap_rps = table.require("cap_rps").integer(1, 100'000'000);
+    TomlTable applications(table.require("applications"));
+    for (const Service& service : mesh_.services) {
+      const TomlValue pool = applications.require(service.name);
+      for (const TomlValue& server : pool.list())
+        origin.applications[service.name].push_back(server.endpoint());
+      if (pool.list().empty()) pool.fail("needs at least one address and port");
+    }
+    applications.finish();
+    origin.gateways = read_tables(table, "gateway", [&](TomlTable& entry) {
+      Gateway gateway{read_member(entry, Role::gateway), origin.name};
+      gateway.location = origin.location;
+      return gateway;
+    });
+    return origin;
+  }
+
+  void read_users(TomlTable& root) {
+    if (!root.find("user")) {
+      if (names_.contains(node_id("admin"))) root.fail("has a node called admin, the default user's name");
+      mesh_.users = {{"admin", Role::writer}};
+      return;
+    }
+    mesh_.users = read_tables(root, "user", [this](TomlTable& table) {
+      return User{claim_name(table.require("name")),
+                  table.require("role").one_of({"reader", "writer"}) == 0 ? Role::reader : Role::writer};
+    });
+  }
+
+  void read_ports(TomlTable table) {
+    table.read("mesh", mesh_.ports.mesh, 1, 65535);
+    table.read("api", mesh_.ports.api, 1, 65535);
+    table.read("site_http", mesh_.ports.site_http, 0, 65535);
+    table.read("gateway_http", mesh_.ports.gateway_http, 0, 65535);
+    table.read("controller_http", mesh_.ports.controller_http, 0, 65535);
+    table.finish();
+  }
+
+  Path folder_;
+  MeshConfig mesh_;
+  std::map<NodeId, std::string> names_;
+  std::set<IpAddress> listeners_;
+  std::set<Endpoint> service_endpoints_;
+  std::optional<bool> backhaul_is_v4_;
+};
+
+}  // namespace
+
+MeshConfig parse_mesh_config(std::string_view text, const std::string& origin) {
+  const toml::table document = parse_toml(text, origin);
+  TomlTable root(document);
+  return MeshParser(Path(origin).parent_path()).parse(root);
+}
+
+}  // namespace seawall::config

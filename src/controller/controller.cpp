@@ -1,0 +1,18 @@
+#include "controller/controller.hpp"
+
+#include "controller/call_routing.hpp"
+#include "controller/status_board.hpp"
+#include "store/etcd_store.hpp"
+
+namespace seawall::controller {
+
+void run(const node::Directories& directories, store::Force force) {
+  node::Node node(config::Role::controller, directories);
+  store::EtcdStore store(node, force);
+  const StatusBoard status_board(node, store);
+  route_calls(node, store);
+  node.notify_ready();
+  node.run();
+}
+
+}  // namespace seawall::controller

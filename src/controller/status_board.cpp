@@ -1,0 +1,68 @@
+#include "controller/status_board.hpp"
+
+namespace seawall::controller {
+namespace {
+
+using http::Json;
+
+constexpr size_t kMaxReportBytes = 64 << 10;
+constexpr int kMaxReportDepth = 8;
+
+}  // namespace
+
+StatusBoard::StatusBoard(node::Node& node, const store::Store& store) : node_(node), store_(store) {
+  node.mesh().on_receive(mesh::Topic::status, std::bind_front(&StatusBoard::receive, this));
+  node.api().add_json("GET", "/v1/status", [this](const http::Request&) { return describe_mesh(); });
+  node.add_metrics([this](node::Metrics& metrics) {
+    for (const config::Member* member : node_.config().members()) {
+      metrics.gauge("node_up", "Whether this controller hears the node.", is_up(member->id) ? 1 : 0,
+                    {{"peer", member->name}, {"role", std::string(to_string(member->role))}});
+    }
+  });
+}
+
+void StatusBoard::receive(const mesh::Peer& from, ByteView payload) {
+  if (payload.size() > kMaxReportBytes) return;
+  const auto is_shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= kMaxReportDepth; };
+  Json status = Json::parse(as_text(payload), is_shallow, false);
+  if (status.is_object()) reports_[from.id] = {std::move(status), Clock::now()};
+}
+
+bool StatusBoard::is_up(config::NodeId id) const {
+  const mesh::Peer* peer = node_.mesh().find_peer(id);
+  return id == node_.self().id || (peer != nullptr && peer->reachable);
+}
+
+Json StatusBoard::describe(const config::Member& member) const {
+  Json node = Json::object();
+  if (member.id == node_.self().id) {
+    node = node_.status();
+  } else if (const auto report = reports_.find(member.id); report != reports_.end()) {
+    node = report->second.status;
+    node["report_age_s"] = to_seconds(Clock::now() - report->second.at);
+  }
+  node["name"] = member.name;
+  node["up"] = is_up(member.id);
+  node["location"] = {member.location.latitude, member.location.longitude};
+  return node;
+}
+
+Json StatusBoard::describe_mesh() const {
+  const config::MeshConfig& config = node_.config();
+  const config::Member* leader = store_.leader() ? config.find_member(*store_.leader()) : nullptr;
+  Json mesh{{"name", config.name}, {"leader", leader == nullptr ? Json() : Json(leader->name)}};
+  for (const config::Site& site : config.sites) {
+    Json& entry = mesh["sites"].emplace_back(describe(site));
+    entry["capacity_gbps"] = site.capacity_gbps;
+    entry["capacity_mpps"] = site.capacity_mpps;
+  }
+  for (const config::Origin& origin : config.origins) {
+    Json& entry = mesh["origins"].emplace_back(Json{{"name", origin.name}, {"cap_rps", origin.cap_rps}});
+    for (const config::Gateway& gateway : origin.gateways) entry["gateways"].push_back(describe(gateway));
+  }
+  for (const config::Controller& controller : config.controllers)
+    mesh["controllers"].push_back(describe(controller));
+  return mesh;
+}
+
+}  // namespace seawall::controller

@@ -1,0 +1,2 @@
+find_package(CURL REQUIRED)
+seawall_library(http identity CURL::libcurl)

@@ -1,0 +1,77 @@
+#include "http/client.hpp"
+
+#include <curl/curl.h>
+
+#include "identity/profile.hpp"
+
+namespace seawall::http {
+namespace {
+
+constexpr long kConnectTimeoutMs = 3000;
+
+size_t append_to_string(const char* data, size_t /*one*/, size_t size, void* body) {
+  static_cast<std::string*>(body)->append(data, size);
+  return size;
+}
+
+std::string url_for(const std::string& base, const Request& request) {
+  const identity::Owned<CURLU, curl_url_cleanup> url(curl_url());
+  curl_url_set(url.get(), CURLUPART_URL, base.c_str(), 0);
+  curl_url_set(url.get(), CURLUPART_PATH, request.path.c_str(), CURLU_URLENCODE);
+  for (const auto& [name, value] : request.query) {
+    curl_url_set(url.get(), CURLUPART_QUERY, fmt::format("{}={}", name, value).c_str(),
+                 CURLU_APPENDQUERY | CURLU_URLENCODE);
+  }
+  char* text = nullptr;
+  if (curl_url_get(url.get(), CURLUPART_URL, &text, 0) != CURLUE_OK)
+    throw Error("cannot build a URL for {}", base);
+  return identity::Owned<char, curl_free>(text).get();
+}
+
+}  // namespace
+
+Client::Client(std::string base_url)
+    : base_url_(std::move(base_url)), curl_(curl_easy_init(), curl_easy_cleanup) {
+  curl_easy_setopt(curl_.get(), CURLOPT_PROXY, "");
+  curl_easy_setopt(curl_.get(), CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(curl_.get(), CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
+  curl_easy_setopt(curl_.get(), CURLOPT_WRITEFUNCTION, append_to_string);
+}
+
+Client::Client(const Path& socket) : Client(std::string("http://localhost")) {
+  curl_easy_setopt(curl_.get(), CURLOPT_UNIX_SOCKET_PATH, socket.c_str());
+}
+
+Client::Client(const Endpoint& controller, const Path& profile_folder)
+    : Client(std::string("https://" + controller.to_string())) {
+  const std::string own = profile_folder / identity::files::kOwnStem;
+  curl_easy_setopt(curl_.get(), CURLOPT_CAINFO, (profile_folder / identity::files::kAuthority).c_str());
+  curl_easy_setopt(curl_.get(), CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(curl_.get(), CURLOPT_SSLCERT, (own + ".pem").c_str());
+  curl_easy_setopt(curl_.get(), CURLOPT_SSLKEY, (own + ".key").c_str());
+}
+
+Response Client::send(const Request& request, Duration timeout) {
+  CURL* curl = curl_.get();
+  Response response;
+  const identity::Owned<curl_slist, curl_slist_free_all> headers(curl_slist_append(nullptr, "Expect:"));
+  curl_easy_setopt(curl, CURLOPT_URL, url_for(base_url_, request).c_str());
+  curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+  curl_easy_setopt(curl, CURLOPT_POSTFIELDS, request.body.data());
+  curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout / 1ms));
+  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &response.body);
+  if (const CURLcode code = curl_easy_perform(curl); code != CURLE_OK) {
+    return {.status = 0, .content_type = "text/plain", .body = curl_easy_strerror(code)};
+  }
+  long status = 0;
+  const char* content_type = nullptr;
+  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
+  curl_easy_getinfo(curl, CURLINFO_CONTENT_TYPE, &content_type);
+  response.status = static_cast<int>(status);
+  if (content_type != nullptr) response.content_type = content_type;
+  return response;
+}
+
+}  // namespace seawall::http

@@ -1,0 +1,209 @@
+#include "http/server.hpp"
+
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <curl/curl.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+
+#include "base/asio_address.hpp"
+
+namespace seawall::http {
+namespace {
+
+namespace beast = boost::beast;
+using asio::awaitable;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using Parser = beast::http::request_parser<beast::http::string_body>;
+using Head = beast::http::request_header<>;
+
+constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kTransferTimeout = 120s;
+constexpr long kMaxConnections = 512;
+
+/// Fills in who the caller is, or says why it is refused.
+using Admit = std::function<std::optional<Response>(const Head&, Request&)>;
+
+std::string percent_decode(std::string_view text) {
+  if (text.empty()) return {};
+  int size = 0;
+  const std::unique_ptr<char, void (*)(void*)> decoded(
+      curl_easy_unescape(nullptr, text.data(), static_cast<int>(text.size()), &size), curl_free);
+  return {decoded.get(), static_cast<size_t>(size)};
+}
+
+Request read_target(const Head& head) {
+  using Pair = std::pair<std::string, std::string>;
+  const Pair target = absl::StrSplit(std::string(head.target()), absl::MaxSplits('?', 1));
+  Request request{.method = std::string(head.method_string()), .path = percent_decode(target.first)};
+  for (const auto field : absl::StrSplit(target.second, '&', absl::SkipEmpty())) {
+    const Pair parts = absl::StrSplit(absl::StrReplaceAll(field, {{"+", " "}}), absl::MaxSplits('=', 1));
+    request.query[percent_decode(parts.first)] = percent_decode(parts.second);
+  }
+  return request;
+}
+
+awaitable<Response> call(const Handler& handler, const Request& request) {
+  struct Pending {
+    asio::steady_timer done;
+    std::optional<Response> response;
+  };
+  const auto pending = std::make_shared<Pending>(Pending{{co_await asio::this_coro::executor, 10min}});
+  handler(request, [pending](Response response) {
+    pending->response = std::move(response);
+    pending->done.cancel();
+  });
+  if (!pending->response) co_await pending->done.async_wait(asio::as_tuple(use_awaitable));
+  co_return std::move(pending->response).value_or(Response::error(504, "no answer came in 10 minutes"));
+}
+
+template <class Stream>
+awaitable<void> write(Stream& stream, Response response, bool keep_alive) {
+  beast::http::response<beast::http::string_body> message(static_cast<beast::http::status>(response.status),
+                                                          11, std::move(response.body));
+  message.set(beast::http::field::content_type, response.content_type);
+  message.set(beast::http::field::cache_control, "no-store");
+  message.set("X-Content-Type-Options", "nosniff");
+  message.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+  message.keep_alive(keep_alive);
+  message.prepare_payload();
+  beast::get_lowest_layer(stream).expires_after(kTransferTimeout);
+  co_await beast::http::async_write(stream, message, use_awaitable);
+}
+
+template <class Stream>
+awaitable<void> serve(Stream& stream, const Handler& handler, Admit admit) {
+  beast::flat_buffer buffer;
+  buffer.reserve(1 << 16);
+  for (bool keep_alive = true; keep_alive;) {
+    Parser parser;
+    parser.body_limit(kMaxBodyBytes);
+    beast::get_lowest_layer(stream).expires_after(kTransferTimeout);
+    const auto [error, size] =
+        co_await beast::http::async_read_header(stream, buffer, parser, asio::as_tuple(use_awaitable));
+    if (error == beast::http::error::body_limit) {
+      const auto refusal =
+          Response::error(413, fmt::format("a body is limited to {} MiB", kMaxBodyBytes >> 20));
+      co_return co_await write(stream, refusal, false);
+    }
+    if (error) co_return;
+
+    Request request = read_target(parser.get());
+    if (auto refusal = admit(parser.get(), request)) co_return co_await write(stream, *refusal, false);
+    if (beast::iequals(parser.get()[beast::http::field::expect], "100-continue")) {
+      constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+      co_await asio::async_write(stream, asio::buffer(kContinue), use_awaitable);
+    }
+    co_await beast::http::async_read(stream, buffer, parser, use_awaitable);
+    request.body = std::move(parser.get().body());
+    keep_alive = parser.keep_alive();
+    co_await write(stream, co_await call(handler, request), keep_alive);
+  }
+}
+
+template <class Acceptor, class Session>
+awaitable<void> accept_forever(Acceptor acceptor, Session session) {
+  const auto connections = std::make_shared<bool>();  // each open connection holds a copy
+  for (;;) {
+    auto [error, socket] = co_await acceptor.async_accept(asio::as_tuple(use_awaitable));
+    if (error) {
+      co_await asio::steady_timer(acceptor.get_executor(), 100ms).async_wait(use_awaitable);
+    } else if (connections.use_count() <= kMaxConnections) {
+      // A connection that fails has simply ended.
+      asio::co_spawn(acceptor.get_executor(), session(std::move(socket)),
+                     [connections](const std::exception_ptr&) {});
+    }
+  }
+}
+
+tcp::acceptor listen(Loop& loop, const Endpoint& endpoint, bool shared_with_successor) {
+  const auto address = to_asio<tcp::endpoint>(endpoint);
+  tcp::acceptor acceptor(loop, address.protocol());
+  acceptor.set_option(tcp::acceptor::reuse_address(true));
+  acceptor.set_option(tcp::no_delay(true));
+  const int share = shared_with_successor ? 1 : 0;
+  ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &share, sizeof share);
+  check_errno(::bind(acceptor.native_handle(), address.data(), address.size()),
+              "listen on " + endpoint.to_string());
+  acceptor.listen();
+  return acceptor;
+}
+
+std::optional<Response> admit_local_writer(const Head& /*head*/, Request& request) {
+  request.user = "local";
+  request.may_write = true;
+  return std::nullopt;
+}
+
+/// A web page elsewhere can point a name of its own at 127.0.0.1, so only loopback's names are served.
+std::optional<Response> admit_local_reader(const Head& head, Request& request) {
+  const std::string_view host = head[beast::http::field::host];
+  const std::string_view name = host.substr(0, host.rfind(':'));
+  if (name != "localhost" && name != "127.0.0.1") return Response::error(403, "call this port as localhost");
+  request.user = "an anonymous caller";
+  if (request.method != "GET") return Response::error(403, "this port is read-only");
+  return std::nullopt;
+}
+
+std::optional<Response> admit_user(const identity::Profile& profile, SSL* tls, const Head& head,
+                                   Request& request) {
+  const auto user = identity::identity_of(SSL_get0_peer_certificate(tls));
+  if (!user || user->role < config::Role::reader || !profile.admits(*user)) {
+    return Response::error(403, "this certificate is revoked, or is not a user's");
+  }
+  request.user = user->name;
+  // A browser shows its certificate on behalf of any page, and marks such a call with Origin.
+  request.may_write = user->role == config::Role::writer && head.count(beast::http::field::origin) == 0;
+  return std::nullopt;
+}
+
+template <class Protocol>
+awaitable<void> serve_plain(typename Protocol::socket socket, const Handler& handler, Admit admit) {
+  beast::basic_stream<Protocol> stream(std::move(socket));
+  co_await serve(stream, handler, std::move(admit));
+}
+
+awaitable<void> serve_tls(tcp::socket socket, const Handler& handler, const identity::Profile& profile) {
+  SSL_CTX_up_ref(profile.tls.get());
+  asio::ssl::context context(profile.tls.get());
+  asio::ssl::stream<beast::tcp_stream> stream(std::move(socket), context);
+  stream.next_layer().expires_after(kHandshakeTimeout);
+  co_await stream.async_handshake(asio::ssl::stream_base::server, use_awaitable);
+  co_await serve(stream, handler, std::bind_front(admit_user, std::cref(profile), stream.native_handle()));
+}
+
+}  // namespace
+
+void Server::listen_on_socket(const Path& path) {
+  using Local = asio::local::stream_protocol;
+  std::filesystem::remove(path);
+  Local::acceptor acceptor(loop_, Local::endpoint(path.string()));
+  permissions(path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+  const auto session = [this](Local::socket socket) {
+    return serve_plain<Local>(std::move(socket), handler_, admit_local_writer);
+  };
+  asio::co_spawn(loop_, accept_forever(std::move(acceptor), session), asio::detached);
+}
+
+void Server::listen_on_loopback(std::uint16_t port) {
+  const auto session = [this](tcp::socket socket) {
+    return serve_plain<tcp>(std::move(socket), handler_, admit_local_reader);
+  };
+  asio::co_spawn(loop_,
+                 accept_forever(listen(loop_, {IpAddress::from_v4(INADDR_LOOPBACK), port}, true), session),
+                 asio::detached);
+}
+
+void Server::listen_with_tls(const Endpoint& endpoint, const identity::Profile& profile) {
+  const auto session = [this, &profile](tcp::socket socket) {
+    return serve_tls(std::move(socket), handler_, profile);
+  };
+  asio::co_spawn(loop_, accept_forever(listen(loop_, endpoint, false), session), asio::detached);
+}
+
+}  // namespace seawall::http

@@ -1,0 +1,40 @@
+// The folder that `seawall init` writes for each node and user: the mesh's description, and who its holder
+// is.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "identity/certificate.hpp"
+
+namespace seawall::identity {
+
+/// The files of a profile. A stem stands for STEM.pem and STEM.key.
+namespace files {
+constexpr const char* kMesh = "mesh.toml";
+constexpr const char* kAuthority = "ca.pem";
+constexpr const char* kOwnStem = "node";
+constexpr const char* kRevoked = "revoked.txt";
+/// Nodes only. It marks handshakes as coming from inside the mesh, so that strangers get no answer.
+constexpr const char* kKnockKey = "knock.key";
+/// Gateways only. It hides the retry ledger's keys and answers.
+constexpr const char* kLedgerKey = "ledger.key";
+}  // namespace files
+
+struct Profile {
+  Path folder;
+  config::MeshConfig mesh;
+  Identity self;
+  std::set<std::string> revoked_serials;
+  std::string knock_key;
+  /// For both ends of TLS 1.3. It shows our certificate and demands one from the mesh's authority.
+  std::shared_ptr<SSL_CTX> tls;
+
+  /// Throws InputError if a file is missing or bad, or if the mesh does not admit the holder.
+  static Profile load(const Path& folder);
+
+  /// Whether the mesh lists this name in this role, and the certificate is not revoked.
+  [[nodiscard]] bool admits(const Identity& identity) const;
+};
+
+}  // namespace seawall::identity

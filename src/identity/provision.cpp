@@ -1,0 +1,122 @@
+#include "identity/provision.hpp"
+
+#include <absl/strings/escaping.h>
+
+#include "identity/profile.hpp"
+
+namespace seawall::identity {
+namespace {
+
+namespace fs = std::filesystem;
+using config::Role;
+
+void make_private_folder(const Path& folder) {
+  if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
+}
+
+/// The secrets that stay with the operator, and a record of every certificate in force.
+class Authority {
+ public:
+  Authority(const Path& out, const std::string& mesh) : folder_(out / ".authority") {
+    make_private_folder(folder_);
+    fs::create_directories(folder_ / "issued");
+    if (!exists(folder_ / files::kAuthority)) make_authority({mesh, "authority", mesh}).write(folder_ / "ca");
+    pair_ = KeyPair::read(folder_ / "ca");
+    for (const char* file : {files::kKnockKey, files::kLedgerKey}) {
+      if (exists(folder_ / file)) continue;
+      std::array<std::uint8_t, 32> key{};
+      fill_secret(key);
+      write_file(folder_ / file, absl::BytesToHexString(std::string(as_text(key))), 0600);
+    }
+    if (!exists(folder_ / files::kRevoked)) write_file(folder_ / files::kRevoked, "");
+  }
+
+  [[nodiscard]] std::vector<std::string> holders() const {
+    std::vector<std::string> names;
+    for (const auto& entry : fs::directory_iterator(folder_ / "issued")) names.push_back(entry.path().stem());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  [[nodiscard]] bool holds_current(const Subject& subject) const {
+    return exists(record(subject.name)) &&
+           is_current(read_certificate(record(subject.name)).get(), pair_, subject);
+  }
+
+  /// Returns whether there was a certificate to revoke.
+  bool revoke(const std::string& name) {
+    if (!exists(record(name))) return false;
+    const Path list = folder_ / files::kRevoked;
+    write_file(list,
+               read_file(list) + identity_of(read_certificate(record(name)).get()).value().serial + "\n");
+    return fs::remove(record(name));
+  }
+
+  void issue_into(const Path& profile, const Subject& subject) {
+    issue(pair_, subject).write(profile / files::kOwnStem);
+    write_file(record(subject.name), read_file(profile / (std::string(files::kOwnStem) + ".pem")));
+  }
+
+  void share(const char* file, const Path& profile, mode_t mode = 0644) const {
+    write_file(profile / file, read_file(folder_ / file), mode);
+  }
+
+ private:
+  [[nodiscard]] Path record(const std::string& name) const { return folder_ / "issued" / (name + ".pem"); }
+
+  Path folder_;
+  KeyPair pair_;
+};
+
+struct Holder {
+  Subject subject;
+  Role role;
+};
+
+std::map<std::string, Holder> holders_of(const config::MeshConfig& mesh) {
+  std::map<std::string, Holder> holders;
+  const auto add = [&](const auto& holder) {
+    holders[holder.name] = {{mesh.name, std::string(to_string(holder.role)), holder.name}, holder.role};
+  };
+  for (const config::Member* member : mesh.members()) add(*member);
+  for (const config::User& user : mesh.users) add(user);
+  for (const auto& controller : mesh.controllers)
+    holders[controller.name].subject.address = controller.address;
+  return holders;
+}
+
+}  // namespace
+
+Provisioned provision(const Path& description, const Path& out, const std::set<std::string>& renew) {
+  const std::string text = read_file(description);
+  const config::MeshConfig mesh = config::parse_mesh_config(text, description);
+  const auto holders = holders_of(mesh);
+  for (const std::string& name : renew) {
+    if (!holders.contains(name))
+      throw InputError("{} has no node or user called {}", description.string(), name);
+  }
+
+  Authority authority(out, mesh.name);
+  Provisioned result{.profile_count = holders.size()};
+  for (const std::string& name : authority.holders()) {
+    if (!holders.contains(name) && authority.revoke(name)) result.revoked.push_back(name);
+  }
+  for (const auto& [name, holder] : holders) {
+    // A profile that was moved to its node keeps its key there; only the shared files are written again.
+    make_private_folder(out / name);
+    if (!renew.contains(name) && authority.holds_current(holder.subject)) continue;
+    if (authority.revoke(name)) result.revoked.push_back(name);
+    authority.issue_into(out / name, holder.subject);
+    result.issued.push_back(name);
+  }
+  for (const auto& [name, holder] : holders) {
+    write_file(out / name / files::kMesh, text, 0600);
+    authority.share(files::kAuthority, out / name);
+    authority.share(files::kRevoked, out / name);
+    if (holder.role <= Role::controller) authority.share(files::kKnockKey, out / name, 0600);
+    if (holder.role == Role::gateway) authority.share(files::kLedgerKey, out / name, 0600);
+  }
+  return result;
+}
+
+}  // namespace seawall::identity

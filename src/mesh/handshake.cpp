@@ -1,0 +1,88 @@
+#include "mesh/handshake.hpp"
+
+#include <openssl/crypto.h>
+
+namespace seawall::mesh {
+
+std::optional<Flight> Flight::verify(ByteView packet, std::string_view knock_key) {
+  if (packet.size() <= sizeof(wire::HandshakeHeader) + wire::kTagBytes) return std::nullopt;
+  ByteView content = packet.first(packet.size() - wire::kTagBytes);
+  const Secret mac = keyed_hash(as_bytes(knock_key), content);
+  if (CRYPTO_memcmp(mac.data(), packet.last(wire::kTagBytes).data(), wire::kTagBytes) != 0)
+    return std::nullopt;
+  const auto header = wire::take<wire::HandshakeHeader>(content);
+  return Flight{*header, content};
+}
+
+Handshake::Handshake(const identity::Profile& profile, Side side, const Terms& terms)
+    : side_(side),
+      terms_(terms),
+      self_(config::node_id(profile.self.name)),
+      knock_key_(profile.knock_key),
+      tls_(SSL_new(profile.tls.get())) {
+  identity::check_openssl(tls_ != nullptr, "start a handshake");
+  SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  if (side == Side::listener) {
+    SSL_set_accept_state(tls_.get());
+  } else {
+    SSL_set_connect_state(tls_.get());
+    advance();
+  }
+}
+
+bool Handshake::receive(const Flight& flight) {
+  if (agreement_ || flight.header.flight != flights_done_ + 1 || flight.header.from != terms_.peer.value)
+    return false;
+  ++flights_done_;
+  peer_run_ = {flight.header.run};
+  BIO_write(SSL_get_rbio(tls_.get()), flight.tls.data(), static_cast<int>(flight.tls.size()));
+  advance();
+  return true;
+}
+
+void Handshake::advance() {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(tls_.get());
+  const bool failed = result != 1 && SSL_get_error(tls_.get(), result) != SSL_ERROR_WANT_READ;
+  ERR_clear_error();
+  packet_.clear();
+  if (failed) return;
+  if (result == 1) agree();
+
+  BIO* output = SSL_get_wbio(tls_.get());
+  const size_t size = BIO_ctrl_pending(output);
+  if (size == 0) return;
+  const wire::HandshakeHeader header{.flight = ++flights_done_,
+                                     .session = terms_.session.value,
+                                     .held_session = terms_.held_session.value,
+                                     .from = self_.value,
+                                     .to = terms_.peer.value,
+                                     .run = terms_.own_run.value};
+  std::ranges::copy(wire::view(header), std::back_inserter(packet_));
+  packet_.resize(sizeof header + size);
+  BIO_read(output, packet_.data() + sizeof header, static_cast<int>(size));
+  const Secret mac = keyed_hash(as_bytes(knock_key_), packet_);
+  packet_.insert(packet_.end(), mac.begin(), mac.begin() + wire::kTagBytes);
+}
+
+void Handshake::agree() {
+  const auto peer = identity::identity_of(SSL_get0_peer_certificate(tls_.get()));
+  if (!peer || config::node_id(peer->name) != terms_.peer) return;
+
+  // The runs travel outside TLS. Putting them into the keys means that a changed one breaks the session.
+  const auto export_secret = [&](bool from_dialler, RunId sender) {
+    const std::string_view label =
+        from_dialler ? "EXPORTER-seawall-1 dialler" : "EXPORTER-seawall-1 listener";
+    const wire::U64 context = sender.value;
+    Secret secret{};
+    identity::check_openssl(SSL_export_keying_material(tls_.get(), secret.data(), secret.size(), label.data(),
+                                                       label.size(), context.data(), sizeof context, 1) == 1,
+                            "export session keys");
+    return secret;
+  };
+  const bool dialled = side_ == Side::dialler;
+  agreement_ = {terms_.session, *peer, peer_run_, export_secret(dialled, terms_.own_run),
+                export_secret(!dialled, peer_run_)};
+}
+
+}  // namespace seawall::mesh

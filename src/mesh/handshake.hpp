@@ -1,0 +1,70 @@
+// Opens a session: the three flights of mutual TLS 1.3, one datagram each, and then keys exported from it.
+//
+// The dialler repeats its newest flight until it hears more, and the listener answers each repeat. TLS never
+// sees a flight twice or out of order.
+#pragma once
+
+#include "identity/profile.hpp"
+#include "mesh/cipher.hpp"
+#include "mesh/mesh.hpp"
+#include "mesh/wire.hpp"
+
+namespace seawall::mesh {
+
+using SessionId = Tagged<struct SessionIdTag, std::uint32_t>;
+
+/// A handshake packet whose knock MAC is right.
+struct Flight {
+  wire::HandshakeHeader header;
+  ByteView tls;
+
+  static std::optional<Flight> verify(ByteView packet, std::string_view knock_key);
+};
+
+/// What a finished handshake yields.
+struct Agreement {
+  SessionId session;
+  identity::Identity peer;
+  RunId peer_run;
+  Secret send_secret;
+  Secret receive_secret;
+};
+
+class Handshake {
+ public:
+  enum class Side : std::uint8_t { dialler, listener };
+
+  struct Terms {
+    SessionId session;
+    SessionId held_session;
+    NodeId peer;
+    RunId own_run;
+  };
+
+  Handshake(const identity::Profile& profile, Side side, const Terms& terms);
+
+  /// Takes the peer's next flight. Returns false, and changes nothing, for a repeat or a stray.
+  bool receive(const Flight& flight);
+
+  /// Our newest flight, ready to send. Empty once TLS has failed.
+  [[nodiscard]] ByteView packet() const { return packet_; }
+  [[nodiscard]] const Terms& terms() const { return terms_; }
+  /// Set once the peer has proved that it holds a certificate from the authority, in the name that we expect.
+  [[nodiscard]] const std::optional<Agreement>& agreement() const { return agreement_; }
+
+ private:
+  void advance();
+  void agree();
+
+  Side side_;
+  Terms terms_;
+  NodeId self_;
+  std::string knock_key_;
+  identity::Owned<SSL, SSL_free> tls_;
+  std::uint8_t flights_done_ = 0;
+  RunId peer_run_;
+  Bytes packet_;
+  std::optional<Agreement> agreement_;
+};
+
+}  // namespace seawall::mesh

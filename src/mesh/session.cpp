@@ -1,0 +1,104 @@
+#include "mesh/session.hpp"
+
+#include <cassert>
+
+namespace seawall::mesh {
+namespace {
+
+constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
+constexpr std::uint8_t kTopicLimit = 32;
+
+}  // namespace
+
+Session::Session(const Agreement& agreement, Endpoint endpoint, const PathFinder& path)
+    : id_(agreement.session),
+      identity_(agreement.peer),
+      peer_{.id = config::node_id(identity_.name), .role = identity_.role, .run = agreement.peer_run},
+      endpoint_(endpoint),
+      path_(path),
+      sealer_(agreement.send_secret),
+      opener_(agreement.receive_secret) {
+  path_.describe(peer_, {});
+}
+
+ByteView Session::seal(std::uint8_t topic, ByteView header, ByteView body, PacketBuffer& out) {
+  const wire::SealedHeader sealed{.session = id_.value, .counter = next_counter_++};
+  const size_t size = sizeof sealed + 1 + header.size() + body.size() + wire::kTagBytes;
+  assert(size <= out.size());
+  auto* end = std::ranges::copy(wire::view(sealed), out.data()).out;
+  *end++ = topic;
+  std::ranges::copy(body, std::ranges::copy(header, end).out);
+  sealer_.seal(sealed.counter, wire::view(sealed), std::span(out).first(size).subspan(sizeof sealed));
+  return {out.data(), size};
+}
+
+std::optional<ByteView> Session::open(ByteView packet, Via via, Instant now, PacketBuffer& out) {
+  const auto header = wire::take<wire::SealedHeader>(packet);
+  if (!header || !received_.is_fresh(header->counter)) return std::nullopt;
+  const auto plain = opener_.open(header->counter, wire::view(*header), packet, out);
+  if (!plain) return std::nullopt;
+  received_.record(header->counter);
+  path_.on_heard(via, now);
+  peer_.last_heard = now;
+  return plain;
+}
+
+wire::Ping Session::make_ping(Instant now) {
+  path_.describe(peer_, now);
+  return path_.make_ping(received_, now);
+}
+
+void Session::on_ping(ByteView payload, Instant now) {
+  if (const auto ping = wire::take<wire::Ping>(payload)) path_.on_ping(*ping, now);
+  path_.describe(peer_, now);
+}
+
+void Session::queue_message(Topic topic, ByteView message) {
+  assert(message.size() <= kMaxMessageBytes);
+  broken_ |= backlog_bytes(topic) + message.size() > kMaxBacklogBytes;
+  if (!broken_) senders_.try_emplace(topic, peer_.round_trip).first->second.push(message);
+}
+
+size_t Session::backlog_bytes(Topic topic) const {
+  const auto sender = senders_.find(topic);
+  return sender == senders_.end() ? 0 : sender->second.backlog_bytes();
+}
+
+void Session::on_segment(ByteView payload, const std::function<void(Topic, ByteView)>& deliver) {
+  const auto header = wire::take<wire::Segment>(payload);
+  broken_ |= !header || header->topic >= kTopicLimit;
+  if (broken_) return;
+  const auto topic = static_cast<Topic>(header->topic);
+  if (!receivers_[topic].on_segment(*header, payload, [&](ByteView message) { deliver(topic, message); })) {
+    broken_ = true;
+  }
+}
+
+void Session::on_ack(ByteView payload, Instant now) {
+  const auto ack = wire::take<wire::Ack>(payload);
+  const auto sender = ack ? senders_.find(static_cast<Topic>(ack->topic)) : senders_.end();
+  if (sender != senders_.end()) sender->second.on_ack(*ack, payload, now);
+}
+
+std::optional<Instant> Session::flush_streams(Instant now, const SendControl& send) {
+  for (auto& [topic, receiver] : receivers_) {
+    auto ack = receiver.take_ack();
+    if (!ack) continue;
+    ack->first.topic = static_cast<std::uint8_t>(topic);
+    for (int copy = copies_for(peer_.loss); copy > 0; --copy) {
+      send(wire::Control::ack, wire::view(ack->first), ack->second);
+    }
+  }
+  std::optional<Instant> next;
+  for (auto& [topic, sender] : senders_) {
+    if (sender.backlog_bytes() == 0) continue;
+    const auto due = sender.poll(now, peer_, [&](std::uint64_t number, Instant stamp, ByteView bytes) {
+      const wire::Segment header{static_cast<std::uint8_t>(topic), number, stamp.time_since_epoch().count()};
+      send(wire::Control::segment, wire::view(header), bytes);
+    });
+    if (due) next = std::min(*due, next.value_or(*due));
+  }
+  return next;
+}
+
+}  // namespace seawall::mesh

@@ -1,0 +1,82 @@
+// The transport's packets, format 1. All numbers are big-endian.
+//
+//   sealed     SealedHeader, then under AES-256-GCM: a topic or Control byte and its payload; then the tag
+//   handshake  HandshakeHeader, one TLS flight, and a MAC under the mesh's knock key
+#pragma once
+
+#include <boost/endian/arithmetic.hpp>
+#include <cstring>
+#include <optional>
+
+#include "base/bytes.hpp"
+
+namespace seawall::mesh::wire {
+
+using U16 = boost::endian::big_uint16_t;
+using U32 = boost::endian::big_uint32_t;
+using U64 = boost::endian::big_uint64_t;
+
+/// The high four bits are the format's version.
+enum class Kind : std::uint8_t { sealed = 0x10, handshake = 0x11 };
+
+/// The transport's own payloads, numbered below every Topic.
+enum class Control : std::uint8_t { ping = 0, segment = 1, ack = 2, relay_to = 3, relayed_from = 4 };
+
+constexpr size_t kTagBytes = 16;
+constexpr size_t kMaxPacketBytes = 1472;
+
+struct SealedHeader {
+  Kind kind = Kind::sealed;
+  U32 session;
+  U64 counter;
+};
+
+struct HandshakeHeader {
+  Kind kind = Kind::handshake;
+  std::uint8_t flight = 0;  ///< 1 and 3 come from the dialler.
+  U32 session;
+  U32 held_session;  ///< The one that the dialler still has, so that a listener that also has it can decline.
+  U32 from;
+  U32 to;
+  U64 run;
+};
+
+struct Ping {
+  U64 sent_ns;
+  U64 echo_ns;  ///< The newest sent_ns heard, plus the time since it was heard.
+  std::uint8_t hears_you = 0;
+  U32 hears_via;  ///< The relay that works, or 0 for the direct path.
+  U16 loss;       ///< In 65,536ths.
+};
+
+/// Followed by the next bytes of a topic's messages, each of which begins with its length as a U32.
+struct Segment {
+  std::uint8_t topic = 0;
+  U64 number;
+  U64 sent_ns;
+};
+
+/// Followed by a bitmap of the segments held from `next` on.
+struct Ack {
+  std::uint8_t topic = 0;
+  U64 next;
+  U64 echo_ns;
+};
+
+template <class Header>
+ByteView view(const Header& header) {
+  return {reinterpret_cast<const std::uint8_t*>(&header), sizeof header};
+}
+
+/// Removes a header from the front of `bytes`, if it is all there.
+template <class Header>
+std::optional<Header> take(ByteView& bytes) {
+  static_assert(alignof(Header) == 1);
+  if (bytes.size() < sizeof(Header)) return std::nullopt;
+  Header header;
+  std::memcpy(static_cast<void*>(&header), bytes.data(), sizeof header);
+  bytes = bytes.subspan(sizeof header);
+  return header;
+}
+
+}  // namespace seawall::mesh::wire

@@ -1,0 +1,233 @@
+#include "node/node.hpp"
+
+#include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+
+#include "http/server.hpp"
+#include "mesh/udp_mesh.hpp"
+#include "node/api_relay.hpp"
+
+namespace seawall::node {
+namespace {
+
+using config::Role;
+
+identity::Profile load_profile(Role role, const Path& folder) {
+  identity::Profile profile = identity::Profile::load(folder);
+  if (profile.self.role != role) {
+    throw InputError("{} is the profile of the {} {}, not of a {}", folder.string(),
+                     to_string(profile.self.role), profile.self.name, to_string(role));
+  }
+  return profile;
+}
+
+std::uint16_t loopback_port(const config::Ports& ports, Role role) {
+  if (role == Role::site) return ports.site_http;
+  return role == Role::gateway ? ports.gateway_http : ports.controller_http;
+}
+
+}  // namespace
+
+std::string_view version() {
+  return SEAWALL_VERSION;
+}
+
+class Node::Parts {
+ public:
+  Parts(Role role, Directories folders)
+      : directories(std::move(folders)), profile(load_profile(role, directories.config)) {
+    for (Path* folder : {&directories.state, &directories.runtime}) {
+      *folder = absolute(*folder);
+      if (create_directories(*folder)) permissions(*folder, std::filesystem::perms::owner_all);
+    }
+    router.add_json("GET", "/v1/node", [this](const http::Request&) { return status(); });
+    router.add("GET", "/metrics", [this](const http::Request&, const http::Respond& respond) {
+      respond({.content_type = "text/plain; version=0.0.4", .body = scrape().to_text()});
+    });
+    server.listen_on_socket(directories.runtime / kApiSocket);
+    if (const auto port = loopback_port(profile.mesh.ports, role)) server.listen_on_loopback(port);
+    if (role == Role::controller) server.listen_with_tls({self().address, profile.mesh.ports.api}, profile);
+    std::signal(SIGPIPE, SIG_IGN);
+    wait_for_signal();
+  }
+
+  [[nodiscard]] const config::Member& self() const {
+    return *profile.mesh.find_member(config::node_id(profile.self.name));
+  }
+
+  [[nodiscard]] http::Json status() const {
+    http::Json status{{"version", version()}, {"uptime_s", (Clock::now() - started_) / 1s}};
+    for (const auto& [section, describe] : status_sections) status[section] = describe();
+    return status;
+  }
+
+  Loop loop{1};
+  Directories directories;
+  identity::Profile profile;
+  mesh::UdpMesh udp{loop, profile};
+  http::Router router;
+  ApiRelay relay{loop, udp.switchboard(), router};
+  std::function<bool(const http::Request&, const http::Respond&)> intercept;
+  http::Server server{loop, [this](const http::Request& request, const http::Respond& respond) {
+                        if (!intercept || !intercept(request, respond)) router.dispatch(request, respond);
+                      }};
+  std::map<std::string, std::function<http::Json()>> status_sections;
+  std::vector<std::function<void(Metrics&)>> collectors;
+  std::vector<std::function<void()>> reload_handlers;
+  std::vector<std::function<void(std::function<void()>)>> shutdown_handlers;
+
+ private:
+  Metrics scrape() {
+    Metrics metrics;
+    const mesh::Switchboard& mesh = udp.switchboard();
+    metrics.gauge("build_info", "The running version.", 1,
+                  {{"version", std::string(version())},
+                   {"node", profile.self.name},
+                   {"role", std::string(to_string(profile.self.role))}});
+    for (const Role role : {Role::site, Role::gateway, Role::controller}) {
+      const auto peers = mesh.peers(role);
+      const Metrics::Labels labels{{"role", std::string(to_string(role))}};
+      metrics.gauge("mesh_reachable_peers", "Peers that we hear and that hear us.",
+                    std::ranges::count(peers, true, &mesh::Peer::reachable), labels);
+      metrics.gauge("mesh_relayed_peers", "Peers that we reach through a relay.",
+                    std::ranges::count(peers, true, &mesh::Peer::relayed), labels);
+    }
+    metrics.counter("mesh_rejected_packets_total", "Packets that were not authentic, or were replays.",
+                    mesh.counters().rejected_packets);
+    metrics.counter("mesh_relayed_packets_total", "Packets passed on for other nodes.",
+                    mesh.counters().relayed_packets);
+    metrics.counter("mesh_sessions_total", "Sessions opened.", mesh.counters().opened_sessions);
+    for (const auto& collect : collectors) collect(metrics);
+    return metrics;
+  }
+
+  void report() {
+    sd_notify(0, "WATCHDOG=1");
+    mesh::Mesh& mesh = udp.switchboard();
+    const std::string text = http::to_text(status());
+    for (const mesh::Peer& controller : mesh.peers(Role::controller)) {
+      if (mesh.backlog_bytes(controller.id, mesh::Topic::status) == 0) {
+        mesh.send_message(controller.id, mesh::Topic::status, as_bytes(text));
+      }
+    }
+  }
+
+  void wait_for_signal() {
+    signals_.async_wait([this](const boost::system::error_code& error, int number) {
+      if (error) return;
+      wait_for_signal();
+      number == SIGHUP ? reload() : shut_down();
+    });
+  }
+
+  void reload() {
+    try {
+      identity::Profile fresh = load_profile(profile.self.role, directories.config);
+      const config::Member* member = fresh.mesh.find_member(self().id);
+      if (fresh.self.name != profile.self.name || member->address != self().address) {
+        throw InputError("a new name or address for this node needs a restart");
+      }
+      profile = fresh;
+      udp.switchboard().reconfigure(std::move(fresh));
+      for (const auto& handler : reload_handlers) handler();
+      spdlog::info("reloaded {}", directories.config.string());
+    } catch (const Error& error) {
+      spdlog::error("reload failed: {}", error.what());
+    }
+  }
+
+  /// A second signal does not wait.
+  void shut_down() {
+    if (std::exchange(stopping_, true) || shutdown_handlers.empty()) return loop.stop();
+    sd_notify(0, "STOPPING=1");
+    spdlog::info("stopping");
+    const auto waiting = std::make_shared<size_t>(shutdown_handlers.size());
+    for (const auto& handler : shutdown_handlers) {
+      handler([this, waiting] {
+        if (--*waiting == 0) post(loop, [this] { loop.stop(); });
+      });
+    }
+  }
+
+  Instant started_ = Clock::now();
+  asio::signal_set signals_{loop, SIGHUP, SIGINT, SIGTERM};
+  Ticker reporter_{loop, 1s, [this](Instant) { report(); }};
+  bool stopping_ = false;
+};
+
+Node::Node(Role role, Directories directories)
+    : parts_(std::make_unique<Parts>(role, std::move(directories))) {}
+Node::~Node() = default;
+
+Loop& Node::loop() {
+  return parts_->loop;
+}
+
+mesh::Mesh& Node::mesh() {
+  return parts_->udp.switchboard();
+}
+
+http::Router& Node::api() {
+  return parts_->router;
+}
+
+void Node::intercept_api(std::function<bool(const http::Request&, const http::Respond&)> intercept) {
+  parts_->intercept = std::move(intercept);
+}
+
+void Node::call_api(config::NodeId node, const http::Request& request, http::Respond respond) {
+  parts_->relay.call(node, request, std::move(respond));
+}
+
+const Directories& Node::directories() const {
+  return parts_->directories;
+}
+
+const config::MeshConfig& Node::config() const {
+  return parts_->profile.mesh;
+}
+
+const config::Member& Node::self() const {
+  return parts_->self();
+}
+
+http::Json Node::status() const {
+  return parts_->status();
+}
+
+void Node::add_status(const std::string& section, std::function<http::Json()> describe) {
+  parts_->status_sections[section] = std::move(describe);
+}
+
+void Node::add_metrics(std::function<void(Metrics&)> collect) {
+  parts_->collectors.push_back(std::move(collect));
+}
+
+void Node::on_reload(std::function<void()> handler) {
+  parts_->reload_handlers.push_back(std::move(handler));
+}
+
+void Node::on_shutdown(std::function<void(std::function<void()>)> handler) {
+  parts_->shutdown_handlers.push_back(std::move(handler));
+}
+
+void Node::notify_ready() {
+  // MAINPID lets a process that took over from another become the service's own.
+  sd_notifyf(0, "READY=1\nMAINPID=%d", ::getpid());
+}
+
+void Node::run() {
+  spdlog::info("{} {} of {} is running, version {}", to_string(self().role), self().name, config().name,
+               version());
+  parts_->loop.run();
+}
+
+void Node::stop() {
+  parts_->loop.stop();
+}
+
+}  // namespace seawall::node

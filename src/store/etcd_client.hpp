@@ -1,0 +1,49 @@
+// etcd's JSON API. It blocks, so the store uses it from worker threads.
+#pragma once
+
+#include "base/files.hpp"
+#include "base/time.hpp"
+#include "http/api.hpp"
+#include "store/store.hpp"
+
+namespace seawall::store {
+
+using MemberId = Tagged<struct MemberIdTag, std::uint64_t>;
+
+struct MemberStatus {
+  MemberId id;
+  MemberId leader;  ///< Zero while there is none.
+  std::uint64_t revision = 0;
+  bool is_learner = false;
+};
+
+struct EtcdMember {
+  MemberId id;
+  std::string controller;
+};
+
+/// Every call throws Error if etcd refuses it or does not answer.
+class EtcdClient {
+ public:
+  explicit EtcdClient(Path socket) : socket_(std::move(socket)) {}
+
+  [[nodiscard]] MemberStatus status() const;
+  [[nodiscard]] std::vector<Entry> read(const std::string& prefix) const;
+  /// Applies `write` if `guard` holds its value, or does not exist and that value is empty.
+  [[nodiscard]] bool write_if(const Entry& guard, const Write& write) const;
+  void compact(std::uint64_t revision) const;
+
+  [[nodiscard]] std::vector<EtcdMember> members() const;
+  /// Returns the members, with the new one.
+  [[nodiscard]] std::vector<EtcdMember> add_learner(const std::string& controller) const;
+  /// etcd refuses until the learner has caught up.
+  void promote(MemberId member) const;
+  void remove(MemberId member) const;
+
+ private:
+  http::Json post(const std::string& path, const http::Json& body, Duration timeout) const;
+
+  Path socket_;
+};
+
+}  // namespace seawall::store

@@ -1,0 +1,41 @@
+// The store on etcd. The controller whose member leads etcd also leads Seawall, so a write takes one round
+// trip.
+//
+// etcd's own leadership fences nothing, because a deposed member passes writes on. So a leader first puts its
+// term under a key, and each of its writes is conditional on that key.
+#pragma once
+
+#include "store/member.hpp"
+#include "store/store.hpp"
+
+namespace seawall::store {
+
+class EtcdStore final : public Store {
+ public:
+  explicit EtcdStore(node::Node& node, Force force = Force::no);
+
+  void on_leadership(std::function<void(std::optional<Term>)> handler) override;
+  [[nodiscard]] std::optional<Term> term() const override { return term_; }
+  [[nodiscard]] std::optional<config::NodeId> leader() const override { return member_.leader(); }
+  void read(const std::string& prefix, std::function<void(std::optional<std::vector<Entry>>)> done) override;
+  void write(Term term, Write write, std::function<void(bool committed)> done) override;
+
+ private:
+  void follow_member(Instant now);
+  void claim_term();
+  void set_term(std::optional<Term> term);
+  void keep_house(std::uint64_t revision);
+
+  node::Node& node_;
+  Workers readers_;
+  Workers writers_;  // apart from the readers, so that neither can starve the other
+  Member member_;
+  std::optional<Term> term_;
+  bool is_claiming_ = false;
+  std::vector<std::function<void(std::optional<Term>)>> handlers_;
+  Instant next_housekeeping_;
+  std::uint64_t revision_to_compact_ = 0;
+  Ticker ticker_;
+};
+
+}  // namespace seawall::store

@@ -1,0 +1,234 @@
+#include "store/member.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+#include "store/sockets.hpp"
+#include "store/store.pb.h"
+#include "store/write_ahead_log.hpp"
+
+namespace seawall::store {
+namespace {
+
+constexpr Duration kStepInterval = 100ms;
+constexpr Duration kBeaconLifetime = 1500ms;
+constexpr Duration kRetryPause = 500ms;
+
+Path make_folder(const Path& folder) {
+  create_directories(folder);
+  permissions(folder, std::filesystem::perms::owner_all);
+  return folder;
+}
+
+template <class Call>
+auto try_call(Call call) -> std::optional<decltype(call())> {
+  try {
+    return call();
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Member::Member(node::Node& node, Force force)
+    : node_(node),
+      data_(node.directories().state / "etcd"),
+      sockets_(make_folder(node.directories().runtime / "etcd")),
+      workers_(node.loop(), 1),
+      bridge_(node, sockets_),
+      own_{node.self().id, Phase::waiting, read_log_position(data_)},
+      last_unstalled_(Clock::now()),
+      ticker_(node.loop(), kStepInterval, [this](Instant now) { step(now); }) {
+  node.mesh().on_receive(mesh::Topic::store, std::bind_front(&Member::receive, this));
+  if (force == Force::yes) {
+    spdlog::warn("taking this disk as the whole store; changes that only other controllers held are lost");
+    start_etcd({node.self().name}, {"--force-new-cluster"});
+  }
+}
+
+EtcdClient Member::client_of(const std::string& controller) const {
+  return EtcdClient(sockets_ / socket_name(controller, Door::client));
+}
+
+std::optional<config::NodeId> Member::leader() const {
+  if (!status_) return std::nullopt;
+  const auto leader = std::ranges::find(members_, status_->leader, &EtcdMember::id);
+  return leader == members_.end() ? std::nullopt : std::optional(config::node_id(leader->controller));
+}
+
+std::string_view Member::describe() const {
+  constexpr std::array kWords = {"absent", "waiting", "founding", "no quorum", "serving"};
+  if (own_.phase == Phase::running && serving_peer(Clock::now())) return "catching up";
+  return kWords.at(static_cast<size_t>(own_.phase));
+}
+
+void Member::receive(const mesh::Peer& from, ByteView payload) {
+  if (from.role != config::Role::controller) return;
+  const auto envelope = mesh::decode<wire::Envelope>(payload);
+  if (!envelope) return;
+  if (envelope->has_chunk()) return bridge_.receive(from.id, envelope->chunk());
+  const wire::Beacon& beacon = envelope->beacon();
+  Standing standing{from.id, static_cast<Phase>(beacon.phase())};
+  if (beacon.knows_log()) standing.log = {beacon.log_term(), beacon.log_index()};
+  heard_[from.id] = {standing, Clock::now()};
+}
+
+void Member::send_beacons() {
+  wire::Envelope envelope;
+  wire::Beacon& beacon = *envelope.mutable_beacon();
+  beacon.set_phase(static_cast<std::uint32_t>(own_.phase));
+  beacon.set_knows_log(own_.log.has_value());
+  beacon.set_log_term(own_.log.value_or(LogPosition{}).term);
+  beacon.set_log_index(own_.log.value_or(LogPosition{}).index);
+  for (const mesh::Peer& peer : node_.mesh().peers(config::Role::controller)) {
+    node_.mesh().send_datagram(peer.id, mesh::Topic::store, as_bytes(envelope.SerializeAsString()));
+  }
+}
+
+std::vector<Standing> Member::standings(Instant now) const {
+  std::vector<Standing> all;
+  for (const config::Controller& controller : node_.config().controllers) {
+    const auto heard = heard_.find(controller.id);
+    const bool is_fresh = heard != heard_.end() && now - heard->second.at < kBeaconLifetime;
+    all.push_back(is_fresh ? heard->second.standing : Standing{controller.id});
+    if (controller.id == own_.controller) all.back() = own_;
+  }
+  return all;
+}
+
+std::optional<EtcdClient> Member::serving_peer(Instant now) const {
+  for (const Standing& other : standings(now)) {
+    if (other.phase == Phase::serving && other.controller != own_.controller) {
+      return client_of(node_.config().find_member(other.controller)->name);
+    }
+  }
+  return std::nullopt;
+}
+
+void Member::step(Instant now) {
+  if (const auto exit_code = etcd_ ? etcd_->poll() : std::nullopt; exit_code && !is_busy_) {
+    spdlog::error("etcd exited with {}", *exit_code);
+    stop_etcd();
+    next_step_ = now + kRetryPause;
+  }
+  send_beacons();
+  const auto ends_stall = [](const Standing& one) {
+    return one.phase == Phase::serving || one.phase == Phase::absent;
+  };
+  if (std::ranges::any_of(standings(now), ends_stall)) last_unstalled_ = now;
+  if (is_busy_ || now < next_step_) return;
+  etcd_ ? inspect(now) : enter(now);
+}
+
+void Member::enter(Instant now) {
+  std::vector<std::string> everyone;
+  for (const auto& controller : node_.config().controllers) everyone.push_back(controller.name);
+  switch (choose_entrance(own_.controller, standings(now), now - last_unstalled_)) {
+    case Entrance::wait:
+      return;
+    case Entrance::found:
+      spdlog::info("founding the store");
+      remove_all(data_);
+      start_etcd(everyone, {"--initial-cluster-state=new"});
+      own_.phase = Phase::founding;
+      return;
+    case Entrance::resume:
+      spdlog::info("resuming the store from this disk");
+      return start_etcd(everyone, {"--initial-cluster-state=existing"});
+    case Entrance::rejoin:
+      return rejoin(serving_peer(now).value());
+  }
+}
+
+void Member::rejoin(const EtcdClient& peer) {
+  is_busy_ = true;
+  const auto replace_old_self = [peer, self = node_.self().name] {
+    for (const EtcdMember& member : peer.members()) {
+      if (member.controller == self) peer.remove(member.id);
+    }
+    return peer.add_learner(self);
+  };
+  workers_.run(replace_old_self, [this](const Outcome<std::vector<EtcdMember>>& members) {
+    is_busy_ = false;
+    if (!members.value) {
+      spdlog::debug("cannot rejoin the store yet: {}", members.error);
+      next_step_ = Clock::now() + kRetryPause;
+      return;
+    }
+    spdlog::info("rejoining the store, without a vote until this controller has caught up");
+    std::vector<std::string> cluster;
+    for (const EtcdMember& member : *members.value) cluster.push_back(member.controller);
+    remove_all(data_);
+    start_etcd(cluster, {"--initial-cluster-state=existing"});
+  });
+}
+
+void Member::inspect(Instant now) {
+  is_busy_ = true;
+  const auto look = [own = client(), peer = serving_peer(now), known = members_, data = data_] {
+    Inspection found{.status = try_call([&] { return own.status(); }), .members = known};
+    if (found.status && found.status->leader != MemberId{} && !found.status->is_learner) {
+      const bool knows_leader = std::ranges::count(known, found.status->leader, &EtcdMember::id) > 0;
+      if (!knows_leader) found.members = own.members();
+      return found;
+    }
+    if (!peer) {
+      found.log = read_log_position(data);
+    } else if (found.status) {
+      found.was_removed = std::ranges::count(peer->members(), found.status->id, &EtcdMember::id) == 0;
+      if (found.status->is_learner && !found.was_removed) peer->promote(found.status->id);
+    }
+    found.status.reset();
+    return found;
+  };
+  workers_.run(look, [this](Outcome<Inspection> outcome) {
+    is_busy_ = false;
+    adopt(std::move(outcome.value).value_or(Inspection{}));
+  });
+}
+
+void Member::adopt(Inspection inspection) {
+  if (inspection.was_removed) return stop_etcd();
+  status_ = inspection.status;
+  members_ = std::move(inspection.members);
+  own_.log = inspection.log;
+  if (status_ && own_.phase != Phase::serving) spdlog::info("the store is serving");
+  if (!status_ && own_.phase == Phase::serving) spdlog::warn("the store has no quorum here");
+  if (status_ || own_.phase == Phase::serving) own_.phase = status_ ? Phase::serving : Phase::running;
+}
+
+void Member::start_etcd(const std::vector<std::string>& cluster, std::vector<std::string> flags) {
+  const std::string& self = node_.self().name;
+  for (const Door door : {Door::peer, Door::client}) remove(sockets_ / socket_name(self, door));
+  std::vector<std::string> peers;
+  peers.reserve(cluster.size());
+  for (const std::string& name : cluster) peers.push_back(name + "=" + socket_url(name, Door::peer));
+  flags.insert(
+      flags.begin(),
+      {"etcd", "--name=" + self, "--data-dir=" + data_.string(),
+       "--listen-peer-urls=" + socket_url(self, Door::peer),
+       "--initial-advertise-peer-urls=" + socket_url(self, Door::peer),
+       "--listen-client-urls=" + socket_url(self, Door::client),
+       "--advertise-client-urls=" + socket_url(self, Door::client),
+       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+       "--initial-cluster-token=" + node_.config().name,
+       // Five round trips of the longest path on Earth.
+       "--heartbeat-interval=100", "--election-timeout=1500", "--pre-vote",
+       // It would refuse a learner, which has no vote, until every voter has been up for 5 s.
+       "--strict-reconfig-check=false", "--snapshot-count=500", "--max-txn-ops=1024",
+       fmt::format("--max-request-bytes={}", kMaxWriteBytes + (1 << 20)),
+       fmt::format("--quota-backend-bytes={}", std::uint64_t{8} << 30), "--logger=zap", "--log-level=error"});
+  etcd_.emplace(Command{.arguments = std::move(flags),
+                        .environment = {"NOTIFY_SOCKET=", "GOMAXPROCS=4"},
+                        .before_exec = [this] { std::ignore = ::chdir(sockets_.c_str()); }});
+  own_.phase = Phase::running;
+}
+
+void Member::stop_etcd() {
+  etcd_.reset();
+  status_.reset();
+  own_ = {own_.controller, Phase::waiting, read_log_position(data_)};
+}
+
+}  // namespace seawall::store

@@ -1,0 +1,70 @@
+// This controller's etcd member: starts it when that is safe (see entrance.hpp), and watches it.
+#pragma once
+
+#include "base/process.hpp"
+#include "base/workers.hpp"
+#include "node/node.hpp"
+#include "store/bridge.hpp"
+#include "store/entrance.hpp"
+#include "store/etcd_client.hpp"
+
+namespace seawall::store {
+
+/// Whether to take this controller's disk as the whole store. It may lack writes that were committed.
+enum class Force : bool { no, yes };
+
+class Member {
+ public:
+  Member(node::Node& node, Force force);
+
+  [[nodiscard]] EtcdClient client() const { return client_of(node_.self().name); }
+  /// What etcd last said, while it is a voter that knows a leader.
+  [[nodiscard]] const std::optional<MemberStatus>& serving_status() const { return status_; }
+  /// The controller whose member leads.
+  [[nodiscard]] std::optional<config::NodeId> leader() const;
+  /// One word for the operator.
+  [[nodiscard]] std::string_view describe() const;
+
+ private:
+  struct Heard {
+    Standing standing;
+    Instant at;
+  };
+  /// What one look at a running member found.
+  struct Inspection {
+    std::optional<MemberStatus> status;
+    std::vector<EtcdMember> members;
+    std::optional<LogPosition> log;
+    bool was_removed = false;
+  };
+
+  [[nodiscard]] EtcdClient client_of(const std::string& controller) const;
+  [[nodiscard]] std::vector<Standing> standings(Instant now) const;
+  [[nodiscard]] std::optional<EtcdClient> serving_peer(Instant now) const;
+  void receive(const mesh::Peer& from, ByteView payload);
+  void send_beacons();
+  void step(Instant now);
+  void enter(Instant now);
+  void rejoin(const EtcdClient& peer);
+  void inspect(Instant now);
+  void adopt(Inspection inspection);
+  void start_etcd(const std::vector<std::string>& cluster, std::vector<std::string> flags);
+  void stop_etcd();
+
+  node::Node& node_;
+  Path data_;
+  Path sockets_;
+  Workers workers_;  // declared first, so that a call in progress fails fast once what follows is gone
+  Bridge bridge_;
+  std::optional<Process> etcd_;
+  Standing own_;
+  std::optional<MemberStatus> status_;
+  std::vector<EtcdMember> members_;
+  std::map<config::NodeId, Heard> heard_;
+  Instant last_unstalled_;
+  Instant next_step_;
+  bool is_busy_ = false;
+  Ticker ticker_;
+};
+
+}  // namespace seawall::store
