@@ -1,0 +1,1 @@
+seawall_tests(config_tests config)

@@ -1,0 +1,54 @@
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "config/mesh_config.hpp"
+#include "tests/support/paths.hpp"
+
+namespace seawall::config {
+namespace {
+
+std::string example(const std::string& from = "", const std::string& to = "") {
+  return absl::StrReplaceAll(read_file(test::source_path("examples/mesh.toml")), {{from, to}});
+}
+
+TEST(MeshParser, ReadsTheExampleAndFillsInDefaults) {
+  const MeshConfig mesh = parse_mesh_config(example(), "mesh.toml");
+  ASSERT_EQ(mesh.sites.size(), 2);
+  EXPECT_EQ(mesh.sites[1].neighbours.at(0).capacity_gbps, 10);
+  EXPECT_NEAR(mesh.sites[1].capacity_mpps, 14.88, 0.01);
+  EXPECT_EQ(mesh.find_gateway(node_id("dub-1"))->location, mesh.origins.at(0).location);
+  EXPECT_EQ(mesh.users.at(0).role, Role::writer);
+}
+
+TEST(MeshParser, ReadsAFileSavedOnWindows) {
+  EXPECT_EQ(parse_mesh_config("\xef\xbb\xbf" + example("\n", "\r\n"), "mesh.toml").members().size(), 4);
+}
+
+TEST(MeshParser, NamesTheLineAndTheCause) {
+  struct Case {
+    const char* from;
+    const char* to;
+    const char* message;
+  };
+  for (const auto& [from, to, message] : std::initializer_list<Case>{
+           {"port =", "prot =", "mesh.toml:9: service.prot is not a known key; did you mean port?"},
+           {"asn = 64512", "ASN = 64512", "mesh.toml:3: ASN is not a known key; did you mean asn?"},
+           {"203.0.113.1\"", "192.0.2.1\"",
+            "mesh.toml:8: service.address must lie within one of the prefixes"},
+           {"203.0.113.0/24", "0.0.0.0/0", "mesh.toml:4: prefixes must be /8 or longer"},
+           {"\"fra\"", "\"ams\"", "mesh.toml:27: site.name \"ams\" clashes"},
+           {"\"fra\"", "\"../fra\"", "mesh.toml:27: site.name must be 1 to 40 letters"},
+           {"20000", "\"20,000\"", "mesh.toml:42: origin.cap_rps must be a number"},
+           {"10.0.0.31", "10.0.0.21", "controller.address belongs to another gateway or controller"},
+           {"10.0.0.31", "010.0.0.31", "controller.address must be an address"},
+           {"{ payments", "{ billing", "origin.applications needs the key payments"},
+           {"key = ", "# ", "service needs the key key"}}) {
+    const std::string text = example(from, to);
+    EXPECT_THAT([&] { parse_mesh_config(text, "mesh.toml"); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr(message)));
+  }
+}
+
+}  // namespace
+}  // namespace seawall::config

@@ -1,0 +1,1 @@
+seawall_tests(http_tests node)

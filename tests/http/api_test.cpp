@@ -1,0 +1,100 @@
+//   user ── HTTPS ──▶ controller-0 ── mesh ──▶ site-0
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <future>
+
+#include "http/client.hpp"
+#include "identity/provision.hpp"
+#include "tests/support/loopback_mesh.hpp"
+
+namespace seawall::http {
+namespace {
+
+class ApiTest : public testing::Test {
+ protected:
+  ApiTest() {
+    for (node::Node* node : {&controller, &site}) {
+      for (const char* method : {"GET", "POST"}) {
+        node->api().add_json(method, "/v1/echo/*", [node](const Request& request) {
+          return Json{{"at", node->self().name},
+                      {"user", request.user},
+                      {"path", request.path},
+                      {"text", request.parameter("text")},
+                      {"bytes", request.body.size()}};
+        });
+      }
+    }
+  }
+
+  Response send(Client client, const Request& request) {
+    auto answer = std::async(std::launch::async, [&] { return client.send(request, 60s); });
+    test::run_until({&controller, &site}, [&] { return answer.wait_for(0s) == std::future_status::ready; });
+    return answer.get();
+  }
+
+  Response send_as(const std::string& user, const Request& request) {
+    return send(Client({controller.self().address, controller.config().ports.api}, mesh.profiles() / user),
+                request);
+  }
+
+  test::LoopbackMesh mesh;
+  node::Node controller{config::Role::controller, mesh.directories("controller-0")};
+  node::Node site{config::Role::site, mesh.directories("site-0")};
+  const Request write{
+      .method = "POST", .path = "/v1/echo/a b", .query = {{"text", "1+1=2 & é%"}}, .body = "12345"};
+  const Request read{.method = "GET", .path = "/v1/node"};
+};
+
+TEST_F(ApiTest, TextSurvivesTheUrl) {
+  EXPECT_EQ(Json::parse(send_as("admin", write).body), (Json{{"at", "controller-0"},
+                                                             {"user", "admin"},
+                                                             {"path", write.path},
+                                                             {"text", "1+1=2 & é%"},
+                                                             {"bytes", 5}}));
+}
+
+TEST_F(ApiTest, ReadersCannotWriteAndNodesCannotCall) {
+  EXPECT_EQ(send_as("viewer", read).status, 200);
+  EXPECT_EQ(send_as("viewer", write).status, 403);
+  EXPECT_EQ(send_as("site-0", read).status, 403);
+  EXPECT_EQ(send(Client(site.directories().runtime / node::kApiSocket), write).status, 200);
+}
+
+TEST_F(ApiTest, MistakesGetTheirOwnStatus) {
+  EXPECT_EQ(send_as("admin", {.method = "GET", .path = "/v1/echo/x"}).status, 400);
+  EXPECT_EQ(send_as("admin", {.method = "GET", .path = "/v1/nothing"}).status, 404);
+  EXPECT_EQ(send_as("admin", {.method = "DELETE", .path = "/v1/node"}).status, 405);
+}
+
+TEST_F(ApiTest, AReloadShutsOutARevokedUser) {
+  copy(mesh.profiles() / "admin", mesh.profiles() / "stolen");
+  identity::provision(mesh.description(), mesh.profiles(), {"admin"});
+  bool reloaded = false;
+  controller.on_reload([&] { reloaded = true; });
+  std::raise(SIGHUP);
+  ASSERT_TRUE(test::run_until({&controller}, [&] { return reloaded; }));
+  EXPECT_EQ(send_as("stolen", read).status, 403);
+  EXPECT_EQ(send_as("admin", read).status, 200);
+}
+
+TEST_F(ApiTest, ControllersReachSitesButSitesCannotCallControllers) {
+  ASSERT_TRUE(test::run_until({&controller, &site},
+                              [&] { return site.mesh().find_peer(controller.self().id) != nullptr; }));
+  Request trusted = write;
+  trusted.may_write = true;
+  bool site_was_obeyed = false;
+  controller.api().add_json("POST", "/v1/rules", [&](const Request&) { return site_was_obeyed = true; });
+  site.call_api(controller.self().id, {.method = "POST", .path = "/v1/rules", .may_write = true},
+                [](const Response&) {});
+
+  // The site's answer follows its own call on the same stream.
+  std::optional<Response> answer;
+  controller.call_api(site.self().id, trusted, [&](Response response) { answer = std::move(response); });
+  ASSERT_TRUE(test::run_until({&controller, &site}, [&] { return answer.has_value(); }));
+  EXPECT_EQ(Json::parse(answer->body).at("at"), "site-0");
+  EXPECT_FALSE(site_was_obeyed);
+}
+
+}  // namespace
+}  // namespace seawall::http

@@ -1,0 +1,1 @@
+seawall_tests(identity_tests identity)

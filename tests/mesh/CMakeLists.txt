@@ -1,0 +1,1 @@
+seawall_tests(mesh_tests mesh)

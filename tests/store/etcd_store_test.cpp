@@ -1,0 +1,149 @@
+// Three controllers in this process, each with a real etcd that talks to the others through the mesh.
+#include "store/etcd_store.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/support/loopback_mesh.hpp"
+
+namespace seawall::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  struct Controller {
+    Controller(const node::Directories& folders, Force force)
+        : node(config::Role::controller, folders), store(node, force) {}
+    node::Node node;
+    EtcdStore store;
+  };
+
+  void SetUp() override {
+    for (const int index : {0, 1, 2}) start(index);
+    ASSERT_TRUE(all_serve());
+  }
+
+  node::Directories folders(int index) { return mesh.directories("controller-" + std::to_string(index)); }
+  void start(int index, Force force = Force::no) {
+    running[index] = std::make_unique<Controller>(folders(index), force);
+  }
+
+  bool run_until(const std::function<bool()>& done, Duration limit = 90s) {
+    std::vector<node::Node*> nodes;
+    for (const auto& [index, controller] : running) {
+      if (index != frozen) nodes.push_back(&controller->node);
+    }
+    return test::run_until(nodes, done, limit);
+  }
+
+  int leader() {
+    for (const auto& [index, controller] : running) {
+      if (index != frozen && controller->store.term()) return index;
+    }
+    return -1;
+  }
+
+  bool all_serve() {
+    return run_until([&] {
+      return leader() >= 0 && std::ranges::all_of(running, [](const auto& one) {
+               return one.second->store.leader().has_value();
+             });
+    });
+  }
+
+  bool write_at(int index, Term term, Write write) {
+    std::optional<bool> committed;
+    running.at(index)->store.write(term, std::move(write), [&](bool result) { committed = result; });
+    return run_until([&] { return committed.has_value(); }) && *committed;
+  }
+
+  /// A write may meet an election, so it is tried until one commits.
+  void put(const std::string& key, const std::string& value) {
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      ASSERT_TRUE(run_until([&] { return leader() >= 0; }));
+      if (write_at(leader(), *running.at(leader())->store.term(), {.puts = {{key, value}}})) return;
+    }
+    FAIL() << "no write committed";
+  }
+
+  std::string get(int index, const std::string& prefix) {
+    std::optional<std::string> values;
+    running.at(index)->store.read(prefix, [&](const auto& entries) {
+      values = entries ? "" : "no quorum";
+      for (const Entry& entry : entries.value_or(std::vector<Entry>{})) *values += entry.value;
+    });
+    run_until([&] { return values.has_value(); });
+    return values.value_or("no answer");
+  }
+
+  test::LoopbackMesh mesh{{.controllers = 3}};
+  std::map<int, std::unique_ptr<Controller>> running;
+  int frozen = -1;
+};
+
+TEST_F(EtcdStoreTest, WritesApplyWholeAndReadsSeeThemEverywhere) {
+  const std::string binary(3 << 20, '\xff');
+  for (const char* key : {"/a/1", "/a/2", "/a/3", "/a/4", "/b"}) put(key, key + 1);
+  ASSERT_TRUE(write_at(leader(), *running.at(leader())->store.term(),
+                       {.puts = {{"/a/5", binary}}, .erases = {"/a/1"}, .range_erases = {{"/a/2", "/a/4"}}}));
+  for (const int index : {0, 1, 2}) EXPECT_TRUE(get(index, "/a/") == "a/4" + binary);
+}
+
+TEST_F(EtcdStoreTest, AFrozenLeaderIsReplacedAndFenced) {
+  frozen = leader();
+  const Term old_term = *running.at(frozen)->store.term();
+  put("/k", "new");
+  EXPECT_GT(running.at(leader())->store.term(), old_term);
+  const int woken = std::exchange(frozen, -1);
+  EXPECT_FALSE(write_at(woken, old_term, {.puts = {{"/k", "stale"}}}));
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(woken, "/k"), "new");
+}
+
+TEST_F(EtcdStoreTest, EachControllerInTurnRejoinsWithAnEmptyDisk) {
+  put("/k", "kept");
+  for (const int index : {0, 1, 2}) {
+    running.erase(index);
+    fs::remove_all(folders(index).state);
+    start(index);
+    ASSERT_TRUE(all_serve());
+  }
+  EXPECT_EQ(get(0, "/k"), "kept");
+}
+
+TEST_F(EtcdStoreTest, AnOldDiskAndALaggardCannotOutvoteTheOnlyCopyOfAWrite) {
+  const int writer = leader();
+  const int laggard = (writer + 1) % 3;
+  const int holder = (writer + 2) % 3;
+  const Path disk = folders(writer).state;
+  fs::copy(disk, disk.string() + ".old", fs::copy_options::recursive);
+  running.erase(laggard);
+  put("/k", "committed");
+  running.clear();
+  fs::remove_all(disk);
+  fs::rename(disk.string() + ".old", disk);
+
+  start(writer);
+  start(laggard);
+  EXPECT_FALSE(run_until([&] { return leader() >= 0; }, 5s));
+  start(holder);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(writer, "/k"), "committed");
+}
+
+TEST_F(EtcdStoreTest, AnOperatorCanForceOneDiskAndTheOthersFollow) {
+  put("/k", "kept");
+  put("/later", "so that every member knows the first is committed");
+  const int survivor = leader();
+  running.clear();
+  start(survivor, Force::yes);
+  ASSERT_TRUE(all_serve());
+  const int other = (survivor + 1) % 3;
+  start(other);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(other, "/k"), "kept");
+}
+
+}  // namespace
+}  // namespace seawall::store
