@@ -1,3 +1,6 @@
+#include <unistd.h>
+
+#include "announce/keeper.hpp"
 #include "cli/commands.hpp"
 #include "controller/controller.hpp"
 
@@ -10,6 +13,9 @@ void add_daemon_commands(CLI::App& app, Context& context) {
           ->description("Take this controller's disk as the whole store, when the others are lost for good");
   controller->callback([&context, force] {
     controller::run(context.directories, *force ? store::Force::yes : store::Force::no);
+  });
+  app.add_subcommand("keep-bgp", "Run BIRD for the site that started this")->group("")->callback([&context] {
+    announce::run_keeper(STDIN_FILENO, context.directories.runtime);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "controller/call_routing.hpp"
 #include "controller/status_board.hpp"
+#include "flows/witness.hpp"
 #include "store/etcd_store.hpp"
 
 namespace seawall::controller {
@@ -10,6 +11,7 @@ void run(const node::Directories& directories, store::Force force) {
   node::Node node(config::Role::controller, directories);
   store::EtcdStore store(node, force);
   const StatusBoard status_board(node, store);
+  flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
   route_calls(node, store);
   node.notify_ready();
   node.run();

@@ -7,8 +7,7 @@
 
 namespace seawall::flows {
 
-/// A packet of an open connection. Each connection is reported when this site first carries it, when it
-/// changes link, and then at most every ten seconds while it sends.
+/// A packet of an open connection. Each connection is reported at most once a second.
 struct Arrival {
   IpAddress client;
   size_t link = 0;  ///< An index into the site's neighbours.

@@ -46,7 +46,9 @@ class GatewayEnd {
   };
 
   /// Needs CAP_SYS_ADMIN and CAP_NET_ADMIN. `config` must outlive this. There is no room until set_room().
-  GatewayEnd(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, Handlers handlers);
+  /// With a `state` directory, clients are reset even after every node has restarted at once.
+  GatewayEnd(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, Handlers handlers,
+             const Path& state = {});
   ~GatewayEnd();
 
   /// Cheap, so call it as often as the answer may have changed.

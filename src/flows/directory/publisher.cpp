@@ -1,0 +1,115 @@
+#include "flows/directory/publisher.hpp"
+
+#include "flows/directory/changes.hpp"
+#include "flows/tunnel.hpp"
+
+namespace seawall::flows {
+namespace {
+
+/// Snapshots take turns above this, so that sixty sites starting together do not queue sixty copies.
+constexpr size_t kMostBacklogBytes = size_t{64} << 20;
+constexpr size_t kMostRequestsOfOnePeer = 64;
+constexpr Duration kOfferPeriod = 1s;
+
+}  // namespace
+
+void Publisher::open(const packet::Flow& flow, std::uint32_t cookie) {
+  flows_.insert_or_assign(flow, cookie);
+  append_change(pending_, true, flow, cookie);
+}
+
+void Publisher::close(const packet::Flow& flow, std::uint32_t cookie) {
+  flows_.erase(flow);
+  append_change(pending_, false, flow, cookie);
+}
+
+void Publisher::flush() {
+  if (pending_.empty()) return;
+  v1::DirectoryMessage message;
+  *message.mutable_update() = header();
+  message.mutable_update()->set_changes(std::exchange(pending_, {}));
+  broadcast(message);
+  if (on_update_) on_update_(message.update());
+}
+
+void Publisher::retire() {
+  flush();
+  retired_ = true;
+  v1::DirectoryMessage message;
+  *message.mutable_update() = header();
+  broadcast(message);
+}
+
+void Publisher::handle_session(const mesh::Peer& peer) {
+  subscribers_.erase(peer.id);
+  std::erase_if(requests_, [&](const Request& request) { return request.from == peer.id; });
+}
+
+void Publisher::handle(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now) {
+  if (!message.has_subscribe()) return;
+  if (std::cmp_greater(std::ranges::count(requests_, from.id, &Request::from), kMostRequestsOfOnePeer))
+    return;
+  requests_.push_back({from.id, RunId{message.subscribe().run()}});
+  serve_requests(now);
+}
+
+void Publisher::tick(Instant now) {
+  std::erase_if(subscribers_, [&](NodeId id) { return mesh_.find_peer(id) == nullptr; });
+  serve_requests(now);
+  if (now < next_offer_) return;
+  next_offer_ = now + kOfferPeriod;
+  v1::DirectoryMessage message;
+  for (const auto& [id, run] : others_.runs()) {
+    // A run near the end of its afterlife is not offered, lest it come back to those who have forgotten it.
+    const bool gone =
+        run.ended ? now - *run.ended < Directory::kAfterlife - 1min : !is_reachable(mesh_, run.gateway);
+    if (gone && run.complete && !run.flows.empty()) message.mutable_offer()->add_runs(id.value);
+  }
+  if (message.has_offer()) broadcast(message);
+}
+
+Update Publisher::header() const {
+  Update update;
+  update.set_run(mesh_.run().value);
+  update.set_gateway(mesh_.self().value);
+  if (retired_) update.set_ended_ms_ago(0);
+  return update;
+}
+
+void Publisher::serve_requests(Instant now) {
+  while (!requests_.empty()) {
+    size_t backlog = 0;
+    for (const NodeId id : subscribers_) {
+      if (is_reachable(mesh_, id)) backlog += mesh_.backlog_bytes(id, mesh::Topic::directory);
+    }
+    if (backlog > kMostBacklogBytes) return;
+    serve(requests_.front(), now);
+    requests_.pop_front();
+  }
+}
+
+void Publisher::serve(const Request& request, Instant now) {
+  const auto send = [&](const Update& update) {
+    v1::DirectoryMessage message;
+    *message.mutable_update() = update;
+    mesh_.send_message(request.from, mesh::Topic::directory, as_bytes(message.SerializeAsString()));
+  };
+  if (request.run == mesh_.run()) {
+    flush();
+    make_snapshot(header(), flows_, send);
+    subscribers_.insert(request.from);
+  } else if (const Directory::Run* run = others_.find_run(request.run)) {
+    Update header;
+    header.set_run(request.run.value);
+    header.set_gateway(run->gateway.value);
+    if (run->ended) header.set_ended_ms_ago(static_cast<std::uint32_t>(to_milliseconds(now - *run->ended)));
+    make_snapshot(header, run->flows, send);
+  }
+}
+
+void Publisher::broadcast(const v1::DirectoryMessage& message) {
+  const std::string payload = message.SerializeAsString();
+  for (const NodeId id : subscribers_) mesh_.send_message(id, mesh::Topic::directory, as_bytes(payload));
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,108 @@
+#include "flows/gateway/gateway_logic.hpp"
+
+#include <cmath>
+
+namespace seawall::flows {
+namespace {
+
+constexpr Duration kBeaconPeriod = 500ms;
+/// A change of room that is worth a beacon of its own.
+constexpr double kNotableChange = 0.1;
+/// Long enough to read and drop all that queued up in a pause.
+constexpr Duration kDeafSpell = 200ms;
+
+bool differs_notably(double a, double b) {
+  return std::abs(a - b) > kNotableChange || (a == 0) != (b == 0);
+}
+
+}  // namespace
+
+GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, GatewayEnd::Handlers handlers,
+                           const Path& logbook, Instant now)
+    : mesh_(mesh),
+      others_([](const packet::Flow&, const Claim&, bool) {}),
+      subscriber_(mesh, config, others_),
+      publisher_(mesh, others_),
+      switchboard_(mesh, config, keys_, publisher_, std::move(handlers)),
+      witness_(mesh, config),
+      last_awake_(now) {
+  if (!logbook.empty()) logbook_.emplace(logbook, publisher_, others_, mesh.self(), now);
+}
+
+void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
+  publisher_.handle_session(peer);
+  subscriber_.handle_session(peer, now);
+}
+
+void GatewayLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now) {
+  if (topic == mesh::Topic::directory) {
+    const auto message = mesh::decode<v1::DirectoryMessage>(payload);
+    if (!message) return;
+    publisher_.handle(from, *message, now);
+    subscriber_.handle(from, *message, now);
+  } else if (from.role != config::Role::site) {
+    return;
+  } else if (topic == mesh::Topic::tunnel) {
+    const auto frame = parse_frame(payload);
+    if (frame && !just_woke(now)) switchboard_.handle_frame(from.id, *frame, now);
+  } else if (const auto message = mesh::decode<v1::GatewayMessage>(payload);
+             message && message->has_greeting()) {
+    if (!keys_.started()) keys_.start(message->greeting().free_key_index(), now);
+    mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));
+  }
+}
+
+// After a pause long enough to be taken for death, the packets that waited are from clients who may since
+// have been reset. Their requests must not run now. A client that was not reset sends its packet again.
+bool GatewayLogic::just_woke(Instant now) {
+  if (now - std::exchange(last_awake_, now) > Witness::kPatience) deaf_until_ = now + kDeafSpell;
+  return now < deaf_until_;
+}
+
+void GatewayLogic::tick(Instant now) {
+  just_woke(now);
+  if (keys_.tick(now) || now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
+  switchboard_.tick(now);
+  publisher_.flush();
+  publisher_.tick(now);
+  subscriber_.tick(now);
+  witness_.tick();
+}
+
+void GatewayLogic::set_room(Room room, Instant now) {
+  room_ = room;
+  if (differs_notably(room.wanted, published_room_.wanted) ||
+      differs_notably(room.bearable, published_room_.bearable)) {
+    send_beacons(now);
+  }
+}
+
+void GatewayLogic::retire() {
+  publisher_.retire();
+}
+
+std::string GatewayLogic::beacon() {
+  v1::GatewayMessage message;
+  auto& beacon = *message.mutable_beacon();
+  beacon.set_number(++beacon_number_);
+  for (const filter::CookieKey& key : keys_.keys().keys) {
+    beacon.add_key_halves(key.low);
+    beacon.add_key_halves(key.high);
+  }
+  beacon.set_signing(keys_.keys().signing);
+  beacon.set_wanted(static_cast<float>(room_.wanted));
+  beacon.set_bearable(static_cast<float>(room_.bearable));
+  return message.SerializeAsString();
+}
+
+void GatewayLogic::send_beacons(Instant now) {
+  if (!keys_.started()) return;
+  last_beacon_ = now;
+  published_room_ = room_;
+  const std::string payload = beacon();
+  for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
+    mesh_.send_datagram(site.id, mesh::Topic::gateways, as_bytes(payload));
+  }
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,198 @@
+#include "flows/gateway/switchboard.hpp"
+
+#include "flows/segments.hpp"
+
+namespace seawall::flows {
+namespace {
+
+constexpr Duration kFirstWait = 1s;
+/// Silent handshakes are probed after 1, 3, 7, 15 and 31 s, and given up after 63, while their key still
+/// holds.
+constexpr Duration kLongestWait = 32s;
+constexpr size_t kMostSilent = size_t{1} << 18;
+constexpr int kMostPacketsInATurn = 256;
+
+}  // namespace
+
+Switchboard::Switchboard(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys,
+                         Publisher& publisher, GatewayEnd::Handlers handlers)
+    : config_(config),
+      keys_(keys),
+      publisher_(publisher),
+      handlers_(std::move(handlers)),
+      router_(mesh, config) {
+  for (const auto& service : config.services) {
+    if (service.endpoint.address.is_v4()) stack_.serve(service.endpoint.address.v4());
+  }
+}
+
+void Switchboard::handle_frame(NodeId site, const Frame& frame, Instant now) {
+  ++counts_.packets_in;
+  if (frame.kind == Frame::Kind::too_big) {
+    // The kernel checks the quoted sequence number, and puts a floor under the MTU.
+    if (const auto error = packet::parse_too_big(frame.ip); error && flows_.contains(error->flow))
+      stack_.write(frame.ip);
+    return;
+  }
+  const auto segment = packet::parse_tcp(frame.ip);
+  if (!segment) return;
+  const WayIn way{site, frame.link};
+  const auto known = flows_.find(segment->inbound_flow());
+  if (known != flows_.end() && known->second.tracker.fits(*segment)) {
+    known->second.way = way;
+    known->second.tracker.note_inbound(*segment);
+    stack_.write(frame.ip);
+  } else if (frame.kind == Frame::Kind::handshake && (segment->flags & packet::kRst) == 0) {
+    handle_handshake(way, frame.ip, *segment, now);
+  } else {
+    // Kept from the kernel, which would answer with a reset that the packet's real connection accepts.
+    ++counts_.strays;
+  }
+}
+
+void Switchboard::handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now) {
+  const Handshake handshake{segment.inbound_flow(), filter::Cookie(segment.acknowledgement - 1),
+                            segment.sequence - 1};
+  if (!keys_.signed_here(handshake)) return router_.disown(way, ip);
+  if (keys_.is_spent(handshake)) {
+    ++counts_.replayed;
+    // A client that missed its reset gets another. A late copy must not disturb the connection that it
+    // opened.
+    const auto known = flows_.find(handshake.flow);
+    if (known != flows_.end() && known->second.cookie == handshake.cookie.value()) return;
+    return router_.reply(way, reset_to_client(handshake.flow, segment.acknowledgement));
+  }
+  const bool speaks = !segment.payload.empty() || (segment.flags & packet::kFin) != 0;
+  if (!speaks && keep_waiting(handshake, way, now)) return;
+  silent_.erase(handshake.flow);
+  adopt(handshake, way, ip, segment, now);
+}
+
+bool Switchboard::keep_waiting(const Handshake& handshake, WayIn way, Instant now) {
+  const auto found = silent_.find(handshake.flow);
+  if (found != silent_.end() && found->second.handshake.cookie.value() == handshake.cookie.value()) {
+    return !found->second.probed;
+  }
+  // With no room to wait, nothing is lost: the client's first data bears the cookie again.
+  if (silent_reminders_.size() < kMostSilent) {
+    silent_.insert_or_assign(handshake.flow, Silent{handshake, way});
+    silent_reminders_.emplace(now + kFirstWait,
+                              Reminder{handshake.flow, handshake.cookie.value(), kFirstWait});
+  }
+  return true;
+}
+
+void Switchboard::adopt(const Handshake& handshake, WayIn way, ByteView ip, const packet::TcpPacket& first,
+                        Instant now) {
+  const packet::Flow& flow = handshake.flow;
+  if (flows_.contains(flow)) evict(flow, now);
+  const auto service = std::ranges::find(config_.services, service_of(flow), &config::Service::endpoint);
+  const Caller caller{client_of(flow), static_cast<size_t>(service - config_.services.begin()), way.site};
+  if (service == config_.services.end() || !handlers_.admit(caller)) return refuse(handshake, way);
+  UniqueFd socket = stack_.adopt(handshake, first);
+  if (!socket) return refuse(handshake, way);
+
+  ++counts_.adopted;
+  keys_.spend(handshake);
+  const FlowId id = last_id_ = last_id_.next();
+  const std::uint32_t cookie = handshake.cookie.value();
+  Tracker tracker(cookie, handshake.client_isn, now);
+  tracker.note_inbound(first);
+  flows_.emplace(flow, FlowState{id, cookie, way, tracker});
+  open_.emplace(id, flow);
+  publisher_.open(flow, cookie);
+  stack_.write(ip);
+  handlers_.accept({id, caller, std::move(socket)});
+}
+
+void Switchboard::refuse(const Handshake& handshake, WayIn way) {
+  ++counts_.refused;
+  keys_.spend(handshake);
+  router_.reply(way, reset_to_client(handshake.flow, handshake.cookie.value() + 1));
+}
+
+// The client has finished a new handshake on these ports, so it has forgotten the old connection.
+void Switchboard::evict(const packet::Flow& flow, Instant now) {
+  // If the first reset is a little behind, the kernel answers it with the exact number.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    stack_.write(reset_from_client(flow, flows_.at(flow).tracker.received()));
+    pump(now);
+  }
+  forget(flow);
+}
+
+void Switchboard::forget(const packet::Flow& flow) {
+  const auto node = flows_.extract(flow);
+  open_.erase(node.mapped().id);
+  publisher_.close(flow, node.mapped().cookie);
+}
+
+void Switchboard::pump(Instant now) {
+  for (int count = 0; count < kMostPacketsInATurn; ++count) {
+    const ByteView ip = stack_.read();
+    if (ip.empty()) return;
+    const auto segment = packet::parse_tcp(ip);
+    const auto known = segment ? flows_.find(segment->outbound_flow()) : flows_.end();
+    if (known == flows_.end()) continue;
+    ++counts_.packets_out;
+    known->second.tracker.note_outbound(*segment, now);
+    router_.reply(known->second.way, ip);
+  }
+}
+
+void Switchboard::release(FlowId id, Instant now) {
+  const auto node = open_.extract(id);
+  if (node.empty()) return;
+  const packet::Flow& flow = node.mapped();
+  lingering_reminders_.emplace(now + kFirstWait, Reminder{flow, flows_.at(flow).cookie, kFirstWait});
+}
+
+void Switchboard::tick(Instant now) {
+  const auto revisit_due = [now](auto& reminders, const auto& revisit) {
+    while (!reminders.empty() && reminders.begin()->first <= now) {
+      Reminder reminder = reminders.begin()->second;
+      reminders.erase(reminders.begin());
+      if (!revisit(reminder)) continue;
+      reminder.wait = std::min(2 * reminder.wait, kLongestWait);
+      reminders.emplace(now + reminder.wait, reminder);
+    }
+  };
+  revisit_due(silent_reminders_, [&](const Reminder& reminder) { return revisit_silent(reminder); });
+  revisit_due(lingering_reminders_,
+              [&](const Reminder& reminder) { return revisit_lingering(reminder, now); });
+}
+
+bool Switchboard::revisit_silent(const Reminder& reminder) {
+  const auto found = silent_.find(reminder.flow);
+  if (found == silent_.end() || found->second.handshake.cookie.value() != reminder.cookie) return false;
+  auto& [handshake, way, probed] = found->second;
+  if (reminder.wait < kLongestWait) {
+    probed = true;
+    router_.reply(way, probe_to_client(reminder.flow, reminder.cookie, handshake.client_isn + 1));
+    return true;
+  }
+  ++counts_.never_spoke;
+  keys_.spend(handshake);
+  router_.reply(way, reset_to_client(reminder.flow, reminder.cookie + 1));
+  silent_.erase(found);
+  return false;
+}
+
+bool Switchboard::revisit_lingering(const Reminder& reminder, Instant now) {
+  const auto found = flows_.find(reminder.flow);
+  if (found == flows_.end() || found->second.cookie != reminder.cookie) return false;
+  const FlowState& state = found->second;
+  if (state.tracker.is_over(now)) {
+    // A socket in TIME_WAIT would keep the client from using these ports again.
+    stack_.write(reset_from_client(reminder.flow, state.tracker.received()));
+    forget(reminder.flow);
+    return false;
+  }
+  // Either answer settles it: a reset confirms ours, and an ACK draws another from the kernel.
+  if (state.tracker.reset_is_unconfirmed()) {
+    router_.reply(state.way, probe_to_client(reminder.flow, reminder.cookie, state.tracker.received()));
+  }
+  return true;
+}
+
+}  // namespace seawall::flows

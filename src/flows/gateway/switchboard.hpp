@@ -1,0 +1,95 @@
+// The life of each connection at its gateway.
+//
+//            bare ACK                 data, or the answer to a probe
+//   (none) ───────────▶ silent ─────────────────────────────────────▶ open ──release()──▶ lingering ──▶
+//   (none)
+//      └──────────────────────────── data ────────────────────────────▲
+//
+// A silent handshake may be a forgery, so it gets no socket and no place in the directory. A lingering flow
+// has no owner any more, but stays in the directory until its client knows that it is over.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "flows/directory/publisher.hpp"
+#include "flows/gateway/reply_router.hpp"
+#include "flows/gateway/tcp_stack.hpp"
+#include "flows/gateway/tracker.hpp"
+#include "flows/gateway_end.hpp"
+
+namespace seawall::flows {
+
+class Switchboard {
+ public:
+  struct Counts {
+    std::uint64_t adopted = 0;
+    std::uint64_t refused = 0;
+    std::uint64_t replayed = 0;
+    std::uint64_t never_spoke = 0;
+    std::uint64_t packets_in = 0;
+    std::uint64_t packets_out = 0;
+    std::uint64_t strays = 0;
+  };
+
+  Switchboard(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys, Publisher& publisher,
+              GatewayEnd::Handlers handlers);
+
+  void handle_frame(NodeId site, const Frame& frame, Instant now);
+  /// Sends on what the kernel has to say. Call it when kernel_fd() is readable.
+  void pump(Instant now);
+  [[nodiscard]] int kernel_fd() const { return stack_.fd(); }
+  void release(FlowId id, Instant now);
+  /// Call a few times a second.
+  void tick(Instant now);
+
+  [[nodiscard]] const Counts& counts() const { return counts_; }
+  [[nodiscard]] size_t silent_count() const { return silent_.size(); }
+  [[nodiscard]] size_t open_count() const { return open_.size(); }
+  [[nodiscard]] size_t lingering_count() const { return flows_.size() - open_.size(); }
+
+ private:
+  struct FlowState {
+    FlowId id;
+    std::uint32_t cookie = 0;
+    WayIn way;
+    Tracker tracker;
+  };
+  struct Silent {
+    Handshake handshake;
+    WayIn way;
+    bool probed = false;
+  };
+  /// A time to look at a silent or lingering flow again. Each wait is twice the last.
+  struct Reminder {
+    packet::Flow flow;
+    std::uint32_t cookie = 0;
+    Duration wait{};
+  };
+
+  void handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now);
+  bool keep_waiting(const Handshake& handshake, WayIn way, Instant now);
+  void adopt(const Handshake& handshake, WayIn way, ByteView ip, const packet::TcpPacket& first, Instant now);
+  void refuse(const Handshake& handshake, WayIn way);
+  void evict(const packet::Flow& flow, Instant now);
+  void forget(const packet::Flow& flow);
+  /// Each returns whether to look again.
+  bool revisit_silent(const Reminder& reminder);
+  bool revisit_lingering(const Reminder& reminder, Instant now);
+
+  const config::MeshConfig& config_;
+  KeyRing& keys_;
+  Publisher& publisher_;
+  GatewayEnd::Handlers handlers_;
+  TcpStack stack_;
+  ReplyRouter router_;
+  absl::flat_hash_map<packet::Flow, FlowState> flows_;  // open and lingering
+  absl::flat_hash_map<FlowId, packet::Flow> open_;
+  absl::flat_hash_map<packet::Flow, Silent> silent_;
+  absl::btree_multimap<Instant, Reminder> silent_reminders_;
+  absl::btree_multimap<Instant, Reminder> lingering_reminders_;
+  FlowId last_id_;
+  Counts counts_;
+};
+
+}  // namespace seawall::flows

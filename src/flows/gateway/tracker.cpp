@@ -1,0 +1,62 @@
+#include "flows/gateway/tracker.hpp"
+
+#include <utility>
+
+namespace seawall::flows {
+namespace {
+
+/// Beyond any receive window that the gateway's kernel offers.
+constexpr std::uint32_t kSequenceSlack = 1U << 25;
+/// An older acknowledgement has been overtaken, and any data with it will be sent again.
+constexpr std::uint32_t kAcknowledgementSlack = 1U << 16;
+
+/// Outlasts the kernel's FIN_WAIT2 of 60 s.
+constexpr Duration kLingerOnceTold = 70s;
+/// Outlasts the longest gap between retransmissions, 120 s, and leaves an idle client time to ask.
+constexpr Duration kLingerUntold = 300s;
+
+bool is_between(std::uint32_t number, std::uint32_t first, std::uint32_t last) {
+  return number - first <= last - first;
+}
+
+void advance(std::uint32_t& mark, std::uint32_t number) {
+  if (static_cast<std::int32_t>(number - mark) > 0) mark = number;
+}
+
+}  // namespace
+
+bool Tracker::fits(const packet::TcpPacket& segment) const {
+  if (!is_between(segment.sequence, received_ - kSequenceSlack, received_ + kSequenceSlack)) return false;
+  if ((segment.flags & packet::kRst) != 0) return true;
+  return (segment.flags & packet::kAck) != 0 &&
+         is_between(segment.acknowledgement, acknowledged_ - kAcknowledgementSlack, sent_);
+}
+
+void Tracker::note_inbound(const packet::TcpPacket& segment) {
+  if ((segment.flags & packet::kRst) != 0) {
+    client_reset_ |= is_between(segment.sequence, received_ - 1, received_ + kAcknowledgementSlack);
+    return;
+  }
+  advance(acknowledged_, segment.acknowledgement);
+  client_finished_ |= (segment.flags & packet::kFin) != 0;
+}
+
+void Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
+  if ((segment.flags & packet::kRst) != 0) {
+    if (!std::exchange(we_reset_, true)) last_sent_ = now;
+    return;
+  }
+  last_sent_ = now;
+  const bool fin = (segment.flags & packet::kFin) != 0;
+  we_finished_ |= fin;
+  advance(sent_, segment.sequence + segment.payload.size() + (fin ? 1 : 0));
+  advance(received_, segment.acknowledgement);
+}
+
+bool Tracker::is_over(Instant now) const {
+  const bool told = we_finished_ && acknowledged_ == sent_;
+  if (client_reset_ || (told && client_finished_)) return true;
+  return now - last_sent_ > (told ? kLingerOnceTold : kLingerUntold);
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,96 @@
+#include "flows/gateway_end.hpp"
+
+#include "flows/gateway/gateway_logic.hpp"
+
+namespace seawall::flows {
+namespace {
+
+/// Openings are gathered for this long. A client whose packets alternate between two sites needs both to know
+/// its flow one round trip after the handshake.
+constexpr Duration kPublishDelay = 2ms;
+
+}  // namespace
+
+class GatewayEnd::Parts {
+ public:
+  Parts(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, Handlers handlers, const Path& state)
+      : logic(mesh, config, publishing_soon(std::move(handlers)), state.empty() ? state : state / "flows.log",
+              Clock::now()),
+        publish_(loop, [this](Instant) { logic.publisher().flush(); }),
+        ticker_(loop, GatewayLogic::kTickPeriod, [this](Instant now) { logic.tick(now); }),
+        kernel_(loop, logic.switchboard().kernel_fd(), [this] { logic.switchboard().pump(Clock::now()); }) {
+    mesh.on_session([this](const mesh::Peer& peer) { logic.handle_session(peer, Clock::now()); });
+    for (const auto topic : {mesh::Topic::tunnel, mesh::Topic::directory, mesh::Topic::gateways}) {
+      mesh.on_receive(topic, [this, topic](const mesh::Peer& from, ByteView payload) {
+        logic.handle(topic, from, payload, Clock::now());
+      });
+    }
+  }
+
+  GatewayLogic logic;
+
+ private:
+  Handlers publishing_soon(Handlers handlers) {
+    handlers.accept = [this, accept = std::move(handlers.accept)](Connection connection) {
+      publish_.set_no_later_than(Clock::now() + kPublishDelay);
+      accept(std::move(connection));
+    };
+    return handlers;
+  }
+
+  Timer publish_;
+  Ticker ticker_;
+  ReadWatch kernel_;
+};
+
+GatewayEnd::GatewayEnd(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, Handlers handlers,
+                       const Path& state)
+    : parts_(std::make_unique<Parts>(loop, mesh, config, std::move(handlers), state)) {}
+
+GatewayEnd::~GatewayEnd() = default;
+
+void GatewayEnd::set_room(Room room) {
+  parts_->logic.set_room(room, Clock::now());
+}
+
+void GatewayEnd::release(FlowId id) {
+  parts_->logic.switchboard().release(id, Clock::now());
+}
+
+void GatewayEnd::retire() {
+  parts_->logic.switchboard().pump(Clock::now());
+  parts_->logic.retire();
+}
+
+http::Json GatewayEnd::status() const {
+  const Switchboard& switchboard = parts_->logic.switchboard();
+  return {{"open", switchboard.open_count()},
+          {"silent", switchboard.silent_count()},
+          {"lingering", switchboard.lingering_count()},
+          {"wanted", parts_->logic.room().wanted},
+          {"bearable", parts_->logic.room().bearable}};
+}
+
+void GatewayEnd::collect(node::Metrics& metrics) const {
+  const Switchboard& switchboard = parts_->logic.switchboard();
+  const Switchboard::Counts& counts = switchboard.counts();
+  for (const auto& [state, count] : {std::pair{"open", switchboard.open_count()},
+                                     {"silent", switchboard.silent_count()},
+                                     {"lingering", switchboard.lingering_count()}}) {
+    metrics.gauge("gateway_flows", "Connections that the gateway knows.", count, {{"state", state}});
+  }
+  for (const auto& [outcome, count] : {std::pair{"adopted", counts.adopted},
+                                       {"refused", counts.refused},
+                                       {"replayed", counts.replayed},
+                                       {"never_spoke", counts.never_spoke}}) {
+    metrics.counter("gateway_handshakes_total", "Handshakes that sites passed on.", count,
+                    {{"outcome", outcome}});
+  }
+  for (const auto& [direction, count] : {std::pair{"in", counts.packets_in}, {"out", counts.packets_out}}) {
+    metrics.counter("gateway_tunnel_packets_total", "Packets from and to clients.", count,
+                    {{"direction", direction}});
+  }
+  metrics.counter("gateway_stray_packets_total", "Packets that fitted no connection.", counts.strays);
+}
+
+}  // namespace seawall::flows

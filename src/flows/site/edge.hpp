@@ -1,0 +1,22 @@
+#pragma once
+
+#include "flows/site/doors.hpp"
+#include "flows/tunnel.hpp"
+
+namespace seawall::flows {
+
+/// What a site's end of the tunnels needs from the side that faces the internet.
+class Edge {
+ public:
+  virtual ~Edge() = default;
+
+  /// False if the filter has no room.
+  virtual bool add_flow(const packet::Flow& flow) = 0;
+  virtual void remove_flow(const packet::Flow& flow) = 0;
+  virtual void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys) = 0;
+  /// Without doors, SYNs get no answer at all.
+  virtual void set_doors(const Endpoint& service, const std::optional<Doors>& doors) = 0;
+  virtual void send(ByteView ip, Link link) = 0;
+};
+
+}  // namespace seawall::flows

@@ -1,0 +1,142 @@
+#include "flows/site/roster.hpp"
+
+#include <algorithm>
+
+namespace seawall::flows {
+namespace {
+
+/// Ten testimonies, so that a verdict holds through heavy loss.
+constexpr Duration kTestimonyLife = 2s;
+
+double as_share(float value) {
+  return value > 0 ? std::min<double>(value, 1) : 0;
+}
+
+}  // namespace
+
+const char* name_of(Fate fate) {
+  constexpr std::array kNames = {"alive", "unknown", "dead", "ended"};
+  return kNames[static_cast<size_t>(fate)];
+}
+
+void Roster::handle_session(const mesh::Peer& peer) {
+  if (peer.role != config::Role::gateway) return;
+  Entry& entry = entries_[peer.id];
+  if (entry.present.run != peer.run) {
+    const Signer previous = entry.beacon_number > 0 ? entry.present : entry.previous;
+    entry = {.present = {.run = peer.run}, .previous = previous};
+  }
+  v1::GatewayMessage message;
+  message.mutable_greeting()->set_free_key_index(entry.previous.keys.signing ^ 1);
+  mesh_.send_message(peer.id, mesh::Topic::gateways, as_bytes(message.SerializeAsString()));
+}
+
+void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now) {
+  if (from.role == config::Role::site) return;
+  if (message.has_beacon() && from.role == config::Role::gateway) take_beacon(from, message.beacon());
+  for (const std::uint32_t id : message.testimony().silent_gateways()) {
+    if (config_.find_gateway(NodeId{id}) != nullptr) entries_[NodeId{id}].accusers[from.id] = now;
+  }
+}
+
+void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon) {
+  Entry& entry = entries_[from.id];
+  if (entry.present.run != from.run || beacon.number() <= entry.beacon_number ||
+      beacon.key_halves_size() != 4)
+    return;
+  entry.beacon_number = beacon.number();
+  const auto& halves = beacon.key_halves();
+  entry.present.keys = {{{halves[0], halves[1]}, {halves[2], halves[3]}}, beacon.signing() & 1};
+  entry.room = {as_share(beacon.wanted()), as_share(beacon.bearable())};
+}
+
+void Roster::refresh(Instant now) {
+  const size_t slots_before = slots_.size();
+  slots_.clear();
+  for (const config::Gateway* gateway : config_.gateways()) {
+    if (slots_.size() == filter::kGatewaySlots) break;
+    Entry& entry = entries_[gateway->id];
+    if (is_reachable(mesh_, gateway->id)) entry.accusers.clear();
+    entry.declared_dead = quorum_accuses(entry, now);
+
+    filter::CookieKeys keys = entry.present.keys;
+    for (const int index : {0, 1}) {
+      if (!keys.keys[index].is_set()) keys.keys[index] = entry.previous.keys.keys[index];
+    }
+    edge_.set_keys(slots_.size(), keys);
+    slots_.push_back(gateway->id);
+  }
+  for (size_t slot = slots_.size(); slot < slots_before; ++slot) edge_.set_keys(slot, {});
+  for (const config::Service& service : config_.services)
+    edge_.set_doors(service.endpoint, doors_for(service));
+}
+
+bool Roster::quorum_accuses(Entry& entry, Instant now) const {
+  std::erase_if(entry.accusers, [now](const auto& accuser) { return now - accuser.second > kTestimonyLife; });
+  if (entry.accusers.empty()) return false;
+  const size_t gateways = std::ranges::count_if(
+      entry.accusers, [this](const auto& accuser) { return config_.find_gateway(accuser.first) != nullptr; });
+  const size_t controllers = entry.accusers.size() - gateways;
+  return 2 * gateways > config_.gateways().size() || 2 * controllers > config_.controllers.size();
+}
+
+std::optional<Doors> Roster::doors_for(const config::Service& service) const {
+  std::vector<const config::Origin*> by_distance;
+  for (const config::Origin& origin : config_.origins) {
+    if (origin.applications.contains(service.name)) by_distance.push_back(&origin);
+  }
+  const Location here = config_.find_site(mesh_.self())->location;
+  std::ranges::sort(by_distance, {}, [&](const auto* origin) { return distance_km(here, origin->location); });
+
+  std::vector<std::vector<OpenGateway>> origins;
+  bool any_usable = false;
+  bool all_gone = true;
+  for (const config::Origin* origin : by_distance) {
+    auto& open = origins.emplace_back();
+    for (const config::Gateway& gateway : origin->gateways) {
+      all_gone &= is_gone(fate_of_gateway(gateway.id));
+      const auto slot = std::ranges::find(slots_, gateway.id);
+      if (slot == slots_.end() || !is_usable(gateway.id)) continue;
+      any_usable = true;
+      open.push_back({static_cast<filter::GatewaySlot>(slot - slots_.begin()), entries_.at(gateway.id).room});
+    }
+  }
+  // A site that is cut off refuses nobody: the client's next SYN may reach a better one.
+  if (!any_usable && !all_gone) return std::nullopt;
+  return share_out(origins);
+}
+
+std::optional<RunId> Roster::issuer(filter::Cookie cookie, const packet::Flow& flow,
+                                    std::uint32_t client_isn) const {
+  if (cookie.gateway() >= slots_.size()) return std::nullopt;
+  const Entry& entry = entries_.at(slots_[cookie.gateway()]);
+  for (const Signer* signer : {&entry.present, &entry.previous}) {
+    if (cookie.holds(signer->keys, flow, client_isn)) return signer->run;
+  }
+  return std::nullopt;
+}
+
+Fate Roster::fate(RunId run) const {
+  const Directory::Run* known = directory_.find_run(run);
+  if (known == nullptr || known->ended) return Fate::ended;
+  if (const mesh::Peer* peer = mesh_.find_peer(known->gateway); peer != nullptr && peer->reachable) {
+    return peer->run == run ? Fate::alive : Fate::ended;
+  }
+  const auto entry = entries_.find(known->gateway);
+  return entry != entries_.end() && entry->second.declared_dead ? Fate::dead : Fate::unknown;
+}
+
+Fate Roster::fate_of_gateway(NodeId gateway) const {
+  const auto entry = entries_.find(gateway);
+  if (entry == entries_.end()) return Fate::unknown;
+  if (entry->second.present.run != RunId{}) return fate(entry->second.present.run);
+  return entry->second.declared_dead ? Fate::dead : Fate::unknown;
+}
+
+bool Roster::is_usable(NodeId gateway) const {
+  if (fate_of_gateway(gateway) != Fate::alive) return false;
+  const Entry& entry = entries_.at(gateway);
+  return entry.beacon_number > 0 && directory_.find_run(entry.present.run)->complete;
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,68 @@
+// What a site knows of each gateway: its cookie keys, its room, and whether it is alive.
+#pragma once
+
+#include <map>
+
+#include "flows/directory/directory.hpp"
+#include "flows/site/edge.hpp"
+
+namespace seawall::flows {
+
+enum class Fate : std::uint8_t {
+  alive,
+  unknown,  ///< We cannot reach it, but the fault may be ours.
+  dead,     ///< A quorum cannot reach it either. It may yet wake.
+  ended,    ///< It retired, or its gateway has restarted.
+};
+const char* name_of(Fate fate);
+
+inline bool is_gone(Fate fate) {
+  return fate == Fate::dead || fate == Fate::ended;
+}
+
+class Roster {
+ public:
+  Roster(mesh::Mesh& mesh, const config::MeshConfig& config, const Directory& directory, Edge& edge)
+      : mesh_(mesh), config_(config), directory_(directory), edge_(edge) {}
+
+  void handle_session(const mesh::Peer& peer);
+  void handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now);
+  /// Brings the filter's keys and doors up to date. Call it a few times a second.
+  void refresh(Instant now);
+
+  /// The run that signed a cookie.
+  [[nodiscard]] std::optional<RunId> issuer(filter::Cookie cookie, const packet::Flow& flow,
+                                            std::uint32_t client_isn) const;
+  [[nodiscard]] Fate fate(RunId run) const;
+  /// Of the gateway's newest run, if any.
+  [[nodiscard]] Fate fate_of_gateway(NodeId gateway) const;
+  /// It is alive, and we have its keys and all its flows.
+  [[nodiscard]] bool is_usable(NodeId gateway) const;
+
+ private:
+  struct Signer {
+    RunId run;
+    filter::CookieKeys keys;
+  };
+  struct Entry {
+    Signer present;
+    Signer previous;  // its signing key fills the gap in the present run's, so that its clients can be reset
+    std::uint64_t beacon_number = 0;
+    Room room;
+    std::map<NodeId, Instant> accusers;
+    bool declared_dead = false;
+  };
+
+  void take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon);
+  [[nodiscard]] bool quorum_accuses(Entry& entry, Instant now) const;
+  [[nodiscard]] std::optional<Doors> doors_for(const config::Service& service) const;
+
+  mesh::Mesh& mesh_;
+  const config::MeshConfig& config_;
+  const Directory& directory_;
+  Edge& edge_;
+  std::map<NodeId, Entry> entries_;
+  std::vector<NodeId> slots_;  // the gateways in the order of the config, on which all sites agree
+};
+
+}  // namespace seawall::flows

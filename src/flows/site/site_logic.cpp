@@ -1,0 +1,206 @@
+#include "flows/site/site_logic.hpp"
+
+#include "flows/segments.hpp"
+
+namespace seawall::flows {
+namespace {
+
+/// Outlasts the wait for a verdict on a gateway that never confirms.
+constexpr Duration kProvisionalLife = 10s;
+constexpr size_t kMostProvisional = size_t{1} << 20;
+/// How long a starting site waits for gateways that do not answer.
+constexpr Duration kRollCall = 3s;
+/// When a flow's gateway cannot be asked, a cookie within this many bytes of its start is taken for chance.
+constexpr std::uint32_t kPlausibleBytes = 1U << 20;
+constexpr std::uint8_t kReplyTtl = 64;
+
+}  // namespace
+
+SiteLogic::SiteLogic(mesh::Mesh& mesh, const config::MeshConfig& config, Edge& edge,
+                     ArrivalHandler on_arrival, Instant now)
+    : mesh_(mesh),
+      config_(config),
+      edge_(edge),
+      on_arrival_(std::move(on_arrival)),
+      directory_(
+          [this](const packet::Flow& flow, const Claim& claim, bool added) { follow(flow, claim, added); }),
+      subscriber_(mesh, config, directory_),
+      roster_(mesh, config, directory_, edge),
+      undertaker_(mesh.self(), config, directory_, roster_, recent_, edge),
+      started_(now) {}
+
+void SiteLogic::handle_packet(const filter::CleanPacket& packet, Instant now) {
+  if (packet.verdict == filter::Verdict::too_big) {
+    const auto error = packet::parse_too_big(packet.ip);
+    const auto claim = error ? find(packet.flow, error->sequence) : std::nullopt;
+    const Directory::Run* run = claim ? directory_.find_run(claim->run) : nullptr;
+    if (run != nullptr) send_frame(mesh_, run->gateway, {Frame::Kind::too_big, packet.link, packet.ip});
+    return;
+  }
+  const auto segment = packet::parse_tcp(packet.ip);
+  if (!segment) return;
+  const bool has_cookie = packet.verdict == filter::Verdict::handshake;
+  auto claim = find(packet.flow, segment->acknowledgement);
+  if (has_cookie && !(claim && may_own(*claim, segment->acknowledgement))) claim = begin_flow(*segment, now);
+  if (!claim) {
+    ++counts_.unowned;
+    return;
+  }
+  deliver(*claim, {has_cookie ? Frame::Kind::handshake : Frame::Kind::segment, packet.link, packet.ip},
+          *segment, now);
+}
+
+std::optional<Claim> SiteLogic::find(const packet::Flow& flow, std::uint32_t acknowledgement) const {
+  const auto claim = directory_.find(flow, acknowledgement);
+  const auto fresh = provisional_.find(flow);
+  if (fresh == provisional_.end()) return claim;
+  return claim && claim->distance_to(acknowledgement) <= fresh->second.distance_to(acknowledgement)
+             ? claim
+             : fresh->second;
+}
+
+// A valid cookie on known ports is a client using them again or, once in millions of packets, chance. Only
+// the known flow's gateway can tell, so it gets the packet first and hands back what is not its own.
+bool SiteLogic::may_own(const Claim& claim, std::uint32_t acknowledgement) const {
+  return claim.distance_to(acknowledgement) < kPlausibleBytes || roster_.fate(claim.run) == Fate::alive;
+}
+
+std::optional<Claim> SiteLogic::begin_flow(const packet::TcpPacket& segment, Instant now) {
+  const packet::Flow flow = segment.inbound_flow();
+  const filter::Cookie cookie(segment.acknowledgement - 1);
+  const auto run = roster_.issuer(cookie, flow, segment.sequence - 1);
+  if (!run) return std::nullopt;
+  const Claim claim{*run, cookie.value()};
+  if (expiries_.size() < kMostProvisional) {
+    provisional_.insert_or_assign(flow, claim);
+    expiries_.push_back({now + kProvisionalLife, flow, claim.cookie});
+    admit(flow);
+  }
+  return claim;
+}
+
+void SiteLogic::deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment,
+                        Instant now) {
+  const packet::Flow flow = segment.inbound_flow();
+  const bool acknowledges = (segment.flags & (packet::kAck | packet::kRst)) == packet::kAck;
+  if (is_gone(roster_.fate(claim.run))) {
+    if (!acknowledges) return;
+    ++counts_.reset;
+    return edge_.send(reset_to_client(flow, segment.acknowledgement), frame.link);
+  }
+  ++counts_.forwarded;
+  send_frame(mesh_, directory_.find_run(claim.run)->gateway, frame);
+  if (acknowledges && frame.kind == Frame::Kind::handshake) {
+    // It proves no client yet, so steering is not told.
+    recent_.note(flow, claim.run, segment.acknowledgement, frame.link, Instant());
+  } else if (acknowledges && recent_.note(flow, claim.run, segment.acknowledgement, frame.link, now)) {
+    on_arrival_({IpAddress::from_v4(flow.client), frame.link});
+  }
+}
+
+void SiteLogic::handle_session(const mesh::Peer& peer, Instant now) {
+  subscriber_.handle_session(peer, now);
+  roster_.handle_session(peer);
+}
+
+void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now) {
+  if (topic == mesh::Topic::tunnel) {
+    if (const auto frame = parse_frame(payload)) handle_frame(from, *frame, now);
+  } else if (topic == mesh::Topic::directory) {
+    const auto message = mesh::decode<v1::DirectoryMessage>(payload);
+    if (!message) return;
+    subscriber_.handle(from, *message, now);
+    if (message->update().ends_snapshot() || message->update().has_ended_ms_ago()) refresh(now);
+  } else if (const auto message = mesh::decode<v1::GatewayMessage>(payload)) {
+    roster_.handle(from, *message, now);
+    if (message->has_beacon()) refresh(now);
+  }
+}
+
+void SiteLogic::handle_frame(const mesh::Peer& from, const Frame& frame, Instant now) {
+  if (from.role != config::Role::gateway) return;
+  const auto segment = packet::parse_tcp(frame.ip);
+  if (frame.kind == Frame::Kind::reply && segment) return send_reply(frame, *segment);
+  if (frame.kind != Frame::Kind::disowned || !segment) {
+    ++counts_.replies_withheld;
+    return;
+  }
+  const auto claim = begin_flow(*segment, now);
+  if (claim && claim->run != from.run)
+    deliver(*claim, {Frame::Kind::handshake, frame.link, frame.ip}, *segment, now);
+}
+
+// Only TCP from a declared service goes out, and its header says nothing of the path behind this site.
+void SiteLogic::send_reply(const Frame& frame, const packet::TcpPacket& segment) {
+  const Endpoint source = service_of(segment.outbound_flow());
+  if (!segment.ip.options.empty() ||
+      std::ranges::find(config_.services, source, &config::Service::endpoint) == config_.services.end()) {
+    ++counts_.replies_withheld;
+    return;
+  }
+  ++counts_.replies;
+  if (segment.ip.ttl == kReplyTtl) return edge_.send(frame.ip, frame.link);
+  Bytes copy(frame.ip.begin(), frame.ip.end());
+  reinterpret_cast<packet::Ipv4Header*>(copy.data())->ttl = kReplyTtl;
+  packet::set_checksums(copy);
+  edge_.send(copy, frame.link);
+}
+
+void SiteLogic::follow(const packet::Flow& flow, const Claim& claim, bool added) {
+  if (added) admit(flow);
+  drop_provisional(flow, claim.cookie);
+  if (!added && !find(flow, 0)) edge_.remove_flow(flow);
+}
+
+void SiteLogic::admit(const packet::Flow& flow) {
+  if (edge_.add_flow(flow)) return;
+  ++counts_.table_full;
+  if (left_out_.size() < kMostProvisional) left_out_.push_back(flow);
+}
+
+void SiteLogic::drop_provisional(const packet::Flow& flow, std::uint32_t cookie) {
+  const auto found = provisional_.find(flow);
+  if (found != provisional_.end() && found->second.cookie == cookie) provisional_.erase(found);
+}
+
+void SiteLogic::tick(Instant now) {
+  for (; !expiries_.empty() && expiries_.front().due <= now; expiries_.pop_front()) {
+    const Expiry& expiry = expiries_.front();
+    if (provisional_.contains(expiry.flow)) follow(expiry.flow, {.cookie = expiry.cookie}, false);
+  }
+  if (!left_out_.empty()) make_room(now);
+  subscriber_.tick(now);
+  refresh(now);
+  undertaker_.tick(now);
+  recent_.tick(now);
+}
+
+// Living connections come before the flows of ended runs.
+void SiteLogic::make_room(Instant now) {
+  constexpr size_t kMostInATick = 20'000;
+  const size_t count = std::min(left_out_.size(), kMostInATick);
+  directory_.forget_ended(now, 4 * count);
+  const std::vector<packet::Flow> batch(left_out_.end() - count, left_out_.end());
+  left_out_.resize(left_out_.size() - count);
+  for (const packet::Flow& flow : batch) {
+    if (find(flow, 0) && !edge_.add_flow(flow)) left_out_.push_back(flow);
+  }
+}
+
+void SiteLogic::refresh(Instant now) {
+  roster_.refresh(now);
+  if (caught_up_) return;
+  size_t usable = 0;
+  size_t awaited = 0;
+  for (const config::Gateway* gateway : config_.gateways()) {
+    const Fate fate = roster_.fate_of_gateway(gateway->id);
+    if (roster_.is_usable(gateway->id)) {
+      ++usable;
+    } else if (fate == Fate::alive || (fate == Fate::unknown && now - started_ < kRollCall)) {
+      ++awaited;
+    }
+  }
+  caught_up_ = usable > 0 && awaited == 0;
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,83 @@
+// A site's end of the tunnels, free of sockets and clocks. It finds each clean packet's gateway, sends
+// replies out, and resets the clients of gateways that are gone.
+//
+// Nothing here is needed by a connection: any other site can take its next packet.
+#pragma once
+
+#include <deque>
+
+#include "flows/arrival.hpp"
+#include "flows/directory/subscriber.hpp"
+#include "flows/site/recent_flows.hpp"
+#include "flows/site/roster.hpp"
+#include "flows/site/undertaker.hpp"
+#include "packet/packet.hpp"
+
+namespace seawall::flows {
+
+class SiteLogic {
+ public:
+  static constexpr Duration kTickPeriod = 100ms;
+
+  struct Counts {
+    std::uint64_t forwarded = 0;
+    std::uint64_t reset = 0;
+    std::uint64_t unowned = 0;
+    std::uint64_t replies = 0;
+    std::uint64_t replies_withheld = 0;
+    std::uint64_t table_full = 0;
+  };
+
+  SiteLogic(mesh::Mesh& mesh, const config::MeshConfig& config, Edge& edge, ArrivalHandler on_arrival,
+            Instant now);
+
+  void handle_packet(const filter::CleanPacket& packet, Instant now);
+  void handle_session(const mesh::Peer& peer, Instant now);
+  void handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now);
+  void tick(Instant now);
+
+  /// The site has had the flows of every gateway that answers. Until then it would drop moved connections.
+  [[nodiscard]] bool caught_up() const { return caught_up_; }
+  [[nodiscard]] const Counts& counts() const { return counts_; }
+  [[nodiscard]] const Directory& directory() const { return directory_; }
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] size_t provisional_count() const { return provisional_.size(); }
+
+ private:
+  struct Expiry {
+    Instant due;
+    packet::Flow flow;
+    std::uint32_t cookie = 0;
+  };
+
+  [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;
+  [[nodiscard]] bool may_own(const Claim& claim, std::uint32_t acknowledgement) const;
+  std::optional<Claim> begin_flow(const packet::TcpPacket& segment, Instant now);
+  void deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment, Instant now);
+  void handle_frame(const mesh::Peer& from, const Frame& frame, Instant now);
+  void send_reply(const Frame& frame, const packet::TcpPacket& segment);
+  void follow(const packet::Flow& flow, const Claim& claim, bool added);
+  void admit(const packet::Flow& flow);
+  void drop_provisional(const packet::Flow& flow, std::uint32_t cookie);
+  void make_room(Instant now);
+  void refresh(Instant now);
+
+  mesh::Mesh& mesh_;
+  const config::MeshConfig& config_;
+  Edge& edge_;
+  ArrivalHandler on_arrival_;
+  Directory directory_;
+  Subscriber subscriber_;
+  Roster roster_;
+  RecentFlows recent_;
+  Undertaker undertaker_;
+  // Flows whose cookie this site checked, until their gateway's word arrives.
+  absl::flat_hash_map<packet::Flow, Claim> provisional_;
+  std::deque<Expiry> expiries_;
+  std::vector<packet::Flow> left_out_;  // of the filter's table, which was full
+  Instant started_;
+  bool caught_up_ = false;
+  Counts counts_;
+};
+
+}  // namespace seawall::flows

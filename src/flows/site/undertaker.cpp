@@ -1,0 +1,63 @@
+#include "flows/site/undertaker.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "flows/segments.hpp"
+
+namespace seawall::flows {
+namespace {
+
+/// Each round, a flow falls to another site, so a dead site or a lost probe only delays it.
+constexpr size_t kRounds = 4;
+constexpr Duration kRoundGap = 3s;
+/// A gateway that was only paused gets this long to wake before its idle connections are ended.
+constexpr Duration kGraceForTheDead = 2s;
+/// Paces the reconnections too.
+constexpr size_t kProbesInATick = 200;
+
+}  // namespace
+
+void Undertaker::tick(Instant now) {
+  std::erase_if(cases_, [this](const auto& entry) {
+    return directory_.find_run(entry.first) == nullptr || !is_gone(roster_.fate(entry.first));
+  });
+  for (const auto& [id, run] : directory_.runs()) {
+    const Fate fate = roster_.fate(id);
+    if (!is_gone(fate)) continue;
+    const auto [entry, is_new] =
+        cases_.try_emplace(id, Case{fate == Fate::dead ? now + kGraceForTheDead : now});
+    Case& open_case = entry->second;
+    if (is_new) {
+      const config::Gateway* gateway = config_.find_gateway(run.gateway);
+      spdlog::warn("a run of {} is {}; resetting its {} connections",
+                   gateway != nullptr ? gateway->name : "a former gateway", name_of(fate), run.flows.size());
+      reset_recent(id);
+    }
+    if (open_case.to_probe.empty() && open_case.rounds < kRounds && now >= open_case.next_round) {
+      begin_round(run, open_case, now);
+    }
+    for (size_t count = 0; count < kProbesInATick && !open_case.to_probe.empty(); ++count) {
+      const auto [flow, cookie] = open_case.to_probe.back();
+      open_case.to_probe.pop_back();
+      if (run.flows.contains(flow)) edge_.send(probe_to_client(flow, cookie, 0), kAnyLink);
+    }
+  }
+}
+
+void Undertaker::reset_recent(RunId run) {
+  recent_.for_each([&](const packet::Flow& flow, const RecentFlows::Sighting& sighting) {
+    if (sighting.run == run) edge_.send(reset_to_client(flow, sighting.acknowledgement), sighting.link);
+  });
+}
+
+void Undertaker::begin_round(const Directory::Run& run, Case& open_case, Instant now) const {
+  const size_t position = config_.find_site(self_) - config_.sites.data();
+  for (const auto& [flow, cookie] : run.flows) {
+    if ((cookie + open_case.rounds) % config_.sites.size() == position)
+      open_case.to_probe.emplace_back(flow, cookie);
+  }
+  ++open_case.rounds;
+  open_case.next_round = now + kRoundGap;
+}
+
+}  // namespace seawall::flows

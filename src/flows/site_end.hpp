@@ -1,0 +1,30 @@
+// A site's end of the tunnels, on the event loop.
+#pragma once
+
+#include "base/loop.hpp"
+#include "flows/site/site_logic.hpp"
+#include "http/api.hpp"
+#include "node/metrics.hpp"
+
+namespace seawall::flows {
+
+class SiteEnd {
+ public:
+  /// `config` and `edge` must outlive this.
+  SiteEnd(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, Edge& edge,
+          ArrivalHandler on_arrival);
+
+  void handle_packet(const filter::CleanPacket& packet) { logic_.handle_packet(packet, Clock::now()); }
+  [[nodiscard]] bool caught_up() const { return logic_.caught_up(); }
+  [[nodiscard]] std::uint64_t forwarded_packets() const { return logic_.counts().forwarded; }
+
+  [[nodiscard]] http::Json status() const;
+  void collect(node::Metrics& metrics) const;
+
+ private:
+  const config::MeshConfig& config_;
+  SiteLogic logic_;
+  Ticker ticker_;
+};
+
+}  // namespace seawall::flows

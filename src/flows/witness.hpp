@@ -1,0 +1,40 @@
+// Gateways and controllers tell the sites which gateways they cannot reach. A site resets a silent gateway's
+// clients only on the word of a majority of either, so a site that is itself cut off resets nobody.
+#pragma once
+
+#include <map>
+
+#include "base/loop.hpp"
+#include "mesh/mesh.hpp"
+
+namespace seawall::flows {
+
+class Witness {
+ public:
+  static constexpr Duration kPeriod = 200ms;
+  /// On top of the second that the mesh takes to call a peer unreachable.
+  static constexpr Duration kPatience = 2s;
+
+  Witness(mesh::Mesh& mesh, const config::MeshConfig& config) : mesh_(mesh), config_(config) {}
+
+  /// Call every kPeriod.
+  void tick();
+
+ private:
+  mesh::Mesh& mesh_;
+  const config::MeshConfig& config_;
+  std::map<mesh::NodeId, Duration> missed_;  // counted in ticks, so that our own pause accuses nobody
+};
+
+/// A Witness that runs by itself, for a controller.
+class TickingWitness {
+ public:
+  TickingWitness(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config)
+      : witness_(mesh, config), ticker_(loop, Witness::kPeriod, [this](Instant) { witness_.tick(); }) {}
+
+ private:
+  Witness witness_;
+  Ticker ticker_;
+};
+
+}  // namespace seawall::flows

@@ -1,0 +1,1 @@
+seawall_library(site announce filter flows node rollout)

@@ -1,0 +1,43 @@
+// When a site may announce, and when it may pass packets.
+//
+// It announces only under a lease, which proves that its rules are fresh. When the lease lapses it passes
+// nothing until its withdrawal has been sent, and then serves whatever still arrives.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace seawall::site {
+
+class LeaseGate {
+ public:
+  /// However long the lease, a frozen daemon's announcements lapse after this.
+  static constexpr Duration kLongestHold = 1700ms;
+
+  void set_lease(Instant until) { lease_ = until; }
+  /// The site has its copy of the flow directory.
+  void set_caught_up() { caught_up_ = true; }
+  /// The site is stopping, and will not announce again.
+  void leave(Instant now) { left_ = std::min(left_, now); }
+
+  [[nodiscard]] bool is_ready() const { return lease_ && caught_up_; }
+
+  [[nodiscard]] Instant announce_until(Instant now) const {
+    return is_ready() ? std::min({*lease_, now + kLongestHold, left_}) : Instant();
+  }
+
+  /// `withdrawn`: the announcer has sent the withdrawal that follows announce_until().
+  [[nodiscard]] Instant serve_until(Instant now, bool withdrawn) const {
+    if (!is_ready()) return {};
+    return withdrawn && announce_until(now) <= now ? Instant::max() : *lease_;
+  }
+
+ private:
+  std::optional<Instant> lease_;
+  bool caught_up_ = false;
+  Instant left_ = Instant::max();
+};
+
+}  // namespace seawall::site

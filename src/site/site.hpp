@@ -1,0 +1,15 @@
+// The daemon of a scrubbing site.
+//
+//   neighbours ──▶ filter::Dataplane ──▶ flows::SiteEnd ══ tunnels ══▶ gateways
+//              ◀── Uplinks ◀─────────────┘
+//   rollout::Follower ── rules ──▶ Dataplane;  its lease ──▶ LeaseGate ──▶ Dataplane and announce::Announcer
+#pragma once
+
+#include "node/node.hpp"
+
+namespace seawall::site {
+
+/// Runs until a shutdown. In a handover the process becomes its successor instead of returning.
+void run(const node::Directories& directories);
+
+}  // namespace seawall::site

@@ -1,0 +1,1 @@
+seawall_tests(flows_tests flows)

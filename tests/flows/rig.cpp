@@ -1,0 +1,260 @@
+#include "tests/flows/rig.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <thread>
+
+#include "base/error.hpp"
+
+namespace seawall::flows {
+namespace {
+
+const Endpoint kService = *Endpoint::parse("203.0.113.1:443");
+
+config::Member member(config::Role role, const std::string& name, double longitude) {
+  return {.name = name, .id = config::node_id(name), .role = role, .location = {0, longitude}};
+}
+
+}  // namespace
+
+Rig::Site::Site(Rig& rig, size_t index)
+    : mesh(rig.post, rig.config.sites[index], rig.last_run_ = rig.last_run_.next()),
+      logic(
+          mesh, rig.config, edge, [this](const Arrival& arrival) { arrivals.push_back(arrival); }, rig.now) {}
+
+Rig::Gateway::Gateway(Rig& rig, size_t index)
+    : mesh(rig.post, *rig.config.gateways()[index], rig.last_run_ = rig.last_run_.next()),
+      logic(mesh, rig.config,
+            {.admit = [this](const Caller&) { return admitting; },
+             .accept = [this](Connection connection) { accepted.push_back(std::move(connection)); }},
+            rig.disks[index].path() / "flows.log", rig.now) {
+  logic.set_room({1, 1}, rig.now);
+}
+
+Rig::Controller::Controller(Rig& rig, size_t index)
+    : mesh(rig.post, rig.config.controllers[index], rig.last_run_ = rig.last_run_.next()),
+      witness(mesh, rig.config) {}
+
+Rig::Rig() {
+  config.services = {{.name = "pay", .endpoint = kService}};
+  for (size_t i = 0; i < kCount; ++i) {
+    const auto step = static_cast<double>(i);
+    config.sites.push_back({member(config::Role::site, fmt::format("site{}", i), -step)});
+    config.controllers.push_back({member(config::Role::controller, fmt::format("controller{}", i), 0)});
+    config.origins.push_back({.location = {0, 10 * step},
+                              .applications = {{"pay", {}}},
+                              .gateways = {{member(config::Role::gateway, fmt::format("gateway{}", i), 0)}}});
+  }
+  outside.configure({"link set uplink addrgenmode none", "address add 198.51.100.7/32 dev uplink",
+                     "link set uplink txqueuelen 16384 up", "route add default dev uplink"});
+  for (size_t i = 0; i < kCount; ++i) {
+    join(controllers.emplace_back(std::make_unique<Controller>(*this, i))->mesh);
+    start_gateway(i);
+    start_site(i);
+  }
+  advance(1s);
+}
+
+void Rig::start_site(size_t index) {
+  kill_site(index);
+  sites[index] = std::make_unique<Site>(*this, index);
+  join(sites[index]->mesh);
+}
+
+void Rig::start_gateway(size_t index) {
+  kill_gateway(index);
+  gateways[index] = std::make_unique<Gateway>(*this, index);
+  join(gateways[index]->mesh);
+}
+
+void Rig::kill_site(size_t index) {
+  sites[index].reset();
+  update_reachability();
+}
+
+void Rig::kill_gateway(size_t index) {
+  gateways[index].reset();
+  update_reachability();
+}
+
+void Rig::cut_off(NodeId node, bool cut) {
+  cut_off_.erase(node);
+  if (cut) cut_off_.insert(node);
+  update_reachability();
+}
+
+void Rig::pause_gateway(size_t index, bool paused) {
+  const NodeId node = gateways[index]->mesh.self();
+  paused_.erase(node);
+  if (paused) paused_.insert(node);
+  update_reachability();
+}
+
+void Rig::update_reachability() {
+  for (const auto& [id, mesh] : post.nodes) {
+    for (auto& [other, peer] : mesh->sessions) {
+      peer.reachable = post.nodes.contains(other) && !paused_.contains(other) && !cut_off_.contains(id) &&
+                       !cut_off_.contains(other);
+    }
+  }
+}
+
+void Rig::join(PaperMesh& mesh) {
+  std::erase_if(post.letters, [&](const auto& letter) {
+    return letter.to == mesh.self() || letter.from.id == mesh.self();
+  });
+  for (const auto& [id, other] : post.nodes) {
+    const bool both_sites =
+        mesh.as_peer().role == config::Role::site && other->as_peer().role == config::Role::site;
+    if (other == &mesh || both_sites) continue;
+    begin_session(mesh, other->as_peer());
+    begin_session(*other, mesh.as_peer());
+  }
+  update_reachability();
+}
+
+void Rig::begin_session(PaperMesh& mesh, const mesh::Peer& peer) {
+  mesh.sessions[peer.id] = peer;
+  for (size_t i = 0; i < kCount; ++i) {
+    if (sites[i] && &sites[i]->mesh == &mesh) sites[i]->logic.handle_session(peer, now);
+    if (gateways[i] && &gateways[i]->mesh == &mesh) gateways[i]->logic.handle_session(peer, now);
+  }
+}
+
+bool Rig::deliver_letters() {
+  bool any = false;
+  std::deque<PaperMesh::Letter> held;
+  for (; !post.letters.empty(); post.letters.pop_front()) {
+    const PaperMesh::Letter& letter = post.letters.front();
+    const bool cut = cut_off_.contains(letter.to) || cut_off_.contains(letter.from.id);
+    if (paused_.contains(letter.to) || (cut && letter.reliable) || delays(letter)) {
+      held.push_back(letter);
+    } else if (!cut) {
+      any = true;
+      for (size_t i = 0; i < kCount; ++i) {
+        if (sites[i] && sites[i]->mesh.self() == letter.to)
+          sites[i]->logic.handle(letter.topic, letter.from, letter.payload, now);
+        if (gateways[i] && gateways[i]->mesh.self() == letter.to)
+          gateways[i]->logic.handle(letter.topic, letter.from, letter.payload, now);
+      }
+    }
+  }
+  post.letters = std::move(held);
+  return any;
+}
+
+bool Rig::carry_packets() {
+  const size_t before = from_clients.size() + to_clients.size();
+  Bytes buffer(2000);
+  for (ssize_t size; (size = ::read(device_.get(), buffer.data(), buffer.size())) > 0;) {
+    const Bytes ip = from_clients.emplace_back(buffer.begin(), buffer.begin() + size);
+    const auto segment = packet::parse_tcp(ip);
+    if (const auto site = segment ? route(*segment) : std::nullopt) inject(*site, ip);
+  }
+  for (size_t i = 0; i < kCount; ++i) {
+    if (gateways[i] && !paused_.contains(gateways[i]->mesh.self())) {
+      gateways[i]->logic.switchboard().pump(now);
+      gateways[i]->logic.publisher().flush();
+    }
+    if (!sites[i]) continue;
+    for (const Bytes& ip : std::exchange(sites[i]->edge.sent, {})) {
+      to_clients.push_back(ip);
+      if (delivers(ip)) check_errno(::write(device_.get(), ip.data(), ip.size()), "deliver a packet");
+    }
+  }
+  return from_clients.size() + to_clients.size() > before;
+}
+
+void Rig::inject(size_t site, ByteView ip) {
+  if (!sites[site]) return;
+  if (const auto clean = sites[site]->edge.filter(ip)) sites[site]->logic.handle_packet(*clean, now);
+}
+
+void Rig::settle() {
+  for (bool busy = true; busy;) {
+    busy = carry_packets();
+    busy |= deliver_letters();
+  }
+}
+
+void Rig::advance(Duration span) {
+  for (const Instant end = now + span; now < end; settle()) {
+    now += SiteLogic::kTickPeriod;
+    const bool slow_tick = ++ticks_ % (GatewayLogic::kTickPeriod / SiteLogic::kTickPeriod) == 0;
+    for (size_t i = 0; i < kCount; ++i) {
+      if (sites[i]) sites[i]->logic.tick(now);
+      if (slow_tick && gateways[i] && !paused_.contains(gateways[i]->mesh.self()))
+        gateways[i]->logic.tick(now);
+      if (slow_tick && i < controllers.size()) controllers[i]->witness.tick();
+    }
+  }
+}
+
+bool Rig::eventually(const std::function<bool()>& condition) {
+  for (const Instant limit = Clock::now() + 30s; Clock::now() < limit; std::this_thread::sleep_for(200us)) {
+    settle();
+    if (condition()) return true;
+  }
+  return false;
+}
+
+UniqueFd Rig::dial(std::uint16_t port) {
+  UniqueFd socket = outside.open_socket(SOCK_STREAM);
+  const int on = 1;
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  const sockaddr_in from = {.sin_family = AF_INET, .sin_port = htons(port)};
+  check_errno(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&from), sizeof from), "bind a client");
+  const sockaddr_in to = {
+      .sin_family = AF_INET, .sin_port = htons(kService.port), .sin_addr = {htonl(kService.address.v4())}};
+  std::ignore = ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to);
+  pollfd connected = {.fd = socket.get(), .events = POLLOUT};
+  EXPECT_TRUE(eventually([&] { return ::poll(&connected, 1, 0) > 0; }));
+  return socket;
+}
+
+Rig::Call Rig::call(size_t gateway, std::uint16_t port) {
+  Call made{dial(port)};
+  say(made.client, "?");
+  auto& accepted = gateways[gateway]->accepted;
+  if (!eventually([&] { return !accepted.empty(); })) throw Error("the gateway accepted nothing");
+  made.server = std::move(accepted.front());
+  accepted.pop_front();
+  char first = 0;
+  EXPECT_EQ(::read(made.server.socket.get(), &first, 1), 1);
+  EXPECT_TRUE(carries(made.server.socket, made.client, "!"));
+  return made;
+}
+
+bool Rig::carries(const UniqueFd& from, const UniqueFd& to, const std::string& text) {
+  std::string_view unsent = text;
+  std::string received;
+  std::string buffer(size_t{1} << 16, '\0');
+  bool broken = false;
+  const bool finished = eventually([&] {
+    unsent.remove_prefix(
+        std::max<ssize_t>(::send(from.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL), 0));
+    ssize_t size = 0;
+    while ((size = ::read(to.get(), buffer.data(), buffer.size())) > 0) received.append(buffer, 0, size);
+    broken = size == 0 || errno != EAGAIN;
+    return broken || received.size() >= text.size();
+  });
+  return finished && !broken && received == text;
+}
+
+bool Rig::converses(const Call& call) {
+  return carries(call.client, call.server.socket, "request") &&
+         carries(call.server.socket, call.client, "answer");
+}
+
+void Rig::say(const UniqueFd& socket, std::string_view text) {
+  EXPECT_EQ(::send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL), std::ssize(text));
+}
+
+bool Rig::was_reset(const UniqueFd& socket) {
+  pollfd state = {.fd = socket.get()};
+  return ::poll(&state, 1, 0) > 0 && (state.revents & POLLERR) != 0;
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,109 @@
+// Real kernel sockets at both ends, and the product's own logic between them on virtual time.
+//
+//   clients ── TUN ──▶ site 0, 1 or 2 ══ paper mesh ══ gateway 0, 1 or 2 ── TUN ── accepted sockets
+//                                                      three controllers, as witnesses
+//
+// Gateway 0 is the nearest to every site, and each gateway is an origin of its own.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "flows/gateway/gateway_logic.hpp"
+#include "flows/site/site_logic.hpp"
+#include "tests/flows/paper_edge.hpp"
+#include "tests/flows/paper_mesh.hpp"
+
+namespace seawall::flows {
+
+class Rig : public testing::Test {
+ protected:
+  static constexpr size_t kCount = 3;
+
+  struct Site {
+    Site(Rig& rig, size_t index);
+    PaperMesh mesh;
+    PaperEdge edge;
+    std::vector<Arrival> arrivals;
+    SiteLogic logic;
+  };
+  struct Gateway {
+    Gateway(Rig& rig, size_t index);
+    PaperMesh mesh;
+    bool admitting = true;
+    std::deque<Connection> accepted;
+    GatewayLogic logic;
+  };
+  struct Controller {
+    Controller(Rig& rig, size_t index);
+    PaperMesh mesh;
+    Witness witness;
+  };
+  /// Both ends of one connection.
+  struct Call {
+    UniqueFd client;
+    Connection server;
+  };
+
+  Rig();
+
+  /// Each replaces the node if it is running.
+  void start_site(size_t index);
+  void start_gateway(size_t index);
+  void kill_site(size_t index);
+  void kill_gateway(size_t index);
+  /// A node that is cut off runs on. A paused one does not, and its letters wait.
+  void cut_off(NodeId node, bool cut);
+  void pause_gateway(size_t index, bool paused);
+
+  /// Carries packets and letters until there are none.
+  void settle();
+  void advance(Duration span);
+  /// Settles until the condition holds, giving the kernels' own timers up to half a minute.
+  [[nodiscard]] bool eventually(const std::function<bool()>& condition);
+
+  /// Connects, and sends nothing.
+  UniqueFd dial(std::uint16_t port = 0);
+  /// Connects, and has one exchange with the gateway.
+  Call call(size_t gateway = 0, std::uint16_t port = 0);
+  /// Whether `text`, written to one socket, comes out of the other unchanged.
+  [[nodiscard]] bool carries(const UniqueFd& from, const UniqueFd& to, const std::string& text);
+  [[nodiscard]] bool converses(const Call& call);
+  static void say(const UniqueFd& socket, std::string_view text);
+  static bool was_reset(const UniqueFd& socket);
+  void inject(size_t site, ByteView ip);
+
+  config::MeshConfig config;
+  Instant now = Instant(1h);
+  NetworkNamespace outside = NetworkNamespace::create();
+  std::array<TempDirectory, kCount> disks;
+  PaperMesh::Post post;
+  std::array<std::unique_ptr<Site>, kCount> sites;
+  std::array<std::unique_ptr<Gateway>, kCount> gateways;
+  std::vector<std::unique_ptr<Controller>> controllers;
+
+  /// The site that a client's packet reaches, if any.
+  std::function<std::optional<size_t>(const packet::TcpPacket&)> route = [](const auto&) { return 0; };
+  /// Whether a site's packet reaches the client.
+  std::function<bool(ByteView)> delivers = [](ByteView) { return true; };
+  /// Whether a letter is held up, with all that follow it on its way.
+  std::function<bool(const PaperMesh::Letter&)> delays = [](const auto&) { return false; };
+  std::vector<Bytes> from_clients;
+  std::vector<Bytes> to_clients;
+
+ private:
+  void join(PaperMesh& mesh);
+  void begin_session(PaperMesh& mesh, const mesh::Peer& peer);
+  void update_reachability();
+  bool deliver_letters();
+  bool carry_packets();
+
+  UniqueFd device_ = outside.add_device("uplink", Framing::ip);
+  std::set<NodeId> cut_off_;
+  std::set<NodeId> paused_;
+  mesh::RunId last_run_;
+  std::uint64_t ticks_ = 0;
+};
+
+}  // namespace seawall::flows

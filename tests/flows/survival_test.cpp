@@ -1,0 +1,228 @@
+// Open connections while routes move and nodes fail.
+#include <gmock/gmock.h>
+
+#include "flows/segments.hpp"
+#include "tests/flows/rig.hpp"
+
+namespace seawall::flows {
+namespace {
+
+using Connections = Rig;
+
+TEST_F(Connections, MoveToASiteThatHasNeverSeenThem) {
+  const Call made = call();
+  advance(20min);
+  route = [](const auto&) { return 2; };
+  EXPECT_TRUE(converses(made));
+  EXPECT_GT(sites[2]->logic.counts().replies, 0);
+  EXPECT_EQ(sites[2]->arrivals.size(), 1);
+}
+
+TEST_F(Connections, SurviveWhenEveryPacketTakesAnotherSite) {
+  size_t turn = 0;
+  route = [&](const auto&) { return ++turn % 2; };
+  const Call made = call();
+  EXPECT_TRUE(carries(made.client, made.server.socket, std::string(100'000, 'x')));
+  EXPECT_TRUE(converses(made));
+}
+
+TEST_F(Connections, WorkAtTheirFirstSiteBeforeTheDirectoryArrives) {
+  delays = [](const auto& letter) { return letter.topic == mesh::Topic::directory; };
+  const Call made = call();
+  EXPECT_TRUE(converses(made));
+  EXPECT_THAT(sites[1]->edge.flows, testing::IsEmpty());
+}
+
+TEST_F(Connections, GetTheirAnswerThroughAnotherSiteWhenTheirsDies) {
+  const Call made = call();
+  kill_site(0);
+  EXPECT_TRUE(carries(made.server.socket, made.client, "answer"));
+  EXPECT_GT(sites[1]->logic.counts().replies, 0) << "the nearest site stands in";
+}
+
+TEST_F(Connections, AreKnownToARestartedSiteBeforeItIsCaughtUp) {
+  const Call made = call();
+  delays = [&](const auto& letter) { return letter.from.id == gateways[0]->mesh.self() && letter.reliable; };
+  start_site(0);
+  advance(10s);
+  EXPECT_FALSE(sites[0]->logic.caught_up());
+  delays = [](const auto&) { return false; };
+  settle();
+  EXPECT_TRUE(sites[0]->logic.caught_up());
+  EXPECT_TRUE(converses(made));
+}
+
+TEST_F(Connections, FindTheMtuOfASmallPathThroughAnySite) {
+  constexpr size_t kPathMtu = 1280;
+  const Call made = call();
+  delivers = [&](ByteView ip) {
+    if (ip.size() <= kPathMtu) return true;
+    const packet::Ip router = {.source = 0xc0000201, .destination = packet::parse_ip(ip)->ip.source};
+    inject(2, packet::build_too_big(router, kPathMtu, ip));
+    return false;
+  };
+  EXPECT_TRUE(carries(made.server.socket, made.client, std::string(50'000, 'x')));
+  EXPECT_THAT(to_clients, testing::Contains(testing::SizeIs(kPathMtu)));
+}
+
+TEST_F(Connections, ShrugOffForgedPacketsOnTheirOwnPorts) {
+  const Call made = call();
+  packet::TcpPacket forged = *packet::parse_tcp(from_clients.back());
+  to_clients.clear();
+  for (const std::uint8_t flags : {packet::kAck, packet::kRst, std::uint8_t{packet::kFin | packet::kAck}}) {
+    forged.flags = flags;
+    forged.sequence += 0x3000'0000;
+    forged.acknowledgement += 0x3000'0000;
+    inject(1, packet::build_tcp(forged));
+  }
+  settle();
+  EXPECT_THAT(to_clients, testing::IsEmpty());
+  EXPECT_TRUE(converses(made));
+}
+
+TEST_F(Connections, OfARestartedGatewayAreResetWithoutSendingAnything) {
+  const Call made = call();
+  advance(1min);
+  start_gateway(0);
+  advance(1s);
+  EXPECT_TRUE(was_reset(made.client));
+  EXPECT_TRUE(converses(call()));
+}
+
+TEST_F(Connections, OfARetiredGatewayAreResetAtOnce) {
+  const Call made = call();
+  gateways[0]->logic.retire();
+  advance(200ms);
+  EXPECT_TRUE(was_reset(made.client));
+  EXPECT_TRUE(converses(call(1)));
+}
+
+TEST_F(Connections, WhoseHandshakeStraddlesARestartAreReset) {
+  route = [](const auto& segment) {
+    return segment.flags == packet::kSyn ? std::optional<size_t>(0) : std::nullopt;
+  };
+  const UniqueFd client = dial();
+  start_gateway(0);
+  advance(30s);
+  route = [](const auto&) { return 1; };
+  say(client, "pay");
+  EXPECT_TRUE(eventually([&] { return was_reset(client); }));
+  EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
+}
+
+TEST_F(Connections, OfADeadGatewayAreResetOnTheWordOfEitherQuorum) {
+  const Call by_gateways = call();
+  for (const auto& controller : controllers) cut_off(controller->mesh.self(), true);
+  kill_gateway(0);
+  say(by_gateways.client, "pay");
+  advance(1s);
+  EXPECT_FALSE(was_reset(by_gateways.client));
+  advance(1500ms);
+  EXPECT_TRUE(was_reset(by_gateways.client));
+
+  const Call by_controllers = call(1);
+  kill_gateway(1);
+  advance(20s);
+  EXPECT_FALSE(was_reset(by_controllers.client)) << "one gateway of three is no quorum";
+  for (const auto& controller : controllers) cut_off(controller->mesh.self(), false);
+  advance(3s);
+  EXPECT_TRUE(was_reset(by_controllers.client));
+}
+
+TEST_F(Connections, AreNotResetByASiteThatIsCutOff) {
+  const Call made = call();
+  cut_off(sites[0]->mesh.self(), true);
+  advance(1min);
+  to_clients.clear();
+  inject(0, from_clients.back());
+  settle();
+  EXPECT_THAT(to_clients, testing::IsEmpty());
+  EXPECT_FALSE(sites[0]->edge.doors) << "nor does it refuse anyone";
+  route = [](const auto&) { return 1; };
+  EXPECT_TRUE(converses(made));
+}
+
+TEST_F(Connections, SurviveAShortPauseOfTheirGateway) {
+  const Call made = call();
+  advance(1min);
+  pause_gateway(0, true);
+  advance(3s);
+  pause_gateway(0, false);
+  advance(1s);
+  EXPECT_TRUE(converses(made));
+}
+
+TEST_F(Connections, ResetDuringAPauseDoNotRunWhenTheGatewayWakes) {
+  const UniqueFd client = dial();
+  pause_gateway(0, true);
+  say(client, "pay");
+  advance(5s);
+  ASSERT_TRUE(was_reset(client));
+  pause_gateway(0, false);
+  advance(70s);
+  EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
+  EXPECT_TRUE(converses(call()));
+}
+
+TEST_F(Connections, OfADeadGatewayAreResetByASiteThatStartedLater) {
+  const Call made = call();
+  for (size_t i = 0; i < kCount; ++i) kill_site(i);
+  kill_gateway(0);
+  advance(1min);
+  start_site(0);
+  advance(2s);
+  EXPECT_TRUE(sites[0]->logic.caught_up());
+  std::ignore = ::write(made.client.get(), "pay", 3);
+  EXPECT_TRUE(eventually([&] { return was_reset(made.client); }));
+}
+
+TEST_F(Connections, AreResetAfterEveryNodeHasRestartedTwice) {
+  const Call made = call();
+  for (size_t i = 0; i < kCount; ++i) kill_site(i);
+  for (int round = 0; round < 2; ++round) {
+    for (size_t i = 0; i < kCount; ++i) kill_gateway(i);
+    for (size_t i = 0; i < kCount; ++i) start_gateway(i);
+  }
+  for (size_t i = 0; i < kCount; ++i) start_site(i);
+  advance(2s);
+  EXPECT_TRUE(was_reset(made.client));
+  advance(Directory::kAfterlife);
+  EXPECT_THAT(sites[0]->edge.flows, testing::IsEmpty());
+}
+
+TEST_F(Connections, DisplaceTheFlowsOfEndedRunsFromAFullTable) {
+  sites[2]->edge.capacity = 1;
+  const Call old = call();
+  start_gateway(0);
+  advance(1s);
+  const Call fresh = call();
+  advance(200ms);
+  route = [](const auto&) { return 2; };
+  EXPECT_TRUE(converses(fresh));
+}
+
+TEST_F(Connections, LetNothingOutButTcpFromAService) {
+  const Call made = call();
+  const packet::Flow flow = packet::parse_tcp(from_clients.back())->inbound_flow();
+  const std::uint32_t inside = 0x0a000001;
+  const Bytes record_route = {7, 7, 8, 10, 0, 0, 1, 0};
+  packet::TcpPacket reply = *packet::parse_tcp(to_clients.back());
+  reply.ip.ttl = 61;
+  const Bytes aged = packet::build_tcp(reply);
+  reply.ip.options = record_route;
+  const std::vector<Bytes> packets = {
+      reset_to_client({flow.client, inside, flow.client_port, flow.service_port}, 0),
+      packet::build_too_big({.source = flow.service, .destination = flow.client}, 1000, aged),
+      packet::build_tcp(reply), aged};
+
+  to_clients.clear();
+  for (const Bytes& ip : packets)
+    send_frame(gateways[0]->mesh, sites[0]->mesh.self(), {Frame::Kind::reply, 0, ip});
+  settle();
+  ASSERT_EQ(to_clients.size(), 1);
+  EXPECT_EQ(packet::parse_ip(to_clients[0])->ip.ttl, 64);
+  EXPECT_TRUE(packet::checksums_hold(to_clients[0]));
+}
+
+}  // namespace
+}  // namespace seawall::flows
