@@ -15,9 +15,9 @@ namespace seawall::lab::history {
 
 constexpr int kFormatVersion = 1;
 
-using Record = std::variant<Setup, Milestone, ClockReading, LabFailure, Fault, Announcement, SiteLoad,
-                            InternetState, ClientPacket, Leak, Scanned, Knock, Request, Attempt, Connection,
-                            Receipt, BotActivity, RuleWrite, ProbeRound>;
+using Record = std::variant<Setup, Milestone, ClockReading, LabFailure, ModelledScore, Fault, Announcement,
+                            SiteLoad, InternetState, ClientPacket, Leak, Scanned, Knock, Request, Attempt,
+                            Connection, Receipt, BotActivity, RuleWrite, ProbeRound>;
 
 /// The record as it stands in a file, without the newline.
 std::string to_line(const Record& record);

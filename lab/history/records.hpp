@@ -70,6 +70,13 @@ struct LabFailure {
 };
 BOOST_DESCRIBE_STRUCT(LabFailure, (), (at, what))
 
+/// What the model makes of the same scenario and seed under some policy.
+struct ModelledScore {
+  std::string policy;
+  double on_time = 0;
+};
+BOOST_DESCRIBE_STRUCT(ModelledScore, (), (policy, on_time))
+
 // ---- The world ----
 
 BOOST_DEFINE_ENUM_CLASS(NodeKind, none, site, origin, gateway, controller)
@@ -252,13 +259,14 @@ struct Receipt {
 BOOST_DESCRIBE_STRUCT(Receipt, (),
                       (at, origin, sender, request, attempt, hash, nonce, status, body_bytes, service, leak))
 
-/// What bots did since the last such record.
+/// What one worker's bots did in one attack.
 struct BotActivity {
-  Instant at;
+  Instant at;  ///< When they opened their last connection.
+  Instant first;
   std::uint64_t connections = 0;
   std::uint64_t requests = 0;
 };
-BOOST_DESCRIBE_STRUCT(BotActivity, (), (at, connections, requests))
+BOOST_DESCRIBE_STRUCT(BotActivity, (), (at, first, connections, requests))
 
 // ---- Rules ----
 
@@ -279,8 +287,9 @@ struct RuleWrite {
   std::uint64_t version = 0;  ///< 0 if unknown.
   std::uint32_t changes = 0;
   std::vector<MarkerChange> markers;
+  bool timed = false;  ///< Every site was probed until it let this write's first passing marker through.
 };
-BOOST_DESCRIBE_STRUCT(RuleWrite, (), (at, submitted, acknowledged, version, changes, markers))
+BOOST_DESCRIBE_STRUCT(RuleWrite, (), (at, submitted, acknowledged, version, changes, markers, timed))
 
 struct Probe {
   IpAddress marker;

@@ -179,6 +179,7 @@ struct Report {
   double scored_from_s = 0;
   double scored_until_s = 0;
   Figure clock_error_ms;
+  std::optional<std::int64_t> zero_ns;  ///< Time zero on the clock of the history.
 
   Figure on_time;
   Figure on_time_worst_5s;
@@ -204,8 +205,8 @@ struct Report {
 };
 BOOST_DESCRIBE_STRUCT(Report, (),
                       (format, scenario, modelled, valid, invalid_because, scale, seed, policy, scored_from_s,
-                       scored_until_s, clock_error_ms, on_time, on_time_worst_5s, on_time_last_60s, answered,
-                       recovery_s, wait_ms, requests, networks_under_90, new_connections,
+                       scored_until_s, clock_error_ms, zero_ns, on_time, on_time_worst_5s, on_time_last_60s,
+                       answered, recovery_s, wait_ms, requests, networks_under_90, new_connections,
                        established_connections, without_timestamps, small_mtu, comparisons, promises,
                        connections, refusals, steering, rules, flood, timeline))
 

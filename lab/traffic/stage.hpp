@@ -26,7 +26,7 @@ struct Stage {
   Path out;  ///< The run's directory.
   /// Runs traffic::worker_main() on the file name that is appended: {"/proc/self/exe", "worker"}.
   std::vector<std::string> worker_command;
-  int machine = 0;  ///< On several machines each runs its share of the clients, and the first writes rules.
+  int machine = 0;  ///< On several machines each has its share of the clients and of the rules.
   int machines = 1;
 
   Endpoint service;

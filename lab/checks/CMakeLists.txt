@@ -1,0 +1,1 @@
+seawall_library(lab_checks lab_report)

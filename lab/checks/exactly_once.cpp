@@ -1,0 +1,125 @@
+// Promise 1: every acknowledged request reached an application exactly once, and in order on its connection.
+#include <algorithm>
+
+#include "lab/checks/checks.hpp"
+#include "lab/checks/findings.hpp"
+
+namespace seawall::lab::checks {
+namespace {
+
+using history::Attempt;
+using history::Ending;
+using history::Receipt;
+
+/// A success that names no receipt is an acknowledgement too: the client would take it for one.
+bool is_acknowledgement(const Attempt& attempt) {
+  return attempt.ending == Ending::answered && (attempt.nonce != 0 || attempt.status < 400);
+}
+
+void check_receipts(const RequestStory& story, Findings& findings) {
+  const std::uint64_t id = story.request->id;
+  if (story.receipts.size() > 1) {
+    findings.add_violation(
+        "duplicate", story.receipts[1]->at,
+        fmt::format("request {} was received {} times, by attempts {} and {}", id, story.receipts.size(),
+                    story.receipts[0]->attempt, story.receipts[1]->attempt),
+        story.evidence());
+  }
+  for (const Receipt* receipt : story.receipts) {
+    if (receipt->hash == story.request->hash) continue;
+    findings.add_violation("changed request", receipt->at,
+                           fmt::format("request {} arrived with other bytes than were sent", id),
+                           story.evidence());
+  }
+}
+
+void check_answer(const RequestStory& story, const Attempt& attempt, Findings& findings) {
+  findings.add_cases(attempt.number == 0 ? "acknowledged" : "acknowledged on a retry");
+  const bool made_for_it = std::ranges::any_of(story.receipts, [&](const Receipt* receipt) {
+    return receipt->nonce == attempt.nonce && receipt->hash == attempt.answer_for &&
+           receipt->status == attempt.status;
+  });
+  if (story.receipts.empty()) {
+    findings.add_violation("lost request", attempt.at,
+                           fmt::format("request {} was answered with {}, but no application received it",
+                                       attempt.request, attempt.status),
+                           story.evidence());
+  } else if (!made_for_it) {
+    findings.add_violation("wrong answer", attempt.at,
+                           fmt::format("request {} got an answer that was not made for it", attempt.request),
+                           story.evidence());
+  }
+}
+
+/// When the client never read the answer, it may have been a replay, or a refusal if the mesh was refusing.
+bool may_leave_hole(const Attempt& attempt, Instant overtaken, const Spans& refusing) {
+  if (attempt.ending == Ending::answered)
+    return attempt.nonce != 0 || attempt.status == 503 || attempt.status / 100 == 4;
+  return attempt.number > 0 || refusing.contains(overtaken);
+}
+
+void check_order(const Run& run, const ConnectionStory& story, const Spans& refusing, Findings& findings) {
+  const Attempt* last_received = nullptr;
+  std::vector<const Attempt*> skipped;
+  for (const Attempt* attempt : story.attempts) {
+    const Receipt* receipt = run.story_of(*attempt).receipt_of(*attempt);
+    if (receipt == nullptr) {
+      skipped.push_back(attempt);
+      continue;
+    }
+    const auto report = [&](std::string_view kind, const Attempt& earlier, std::string_view what) {
+      findings.add_violation(
+          kind, receipt->at,
+          fmt::format("on connection {}, request {} arrived {} request {}, which was sent first",
+                      attempt->connection, attempt->request, what, earlier.request),
+          run.story_of(earlier).evidence() + run.story_of(*attempt).evidence());
+    };
+    for (const Attempt* missing : std::exchange(skipped, {})) {
+      if (!may_leave_hole(*missing, receipt->at, refusing)) report("hole", *missing, "without");
+    }
+    if (last_received != nullptr) {
+      if (attempt->sent < last_received->at) findings.add_cases("pipelined behind another");
+      if (receipt->at < run.story_of(*last_received).receipt_of(*last_received)->at)
+        report("reordering", *last_received, "before");
+    }
+    last_received = attempt;
+  }
+}
+
+/// A bot's request is nobody's to repeat either, and every other numbered one must have been sent by a
+/// client.
+void check_strangers(const Run& run, Findings& findings) {
+  absl::flat_hash_map<std::uint64_t, const Receipt*> from_bots;
+  for (const Receipt& receipt : run.all<Receipt>()) {
+    if (receipt.sender == history::Sender::client && !run.request_index.contains(receipt.request) &&
+        run.history.gaps.empty()) {
+      findings.add_violation("invented request", receipt.at,
+                             fmt::format("no client sent request {}", receipt.request), {receipt});
+    }
+    if (receipt.sender != history::Sender::bot) continue;
+    if (const auto [first, fresh] = from_bots.emplace(receipt.request, &receipt); !fresh) {
+      findings.add_violation("duplicate", receipt.at,
+                             fmt::format("a bot's request {} was received twice", receipt.request),
+                             {*first->second, receipt});
+    }
+  }
+}
+
+}  // namespace
+
+report::Promise check_exactly_once(const Run& run) {
+  Findings findings(run);
+  Spans refusing;
+  for (const RequestStory& story : run.requests) {
+    check_receipts(story, findings);
+    for (const Attempt* attempt : story.attempts) {
+      if (is_acknowledgement(*attempt)) check_answer(story, *attempt, findings);
+      if (is_refusal(*attempt)) refusing.add({attempt->at - 2s, attempt->at + 2s});
+    }
+  }
+  for (const ConnectionStory& story : run.connections) check_order(run, story, refusing, findings);
+  check_strangers(run, findings);
+  return findings.promise();
+}
+
+}  // namespace seawall::lab::checks

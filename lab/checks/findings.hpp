@@ -1,0 +1,34 @@
+// What one check has seen: its cases, and its violations with the records that prove them.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "lab/checks/run.hpp"
+#include "lab/report/report.hpp"
+
+namespace seawall::lab::checks {
+
+class Findings {
+ public:
+  explicit Findings(const Run& run) : run_(run) {}
+
+  void add_cases(std::string_view kind, std::uint64_t count = 1);
+  void add_violation(std::string_view kind, Instant at, std::string summary,
+                     std::vector<history::Record> evidence);
+  [[nodiscard]] report::Promise promise() const;
+
+ private:
+  using Counts = std::map<std::string, std::uint64_t, std::less<>>;
+
+  const Run& run_;
+  Counts cases_;
+  Counts violations_;
+  std::vector<report::Violation> examples_;
+};
+
+std::vector<history::Record> operator+(std::vector<history::Record> first,
+                                       const std::vector<history::Record>& second);
+
+}  // namespace seawall::lab::checks

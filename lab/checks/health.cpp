@@ -1,0 +1,192 @@
+#include "lab/checks/health.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace seawall::lab::checks {
+namespace {
+
+using history::Action;
+using history::Node;
+using history::NodeKind;
+
+std::vector<Outage> pair_faults(const std::vector<history::Fault>& faults) {
+  std::vector<Outage> outages;
+  for (const history::Fault& fault : faults) {
+    if (!fault.undone) {
+      outages.push_back({&fault, {fault.at, kNever}});
+      continue;
+    }
+    const auto done = std::ranges::find_if(outages, [&](const Outage& outage) {
+      return outage.span.until == kNever && outage.fault->action == fault.action &&
+             outage.fault->target == fault.target;
+    });
+    if (done != outages.end()) done->span.until = fault.at;
+  }
+  return outages;
+}
+
+/// Answers questions about single nodes and pairs. A fault at an origin is one at each of its gateways.
+class Nodes {
+ public:
+  explicit Nodes(const Health& health) : health_(health) {}
+
+  [[nodiscard]] Spans stopped(Node node) const {
+    return during(
+        [&](const Outage& outage) { return outage.stops_node() && names(outage.fault->target, node); });
+  }
+
+  [[nodiscard]] Spans cut(Node a, Node b) const {
+    return during([&](const Outage& outage) { return separates(outage, a, b) || separates(outage, b, a); });
+  }
+
+  /// A site's own trouble is no trouble for the nodes that it cannot reach.
+  [[nodiscard]] Spans isolated(Node node) const {
+    return during([&](const Outage& outage) {
+      const history::Fault& fault = *outage.fault;
+      const bool opposite = fault.target.kind != NodeKind::site &&
+                            std::ranges::any_of(fault.from, [&](Node other) { return names(other, node); });
+      return outage.cuts_node_off() && (names(fault.target, node) || opposite);
+    });
+  }
+
+  /// A restarted node waits while `source_missing`, and then takes a while to catch up.
+  [[nodiscard]] Spans catching_up(Node node, const Spans& source_missing) const {
+    Spans spans;
+    for (const Outage& outage : health_.outages) {
+      if (!outage.stops_node() || outage.fault->action == Action::pause || !names(outage.fault->target, node))
+        continue;
+      Instant ready = outage.span.until;
+      while (ready < kNever && source_missing.touches(ready, ready + Health::kRejoin)) {
+        ready = source_missing.first_outside(std::max(ready, (~source_missing).first_outside(ready)));
+      }
+      spans.add({outage.span.until, ready + Health::kRejoin});
+    }
+    return spans;
+  }
+
+  template <class Matches>
+  [[nodiscard]] Spans during(const Matches& matches) const {
+    Spans spans;
+    for (const Outage& outage : health_.outages) {
+      if (matches(outage)) spans.add(outage.span);
+    }
+    return spans;
+  }
+
+ private:
+  [[nodiscard]] bool names(Node target, Node node) const {
+    return target == node || (target.kind == NodeKind::origin && node.kind == NodeKind::gateway &&
+                              health_.origin_of_gateway[node.index] == target.index);
+  }
+
+  [[nodiscard]] bool separates(const Outage& outage, Node a, Node b) const {
+    const std::vector<Node>& from = outage.fault->from;
+    return outage.cuts_node_off() && names(outage.fault->target, a) &&
+           (from.empty() || std::ranges::any_of(from, [&](Node other) { return names(other, b); }));
+  }
+
+  const Health& health_;
+};
+
+Spans majority_of(const std::vector<Spans>& troubled) {
+  return ~Spans::at_least((troubled.size() + 1) / 2, troubled);
+}
+
+Spans announcing(const history::History& history, int site) {
+  Spans spans;
+  std::set<int> neighbours;
+  Instant since;
+  for (const history::Announcement& change : history.all<history::Announcement>()) {
+    if (change.site != site) continue;
+    if (change.announced) {
+      if (neighbours.empty()) since = change.at;
+      neighbours.insert(change.neighbour);
+    } else if (neighbours.erase(change.neighbour) > 0 && neighbours.empty()) {
+      spans.add({since, change.at});
+    }
+  }
+  if (!neighbours.empty()) spans.add({since, kNever});
+  return spans;
+}
+
+SiteHealth site_health(const history::History& history, const Health& health,
+                       const std::vector<Spans>& controllers, int index) {
+  const Nodes nodes(health);
+  const Node site{NodeKind::site, index};
+  const auto reachable_majority = [&](std::vector<Spans> troubled, NodeKind kind) {
+    for (size_t other = 0; other < troubled.size(); ++other)
+      troubled[other] |= nodes.cut(site, {kind, static_cast<int>(other)});
+    return majority_of(troubled);
+  };
+  const Spans controller_quorum =
+      reachable_majority(controllers, NodeKind::controller) & health.controller_quorum;
+  const Spans quorum = controller_quorum | reachable_majority(health.gateway_troubled, NodeKind::gateway);
+
+  SiteHealth result{.live = ~nodes.stopped(site), .announcing = announcing(history, index)};
+  const Spans rejoining =
+      nodes.catching_up(site, ~controller_quorum) | (~(result.live & quorum)).extended(Health::kRejoin);
+  // A site that announces has said for itself that it is back.
+  result.working =
+      result.live & quorum & (~rejoining | (result.announcing & ~nodes.stopped(site).extended(3s)));
+  result.drained = nodes.during([&](const Outage& outage) {
+    return outage.fault->action == Action::drain && outage.fault->target == site;
+  });
+  return result;
+}
+
+}  // namespace
+
+bool Outage::stops_node() const {
+  return fault->action == Action::kill || fault->action == Action::power_off ||
+         fault->action == Action::pause || fault->action == Action::crash;
+}
+
+bool Outage::cuts_node_off() const {
+  return fault->action == Action::partition || (fault->action == Action::degrade && fault->loss > 0.5);
+}
+
+Health::Health(const history::History& history) : outages(pair_faults(history.all<history::Fault>())) {
+  const history::Setup& setup = history.all<history::Setup>().front();
+  for (size_t origin = 0; origin < setup.origins.size(); ++origin) {
+    origin_of_gateway.insert(origin_of_gateway.end(), setup.origins[origin].gateways, origin);
+  }
+  const Nodes nodes(*this);
+  const auto troubled = [&](Node node) {
+    return (nodes.stopped(node) | nodes.isolated(node)).extended(kRejoin);
+  };
+
+  std::vector<Spans> controllers;
+  controllers.reserve(setup.controllers);
+  for (int index = 0; index < setup.controllers; ++index)
+    controllers.push_back(troubled({NodeKind::controller, index}));
+  controller_quorum = majority_of(controllers);
+
+  origin_troubled.resize(setup.origins.size());
+  for (int index = 0; std::cmp_less(index, origin_of_gateway.size()); ++index) {
+    const Node gateway{NodeKind::gateway, index};
+    gateway_troubled.push_back(troubled(gateway) | nodes.catching_up(gateway, ~controller_quorum));
+    origin_troubled[origin_of_gateway[index]] |= gateway_troubled.back();
+    any_gateway_troubled |= gateway_troubled.back();
+  }
+  gateway_majority = majority_of(gateway_troubled);
+
+  // A restarted voter merges from the other origins before it votes again.
+  std::vector<Spans> not_voting = origin_troubled;
+  for (int index = 0; std::cmp_less(index, origin_of_gateway.size()); ++index) {
+    Spans others_down;
+    for (int other = 0; std::cmp_less(other, origin_of_gateway.size()); ++other) {
+      const Node node{NodeKind::gateway, other};
+      if (origin_of_gateway[other] != origin_of_gateway[index])
+        others_down |= nodes.stopped(node) | nodes.isolated(node);
+    }
+    not_voting[origin_of_gateway[index]] |= nodes.catching_up({NodeKind::gateway, index}, others_down);
+  }
+  ledger_majority = majority_of(not_voting);
+
+  for (int site = 0; std::cmp_less(site, setup.sites.size()); ++site)
+    sites.push_back(site_health(history, *this, controllers, site));
+}
+
+}  // namespace seawall::lab::checks

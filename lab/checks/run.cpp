@@ -1,0 +1,165 @@
+#include "lab/checks/run.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+namespace seawall::lab::checks {
+
+using history::Attempt;
+using history::ClientPacket;
+using history::Ending;
+using history::Receipt;
+
+namespace {
+
+constexpr size_t kMostRecordsOfAKind = 12;
+
+template <class Kind>
+void append_last(std::vector<history::Record>& evidence, const std::vector<const Kind*>& records) {
+  for (const Kind* record : std::span(records).last(std::min(records.size(), kMostRecordsOfAKind)))
+    evidence.emplace_back(*record);
+}
+
+std::optional<Instant> time_of(const history::History& history, history::Phase phase) {
+  const auto found = std::ranges::find(history.all<history::Milestone>(), phase, &history::Milestone::phase);
+  return found == history.all<history::Milestone>().end() ? std::nullopt : std::optional(found->at);
+}
+
+void join_requests(Run& run) {
+  for (const history::Request& request : run.all<history::Request>()) {
+    if (run.request_index.emplace(request.id, run.requests.size()).second) run.requests.push_back({&request});
+  }
+  for (const Attempt& attempt : run.all<Attempt>()) {
+    const auto found = run.request_index.find(attempt.request);
+    if (found != run.request_index.end()) run.requests[found->second].attempts.push_back(&attempt);
+  }
+  for (const Receipt& receipt : run.all<Receipt>()) {
+    const auto found = run.request_index.find(receipt.request);
+    if (found != run.request_index.end()) run.requests[found->second].receipts.push_back(&receipt);
+  }
+}
+
+void join_connections(Run& run) {
+  absl::flat_hash_map<std::uint64_t, size_t> by_id;
+  std::map<std::pair<Endpoint, Instant>, size_t> by_endpoint;  // ports are used again
+  for (const history::Connection& connection : run.all<history::Connection>()) {
+    by_id[connection.id] = by_endpoint[{connection.client, connection.dialled - run.history.clock_error}] =
+        run.connections.size();
+    run.connections.push_back({&connection});
+  }
+  for (const Attempt& attempt : run.all<Attempt>()) {
+    const auto found = by_id.find(attempt.connection);
+    if (found != by_id.end() && run.request_index.contains(attempt.request))
+      run.connections[found->second].attempts.push_back(&attempt);
+  }
+  for (ConnectionStory& story : run.connections) {
+    std::ranges::sort(story.attempts, {},
+                      [](const Attempt* attempt) { return static_cast<unsigned>(attempt->position); });
+  }
+  for (const ClientPacket& packet : run.all<ClientPacket>()) {
+    const auto after = by_endpoint.upper_bound({packet.client, packet.at});
+    if (after == by_endpoint.begin() || std::prev(after)->first.first != packet.client) continue;
+    ConnectionStory& story = run.connections[std::prev(after)->second];
+    if (packet.at <= story.connection->at) story.packets.push_back(&packet);
+  }
+}
+
+}  // namespace
+
+bool is_refusal(const Attempt& attempt) {
+  return attempt.ending == Ending::answered && attempt.nonce == 0 && attempt.status == 503;
+}
+
+bool is_whole(const Attempt& attempt, const Receipt& receipt) {
+  return receipt.leak == history::Leakiness::error_page ||
+         (attempt.intact && attempt.body_bytes == receipt.body_bytes);
+}
+
+const Attempt* RequestStory::right_answer() const {
+  for (const Attempt* attempt : attempts) {
+    for (const Receipt* receipt : receipts) {
+      if (attempt->ending == Ending::answered && attempt->nonce == receipt->nonce &&
+          attempt->status == receipt->status && receipt->hash == request->hash &&
+          is_whole(*attempt, *receipt)) {
+        return attempt;
+      }
+    }
+  }
+  return nullptr;
+}
+
+const Receipt* RequestStory::receipt_of(const Attempt& attempt) const {
+  const auto found = std::ranges::find(receipts, attempt.number, &Receipt::attempt);
+  return found == receipts.end() ? nullptr : *found;
+}
+
+std::vector<history::Record> RequestStory::evidence() const {
+  std::vector<history::Record> records{*request};
+  append_last(records, attempts);
+  append_last(records, receipts);
+  return records;
+}
+
+std::optional<Instant> ConnectionStory::last_answer() const {
+  std::optional<Instant> last;
+  for (const Attempt* attempt : attempts) {
+    if (attempt->ending == Ending::answered) last = attempt->at;
+  }
+  return last;
+}
+
+std::vector<history::Record> ConnectionStory::evidence() const {
+  std::vector<history::Record> records{*connection};
+  append_last(records, attempts);
+  append_last(records, packets);
+  return records;
+}
+
+Run::Run(const history::History& recorded)
+    : history(recorded), setup(recorded.all<history::Setup>().front()), health(recorded) {
+  const auto& due = all<history::Request>();
+  zero = time_of(history, history::Phase::zero).value_or(due.empty() ? Instant() : due.back().at);
+  end = time_of(history, history::Phase::end).value_or(due.empty() ? zero : std::max(zero, due.back().at));
+  length_s = std::max(0.0, std::ceil(std::min(seconds(end), setup.duration_s)));
+  join_requests(*this);
+  join_connections(*this);
+}
+
+std::optional<size_t> Run::second_of(Instant at) const {
+  const double second = seconds(at);
+  return second >= 0 && second < length_s ? std::optional<size_t>(second) : std::nullopt;
+}
+
+std::optional<Instant> Run::path_worked_from(const ConnectionStory& story, Instant since) const {
+  std::optional<Instant> from;
+  for (const ClientPacket* packet : story.packets) {
+    if (packet->at < since || packet->syn) continue;
+    const Instant until = std::min(packet->at + kResetDeadline, story.connection->at);
+    if (packet->fate != history::Fate::delivered ||
+        !health.sites.at(packet->site).working.covers(packet->at, until)) {
+      from.reset();
+    } else if (!from) {
+      from = packet->at;
+    }
+  }
+  return from;
+}
+
+bool Run::hung(const ConnectionStory& story) const {
+  const history::Connection& connection = *story.connection;
+  if (connection.ending != Ending::timeout || !story.was_established()) return false;
+  Instant since = connection.dialled;
+  Instant application_done = since;
+  for (const Attempt* attempt : story.attempts) {
+    if (attempt->ending == Ending::answered) since = attempt->sent;
+    if (const Receipt* receipt = story_of(*attempt).receipt_of(*attempt))
+      application_done = receipt->at + receipt->service;
+  }
+  const auto waiting = std::ranges::find(story.attempts, Ending::timeout, &Attempt::ending);
+  if (waiting != story.attempts.end() && (*waiting)->position >= 0) since = (*waiting)->sent;
+  const std::optional<Instant> worked = path_worked_from(story, since - history.clock_error);
+  return worked && connection.at - std::max(*worked, application_done) > kResetDeadline + history.clock_error;
+}
+
+}  // namespace seawall::lab::checks

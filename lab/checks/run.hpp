@@ -1,0 +1,80 @@
+// A history with its records joined up: each request with its attempts and receipts, and each connection with
+// its attempts and packets. Every check reads this.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "lab/checks/health.hpp"
+#include "lab/history/history.hpp"
+
+namespace seawall::lab::checks {
+
+struct RequestStory {
+  const history::Request* request = nullptr;
+  std::vector<const history::Attempt*> attempts;
+  std::vector<const history::Receipt*> receipts;
+
+  /// The attempt that read the application's answer to this request, whole and unchanged, or null.
+  [[nodiscard]] const history::Attempt* right_answer() const;
+  /// The receipt that this attempt caused, or null.
+  [[nodiscard]] const history::Receipt* receipt_of(const history::Attempt& attempt) const;
+  [[nodiscard]] std::vector<history::Record> evidence() const;
+};
+
+struct ConnectionStory {
+  const history::Connection* connection = nullptr;
+  std::vector<const history::Attempt*> attempts;  ///< In the order of sending.
+  std::vector<const history::ClientPacket*> packets;
+
+  [[nodiscard]] bool was_established() const { return connection->established != Instant(); }
+  /// When it last read a whole response, if it ever did.
+  [[nodiscard]] std::optional<Instant> last_answer() const;
+  /// Its record, and its last attempts and packets.
+  [[nodiscard]] std::vector<history::Record> evidence() const;
+};
+
+/// A whole response that the mesh made itself, to say that the request was not passed on.
+bool is_refusal(const history::Attempt& attempt);
+/// Whether the body read is the whole of the one sent. An error page that names an origin is replaced.
+bool is_whole(const history::Attempt& attempt, const history::Receipt& receipt);
+
+struct Run {
+  explicit Run(const history::History& recorded);
+
+  template <class Kind>
+  [[nodiscard]] const std::vector<Kind>& all() const {
+    return history.all<Kind>();
+  }
+  /// From time zero.
+  [[nodiscard]] double seconds(Instant at) const { return to_seconds(at - zero); }
+  /// The whole second of the run that holds `at`, if one does.
+  [[nodiscard]] std::optional<size_t> second_of(Instant at) const;
+  [[nodiscard]] const std::string& site_name(int site) const { return setup.sites.at(site).name; }
+  [[nodiscard]] const RequestStory& story_of(const history::Attempt& attempt) const {
+    return requests[request_index.at(attempt.request)];
+  }
+
+  /// When the connection's wait for its next answer began to be the mesh's fault: the first packet from
+  /// `since` on, after which every packet reached a working site. Nothing if the path never worked.
+  [[nodiscard]] std::optional<Instant> path_worked_from(const ConnectionStory& story, Instant since) const;
+  /// Whether it timed out although its path had worked for 5 s, and not for a slow application.
+  [[nodiscard]] bool hung(const ConnectionStory& story) const;
+
+  const history::History& history;
+  const history::Setup& setup;
+  Health health;
+  Instant zero;
+  Instant end;
+  size_t length_s = 0;
+  std::vector<RequestStory> requests;  ///< In the order that they were due.
+  absl::flat_hash_map<std::uint64_t, size_t> request_index;
+  std::vector<ConnectionStory> connections;
+};
+
+/// From its next packet reaching a working site, a connection that cannot go on has this long to be told.
+constexpr Duration kResetDeadline = 5s;
+
+}  // namespace seawall::lab::checks

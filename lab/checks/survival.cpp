@@ -1,0 +1,248 @@
+// Promise 5: connections whose site changed or failed survive, the rest are reset, and no answer is damaged.
+#include <algorithm>
+#include <set>
+
+#include "lab/checks/checks.hpp"
+#include "lab/checks/findings.hpp"
+#include "lab/history/described.hpp"
+
+namespace seawall::lab::checks {
+namespace {
+
+using history::Attempt;
+using history::ClientPacket;
+using history::Ending;
+using history::kNoSite;
+
+constexpr double kMostLost = 0.05;
+/// Fewer connections than this make no share, so smaller events are pooled.
+constexpr size_t kLeastCases = 20;
+
+/// A site fault, an announcement change or a shift.
+struct Cause {
+  Instant at;
+  int site = kNoSite;
+  bool failure = false;
+  std::string name;
+  history::Record record;
+};
+
+struct Outcomes {
+  size_t cases = 0;
+  std::vector<const ConnectionStory*> lost;  ///< Without those that no packet of could arrive.
+};
+
+std::vector<Cause> find_causes(const Run& run) {
+  std::vector<Cause> causes;
+  for (const Outage& outage : run.health.outages) {
+    const history::Fault& fault = *outage.fault;
+    if (fault.action == history::Action::shift) {
+      causes.push_back({fault.at, kNoSite, false, "a shift", fault});
+      if (outage.span.until != kNever)
+        causes.push_back({outage.span.until, kNoSite, false, "the end of a shift", fault});
+    } else if (fault.target.kind == history::NodeKind::site &&
+               (outage.stops_node() || outage.cuts_node_off())) {
+      const int site = fault.target.index;
+      causes.push_back({fault.at, site, true,
+                        fmt::format("{} at {}", history::name_of(fault.action), run.site_name(site)), fault});
+    }
+  }
+  std::vector<Instant> last_change(run.setup.sites.size(), kAlways);
+  for (const history::Announcement& change : run.all<history::Announcement>()) {
+    if (change.at < run.zero || change.at - last_change[change.site] < 1s) continue;
+    last_change[change.site] = change.at;
+    causes.push_back({change.at, change.site, false,
+                      "a change of announcements at " + run.site_name(change.site), change});
+  }
+  std::ranges::sort(causes, {}, &Cause::at);
+  return causes;
+}
+
+class SurvivalCheck {
+ public:
+  SurvivalCheck(const Run& run, report::Report& report)
+      : run_(run),
+        figures_(report.connections.emplace()),
+        moves_(report.timeline.moves),
+        findings_(run),
+        causes_(find_causes(run)) {
+    moves_.assign(run.length_s, 0);
+  }
+
+  report::Promise judge() {
+    for (const ConnectionStory& story : run_.connections) {
+      if (!story.was_established()) continue;
+      ++figures_.opened;
+      follow_moves(story);
+      check_ending(story);
+      for (const Attempt* attempt : story.attempts) check_bytes(*attempt);
+    }
+    check_shares();
+    return findings_.promise();
+  }
+
+ private:
+  void follow_moves(const ConnectionStory& story) {
+    std::vector<const ClientPacket*> routed;
+    std::ranges::copy_if(story.packets, std::back_inserter(routed),
+                         [](const ClientPacket* packet) { return packet->site != kNoSite; });
+    std::set<const Cause*> counted;
+    for (size_t index = 0; index < routed.size(); ++index) {
+      const ClientPacket& packet = *routed[index];
+      const ClientPacket* next = index + 1 < routed.size() ? routed[index + 1] : nullptr;
+      const Instant until = next != nullptr ? next->at : story.connection->at;
+      if (const Cause* failure =
+              failure_at(packet.site, std::max(packet.at, story.connection->established), until)) {
+        if (counted.insert(failure).second) add_case(story, *failure, failure->at);
+      } else if (next != nullptr && next->site != packet.site && next->at > story.connection->established) {
+        const Cause* cause = cause_of_move(packet.site, *next);
+        if (cause != nullptr && counted.insert(cause).second) add_case(story, *cause, next->at);
+      }
+    }
+  }
+
+  [[nodiscard]] const Cause* failure_at(int site, Instant from, Instant until) const {
+    for (auto cause = std::ranges::lower_bound(causes_, from, {}, &Cause::at);
+         cause != causes_.end() && cause->at < until; ++cause) {
+      if (cause->failure && cause->site == site) return &*cause;
+    }
+    return nullptr;
+  }
+
+  /// The latest event at either site, or else the latest of all. Before any, a client is merely alternating.
+  [[nodiscard]] const Cause* cause_of_move(int old_site, const ClientPacket& moved) const {
+    const auto end = std::ranges::upper_bound(causes_, moved.at, {}, &Cause::at);
+    const bool old_site_failed = !run_.health.sites[old_site].working.contains(moved.at);
+    for (auto cause = std::make_reverse_iterator(end); cause != causes_.rend(); ++cause) {
+      if (old_site_failed ? cause->failure && cause->site == old_site
+                          : cause->site == old_site || cause->site == moved.site || cause->site == kNoSite) {
+        return &*cause;
+      }
+    }
+    return end == causes_.begin() ? nullptr : &*std::prev(end);
+  }
+
+  void add_case(const ConnectionStory& story, const Cause& cause, Instant at) {
+    const bool survived = story.last_answer() > at;
+    if (!survived && (story.connection->ending == Ending::closed || lost_its_gateway(story))) return;
+    findings_.add_cases(cause.failure ? "site failed" : "moved between live sites");
+    if (const auto second = run_.second_of(at)) ++moves_[*second];
+    ++figures_.moved;
+    figures_.moved_survived += survived ? 1 : 0;
+    figures_.site_failed += cause.failure ? 1 : 0;
+    figures_.site_failed_survived += cause.failure && survived ? 1 : 0;
+    Outcomes& outcomes = outcomes_[&cause];
+    ++outcomes.cases;
+    if (!survived && !could_not_arrive(story, at)) outcomes.lost.push_back(&story);
+  }
+
+  /// Such a connection is owed a reset, wherever its packets go.
+  [[nodiscard]] bool lost_its_gateway(const ConnectionStory& story) const {
+    const Spans* troubled = &run_.health.any_gateway_troubled;
+    for (const Attempt* attempt : story.attempts) {
+      if (const auto* receipt = run_.story_of(*attempt).receipt_of(*attempt))
+        troubled = &run_.health.origin_troubled.at(receipt->origin);
+    }
+    return troubled->touches(story.last_answer().value_or(story.connection->dialled) - 1s,
+                             story.connection->at);
+  }
+
+  [[nodiscard]] bool could_not_arrive(const ConnectionStory& story, Instant since) const {
+    return story.connection->ending == Ending::timeout &&
+           std::ranges::none_of(story.packets, [&](const ClientPacket* packet) {
+             return packet->at >= since && packet->fate == history::Fate::delivered &&
+                    run_.health.sites.at(packet->site).working.contains(packet->at);
+           });
+  }
+
+  void check_shares() {
+    Outcomes pooled;
+    const Cause* first_pooled = nullptr;
+    for (const auto& [cause, outcomes] : outcomes_) {
+      if (outcomes.cases >= kLeastCases) {
+        check_share(outcomes, *cause, cause->name);
+        continue;
+      }
+      if (first_pooled == nullptr && !outcomes.lost.empty()) first_pooled = cause;
+      pooled.cases += outcomes.cases;
+      pooled.lost.insert(pooled.lost.end(), outcomes.lost.begin(), outcomes.lost.end());
+    }
+    if (first_pooled != nullptr) check_share(pooled, *first_pooled, "smaller events taken together");
+  }
+
+  void check_share(const Outcomes& outcomes, const Cause& cause, std::string_view name) {
+    if (outcomes.lost.size() <= kMostLost * std::max(outcomes.cases, kLeastCases)) return;
+    const ConnectionStory& example = *outcomes.lost.front();
+    findings_.add_violation(
+        "too few survived", cause.at,
+        fmt::format("{} of the {} connections displaced by {} were lost, such as connection {}",
+                    outcomes.lost.size(), outcomes.cases, name, example.connection->id),
+        example.evidence() + std::vector{cause.record});
+  }
+
+  void check_ending(const ConnectionStory& story) {
+    const history::Connection& connection = *story.connection;
+    const auto report = [&](std::string_view kind, std::string_view what) {
+      findings_.add_violation(
+          kind, connection.at,
+          fmt::format("connection {} from {} {}", connection.id, connection.client.to_string(), what),
+          story.evidence());
+    };
+    if (connection.ending == Ending::tls_failure)
+      report("TLS failure", "failed in TLS: " + connection.detail);
+    if (connection.ending == Ending::garbled)
+      report("garbled answer", "read bytes that answer none of its requests " + connection.detail);
+    if (connection.ending == Ending::timeout) findings_.add_cases("timed out");
+    if (run_.hung(story)) {
+      ++figures_.hung;
+      report("hang", "timed out, though its packets reached a working site");
+    }
+    if (connection.ending != Ending::reset || (connection.bytes_acked == 0 && !story.last_answer())) return;
+    ++figures_.reset;
+    findings_.add_cases("reset");
+    if (const Duration wait = wait_for_reset(story); wait > kResetDeadline + run_.history.clock_error) {
+      report("late reset", fmt::format("was reset {:.1f} s after its next packet reached a working site",
+                                       to_seconds(wait)));
+    }
+  }
+
+  [[nodiscard]] Duration wait_for_reset(const ConnectionStory& story) const {
+    const Instant reset = story.connection->at;
+    Instant since = story.last_answer().value_or(story.connection->dialled);
+    // A packet that came before its gateway failed is not the next one.
+    const Instant failed = (~run_.health.any_gateway_troubled).first_outside(since);
+    if (failed < reset) since = failed;
+    return reset - run_.path_worked_from(story, since).value_or(reset);
+  }
+
+  void check_bytes(const Attempt& attempt) {
+    const RequestStory& story = run_.story_of(attempt);
+    const auto found = std::ranges::find(story.receipts, attempt.nonce, &history::Receipt::nonce);
+    if (found == story.receipts.end() || is_whole(attempt, **found)) return;
+    if (!attempt.intact || attempt.body_bytes > (*found)->body_bytes) {
+      findings_.add_violation("damaged answer", attempt.at,
+                              fmt::format("request {} read other bytes than were sent", attempt.request),
+                              story.evidence());
+    } else if (attempt.ending == Ending::answered) {
+      findings_.add_violation("cut answer", attempt.at,
+                              fmt::format("request {} took {} of {} bytes for a whole answer",
+                                          attempt.request, attempt.body_bytes, (*found)->body_bytes),
+                              story.evidence());
+    }
+  }
+
+  const Run& run_;
+  report::Connections& figures_;
+  report::Series& moves_;
+  Findings findings_;
+  std::vector<Cause> causes_;
+  std::map<const Cause*, Outcomes> outcomes_;
+};
+
+}  // namespace
+
+report::Promise check_survival(const Run& run, report::Report& report) {
+  return SurvivalCheck(run, report).judge();
+}
+
+}  // namespace seawall::lab::checks

@@ -1,0 +1,1 @@
+seawall_library(lab_traffic lab_history scenario internet packet http)

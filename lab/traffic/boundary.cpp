@@ -1,0 +1,44 @@
+#include "lab/traffic/boundary.hpp"
+
+#include "packet/packet.hpp"
+
+namespace seawall::lab::traffic {
+namespace {
+
+/// A leak in every answer to a flood would otherwise fill the disk.
+constexpr std::uint64_t kMostLeaksRecorded = 10'000;
+
+}  // namespace
+
+Boundary::Boundary(const Stage& stage, bool encrypted, size_t sites, const Population& population,
+                   history::Recorder& recorder)
+    : scanner_(stage.hidden, stage.service, encrypted),
+      population_(population),
+      recorder_(recorder),
+      scanned_(sites) {}
+
+void Boundary::on_leaving(int site, ByteView packet) {
+  scanned_[site].packets.fetch_add(1, std::memory_order_relaxed);
+  std::optional<history::Leak> leak = scanner_.scan_packet(packet);
+  if (!leak || (!leak->by_chance && ++leaks_ > kMostLeaksRecorded)) return;
+  leak->at = Clock::now();
+  leak->site = site;
+  recorder_.add(std::move(*leak));
+}
+
+void Boundary::on_client(int site, history::Fate fate, ByteView packet) {
+  const std::optional<packet::TcpPacket> tcp = packet::parse_tcp(packet);
+  if (!tcp || population_.find_client(tcp->ip.source) == nullptr) return;
+  const bool syn = (tcp->flags & packet::kSyn) != 0;
+  if (!syn && tcp->payload.empty()) return;
+  recorder_.add(history::ClientPacket{
+      Clock::now(), {IpAddress::from_v4(tcp->ip.source), tcp->source_port}, site, fate, syn});
+}
+
+void Boundary::record_count(Instant now) {
+  history::Scanned record{.at = now};
+  for (Count& count : scanned_) record.packets += count.packets.exchange(0);
+  recorder_.add(record);
+}
+
+}  // namespace seawall::lab::traffic

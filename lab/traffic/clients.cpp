@@ -1,0 +1,233 @@
+#include "lab/traffic/clients.hpp"
+
+#include "lab/traffic/draws.hpp"
+
+namespace seawall::lab::traffic {
+
+using history::Ending;
+using history::Purpose;
+
+namespace {
+
+constexpr Duration kOnTime = 1s;
+constexpr Duration kSweepPeriod = 100ms;
+/// Opening requests wait out a mesh that is still starting, so that time zero finds every client connected.
+constexpr int kOpeningRetries = 30;
+
+bool is_worth_retrying(Ending ending, const Response& response) {
+  return ending != Ending::answered ||
+         (!response.answer && (response.status == 409 || response.status > 500));
+}
+
+}  // namespace
+
+struct Clients::Payment {
+  Order order;
+  PaymentRequest request;
+  Random random;
+  int attempt = 0;
+  int position = -1;
+  bool new_connection = false;
+  bool on_time = false;
+  Instant started;  ///< This attempt.
+  Instant sent;
+};
+
+struct Clients::Session {
+  std::uint64_t id = 0;
+  size_t slot = 0;
+  Host host;
+  std::unique_ptr<Link> link;
+  std::vector<PaymentPtr> waiting;
+  std::vector<PaymentPtr> written;
+  int next_position = 0;
+  bool retired = false;
+};
+
+Clients::Clients(const scenario::Scenario& scenario, Dialer& dialer, const LeakScanner& scanner,
+                 history::Recorder& recorder, Board& board, std::uint64_t first_connection)
+    : settings_(scenario.clients),
+      seed_(scenario.seed),
+      dialer_(dialer),
+      scanner_(scanner),
+      recorder_(recorder),
+      board_(board),
+      next_connection_(first_connection) {}
+
+Clients::~Clients() {
+  for (const auto& [id, session] : sessions_) {
+    history::Connection record = session->link->record(Ending::closed);
+    record.id = id;
+    recorder_.add(std::move(record));
+  }
+  recorder_.add(history::Scanned{.at = Clock::now(), .responses = responses_scanned_});
+}
+
+void Clients::send(const Order& order) {
+  Session& session = session_of(order.slot, order.host);
+  for (std::uint64_t id = order.first_request; id < order.first_request + order.requests; ++id) {
+    Random random(Random(seed_)() + id, "payment");
+    const bool keyed = random.chance(settings_.keyed_share) || order.purpose == Purpose::opening;
+    const PaymentRequest request{id, order.host.address, keyed,
+                                 static_cast<size_t>(draw(settings_.request_bytes, random))};
+    recorder_.add(history::Request{order.due, Clock::now() - order.due, id, order.purpose, request.hash(),
+                                   keyed, order.host.network, order.host.timestamps, order.host.small_mtu});
+    const auto payment = std::make_shared<Payment>(Payment{order, request, random});
+    if (order.purpose == Purpose::scheduled) last_second_.push_back(payment);
+    ++unfinished_;
+    enqueue(session, payment);
+  }
+  write_waiting(session);
+}
+
+void Clients::retire(size_t slot) {
+  const auto found = slots_.extract(slot);
+  if (!found) return;
+  found.mapped()->retired = true;
+  write_waiting(*found.mapped());
+}
+
+void Clients::send_closing(size_t slot, Instant due) {
+  const auto found = slots_.find(slot);
+  if (found == slots_.end()) return;
+  send({due, slot, found->second->host, kClosingRequests + slot, 1, Purpose::closing});
+  retire(slot);
+}
+
+void Clients::tick(Instant now) {
+  while (!retries_.empty() && retries_.begin()->first <= now)
+    retry(retries_.extract(retries_.begin()).mapped());
+  for (; !last_second_.empty() && now - last_second_.front()->order.due > kOnTime; last_second_.pop_front()) {
+    ++board_.due;
+    board_.on_time += last_second_.front()->on_time ? 1 : 0;
+  }
+  if (now >= next_sweep_) sweep(now);
+}
+
+void Clients::sweep(Instant now) {
+  next_sweep_ = now + kSweepPeriod;
+  std::vector<Session*> expired;
+  for (const auto& [id, session] : sessions_) {
+    const std::vector<PaymentPtr>& oldest = session->written.empty() ? session->waiting : session->written;
+    if (!oldest.empty() && to_seconds(now - oldest.front()->started) >= settings_.timeout_s)
+      expired.push_back(session.get());
+  }
+  for (Session* session : expired) close(*session, Ending::timeout);
+}
+
+Clients::Session& Clients::open(size_t slot, const Host& host) {
+  const std::uint64_t id = next_connection_++;
+  Session& session = *(sessions_[id] = std::make_unique<Session>(Session{id, slot, host}));
+  session.link = std::make_unique<Link>(
+      dialer_, host,
+      Link::Handlers{
+          .on_open = [this, &session] { write_waiting(session); },
+          .on_response = [this, &session](const Response& response) { on_response(session, response); },
+          .on_end = [this, &session](Ending ending) { close(session, ending); }});
+  ++board_.connections;
+  return session;
+}
+
+Clients::Session& Clients::session_of(size_t slot, const Host& host) {
+  if (const auto found = slots_.find(slot); found != slots_.end()) return *found->second;
+  return *(slots_[slot] = &open(slot, host));
+}
+
+void Clients::enqueue(Session& session, const PaymentPtr& payment) {
+  payment->started = payment->sent = Clock::now();
+  payment->position = -1;
+  payment->new_connection = !session.link->is_open();
+  session.waiting.push_back(payment);
+}
+
+void Clients::write_waiting(Session& session) {
+  if (session.retired && session.waiting.empty() && session.written.empty())
+    return close(session, Ending::closed);
+  while (session.link->is_open() && !session.waiting.empty() &&
+         (session.written.empty() || session.waiting.front()->order.requests > 1)) {
+    Payment& payment = *session.written.emplace_back(session.waiting.front());
+    session.waiting.erase(session.waiting.begin());
+    payment.sent = Clock::now();
+    payment.position = session.next_position++;
+    session.link->write(payment.request.text(dialer_.destination().server_name, payment.attempt));
+  }
+}
+
+void Clients::on_response(Session& session, const Response& response) {
+  if (session.written.empty()) {
+    scan(response);
+    return close(session, Ending::garbled);
+  }
+  const PaymentPtr payment = session.written.front();
+  session.written.erase(session.written.begin());
+  conclude(session, payment, Ending::answered, response);
+  write_waiting(session);
+}
+
+void Clients::close(Session& session, Ending ending) {
+  const std::unique_ptr<Session> owner = std::move(sessions_.extract(session.id).mapped());
+  if (const auto found = slots_.find(session.slot); found != slots_.end() && found->second == &session)
+    slots_.erase(found);
+  --board_.connections;
+  history::Connection record = session.link->record(ending);
+  record.id = session.id;
+  recorder_.add(std::move(record));
+
+  Response partial = session.link->partial_response();
+  for (const PaymentPtr& payment : session.written)
+    conclude(session, payment, ending, std::exchange(partial, {}));
+  for (const PaymentPtr& payment : session.waiting) {
+    if (session.next_position == 0 || payment->order.purpose == Purpose::closing) {
+      conclude(session, payment, ending, {});
+    } else {
+      retries_.emplace(Clock::now(), payment);  // it was only queued, so this is still the same attempt
+    }
+  }
+}
+
+void Clients::conclude(const Session& session, const PaymentPtr& payment, Ending ending,
+                       const Response& response) {
+  const Instant now = Clock::now();
+  const Answer answer = response.answer.value_or(Answer());
+  recorder_.add(history::Attempt{now, payment->sent, payment->request.id, payment->attempt, session.id,
+                                 payment->position, payment->new_connection, ending, response.status,
+                                 response.retry_after, answer.request_hash, answer.nonce,
+                                 static_cast<std::uint32_t>(response.body.size()),
+                                 !response.answer || response.body == answer.body(response.body.size())});
+  if (response.status != 0) scan(response);
+  if (ending == Ending::refused || response.status == 503) ++board_.refused;
+
+  const Purpose purpose = payment->order.purpose;
+  const int retries = purpose == Purpose::scheduled ? settings_.retries
+                      : purpose == Purpose::opening ? kOpeningRetries
+                                                    : 0;
+  const bool wanted = purpose != Purpose::opening || board_.zero.load() == Instant();
+  if (is_worth_retrying(ending, response) && payment->request.keyed && payment->attempt < retries && wanted) {
+    ++payment->attempt;
+    retries_.emplace(now + from_seconds(payment->random.uniform(0.5, 5)), payment);
+    return;
+  }
+  const bool answered = ending == Ending::answered && response.answer;
+  payment->on_time = answered && now - payment->order.due <= kOnTime;
+  if (purpose == Purpose::opening && answered) --board_.openings_left;
+  --unfinished_;
+}
+
+void Clients::scan(const Response& response) {
+  ++responses_scanned_;
+  std::optional<history::Leak> leak = scanner_.scan_text(response.head, "a response's header");
+  if (!leak) leak = scanner_.scan_text(response.body, "a response's body");
+  if (!leak) return;
+  leak->at = Clock::now();
+  recorder_.add(std::move(*leak));
+}
+
+// The new connection takes the place of one that was lost. Otherwise it closes after its answer.
+void Clients::retry(const PaymentPtr& payment) {
+  const Order& order = payment->order;
+  Session& session = open(order.slot, order.host);
+  session.retired = board_.end.load() != Instant() || !slots_.emplace(order.slot, &session).second;
+  enqueue(session, payment);
+}
+
+}  // namespace seawall::lab::traffic

@@ -1,0 +1,136 @@
+#include "lab/traffic/leak_scanner.hpp"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <netinet/in.h>
+
+#include <boost/endian/conversion.hpp>
+
+namespace seawall::lab::traffic {
+namespace {
+
+using boost::endian::load_big_u16;
+using boost::endian::load_big_u32;
+
+constexpr size_t kIpHeaderBytes = 20;
+constexpr size_t kTcpHeaderBytes = 20;
+constexpr size_t kSourceOffset = 12;
+constexpr size_t kDestinationOffset = 16;
+
+/// Where the parts of a packet begin. The scanner reads them for itself, and trusts no parser of the
+/// product's.
+struct Layout {
+  size_t transport = 0;
+  size_t payload = 0;
+  size_t end = 0;  ///< What follows is the frame's padding.
+  std::uint8_t protocol = 0;
+  bool from_service = false;
+};
+
+Layout layout_of(ByteView packet, const Endpoint& service) {
+  if (packet.size() < kIpHeaderBytes) return {.end = packet.size()};
+  Layout layout{.transport = (packet[0] & 15U) * size_t{4}, .protocol = packet[9]};
+  layout.end = std::min<size_t>(load_big_u16(&packet[2]), packet.size());
+  layout.payload = layout.transport;
+  if (layout.protocol == IPPROTO_TCP && layout.transport + kTcpHeaderBytes <= layout.end) {
+    layout.payload += (packet[layout.transport + 12] >> 4U) * size_t{4};
+    layout.from_service = load_big_u32(&packet[kSourceOffset]) == service.address.v4() &&
+                          load_big_u16(&packet[layout.transport]) == service.port;
+  }
+  layout.payload = std::min(layout.payload, layout.end);
+  return layout;
+}
+
+/// Chance is settled by position. A TCP header is sequence numbers, timestamps and checksums, and so are the
+/// IP header's fields but for its addresses and options. The service's peer supplied the destination itself.
+bool holds_random_bits(const Layout& layout, size_t offset) {
+  if (offset == kDestinationOffset) return layout.from_service;
+  if (offset < kIpHeaderBytes) return offset != kSourceOffset;
+  return offset + 4 > layout.transport && offset < layout.payload;
+}
+
+std::string name_place(const Layout& layout, size_t offset) {
+  if (offset == kSourceOffset) return "the source address";
+  if (offset == kDestinationOffset) return "the destination address";
+  if (offset < layout.transport) return fmt::format("the IP header, at byte {}", offset);
+  if (offset < layout.payload) return fmt::format("the TCP header, at byte {}", offset);
+  if (offset >= layout.end) return fmt::format("the frame's padding, at byte {}", offset);
+  if (layout.protocol == IPPROTO_ICMP) return fmt::format("an ICMP message, at byte {}", offset);
+  return fmt::format("the payload of IP protocol {}, at byte {}", layout.protocol, offset);
+}
+
+}  // namespace
+
+LeakScanner::LeakScanner(std::span<const IpAddress> hidden, Endpoint service, bool encrypted)
+    : service_(service), encrypted_(encrypted) {
+  for (const IpAddress& address : hidden) {
+    for (const std::uint32_t form : {address.v4(), boost::endian::endian_reverse(address.v4())}) {
+      hidden_.emplace(form, address);
+      first_bytes_[form >> 24] = true;
+    }
+  }
+}
+
+std::optional<history::Leak> LeakScanner::scan_packet(ByteView packet) const {
+  const Layout layout = layout_of(packet, service_);
+  const auto leak = [&](const Match& match, std::string_view form, bool by_chance) {
+    return history::Leak{.address = match.address,
+                         .where = fmt::format("{}, {}", name_place(layout, match.offset), form),
+                         .evidence = fmt::format("{:02x}", fmt::join(packet, "")),
+                         .by_chance = by_chance};
+  };
+  if (const auto match = find_dotted(as_text(packet))) return leak(*match, "as text", false);
+
+  const bool ciphertext = encrypted_ && layout.from_service;
+  std::optional<history::Leak> by_chance;
+  const ByteView readable = ciphertext ? packet.first(layout.payload) : packet;
+  for (auto match = find_binary(readable, 0); match; match = find_binary(readable, match->offset + 1)) {
+    if (!holds_random_bits(layout, match->offset)) return leak(*match, "in binary", false);
+    by_chance = leak(*match, "in binary", true);
+  }
+  if (const auto match = find_binary(packet, layout.end)) return leak(*match, "in binary", false);
+  return by_chance;
+}
+
+std::optional<history::Leak> LeakScanner::scan_text(std::string_view text, std::string_view where) const {
+  constexpr size_t kContextBytes = 60;
+  std::optional<Match> match = find_dotted(text);
+  if (!match) match = find_binary(as_bytes(text), 0);
+  if (!match) return std::nullopt;
+  const size_t from = match->offset - std::min(match->offset, kContextBytes);
+  return history::Leak{.address = match->address,
+                       .where = std::string(where),
+                       .evidence = std::string(text.substr(from, 2 * kContextBytes))};
+}
+
+std::optional<LeakScanner::Match> LeakScanner::find_binary(ByteView bytes, size_t from) const {
+  for (size_t offset = from; offset + 4 <= bytes.size(); ++offset) {
+    if (!first_bytes_[bytes[offset]]) continue;
+    if (const auto found = hidden_.find(load_big_u32(&bytes[offset])); found != hidden_.end())
+      return Match{offset, found->second};
+  }
+  return std::nullopt;
+}
+
+std::optional<LeakScanner::Match> LeakScanner::find_dotted(std::string_view text) const {
+  const auto is_digit = [&](size_t offset) {
+    return offset < text.size() && absl::ascii_isdigit(text[offset]);
+  };
+  for (size_t dot = text.find('.', 1); dot != std::string_view::npos; dot = text.find('.', dot + 1)) {
+    if (!is_digit(dot - 1) || !is_digit(dot + 1)) continue;
+    size_t end = dot;
+    for (int part = 0; part < 3 && end < text.size() && text[end] == '.'; ++part) {
+      for (++end; is_digit(end);) ++end;
+    }
+    // The byte before an address may happen to be a digit, so try each length of its first part.
+    for (size_t start = dot - 1; dot - start <= 3 && is_digit(start); --start) {
+      const auto address = IpAddress::parse(text.substr(start, end - start));
+      if (!address) continue;
+      const auto found = hidden_.find(address->v4());
+      if (found != hidden_.end() && found->second == *address) return Match{start, *address};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace seawall::lab::traffic

@@ -1,0 +1,84 @@
+// One client connection: a kernel TCP socket, TLS if the scenario has it, and HTTP responses out of it.
+// OpenSSL works on the socket itself, which tells a reset from a bad record and keeps an idle connection
+// small.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/loop.hpp"
+#include "lab/history/records.hpp"
+#include "lab/traffic/payment.hpp"
+#include "lab/traffic/population.hpp"
+
+struct ssl_ctx_st;
+
+namespace seawall::lab::traffic {
+
+/// How to reach the service.
+struct Destination {
+  Endpoint service;
+  std::string server_name;
+  std::string ca_file;  ///< Empty for plain HTTP.
+  std::string clients_namespace;
+  std::string clients_without_timestamps_namespace;
+};
+BOOST_DESCRIBE_STRUCT(Destination, (),
+                      (service, server_name, ca_file, clients_namespace,
+                       clients_without_timestamps_namespace))
+
+Destination destination_of(const Stage& stage, bool tls);
+
+/// A response, or as much of one as arrived.
+struct Response {
+  int status = 0;
+  bool retry_after = false;
+  std::optional<Answer> answer;
+  std::string head;  ///< The reason phrase and every field.
+  std::string body;
+};
+
+class Dialer {
+ public:
+  Dialer(Loop& loop, Destination destination);
+
+  [[nodiscard]] const Destination& destination() const { return destination_; }
+
+ private:
+  friend class Link;
+
+  Loop& loop_;
+  Destination destination_;
+  std::shared_ptr<ssl_ctx_st> tls_;
+};
+
+class Link {
+ public:
+  /// They are called from the loop, never from a method, and may destroy the link.
+  struct Handlers {
+    std::function<void()> on_open = [] {};
+    std::function<void(const Response&)> on_response = [](const Response&) {};
+    std::function<void(history::Ending)> on_end;
+  };
+  enum class Depth { tcp_only, full };
+
+  Link(Dialer& dialer, const Host& host, Handlers handlers, Depth depth = Depth::full);
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  ~Link();
+
+  /// Only after on_open.
+  void write(std::string_view bytes);
+  [[nodiscard]] bool is_open() const;
+  [[nodiscard]] Response partial_response() const;
+  /// Its record, were it to end now.
+  [[nodiscard]] history::Connection record(history::Ending ending) const;
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace seawall::lab::traffic

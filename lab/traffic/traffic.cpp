@@ -1,0 +1,168 @@
+#include "lab/traffic/traffic.hpp"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/error.hpp"
+#include "lab/traffic/application.hpp"
+#include "lab/traffic/boundary.hpp"
+#include "lab/traffic/knocker.hpp"
+#include "lab/traffic/loop_thread.hpp"
+#include "lab/traffic/operator_api.hpp"
+#include "lab/traffic/prober.hpp"
+#include "lab/traffic/workers.hpp"
+
+namespace seawall::lab::traffic {
+
+using history::Milestone;
+using history::Phase;
+
+struct Traffic::Parts {
+  const scenario::Scenario& scenario;
+  double scale;
+  const Population& population;
+  Stage stage;
+  history::Recorder& recorder;
+
+  Boundary boundary{stage, scenario.clients.tls, static_cast<size_t>(scenario.sites.count), population,
+                    recorder};
+  Markers markers{stage.markers, stage.machine, stage.machines};
+
+  // A receipt's time is evidence, so the applications have a thread to themselves.
+  LoopThread serving{recorder};
+  std::vector<std::optional<Application>> applications{stage.origins.size()};
+  std::vector<scenario::Spread> service_ms{stage.origins.size(), scenario.origins.service_ms};
+
+  LoopThread probing{recorder};
+  Dialer dialer{probing.loop(), destination_of(stage, scenario.clients.tls)};
+  Prober prober{stage, dialer, markers, recorder};
+  std::optional<Knocker> knocker;
+  std::optional<Ticker> probe_ticker;
+  std::optional<Ticker> second_ticker;
+
+  std::optional<RuleChurn> churn;
+  std::optional<Workers> workers;
+  std::uint64_t initial_changes = 0;
+  bool finished = false;
+};
+
+Traffic::Traffic(const scenario::Scenario& scenario, double scale, const Population& population, Stage stage,
+                 history::Recorder& recorder)
+    : parts_(new Parts{scenario, scale, population, std::move(stage), recorder}) {
+  for (size_t origin = 0; origin < parts_->applications.size(); ++origin)
+    set_application_running(origin, true);
+}
+
+Traffic::~Traffic() {
+  parts_->serving.stop();
+  parts_->probing.stop();
+}
+
+void Traffic::prepare() {
+  Parts& parts = *parts_;
+  const Stage& stage = parts.stage;
+  const scenario::Rules share{parts.scenario.rules.initial / stage.machines,
+                              parts.scenario.rules.changes_per_s / stage.machines};
+  parts.churn.emplace(
+      share, stage.rule_space, Random(parts.scenario.seed + stage.machine, "rules"),
+      [&stage] { return connect_to_controllers(stage); }, parts.markers, parts.recorder);
+  parts.workers.emplace(parts.scenario, parts.scale, parts.population, stage);
+  parts.probing.call([&parts] {
+    parts.knocker.emplace(parts.stage, parts.recorder);
+    parts.probe_ticker.emplace(parts.probing.loop(), 5ms, [&parts](Instant now) { parts.prober.tick(now); });
+    parts.second_ticker.emplace(parts.probing.loop(), 1s, [&parts](Instant now) {
+      parts.knocker->knock(now);
+      parts.boundary.record_count(now);
+    });
+  });
+}
+
+bool Traffic::is_ready() const {
+  const bool connected = parts_->workers->are_connected();
+  return parts_->churn->is_ready() && connected;
+}
+
+void Traffic::start(Instant zero) {
+  parts_->recorder.add(Milestone{zero, Phase::zero});
+  parts_->workers->board().zero = zero;
+  parts_->initial_changes = parts_->churn->acknowledged_changes();
+  parts_->churn->start(zero);
+  parts_->probing.call([this] { parts_->prober.start(); });
+}
+
+void Traffic::end() {
+  const Instant now = Clock::now();
+  parts_->recorder.add(Milestone{now, Phase::end});
+  parts_->workers->board().end = now;
+  parts_->churn->stop();
+  parts_->probing.call([this] { parts_->prober.stop(); });
+}
+
+bool Traffic::is_finished() {
+  Parts& parts = *parts_;
+  if (parts.finished) return true;
+  if (!parts.workers->have_ended() || !parts.probing.call([&] { return parts.prober.is_idle(); }))
+    return false;
+  parts.boundary.record_count(Clock::now());
+  parts.recorder.add(Milestone{Clock::now(), Phase::finished});
+  return parts.finished = true;
+}
+
+Progress Traffic::progress() const {
+  if (!parts_->workers) return {};
+  const Board& board = parts_->workers->board();
+  return {board.connections, board.due, board.on_time, board.refused,
+          parts_->churn->acknowledged_changes() - parts_->initial_changes};
+}
+
+void Traffic::change_demand(std::optional<double> rps, std::optional<double> connections, Duration ramp) {
+  if (!parts_->workers || parts_->workers->board().zero.load() == Instant()) {
+    throw InputError("this lab runs no clients: start it with a scenario file");
+  }
+  Board& board = parts_->workers->board();
+  // A moment ahead, so that every worker makes the change at the same step of the schedule.
+  DemandChange change{to_seconds(Clock::now() + 200ms - board.zero.load()), to_seconds(ramp)};
+  if (rps) change.rps = *rps / parts_->scale;
+  if (connections) change.connections = *connections / parts_->scale;
+  board.demand_changes[board.demand_change_count % board.demand_changes.size()] = change;
+  ++board.demand_change_count;
+}
+
+void Traffic::set_service_time(int origin, double median_ms, double p99_ms) {
+  parts_->serving.call([&] {
+    parts_->service_ms.at(origin) = {median_ms, p99_ms};
+    if (auto& application = parts_->applications[origin]) application->set_service_time({median_ms, p99_ms});
+  });
+}
+
+void Traffic::set_application_running(int origin, bool running) {
+  Parts& parts = *parts_;
+  if (parts.stage.origins.at(origin).network_namespace.empty()) return;
+  parts.serving.call([&] {
+    std::optional<Application>& application = parts.applications[origin];
+    if (!running) return application.reset();
+    if (application) return;
+    application.emplace(parts.serving.loop(), parts.scenario, origin, parts.stage.origins[origin],
+                        parts.recorder);
+    application->set_service_time(parts.service_ms[origin]);
+  });
+}
+
+void Traffic::probe_hard(int site) {
+  seawall::post(parts_->probing.loop(), [this, site] { parts_->prober.probe_hard(site, Clock::now()); });
+}
+
+void Traffic::tap_leaving(int site, ByteView packet) {
+  constexpr size_t kDestinationOffset = 16;
+  parts_->boundary.on_leaving(site, packet);
+  if (packet.size() < sizeof(packet::Ipv4Header)) return;
+  const Prefix& markers = parts_->stage.markers;
+  const std::uint32_t destination = boost::endian::load_big_u32(&packet[kDestinationOffset]);
+  if ((destination ^ markers.address().v4()) >> (32 - markers.length()) == 0)
+    parts_->prober.on_answer(packet);
+}
+
+void Traffic::tap_client(int site, history::Fate fate, ByteView packet) {
+  parts_->boundary.on_client(site, fate, packet);
+}
+
+}  // namespace seawall::lab::traffic

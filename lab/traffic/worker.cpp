@@ -1,0 +1,150 @@
+#include "lab/traffic/worker.hpp"
+
+#include <sys/resource.h>
+
+#include <boost/asio/io_context.hpp>
+
+#include "lab/history/described.hpp"
+#include "lab/traffic/bots.hpp"
+#include "lab/traffic/clients.hpp"
+#include "lab/traffic/traffic.hpp"
+
+namespace seawall::lab::traffic {
+namespace {
+
+constexpr Duration kTickPeriod = 1ms;
+constexpr std::uint64_t kConnectionsOfOneWorker = 1'000'000'000;
+
+/// Takes its part of the three rounds of a run: the opening requests, the schedule and the closing requests.
+class Worker {
+ public:
+  Worker(Loop& loop, const WorkerPlan& plan, history::Recorder& recorder)
+      : loop_(loop),
+        plan_(plan),
+        scenario_(scenario::parse_scenario(plan.scenario, "the worker's plan")),
+        board_(plan.board),
+        dialer_(loop, plan.destination),
+        scanner_(plan.hidden, plan.destination.service, scenario_.clients.tls),
+        schedule_(scenario_, plan.scale),
+        clients_(scenario_, dialer_, scanner_, recorder, *board_,
+                 (plan.worker * plan.machines + plan.machine) * kConnectionsOfOneWorker + 1),
+        round_rps_(round_rps(scenario_, plan.scale)),
+        ticker_(loop, kTickPeriod, [this](Instant now) { tick(now); }) {
+    for (size_t attack = 0; attack < plan.bots.size(); ++attack) add_bots(attack, recorder);
+  }
+
+ private:
+  void add_bots(size_t index, history::Recorder& recorder) {
+    const scenario::Attack& attack = scenario_.attacks[index];
+    std::vector<Host> hosts;
+    std::ranges::copy_if(plan_.bots[index], std::back_inserter(hosts),
+                         [&](const Host& host) { return plan_.is_local(host); });
+    if (hosts.empty()) return;
+    const double share = static_cast<double>(hosts.size()) / plan_.bots[index].size() / plan_.workers;
+    const Random random(scenario_.seed, fmt::format("bots {} {} {}", index, plan_.machine, plan_.worker));
+    bots_.emplace_back(attack, share * attack.connections_per_s / plan_.scale, std::move(hosts),
+                       kConnectionsPerWorker / plan_.bots.size(), random, dialer_, recorder);
+  }
+
+  void tick(Instant now) {
+    const Instant zero = board_->zero;
+    const Instant end = board_->end;
+    if (zero == Instant()) {
+      open_connections(now);
+    } else if (end == Instant()) {
+      follow_schedule(zero, std::min(to_seconds(now - zero), scenario_.duration_s));
+      for (Bots& bots : bots_) bots.tick(to_seconds(now - zero));
+    } else {
+      bots_.clear();
+      follow_schedule(zero, std::min(to_seconds(end - zero), scenario_.duration_s));
+      close_connections(end, now);
+    }
+    clients_.tick(now);
+  }
+
+  [[nodiscard]] bool owns(size_t slot) const { return slot % plan_.workers == plan_.worker; }
+  [[nodiscard]] Instant turn_of(size_t slot, Instant start) const {
+    return start + from_seconds(slot / round_rps_);
+  }
+
+  void open_connections(Instant now) {
+    for (; opened_ < initial_connections(scenario_, plan_.scale) && turn_of(opened_, started_) <= now;
+         ++opened_) {
+      const Host& host = plan_.clients[opened_];
+      if (!owns(opened_) || !plan_.is_local(host)) continue;
+      clients_.send({turn_of(opened_, started_), opened_, host, kOpeningRequests + opened_, 1,
+                     history::Purpose::opening});
+    }
+  }
+
+  void follow_schedule(Instant zero, double until_s) {
+    for (; demand_changes_seen_ < board_->demand_change_count; ++demand_changes_seen_) {
+      schedule_.change_demand(board_->demand_changes[demand_changes_seen_ % board_->demand_changes.size()]);
+    }
+    for (const Arrival& arrival : schedule_.advance(until_s)) {
+      slots_used_ = std::max(slots_used_, arrival.slot + 1);
+      if (!owns(arrival.slot)) continue;
+      if (arrival.closes_last) clients_.retire(arrival.slot);
+      const Host& host = plan_.clients[arrival.host];
+      if (arrival.requests == 0 || !plan_.is_local(host)) continue;
+      clients_.send(
+          {zero + from_seconds(arrival.at_s), arrival.slot, host, arrival.first_request, arrival.requests});
+    }
+  }
+
+  void close_connections(Instant end, Instant now) {
+    const size_t slots = std::max(slots_used_, opened_);
+    for (; closed_ < slots && turn_of(closed_, end) <= now; ++closed_)
+      clients_.send_closing(closed_, turn_of(closed_, end));
+    if (closed_ == slots && clients_.is_idle()) loop_.stop();
+  }
+
+  Loop& loop_;
+  const WorkerPlan& plan_;
+  scenario::Scenario scenario_;
+  SharedBoard board_;
+  Dialer dialer_;
+  LeakScanner scanner_;
+  Schedule schedule_;
+  Clients clients_;
+  std::list<Bots> bots_;
+  double round_rps_;
+  Instant started_ = Clock::now();
+  size_t opened_ = 0;
+  size_t slots_used_ = 0;
+  size_t closed_ = 0;
+  size_t demand_changes_seen_ = 0;
+  Ticker ticker_;
+};
+
+/// Shells often start with a soft limit of 1,024. The hard limit stays as it is.
+void allow_descriptors_up_to_the_limit() {
+  rlimit limit{};
+  check_errno(getrlimit(RLIMIT_NOFILE, &limit), "read the descriptor limit");
+  limit.rlim_cur = limit.rlim_max;
+  check_errno(setrlimit(RLIMIT_NOFILE, &limit), "use the descriptors that are allowed");
+}
+
+}  // namespace
+
+double round_rps(const scenario::Scenario& scenario, double scale) {
+  return 0.8 * scenario.origins.count * scenario.origins.cap_rps / scale;
+}
+
+int worker_main(const Path& plan_file) {
+  WorkerPlan plan;
+  history::decode(history::Json::parse(read_file(plan_file)), plan);
+  history::Recorder recorder(plan.out, fmt::format("clients-{}", plan.worker));
+  try {
+    allow_descriptors_up_to_the_limit();
+    Loop loop;
+    Worker worker(loop, plan, recorder);
+    loop.run();
+    return 0;
+  } catch (const std::exception& error) {
+    recorder.add(history::LabFailure{Clock::now(), fmt::format("a client worker failed: {}", error.what())});
+    throw;
+  }
+}
+
+}  // namespace seawall::lab::traffic

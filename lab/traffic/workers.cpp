@@ -1,0 +1,75 @@
+#include "lab/traffic/workers.hpp"
+
+#include "lab/history/described.hpp"
+#include "lab/traffic/worker.hpp"
+
+namespace seawall::lab::traffic {
+namespace {
+
+/// After the last opening request was due. Stragglers then count against the product, in the score.
+constexpr Duration kPatience = 30s;
+/// What one worker does with ease while other programs want its core.
+constexpr double kRequestsPerWorker = 4000;
+
+size_t worker_count(const scenario::Scenario& scenario, double scale, int machines) {
+  double bots = 0;
+  for (const scenario::Attack& attack : scenario.attacks) {
+    bots += attack.connections_per_s / scale *
+            std::max(0.0, std::min(attack.end_s, scenario.duration_s) - attack.start_s);
+  }
+  const double connections =
+      std::max<double>(peak_connections(scenario, scale), std::min(bots, 8.0 * kConnectionsPerWorker));
+  const double needed =
+      std::max(connections / kConnectionsPerWorker, scenario.clients.rps / scale / kRequestsPerWorker);
+  return std::max(1.0, std::ceil(needed / machines));
+}
+
+}  // namespace
+
+Workers::Workers(const scenario::Scenario& scenario, double scale, const Population& population,
+                 const Stage& stage)
+    : board_(directory_.path() / "board"), log_(stage.out / "workers.log") {
+  WorkerPlan plan{.scenario = to_toml(scenario),
+                  .scale = scale,
+                  .out = stage.out,
+                  .board = directory_.path() / "board",
+                  .destination = destination_of(stage, scenario.clients.tls),
+                  .hidden = stage.hidden,
+                  .clients = population.clients(),
+                  .machine = stage.machine,
+                  .machines = stage.machines,
+                  .workers = worker_count(scenario, scale, stage.machines)};
+  for (size_t attack = 0; attack < scenario.attacks.size(); ++attack)
+    plan.bots.push_back(population.bots(attack));
+
+  const size_t slots = initial_connections(scenario, scale);
+  openings_ = std::ranges::count_if(std::span(plan.clients).first(slots),
+                                    [&](const Host& host) { return plan.is_local(host); });
+  board_->openings_left = openings_;
+  patience_until_ = Clock::now() + from_seconds(slots / round_rps(scenario, scale)) + kPatience;
+
+  for (; plan.worker < plan.workers; ++plan.worker) {
+    const Path file = directory_.path() / fmt::format("plan-{}.json", plan.worker);
+    write_file(file, history::encode(plan).dump());
+    Command command{.arguments = stage.worker_command, .output = log_};
+    command.arguments.push_back(file);
+    processes_.emplace_back(command);
+  }
+}
+
+bool Workers::are_connected() {
+  for (Process& process : processes_) {
+    if (process.poll()) throw Error("a client worker ended early: {}", read_file(log_));
+  }
+  const std::uint64_t left = board_->openings_left;
+  if (Clock::now() < patience_until_) return left == 0;
+  if (2 * left > openings_)
+    throw Error("{} of {} clients got no answer to their first request", left, openings_);
+  return true;
+}
+
+bool Workers::have_ended() {
+  return std::ranges::all_of(processes_, [](Process& process) { return process.poll().has_value(); });
+}
+
+}  // namespace seawall::lab::traffic
