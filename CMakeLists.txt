@@ -6,4 +6,4 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
 enable_testing()
-seawall_add_folders(src lab tests bench experiments)
+seawall_add_folders(src lab tests bench experiments packaging)

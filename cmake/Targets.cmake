@@ -21,6 +21,7 @@ function(seawall_library name)
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PUBLIC ${ARGN})
   seawall_compile_protos(${name})
+  set_property(GLOBAL APPEND PROPERTY SEAWALL_LIBRARIES ${name})
 endfunction()
 
 # src/flows/directory.proto becomes "flows/directory.pb.h".

@@ -11,5 +11,6 @@ namespace seawall::cli {
 void add_init_command(CLI::App& app, Context& context);
 void add_daemon_commands(CLI::App& app, Context& context);
 void add_status_command(CLI::App& app, Context& context);
+void add_reference_commands(CLI::App& app);
 
 }  // namespace seawall::cli

@@ -1,0 +1,17 @@
+# Each NAME_fuzz.cpp is a libFuzzer target. The tests give each a short seeded run under the sanitizers; for a
+# long one, start build-sanitize/test-bin/NAME_fuzz by hand. The release build only compiles them.
+get_property(libraries GLOBAL PROPERTY SEAWALL_LIBRARIES)
+file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
+foreach(source IN LISTS sources)
+  get_filename_component(name ${source} NAME_WE)
+  if(SEAWALL_SANITIZE)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+    add_test(NAME ${name} COMMAND ${name} -seed=1 -runs=1000000 -max_total_time=20 -verbosity=0)
+    set_tests_properties(${name} PROPERTIES LABELS fuzz)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_link_libraries(${name} PRIVATE ${libraries} test_support)
+endforeach()
