@@ -1,0 +1,2 @@
+find_package(ZLIB REQUIRED)
+seawall_library(proxy base ZLIB::ZLIB)

@@ -1,0 +1,56 @@
+#include "proxy/abuse/pace.hpp"
+
+#include <algorithm>
+
+namespace seawall::proxy {
+namespace {
+
+constexpr double kCreditPerSecond = 1.25;
+constexpr double kMaxCredit = 200;
+constexpr int kFreeBurst = 4;  // pipelined requests that count as one
+constexpr int kMaxDefiances = 3;
+constexpr Duration kPause = 700ms;
+
+constexpr Duration kTrickleGrace = 10s;
+constexpr std::uint64_t kTricklePauses = 4;
+constexpr std::uint64_t kTrickleBytesPerPause = 64;
+constexpr double kMinBytesPerSecond = 500;
+
+}  // namespace
+
+Manner Pace::on_request(Instant now, bool pipelined) {
+  credit_ = std::min(kMaxCredit, credit_ + kCreditPerSecond * to_seconds(now - last_request_));
+  last_request_ = now;
+  burst_ = pipelined ? (burst_ + 1) % kFreeBurst : 0;
+  const bool paused = last_answer_ < now && now - last_answer_ >= kPause;
+  if (paused) {
+    defiances_ = 0;
+  } else if (told_to_slow_down_ && burst_ == 0 && ++defiances_ >= kMaxDefiances) {
+    return Manner::defiant;
+  }
+  if (burst_ > 0) return hasty_ ? Manner::hasty : Manner::ordinary;
+  hasty_ = credit_ < 1;
+  if (hasty_) return Manner::hasty;
+  credit_ -= 1;
+  return paused ? Manner::patient : Manner::ordinary;
+}
+
+void Pace::on_answer(Instant now, bool told_to_slow_down) {
+  last_answer_ = now;
+  told_to_slow_down_ = told_to_slow_down;
+}
+
+bool Arrival::on_read(Instant now, size_t bytes) {
+  if (now - last_read_ >= 100ms) ++pauses_;
+  last_read_ = now;
+  bytes_ += bytes;
+  return now - began_ < kTrickleGrace || pauses_ < kTricklePauses ||
+         bytes_ >= pauses_ * kTrickleBytesPerPause;
+}
+
+Instant Arrival::deadline() const {
+  const Duration earned = from_seconds(static_cast<double>(bytes_) / kMinBytesPerSecond);
+  return std::min(last_read_, began_ + earned) + kClientPatience;
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,98 @@
+#include "proxy/abuse/sources.hpp"
+
+#include <cmath>
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kMemory = 10min;
+constexpr double kHalfLifeS = 60;
+constexpr Duration kRegularAfter = 30s;  // of being a client, outside a siege
+constexpr size_t kCrowd = 4;
+constexpr Duration kCrowdWindow = 30s;
+constexpr float kPatienceThatProtects = 2.5;
+constexpr float kOffencesThatBan = 7.5;
+constexpr Duration kFirstBan = 5min;  // it doubles with each repeat
+constexpr int kMaxDoublings = 3;
+
+/// Silence weighs least, because a lossy path causes it too.
+float weight(Ending ending) {
+  switch (ending) {
+    case Ending::flooding:
+      return 8;
+    case Ending::trickling:
+      return 3;
+    case Ending::silent:
+      return 1;
+    default:
+      return 0;
+  }
+}
+
+}  // namespace
+
+Sources::Source* Sources::touch(Instant now, const IpAddress& address) {
+  auto found = sources_.find(address);
+  if (found == sources_.end()) {
+    if (sources_.size() >= kMaxSources) return nullptr;
+    found = sources_.emplace(address, Source{.last_seen = now}).first;
+  }
+  Source& source = found->second;
+  const float fade = std::exp2(-to_seconds(now - source.last_seen) / kHalfLifeS);
+  source.patience *= fade;
+  source.offences *= fade;
+  source.last_seen = now;
+  return &source;
+}
+
+Treatment Sources::on_request(Instant now, const IpAddress& address, Manner manner, bool vouched) {
+  Source* source = touch(now, address);
+  if (source != nullptr) {
+    source->first_request = std::min(source->first_request, now);
+    if (manner == Manner::patient) source->patience += 1;
+    const bool has_history = now - source->first_request >= kRegularAfter && source->bans == 0;
+    if (vouched || (has_history && !under_siege(now))) source->regular = true;
+    if (source->regular) return Treatment::normal;
+  }
+  if (manner != Manner::hasty || vouched) return Treatment::normal;
+  if (source != nullptr) on_hasty_stranger(now, *source);
+  return under_siege(now) ? Treatment::slow_down : Treatment::spare_only;
+}
+
+void Sources::on_hasty_stranger(Instant now, Source& source) {
+  if (source.last_hasty < now - kCrowdWindow) {
+    source.last_hasty = now;
+    crowd_.push_back(now);
+    if (crowd_.size() > kCrowd) crowd_.pop_front();
+  }
+  const bool is_crowd = crowd_.size() == kCrowd && now - crowd_.front() < kCrowdWindow;
+  // Slowing the crowd down relieves the cap, so a siege lasts for as long as the crowd does.
+  if (is_crowd && (now < pressure_until_ || under_siege(now))) siege_until_ = now + kCrowdWindow;
+}
+
+std::optional<Duration> Sources::on_offence(Instant now, const IpAddress& address, Ending ending) {
+  Source* source = touch(now, address);
+  if (source == nullptr || now < source->banned_until) return std::nullopt;
+  source->offences += weight(ending);
+  if (source->regular || source->patience >= kPatienceThatProtects || source->offences < kOffencesThatBan) {
+    return std::nullopt;
+  }
+  const Duration ban = kFirstBan * (1 << std::min<int>(source->bans, kMaxDoublings));
+  source->bans = std::min(source->bans + 1, kMaxDoublings);
+  source->offences = 0;
+  source->banned_until = now + ban;
+  return ban;
+}
+
+bool Sources::is_banned(Instant now, const IpAddress& address) const {
+  const auto found = sources_.find(address);
+  return found != sources_.end() && now < found->second.banned_until;
+}
+
+void Sources::forget_old(Instant now) {
+  absl::erase_if(sources_, [&](const auto& entry) {
+    return now - std::max(entry.second.last_seen, entry.second.banned_until) > kMemory;
+  });
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,65 @@
+// What a gateway remembers about each client address, and whom it slows down or bans.
+//
+// One hasty stranger may be a new merchant, so it may use whatever capacity is spare. A crowd of hasty
+// strangers while the cap is tight is a siege. Then each is told to slow down, and is banned only for
+// ignoring that. Regulars, and addresses that also carry patient clients, are never banned.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "base/address.hpp"
+#include "proxy/abuse/pace.hpp"
+#include "proxy/outcomes.hpp"
+
+namespace seawall::proxy {
+
+enum class Treatment : std::uint8_t {
+  normal,
+  spare_only,  ///< Serve it after everyone else.
+  slow_down,   ///< Refuse it at once.
+};
+
+class Sources {
+ public:
+  static constexpr size_t kMaxSources = size_t{1} << 20;
+
+  /// `vouched`: the client has a certificate.
+  Treatment on_request(Instant now, const IpAddress& address, Manner manner, bool vouched);
+  /// The cap is refusing requests, or has none to spare.
+  void on_pressure(Instant now) { pressure_until_ = now + 10s; }
+  /// Returns for how long the source is banned, if this is one offence too many.
+  std::optional<Duration> on_offence(Instant now, const IpAddress& address, Ending ending);
+
+  [[nodiscard]] bool is_banned(Instant now, const IpAddress& address) const;
+  [[nodiscard]] bool under_siege(Instant now) const { return now < siege_until_; }
+  [[nodiscard]] size_t size() const { return sources_.size(); }
+
+  /// Forgets sources that have been quiet for ten minutes.
+  void forget_old(Instant now);
+
+ private:
+  struct Source {
+    Instant last_seen;
+    Instant first_request = Instant::max();
+    Instant banned_until;
+    Instant last_hasty = Instant::min();
+    float patience = 0;  // recent patient requests; this and the next fade
+    float offences = 0;
+    std::uint8_t bans = 0;
+    bool regular = false;
+  };
+
+  /// Null if the table is full.
+  Source* touch(Instant now, const IpAddress& address);
+  void on_hasty_stranger(Instant now, Source& source);
+
+  absl::flat_hash_map<IpAddress, Source> sources_;
+  std::deque<Instant> crowd_;  // when the last few strangers turned hasty
+  Instant pressure_until_;
+  Instant siege_until_;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,62 @@
+// An HTTP message's head, apart from how its body is framed. The proxy never forwards bytes as they came: it
+// parses each message and writes it anew, so the two sides cannot disagree about where one ends.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "proxy/http/text.hpp"
+
+namespace seawall::proxy {
+
+struct Field {
+  std::string name;
+  std::string value;
+
+  [[nodiscard]] bool is(std::string_view other_name) const { return same_ignoring_case(name, other_name); }
+};
+
+struct Head {
+  std::string method;  ///< Of a request, as is the target.
+  std::string target;
+  int status = 0;  ///< Of an answer, as is the reason.
+  std::string reason;
+  int version = 11;
+  std::vector<Field> fields;
+
+  /// The first value of that name, or null.
+  [[nodiscard]] const std::string* find(std::string_view name) const;
+  [[nodiscard]] size_t count(std::string_view name) const;
+  void remove(std::string_view name);
+  void set(std::string_view name, std::string_view value);
+  /// Removes Connection, the fields that it names, and the others that concern one hop only.
+  void remove_hop_by_hop();
+};
+
+/// A whole answer.
+struct Answer {
+  Head head;
+  std::string body;
+};
+
+/// How the receiver learns where the body ends.
+struct Framing {
+  enum class Kind : std::uint8_t { none, length, chunked, until_close };
+  Kind kind = Kind::none;
+  std::uint64_t length = 0;
+
+  static Framing of_length(std::uint64_t length) { return {Kind::length, length}; }
+};
+
+/// Appends the head as HTTP/1.1. Unless the framing is `none`, it takes the place of any Content-Length.
+void write_head(std::string& out, const Head& head, Framing framing);
+/// Appends the next part of a body.
+void write_body(std::string& out, std::string_view part, Framing framing, bool is_last);
+
+/// Whether an answer has a body, if only an empty one.
+bool answer_has_body(std::string_view method, int status);
+
+}  // namespace seawall::proxy

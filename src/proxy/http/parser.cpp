@@ -1,0 +1,196 @@
+#include "proxy/http/parser.hpp"
+
+#include <boost/beast/http/basic_parser.hpp>
+#include <boost/beast/http/error.hpp>
+
+namespace seawall::proxy {
+
+namespace beast = boost::beast;
+
+class Parser::Core {
+ public:
+  virtual ~Core() = default;
+
+  size_t feed(std::string_view bytes) {
+    size_t used = 0;
+    if (state == State::in_head) used = feed_head(bytes);
+    if (state == State::in_body && used < bytes.size()) used += feed_body(bytes.substr(used));
+    return used;
+  }
+
+  State state = State::in_head;
+  Head head;
+  Framing framing;
+  bool keeps_alive = false;
+  std::string body;
+
+ protected:
+  /// Returns the bytes used, and sets `state` if the message is over or broken.
+  virtual size_t put(std::string_view bytes) = 0;
+
+  /// Any framing but one Content-Length of digits, one "chunked" or none at all is a means of smuggling.
+  [[nodiscard]] State judge_framing() const {
+    const std::string* length = head.find("Content-Length");
+    const size_t framings = head.count("Content-Length") + head.count("Transfer-Encoding");
+    if (framings > 1) return State::malformed;
+    if (length != nullptr && length->find_first_not_of("0123456789") != std::string::npos) {
+      return State::malformed;
+    }
+    const std::string* coding = head.find("Transfer-Encoding");
+    if (coding == nullptr) return State::in_body;
+    if (head.version < 11) return State::malformed;
+    return same_ignoring_case(*coding, "chunked") ? State::in_body : State::unknown_coding;
+  }
+
+ private:
+  /// Beast gets the head only once it is whole. Until then this checks line ends and the size.
+  size_t feed_head(std::string_view bytes) {
+    for (size_t feed = bytes.find('\n', scanned_); feed < kMaxHeadBytes; feed = bytes.find('\n', scanned_)) {
+      const std::string_view line = bytes.substr(scanned_, feed - scanned_);
+      if (!line.ends_with('\r') || line.starts_with(' ') || line.starts_with('\t')) {
+        state = State::malformed;
+        return 0;
+      }
+      const size_t line_start = std::exchange(scanned_, feed + 1);
+      if (line.size() > 1) continue;
+      if (line_start == head_start_) {  // some clients send an empty line after a body
+        head_start_ = scanned_;
+        continue;
+      }
+      put(bytes.substr(head_start_, scanned_ - head_start_));
+      if (state == State::in_head) state = State::malformed;
+      return scanned_;
+    }
+    if (bytes.size() >= kMaxHeadBytes) state = State::head_too_large;
+    return 0;
+  }
+
+  size_t feed_body(std::string_view bytes) {
+    const size_t used = put(bytes);
+    // What Beast leaves is an unfinished chunk header or trailer.
+    if (state == State::in_body && bytes.size() - used > kMaxHeadBytes) state = State::malformed;
+    return used;
+  }
+
+  size_t scanned_ = 0;
+  size_t head_start_ = 0;
+};
+
+template <bool IsRequest>
+class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<IsRequest> {
+ public:
+  explicit BeastCore(bool skip_body) {
+    this->header_limit(kMaxHeadBytes);
+    this->body_limit(std::numeric_limits<std::uint64_t>::max());
+    this->eager(true);
+    this->skip(skip_body);
+  }
+
+ private:
+  using Text = beast::string_view;
+  using ErrorCode = beast::error_code;
+
+  size_t put(std::string_view bytes) override {
+    ErrorCode error;
+    const size_t used = beast::http::basic_parser<IsRequest>::put({bytes.data(), bytes.size()}, error);
+    if (state > State::done) return used;
+    if (error && error != beast::http::error::need_more) {
+      state = State::malformed;
+    } else if (this->is_done()) {
+      state = State::done;
+    }
+    return used;
+  }
+
+  void on_request_impl(beast::http::verb, Text method, Text target, int version, ErrorCode&) override {
+    head.method = method;
+    head.target = target;
+    head.version = version;
+  }
+
+  void on_response_impl(int status, Text reason, int version, ErrorCode&) override {
+    head.status = status;
+    head.reason = reason;
+    head.version = version;
+  }
+
+  void on_field_impl(beast::http::field, Text name, Text value, ErrorCode& error) override {
+    if (state != State::in_head) return;
+    if (head.fields.empty()) head.fields.reserve(16);
+    head.fields.push_back({std::string(name), std::string(value)});
+    if (head.fields.size() <= kMaxFields) return;
+    state = State::head_too_large;
+    error = beast::http::error::header_limit;
+  }
+
+  void on_header_impl(ErrorCode& error) override {
+    state = judge_framing();
+    if (state != State::in_body) error = beast::http::error::bad_transfer_encoding;
+    keeps_alive = this->keep_alive();
+    if (const auto length = this->content_length()) {
+      framing = Framing::of_length(*length);
+    } else if (this->chunked()) {
+      framing.kind = Framing::Kind::chunked;
+    } else if (this->need_eof()) {
+      framing.kind = Framing::Kind::until_close;
+    }
+  }
+
+  size_t on_body_impl(Text part, ErrorCode&) override {
+    body.append(part.data(), part.size());
+    return part.size();
+  }
+
+  size_t on_chunk_body_impl(std::uint64_t, Text part, ErrorCode& error) override {
+    return on_body_impl(part, error);
+  }
+
+  void on_body_init_impl(const boost::optional<std::uint64_t>&, ErrorCode&) override {}
+  void on_chunk_header_impl(std::uint64_t, Text, ErrorCode&) override {}
+  void on_finish_impl(ErrorCode&) override {}
+};
+
+Parser Parser::for_request() {
+  return Parser(std::make_unique<BeastCore<true>>(false));
+}
+
+Parser Parser::for_answer(std::string_view request_method) {
+  return Parser(std::make_unique<BeastCore<false>>(request_method == "HEAD"));
+}
+
+Parser::Parser(std::unique_ptr<Core> core) : core_(std::move(core)) {}
+Parser::Parser(Parser&&) noexcept = default;
+Parser& Parser::operator=(Parser&&) noexcept = default;
+Parser::~Parser() = default;
+
+size_t Parser::feed(std::string_view bytes) {
+  return core_->feed(bytes);
+}
+
+void Parser::feed_end() {
+  if (state() >= State::done) return;
+  const bool ends_here = state() == State::in_body && framing().kind == Framing::Kind::until_close;
+  core_->state = ends_here ? State::done : State::malformed;
+}
+
+Parser::State Parser::state() const {
+  return core_->state;
+}
+
+Head& Parser::head() {
+  return core_->head;
+}
+
+Framing Parser::framing() const {
+  return core_->framing;
+}
+
+bool Parser::keeps_alive() const {
+  return core_->keeps_alive;
+}
+
+std::string& Parser::body() {
+  return core_->body;
+}
+
+}  // namespace seawall::proxy

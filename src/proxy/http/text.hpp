@@ -1,0 +1,39 @@
+// The little text handling that HTTP fields need.
+#pragma once
+
+#include <strings.h>
+
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
+namespace seawall::proxy {
+
+inline bool same_ignoring_case(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && (a.empty() || strncasecmp(a.data(), b.data(), a.size()) == 0);
+}
+
+inline bool starts_ignoring_case(std::string_view text, std::string_view start) {
+  return same_ignoring_case(text.substr(0, start.size()), start);
+}
+
+inline bool contains_ignoring_case(std::string_view text, std::string_view part) {
+  for (; text.size() >= part.size(); text.remove_prefix(1)) {
+    if (starts_ignoring_case(text, part)) return true;
+  }
+  return false;
+}
+
+/// The items of a comma-separated value, without the space around them.
+inline std::vector<std::string_view> list_items(std::string_view value) {
+  std::vector<std::string_view> items;
+  while (true) {
+    value.remove_prefix(std::min(value.find_first_not_of(", \t"), value.size()));
+    if (value.empty()) return items;
+    const std::string_view item = value.substr(0, value.find(','));
+    items.push_back(item.substr(0, item.find_last_not_of(" \t") + 1));
+    value.remove_prefix(item.size());
+  }
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,48 @@
+// Edge-triggered epoll. A socket is registered once for its whole life, so waiting on it costs neither a
+// system call nor memory, which matters with a million idle connections.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/time.hpp"
+#include "base/unique_fd.hpp"
+
+namespace seawall::proxy {
+
+class Poller {
+ public:
+  class Listener {
+   public:
+    /// Gets epoll's event bits.
+    virtual void on_ready(std::uint32_t events) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  Poller();
+
+  /// False if the kernel has no room for another registration.
+  [[nodiscard]] bool add(int fd, Listener& listener);
+  void remove(int fd);
+  /// Wakes the listener again in the next turn, behind the others.
+  void repeat_events(int fd) { repeats_.push_back(fd); }
+
+  /// Waits up to `patience` for events and delivers them.
+  void poll(Duration patience);
+  /// Readable while events are waiting, so that another loop can drive this one.
+  [[nodiscard]] int fd() const { return epoll_.get(); }
+
+ private:
+  struct Entry {
+    Listener* listener = nullptr;
+    std::uint32_t use = 0;  // tells a late event for an earlier owner of the descriptor's number
+  };
+
+  UniqueFd epoll_;
+  std::vector<Entry> entries_;  // by descriptor
+  std::vector<int> repeats_;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,206 @@
+#include "proxy/io/stream.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <array>
+
+namespace seawall::proxy {
+
+constexpr int kReadsPerTurn = 16;
+
+void InputBuffer::append(std::string_view bytes) {
+  bytes_.erase(0, std::exchange(start_, 0));
+  bytes_.append(bytes);
+}
+
+void InputBuffer::consume(size_t count) {
+  start_ += count;
+  if (!empty()) return;
+  std::string().swap(bytes_);
+  start_ = 0;
+}
+
+// OpenSSL goes through read_socket and write_socket, which know when a system call would be in vain.
+const BIO_METHOD* Stream::bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "seawall stream");
+    BIO_meth_set_read_ex(made, [](BIO* bio, char* into, size_t room, size_t* count) -> int {
+      const Io result = static_cast<Stream*>(BIO_get_data(bio))->read_socket(into, room, *count);
+      BIO_clear_retry_flags(bio);
+      if (result == Io::blocked) BIO_set_retry_read(bio);
+      return result == Io::done;
+    });
+    BIO_meth_set_write_ex(made, [](BIO* bio, const char* bytes, size_t size, size_t* count) -> int {
+      const Io result = static_cast<Stream*>(BIO_get_data(bio))->write_socket(bytes, size, *count);
+      BIO_clear_retry_flags(bio);
+      if (result == Io::blocked) BIO_set_retry_write(bio);
+      return result == Io::done;
+    });
+    BIO_meth_set_ctrl(made, [](BIO* bio, int command, long, void*) -> long {
+      if (command == BIO_CTRL_EOF) return static_cast<Stream*>(BIO_get_data(bio))->at_end_;
+      return command == BIO_CTRL_FLUSH;
+    });
+    return made;
+  }();
+  return method;
+}
+
+Stream::Stream(Poller& poller, UniqueFd socket, TlsSession tls)
+    : poller_(poller), tls_(std::move(tls)), socket_(std::move(socket)) {
+  const int on = 1;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  failed_ = !poller_.add(socket_.get(), *this);
+  if (!tls_) return;
+  BIO* bio = BIO_new(bio_method());
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(tls_.get(), bio, bio);
+}
+
+Stream::~Stream() {
+  poller_.remove(socket_.get());
+}
+
+void Stream::on_ready(std::uint32_t events) {
+  reads_in_a_row_ = 0;
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) closing_ = readable_ = true;
+  if ((events & EPOLLIN) != 0) readable_ = true;
+  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0) writable_ = true;
+  if (fiber_ != nullptr) fiber_->wake();  // last, since the fiber may destroy this stream
+}
+
+Io Stream::read_socket(char* into, size_t room, size_t& count) {
+  count = 0;
+  if (failed_) return Io::failed;
+  if (!readable_) return Io::blocked;
+  const ssize_t result = recv(socket_.get(), into, room, 0);
+  if (result > 0) {
+    count = result;
+    readable_ = count == room || closing_;  // a short read emptied the socket
+    return Io::done;
+  }
+  if (result == 0) {
+    at_end_ = !reset_seen_;
+    return at_end_ ? Io::closed : Io::failed;
+  }
+  readable_ = false;
+  failed_ = errno != EAGAIN;
+  return failed_ ? Io::failed : Io::blocked;
+}
+
+Io Stream::write_socket(const char* bytes, size_t size, size_t& count) {
+  count = 0;
+  const ssize_t result = ::send(socket_.get(), bytes, size, MSG_NOSIGNAL);
+  if (result >= 0) {
+    count = result;
+    return Io::done;
+  }
+  if (errno == EAGAIN) return Io::blocked;
+  // The kernel reports a reset only once, and later reads would look like an orderly close.
+  reset_seen_ = true;
+  return Io::failed;
+}
+
+Io Stream::tls_failure(int result) {
+  const int error = SSL_get_error(tls_.get(), result);
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return Io::blocked;
+  ERR_clear_error();
+  return error == SSL_ERROR_ZERO_RETURN ? Io::closed : Io::failed;
+}
+
+Task<Io> Stream::handshake(Instant deadline) {
+  while (!writable_ && !failed_) {
+    if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
+  }
+  if (failed_ || was_reset()) co_return Io::failed;
+  while (tls_) {
+    const int result = SSL_do_handshake(tls_.get());
+    if (result == 1) break;
+    if (tls_failure(result) != Io::blocked) co_return Io::failed;
+    if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
+  }
+  co_return Io::done;
+}
+
+Io Stream::try_receive() {
+  std::array<char, 16384> bytes;
+  size_t count = 0;
+  Io result = Io::done;
+  if (!tls_) {
+    result = read_socket(bytes.data(), bytes.size(), count);
+  } else if (!readable_ && !failed_ && SSL_has_pending(tls_.get()) == 0) {
+    result = Io::blocked;
+  } else if (SSL_read_ex(tls_.get(), bytes.data(), bytes.size(), &count) != 1) {
+    result = tls_failure(0);
+  }
+  if (result == Io::done) input.append({bytes.data(), count});
+  return result;
+}
+
+bool Stream::must_give_way() {
+  if (++reads_in_a_row_ <= kReadsPerTurn) return false;
+  poller_.repeat_events(socket_.get());
+  return true;
+}
+
+Task<Io> Stream::receive(Instant deadline) {
+  if (must_give_way()) co_await fiber_->wait(Fiber::kNever);
+  while (true) {
+    if (const Io result = try_receive(); result != Io::blocked) co_return result;
+    if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
+  }
+}
+
+Io Stream::try_send(std::string_view& bytes) {
+  while (!bytes.empty()) {
+    size_t count = 0;
+    Io result = Io::done;
+    if (!tls_) {
+      result = write_socket(bytes.data(), bytes.size(), count);
+    } else if (SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &count) != 1) {
+      result = tls_failure(0) == Io::blocked ? Io::blocked : Io::failed;
+    }
+    if (result != Io::done) return result;
+    bytes.remove_prefix(count);
+  }
+  return Io::done;
+}
+
+Task<Io> Stream::send(std::string_view bytes, Duration patience) {
+  Instant deadline = Fiber::kNever;
+  while (true) {
+    const size_t before = bytes.size();
+    if (const Io result = try_send(bytes); result != Io::blocked) co_return result;
+    if (deadline == Fiber::kNever || bytes.size() < before) deadline = Clock::now() + patience;
+    if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
+  }
+}
+
+bool Stream::is_quiet() {
+  readable_ = true;
+  return try_receive() == Io::blocked;
+}
+
+bool Stream::was_reset() const {
+  if (!closing_) return false;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_state == TCP_CLOSE;
+}
+
+void Stream::finish_sending() {
+  if (tls_ && SSL_shutdown(tls_.get()) < 0) ERR_clear_error();
+  shutdown(socket_.get(), SHUT_WR);
+}
+
+void Stream::reset_on_close(bool reset) {
+  const linger option{.l_onoff = reset ? 1 : 0, .l_linger = 0};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,94 @@
+// A TCP connection, with or without TLS, as a fiber sees it. An idle one holds no buffer.
+#pragma once
+
+#include <openssl/bio.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/unique_fd.hpp"
+#include "proxy/io/poller.hpp"
+#include "proxy/io/task.hpp"
+#include "proxy/io/tls.hpp"
+
+namespace seawall::proxy {
+
+enum class Io : std::uint8_t {
+  done,
+  blocked,  ///< Nothing can be done now. From a Task: its deadline passed.
+  closed,   ///< The peer has finished sending.
+  failed,
+};
+
+/// Bytes that were received and not yet parsed.
+class InputBuffer {
+ public:
+  [[nodiscard]] std::string_view view() const { return std::string_view(bytes_).substr(start_); }
+  [[nodiscard]] bool empty() const { return start_ == bytes_.size(); }
+  void append(std::string_view bytes);
+  void consume(size_t count);
+
+ private:
+  std::string bytes_;
+  size_t start_ = 0;
+};
+
+class Stream final : Poller::Listener {
+ public:
+  /// Takes a non-blocking socket. With `tls`, call handshake() first.
+  Stream(Poller& poller, UniqueFd socket, TlsSession tls);
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  ~Stream();
+
+  /// Events wake this fiber, and the Tasks below sleep on it. Null while the stream rests in a pool.
+  void attach(Fiber* fiber) { fiber_ = fiber; }
+
+  /// Waits for TCP to connect, and then for TLS.
+  Task<Io> handshake(Instant deadline);
+
+  /// Adds what has arrived, up to 16 KiB, to `input`.
+  Io try_receive();
+  Task<Io> receive(Instant deadline);
+  /// Call between reads, so that a fast peer cannot keep the worker from its other connections. If it is
+  /// true, wait: the fiber is woken in the next turn.
+  bool must_give_way();
+  /// Removes what was sent from the front of `bytes`. After `blocked`, offer the same bytes again.
+  Io try_send(std::string_view& bytes);
+  /// Gives up if the peer takes nothing for as long as `patience`.
+  Task<Io> send(std::string_view bytes, Duration patience);
+
+  /// Asks the kernel, not the last events, whether the peer has neither closed nor sent anything.
+  bool is_quiet();
+  [[nodiscard]] bool was_reset() const;
+  /// Tells the peer that what it has been sent is complete.
+  void finish_sending();
+  /// While this is on, closing resets the connection, even if the cause is the death of this process.
+  void reset_on_close(bool reset);
+
+  [[nodiscard]] const SSL* tls() const { return tls_.get(); }
+
+  InputBuffer input;
+
+ private:
+  static const BIO_METHOD* bio_method();
+
+  void on_ready(std::uint32_t events) override;
+  Io read_socket(char* into, size_t room, size_t& count);
+  Io write_socket(const char* bytes, size_t size, size_t& count);
+  Io tls_failure(int result);
+
+  Poller& poller_;
+  Fiber* fiber_ = nullptr;
+  TlsSession tls_;
+  UniqueFd socket_;
+  int reads_in_a_row_ = 0;
+  bool readable_ = false;
+  bool writable_ = false;
+  bool closing_ = false;  // a FIN or an error may be waiting behind the data
+  bool at_end_ = false;
+  bool reset_seen_ = false;
+  bool failed_ = false;
+};
+
+}  // namespace seawall::proxy

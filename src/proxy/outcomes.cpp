@@ -1,0 +1,75 @@
+#include "proxy/outcomes.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/beast/http/status.hpp>
+
+namespace seawall::proxy {
+namespace {
+
+struct Wording {
+  std::string_view name;
+  int status;
+  bool closes;
+  std::string_view message;
+};
+
+constexpr std::array<Wording, kRefusalCount> kRefusals = {{
+    {"malformed", 400, true, "The request is not valid HTTP/1.1, or its length is ambiguous."},
+    {"bad_key", 400, false, "Send one Idempotency-Key of 1 to 255 characters."},
+    {"head_too_large", 431, true, "The request line and fields are limited to 32 KiB and 200 fields."},
+    {"unsupported", 501, true, "CONNECT, and transfer codings other than chunked, are not supported."},
+    {"too_slow", 408, true, "The request did not arrive in time."},
+    {"over_cap", 503, false, "The service is at its limit. The request was not carried out."},
+    {"slow_down", 503, false, "Too many requests on this connection. The request was not carried out."},
+    {"gateway_busy", 503, false, "The gateway is at its limit. The request was not carried out."},
+    {"no_application", 503, false, "The service cannot be reached. The request was not carried out."},
+    {"ledger_unavailable", 503, false, "The key cannot be recorded now. The request was not carried out."},
+    {"key_running", 409, true, "A request with this key is still running."},
+    {"key_outcome_lost", 409, true,
+     "A request with this key may have been carried out. Its answer was lost."},
+    {"key_answer_withheld", 409, false,
+     "A request with this key was carried out, under other credentials or with an answer too long to keep."},
+    {"key_mismatch", 422, false, "This key was used for a different request."},
+    {"outcome_unknown", 502, true,
+     "The service gave no valid answer. The request may have been carried out."},
+    {"application_timeout", 504, true, "The service did not answer in time. The request may be carried out."},
+}};
+
+constexpr std::array<std::string_view, kEndingCount> kEndings = {
+    "client_closed", "finished", "broken",    "tls_failed", "answer_cut", "idle",
+    "silent",        "stalled",  "trickling", "flooding",   "banned"};
+
+const Wording& wording(Refusal refusal) {
+  return kRefusals.at(static_cast<size_t>(refusal));
+}
+
+}  // namespace
+
+std::string_view to_string(Refusal refusal) {
+  return wording(refusal).name;
+}
+
+Answer answer_for(Refusal refusal) {
+  const Wording& words = wording(refusal);
+  Answer answer{.body = fmt::format(R"({{"error":"{}","message":"{}"}})"
+                                    "\n",
+                                    words.name, words.message)};
+  answer.head.status = words.status;
+  answer.head.reason = obsolete_reason(boost::beast::http::int_to_status(words.status));
+  answer.head.fields = {{"Content-Type", "application/json"},
+                        {"Cache-Control", "no-store"},
+                        {"Seawall-Status", std::string(words.name)}};
+  if (words.status == 503 || refusal == Refusal::key_running) answer.head.set("Retry-After", "1");
+  return answer;
+}
+
+bool closes_connection(Refusal refusal) {
+  return wording(refusal).closes;
+}
+
+std::string_view to_string(Ending ending) {
+  return kEndings.at(static_cast<size_t>(ending));
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,70 @@
+// Every answer that the gateway makes up itself, and every way in which a connection ends. Each has a name,
+// which clients, logs and metrics all see, and a counter.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "proxy/http/message.hpp"
+
+namespace seawall::proxy {
+
+enum class Refusal : std::uint8_t {
+  malformed,
+  bad_key,
+  head_too_large,
+  unsupported,
+  too_slow,
+  over_cap,
+  slow_down,
+  gateway_busy,
+  no_application,
+  ledger_unavailable,
+  key_running,
+  key_outcome_lost,
+  key_answer_withheld,
+  key_mismatch,
+  outcome_unknown,
+  application_timeout,
+};
+constexpr size_t kRefusalCount = 16;
+
+std::string_view to_string(Refusal refusal);
+/// Carries the refusal's name in Seawall-Status and in a JSON body.
+Answer answer_for(Refusal refusal);
+/// True where the stream cannot be trusted any more, or a later request might overtake this one.
+bool closes_connection(Refusal refusal);
+
+enum class Ending : std::uint8_t {
+  client_closed,
+  finished,  ///< By a refusal, a drain or the client's wish, after a whole answer.
+  broken,
+  tls_failed,
+  answer_cut,
+  idle,
+  silent,     ///< It never finished its TLS handshake, or was never used while sockets were short.
+  stalled,    ///< It stopped in the middle of a message, which a dead path also causes.
+  trickling,  ///< It kept a request open with a byte now and then.
+  flooding,   ///< It kept ignoring slow_down.
+  banned,
+};
+constexpr size_t kEndingCount = 11;
+
+std::string_view to_string(Ending ending);
+
+/// All counters in one array, so that they cross from a worker and add up in one line.
+class Counters {
+ public:
+  /// Answers of the application, by the first digit of their status.
+  std::uint64_t& answers(int status_class) { return values[status_class - 2]; }
+  std::uint64_t& replays() { return values[4]; }
+  /// Answers in which an address was hidden.
+  std::uint64_t& masked() { return values[5]; }
+  std::uint64_t& refusals(Refusal refusal) { return values[6 + static_cast<size_t>(refusal)]; }
+  std::uint64_t& endings(Ending ending) { return values[6 + kRefusalCount + static_cast<size_t>(ending)]; }
+
+  std::array<std::uint64_t, 6 + kRefusalCount + kEndingCount> values{};
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,118 @@
+#include "proxy/worker/connection.hpp"
+
+#include "proxy/worker/exchange.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kUnusedWhenCrowded = 10s;
+constexpr Duration kLinger = 10s;
+
+bool is_offence(Ending ending) {
+  return ending == Ending::silent || ending == Ending::trickling || ending == Ending::flooding;
+}
+
+}  // namespace
+
+Connection::Connection(Context& context, const std::shared_ptr<Service>& service, std::uint64_t number,
+                       const IpAddress& client_address, UniqueFd socket, std::vector<std::uint64_t>& ended)
+    : context_(context),
+      service_(service),
+      client_address_(client_address),
+      client_(context.poller, std::move(socket), service->tls ? service->tls->new_session() : nullptr),
+      task_(run(number, ended)) {
+  client_.attach(&fiber_);
+  task_.start();
+}
+
+void Connection::ban() {
+  banned_ = true;
+  fiber_.wake();
+}
+
+Task<> Connection::run(std::uint64_t number, std::vector<std::uint64_t>& ended) {
+  const Ending ending = co_await serve();
+  ++context_.counters.endings(ending);
+  if (is_offence(ending)) {
+    wire::Offence& offence = *context_.uplink.outbox().add_offences();
+    offence.set_client_address(client_address_.bytes().data(), client_address_.bytes().size());
+    offence.set_ending(static_cast<std::uint32_t>(ending));
+  }
+  co_await close(ending);
+  ended.push_back(number);
+}
+
+Task<Ending> Connection::serve() {
+  std::optional<Ending> ending = co_await shake_hands();
+  while (!ending) {
+    const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
+    ending = co_await await_request();
+    if (!ending) ending = co_await exchange(pipelined);
+  }
+  co_return *ending;
+}
+
+std::optional<Ending> Connection::reason_to_leave(Instant now) const {
+  if (banned_) return Ending::banned;
+  if (!used_ && context_.conditions.crowded() && now >= idle_since_ + kUnusedWhenCrowded)
+    return Ending::silent;
+  if (context_.conditions.closing() || now >= idle_since_ + context_.idle_timeout) return Ending::idle;
+  return std::nullopt;
+}
+
+Task<std::optional<Ending>> Connection::shake_hands() {
+  while (true) {
+    const Io result = co_await client_.handshake(Clock::now() + 1s);
+    if (result == Io::done) co_return std::nullopt;
+    if (result != Io::blocked) co_return Ending::tls_failed;
+    const Instant now = Clock::now();
+    if (now >= idle_since_ + kClientPatience) co_return Ending::silent;
+    if (const auto ending = reason_to_leave(now)) co_return ending;
+  }
+}
+
+Task<std::optional<Ending>> Connection::await_request() {
+  bool may_skip_empty_line = used_;  // some clients send one after a body
+  while (!banned_) {
+    if (client_.input.view() == "\r\n" && std::exchange(may_skip_empty_line, false)) client_.input.consume(2);
+    if (!client_.input.empty()) co_return std::nullopt;
+    const Io result = client_.try_receive();
+    if (result == Io::done) continue;
+    if (result != Io::blocked) co_return result == Io::closed ? Ending::client_closed : Ending::broken;
+    if (const auto ending = reason_to_leave(Clock::now())) co_return ending;
+    const bool in_the_way = !used_ && context_.conditions.crowded();
+    co_await fiber_.wait(idle_since_ + (in_the_way ? kUnusedWhenCrowded : context_.idle_timeout));
+  }
+  co_return Ending::banned;
+}
+
+Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
+  const Manner manner = pace_.on_request(Clock::now(), pipelined);
+  if (manner == Manner::defiant) co_return Ending::flooding;
+  Exchange exchange(context_, service_, fiber_, client_, client_address_, {!used_, manner});
+  const Exchange::Next next = co_await exchange.run();
+  used_ = true;
+  idle_since_ = Clock::now();
+  pace_.on_answer(idle_since_, exchange.told_to_slow_down());
+  co_return next;
+}
+
+Task<> Connection::close(Ending ending) {
+  // A cut answer ends without TLS's closing alert, and short of its length. A reset would also destroy the
+  // whole answers before it that are still on their way.
+  const bool orderly =
+      ending == Ending::client_closed || ending == Ending::finished || ending == Ending::idle;
+  if (orderly) {
+    client_.finish_sending();
+  } else if (ending != Ending::answer_cut && ending != Ending::tls_failed) {
+    client_.reset_on_close(true);
+  }
+  // Closing with unread input sends a reset, which could overtake the last answer.
+  const Instant deadline = Clock::now() + kLinger;
+  while (ending == Ending::finished && Clock::now() < deadline &&
+         co_await client_.receive(deadline) == Io::done) {
+    client_.input.consume(client_.input.view().size());
+  }
+}
+
+}  // namespace seawall::proxy

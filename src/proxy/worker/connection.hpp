@@ -1,0 +1,46 @@
+// One client's connection: the TLS handshake, one exchange after another, and an orderly end. The next
+// request is not read until the last has its answer, which is what keeps pipelined requests in order.
+#pragma once
+
+#include <vector>
+
+#include "proxy/abuse/pace.hpp"
+#include "proxy/worker/context.hpp"
+
+namespace seawall::proxy {
+
+class Connection {
+ public:
+  /// `service` is the place where the current version is kept. When the connection is over it adds its number
+  /// to `ended`, and can be destroyed.
+  Connection(Context& context, const std::shared_ptr<Service>& service, std::uint64_t number,
+             const IpAddress& client_address, UniqueFd socket, std::vector<std::uint64_t>& ended);
+
+  Fiber& fiber() { return fiber_; }
+  [[nodiscard]] const IpAddress& client_address() const { return client_address_; }
+  /// Ends the connection as soon as no request is in flight.
+  void ban();
+
+ private:
+  Task<> run(std::uint64_t number, std::vector<std::uint64_t>& ended);
+  Task<Ending> serve();
+  Task<std::optional<Ending>> shake_hands();
+  Task<std::optional<Ending>> await_request();
+  Task<std::optional<Ending>> exchange(bool pipelined);
+  Task<> close(Ending ending);
+  /// Why a connection with no request in flight should end now, if it should.
+  [[nodiscard]] std::optional<Ending> reason_to_leave(Instant now) const;
+
+  Context& context_;
+  const std::shared_ptr<Service>& service_;
+  IpAddress client_address_;
+  bool used_ = false;
+  bool banned_ = false;
+  Instant idle_since_ = Clock::now();
+  Pace pace_{idle_since_};
+  Fiber fiber_;
+  Stream client_;
+  Task<> task_;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,219 @@
+#include "proxy/worker/exchange.hpp"
+
+#include "ledger/request.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr std::uint32_t kStoredAnswerVersion = 1;
+/// The longest body that is held whole, for the ledger or to be searched for addresses.
+constexpr size_t kHeldAnswerBytes = ledger::kMaxAnswerBytes - 2 * kMaxHeadBytes;
+
+}  // namespace
+
+Exchange::Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
+                   const IpAddress& client_address, History history)
+    : context_(context),
+      service_(std::move(service)),
+      fiber_(fiber),
+      client_(client),
+      sender_{client_address, service_->endpoint, client.tls() != nullptr, client_certificate(client.tls())},
+      history_(history),
+      request_(context, client, began_),
+      ticket_(context.uplink, fiber),
+      held_answer_(context) {}
+
+Task<Exchange::Next> Exchange::run() {
+  const Next next = co_await serve();
+  if (context_.access_log.is_on()) {
+    const bool broke_off = next && (outcome_.empty() || next == Ending::answer_cut || next == Ending::broken);
+    context_.access_log.add({service_->name, sender_.address, request_.head().method, request_.head().target,
+                             status_, broke_off ? to_string(*next) : outcome_, sent_bytes_,
+                             Clock::now() - began_});
+  }
+  co_return next;
+}
+
+Task<Exchange::Next> Exchange::serve() {
+  if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
+  if (!has_valid_key_or_none(request_.head())) co_return co_await refuse({Refusal::bad_key});
+  ask();
+  const wire::Ruling& ruling = *co_await ticket_.ruling();
+  if (ruling.has_replay()) co_return co_await replay(ruling.replay());
+  if (ruling.has_refusal()) co_return co_await refuse({static_cast<Refusal>(ruling.refusal())});
+  co_return co_await forward();
+}
+
+Task<std::optional<Trouble>> Exchange::read_request() {
+  if (const auto trouble = co_await request_.read_head()) co_return trouble;
+  if (const auto refusal = prepare_request(request_.head(), sender_)) co_return Trouble{refusal};
+  co_return co_await request_.read_start_of_body();
+}
+
+void Exchange::ask() {
+  wire::Question& question = ticket_.ask();
+  question.set_service(service_->name);
+  question.set_client_address(sender_.address.bytes().data(), sender_.address.bytes().size());
+  question.set_first_on_connection(history_.is_first);
+  question.set_certified(sender_.certificate.has_value());
+  question.set_manner(static_cast<std::uint32_t>(history_.manner));
+  const auto key = retry_key(request_.head(), sender_, context_.account_header);
+  keyed_ = key.has_value();
+  if (!keyed_) return;
+  wire::Question::Keyed& keyed = *question.mutable_keyed();
+  keyed.set_key(key->key);
+  keyed.set_account(key->account);
+  keyed.set_credential(key->credential);
+  keyed.set_method(request_.head().method);
+  keyed.set_target(request_.head().target);
+  keyed.set_body_digest(request_.start_digest());
+}
+
+Task<Exchange::Next> Exchange::replay(const std::string& stored_bytes) {
+  wire::StoredAnswer stored;
+  Parser copy = Parser::for_answer(request_.head().method);
+  if (stored.ParseFromString(stored_bytes) && stored.version() == kStoredAnswerVersion) {
+    copy.feed(stored.message());
+  }
+  if (!copy.done()) co_return co_await refuse({Refusal::key_answer_withheld});
+  if (const auto trouble = co_await request_.skip_tail()) co_return co_await refuse(*trouble);
+  if (request_.tail_digest() != stored.tail_digest()) co_return co_await refuse({Refusal::key_mismatch});
+  ++context_.counters.replays();
+  outcome_ = "replayed";
+  copy.head().set("Idempotent-Replayed", "true");
+  co_return co_await send_whole({std::move(copy.head()), std::move(copy.body())});
+}
+
+Task<Exchange::Next> Exchange::forward() {
+  if (client_.was_reset()) co_return Ending::broken;
+  std::optional<Pool::Lease> lease;
+  co_await service_->pool.take(fiber_, lease);
+  if (!lease) co_return co_await refuse({Refusal::no_application});
+  ticket_.mark_sent();
+  Call call(context_, fiber_, *lease, request_);
+  if (const auto trouble = co_await call.send_and_read_head()) {
+    lease.reset();
+    co_return co_await refuse(*trouble);
+  }
+  co_return co_await relay(call);
+}
+
+Task<Exchange::Next> Exchange::relay(Call& call) {
+  Parser& parser = call.answer();
+  const bool is_page = parser.head().status >= 300;
+  if (!parser.done()) ticket_.report_received();
+  while ((keyed_ || is_page) && !parser.done() && parser.body().size() <= kHeldAnswerBytes &&
+         held_answer_.grow_to(parser.body().size())) {
+    if (!co_await call.read_more()) co_return co_await refuse({Refusal::outcome_unknown});
+  }
+  Answer answer{std::move(parser.head())};
+  answer.head.remove_hop_by_hop();
+  answer.head.remove("Seawall-Status");
+  ++context_.counters.answers(answer.head.status / 100);
+  outcome_ = "answered";
+  bool masked = service_->hider.clean_head(answer.head, viewer());
+  if (!parser.done() && !is_page) {
+    context_.counters.masked() += masked;
+    ticket_.report_answered(std::nullopt);
+    co_return co_await relay_in_parts(call, std::move(answer.head));
+  }
+  answer.body = std::move(parser.body());
+  if (parser.done()) {
+    call.finish();
+    if (is_page) masked |= service_->hider.clean_page(answer, viewer());
+  } else {
+    replace_page(answer);  // too long to search
+  }
+  context_.counters.masked() += masked;
+  ticket_.report_answered(for_ledger(answer));
+  co_return co_await send_whole(std::move(answer));
+}
+
+Task<Exchange::Next> Exchange::relay_in_parts(Call& call, Head head) {
+  Parser& parser = call.answer();
+  Framing framing = parser.framing();
+  if (framing.kind != Framing::Kind::length) {
+    framing.kind = request_.head().version >= 11 ? Framing::Kind::chunked : Framing::Kind::until_close;
+  }
+  // Only a reset can tell an HTTP/1.0 client that such an answer was cut.
+  const bool ends_by_close = framing.kind == Framing::Kind::until_close;
+  if (ends_by_close) {
+    next_ = Ending::finished;
+    client_.reset_on_close(true);
+  }
+  settle_connection(head);
+  std::string bytes;
+  write_head(bytes, head, framing);
+  while (true) {
+    write_body(bytes, parser.body(), framing, parser.done());
+    parser.body().clear();
+    if (parser.done()) call.finish();
+    if (const Next broken = co_await send(bytes)) co_return broken;
+    if (parser.done()) break;
+    bytes.clear();
+    if (!co_await call.read_more()) co_return Ending::answer_cut;
+  }
+  if (ends_by_close) client_.reset_on_close(false);
+  co_return next_;
+}
+
+Task<Exchange::Next> Exchange::refuse(Trouble trouble) {
+  ticket_.close();
+  if (!trouble.refusal) co_return trouble.ending;
+  ++context_.counters.refusals(*trouble.refusal);
+  outcome_ = to_string(*trouble.refusal);
+  if (closes_connection(*trouble.refusal)) next_ = trouble.ending;
+  co_return co_await send_whole(answer_for(*trouble.refusal));
+}
+
+Task<Exchange::Next> Exchange::send_whole(Answer answer) {
+  const Framing framing = framing_of(answer);
+  settle_connection(answer.head);
+  std::string bytes;
+  bytes.reserve(answer.body.size() + 512);
+  write_head(bytes, answer.head, framing);
+  write_body(bytes, std::exchange(answer.body, {}), framing, true);
+  const Next broken = co_await send(bytes);
+  co_return broken ? broken : next_;
+}
+
+Task<Exchange::Next> Exchange::send(std::string_view bytes) {
+  const Io result = co_await client_.send(bytes, kClientPatience);
+  if (result != Io::done) co_return result == Io::blocked ? Ending::stalled : Ending::broken;
+  sent_bytes_ += bytes.size();
+  co_return std::nullopt;
+}
+
+Viewer Exchange::viewer() {
+  return {sender_.address, sender_.uses_tls, request_.head(), request_.start_of_body()};
+}
+
+Framing Exchange::framing_of(const Answer& answer) {
+  const bool has_body = answer_has_body(request_.head().method, answer.head.status);
+  return has_body ? Framing::of_length(answer.body.size()) : Framing{};
+}
+
+std::optional<std::string> Exchange::for_ledger(const Answer& answer) {
+  // After an early answer the body's end was never seen, so no repeat could be compared with it.
+  if (!keyed_ || !request_.parser().done()) return std::nullopt;
+  wire::StoredAnswer stored;
+  stored.set_version(kStoredAnswerVersion);
+  stored.set_tail_digest(request_.tail_digest());
+  write_head(*stored.mutable_message(), answer.head, framing_of(answer));
+  write_body(*stored.mutable_message(), answer.body, framing_of(answer), true);
+  if (stored.ByteSizeLong() > ledger::kMaxAnswerBytes) return std::nullopt;
+  return stored.SerializeAsString();
+}
+
+void Exchange::settle_connection(Head& head) {
+  status_ = head.status;
+  const bool reusable = request_.parser().done() && request_.parser().keeps_alive();
+  if (!next_ && (!reusable || context_.conditions.draining())) next_ = Ending::finished;
+  if (next_) {
+    head.fields.push_back({"Connection", "close"});
+  } else if (request_.head().version < 11) {
+    head.fields.push_back({"Connection", "keep-alive"});
+  }
+}
+
+}  // namespace seawall::proxy

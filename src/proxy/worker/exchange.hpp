@@ -1,0 +1,62 @@
+// One request and its answer: read it, ask the main process, then refuse it, replay it or pass it on.
+#pragma once
+
+#include "proxy/http/request.hpp"
+#include "proxy/worker/call.hpp"
+
+namespace seawall::proxy {
+
+class Exchange {
+ public:
+  /// How the connection ends, or nothing if it can take another request.
+  using Next = std::optional<Ending>;
+
+  /// What the connection's past says about this request.
+  struct History {
+    bool is_first = false;
+    Manner manner = Manner::ordinary;
+  };
+
+  Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
+           const IpAddress& client_address, History history);
+
+  Task<Next> run();
+  [[nodiscard]] bool told_to_slow_down() const { return outcome_ == to_string(Refusal::slow_down); }
+
+ private:
+  Task<Next> serve();
+  Task<std::optional<Trouble>> read_request();
+  void ask();
+  Task<Next> replay(const std::string& stored_bytes);
+  Task<Next> forward();
+  Task<Next> relay(Call& call);
+  Task<Next> relay_in_parts(Call& call, Head head);
+  Task<Next> refuse(Trouble trouble);
+  Task<Next> send_whole(Answer answer);
+
+  [[nodiscard]] Viewer viewer();
+  [[nodiscard]] Framing framing_of(const Answer& answer);
+  std::optional<std::string> for_ledger(const Answer& answer);
+  /// Decides whether the connection stays open, and says so in the head.
+  void settle_connection(Head& head);
+  Task<Next> send(std::string_view bytes);
+
+  Context& context_;
+  std::shared_ptr<Service> service_;
+  Fiber& fiber_;
+  Stream& client_;
+  Sender sender_;
+  History history_;
+  Instant began_ = Clock::now();
+  IncomingRequest request_;
+  Ticket ticket_;
+  HeldBytes held_answer_;
+  bool keyed_ = false;
+  Next next_;
+
+  std::string_view outcome_;
+  int status_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,112 @@
+#include "proxy/worker/incoming_request.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr size_t kDigestBytes = 32;
+
+/// Fetched once, because OpenSSL's lookup by name costs more than hashing a request.
+const EVP_MD* sha256() {
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  return algorithm;
+}
+
+unsigned char* as_output(std::string& digest) {
+  return reinterpret_cast<unsigned char*>(digest.data());
+}
+
+}  // namespace
+
+IncomingRequest::IncomingRequest(Context& context, Stream& client, Instant began)
+    : client_(client), arrival_(began), held_(context) {}
+
+std::optional<Trouble> IncomingRequest::parse() {
+  const size_t hashed = tail().size();
+  client_.input.consume(parser_.feed(client_.input.view()));
+  if (is_long()) EVP_DigestUpdate(tail_hash_.get(), tail().data() + hashed, tail().size() - hashed);
+  switch (parser_.state()) {
+    case Parser::State::malformed:
+      return Trouble{Refusal::malformed};
+    case Parser::State::head_too_large:
+      return Trouble{Refusal::head_too_large};
+    case Parser::State::unknown_coding:
+      return Trouble{Refusal::unsupported};
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<Trouble> IncomingRequest::after_read(Io result, size_t size_before) {
+  if (result == Io::blocked) return Trouble{Refusal::too_slow, Ending::stalled};
+  if (result == Io::closed) return Trouble{Refusal::malformed, Ending::client_closed};
+  if (result == Io::failed) return Trouble{std::nullopt, Ending::broken};
+  const size_t bytes = client_.input.view().size() - size_before;
+  if (!arrival_.on_read(Clock::now(), bytes)) return Trouble{Refusal::too_slow, Ending::trickling};
+  return parse();
+}
+
+Task<std::optional<Trouble>> IncomingRequest::read_more() {
+  const size_t size_before = client_.input.view().size();
+  co_return after_read(co_await client_.receive(arrival_.deadline()), size_before);
+}
+
+Task<std::optional<Trouble>> IncomingRequest::read_head() {
+  std::optional<Trouble> trouble = parse();
+  while (!trouble && parser_.state() == Parser::State::in_head) trouble = co_await read_more();
+  const std::string* expect = head().find("Expect");
+  expects_continue_ =
+      expect != nullptr && head().version >= 11 && same_ignoring_case(*expect, "100-continue");
+  co_return trouble;
+}
+
+Task<std::optional<Trouble>> IncomingRequest::read_start_of_body() {
+  if (expects_continue_ && !parser_.done() &&
+      co_await client_.send("HTTP/1.1 100 Continue\r\n\r\n", kClientPatience) != Io::done) {
+    co_return Trouble{std::nullopt, Ending::broken};
+  }
+  while (!parser_.done() && parser_.body().size() <= kHeldBodyBytes) {
+    if (!held_.grow_to(parser_.body().size())) co_return Trouble{Refusal::gateway_busy};
+    if (const auto trouble = co_await read_more()) co_return trouble;
+  }
+  start_of_body_ = std::exchange(parser_.body(), {});
+  if (start_of_body_.size() > kHeldBodyBytes) {
+    tail() = start_of_body_.substr(kHeldBodyBytes);
+    start_of_body_.resize(kHeldBodyBytes);
+    tail_hash_.reset(EVP_MD_CTX_new());
+    EVP_DigestInit_ex(tail_hash_.get(), sha256(), nullptr);
+    EVP_DigestUpdate(tail_hash_.get(), tail().data(), tail().size());
+  }
+  co_return std::nullopt;
+}
+
+std::optional<Trouble> IncomingRequest::read_tail(bool& blocked) {
+  const size_t size_before = client_.input.view().size();
+  const Io result = client_.try_receive();
+  blocked = result == Io::blocked;
+  return blocked ? std::nullopt : after_read(result, size_before);
+}
+
+Task<std::optional<Trouble>> IncomingRequest::skip_tail() {
+  restart_clock();
+  while (!parser_.done()) {
+    tail().clear();
+    if (const auto trouble = co_await read_more()) co_return trouble;
+  }
+  co_return std::nullopt;
+}
+
+std::string IncomingRequest::start_digest() const {
+  std::string digest(kDigestBytes, '\0');
+  EVP_Digest(start_of_body_.data(), start_of_body_.size(), as_output(digest), nullptr, sha256(), nullptr);
+  if (is_long()) digest += '+';
+  return digest;
+}
+
+std::string IncomingRequest::tail_digest() {
+  if (!is_long()) return {};
+  std::string digest(kDigestBytes, '\0');
+  EVP_DigestFinal_ex(tail_hash_.get(), as_output(digest), nullptr);
+  return digest;
+}
+
+}  // namespace seawall::proxy

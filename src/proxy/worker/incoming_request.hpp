@@ -1,0 +1,69 @@
+// A request as it arrives from the client.
+//
+// The head and the first 256 KiB of the body are read before anything is asked of the cap or the application,
+// so a slow client ties up neither. The rest of a longer body is passed on as it comes.
+#pragma once
+
+#include <openssl/evp.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "proxy/abuse/pace.hpp"
+#include "proxy/http/parser.hpp"
+#include "proxy/worker/context.hpp"
+
+namespace seawall::proxy {
+
+constexpr size_t kHeldBodyBytes = size_t{256} << 10;
+
+/// Why a request cannot go on: what to answer, if anything, and how the connection ends.
+struct Trouble {
+  std::optional<Refusal> refusal;
+  Ending ending = Ending::finished;
+};
+
+class IncomingRequest {
+ public:
+  IncomingRequest(Context& context, Stream& client, Instant began);
+
+  Task<std::optional<Trouble>> read_head();
+  /// Reads until the body is whole, or longer than kHeldBodyBytes.
+  Task<std::optional<Trouble>> read_start_of_body();
+  /// Parses more of a long body into tail(), if any has arrived. `blocked` says that none has.
+  std::optional<Trouble> read_tail(bool& blocked);
+  /// Reads the rest of a long body for its digest alone.
+  Task<std::optional<Trouble>> skip_tail();
+  /// Time that the gateway or the application took is not the client's fault.
+  void restart_clock() { arrival_ = Arrival(Clock::now()); }
+  [[nodiscard]] Instant deadline() const { return arrival_.deadline(); }
+
+  Stream& client() { return client_; }
+  Parser& parser() { return parser_; }
+  Head& head() { return parser_.head(); }
+  [[nodiscard]] const std::string& start_of_body() const { return start_of_body_; }
+  /// What has been read beyond the start. The caller empties it.
+  std::string& tail() { return parser_.body(); }
+  [[nodiscard]] bool is_long() const { return tail_hash_ != nullptr; }
+
+  /// The two digests depend on the body alone, not on its framing or on how it was cut into reads.
+  [[nodiscard]] std::string start_digest() const;
+  /// Call once, when all has been read. Empty unless the body is long.
+  std::string tail_digest();
+
+ private:
+  std::optional<Trouble> parse();
+  std::optional<Trouble> after_read(Io result, size_t size_before);
+  Task<std::optional<Trouble>> read_more();
+
+  Stream& client_;
+  Parser parser_ = Parser::for_request();
+  Arrival arrival_;
+  HeldBytes held_;
+  std::string start_of_body_;
+  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> tail_hash_{nullptr, EVP_MD_CTX_free};
+  bool expects_continue_ = false;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,62 @@
+#include "proxy/worker/uplink.hpp"
+
+namespace seawall::proxy {
+
+std::optional<std::string> Uplink::take_message() {
+  if (!std::exchange(has_news_, false)) return std::nullopt;
+  std::string message = outbox_.SerializeAsString();
+  outbox_.Clear();
+  if (message.size() > (size_t{1} << 20)) outbox_ = {};  // Clear() keeps the memory for next time
+  return message;
+}
+
+void Uplink::on_ruling(wire::Ruling& ruling) {
+  const auto waiting = waiting_.extract(ruling.ticket());
+  if (!waiting) {
+    if (ruling.proceed()) report(ruling.ticket(), wire::Report::UNSENT);
+    return;
+  }
+  Ticket& ticket = *waiting.mapped();
+  ticket.owes_report_ = ruling.proceed();
+  ticket.ruling_.Swap(&ruling);
+  ticket.fiber_.wake();
+}
+
+wire::Report& Uplink::report(std::uint64_t ticket, wire::Report::Outcome outcome) {
+  wire::Report& report = *outbox().add_reports();
+  report.set_ticket(ticket);
+  report.set_outcome(outcome);
+  return report;
+}
+
+wire::Question& Ticket::ask() {
+  number_ = uplink_.next_ticket_++;
+  uplink_.waiting_[number_] = this;
+  wire::Question& question = *uplink_.outbox().add_questions();
+  question.set_ticket(number_);
+  return question;
+}
+
+Task<const wire::Ruling*> Ticket::ruling() {
+  // No deadline: the main process rules on everything, and a worker does not outlive it.
+  while (ruling_.ticket() == 0) co_await fiber_.wait(Fiber::kNever);
+  co_return &ruling_;
+}
+
+void Ticket::report_received() {
+  uplink_.report(number_, wire::Report::RECEIVED);
+}
+
+void Ticket::report_answered(std::optional<std::string> stored) {
+  owes_report_ = false;
+  wire::Report& report = uplink_.report(number_, wire::Report::ANSWERED);
+  if (stored) report.set_answer(std::move(*stored));
+}
+
+void Ticket::close() {
+  if (ruling_.ticket() == 0) uplink_.waiting_.erase(number_);
+  if (std::exchange(owes_report_, false))
+    uplink_.report(number_, sent_ ? wire::Report::LOST : wire::Report::UNSENT);
+}
+
+}  // namespace seawall::proxy

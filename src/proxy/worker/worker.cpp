@@ -1,0 +1,137 @@
+#include "proxy/worker/worker.hpp"
+
+#include <linux/capability.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/error.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kSweepPeriod = 250ms;
+
+Hider make_hider(const wire::Setup& setup) {
+  std::vector<IpAddress> secret;
+  for (const std::string& address : setup.hidden_addresses())
+    secret.push_back(IpAddress::parse(address).value());
+  std::vector<Prefix> shown;
+  for (const std::string& prefix : setup.shown_prefixes()) shown.push_back(Prefix::parse(prefix).value());
+  return {secret, std::move(shown)};
+}
+
+void drop_capabilities() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, 2> none{};
+  check_errno(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up new privileges");
+  check_errno(syscall(SYS_capset, &header, none.data()), "give up capabilities");
+}
+
+}  // namespace
+
+DescriptorBudget DescriptorBudget::of_this_process() {
+  constexpr size_t kReserved = 32;
+  constexpr size_t kMostWorthUsing = 100'000;  // so that a sweep stays short
+  rlimit limit{};
+  check_errno(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on descriptors");
+  const size_t usable = std::clamp<size_t>(limit.rlim_cur, 2 * kReserved, kMostWorthUsing) - kReserved;
+  return {.clients = usable - usable / 5, .applications = usable / 5};
+}
+
+Worker::Worker(UniqueFd channel)
+    : channel_(context_.poller, std::move(channel), [this](std::string_view bytes) { on_message(bytes); }) {}
+
+void Worker::run() {
+  Instant next_sweep = Clock::now();
+  while (channel_.is_open()) {
+    context_.poller.poll(next_sweep - Clock::now());
+    if (const Instant now = Clock::now(); now >= next_sweep) {
+      sweep(now);
+      next_sweep = now + kSweepPeriod;
+    }
+    finish_turn();
+  }
+  context_.access_log.flush();
+}
+
+void Worker::on_message(std::string_view bytes) {
+  if (!inbox_.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) throw Error("garbled channel");
+  if (inbox_.has_setup()) set_up(inbox_.setup());
+  if (inbox_.has_conditions()) context_.conditions = inbox_.conditions();
+  if (inbox_.has_setup() || inbox_.has_conditions()) apply_conditions();
+  for (wire::Ruling& ruling : *inbox_.mutable_rulings()) context_.uplink.on_ruling(ruling);
+  for (const wire::Adoption& adoption : inbox_.adoptions()) adopt(adoption);
+  for (const std::string& address : inbox_.banned_addresses()) {
+    newly_banned_.insert(IpAddress::from_bytes(as_bytes(address)));
+  }
+}
+
+void Worker::set_up(const wire::Setup& setup) {
+  context_.account_header = setup.account_header();
+  context_.idle_timeout = from_seconds(setup.idle_timeout_s());
+  context_.application_timeout = from_seconds(setup.application_timeout_s());
+  try {
+    context_.access_log.open(setup.access_log());
+  } catch (const Error& error) {
+    spdlog::error("{}", error.what());
+  }
+  const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();
+  for (const wire::Service& service : setup.services()) {
+    std::vector<Endpoint> applications;
+    for (const std::string& text : service.applications())
+      applications.push_back(Endpoint::parse(text).value());
+    services_[service.name()] = std::make_shared<Service>(
+        service.name(), Endpoint::parse(service.endpoint()).value(), client_tls(service), make_hider(setup),
+        Pool(context_.poller, applications, application_tls(service), connections_each));
+  }
+}
+
+void Worker::apply_conditions() {
+  for (const auto& [name, service] : services_) {
+    std::vector<Endpoint> sick;
+    for (const auto& application : context_.conditions.sick_applications()) {
+      if (application.service() == name) sick.push_back(Endpoint::parse(application.endpoint()).value());
+    }
+    service->pool.set_sick(sick);
+  }
+  for (const auto& [number, connection] : connections_) connection->fiber().wake();
+}
+
+void Worker::adopt(const wire::Adoption& adoption) {
+  connections_[adoption.connection()] = std::make_unique<Connection>(
+      context_, services_.at(adoption.service()), adoption.connection(),
+      IpAddress::from_bytes(as_bytes(adoption.client_address())), channel_.take_socket(), ended_);
+}
+
+void Worker::sweep(Instant now) {
+  for (const auto& [number, connection] : connections_) {
+    if (!newly_banned_.empty() && newly_banned_.contains(connection->client_address())) connection->ban();
+    connection->fiber().wake_if_due(now);
+  }
+  newly_banned_.clear();
+  for (const auto& [name, service] : services_) service->pool.close_stale(now);
+  context_.access_log.flush();
+  const Counters counted = std::exchange(context_.counters, {});
+  context_.uplink.outbox().mutable_counts()->Assign(counted.values.begin(), counted.values.end());
+}
+
+void Worker::finish_turn() {
+  for (const std::uint64_t number : std::exchange(ended_, {})) {
+    connections_.erase(number);
+    context_.uplink.outbox().add_closed_connections(number);
+  }
+  if (const auto message = context_.uplink.take_message()) channel_.send(*message);
+}
+
+void run_worker_process() {
+  // A signal to the whole process group is for the main process, which drains its workers.
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
+  drop_capabilities();
+  Worker(UniqueFd(STDIN_FILENO)).run();
+}
+
+}  // namespace seawall::proxy

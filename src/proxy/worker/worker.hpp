@@ -1,0 +1,53 @@
+// A worker process: it is handed clients' sockets and does all of TLS and HTTP for them. Workers share
+// nothing, so each has its own core and its own limit on descriptors, and a crash takes only its own
+// connections.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "proxy/io/channel.hpp"
+#include "proxy/worker/connection.hpp"
+
+namespace seawall::proxy {
+
+/// How a worker spends the descriptors that a process may hold.
+struct DescriptorBudget {
+  size_t clients = 0;
+  size_t applications = 0;
+
+  static DescriptorBudget of_this_process();
+};
+
+class Worker {
+ public:
+  /// `channel` leads to the main process.
+  explicit Worker(UniqueFd channel);
+
+  /// Returns when the main process has gone.
+  void run();
+
+ private:
+  void on_message(std::string_view bytes);
+  void set_up(const wire::Setup& setup);
+  void apply_conditions();
+  void adopt(const wire::Adoption& adoption);
+  void sweep(Instant now);
+  void finish_turn();
+
+  Context context_;
+  Channel channel_;
+  wire::ToWorker inbox_;
+  std::map<std::string, std::shared_ptr<Service>> services_;  // connections point here, so none is erased
+  std::vector<std::uint64_t> ended_;
+  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+  absl::flat_hash_set<IpAddress> newly_banned_;
+};
+
+/// The whole life of a worker process, whose standard input is its channel. It first gives up every
+/// capability.
+void run_worker_process();
+
+}  // namespace seawall::proxy

@@ -1,0 +1,1 @@
+seawall_tests(proxy_tests proxy_support)

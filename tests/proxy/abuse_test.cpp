@@ -1,0 +1,159 @@
+// Bots and clients on virtual time.
+#include <gtest/gtest.h>
+
+#include "proxy/abuse/sources.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+IpAddress address(int number) {
+  return IpAddress::from_v4(0xc6336400 + number);
+}
+
+class Abuse : public testing::Test {
+ protected:
+  struct Client {
+    IpAddress source;
+    Duration gap;  // between an answer and the next request
+    bool heeds_retry_after = false;
+    Instant due;
+    Pace pace{due};
+    int served = 0;
+    int slowed = 0;
+  };
+
+  size_t add(int source, Duration gap, bool heeds_retry_after = false) {
+    clients.push_back({address(source), gap, heeds_retry_after, now});
+    return clients.size() - 1;
+  }
+
+  void add_crowd() {
+    for (int bot = 100; bot < 110; ++bot) add(bot, 100ms);
+  }
+
+  void run(Duration length, bool cap_is_tight) {
+    for (const Instant end = now + length; now < end; now += 10ms) {
+      if (cap_is_tight) sources.on_pressure(now);
+      for (Client& client : clients) {
+        if (now >= client.due && !sources.is_banned(now, client.source)) request(client);
+      }
+    }
+  }
+
+  void request(Client& client) {
+    client.due = now + client.gap;
+    const Manner manner = client.pace.on_request(now, false);
+    if (manner == Manner::defiant) {
+      sources.on_offence(now, client.source, Ending::flooding);
+      client.pace = Pace(now);  // it reconnects
+      return;
+    }
+    const bool slowed = sources.on_request(now, client.source, manner, false) == Treatment::slow_down;
+    ++(slowed ? client.slowed : client.served);
+    client.pace.on_answer(now, slowed);
+    if (slowed && client.heeds_retry_after) client.due = now + 1s;
+  }
+
+  bool banned(int source) { return sources.is_banned(now, address(source)); }
+
+  Instant now = Instant() + 1h;
+  Sources sources;
+  std::vector<Client> clients;
+};
+
+TEST_F(Abuse, ACrowdOfFloodersIsBannedAfterAFewRequestsEachAndTheBanExpires) {
+  add_crowd();
+  run(3s, true);
+  for (const Client& bot : clients) {
+    EXPECT_TRUE(sources.is_banned(now, bot.source));
+    EXPECT_LE(bot.served, 8);
+  }
+  now += 5min;
+  EXPECT_FALSE(banned(100));
+}
+
+TEST_F(Abuse, NobodyIsSlowedWhileTheCapHasRoom) {
+  add_crowd();
+  run(20s, false);
+  for (const Client& client : clients) EXPECT_EQ(client.slowed, 0);
+}
+
+TEST_F(Abuse, ALoneBusyNewcomerIsNeverSlowed) {
+  for (int connection = 0; connection < 50; ++connection) add(1, 10ms);
+  run(60s, true);
+  for (const Client& client : clients) EXPECT_EQ(client.slowed, 0);
+}
+
+TEST_F(Abuse, ABusyRegularKeepsItsSpeedThroughASiege) {
+  const size_t merchant = add(1, 10ms);
+  run(31s, false);
+  add_crowd();
+  run(10s, true);
+  EXPECT_TRUE(banned(100));
+  EXPECT_EQ(clients[merchant].slowed, 0);
+}
+
+TEST_F(Abuse, ABusyNewcomerThatHeedsRetryAfterIsSlowedButNotBanned) {
+  add_crowd();
+  const size_t merchant = add(1, 10ms, true);
+  run(20s, true);
+  EXPECT_FALSE(banned(1));
+  EXPECT_GT(clients[merchant].slowed, 0);
+  EXPECT_GT(clients[merchant].served, 20);
+}
+
+TEST_F(Abuse, ANatAddressIsNotBannedForTheBotBehindIt) {
+  for (int client = 0; client < 100; ++client) add(1, 1s + client * 100ms);
+  run(3s, true);
+  add_crowd();
+  const size_t bot = add(1, 100ms);
+  run(20s, true);
+  EXPECT_FALSE(banned(1));
+  EXPECT_GT(clients[bot].slowed, 0);
+  for (int client = 0; client < 100; ++client) EXPECT_EQ(clients[client].slowed, 0);
+}
+
+TEST_F(Abuse, RepeatedTricklingOrSilenceEarnsABanThatDoubles) {
+  for (int i = 0; i < 7; ++i) EXPECT_FALSE(sources.on_offence(now, address(1), Ending::silent));
+  EXPECT_EQ(sources.on_offence(now, address(1), Ending::silent), 5min);
+  now += 6min;
+  for (int i = 0; i < 2; ++i) EXPECT_FALSE(sources.on_offence(now, address(1), Ending::trickling));
+  EXPECT_EQ(sources.on_offence(now, address(1), Ending::trickling), 10min);
+  sources.forget_old(now + 19min);
+  EXPECT_EQ(sources.size(), 1);
+  sources.forget_old(now + 21min);
+  EXPECT_EQ(sources.size(), 0);
+}
+
+TEST_F(Abuse, TheBacklogAfterAStallAndShortPipelinesAreNotHaste) {
+  Pace pace(now);
+  now += 60s;
+  for (int i = 0; i < 60; ++i) EXPECT_NE(pace.on_request(now, false), Manner::hasty);
+  for (int burst = 0; burst < 500; ++burst) {
+    now += 1s;
+    for (int i = 0; i < 4; ++i) EXPECT_NE(pace.on_request(now, i > 0), Manner::hasty);
+  }
+}
+
+TEST_F(Abuse, AnEndlessPipelineIsHaste) {
+  Pace pace(now);
+  for (int i = 0; i < 30; ++i) pace.on_request(now, true);
+  EXPECT_EQ(pace.on_request(now, true), Manner::hasty);
+}
+
+TEST_F(Abuse, TricklingIsToldFromAStalledPathAndASlowLink) {
+  Arrival bot(now);
+  for (int second = 1; second < 10; ++second) EXPECT_TRUE(bot.on_read(now + second * 1s, 1));
+  EXPECT_FALSE(bot.on_read(now + 10s, 1));
+
+  Arrival stalled(now);
+  EXPECT_GT(stalled.deadline(), now + 70s);
+  EXPECT_TRUE(stalled.on_read(now + 70s, 20));
+
+  Arrival slow_link(now);
+  for (Instant at = now; at < now + 1h; at += 1s)
+    ASSERT_TRUE(at < slow_link.deadline() && slow_link.on_read(at, 1000));
+}
+
+}  // namespace
+}  // namespace seawall::proxy
