@@ -3,13 +3,6 @@
 #include "flows/gateway/gateway_logic.hpp"
 
 namespace seawall::flows {
-namespace {
-
-/// Openings are gathered for this long. A client whose packets alternate between two sites needs both to know
-/// its flow one round trip after the handshake.
-constexpr Duration kPublishDelay = 2ms;
-
-}  // namespace
 
 class GatewayEnd::Parts {
  public:
@@ -32,7 +25,7 @@ class GatewayEnd::Parts {
  private:
   Handlers publishing_soon(Handlers handlers) {
     handlers.accept = [this, accept = std::move(handlers.accept)](Connection connection) {
-      publish_.set_no_later_than(Clock::now() + kPublishDelay);
+      publish_.set_no_later_than(Clock::now() + logic.publisher().gathering_time());
       accept(std::move(connection));
     };
     return handlers;

@@ -73,6 +73,8 @@ size_t Directory::forget_ended(Instant time, size_t most) {
 }
 
 std::optional<Claim> Directory::find(const packet::Flow& flow, std::uint32_t acknowledgement) const {
+  // Each run costs a cache miss, and this way they overlap.
+  for (const auto& [id, run] : runs_) run.flows.prefetch(flow);
   std::optional<Claim> best;
   for (const auto& [id, run] : runs_) {
     const auto found = run.flows.find(flow);

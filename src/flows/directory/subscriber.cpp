@@ -39,6 +39,11 @@ void Subscriber::tick(Instant now) {
   for (const auto& [id, run] : directory_.runs()) {
     if (!run.ended && config_.find_gateway(run.gateway) == nullptr) directory_.end_runs(run.gateway, now);
   }
+  // A copy may come from a holder that has not heard of the restart.
+  for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {
+    if (gateway.reachable && directory_.find_run(gateway.run) != nullptr)
+      directory_.begin_run(gateway.id, gateway.run, now);
+  }
   directory_.forget_ended(now - Directory::kAfterlife, kMostForgottenAtOnce);
 }
 

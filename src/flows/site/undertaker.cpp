@@ -29,8 +29,9 @@ void Undertaker::tick(Instant now) {
     Case& open_case = entry->second;
     if (is_new) {
       const config::Gateway* gateway = config_.find_gateway(run.gateway);
-      spdlog::warn("a run of {} is {}; resetting its {} connections",
-                   gateway != nullptr ? gateway->name : "a former gateway", name_of(fate), run.flows.size());
+      spdlog::warn(
+          "{} {}; resetting its {} connections", gateway != nullptr ? gateway->name : "a former gateway",
+          fate == Fate::dead ? "is silent to a quorum" : "has restarted or retired", run.flows.size());
       reset_recent(id);
     }
     if (open_case.to_probe.empty() && open_case.rounds < kRounds && now >= open_case.next_round) {

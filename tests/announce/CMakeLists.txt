@@ -1,0 +1,2 @@
+seawall_tests(announce_tests SYSTEM announce)
+add_dependencies(announce_tests seawall)

@@ -1,0 +1,68 @@
+#include "flows/directory/directory.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/random.hpp"
+#include "flows/directory/changes.hpp"
+#include "flows/site/doors.hpp"
+
+namespace seawall::flows {
+namespace {
+
+constexpr Instant kNow = Instant(1h);
+constexpr packet::Flow kFlow = {1, 2, 3, 4};
+
+Update header_of(std::uint32_t run) {
+  Update update;
+  update.set_run(run);
+  update.set_gateway(run);
+  return update;
+}
+
+Update change(std::uint32_t run, bool opened, const packet::Flow& flow, std::uint32_t cookie) {
+  Update update = header_of(run);
+  append_change(*update.mutable_changes(), opened, flow, cookie);
+  return update;
+}
+
+TEST(Directory, KeepsANewerFlowThroughALateClose) {
+  for (const std::uint32_t newer_run : {1, 2}) {
+    Directory directory([](const auto&, const auto&, bool) {});
+    directory.apply(change(1, true, kFlow, 100), kNow);
+    directory.apply(change(newer_run, true, kFlow, 9000), kNow);
+    EXPECT_EQ(directory.find(kFlow, 9050)->cookie, 9000);
+    directory.apply(change(1, false, kFlow, 100), kNow);
+    EXPECT_EQ(directory.find(kFlow, 0)->cookie, 9000);
+  }
+}
+
+TEST(Directory, MatchesItsGatewayAfterSessionsBreakInMidSnapshot) {
+  Random random(1);
+  Directory::Flows truth;
+  Directory directory([&](const packet::Flow& flow, const Claim&, bool added) {
+    if (!added) EXPECT_FALSE(truth.contains(flow)) << "a living flow vanished for a moment";
+  });
+  for (int session = 0; session < 12; ++session) {
+    for (int step = 0; step < 60'000; ++step) {
+      const packet::Flow flow = {.client = static_cast<std::uint32_t>(random.below(200'000))};
+      if (truth.erase(flow) == 0) truth[flow] = random();
+    }
+    const bool breaks = session % 3 == 1;
+    make_snapshot(header_of(1), truth, [&](const Update& update) {
+      if (!breaks || !update.ends_snapshot()) directory.apply(update, kNow);
+    });
+    if (!breaks) EXPECT_TRUE(directory.find_run({1})->flows == truth) << "session " << session;
+  }
+}
+
+TEST(Doors, SpillFromNearToFarAndRefuseOnlyWhatNobodyCanBear) {
+  const std::vector<std::vector<OpenGateway>> origins = {{{0, {0.5, 0.5}}, {1, {0, 0}}}, {{2, {0.5, 0.6}}}};
+  const Doors doors = share_out(origins);
+  ASSERT_EQ(doors.doors.size(), 2);
+  EXPECT_DOUBLE_EQ(doors.doors[0].weight, 0.5 + 0.125);
+  EXPECT_DOUBLE_EQ(doors.doors[1].weight, 0.25 + 0.075);
+  EXPECT_DOUBLE_EQ(doors.refused_share, 0.05);
+}
+
+}  // namespace
+}  // namespace seawall::flows

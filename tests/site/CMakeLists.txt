@@ -1,0 +1,1 @@
+seawall_tests(site_tests base)
