@@ -1,1 +1,1 @@
-seawall_library(admission config)
+seawall_library(admission node)

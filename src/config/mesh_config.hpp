@@ -13,6 +13,7 @@
 #include "base/random.hpp"
 #include "base/tagged.hpp"
 #include "config/bgp_settings.hpp"
+#include "config/ledger_settings.hpp"
 
 namespace seawall::config {
 
@@ -107,6 +108,7 @@ struct MeshConfig {
   std::vector<Controller> controllers;
   std::vector<User> users;
   Ports ports;
+  LedgerSettings ledger;
 
   /// Each returns null for a name or id that the mesh does not have.
   [[nodiscard]] const Member* find_member(NodeId id) const;

@@ -85,7 +85,9 @@ class MeshParser {
 
  private:
   /// The sections that tune one component each.
-  void read_settings(TomlTable& /*root*/) {}
+  void read_settings(TomlTable& root) {
+    if (const auto section = root.find("ledger")) mesh_.ledger = read_ledger_settings(TomlTable(*section));
+  }
 
   static Prefix read_prefix(const TomlValue& value) {
     const Prefix prefix = value.prefix();

@@ -1,1 +1,1 @@
-seawall_library(controller flows node store)
+seawall_library(controller flows ledger node store)

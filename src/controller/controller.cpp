@@ -3,6 +3,7 @@
 #include "controller/call_routing.hpp"
 #include "controller/status_board.hpp"
 #include "flows/witness.hpp"
+#include "ledger/overseer.hpp"
 #include "store/etcd_store.hpp"
 
 namespace seawall::controller {
@@ -12,6 +13,7 @@ void run(const node::Directories& directories, store::Force force) {
   store::EtcdStore store(node, force);
   const StatusBoard status_board(node, store);
   flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
+  ledger::Overseer ledger(node, store);
   route_calls(node, store);
   node.notify_ready();
   node.run();

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "http/api.hpp"
 #include "ledger/request.hpp"
 
 namespace seawall::node {
@@ -15,6 +16,8 @@ class Node;
 }
 
 namespace seawall::ledger {
+
+class FrontDesk;
 
 /// The sole right to send one keyed request. If it is destroyed before mark_sent(), the key is free again. If
 /// it is destroyed after that without complete(), the outcome is lost until an operator resolves it.
@@ -47,10 +50,13 @@ struct Decision {
   std::string answer;          ///< With Verdict::replay.
 };
 
+/// Makes the stored form of an answer that an operator supplies for a lost outcome. It may throw InputError.
+using EncodeAnswer = std::function<std::string(const http::Response&)>;
+
 /// Use it from the loop's thread only. It adds its own status, metrics and API to the node.
 class Ledger {
  public:
-  explicit Ledger(node::Node& node);
+  Ledger(node::Node& node, EncodeAnswer encode_answer);
   ~Ledger();
 
   /// Calls back exactly once, within a few seconds and never before it returns.
@@ -60,8 +66,7 @@ class Ledger {
   [[nodiscard]] bool available() const;
 
  private:
-  class Shell;
-  std::unique_ptr<Shell> shell_;
+  std::shared_ptr<FrontDesk> desk_;
 };
 
 }  // namespace seawall::ledger

@@ -15,7 +15,7 @@ struct KeyedRequest {
   std::string_view service;
   std::string_view key;  ///< The Idempotency-Key, without surrounding quotes.
   /// Whose key it is, in a form that outlives a token: the client certificate's subject, or the value of the
-  /// header that `ledger.account_header` names. If empty, all clients of the service share one set of keys.
+  /// header that `account_header` names. If empty, all clients of the service share one set of keys.
   std::string_view account;
   /// What the client proved itself with, such as its Authorization header. It does not make a key new, and
   /// only the same credential can read the stored answer.

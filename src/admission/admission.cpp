@@ -1,0 +1,122 @@
+#include "admission/admission.hpp"
+
+#include "admission/governor.hpp"
+#include "node/node.hpp"
+
+namespace seawall::admission {
+
+/// Gives a Governor its clock, timers and datagrams.
+class Gate {
+ public:
+  explicit Gate(node::Node& node)
+      : governor(node.self().id, node.config(), Clock::now()),
+        node_(node),
+        wake_(node.loop(), [this](Instant) { serve(); }),
+        ticker_(node.loop(), kTickPeriod, [this](Instant) { tick(); }) {
+    node.mesh().on_receive(mesh::Topic::cap, [this](const mesh::Peer& from, ByteView payload) {
+      if (const auto report = mesh::decode<Report>(payload))
+        governor.handle_report(from.id, *report, Clock::now());
+      schedule();
+    });
+    node.on_reload([this] { governor.reconfigure(node_.config(), Clock::now()); });
+    node.add_status("cap", [this] { return status(); });
+    node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
+  }
+
+  void schedule() {
+    if (governor.waiting() == 0) return;
+    if (const auto due = governor.next_wake(Clock::now())) wake_.set_no_later_than(*due);
+  }
+
+  Governor governor;
+  std::function<void(flows::Room)> on_room;
+
+ private:
+  void serve() {
+    // The clock is read afresh for each permit: a pause in between may have ended a loan.
+    while (governor.serve_one(Clock::now())) {
+    }
+    schedule();
+  }
+
+  void tick() {
+    for (const auto& [to, report] : governor.tick(Clock::now())) {
+      node_.mesh().send_datagram(to, mesh::Topic::cap, as_bytes(report.SerializeAsString()));
+    }
+    if (on_room) on_room(governor.door().room());
+    schedule();
+  }
+
+  [[nodiscard]] http::Json status() const {
+    return {{"share_rps", governor.share().total()},       {"home_rps", governor.share().home()},
+            {"demand_rps", std::round(governor.demand())}, {"waiting", governor.waiting()},
+            {"door_open", !governor.door().closed()},      {"granted", governor.counters().granted},
+            {"refused", governor.counters().refused}};
+  }
+
+  void collect(node::Metrics& metrics) const {
+    const Governor::Counters& counters = governor.counters();
+    const std::string help = "Requests that asked for a permit, by outcome.";
+    metrics.counter("cap_requests_total", help, counters.granted, {{"outcome", "granted"}});
+    metrics.counter("cap_requests_total", help, counters.refused, {{"outcome", "refused"}});
+    metrics.counter("cap_waits_total", "Requests that had to wait for a permit.", counters.waited);
+    metrics.gauge("cap_share", "Requests a second that this gateway may send.", governor.share().total());
+    metrics.gauge("cap_demand", "Requests a second that ask for a permit, without suspects.",
+                  governor.demand());
+    metrics.gauge("cap_waiting", "Requests waiting for a permit.", governor.waiting());
+    metrics.gauge("cap_door_open", "1 while new connections are taken.", governor.door().closed() ? 0 : 1);
+  }
+
+  node::Node& node_;
+  Timer wake_;
+  Ticker ticker_;
+};
+
+Permit& Permit::operator=(Permit&& other) noexcept {
+  const Permit replaced(std::exchange(gate_, std::move(other.gate_)));
+  return *this;
+}
+
+Permit::~Permit() {
+  if (const auto gate = gate_.lock()) {
+    gate->governor.finish(Clock::now());
+    gate->schedule();
+  }
+}
+
+void Permit::return_unused() {
+  if (const auto gate = std::exchange(gate_, {}).lock()) {
+    gate->governor.return_unused();
+    gate->schedule();
+  }
+}
+
+Admission::Admission(node::Node& node) : gate_(std::make_shared<Gate>(node)) {}
+Admission::~Admission() = default;
+
+void Admission::request(const IpAddress& source, Standing standing, OnDecision on_decision) {
+  auto on_permit = [this, on_decision = std::move(on_decision)](bool granted) {
+    on_decision(granted ? std::optional<Permit>(gate_) : std::nullopt);
+  };
+  gate_->governor.request(source, standing, std::move(on_permit), Clock::now());
+  gate_->schedule();
+}
+
+void Admission::set_connections(std::uint32_t count) {
+  gate_->governor.set_connections(count);
+}
+flows::Room Admission::room() const {
+  return gate_->governor.door().room();
+}
+void Admission::on_room(std::function<void(flows::Room)> handler) {
+  gate_->on_room = std::move(handler);
+}
+std::uint32_t Admission::share_rps() const {
+  return gate_->governor.share().total();
+}
+
+bool Admission::under_pressure() const {
+  return gate_->governor.waiting() > 0 || gate_->governor.door().closed();
+}
+
+}  // namespace seawall::admission

@@ -1,0 +1,145 @@
+// seawall ledger: the state of the retry ledger, single keys, and retiring an origin.
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+
+namespace seawall::cli {
+namespace {
+
+using http::Json;
+
+struct Options {
+  http::Query key;  // key, service and account
+  std::string outcome;
+  std::string answer_file;
+  int answer_status = 200;
+  std::string answer_type = "application/json";
+  std::string origin;
+  bool force = false;
+};
+
+/// What each gateway and controller says of its own part, by name. Nodes that are down are left out.
+std::map<std::string, Json> node_sections(const Json& mesh, bool gateways_only) {
+  std::vector<Json> groups;
+  for (const Json& origin : mesh.at("origins")) groups.push_back(origin.at("gateways"));
+  if (!gateways_only) groups.push_back(mesh.at("controllers"));
+  std::map<std::string, Json> sections;
+  for (const Json& group : groups) {
+    for (const Json& node : group) {
+      if (node.at("up") && node.contains("ledger")) sections[node.at("name")] = node["ledger"];
+    }
+  }
+  return sections;
+}
+
+void print_ledger(const Json& ledger) {
+  fmt::print("A claim needs {} of {} seats. Keys are kept for {:g} s.\n", ledger.at("majority").get<int>(),
+             ledger.at("seats").get<int>(), ledger.at("retention_s").get<double>());
+  const std::vector<std::string> retired = ledger.at("retired");
+  if (!retired.empty()) fmt::print("Retired: {}\n", fmt::join(retired, ", "));
+  std::vector<std::vector<std::string>> rows{{"VOTER", "STATE", "SIZE", "NOTE"}};
+  for (const Json& voter : ledger.at("voters")) {
+    const auto awaited = voter.value("waits_for", std::vector<std::string>());
+    rows.push_back(
+        {voter.at("name"), voter.value("voter", "DOWN"),
+         voter.contains("bytes") ? fmt::format("{:.1f} MB", voter["bytes"].get<double>() / 1e6) : "",
+         voter.value("error", awaited.empty() ? "" : fmt::format("waits for {}", fmt::join(awaited, ", ")))});
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
+void show_ledger(Context& context, Json ledger) {
+  const auto sections = node_sections(context.call("GET", "/v1/status"), false);
+  for (Json& voter : ledger.at("voters")) {
+    const auto section = sections.find(voter.at("name"));
+    if (section != sections.end()) voter.update(section->second);
+  }
+  context.print(ledger, [&] { print_ledger(ledger); });
+}
+
+std::string path_at_a_gateway(Context& context, std::string_view path) {
+  for (const auto& [name, section] : node_sections(context.call("GET", "/v1/status"), true)) {
+    if (section.value("available", false)) return fmt::format("/v1/nodes/{}{}", name, path);
+  }
+  throw Error("no gateway can reach a majority of the ledger's voters; see `seawall ledger status`");
+}
+
+void print_key(const Context& context, const Json& key) {
+  static const std::map<std::string, std::string> meanings{
+      {"unused", "no request holds this key, so the next one with it will run"},
+      {"running", "a gateway has the request and awaits the answer; repeats get 409"},
+      {"lost", "the request may have reached the application; repeats get 409 until it is resolved"},
+      {"done", "the request was carried out, and no answer is stored; repeats get 409"},
+      {"answered", "the request was carried out; repeats get the stored answer"}};
+  const std::string state = key.at("state");
+  context.print(key, [&] { fmt::print("{}: {}\n", state, meanings.at(state)); });
+}
+
+void resolve(Context& context, const Options& options) {
+  Json body = options.key;
+  body["outcome"] = options.outcome;
+  if (!options.answer_file.empty()) {
+    body["answer"] = {{"status", options.answer_status},
+                      {"content_type", options.answer_type},
+                      {"body", read_file(options.answer_file)}};
+  }
+  print_key(context, context.call("POST", path_at_a_gateway(context, "/v1/ledger/resolve"), {}, body));
+}
+
+void add_key_commands(CLI::App& group, Context& context, const std::shared_ptr<Options>& options) {
+  const auto add = [&](const std::string& name, const std::string& help) {
+    CLI::App* command = group.add_subcommand(name, help);
+    command->add_option("key", options->key["key"], "The Idempotency-Key")->required();
+    command->add_option("--service", options->key["service"], "Needed if the mesh has several");
+    command->add_option("--account", options->key["account"],
+                        "The client certificate's subject, or the account header's value");
+    return command;
+  };
+  add("show", "Look a key up")->callback([&context, options] {
+    print_key(context, context.call("GET", path_at_a_gateway(context, "/v1/ledger/key"), options->key));
+  });
+
+  CLI::App* command = add("resolve", "Say what became of a request whose outcome was lost");
+  command->add_option("outcome", options->outcome, "not-run frees the key; done keeps it used")
+      ->required()
+      ->transform(CLI::IsMember({"not-run", "done"}, CLI::ignore_case));
+  CLI::Option* answer =
+      command->add_option("--answer", options->answer_file, "With done: the body that repeats get")
+          ->type_name("FILE");
+  command->add_option("--status", options->answer_status, "Its status")
+      ->check(CLI::Range(200, 599))
+      ->capture_default_str()
+      ->needs(answer);
+  command->add_option("--content-type", options->answer_type, "Its type")
+      ->capture_default_str()
+      ->needs(answer);
+  command->callback([&context, options] { resolve(context, *options); });
+}
+
+}  // namespace
+
+void add_ledger_commands(CLI::App& app, Context& context) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& group =
+      *app.add_subcommand("ledger", "Inspect and mend the ledger of Idempotency-Keys")->require_subcommand(1);
+  group.add_subcommand("status", "Show the voters")->callback([&context] {
+    show_ledger(context, context.call("GET", "/v1/ledger"));
+  });
+  add_key_commands(group, context, options);
+
+  const auto add_change = [&](const std::string& name, const std::string& help) {
+    CLI::App* command = group.add_subcommand(name, help);
+    command->add_option("origin", options->origin, "Its name in mesh.toml")->required();
+    return command->callback([&context, options, name] {
+      const Json body{{"origin", options->origin}, {"force", options->force}};
+      show_ledger(context, context.call("POST", "/v1/ledger/" + name, {}, body));
+    });
+  };
+  add_change("retire", "Take away the vote of an origin that is gone")
+      ->add_flag("--force", options->force, "Even if that may forget keys, so that a retry runs twice");
+  add_change("reinstate", "Give a retired origin its vote back");
+}
+
+}  // namespace seawall::cli

@@ -1,0 +1,99 @@
+#include "ledger/front_desk.hpp"
+
+namespace seawall::ledger {
+
+FrontDesk::FrontDesk(node::Node& node)
+    : node_(node),
+      keyring_(Keyring::load(node.directories().config / "ledger.key")),
+      station_(node,
+               {.on_message = [this](NodeId from, const Envelope& envelope) { receive(from, envelope); },
+                .on_session =
+                    [this](NodeId peer) {
+                      owner_.handle_session(peer);
+                      flush_soon();
+                    },
+                .on_layout = [this](const Layout& layout) { owner_.set_layout(layout); }}),
+      owner_(node.mesh().run().value, station_.layout(),
+             {.reachable = [this](NodeId id) { return station_.reachable(id); },
+              .send = [this](NodeId to,
+                             const ToVoter& message) { station_.send(to, wrap(Kind::to_voter, message)); }}),
+      ticker_(node.loop(), kOwnerTick, [this](Instant now) {
+        owner_.tick(now);
+        flush_soon();
+      }) {
+  node.add_status("ledger", [this] { return status(); });
+  node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
+}
+
+void FrontDesk::claim(const KeyedRequest& request, std::function<void(Verdict, Finding)> on_verdict) {
+  const Key key = keyring_.key_of(request);
+  const std::string binding = keyring_.binding_of(request);
+  const Instant start = Clock::now();
+  auto on_finding = [this, key, binding, start, on_verdict = std::move(on_verdict)](Finding finding) {
+    const auto is_alive = [this](std::uint64_t run) { return running_gateway(run).has_value(); };
+    const Verdict verdict = judge(finding, key, binding, keyring_, is_alive);
+    ++verdicts_[static_cast<size_t>(verdict)];
+    if (verdict == Verdict::proceed) claim_time_ += Clock::now() - start;
+    on_verdict(verdict, std::move(finding));
+  };
+  owner_.claim(key, binding, std::move(on_finding), start);
+  flush_soon();
+}
+
+void FrontDesk::look_up(const Key& key, Owner::OnFinding on_finding) {
+  owner_.look_up(key, std::move(on_finding), Clock::now());
+  flush_soon();
+}
+
+void FrontDesk::settle(Ticket ticket, State state, std::string_view answer) {
+  std::string sealed = state == ANSWERED ? keyring_.seal(ticket.key, ticket.attempt.binding(), answer) : "";
+  owner_.settle(std::move(ticket), state, std::move(sealed));
+  flush_soon();
+}
+
+void FrontDesk::receive(NodeId from, const Envelope& envelope) {
+  auto reply = envelope.kind == Kind::reply ? mesh::decode<Reply>(envelope.body) : std::nullopt;
+  if (!reply) return;
+  owner_.handle_reply(from, std::move(*reply), Clock::now());
+  flush_soon();
+}
+
+// Everything from one turn of the loop goes to each voter as one message.
+void FrontDesk::flush_soon() {
+  if (std::exchange(flush_posted_, true)) return;
+  post(node_.loop(), lifetime_.guard([this] {
+    flush_posted_ = false;
+    owner_.flush();
+  }));
+}
+
+std::optional<std::string> FrontDesk::running_gateway(std::uint64_t run) const {
+  if (run == node_.mesh().run().value) return node_.self().name;
+  for (const mesh::Peer& peer : node_.mesh().peers(config::Role::gateway)) {
+    const config::Member* member = node_.config().find_member(peer.id);
+    if (peer.run.value == run && member != nullptr) return member->name;
+  }
+  return std::nullopt;
+}
+
+http::Json FrontDesk::status() const {
+  http::Json status = station_.status();
+  status["available"] = available();
+  status["claims"] = verdicts_[static_cast<size_t>(Verdict::proceed)];
+  status["claim_seconds"] = to_seconds(claim_time_);
+  return status;
+}
+
+void FrontDesk::collect(node::Metrics& metrics) const {
+  for (size_t i = 0; i < kVerdictCount; ++i) {
+    metrics.counter("ledger_claims_total", "Keyed requests, by the ledger's verdict.", verdicts_[i],
+                    {{"verdict", std::string(to_string(static_cast<Verdict>(i)))}});
+  }
+  metrics.counter("ledger_claim_seconds_total", "Time that winning claims waited for their majority.",
+                  to_seconds(claim_time_));
+  metrics.gauge("ledger_pending_claims", "Claims that are waiting for votes.", owner_.pending());
+  metrics.gauge("ledger_available", "1 while every key has a majority of voters within reach.",
+                available() ? 1 : 0);
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,43 @@
+// A gateway's whole part in the ledger: an Owner on the node's loop, beside the Station that may hold its
+// voter.
+#pragma once
+
+#include "ledger/station.hpp"
+#include "ledger/verdict.hpp"
+
+namespace seawall::ledger {
+
+class FrontDesk {
+ public:
+  explicit FrontDesk(node::Node& node);
+
+  /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
+  void claim(const KeyedRequest& request, std::function<void(Verdict, Finding)> on_verdict);
+  void look_up(const Key& key, Owner::OnFinding on_finding);
+  /// Encrypts the answer, if the state is ANSWERED.
+  void settle(Ticket ticket, State state, std::string_view answer = {});
+
+  [[nodiscard]] const Keyring& keyring() const { return keyring_; }
+  [[nodiscard]] bool available() const { return owner_.available(); }
+  /// The name of the gateway with this run, if it is still going.
+  [[nodiscard]] std::optional<std::string> running_gateway(std::uint64_t run) const;
+
+ private:
+  void receive(NodeId from, const Envelope& envelope);
+  void flush_soon();
+  [[nodiscard]] http::Json status() const;
+  void collect(node::Metrics& metrics) const;
+
+  node::Node& node_;
+  Keyring keyring_;
+  Station station_;
+  Owner owner_;
+  Ticker ticker_;
+  bool flush_posted_ = false;
+  Lifetime lifetime_;
+
+  std::array<std::uint64_t, kVerdictCount> verdicts_{};
+  Duration claim_time_{};  ///< Summed over the claims that won.
+};
+
+}  // namespace seawall::ledger

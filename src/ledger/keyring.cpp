@@ -1,0 +1,94 @@
+#include "ledger/keyring.hpp"
+
+#include <sodium.h>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+constexpr size_t kContentBytes = 16;
+constexpr size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
+
+std::uint8_t* writable(std::string& text) {
+  return reinterpret_cast<std::uint8_t*>(text.data());
+}
+
+std::string context_of(const Key& key, std::string_view binding) {
+  return std::string(as_text(key)).append(binding);
+}
+
+}  // namespace
+
+Keyring::Keyring(const Secret& secret) {
+  if (sodium_init() < 0) throw Error("cannot initialise libsodium");
+  crypto_kdf_derive_from_key(hash_secret_.data(), hash_secret_.size(), 1, "swledger", secret.data());
+  crypto_kdf_derive_from_key(answer_secret_.data(), answer_secret_.size(), 2, "swledger", secret.data());
+  fill_secret(nonce_);
+}
+
+Keyring Keyring::load(const Path& file) {
+  const std::string text = read_file(file);
+  Secret secret;
+  size_t size = 0;
+  const int failed =
+      sodium_hex2bin(secret.data(), secret.size(), text.data(), text.size(), " \r\n", &size, nullptr);
+  if (failed != 0 || size != secret.size()) {
+    throw InputError("{} must hold 64 hex digits; copy it from another gateway", file.string());
+  }
+  return Keyring(secret);
+}
+
+Keyring::Digest Keyring::hash(std::initializer_list<std::string_view> parts) const {
+  Digest digest;
+  crypto_generichash_state state;
+  crypto_generichash_init(&state, hash_secret_.data(), hash_secret_.size(), digest.size());
+  for (const std::string_view part : parts) {
+    const std::uint64_t size = htole64(part.size());  // so that no two lists of parts give the same bytes
+    crypto_generichash_update(&state, reinterpret_cast<const std::uint8_t*>(&size), sizeof size);
+    crypto_generichash_update(&state, as_bytes(part).data(), part.size());
+  }
+  crypto_generichash_final(&state, digest.data(), digest.size());
+  return digest;
+}
+
+Key Keyring::key_of(const KeyedRequest& request) const {
+  return hash({"key", request.service, request.account, request.key});
+}
+
+// The key is part of each hash, so equal bodies or credentials under different keys do not look alike.
+std::string Keyring::binding_of(const KeyedRequest& request) const {
+  const Digest content = hash({"content", request.key, request.method, request.target, request.body});
+  const Digest credential = hash({"credential", request.key, request.credential});
+  return std::string(as_text(content)).append(as_text(credential));
+}
+
+bool Keyring::same_content(std::string_view binding, std::string_view other) {
+  return binding.substr(0, kContentBytes) == other.substr(0, kContentBytes);
+}
+
+std::string Keyring::seal(const Key& key, std::string_view binding, std::string_view answer) {
+  sodium_increment(nonce_.data(), nonce_.size());
+  const std::string context = context_of(key, binding);
+  std::string sealed(nonce_.size() + answer.size() + kTagBytes, '\0');
+  std::ranges::copy(nonce_, sealed.begin());
+  crypto_aead_xchacha20poly1305_ietf_encrypt(writable(sealed) + nonce_.size(), nullptr,
+                                             as_bytes(answer).data(), answer.size(), as_bytes(context).data(),
+                                             context.size(), nullptr, nonce_.data(), answer_secret_.data());
+  return sealed;
+}
+
+std::optional<std::string> Keyring::open(const Key& key, std::string_view binding,
+                                         std::string_view sealed) const {
+  if (sealed.size() < nonce_.size() + kTagBytes) return std::nullopt;
+  const std::string context = context_of(key, binding);
+  const ByteView cipher = as_bytes(sealed).subspan(nonce_.size());
+  std::string answer(cipher.size() - kTagBytes, '\0');
+  const int failed = crypto_aead_xchacha20poly1305_ietf_decrypt(
+      writable(answer), nullptr, nullptr, cipher.data(), cipher.size(), as_bytes(context).data(),
+      context.size(), as_bytes(sealed).data(), answer_secret_.data());
+  return failed != 0 ? std::nullopt : std::optional(std::move(answer));
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,42 @@
+// Turns requests into what voters may see. All gateways share one secret, which voters do not need: a
+// ledger's disk alone shows no key, body, credential or answer, and gives no way to test a guess at one.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/files.hpp"
+#include "ledger/key.hpp"
+#include "ledger/request.hpp"
+
+namespace seawall::ledger {
+
+class Keyring {
+ public:
+  using Secret = std::array<std::uint8_t, 32>;
+
+  explicit Keyring(const Secret& secret);
+  /// From a file of 64 hex digits. Throws InputError.
+  static Keyring load(const Path& file);
+
+  [[nodiscard]] Key key_of(const KeyedRequest& request) const;
+  /// Identifies the request's content, and apart from that its credential.
+  [[nodiscard]] std::string binding_of(const KeyedRequest& request) const;
+  static bool same_content(std::string_view binding, std::string_view other);
+
+  std::string seal(const Key& key, std::string_view binding, std::string_view answer);
+  /// Nothing unless it was sealed for this key and this whole binding.
+  [[nodiscard]] std::optional<std::string> open(const Key& key, std::string_view binding,
+                                                std::string_view sealed) const;
+
+ private:
+  using Digest = std::array<std::uint8_t, 16>;
+  [[nodiscard]] Digest hash(std::initializer_list<std::string_view> parts) const;
+
+  Secret hash_secret_{};
+  Secret answer_secret_{};
+  std::array<std::uint8_t, 24> nonce_{};  ///< Starts at random, and counts.
+};
+
+}  // namespace seawall::ledger

@@ -1,0 +1,64 @@
+#include "ledger/ledger.hpp"
+
+#include "ledger/key_api.hpp"
+
+namespace seawall::ledger {
+
+class Claim::Holder {
+ public:
+  Holder(std::weak_ptr<FrontDesk> desk, Ticket ticket) : desk_(std::move(desk)), ticket_(std::move(ticket)) {}
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+  ~Holder() { settle(sent ? LOST : RELEASED); }
+
+  /// Only the first call has any effect.
+  void settle(State state, std::string_view answer = {}) {
+    if (const auto desk = std::exchange(desk_, {}).lock()) desk->settle(std::move(ticket_), state, answer);
+  }
+
+  bool sent = false;
+
+ private:
+  std::weak_ptr<FrontDesk> desk_;
+  Ticket ticket_;
+};
+
+Claim::Claim(std::unique_ptr<Holder> holder) : holder_(std::move(holder)) {}
+Claim::Claim(Claim&&) noexcept = default;
+Claim& Claim::operator=(Claim&&) noexcept = default;
+Claim::~Claim() = default;
+
+void Claim::mark_sent() {
+  holder_->sent = true;
+}
+void Claim::mark_unsent() {
+  holder_->sent = false;
+}
+void Claim::complete_without_answer() {
+  holder_->settle(DONE);
+}
+
+void Claim::complete(std::string_view answer) {
+  holder_->settle(answer.size() <= kMaxAnswerBytes ? ANSWERED : DONE, answer);
+}
+
+Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer) : desk_(std::make_shared<FrontDesk>(node)) {
+  add_key_api(node, *desk_, std::move(encode_answer));
+}
+
+Ledger::~Ledger() = default;
+
+void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
+  desk_->claim(request, [this, on_decision = std::move(on_decision)](Verdict verdict, Finding finding) {
+    Decision decision{.verdict = verdict};
+    if (finding.won) decision.claim.emplace(std::make_unique<Claim::Holder>(desk_, std::move(*finding.won)));
+    if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
+    on_decision(std::move(decision));
+  });
+}
+
+bool Ledger::available() const {
+  return desk_->available();
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,198 @@
+#include "ledger/owner.hpp"
+
+#include <algorithm>
+
+#include "ledger/recovery.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+constexpr Duration kRepeatPeriod = 1s;
+
+void learn(Finding& finding, Vote& vote) {
+  for (const Attempt& attempt : vote.record().attempts()) merge_attempt(finding.record, attempt);
+  const Attempt* theirs = leading_attempt(vote.record());
+  if (theirs != nullptr && theirs->state() == ANSWERED &&
+      same_attempt(*theirs, *leading_attempt(finding.record))) {
+    finding.answer = std::move(*vote.mutable_answer());
+  }
+}
+
+}  // namespace
+
+Owner::Owner(std::uint64_t run, Layout layout, Links links)
+    : run_(run), layout_(std::move(layout)), links_(std::move(links)) {}
+
+void Owner::set_layout(Layout layout) {
+  for (auto& [number, poll] : pending_) {
+    poll.ballots.clear();
+    poll.deadline = {};
+  }
+  layout_ = std::move(layout);
+  failing_.reset();
+}
+
+void Owner::claim(const Key& key, std::string binding, OnFinding on_finding, Instant now) {
+  start(key, std::move(binding), false, std::move(on_finding), now);
+}
+
+void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
+  start(key, {}, true, std::move(on_finding), now);
+}
+
+void Owner::start(const Key& key, std::string binding, bool only_look, OnFinding on_finding, Instant now) {
+  Poll& poll = pending_.try_emplace(pending_.end(), ++attempts_)->second;
+  poll.ticket.key = key;
+  poll.ticket.attempt.set_owner_run(run_);
+  poll.ticket.attempt.set_number(attempts_);
+  poll.ticket.attempt.set_binding(std::move(binding));
+  poll.only_look = only_look;
+  poll.deadline = now + kClaimWindow;
+  poll.on_finding = std::move(on_finding);
+  for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
+    poll.ballots.push_back({layout_.voter(seat, key.front())});
+  }
+  ask_voters(poll);
+}
+
+bool Owner::usable(NodeId voter) {
+  return links_.reachable(voter) && !outboxes_[voter].congested();
+}
+
+void Owner::ask_voters(Poll& poll) {
+  for (size_t seat = 0; seat < poll.ballots.size(); ++seat) {
+    Ballot& ballot = poll.ballots[seat];
+    if (ballot.awaited || !usable(ballot.voter)) continue;
+    ballot.awaited = true;
+    poll.ticket.asked_seats |= std::uint64_t{1} << seat;
+    Ask& ask = outboxes_[ballot.voter].add_ask();
+    ask.set_key(poll.ticket.key.data(), poll.ticket.key.size());
+    *ask.mutable_attempt() = poll.ticket.attempt;
+    ask.set_only_look(poll.only_look);
+  }
+}
+
+void Owner::settle(Ticket ticket, State state, std::string answer) {
+  Update update;
+  update.set_key(ticket.key.data(), ticket.key.size());
+  update.set_answer(std::move(answer));
+  *update.mutable_attempt() = std::move(ticket.attempt);
+  update.mutable_attempt()->set_state(state);
+  for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
+    const NodeId voter = layout_.voter(seat, ticket.key.front());
+    if ((ticket.asked_seats >> seat & 1) != 0 || usable(voter)) outboxes_[voter].add_update(update);
+  }
+}
+
+void Owner::handle_reply(NodeId from, Reply reply, Instant now) {
+  outboxes_[from].handle_reply(reply);
+  const auto view = std::make_shared<View>();
+  for (const VoterRun& known : reply.view()) view->emplace(NodeId{known.node()}, known.run());
+
+  for (Vote& vote : *reply.mutable_votes()) {
+    const auto found = pending_.find(vote.number());
+    if (found == pending_.end()) continue;
+    Poll& poll = found->second;
+    const auto ballot = std::ranges::find(poll.ballots, from, &Ballot::voter);
+    if (ballot == poll.ballots.end()) continue;
+    *ballot = {.voter = from, .vote = vote.kind(), .view = view};
+    learn(poll.finding, vote);
+    review(vote.number(), now);
+  }
+}
+
+// A voter may say yes, lose its disk, and merge from the others before they have heard of the attempt. Their
+// votes then name its new run, which shows that its yes can no longer be relied on.
+bool Owner::counts(const Ballot& ballot, const Poll& poll) {
+  if (ballot.vote != Vote::YES) return false;
+  const auto run = ballot.view->find(ballot.voter);
+  return run != ballot.view->end() && std::ranges::all_of(poll.ballots, [&](const Ballot& other) {
+           if (other.vote != Vote::YES) return true;
+           const auto known = other.view->find(ballot.voter);
+           return known != other.view->end() && known->second == run->second;
+         });
+}
+
+bool Owner::awaits_votes(const Poll& poll) const {
+  return std::ranges::any_of(
+      poll.ballots, [&](const Ballot& ballot) { return ballot.awaited && links_.reachable(ballot.voter); });
+}
+
+void Owner::review(std::uint64_t number, Instant now) {
+  Poll& poll = pending_.at(number);
+  const auto is_majority = [&](auto matches) {
+    return static_cast<size_t>(std::ranges::count_if(poll.ballots, matches)) >= layout_.majority();
+  };
+  const Shard shard = poll.ticket.key.front();
+  const Attempt* rival = leading_attempt(poll.finding.record);
+  const bool carried_out = rival != nullptr && rival->state() >= DONE;
+  const bool late = now >= poll.deadline;
+  const bool won = !poll.only_look && !carried_out && !late &&
+                   is_majority([&](const Ballot& ballot) { return counts(ballot, poll); });
+  const bool heard = is_majority([](const Ballot& ballot) { return ballot.vote != Vote::ABSTAIN; });
+
+  if (!won && !late && !(rival != nullptr && rival->state() == ANSWERED)) {
+    if (awaits_votes(poll)) return;
+    const bool worth_asking_again = heard ? rival == nullptr && !poll.only_look : !failing_[shard];
+    if (worth_asking_again) return;
+  }
+  if (heard || late) failing_[shard] = !heard;
+
+  Poll ended = std::move(pending_.extract(number).mapped());
+  ended.finding.majority_heard = heard;
+  if (won) {
+    ended.finding.won = std::move(ended.ticket);
+  } else if (!ended.only_look) {
+    settle(std::move(ended.ticket), RELEASED);
+  }
+  ended.on_finding(std::move(ended.finding));
+}
+
+// A voter may be saying no because of an attempt whose release it missed.
+void Owner::repair(const Poll& poll) {
+  for (const Attempt& attempt : poll.finding.record.attempts()) {
+    if (attempt.state() == RELEASED) settle({poll.ticket.key, attempt}, RELEASED);
+  }
+}
+
+void Owner::handle_session(NodeId voter) {
+  outboxes_[voter].repeat_all();
+  for (auto& [number, poll] : pending_) {
+    for (Ballot& ballot : poll.ballots) ballot.awaited &= ballot.voter != voter;
+  }
+}
+
+void Owner::tick(Instant now) {
+  // Callbacks may start attempts, which wait for the next tick.
+  const std::uint64_t last = attempts_;
+  for (auto next = pending_.begin(); next != pending_.end() && next->first <= last;) {
+    const std::uint64_t number = (next++)->first;
+    review(number, now);
+    const auto poll = pending_.find(number);
+    if (poll == pending_.end() || awaits_votes(poll->second)) continue;
+    repair(poll->second);
+    ask_voters(poll->second);
+  }
+  if (now < next_repeat_) return;
+  next_repeat_ = now + kRepeatPeriod;
+  for (auto& [voter, outbox] : outboxes_) outbox.repeat_failed();
+}
+
+void Owner::flush() {
+  for (auto& [voter, outbox] : outboxes_) {
+    outbox.flush(layout_.id(), [&](const ToVoter& message) { links_.send(voter, message); });
+  }
+}
+
+bool Owner::available() const {
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    size_t reachable = 0;
+    for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
+      reachable += links_.reachable(layout_.voter(seat, shard)) ? 1 : 0;
+    }
+    if (reachable < layout_.majority()) return false;
+  }
+  return true;
+}
+
+}  // namespace seawall::ledger

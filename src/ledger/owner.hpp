@@ -1,0 +1,104 @@
+// The asking end of the claim protocol (models/claim.pml). The gateway that has a request owns its attempt:
+// it asks the key's voters all at once, may send the request when a majority has said yes, and is the only
+// one that can release the attempt, since only it knows that nothing was sent.
+//
+// It has no sockets or clock. Call flush() after any other call, and tick() every kOwnerTick.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <bitset>
+#include <memory>
+
+#include "base/time.hpp"
+#include "ledger/layout.hpp"
+#include "ledger/outbox.hpp"
+#include "ledger/record.hpp"
+
+namespace seawall::ledger {
+
+constexpr Duration kOwnerTick = 100ms;
+
+/// An attempt, and the seats that may have heard of it.
+struct Ticket {
+  Key key{};
+  Attempt attempt;
+  std::uint64_t asked_seats = 0;
+};
+
+/// How asking ended. If the attempt did not win it has been released.
+struct Finding {
+  std::optional<Ticket> won;
+  bool majority_heard = false;
+  Record record;       ///< The other attempts, from all voters that answered.
+  std::string answer;  ///< Of the record's leading attempt.
+};
+
+class Owner {
+ public:
+  using OnFinding = std::function<void(Finding)>;
+
+  struct Links {
+    std::function<bool(NodeId)> reachable;
+    std::function<void(NodeId, const ToVoter&)> send;  ///< In order, and without loss within a session.
+  };
+
+  Owner(std::uint64_t run, Layout layout, Links links);
+  void set_layout(Layout layout);
+
+  /// Both call back once, from a later call.
+  void claim(const Key& key, std::string binding, OnFinding on_finding, Instant now);
+  void look_up(const Key& key, OnFinding on_finding, Instant now);
+  /// Tells the voters what became of an attempt.
+  void settle(Ticket ticket, State state, std::string answer = {});
+
+  /// `now` is read after the reply arrived.
+  void handle_reply(NodeId from, Reply reply, Instant now);
+  void handle_session(NodeId voter);
+  void tick(Instant now);
+  void flush();
+
+  [[nodiscard]] const Layout& layout() const { return layout_; }
+  [[nodiscard]] size_t pending() const { return pending_.size(); }
+  /// Whether every key has a majority of voters within reach.
+  [[nodiscard]] bool available() const;
+
+ private:
+  using View = std::map<NodeId, std::uint64_t>;
+
+  struct Ballot {
+    NodeId voter;
+    bool awaited = false;
+    Vote::Kind vote = Vote::ABSTAIN;
+    std::shared_ptr<const View> view;
+  };
+
+  struct Poll {
+    Ticket ticket;
+    bool only_look = false;
+    Instant deadline;
+    absl::InlinedVector<Ballot, 3> ballots;  ///< By seat.
+    Finding finding;
+    OnFinding on_finding;
+  };
+
+  void start(const Key& key, std::string binding, bool only_look, OnFinding on_finding, Instant now);
+  void ask_voters(Poll& poll);
+  [[nodiscard]] bool usable(NodeId voter);
+  [[nodiscard]] static bool counts(const Ballot& ballot, const Poll& poll);
+  [[nodiscard]] bool awaits_votes(const Poll& poll) const;
+  void review(std::uint64_t number, Instant now);
+  void repair(const Poll& poll);
+
+  std::uint64_t run_;
+  Layout layout_;
+  Links links_;
+  std::uint64_t attempts_ = 0;
+  std::map<std::uint64_t, Poll> pending_;  ///< By attempt number.
+  std::map<NodeId, Outbox> outboxes_;
+  std::bitset<kShardCount>
+      failing_;  ///< Their last claim found no majority, so the next does not wait for one.
+  Instant next_repeat_;
+};
+
+}  // namespace seawall::ledger

@@ -1,0 +1,197 @@
+#include "ledger/rocks_disk.hpp"
+
+#include <rocksdb/compaction_filter.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <bit>
+
+#include "base/time.hpp"
+#include "ledger/ledger.pb.h"
+
+namespace seawall::ledger {
+namespace {
+
+constexpr std::string_view kHeadKey = "head";
+constexpr Duration kSpaceCheckPeriod = 100ms;
+
+/// Big-endian, so that the log's keys sort in the order of writing and its files never overlap.
+std::string entry_key(std::uint64_t number) {
+  return std::string(as_text(std::bit_cast<std::array<std::uint8_t, 8>>(htobe64(number))));
+}
+
+void check(const rocksdb::Status& status) {
+  if (!status.ok()) throw DiskError("{}", status.ToString());
+}
+
+/// Drops expired records as compaction passes them, which costs no extra writes.
+class Expiry final : public rocksdb::CompactionFilter {
+ public:
+  std::atomic<std::uint64_t> first_entry = 0;
+
+  [[nodiscard]] const char* Name() const override { return "seawall.expiry"; }
+
+  bool Filter(int /*level*/, const rocksdb::Slice& key, const rocksdb::Slice& value,
+              std::string* /*replacement*/, bool* /*replaced*/) const override {
+    const std::uint64_t first = first_entry;
+    Record record;
+    return first > 0 && key != kHeadKey &&
+           record.ParseFromArray(value.data(), static_cast<int>(value.size())) &&
+           std::ranges::all_of(record.attempts(),
+                               [&](const Attempt& attempt) { return attempt.entry() < first; });
+  }
+};
+
+rocksdb::DBOptions database_options(size_t buffer_bytes) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  options.allow_fallocate = false;
+  options.track_and_verify_wals_in_manifest = true;
+  options.max_total_wal_size = 8 * buffer_bytes;
+  options.max_background_jobs = 4;
+  options.max_open_files = 2000;
+  options.bytes_per_sync = 1 << 20;  // a flush must not queue megabytes ahead of a commit's sync
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions family_options(size_t buffer_bytes) {
+  rocksdb::ColumnFamilyOptions options;
+  options.write_buffer_size = buffer_bytes;
+  options.max_write_buffer_number = 4;
+  options.compression = rocksdb::kNoCompression;  // it is all hashes and ciphertext
+  options.level_compaction_dynamic_level_bytes = true;
+  return options;
+}
+
+/// Nearly every look-up is for a key that is not there, which the filters answer from memory.
+rocksdb::ColumnFamilyOptions index_options(size_t buffer_bytes, const Expiry& expiry) {
+  rocksdb::ColumnFamilyOptions options = family_options(buffer_bytes / 2);
+  rocksdb::BlockBasedTableOptions table;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.compaction_filter = &expiry;
+  return options;
+}
+
+}  // namespace
+
+struct RocksDisk::Database {
+  Expiry expiry;
+  size_t buffer_bytes = 0;
+  std::unique_ptr<rocksdb::DB> db;
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> index;
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> log;
+  bool has_room = true;
+  Instant next_space_check;
+
+  rocksdb::Status open(const Path& directory) {
+    const std::vector<rocksdb::ColumnFamilyDescriptor> families{
+        {rocksdb::kDefaultColumnFamilyName, index_options(buffer_bytes, expiry)},
+        {"log", family_options(buffer_bytes)}};
+    std::vector<rocksdb::ColumnFamilyHandle*> handles;
+    rocksdb::DB* opened = nullptr;
+    rocksdb::Status status =
+        rocksdb::DB::Open(database_options(buffer_bytes), directory, families, &handles, &opened);
+    if (!status.ok()) return status;
+    db.reset(opened);
+    index.reset(handles[0]);
+    log.reset(handles[1]);
+    return status;
+  }
+
+  std::optional<std::string> get(rocksdb::ColumnFamilyHandle& family, std::string_view key) const {
+    std::string value;
+    const rocksdb::Status status = db->Get({}, &family, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    check(status);
+    return value;
+  }
+};
+
+RocksDisk::RocksDisk(Path directory, bool has_copies)
+    : directory_(std::move(directory)), has_copies_(has_copies) {}
+RocksDisk::~RocksDisk() = default;
+
+std::optional<std::string> RocksDisk::open() {
+  database_ = std::make_unique<Database>();
+  std::error_code ignored;  // opening reports whatever matters
+  std::filesystem::create_directories(directory_, ignored);
+  const std::uint64_t capacity = std::filesystem::space(directory_, ignored).capacity;
+  database_->buffer_bytes = std::clamp<std::uint64_t>(capacity / 128, 256 << 10, 64 << 20);
+
+  rocksdb::Status status = database_->open(directory_);
+  if (has_copies_ && (status.IsCorruption() || status.IsPathNotFound())) {
+    const Path aside = directory_.string() + ".damaged";
+    spdlog::error("the ledger is damaged ({}); moving it to {} and starting afresh", status.ToString(),
+                  aside.string());
+    std::filesystem::remove_all(aside, ignored);
+    std::filesystem::rename(directory_, aside, ignored);
+    status = database_->open(directory_);
+  }
+  check(status);
+  return database_->get(*database_->index, kHeadKey);
+}
+
+std::optional<std::string> RocksDisk::read_record(const Key& key) {
+  return database_->get(*database_->index, as_text(key));
+}
+
+std::optional<std::string> RocksDisk::read_entry(std::uint64_t number) {
+  return database_->get(*database_->log, entry_key(number));
+}
+
+void RocksDisk::commit(const Commit& commit) {
+  Database& database = *database_;
+  const bool expires = commit.first_entry > database.expiry.first_entry;
+  const std::string log_start = entry_key(0);
+  const std::string log_kept = entry_key(commit.first_entry);
+
+  rocksdb::WriteBatch batch;
+  check(batch.Put(database.index.get(), kHeadKey, commit.head));
+  for (const auto& [key, record] : commit.records)
+    check(batch.Put(database.index.get(), as_text(key), record));
+  for (const auto& [number, entry] : commit.entries)
+    check(batch.Put(database.log.get(), entry_key(number), entry));
+  if (expires) check(batch.DeleteRange(database.log.get(), entry_key(database.expiry.first_entry), log_kept));
+  rocksdb::WriteOptions options;
+  options.sync = true;
+  check(database.db->Write(options, &batch));
+
+  if (!expires) return;
+  database.expiry.first_entry = commit.first_entry;
+  const rocksdb::Slice begin(log_start);
+  const rocksdb::Slice end(log_kept);
+  check(rocksdb::DeleteFilesInRange(database.db.get(), database.log.get(), &begin, &end,
+                                    /*include_end=*/false));
+}
+
+std::uint64_t RocksDisk::size_bytes() const {
+  std::uint64_t files = 0;
+  std::uint64_t buffers = 0;
+  if (!database_ || !database_->db) return 0;
+  database_->db->GetAggregatedIntProperty(rocksdb::DB::Properties::kTotalSstFilesSize, &files);
+  database_->db->GetAggregatedIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &buffers);
+  return files + buffers;
+}
+
+// The reserve is for flushing, compacting and the answers of claims already made. Without it a full ledger
+// could not even record that its oldest keys have expired.
+bool RocksDisk::has_room() {
+  const Instant now = Clock::now();
+  if (now < database_->next_space_check) return database_->has_room;
+  database_->next_space_check = now + kSpaceCheckPeriod;
+  std::error_code unknown;  // which reads as plenty
+  const std::uint64_t available = std::filesystem::space(directory_, unknown).available;
+  return database_->has_room = available > 4 * database_->buffer_bytes + size_bytes() / 20;
+}
+
+}  // namespace seawall::ledger

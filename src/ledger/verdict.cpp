@@ -1,0 +1,24 @@
+#include "ledger/verdict.hpp"
+
+namespace seawall::ledger {
+
+std::string_view to_string(Verdict verdict) {
+  constexpr std::array<std::string_view, kVerdictCount> kNames{
+      "proceed", "replay", "running", "outcome_lost", "answer_withheld", "mismatch", "unavailable"};
+  return kNames[static_cast<size_t>(verdict)];
+}
+
+Verdict judge(Finding& finding, const Key& key, std::string_view binding, const Keyring& keyring,
+              const IsAlive& is_alive) {
+  if (finding.won) return Verdict::proceed;
+  const Attempt* rival = leading_attempt(finding.record);
+  if (rival == nullptr) return Verdict::unavailable;
+  if (!Keyring::same_content(rival->binding(), binding)) return Verdict::mismatch;
+  if (rival->state() < DONE) return is_running(*rival, is_alive) ? Verdict::running : Verdict::outcome_lost;
+  auto answer = keyring.open(key, binding, finding.answer);
+  if (!answer) return Verdict::answer_withheld;
+  finding.answer = std::move(*answer);
+  return Verdict::replay;
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,184 @@
+#include "ledger/voter.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+constexpr size_t kPageBytes = 2 << 20;
+constexpr int kPageEntries = 2048;
+constexpr Duration kAnnouncementPeriod = 1s;
+constexpr Duration kReopenPause = 1s;
+
+}  // namespace
+
+Voter::Voter(NodeId self, std::uint64_t run, Layout layout, Disk& disk, Duration retention)
+    : self_(self), run_(run), layout_(std::move(layout)), disk_(disk), retention_(retention) {}
+
+Voter::Output Voter::step(std::vector<Input> inputs, Instant now) {
+  Output output;
+  try {
+    if (!book_ && now >= next_open_) open_book(now);
+    if (book_) {
+      work(inputs, output, now);
+      disk_error_.clear();
+      return output;
+    }
+  } catch (const DiskError& error) {
+    book_.reset();
+    disk_error_ = error.what();
+    next_open_ = now + kReopenPause;
+  }
+
+  output = {};
+  for (const Input& input : inputs) {
+    if (!input.message.has_batch()) continue;
+    Reply& reply = output.replies.emplace_back(input.from, Reply()).second;
+    reply.set_batch(input.message.batch().id());
+    for (const Ask& ask : input.message.batch().asks()) reply.add_votes()->set_number(ask.attempt().number());
+  }
+  return output;
+}
+
+// A disk that failed may come back with less than it had, so each opening is a new run.
+void Voter::open_book(Instant now) {
+  view_[self_] = run_ = Random(run_)();
+  book_.emplace(disk_, run_, retention_, now);
+  if (book_->head().settled_layout() != layout_.id()) book_->set_settled_layout(0);
+  recovery_.emplace(self_, layout_, book_->head(), run_);
+}
+
+// Gossip is handled after the commit. So a vote is either in the log that a recovering voter is given, or it
+// carries a view that names that voter's new run.
+void Voter::work(std::vector<Input>& inputs, Output& output, Instant now) {
+  full_ = !disk_.has_room();
+  for (auto& [from, message] : inputs) {
+    if (message.has_batch()) output.replies.emplace_back(from, answer_batch(*message.mutable_batch()));
+    if (message.gossip().has_page()) {
+      merged_updates_ += message.gossip().page().updates_size();
+      apply(*message.mutable_gossip()->mutable_page()->mutable_updates());
+    }
+  }
+  if (recovery_->done()) save_marks(now);
+  book_->commit(now);
+
+  for (const auto& [from, message] : inputs) {
+    if (message.has_gossip()) handle_gossip(from, message.gossip(), output, now);
+    if (message.body_case() == ToVoter::BODY_NOT_SET && layout_.members().contains(from)) {
+      recovery_->pull_again(from);
+      add_gossip(from, output);
+    }
+  }
+  if (!full_) {
+    for (auto& [source, pull] : recovery_->poll(now))
+      *add_gossip(source, output).mutable_pull() = std::move(pull);
+  }
+  if (now < next_announcement_) return;
+  next_announcement_ = now + kAnnouncementPeriod;
+  for (const NodeId member : layout_.members()) {
+    if (member != self_) add_gossip(member, output);
+  }
+}
+
+void Voter::apply(google::protobuf::RepeatedPtrField<Update>& updates) {
+  for (Update& update : updates) {
+    const auto key = parse_key(update.key());
+    if (key && State_IsValid(update.attempt().state())) book_->apply(*key, update);
+  }
+}
+
+Reply Voter::answer_batch(Batch& batch) {
+  apply(*batch.mutable_updates());
+  Reply reply;
+  reply.set_batch(batch.id());
+  reply.set_stored(true);
+  if (batch.asks().empty()) return reply;
+  for (Ask& ask : *batch.mutable_asks()) cast_vote(ask, batch.layout() == layout_.id(), *reply.add_votes());
+  for (const auto& [node, run] : view_) {
+    VoterRun& known = *reply.add_view();
+    known.set_node(node.value);
+    known.set_run(run);
+  }
+  return reply;
+}
+
+void Voter::cast_vote(Ask& ask, bool same_layout, Vote& vote) {
+  vote.set_number(ask.attempt().number());
+  const auto key = parse_key(ask.key());
+  if (!key) return;
+  bool over = false;
+  for (const Attempt& attempt : book_->record(*key).attempts()) {
+    if (same_attempt(attempt, ask.attempt())) {
+      over = attempt.state() != CLAIMED;
+    } else {
+      *vote.mutable_record()->add_attempts() = attempt;
+    }
+  }
+  const Attempt* rival = leading_attempt(vote.record());
+  if (rival != nullptr && rival->state() == ANSWERED) vote.set_answer(book_->answer(*key, *rival));
+
+  if (!same_layout || !recovery_->may_vote(key->front())) return;
+  if (rival != nullptr || over) return vote.set_kind(Vote::NO);
+  if (ask.only_look()) return vote.set_kind(Vote::YES);
+  if (full_) return;
+  Update claim;
+  claim.set_key(ask.key());
+  *claim.mutable_attempt() = ask.attempt();
+  claim.mutable_attempt()->set_state(CLAIMED);
+  book_->apply(*key, claim);
+  vote.set_kind(Vote::YES);
+}
+
+Gossip& Voter::add_gossip(NodeId to, Output& output) const {
+  Gossip& gossip = *output.gossip.emplace_back(to, ToVoter()).second.mutable_gossip();
+  gossip.set_layout(layout_.id());
+  gossip.mutable_end()->set_run(run_);
+  gossip.mutable_end()->set_entry(book_->head().next_entry());
+  return gossip;
+}
+
+void Voter::handle_gossip(NodeId from, const Gossip& gossip, Output& output, Instant now) {
+  if (from == self_ || !layout_.members().contains(from)) return;
+  const bool restarted = std::exchange(view_[from], gossip.end().run()) != gossip.end().run();
+  // Until it shares our layout, it may still be voting under another.
+  if (gossip.layout() != layout_.id()) return;
+  if (restarted) recovery_->pull_again(from);
+  if (gossip.has_pull()) {
+    fill_page(from, gossip.pull(), *add_gossip(from, output).mutable_page());
+  } else if (gossip.has_page()) {
+    recovery_->handle_page(from, gossip, now);
+  } else if (recovery_->done()) {
+    heard_marks_.push_back({now, from, gossip.end()});
+  }
+}
+
+void Voter::fill_page(NodeId reader, const Pull& pull, Page& page) {
+  const Head& head = book_->head();
+  page.set_pull(pull.id());
+  page.set_footing(recovery_->done() ? VOTING : head.settled_layout() == layout_.id() ? SETTLED : UNSETTLED);
+  std::uint64_t next = book_->entry_after(pull.from());
+  const std::uint64_t end = std::min(head.next_entry(), next + kPageEntries);
+  for (size_t bytes_read = 0; next < end && bytes_read < kPageBytes; ++next) {
+    Entry entry = book_->read_entry(next);
+    bytes_read += entry.ByteSizeLong();
+    for (Update& update : *entry.mutable_updates()) {
+      if (layout_.votes_on(reader, update.key().front())) *page.add_updates() = std::move(update);
+    }
+  }
+  page.set_next_entry(next);
+}
+
+void Voter::save_marks(Instant now) {
+  book_->set_settled_layout(layout_.id());
+  while (!heard_marks_.empty() && now - heard_marks_.front().at >= kMarkDelay) {
+    book_->set_mark(heard_marks_.front().from.value, heard_marks_.front().mark);
+    heard_marks_.pop_front();
+  }
+}
+
+Voter::Status Voter::status() const {
+  Status status{.full = full_, .disk_error = disk_error_, .merged_updates = merged_updates_};
+  status.voting = book_ && recovery_->done() && !full_;
+  if (recovery_ && !recovery_->done()) status.awaited = recovery_->awaited();
+  return status;
+}
+
+}  // namespace seawall::ledger

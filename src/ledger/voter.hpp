@@ -1,0 +1,82 @@
+// The voting end of the claim protocol (models/claim.pml). A voter says yes to an attempt only if it knows of
+// no other that is unreleased, and says nothing until that is on its disk.
+//
+// It has no sockets, threads or clock. Call step() with whatever has arrived, and every kVoterTick at least.
+#pragma once
+
+#include <deque>
+
+#include "ledger/book.hpp"
+#include "ledger/recovery.hpp"
+
+namespace seawall::ledger {
+
+constexpr Duration kVoterTick = 500ms;
+
+class Voter {
+ public:
+  /// A message without a body says that a new session has begun with its sender.
+  struct Input {
+    NodeId from;
+    ToVoter message;
+  };
+
+  struct Output {
+    std::vector<std::pair<NodeId, Reply>> replies;
+    std::vector<std::pair<NodeId, ToVoter>> gossip;
+  };
+
+  struct Status {
+    bool voting = false;
+    bool full = false;
+    std::string disk_error;
+    std::vector<NodeId> awaited;  ///< Whose logs it has yet to read.
+    std::uint64_t merged_updates = 0;
+  };
+
+  /// `run` is random, and new for each Voter.
+  Voter(NodeId self, std::uint64_t run, Layout layout, Disk& disk, Duration retention);
+  Voter(const Voter&) = delete;
+  Voter& operator=(const Voter&) = delete;
+
+  /// All inputs share one commit. `now` is read after they arrived.
+  Output step(std::vector<Input> inputs, Instant now);
+  [[nodiscard]] Status status() const;
+
+ private:
+  void open_book(Instant now);
+  void work(std::vector<Input>& inputs, Output& output, Instant now);
+  void apply(google::protobuf::RepeatedPtrField<Update>& updates);
+  Reply answer_batch(Batch& batch);
+  void cast_vote(Ask& ask, bool same_layout, Vote& vote);
+
+  void handle_gossip(NodeId from, const Gossip& gossip, Output& output, Instant now);
+  Gossip& add_gossip(NodeId to, Output& output) const;
+  void fill_page(NodeId reader, const Pull& pull, Page& page);
+  void save_marks(Instant now);
+
+  struct HeardMark {
+    Instant at;
+    NodeId from;
+    Mark mark;
+  };
+
+  NodeId self_;
+  std::uint64_t run_;
+  Layout layout_;
+  Disk& disk_;
+  Duration retention_;
+
+  std::optional<Book> book_;  ///< Absent while the disk is failing.
+  std::optional<Recovery> recovery_;
+  Instant next_open_;
+  std::string disk_error_;
+  bool full_ = false;
+
+  std::map<NodeId, std::uint64_t> view_;
+  std::deque<HeardMark> heard_marks_;
+  Instant next_announcement_;
+  std::uint64_t merged_updates_ = 0;
+};
+
+}  // namespace seawall::ledger

@@ -1,0 +1,1 @@
+seawall_tests(ledger_tests ledger admission)

@@ -1,0 +1,264 @@
+// Whole Ledgers on real nodes: loopback UDP, voter threads and RocksDB.
+#include "ledger/ledger.hpp"
+
+#include <gmock/gmock.h>
+
+#include "ledger/overseer.hpp"
+#include "tests/support/loopback_mesh.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The store of a controller that always leads.
+class LoneStore : public store::Store {
+ public:
+  void on_leadership(std::function<void(std::optional<store::Term>)> /*handler*/) override {}
+  [[nodiscard]] std::optional<store::Term> term() const override { return store::Term{1}; }
+  [[nodiscard]] std::optional<NodeId> leader() const override { return std::nullopt; }
+  void read(const std::string& /*prefix*/,
+            std::function<void(std::optional<std::vector<store::Entry>>)> done) override {
+    done(entries_);
+  }
+  void write(store::Term /*term*/, store::Write write, std::function<void(bool)> done) override {
+    entries_ = write.puts;
+    done(true);
+  }
+
+ private:
+  std::vector<store::Entry> entries_;
+};
+
+class Mesh {
+ public:
+  Mesh(int origins, int gateways_each)
+      : profiles_({.sites = 1, .origins = origins, .gateways_per_origin = gateways_each}),
+        controller(config::Role::controller, profiles_.directories("controller-0")),
+        overseer_(controller, store_),
+        gateways_(origins * gateways_each) {
+    for (size_t i = 0; i < gateways_.size(); ++i) start(i);
+    await_voters();
+  }
+
+  void start(size_t index) { gateways_[index] = std::make_unique<Gateway>(directories(index)); }
+  void stop(size_t index) { gateways_[index].reset(); }
+  [[nodiscard]] Path disk(size_t index) const { return directories(index).state / "ledger"; }
+  node::Node& gateway(size_t index) { return gateways_[index]->node; }
+
+  void await(const std::function<bool()>& done) {
+    std::vector<node::Node*> nodes{&controller};
+    for (const auto& gateway : gateways_) {
+      if (gateway) nodes.push_back(&gateway->node);
+    }
+    if (!test::run_until(nodes, done)) throw Error("the mesh did not get there in time");
+  }
+
+  void await_voters() {
+    await([&] {
+      return std::ranges::all_of(gateways_, [](const auto& gateway) {
+        return !gateway ||
+               (gateway->node.status()["ledger"]["voter"] == "voting" && gateway->ledger.available());
+      });
+    });
+  }
+
+  Decision claim_once(size_t index, const KeyedRequest& request) {
+    std::optional<Decision> result;
+    gateways_[index]->ledger.claim(request, [&](Decision decision) { result = std::move(decision); });
+    await([&] { return result.has_value(); });
+    return std::move(*result);
+  }
+
+  /// Retries as a client does, while the verdict is one that passes.
+  Decision claim(size_t index, const KeyedRequest& request) {
+    for (int tries = 0;; ++tries) {
+      Decision decision = claim_once(index, request);
+      const bool passing = decision.verdict == Verdict::running || decision.verdict == Verdict::unavailable;
+      if (!passing || tries == 200) return decision;
+      await([until = Clock::now() + 100ms] { return Clock::now() > until; });
+    }
+  }
+
+  http::Response call(node::Node& node, http::Request request) {
+    std::optional<http::Response> result;
+    request.may_write = true;
+    node.api().dispatch(request, [&](http::Response response) { result = std::move(response); });
+    await([&] { return result.has_value(); });
+    return *result;
+  }
+
+  http::Response post(node::Node& node, const std::string& verb, const http::Json& body) {
+    return call(node, {.method = "POST", .path = "/v1/ledger/" + verb, .body = body.dump()});
+  }
+
+  std::string state_of(const std::string& key) {
+    const auto response =
+        call(gateway(0), {.method = "GET", .path = "/v1/ledger/key", .query = {{"key", key}}});
+    return http::Json::parse(response.body).value("state", response.body);
+  }
+
+  [[nodiscard]] KeyedRequest payment(std::string_view key) const {
+    return {controller.config().services[0].name, key, "", "token-1", "POST", "/charges", "amount=10"};
+  }
+
+ private:
+  struct Gateway {
+    explicit Gateway(const node::Directories& directories)
+        : node(config::Role::gateway, directories),
+          ledger(node, [](const http::Response& response) { return response.body; }) {}
+    node::Node node;
+    Ledger ledger;
+  };
+
+  [[nodiscard]] node::Directories directories(size_t index) const {
+    return profiles_.directories(fmt::format("gateway-{}", index));
+  }
+
+  test::LoopbackMesh profiles_;
+  LoneStore store_;
+
+ public:
+  node::Node controller;
+
+ private:
+  Overseer overseer_;
+  std::vector<std::unique_ptr<Gateway>> gateways_;
+};
+
+void carry_out(Mesh& mesh, size_t gateway, std::string_view key, std::string_view answer) {
+  Decision decision = mesh.claim(gateway, mesh.payment(key));
+  ASSERT_EQ(decision.verdict, Verdict::proceed);
+  decision.claim->mark_sent();
+  decision.claim->complete(answer);
+  ASSERT_EQ(mesh.claim(gateway, mesh.payment(key)).answer, answer);
+}
+
+TEST(Ledger, TellsARepeatAtAnotherOriginWhatBecameOfTheFirst) {
+  Mesh mesh(3, 2);
+  Decision first = mesh.claim(0, mesh.payment("k"));
+  ASSERT_EQ(first.verdict, Verdict::proceed);
+  EXPECT_EQ(mesh.claim_once(3, mesh.payment("k")).verdict, Verdict::running);
+  EXPECT_EQ(mesh.state_of("k"), "running");
+  first.claim->mark_sent();
+  first.claim->complete("receipt 1");
+
+  const Decision repeat = mesh.claim(5, mesh.payment("k"));
+  EXPECT_EQ(repeat.verdict, Verdict::replay);
+  EXPECT_EQ(repeat.answer, "receipt 1");
+
+  KeyedRequest other = mesh.payment("k");
+  other.credential = "token-2";
+  EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::answer_withheld);
+  other.body = "amount=99";
+  EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::mismatch);
+  other.account = "someone else";
+  EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::proceed);
+}
+
+TEST(Ledger, ARequestThatWasNotSentDoesNotUseUpItsKey) {
+  Mesh mesh(3, 1);
+  EXPECT_EQ(mesh.claim(0, mesh.payment("k")).verdict, Verdict::proceed);
+  EXPECT_EQ(mesh.claim(1, mesh.payment("k")).verdict, Verdict::proceed);
+}
+
+TEST(Ledger, StoresTheLongestAnswerAndWithholdsALongerOne) {
+  Mesh mesh(3, 1);
+  carry_out(mesh, 0, "fits", std::string(kMaxAnswerBytes, 'a'));
+  mesh.claim(0, mesh.payment("long")).claim->complete(std::string(kMaxAnswerBytes + 1, 'a'));
+  EXPECT_EQ(mesh.claim(1, mesh.payment("long")).verdict, Verdict::answer_withheld);
+}
+
+TEST(Ledger, ItsDiskShowsNothingInTheClear) {
+  Mesh mesh(1, 1);
+  carry_out(mesh, 0, "a-telling-key", "a-telling-answer");
+  mesh.stop(0);
+  for (const auto& file : fs::directory_iterator(mesh.disk(0))) {
+    EXPECT_THAT(read_file(file.path()), testing::Not(testing::HasSubstr("a-telling"))) << file.path();
+  }
+  mesh.start(0);
+  EXPECT_EQ(mesh.claim(0, mesh.payment("a-telling-key")).answer, "a-telling-answer");
+}
+
+TEST(Ledger, SurvivesLosingEveryDiskInTurn) {
+  Mesh mesh(3, 1);
+  carry_out(mesh, 0, "k", "receipt");
+  for (size_t i = 0; i < 3; ++i) {
+    mesh.stop(i);
+    if (i == 1) {
+      write_file(mesh.disk(i) / "CURRENT", "rubbish");
+    } else {
+      fs::remove_all(mesh.disk(i));
+    }
+    mesh.start(i);
+    mesh.await_voters();
+  }
+  EXPECT_EQ(mesh.claim(2, mesh.payment("k")).answer, "receipt");
+}
+
+TEST(Ledger, SmallMeshesOutliveAGatewayBecauseAControllerVotes) {
+  for (const auto& [origins, gateways_each] : {std::pair{2, 1}, {1, 2}}) {
+    Mesh mesh(origins, gateways_each);
+    mesh.await([&] { return mesh.controller.status()["ledger"]["voter"] == "voting"; });
+    carry_out(mesh, 1, "before", "receipt");
+    mesh.stop(1);
+    EXPECT_NE(mesh.claim_once(0, mesh.payment("before")).verdict, Verdict::proceed);
+    carry_out(mesh, 0, "after", "receipt");
+  }
+}
+
+TEST(Ledger, AnOperatorResolvesLostOutcomes) {
+  Mesh mesh(3, 1);
+  for (const std::string key : {"not-run", "done", "answered"}) {
+    mesh.claim(1, mesh.payment(key)).claim->mark_sent();
+    EXPECT_EQ(mesh.claim(2, mesh.payment(key)).verdict, Verdict::outcome_lost);
+  }
+  const auto resolve = [&](const http::Json& body) {
+    return mesh.post(mesh.gateway(0), "resolve", body).status;
+  };
+  EXPECT_EQ(mesh.state_of("done"), "lost");
+  EXPECT_EQ(resolve({{"key", "not-run"}, {"outcome", "not-run"}}), 200);
+  EXPECT_EQ(resolve({{"key", "done"}, {"outcome", "done"}}), 200);
+  EXPECT_EQ(
+      resolve({{"key", "answered"}, {"outcome", "done"}, {"answer", {{"status", 201}, {"body", "by hand"}}}}),
+      200);
+
+  const Decision again = mesh.claim(2, mesh.payment("not-run"));
+  EXPECT_EQ(again.verdict, Verdict::proceed);
+  EXPECT_EQ(mesh.claim(2, mesh.payment("done")).verdict, Verdict::answer_withheld);
+  EXPECT_EQ(mesh.claim(2, mesh.payment("answered")).answer, "by hand");
+
+  EXPECT_EQ(resolve({{"key", "not-run"}, {"outcome", "not-run"}}), 409);  // it is running again
+  EXPECT_EQ(resolve({{"key", "answered"}, {"outcome", "not-run"}}), 409);
+  EXPECT_EQ(resolve({{"key", "unheard of"}, {"outcome", "done"}}), 409);
+  EXPECT_EQ(resolve({{"key", "done"}, {"outcome", "maybe"}}), 400);
+}
+
+TEST(Ledger, RetiringADeadOriginLetsARestartedVoterResume) {
+  Mesh mesh(3, 1);
+  carry_out(mesh, 0, "k", "receipt");
+  mesh.stop(2);
+  mesh.stop(1);
+  mesh.start(1);
+  EXPECT_EQ(mesh.claim_once(0, mesh.payment("new")).verdict, Verdict::unavailable);
+
+  const auto retire = [&](const std::string& origin, bool force) {
+    return mesh.post(mesh.controller, "retire", {{"origin", origin}, {"force", force}}).status;
+  };
+  EXPECT_EQ(retire("origin-2", false), 400);
+  EXPECT_EQ(retire("nowhere", true), 400);
+  EXPECT_EQ(retire("origin-2", true), 200);
+  mesh.await_voters();
+  EXPECT_EQ(mesh.claim(1, mesh.payment("k")).answer, "receipt");
+  carry_out(mesh, 1, "new", "second receipt");
+
+  mesh.start(2);
+  EXPECT_EQ(mesh.post(mesh.controller, "reinstate", {{"origin", "origin-2"}}).status, 200);
+  mesh.await_voters();
+  mesh.stop(0);
+  mesh.stop(1);
+  EXPECT_EQ(mesh.claim(2, mesh.payment("new")).answer, "second receipt");
+}
+
+}  // namespace
+}  // namespace seawall::ledger
