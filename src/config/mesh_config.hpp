@@ -13,6 +13,7 @@
 #include "base/random.hpp"
 #include "base/tagged.hpp"
 #include "config/bgp_settings.hpp"
+#include "config/filter_settings.hpp"
 #include "config/ledger_settings.hpp"
 
 namespace seawall::config {
@@ -108,6 +109,7 @@ struct MeshConfig {
   std::vector<Controller> controllers;
   std::vector<User> users;
   Ports ports;
+  FilterSettings filter;
   LedgerSettings ledger;
 
   /// Each returns null for a name or id that the mesh does not have.

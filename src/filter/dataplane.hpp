@@ -8,19 +8,16 @@
 // the program on each interface atomically. The old process reads what is left in its queue, and goes.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "base/bytes.hpp"
 #include "base/loop.hpp"
 #include "config/mesh_config.hpp"
-#include "filter/cookie.hpp"
-#include "filter/verdict.hpp"
+#include "filter/counters.hpp"
+#include "filter/door.hpp"
 #include "packet/headers.hpp"
 #include "rules/rule.hpp"
 
@@ -30,9 +27,6 @@ class Node;
 
 namespace seawall::filter {
 
-/// An index into config::Site::neighbours. One past the last stands for any other sender on their interfaces.
-using LinkIndex = std::uint8_t;
-
 /// A packet that passed the filter.
 struct CleanPacket {
   ByteView ip;        ///< The IPv4 packet as it arrived, without padding. Valid during the call.
@@ -41,28 +35,6 @@ struct CleanPacket {
   /// `handshake`: it bears a valid cookie, Cookie(acknowledgement - 1), whether or not its flow is known.
   /// `established`: its flow was added, or it closely follows a handshake that this filter let through.
   Verdict verdict = Verdict::established;
-};
-
-/// A gateway's share of the new connections that are not refused.
-struct Door {
-  GatewaySlot gateway = 0;
-  double weight = 0;
-};
-
-struct Tally {
-  std::uint64_t packets = 0;
-  std::uint64_t bytes = 0;  ///< Of Ethernet frames, without preamble, checksum or gap.
-};
-
-/// Totals since the Dataplane was made.
-struct LinkCounters {
-  std::array<Tally, kVerdictCount> by_verdict{};
-
-  [[nodiscard]] const Tally& operator[](Verdict verdict) const {
-    return by_verdict[static_cast<size_t>(verdict)];
-  }
-  /// All that reached the filter on this link.
-  [[nodiscard]] Tally offered() const;
 };
 
 class Dataplane {

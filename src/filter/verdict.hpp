@@ -27,12 +27,12 @@ enum class Verdict : uint8_t {
   oversized,
   rule_drop,
   rule_limit,
-  rules_busy,
   syn_limit,
   handshake_limit,
   flow_limit,
   source_limit,
   host_limit,
+  rules_busy,
   no_gateway,
   no_lease,
   daemon_silent,
@@ -50,6 +50,11 @@ constexpr bool is_forwarded(Verdict verdict) {
 
 constexpr bool is_dropped(Verdict verdict) {
   return verdict >= Verdict::malformed;
+}
+
+/// Whether count-only mode lets the packet through instead.
+constexpr bool is_waivable(Verdict verdict) {
+  return verdict >= Verdict::rule_drop && verdict <= Verdict::host_limit;
 }
 
 /// As in metrics, captures and docs/filter.md.

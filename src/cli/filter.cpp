@@ -1,0 +1,132 @@
+// Looking at what reaches a site: `seawall capture` and `seawall top`.
+#include <absl/strings/escaping.h>
+
+#include <thread>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "cli/commands.hpp"
+#include "filter/watch/capture.hpp"
+#include "filter/watch/pcapng.hpp"
+
+namespace seawall::cli {
+namespace {
+
+using http::Json;
+using Table = std::vector<std::vector<std::string>>;
+
+void add_site_option(CLI::App& command, std::string& site) {
+  command.add_option("site", site, "The site to ask; without it, the one on this machine");
+}
+
+Json call_site(Context& context, const std::string& site, const std::string& method, const std::string& path,
+               const http::Query& query, const Json& body = nullptr) {
+  if (site.empty()) return context.call_local(method, path, query, body);
+  return context.call(method, "/v1/nodes/" + site + path, query, body);
+}
+
+struct CaptureOptions {
+  std::string site;
+  Path out;
+  uint32_t packets = filter::CaptureRequest{}.packets;
+  double seconds = to_seconds(filter::CaptureRequest{}.duration);
+  uint32_t bytes = filter::CaptureRequest{}.snap_bytes;
+  std::vector<std::string> verdicts;
+  std::string source = "0.0.0.0/0";
+};
+
+Json fetch_frames(Context& context, const CaptureOptions& options) {
+  const std::string id = std::to_string(secret_number());
+  call_site(context, options.site, "POST", "/v1/filter/capture", {},
+            {{"id", id},
+             {"packets", options.packets},
+             {"seconds", options.seconds},
+             {"bytes", options.bytes},
+             {"verdicts", options.verdicts},
+             {"source", options.source}});
+  while (true) {
+    std::this_thread::sleep_for(200ms);
+    Json result = call_site(context, options.site, "POST", "/v1/filter/capture/result", {}, {{"id", id}});
+    if (result.at("done").get<bool>()) return std::move(result.at("frames"));
+  }
+}
+
+void capture(Context& context, const CaptureOptions& options) {
+  if (!is_directory(absolute(options.out).parent_path()) || is_directory(options.out)) {
+    throw InputError("cannot write {}: name a file in a folder that exists", options.out.string());
+  }
+  const Json frames = fetch_frames(context, options);
+  filter::Pcapng file;
+  std::map<std::string, size_t> by_verdict;
+  for (const Json& frame : frames) {
+    const std::string verdict = frame.at("verdict");
+    std::string bytes;
+    absl::Base64Unescape(frame.at("base64").get<std::string>(), &bytes);
+    file.add(frame.at("unix_us"), bytes, frame.at("frame_bytes"),
+             fmt::format("verdict={} link={}", verdict, frame.at("link").get<std::string>()));
+    ++by_verdict[verdict];
+  }
+  write_file(options.out, file.bytes(), 0600);
+  context.print({{"file", options.out.string()}, {"packets", frames.size()}, {"verdicts", by_verdict}}, [&] {
+    fmt::print("Wrote {} packets to {}\n", frames.size(), options.out.string());
+    Table rows = {{"VERDICT", "PACKETS"}};
+    for (const auto& [verdict, packets] : by_verdict) rows.push_back({verdict, std::to_string(packets)});
+    if (!frames.empty()) print_table(rows);
+  });
+}
+
+void add_capture_command(CLI::App& app, Context& context) {
+  auto options = std::make_shared<CaptureOptions>();
+  CLI::App& command = *app.add_subcommand("capture", "Save packets that reach a site, each with its verdict");
+  add_site_option(command, options->site);
+  command.add_option("-o,--out", options->out, "The pcapng file to write")->required()->type_name("FILE");
+  command.add_option("-c,--packets", options->packets, "Stop after this many")->capture_default_str();
+  command.add_option("--seconds", options->seconds, "Stop after this long")->capture_default_str();
+  command.add_option("--bytes", options->bytes, "How much of each frame to keep")->capture_default_str();
+  command
+      .add_option("--verdict", options->verdicts, "Only these verdicts, or dropped, answered or forwarded")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--source", options->source, "Only from this address or prefix")->type_name("PREFIX");
+  command.callback([&context, options] { capture(context, *options); });
+}
+
+void print_top(const Json& sources) {
+  if (sources.empty()) return fmt::print("Too few packets in the last 10 s to tell.\n");
+  Table rows = {{"SOURCE", "PACKETS/S", "MBIT/S", "DROPPED", "MOSTLY"}};
+  for (const Json& top : sources) {
+    rows.push_back({top.at("source"), fmt::format("{:.0f}", top.at("packets_per_s").get<double>()),
+                    fmt::format("{:.2f}", top.at("bits_per_s").get<double>() / 1e6),
+                    fmt::format("{:.0f}%", top.at("dropped_share").get<double>() * 100), top.at("verdict")});
+  }
+  print_table(rows);
+}
+
+void add_top_command(CLI::App& app, Context& context) {
+  struct Options {
+    std::string site;
+    int count = 20;
+    int length = 24;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("top", "Show the sources that sent a site the most in the last 10 s");
+  add_site_option(command, options->site);
+  command.add_option("-n,--count", options->count, "How many to show")->capture_default_str();
+  command.add_option("--length", options->length, "The prefix length to group by")->capture_default_str();
+  command.callback([&context, options] {
+    const Json sources =
+        call_site(context, options->site, "GET", "/v1/filter/top",
+                  {{"count", std::to_string(options->count)}, {"length", std::to_string(options->length)}});
+    context.print(sources, [&] { print_top(sources); });
+  });
+}
+
+}  // namespace
+
+void add_filter_commands(CLI::App& app, Context& context) {
+  add_capture_command(app, context);
+  add_top_command(app, context);
+}
+
+}  // namespace seawall::cli

@@ -1,0 +1,134 @@
+// The second stage: the verdict, from the flows, the lease, the rules, the doors and the limits, in that
+// order.
+//
+// `Memory` is what differs between XDP and native code. It has state(), line(index), now_ns(), and the two
+// consult calls of rule_lookup.hpp, which XDP keeps apart so that the verifier checks each only once.
+#pragma once
+
+#include "filter/core/inspect.hpp"
+
+namespace seawall::filter {
+
+struct Decision {
+  Verdict verdict = Verdict::malformed;
+  Verdict waived = Verdict::host;  ///< If this is a drop, it is what count-only mode spared the packet.
+  GatewaySlot gateway = 0;         ///< For Verdict::syn_answered.
+  uint64_t time_ns = 0;            ///< For a packet that is forwarded.
+};
+
+template <class Memory>
+class Judge {
+ public:
+  Judge(const Memory& memory, const Frame& frame, const Inspection& seen)
+      : memory_(memory), frame_(frame), seen_(seen) {}
+
+  Decision decide() {
+    decision_.verdict = verdict();
+    return decision_;
+  }
+
+ private:
+  Verdict verdict() {
+    Verdict verdict = seen_.verdict;
+    if (verdict == Verdict::host) return for_host();
+    if (is_forwarded(verdict)) verdict = recognise();
+
+    // A frame that is dropped anyway is spared the lookup, unless some rule wants to count it.
+    const bool is_wanted = !is_dropped(verdict);
+    if (!is_wanted && !(seen_.is_protected && (load(state().rules) & kAnyCountRule) != 0)) return verdict;
+    const Decider decider = find_decider(memory_, seen_.source, [this] { return facts_of(frame_, seen_); });
+    if (!is_wanted) return verdict;
+
+    decision_.time_ns = memory_.now_ns();
+    if (now_ns() >= load(state().alive_until_ns)) return Verdict::daemon_silent;
+    if (now_ns() >= load(state().serve_until_ns)) return Verdict::no_lease;
+
+    const Ruling ruling = ruling_of(decider);
+    if (ruling == Ruling::overtaken) return Verdict::rules_busy;
+    if (ruling == Ruling::drop && enforce(Verdict::rule_drop)) return Verdict::rule_drop;
+    if (ruling == Ruling::limit && !within_limit(memory_, decider, now_ns()) &&
+        enforce(Verdict::rule_limit)) {
+      return Verdict::rule_limit;
+    }
+    return verdict == Verdict::syn_answered ? for_syn() : for_segment(verdict, ruling == Ruling::allow);
+  }
+
+  Verdict for_host() {
+    if (seen_.stranger == 0) return Verdict::host;
+    uint64_t& meter = meter_of(state().scratch.host, state(), seen_.stranger);
+    const bool is_over = !charge(meter, state().policy.host_rate, memory_.now_ns());
+    return is_over && enforce(Verdict::host_limit) ? Verdict::host_limit : Verdict::host;
+  }
+
+  /// Whether a segment completes a handshake, belongs to a flow, or neither.
+  Verdict recognise() {
+    const bool is_known = holds_flow(memory_, flow_key());
+    const Verdict otherwise = is_known ? seen_.verdict : Verdict::unknown_flow;
+    if ((seen_.tcp_flags & (packet::kAck | packet::kRst)) != packet::kAck) return otherwise;
+    const Cookie cookie(seen_.acknowledgement - 1);
+    const CookieKeys& keys = state().gateways[cookie.gateway()];
+    if (!keys.keys[cookie.key_index()].is_set()) return otherwise;
+    if (cookie.holds(keys, seen_.flow, seen_.sequence - 1)) return Verdict::handshake;
+    // The second segment of a first flight arrives before the daemon has added its flow.
+    return !is_known && load(recent_handshake()) == handshake_tag() ? Verdict::established : otherwise;
+  }
+
+  Verdict for_syn() {
+    const uint64_t hash = scatter(state().geometry.secret, flow_key() ^ uint64_t{seen_.sequence} << 8);
+    const uint8_t door =
+        load(state().doors[seen_.service_index % kMaxServices][hash >> 40 & (kDoorCells - 1)]);
+    decision_.gateway = (door - 1U) % kGatewaySlots;
+    const CookieKeys& keys = state().gateways[decision_.gateway];
+    if (door == kDoorSilent || (door != kDoorShut && !keys.keys[keys.signing & 1].is_set())) {
+      return Verdict::no_gateway;
+    }
+    if (!may_answer(state(), seen_.source, hash, now_ns()) && enforce(Verdict::syn_limit)) {
+      return Verdict::syn_limit;
+    }
+    return door == kDoorShut ? Verdict::syn_refused : Verdict::syn_answered;
+  }
+
+  /// Only packets that prove their source are charged to it, so forging an address cannot use up its share.
+  Verdict for_segment(Verdict verdict, bool is_allowed) {
+    const Policy& policy = state().policy;
+    Scratch& scratch = state().scratch;
+    if (seen_.ip_bytes > policy.max_packet_bytes) return Verdict::oversized;
+    const auto exceeds = [&](Meters& meters, uint64_t key, Rate rate, Verdict limit) {
+      return !is_allowed && !charge(meter_of(meters, state(), key), rate, now_ns()) && enforce(limit);
+    };
+    if (exceeds(scratch.flows, flow_key(), policy.flow_rate, Verdict::flow_limit)) return Verdict::flow_limit;
+    if (exceeds(scratch.sources, seen_.flow.client, policy.source_rate, Verdict::source_limit)) {
+      return Verdict::source_limit;
+    }
+    if (verdict != Verdict::handshake) return verdict;
+    if (exceeds(scratch.handshakes, seen_.flow.client, policy.handshake_rate, Verdict::handshake_limit)) {
+      return Verdict::handshake_limit;
+    }
+    store(recent_handshake(), handshake_tag());
+    return verdict;
+  }
+
+  /// Whether to go through with a drop that count-only mode would waive.
+  bool enforce(Verdict drop) {
+    if (state().policy.count_only == 0) return true;
+    if (!is_dropped(decision_.waived)) decision_.waived = drop;
+    return false;
+  }
+
+  [[nodiscard]] uint64_t handshake_tag() const {
+    return scatter(state().geometry.secret, flow_key()) ^ seen_.acknowledgement;
+  }
+  [[nodiscard]] uint64_t& recent_handshake() const {
+    return state().scratch.recent_handshakes[handshake_tag() >> (64 - kRecentHandshakeBits)];
+  }
+  [[nodiscard]] uint64_t flow_key() const { return flow_entry(seen_.flow, seen_.service_index); }
+  [[nodiscard]] uint64_t now_ns() const { return decision_.time_ns; }
+  [[nodiscard]] State& state() const { return memory_.state(); }
+
+  const Memory& memory_;
+  const Frame& frame_;
+  const Inspection& seen_;
+  Decision decision_;
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,39 @@
+// A received frame, and checked access to the headers in it.
+#pragma once
+
+#include "filter/core/layout.hpp"
+
+namespace seawall::filter {
+
+struct Frame {
+  uint8_t* begin;
+  uint8_t* end;    ///< Of the first buffer, which holds every header. A jumbo frame goes on in others.
+  uint32_t bytes;  ///< Of all its buffers.
+
+  /// Null unless the whole header is there.
+  template <class Header>
+  [[nodiscard]] Header* at(uint64_t offset) const {
+    uint8_t* start = opaque(begin + offset);
+    return opaque(start + sizeof(Header)) > end ? nullptr : reinterpret_cast<Header*>(start);
+  }
+};
+
+/// An offset into the headers that came from memory, in a form that the verifier knows to be small.
+inline uint64_t header_offset(uint64_t offset) {
+  return opaque(offset) & 0xff;
+}
+
+/// The link that a frame came in on.
+inline uint32_t link_of(const Links& links, const Frame& frame, uint32_t interface) {
+  struct [[gnu::packed, gnu::may_alias]] SourceAndType {
+    uint64_t bits;
+  };
+  const auto* sender = frame.at<const SourceAndType>(sizeof(packet::Mac));
+  if (sender == nullptr) return links.other;
+  const LinkEntry* link = links.known.find([&](const LinkEntry& entry) {
+    return entry.interface == interface && entry.sender.matches(sender->bits);
+  });
+  return link == nullptr ? links.other : link->index;
+}
+
+}  // namespace seawall::filter

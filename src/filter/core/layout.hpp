@@ -1,0 +1,217 @@
+// The memory that the filter shares with its daemon: one State, and one array of cache lines for every table
+// whose size is a setting. Like all of core/, it is freestanding and compiles both to XDP and natively.
+#pragma once
+
+#include "filter/cookie.hpp"
+#include "filter/verdict.hpp"
+
+namespace seawall::filter {
+
+constexpr uint32_t kMaxPrefixes = 64;
+constexpr uint32_t kMaxServices = 64;
+constexpr uint32_t kMaxNeighbours = 63;
+constexpr uint32_t kMaxTrusted = 256;
+constexpr uint32_t kMaxHostPorts = 8;
+constexpr uint32_t kMaxForwardedBytes = 1500;
+constexpr uint32_t kShortSampleBytes = 152;
+constexpr uint32_t kMaxSampledBytes = 1536;
+constexpr uint32_t kCleanRingBytes = 8 << 20;
+constexpr uint32_t kSampleRingBytes = 1 << 20;
+
+/// Reads and writes of a word that another processor may be using.
+template <class Word>
+Word load(const Word& word) {
+  return *static_cast<const volatile Word*>(&word);
+}
+template <class Word, class Value>
+void store(Word& word, Value value) {
+  *static_cast<volatile Word*>(&word) = value;
+}
+
+/// Hides where a value came from, so that the compiler keeps a bounds check in a form the verifier can
+/// follow.
+template <class Value>
+Value opaque(Value value) {
+#ifdef __bpf__
+  asm volatile("" : "+r"(value));
+#endif
+  return value;
+}
+
+union alignas(64) Line {
+  uint64_t words[8];
+  uint32_t cells[16];
+};
+
+/// A run of lines.
+struct Region {
+  uint32_t first;
+  uint32_t count;
+};
+
+/// Where the tables lie. It is fixed when they are made.
+struct Geometry {
+  uint64_t secret;  ///< Odd. It keys every hash that picks a line or a meter.
+  Region flows;
+  Region rule_meters;
+  Region rule_sides[2];  ///< Two whole copies of the rules. The regions below count from the start of one.
+  Region coarse_summary;
+  Region fine_summary;  ///< A power of two in size.
+  Region prefixes;
+  Region details;
+};
+
+/// A limit on packets: one each `interval_ns`, with up to `burst_ns` of them in advance.
+struct Rate {
+  uint64_t interval_ns;
+  uint64_t burst_ns;
+};
+
+/// Addresses of both families as 64 bits: the upper half of an IPv6 address, or kMappedIpv4 plus an IPv4 one.
+constexpr uint64_t kMappedIpv4 = uint64_t{0xffff} << 32;
+
+template <class Number>
+struct Masked {
+  Number value;
+  Number mask;
+
+  [[nodiscard]] bool matches(Number number) const { return (number & mask) == value; }
+};
+
+// Entries repeat their own index, which spares the verifier from checking the rest of the program once for
+// each.
+struct ServiceEntry {
+  uint32_t address;
+  uint16_t port;
+  uint16_t index;
+};
+
+struct LinkEntry {
+  Masked<uint64_t> sender;  ///< The source MAC address, which matters only on a shared interface.
+  uint32_t interface;
+  uint32_t index;
+};
+
+template <class Entry, uint32_t kCapacity>
+struct List {
+  uint32_t size;
+  Entry entries[kCapacity];
+
+  template <class Predicate>
+  const Entry* find(Predicate matches) const {
+#pragma nounroll
+    for (uint64_t i = 0; i < kCapacity && i < size; ++i) {
+      if (matches(entries[i])) return &entries[i];
+    }
+    return nullptr;
+  }
+};
+
+/// What the configuration says.
+struct Policy {
+  uint32_t max_packet_bytes;
+  uint32_t count_only;  ///< Rules and limits are counted and not enforced.
+  Rate syn_rate;
+  Rate handshake_rate;
+  Rate flow_rate;
+  Rate source_rate;
+  Rate host_rate;
+  List<Masked<uint32_t>, kMaxPrefixes> prefixes;
+  List<ServiceEntry, kMaxServices> services;
+  List<uint16_t, kMaxHostPorts> host_ports;
+  List<Masked<uint64_t>, kMaxTrusted> trusted;
+};
+
+struct Links {
+  uint32_t other;  ///< The index for frames that match no entry.
+  List<LinkEntry, kMaxNeighbours> known;
+};
+
+/// A service's SYNs are spread over kDoorCells cells. Each holds a GatewaySlot plus one, or one of these.
+constexpr uint8_t kDoorSilent = 0;
+constexpr uint8_t kDoorShut = 0xff;
+constexpr uint32_t kDoorCells = 256;
+
+/// Which frames are copied to the daemon for people to look at.
+struct Sampling {
+  uint64_t share;             ///< Of 2^64: the frames that go to the estimate of top sources.
+  int64_t capture_left;       ///< While this is above zero, the frames that match below go to a capture.
+  uint32_t capture_verdicts;  ///< A bit for each.
+  uint32_t capture_bytes;
+  Masked<uint32_t> capture_source;
+};
+
+constexpr uint32_t kMeterBits = 16;
+constexpr uint32_t kRecentHandshakeBits = 14;
+constexpr uint32_t kDeferredSynBits = 19;
+constexpr uint32_t kCountCellBits = 14;
+
+/// Each cell holds the time at which it is free again. Keys that hash to one cell share its allowance.
+using Meters = uint64_t[1U << kMeterBits];
+
+struct CountCell {
+  uint64_t rule;  ///< See count_key(). Zero is free.
+  uint64_t packets;
+};
+
+/// What the filter itself writes.
+struct alignas(64) Scratch {
+  Meters syns;
+  Meters repeated_syns;
+  Meters handshakes;
+  Meters flows;
+  Meters sources;
+  Meters host;
+  uint64_t recent_handshakes[1U << kRecentHandshakeBits];
+  uint32_t deferred_syns[1U << kDeferredSynBits];
+  CountCell counts[1U << kCountCellBits];
+  uint64_t uncounted_packets;  ///< They matched a count rule for which no cell was free.
+};
+
+/// The low bits of State::rules. The bits above them count commits, and their lowest picks the side in force.
+constexpr uint64_t kAnyRule = 1;
+constexpr uint64_t kRuleOnEveryone = 2;  ///< A rule on 0.0.0.0/0.
+constexpr uint64_t kAnyCountRule = 4;
+constexpr uint32_t kRuleFlagBits = 3;
+
+/// All zeroes is a filter that serves nothing. Times are on CLOCK_MONOTONIC.
+struct State {
+  uint64_t alive_until_ns;
+  uint64_t serve_until_ns;
+  uint64_t rules;
+  Geometry geometry;
+  Sampling sampling;
+  Links links;
+  Policy policy;
+  CookieKeys gateways[kGatewaySlots];
+  uint8_t doors[kMaxServices][kDoorCells];
+  Scratch scratch;
+};
+
+/// One link's counters on one processor.
+struct Counters {
+  struct {
+    uint64_t packets;
+    uint64_t bytes;
+  } by_verdict[kVerdictCount];
+  uint64_t waived[kVerdictCount];
+};
+
+/// What precedes a forwarded IP packet, or a sampled frame, in a ring buffer.
+struct Record {
+  uint64_t time_ns;
+  packet::Flow flow;  ///< Of a sample, only the client has a meaning, and only for IPv4.
+  uint16_t bytes;
+  uint16_t frame_bytes;
+  uint8_t link;
+  Verdict verdict;
+  bool is_capture;
+};
+
+/// A keyed hash for placing entries. It is cheap, and outsiders never see its results.
+inline uint64_t scatter(uint64_t secret, uint64_t key) {
+  const uint64_t mixed = key * secret;
+  return (mixed ^ mixed >> 32) * 0x9e3779b97f4a7c15;
+}
+
+}  // namespace seawall::filter

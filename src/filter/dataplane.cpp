@@ -1,0 +1,120 @@
+#include "filter/dataplane_parts.hpp"
+
+namespace seawall::filter {
+namespace {
+
+constexpr Duration kHeartbeatPeriod = 100ms;
+/// How long a daemon may be silent, and so also the longest that a verdict is good for.
+constexpr Duration kPatience = 500ms;
+constexpr size_t kPacketsPerTurn = 256;
+
+/// The filter reads the kernel's coarse clock, which lags by up to one tick. A tick is at most this long.
+constexpr Duration kClockLag = 10ms;
+
+}  // namespace
+
+Dataplane::Parts::Parts(Loop& loop, const TableSizes& sizes, size_t max_bytes)
+    : filter(sizes),
+      tables(filter.tables()),
+      uplinks(filter.program(), tables.state().links),
+      watcher(filter.sample_ring(), tables.state().sampling),
+      max_packet_bytes(max_bytes),
+      clean_ring_(filter.clean_ring(), [this](const Record& record, ByteView ip) { deliver(record, ip); }),
+      clean_watch_(loop, filter.clean_ring(), [this] { clean_ring_.read(kPacketsPerTurn); }),
+      heartbeat_(loop, kHeartbeatPeriod,
+                 [this](Instant now) {
+                   vouch(now);
+                   watcher.tick(now);
+                 }),
+      link_check_(loop, 1s, [this](Instant /*now*/) { uplinks.identify_links(); }) {}
+
+void Dataplane::Parts::vouch(Instant now) {
+  tables.alive_until(now + kPatience);
+}
+
+void Dataplane::Parts::deliver(const Record& record, ByteView ip) {
+  const Instant now = Clock::now();
+  if (!tables.is_serving(now) || record.time_ns < to_nanoseconds(now - kPatience)) {
+    ++stale_packets;
+  } else if (on_packet) {
+    on_packet({.ip = ip, .flow = record.flow, .link = record.link, .verdict = record.verdict});
+  }
+}
+
+Dataplane::Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site,
+                     size_t max_packet_bytes)
+    : parts_(std::make_unique<Parts>(loop, table_sizes(mesh), max_packet_bytes)) {
+  reconfigure(mesh, site);
+}
+
+Dataplane::~Dataplane() = default;
+
+void Dataplane::attach() {
+  parts_->vouch(Clock::now());
+  parts_->uplinks.attach();
+}
+
+void Dataplane::detach() {
+  parts_->uplinks.detach();
+}
+
+void Dataplane::reconfigure(const config::MeshConfig& mesh, const config::Site& site) {
+  parts_->tables.configure(mesh, site, parts_->max_packet_bytes);
+  parts_->uplinks.configure(site.neighbours);
+}
+
+void Dataplane::serve_until(Instant deadline) {
+  parts_->tables.serve_until(std::max(deadline, Instant{} + kClockLag) - kClockLag);
+}
+
+void Dataplane::stage(std::span<const rules::Change> changes) {
+  parts_->tables.rules().stage(changes);
+}
+
+void Dataplane::reset_rules() {
+  parts_->tables.rules().reset();
+}
+
+void Dataplane::commit(rules::Version version) {
+  parts_->tables.rules().commit(version);
+}
+
+rules::Version Dataplane::enforced_version() const {
+  return parts_->tables.rules().version();
+}
+
+void Dataplane::for_each_rule(const std::function<void(const rules::Rule&)>& visit) const {
+  parts_->tables.rules().for_each(visit);
+}
+
+bool Dataplane::add_flow(const packet::Flow& flow) {
+  return parts_->tables.add_flow(flow);
+}
+
+void Dataplane::remove_flow(const packet::Flow& flow) {
+  parts_->tables.remove_flow(flow);
+}
+
+void Dataplane::set_keys(GatewaySlot gateway, const CookieKeys& keys) {
+  parts_->tables.set_keys(gateway, keys);
+}
+
+void Dataplane::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share) {
+  parts_->tables.set_doors(service, doors, refused_share);
+}
+
+void Dataplane::fall_silent(const Endpoint& service) {
+  parts_->tables.fall_silent(service);
+}
+
+void Dataplane::on_packet(std::function<void(const CleanPacket&)> handler) {
+  parts_->on_packet = std::move(handler);
+}
+
+std::vector<LinkCounters> Dataplane::counters() const {
+  std::vector<LinkCounters> links(parts_->uplinks.neighbours().size() + 1);
+  for (size_t link = 0; link < links.size(); ++link) links[link] = parts_->filter.counters(link);
+  return links;
+}
+
+}  // namespace seawall::filter

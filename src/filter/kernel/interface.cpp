@@ -1,0 +1,86 @@
+#include "filter/kernel/interface.hpp"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <linux/if_link.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+#include <cstring>
+
+#include "base/error.hpp"
+#include "filter/kernel/xdp_filter.hpp"
+
+namespace seawall::filter {
+
+const char* name_of(XdpMode mode) {
+  return mode == XdpMode::native ? "native" : "generic";
+}
+
+Interface::Interface(std::string name)
+    : name_(std::move(name)),
+      index_(::if_nametoindex(name_.c_str())),
+      socket_(check_errno(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket")) {
+  if (index_ == 0) throw Error("this host has no interface {}: `ip link` lists those that it has", name_);
+}
+
+std::optional<AttachedProgram> Interface::attached() const {
+  bpf_xdp_query_opts query;
+  clear_options(query);
+  check_errno(bpf_xdp_query(index_, 0, &query), "ask for the XDP program on " + name_);
+  AttachedProgram program = {.id = query.drv_prog_id != 0 ? query.drv_prog_id : query.skb_prog_id,
+                             .mode = query.drv_prog_id != 0 ? XdpMode::native : XdpMode::generic};
+  if (program.id == 0) return std::nullopt;
+  program.fd.reset(check_errno(bpf_prog_get_fd_by_id(program.id), "open the XDP program on " + name_));
+  bpf_prog_info info{};
+  uint32_t size = sizeof(info);
+  check_errno(bpf_obj_get_info_by_fd(program.fd.get(), &info, &size), "read the XDP program on " + name_);
+  program.name = info.name;
+  return program;
+}
+
+/// Returns zero or an errno. A descriptor of -1 stands for no program.
+int Interface::swap_program(int from, int to, XdpMode mode) const {
+  const uint32_t mode_flag = mode == XdpMode::native ? XDP_FLAGS_DRV_MODE : XDP_FLAGS_SKB_MODE;
+  bpf_xdp_attach_opts options;
+  clear_options(options);
+  options.old_prog_fd = from;
+  return -bpf_xdp_attach(index_, to, mode_flag | XDP_FLAGS_REPLACE, &options);
+}
+
+XdpMode Interface::attach(int program) const {
+  const std::optional<AttachedProgram> present = attached();
+  if (present && present->name != kProgramName) {
+    throw Error("{0} already has the XDP program {1}: remove it with `ip link set {0} xdp off`", name_,
+                present->name);
+  }
+  XdpMode mode = present ? present->mode : XdpMode::native;
+  int error = swap_program(present ? present->fd.get() : -1, program, mode);
+  if (error != 0 && !present) error = swap_program(-1, program, mode = XdpMode::generic);
+  if (error != 0) {
+    throw Error("cannot attach the filter to {}: {}: `seawall check` may say why", name_,
+                std::generic_category().message(error));
+  }
+  return mode;
+}
+
+void Interface::detach(int program, XdpMode mode) const {
+  static_cast<void>(swap_program(program, -1, mode));
+}
+
+std::optional<packet::Mac> Interface::mac_of(const IpAddress& neighbour) const {
+  if (!neighbour.is_v4()) return std::nullopt;
+  arpreq request{};
+  const sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(neighbour.v4())}};
+  std::memcpy(&request.arp_pa, &address, sizeof(address));
+  name_.copy(request.arp_dev, sizeof(request.arp_dev) - 1);
+  if (::ioctl(socket_.get(), SIOCGARP, &request) != 0 || (request.arp_flags & ATF_COM) == 0)
+    return std::nullopt;
+  packet::Mac mac{};
+  std::memcpy(mac.bytes, request.arp_ha.sa_data, sizeof(mac.bytes));
+  return mac;
+}
+
+}  // namespace seawall::filter

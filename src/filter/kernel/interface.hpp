@@ -1,0 +1,49 @@
+// A network interface of this host, as far as the filter cares.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/address.hpp"
+#include "base/unique_fd.hpp"
+#include "packet/headers.hpp"
+
+namespace seawall::filter {
+
+/// Native is in the driver. Generic works everywhere, after the kernel has spent a buffer on each packet.
+enum class XdpMode : uint8_t { native, generic };
+const char* name_of(XdpMode mode);
+
+struct AttachedProgram {
+  UniqueFd fd;
+  uint32_t id = 0;
+  std::string name;
+  XdpMode mode = XdpMode::native;
+};
+
+class Interface {
+ public:
+  /// Throws Error if there is none of that name.
+  explicit Interface(std::string name);
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] uint32_t index() const { return index_; }
+
+  [[nodiscard]] std::optional<AttachedProgram> attached() const;
+  /// Atomically replaces an earlier filter. Throws Error if some other program is attached.
+  XdpMode attach(int program) const;
+  /// Does nothing unless `program` is the one attached.
+  void detach(int program, XdpMode mode) const;
+
+  /// From the kernel's ARP table.
+  [[nodiscard]] std::optional<packet::Mac> mac_of(const IpAddress& neighbour) const;
+
+ private:
+  [[nodiscard]] int swap_program(int from, int to, XdpMode mode) const;
+
+  std::string name_;
+  uint32_t index_;
+  UniqueFd socket_;
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,44 @@
+// The interfaces of a site's neighbours: keeps the filter attached to them, and tells it which link is which.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "config/mesh_config.hpp"
+#include "filter/core/layout.hpp"
+#include "filter/kernel/interface.hpp"
+
+namespace seawall::filter {
+
+class Uplinks {
+ public:
+  Uplinks(int program, Links& links) : program_(program), links_(links) {}
+
+  /// If the filter is attached, it follows to new interfaces and leaves those that are gone.
+  void configure(const std::vector<config::Neighbour>& neighbours);
+  void attach();
+  void detach();
+  /// Neighbours that share an interface are told apart by their MAC addresses, which can change.
+  void identify_links();
+
+  [[nodiscard]] const std::vector<config::Neighbour>& neighbours() const { return neighbours_; }
+  /// Of the interfaces that the filter is attached to, by name.
+  [[nodiscard]] std::map<std::string, XdpMode> modes() const;
+
+ private:
+  struct Uplink {
+    Interface interface;
+    size_t neighbours = 0;
+    std::optional<XdpMode> mode;
+  };
+
+  void detach(Uplink& uplink) const;
+
+  int program_;
+  Links& links_;
+  std::vector<config::Neighbour> neighbours_;
+  std::map<std::string, Uplink> uplinks_;
+  bool is_attached_ = false;
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,203 @@
+#include "filter/preflight.hpp"
+
+#include <absl/strings/match.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/process.hpp"
+#include "filter/kernel/interface.hpp"
+#include "filter/kernel/xdp_filter.hpp"
+
+namespace seawall::filter {
+namespace {
+
+using Level = Finding::Level;
+using Findings = std::vector<Finding>;
+
+constexpr int kNeededMtu = 1500;
+
+struct Device {
+  std::string name;
+  int mtu = 0;
+  bool is_up = false;
+  bool has_carrier = false;
+  std::set<IpAddress> addresses;
+};
+
+std::vector<Device> list_devices() {
+  std::vector<Device> devices;
+  for (const auto& entry : nlohmann::json::parse(run_checked({{"ip", "-json", "address", "show"}}))) {
+    const auto flags = entry.at("flags").get<std::set<std::string>>();
+    Device& device = devices.emplace_back(
+        Device{entry.at("ifname"), entry.at("mtu"), flags.contains("UP"), flags.contains("LOWER_UP")});
+    for (const auto& address : entry.at("addr_info")) {
+      if (const auto parsed = IpAddress::parse(address.value("local", ""))) device.addresses.insert(*parsed);
+    }
+  }
+  return devices;
+}
+
+void check_mtu(const Device& device, Findings& out) {
+  if (device.mtu >= kNeededMtu) return;
+  out.push_back({Level::error, device.name,
+                 fmt::format("its MTU is {}, so full-size packets would be lost", device.mtu),
+                 fmt::format("ip link set {} mtu {}", device.name, kNeededMtu)});
+}
+
+void check_offloads(const std::string& name, Findings& out) {
+  struct Offload {
+    const char* listed_as;
+    const char* switched_as;
+    Level level;
+    const char* harm;
+  };
+  static constexpr Offload kHarmful[] = {
+      {"large-receive-offload", "lro", Level::error, "it merges packets, and drivers refuse XDP with it"},
+      {"rx-gro-hw", "rx-gro-hw", Level::error, "it merges packets, and drivers refuse XDP with it"},
+      {"rx-vlan-offload", "rxvlan", Level::warning, "the answer to a SYN on a VLAN would lose its tag"}};
+  const std::string features = run({{"ethtool", "--show-features", name}}).output;
+  for (const Offload& offload : kHarmful) {
+    if (!absl::StrContains(features, fmt::format("\n{}: on", offload.listed_as))) continue;
+    out.push_back({offload.level, name, fmt::format("{} is on: {}", offload.listed_as, offload.harm),
+                   fmt::format("ethtool -K {} {} off", name, offload.switched_as)});
+  }
+}
+
+/// Trying to attach would tell for sure, but on many cards that resets the link.
+void check_driver(const std::string& name, Findings& out) {
+  static const std::set<std::string> kWithXdp = {
+      "atlantic", "bnxt_en", "bonding", "ena",   "enetc",   "gve",  "hv_netvsc",  "i40e",      "ice",
+      "idpf",     "igb",     "igc",     "ixgbe", "ixgbevf", "mana", "mlx4_en",    "mlx5_core", "mvneta",
+      "mvpp2",    "nfp",     "qede",    "sfc",   "tun",     "veth", "virtio_net", "vmxnet3"};
+  constexpr std::string_view kLead = "driver: ";
+  const Finished info = run({{"ethtool", "--driver", name}});
+  const std::string driver = info.output.starts_with(kLead)
+                                 ? info.output.substr(kLead.size(), info.output.find('\n') - kLead.size())
+                                 : "none";
+  if (kWithXdp.contains(driver)) {
+    out.push_back({Level::ok, name, fmt::format("its driver, {}, has native XDP", driver)});
+  } else {
+    out.push_back(
+        {Level::warning, name,
+         fmt::format("its driver, {}, is not known to have XDP, so the filter may run in the slower "
+                     "generic mode",
+                     driver),
+         "name the physical interface or bond, and not a VLAN or bridge on it"});
+  }
+}
+
+void check_program(const std::string& name, bool daemon_is_running, Findings& out) {
+  const std::optional<AttachedProgram> program = Interface(name).attached();
+  if (!program) {
+    if (daemon_is_running) {
+      out.push_back(
+          {Level::error, name, "the site is running, but its filter is not attached", "restart the site"});
+    }
+    check_driver(name, out);
+    return;
+  }
+  const std::string removal =
+      fmt::format("ip link set {} {} off", name, program->mode == XdpMode::native ? "xdpdrv" : "xdpgeneric");
+  if (program->name != kProgramName) {
+    out.push_back(
+        {Level::error, name, fmt::format("another XDP program, {}, is attached", program->name), removal});
+  } else if (!daemon_is_running) {
+    out.push_back({Level::warning, name,
+                   "a filter is left from an earlier run, and drops all but the host's traffic",
+                   "start the site, which replaces it, or: " + removal});
+  } else if (program->mode == XdpMode::generic) {
+    out.push_back({Level::warning, name, "the filter runs in the slower generic mode",
+                   "the site's log has the driver's reason; mend that, then stop and start the site"});
+  } else {
+    out.push_back({Level::ok, name, "the filter runs in native mode"});
+  }
+}
+
+void check_uplink(const Device& device, const config::Site& site, bool daemon_is_running, Findings& out) {
+  if (!device.is_up) {
+    out.push_back({Level::error, device.name, "it is down", fmt::format("ip link set {} up", device.name)});
+  } else if (!device.has_carrier) {
+    out.push_back(
+        {Level::warning, device.name, "it has no carrier", "check the cable and the neighbour's port"});
+  }
+  for (const auto& neighbour : site.neighbours) {
+    if (neighbour.interface != device.name || device.addresses.contains(neighbour.local_address)) continue;
+    const std::string address = neighbour.local_address.to_string();
+    out.push_back({Level::error, device.name,
+                   fmt::format("it lacks {}, the local address for {}", address, neighbour.name),
+                   fmt::format("ip address add {}/LENGTH dev {}", address, device.name)});
+  }
+  check_mtu(device, out);
+  try {
+    check_program(device.name, daemon_is_running, out);
+    check_offloads(device.name, out);
+  } catch (const Error& error) {
+    out.push_back({Level::error, device.name, error.what(), "run as root, with ethtool installed"});
+  }
+}
+
+/// While no filter is attached, the kernel would answer for such an address and reset every connection.
+void check_services_are_not_local(const config::MeshConfig& mesh, const Device& device, Findings& out) {
+  for (const auto& service : mesh.services) {
+    if (!device.addresses.contains(service.endpoint.address)) continue;
+    const std::string address = service.endpoint.address.to_string();
+    out.push_back(
+        {Level::error, device.name,
+         fmt::format("it holds {}, so this kernel could reset clients of {}", address, service.name),
+         fmt::format("ip address del {} dev {}", address, device.name)});
+  }
+}
+
+Finding check_kernel(const config::MeshConfig& mesh, const config::Site& site) {
+  try {
+    XdpFilter filter({.flows = 1, .rules = {1, 1}});
+    filter.tables().configure(mesh, site, kMaxForwardedBytes);
+  } catch (const InputError& error) {
+    return {Level::error, "config", error.what(), "shorten that list in mesh.toml"};
+  } catch (const Error& error) {
+    return {Level::error, "kernel", error.what(), "see the message"};
+  }
+  const size_t bytes = line_count(plan_geometry(table_sizes(mesh))) * sizeof(Line) + sizeof(State) +
+                       kCleanRingBytes + kSampleRingBytes;
+  return {Level::ok, "kernel",
+          fmt::format("it loads the filter, whose tables will take {} MiB", bytes >> 20)};
+}
+
+}  // namespace
+
+Findings check_backhaul(const config::Member& member) {
+  const std::string address = member.address.to_string();
+  for (const Device& device : list_devices()) {
+    if (!device.addresses.contains(member.address)) continue;
+    Findings out = {{Level::ok, "backhaul", fmt::format("{} is on {}", address, device.name)}};
+    check_mtu(device, out);
+    return out;
+  }
+  return {{Level::warning, "backhaul", fmt::format("no interface of this machine has {}", address),
+           fmt::format("add it, or correct the address of {} in mesh.toml", member.name)}};
+}
+
+Findings check_site(const config::MeshConfig& mesh, const config::Site& site, bool daemon_is_running) {
+  Findings out = {check_kernel(mesh, site)};
+  std::set<std::string> missing;
+  for (const auto& neighbour : site.neighbours) missing.insert(neighbour.interface);
+  for (const Device& device : list_devices()) {
+    if (missing.erase(device.name) != 0) check_uplink(device, site, daemon_is_running, out);
+    check_services_are_not_local(mesh, device, out);
+  }
+  for (const std::string& name : missing) {
+    out.push_back({Level::error, name, "this machine has no such interface",
+                   "correct the neighbour's interface in mesh.toml; `ip link` lists them"});
+  }
+  if (read_file("/proc/sys/net/ipv4/ip_forward").starts_with('1')) {
+    out.push_back({Level::warning, "kernel",
+                   "it forwards IPv4, so without the filter it would route the flood back",
+                   "sysctl net.ipv4.ip_forward=0"});
+  }
+  return out;
+}
+
+}  // namespace seawall::filter

@@ -1,0 +1,87 @@
+// The filter's memory as native code reaches it, whether it is a mapping of the kernel's or a process's own.
+#pragma once
+
+#include <span>
+
+#include "base/time.hpp"
+#include "filter/core/answer.hpp"
+#include "rules/rule.hpp"
+
+namespace seawall::filter {
+
+struct TableSizes {
+  uint32_t flows = 0;
+  rules::Capacity rules;
+};
+
+/// Lays the tables out, under a fresh secret.
+Geometry plan_geometry(const TableSizes& sizes);
+
+constexpr uint32_t line_count(const Geometry& geometry) {
+  return geometry.rule_sides[1].first + geometry.rule_sides[1].count;
+}
+
+constexpr uint64_t to_nanoseconds(Instant instant) {
+  return instant < Instant{} ? 0 : std::chrono::nanoseconds(instant.time_since_epoch()).count();
+}
+
+/// A view, which owns nothing. With a time, it is the `Memory` that core/ asks for.
+class Memory {
+ public:
+  Memory(State& state, std::span<Line> lines) : state_(&state), lines_(lines) {}
+
+  [[nodiscard]] State& state() const { return *state_; }
+  [[nodiscard]] Line* line(uint32_t index) const { return index < lines_.size() ? &lines_[index] : nullptr; }
+  [[nodiscard]] std::span<Line> lines(Region region) const {
+    return lines_.subspan(region.first, region.count);
+  }
+
+  [[nodiscard]] Memory at(Instant now) const {
+    Memory timed = *this;
+    timed.now_ns_ = to_nanoseconds(now);
+    return timed;
+  }
+  [[nodiscard]] uint64_t now_ns() const { return now_ns_; }
+
+  [[nodiscard]] Decider consult_prefix(uint32_t side_start, uint64_t key, const Facts& facts) const {
+    return filter::consult_prefix(*this, side_start, key, facts);
+  }
+  [[nodiscard]] Decider consult_prefixes(uint32_t side_start, uint32_t source, uint64_t sizes,
+                                         const Facts& facts) const {
+    return filter::consult_prefixes(*this, side_start, source, sizes, facts);
+  }
+  static Offer read_offer(const Frame& frame, uint64_t offset, uint64_t end) {
+    return filter::read_offer(frame, offset, end);
+  }
+
+ private:
+  State* state_;
+  std::span<Line> lines_;
+  uint64_t now_ns_ = 0;
+};
+
+/// Owns a range of mapped memory.
+class Mapping {
+ public:
+  /// Zeroes of this process's own, on huge pages if it can have them.
+  explicit Mapping(size_t bytes);
+  /// Shares a descriptor's memory.
+  Mapping(int fd, size_t bytes);
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping();
+
+  template <class Element>
+  [[nodiscard]] std::span<Element> as() const {
+    return {static_cast<Element*>(start_), bytes_ / sizeof(Element)};
+  }
+
+ private:
+  void* start_;
+  size_t bytes_;
+};
+
+/// Writes the geometry into fresh memory.
+Memory lay_out(const Mapping& state, const Mapping& lines, const Geometry& geometry);
+
+}  // namespace seawall::filter

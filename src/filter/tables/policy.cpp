@@ -1,0 +1,82 @@
+#include "filter/tables/policy.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace seawall::filter {
+namespace {
+
+/// The host takes this many packets a second from each /24 that is not trusted.
+constexpr uint32_t kHostPacketsPerSecond = 20'000;
+
+template <class Entry, uint32_t kCapacity>
+void append(List<Entry, kCapacity>& list, Entry entry, std::string_view what) {
+  if (list.size == kCapacity) throw InputError("a site's filter holds at most {} {}", kCapacity, what);
+  list.entries[list.size++] = entry;
+}
+
+/// A second's worth of packets may come at once.
+Rate per_second(uint32_t packets) {
+  constexpr uint64_t kSecondNs = 1'000'000'000;
+  return {.interval_ns = kSecondNs / packets, .burst_ns = kSecondNs};
+}
+
+/// Only the upper half of an IPv6 address is compared.
+Masked<uint64_t> network_of(const Prefix& prefix) {
+  uint64_t value = 0;
+  for (const uint8_t byte : prefix.address().bytes().first(prefix.address().is_v4() ? 4 : 8)) {
+    value = value << 8 | byte;
+  }
+  if (prefix.address().is_v4()) return {kMappedIpv4 | value, ~uint64_t{0} << (32 - prefix.length())};
+  return {value, prefix.length() == 0 ? 0 : ~uint64_t{0} << (64 - std::min(prefix.length(), 64))};
+}
+
+std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config::Site& site) {
+  std::vector<Prefix> sources;
+  const auto add = [&](const IpAddress& address) { sources.emplace_back(address, address.bit_count()); };
+  for (const auto& neighbour : site.neighbours) add(neighbour.address);
+  for (const auto& origin : mesh.origins) {
+    for (const auto& gateway : origin.gateways) add(gateway.address);
+  }
+  for (const auto& controller : mesh.controllers) add(controller.address);
+  sources.insert(sources.end(), mesh.filter.trusted.begin(), mesh.filter.trusted.end());
+  return sources;
+}
+
+}  // namespace
+
+Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
+                   std::span<const Endpoint> numbering, size_t max_packet_bytes) {
+  const config::FilterSettings& settings = mesh.filter;
+  Policy policy = {.max_packet_bytes = std::min<uint32_t>(max_packet_bytes, kMaxForwardedBytes),
+                   .count_only = settings.count_only,
+                   .syn_rate = per_second(settings.syns_per_network_per_s),
+                   .handshake_rate = per_second(settings.handshakes_per_source_per_s),
+                   .flow_rate = per_second(settings.packets_per_flow_per_s),
+                   .source_rate = per_second(settings.packets_per_source_per_s),
+                   .host_rate = per_second(kHostPacketsPerSecond)};
+  for (const Prefix& prefix : mesh.prefixes) {
+    if (!prefix.address().is_v4()) continue;
+    const Masked<uint64_t> network = network_of(prefix);
+    append(policy.prefixes, {static_cast<uint32_t>(network.value), static_cast<uint32_t>(network.mask)},
+           "prefixes");
+  }
+  for (const auto& service : mesh.services) {
+    const Endpoint& endpoint = service.endpoint;
+    if (!endpoint.address.is_v4()) throw InputError("service {}: the filter serves only IPv4", service.name);
+    const auto index = static_cast<uint16_t>(std::ranges::find(numbering, endpoint) - numbering.begin());
+    if (index >= kMaxServices) {
+      throw InputError("a site's filter holds at most {} services, counting those removed since it started",
+                       kMaxServices);
+    }
+    append(policy.services, {endpoint.address.v4(), endpoint.port, index}, "services");
+  }
+  for (const uint16_t port : settings.host_ports) append(policy.host_ports, port, "host ports");
+  for (const Prefix& source : trusted_sources(mesh, site)) {
+    append(policy.trusted, network_of(source), "trusted sources, with neighbours, gateways and controllers");
+  }
+  return policy;
+}
+
+}  // namespace seawall::filter

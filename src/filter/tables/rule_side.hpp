@@ -1,0 +1,93 @@
+// One of the two copies of the rules, and the edits that can be made to it while no packet reads it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "filter/tables/line_writer.hpp"
+#include "filter/tables/rule_codec.hpp"
+
+namespace seawall::filter {
+
+class RuleSide {
+ public:
+  /// `which` is 0 or 1. The side must be all zeroes.
+  RuleSide(Memory memory, uint32_t which, rules::Capacity capacity);
+  RuleSide(const RuleSide&) = delete;
+  RuleSide& operator=(const RuleSide&) = delete;
+
+  void prefetch(uint64_t key) const;
+  /// Adds or replaces a rule. If it does not fit, this returns false and leaves no rule with its Match.
+  bool put(uint64_t key, const rules::Rule& rule);
+  void remove(uint64_t key, const rules::Conditions& conditions);
+  void clear();
+
+  /// Makes the side ready for packets, and returns its flags for State::rules.
+  uint64_t seal();
+  /// Becomes equal to `other`, by copying the lines that either has changed since they last were equal.
+  void copy_from(RuleSide& other);
+  /// The count_key() of each count rule that was removed since the last call. Nothing if the side was
+  /// cleared.
+  std::optional<std::vector<uint64_t>> take_retired_counts();
+
+  [[nodiscard]] rules::Capacity used() const { return {totals_.rules, totals_.details}; }
+  /// Visits each rule with its count_key().
+  void for_each(const std::function<void(const rules::Rule&, uint64_t count_key)>& visit) const;
+
+ private:
+  /// Which lines have changed, counted from the side's start.
+  struct Journal {
+    std::vector<uint32_t> lines;
+    size_t limit = 0;  ///< Past this, copying everything is cheaper.
+    bool is_everything = false;
+
+    void add(uint32_t line);
+  };
+  struct Touch {
+    Journal* journal;
+    uint32_t side_start;
+    void operator()(uint32_t line) const { journal->add(line - side_start); }
+  };
+  using Prefixes = LineWriter<kPrefixValueBits, Touch>;
+
+  /// What the tables hold, and the head of the list of free details.
+  struct Totals {
+    uint32_t rules = 0;
+    uint32_t details = 0;
+    uint32_t count_rules = 0;
+    uint32_t removed_prefixes = 0;  ///< They are still marked in the summaries.
+    uint32_t first_free_detail = 0;
+    uint32_t details_ever_used = 0;
+  };
+
+  /// Each of these takes a prefix's entry and returns what it becomes.
+  uint64_t without(uint64_t entry, const rules::Conditions& conditions);
+  std::optional<uint64_t> with(uint64_t entry, const rules::Rule& rule);
+  std::optional<uint64_t> with_detail(uint64_t entry, const rules::Rule& rule);
+  uint64_t relink(uint64_t entry, uint32_t previous, uint32_t next);
+  void retire(uint64_t entry, uint32_t detail_number, Ruling ruling);
+  bool write_back(const Prefixes::Place& place, uint64_t entry);
+
+  void mark(uint64_t key);
+  void mark_cell(Region summary, uint32_t cell, uint32_t bits);
+  void rebuild_summaries();
+
+  [[nodiscard]] const Geometry& geometry() const { return memory_.state().geometry; }
+  [[nodiscard]] std::span<Line> lines(Region region) const {
+    return memory_.lines(on_side(side_.first, region));
+  }
+  [[nodiscard]] uint32_t& cell_at(Region summary, uint32_t cell) const;
+  [[nodiscard]] const Detail& detail(uint32_t number) const;
+  Detail& edit_detail(uint32_t number);
+
+  Memory memory_;
+  Region side_;
+  rules::Capacity capacity_;
+  Journal journal_;
+  Prefixes prefixes_;
+  Totals totals_;
+  std::optional<std::vector<uint64_t>> retired_counts_{std::in_place};
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,93 @@
+#include "filter/tables/rule_writer.hpp"
+
+#include <atomic>
+
+#include "base/error.hpp"
+
+namespace seawall::filter {
+
+RuleWriter::RuleWriter(Memory memory, rules::Capacity capacity)
+    : memory_(memory), capacity_(capacity), sides_{{{memory, 0, capacity}, {memory, 1, capacity}}} {}
+
+void RuleWriter::stage(std::span<const rules::Change> changes) {
+  constexpr size_t kAhead = 8;
+  for (size_t i = 0; i < changes.size() + kAhead; ++i) {
+    if (i < changes.size() && changes[i].rule.match.source.address().is_v4()) {
+      idle().prefetch(key_of(changes[i].rule.match.source));
+    }
+    if (i >= kAhead) apply(changes[i - kAhead]);
+  }
+}
+
+void RuleWriter::apply(const rules::Change& change) {
+  const rules::Match& match = change.rule.match;
+  if (!match.source.address().is_v4()) return;
+  if (!waiting_.empty()) waiting_.erase(match);
+  if (change.remove) {
+    idle().remove(key_of(match.source), match.conditions);
+  } else if (!idle().put(key_of(match.source), change.rule)) {
+    waiting_.emplace(match, change.rule);
+  }
+}
+
+void RuleWriter::reset() {
+  waiting_.clear();
+  idle().clear();
+}
+
+void RuleWriter::commit(rules::Version version) {
+  RuleSide& next = idle();
+  RuleSide& previous = sides_[side_in_force()];
+  for (const auto& [match, rule] : std::exchange(waiting_, {})) {
+    if (next.put(key_of(match.source), rule)) continue;
+    next.copy_from(previous);
+    throw Error(
+        "rule version {} does not fit this site's tables, which hold {} rules, {} with conditions or a rate, "
+        "and {} on one prefix: restart the site after raising the capacity",
+        version.value, capacity_.rules, capacity_.detailed_rules, kMaxDetailsOnOnePrefix);
+  }
+
+  const uint64_t commits = (memory_.state().rules >> kRuleFlagBits) + 1;
+  std::atomic_ref(memory_.state().rules).exchange(commits << kRuleFlagBits | next.seal());
+  version_ = version;
+  forget_counts(next.take_retired_counts());
+  // A packet that is still reading the previous side notices the commit, and looks again.
+  previous.copy_from(next);
+}
+
+void RuleWriter::forget_counts(const std::optional<std::vector<uint64_t>>& keys) {
+  const auto release = [](CountCell& cell) {
+    store(cell.packets, 0);
+    store(cell.rule, 0);
+  };
+  if (!keys) {
+    for (CountCell& cell : memory_.state().scratch.counts) release(cell);
+    return;
+  }
+  for (const uint64_t key : *keys) {
+    for (uint32_t step = 0; step < kCountProbes; ++step) {
+      CountCell& cell = count_cell(memory_.state(), key, step);
+      if (load(cell.rule) == key) release(cell);
+    }
+  }
+}
+
+void RuleWriter::for_each(const std::function<void(const rules::Rule&)>& visit) const {
+  in_force().for_each([&](const rules::Rule& rule, uint64_t /*count_key*/) { visit(rule); });
+}
+
+std::vector<RuleCount> RuleWriter::counts() const {
+  std::vector<RuleCount> counts;
+  if ((memory_.state().rules & kAnyCountRule) == 0) return counts;
+  in_force().for_each([&](const rules::Rule& rule, uint64_t key) {
+    uint64_t packets = 0;
+    for (uint32_t step = 0; rule.action == rules::Action::count && step < kCountProbes; ++step) {
+      const CountCell& cell = count_cell(memory_.state(), key, step);
+      if (load(cell.rule) == key) packets += load(cell.packets);
+    }
+    if (packets != 0) counts.push_back({rule, packets});
+  });
+  return counts;
+}
+
+}  // namespace seawall::filter

@@ -1,0 +1,105 @@
+#include "filter/tables/tables.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.hpp"
+#include "filter/tables/policy.hpp"
+
+namespace seawall::filter {
+namespace {
+
+using DoorCells = std::array<uint8_t, kDoorCells>;
+
+/// Each door takes a run of cells, so a small change of weights sends few repeated SYNs elsewhere.
+DoorCells spread(std::span<const Door> doors, double refused_share) {
+  const auto weight_of = [](const Door& door) {
+    return door.gateway < kGatewaySlots && door.weight > 0 && std::isfinite(door.weight) ? door.weight : 0;
+  };
+  double total = 0;
+  for (const Door& door : doors) total += weight_of(door);
+
+  DoorCells cells;
+  cells.fill(kDoorShut);
+  if (total == 0) return cells;
+  const double open_cells = kDoorCells * (refused_share > 0 ? std::max(1 - refused_share, 0.0) : 1);
+  double so_far = 0;
+  long next = 0;
+  for (const Door& door : doors) {
+    so_far += weight_of(door);
+    for (; next < std::lround(so_far / total * open_cells); ++next) cells[next] = door.gateway + 1;
+  }
+  return cells;
+}
+
+}  // namespace
+
+TableSizes table_sizes(const config::MeshConfig& mesh) {
+  return {.flows = mesh.filter.flows, .rules = {}};
+}
+
+Tables::Tables(Memory memory, const TableSizes& sizes)
+    : memory_(memory),
+      rules_(memory, sizes.rules),
+      flows_(memory, state().geometry.flows, {}),
+      flow_capacity_(sizes.flows) {}
+
+void Tables::configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes) {
+  std::vector<Endpoint> services = services_;
+  for (const auto& service : mesh.services) {
+    if (!service_index(service.endpoint)) services.push_back(service.endpoint);
+  }
+  state().policy = make_policy(mesh, site, services, max_packet_bytes);
+  services_ = std::move(services);
+}
+
+std::optional<uint32_t> Tables::service_index(const Endpoint& service) const {
+  const auto found = std::ranges::find(services_, service);
+  return found == services_.end() ? std::nullopt : std::optional<uint32_t>(found - services_.begin());
+}
+
+uint64_t Tables::entry_of(const packet::Flow& flow) const {
+  const auto index = service_index({IpAddress::from_v4(flow.service), flow.service_port});
+  return index ? flow_entry(flow, *index) : 0;
+}
+
+bool Tables::add_flow(const packet::Flow& flow) {
+  const uint64_t entry = entry_of(flow);
+  if (entry == 0) return false;
+  if (flows_.find(entry).entry != 0) return true;
+  if (flow_count_ == flow_capacity_ || !flows_.insert(entry)) return false;
+  ++flow_count_;
+  return true;
+}
+
+void Tables::remove_flow(const packet::Flow& flow) {
+  const uint64_t entry = entry_of(flow);
+  if (entry == 0) return;
+  if (const auto place = flows_.find(entry); place.entry != 0) {
+    flows_.erase(place);
+    --flow_count_;
+  }
+}
+
+void Tables::set_keys(GatewaySlot gateway, const CookieKeys& keys) {
+  if (gateway >= kGatewaySlots) throw Error("a cookie can name at most {} gateways", kGatewaySlots);
+  // A new key is whole before it signs.
+  CookieKeys& shared = state().gateways[gateway];
+  for (const int index : {0, 1}) {
+    store(shared.keys[index].low, keys.keys[index].low);
+    store(shared.keys[index].high, keys.keys[index].high);
+  }
+  store(shared.signing, keys.signing & 1);
+}
+
+void Tables::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share) {
+  if (const auto index = service_index(service)) {
+    std::ranges::copy(spread(doors, refused_share), state().doors[*index]);
+  }
+}
+
+void Tables::fall_silent(const Endpoint& service) {
+  if (const auto index = service_index(service)) std::ranges::fill(state().doors[*index], kDoorSilent);
+}
+
+}  // namespace seawall::filter

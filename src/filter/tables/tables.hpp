@@ -1,0 +1,57 @@
+// Every write to a filter's memory, for the filter in the kernel and the native one alike.
+// filter/dataplane.hpp explains the calls that it passes on to here.
+#pragma once
+
+#include "config/mesh_config.hpp"
+#include "filter/door.hpp"
+#include "filter/tables/rule_writer.hpp"
+
+namespace seawall::filter {
+
+TableSizes table_sizes(const config::MeshConfig& mesh);
+
+class Tables {
+ public:
+  /// `memory` is all zeroes but for its geometry, which was planned for `sizes`.
+  Tables(Memory memory, const TableSizes& sizes);
+
+  /// Throws InputError, and changes nothing, for a configuration that the filter cannot hold.
+  void configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes);
+
+  void alive_until(Instant deadline) { store(state().alive_until_ns, to_nanoseconds(deadline)); }
+  void serve_until(Instant deadline) { store(state().serve_until_ns, to_nanoseconds(deadline)); }
+  [[nodiscard]] bool is_serving(Instant now) const { return to_nanoseconds(now) < state().serve_until_ns; }
+
+  RuleWriter& rules() { return rules_; }
+  [[nodiscard]] const RuleWriter& rules() const { return rules_; }
+
+  bool add_flow(const packet::Flow& flow);
+  void remove_flow(const packet::Flow& flow);
+  [[nodiscard]] uint32_t flow_count() const { return flow_count_; }
+  [[nodiscard]] uint32_t flow_capacity() const { return flow_capacity_; }
+
+  void set_keys(GatewaySlot gateway, const CookieKeys& keys);
+  void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share);
+  void fall_silent(const Endpoint& service);
+
+  [[nodiscard]] const Memory& memory() const { return memory_; }
+  [[nodiscard]] State& state() const { return memory_.state(); }
+
+ private:
+  struct Untracked {
+    void operator()(uint32_t /*line*/) const {}
+  };
+
+  [[nodiscard]] std::optional<uint32_t> service_index(const Endpoint& service) const;
+  /// Zero if the flow is not to a service.
+  [[nodiscard]] uint64_t entry_of(const packet::Flow& flow) const;
+
+  Memory memory_;
+  RuleWriter rules_;
+  LineWriter<0, Untracked> flows_;
+  uint32_t flow_count_ = 0;
+  uint32_t flow_capacity_;
+  std::vector<Endpoint> services_;  ///< All that were ever configured, so that an index never changes.
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,126 @@
+// The XDP program: runs the three stages of core/ on a frame, and carries out the verdict.
+#include "filter/core/decide.hpp"
+#include "filter/xdp/memory.hpp"
+
+extern "C" {
+SEAWALL_MAP(seawall_counts, BPF_MAP_TYPE_PERCPU_ARRAY, seawall::filter::kMaxNeighbours + 1, 0, 4,
+            sizeof(seawall::filter::Counters));
+SEAWALL_MAP(seawall_clean, BPF_MAP_TYPE_RINGBUF, seawall::filter::kCleanRingBytes, 0, 0, 0);
+SEAWALL_MAP(seawall_samples, BPF_MAP_TYPE_RINGBUF, seawall::filter::kSampleRingBytes, 0, 0, 0);
+}
+
+namespace seawall::filter {
+namespace {
+
+/// The verifier wants to know the size of a reservation, so there are a few sizes.
+template <uint64_t kRoom>
+bool submit(void* ring, xdp_md* context, const Record& record, uint64_t offset, uint64_t flags) {
+  auto* copy = bpf::call<BPF_FUNC_ringbuf_reserve, Record*>(ring, sizeof(Record) + kRoom, uint64_t{0});
+  if (copy == nullptr) return false;
+  *copy = record;
+  const uint64_t bytes = opaque(uint64_t{record.bytes} - 1);
+  if (bytes >= kRoom || bpf::call<BPF_FUNC_xdp_load_bytes>(context, offset, copy + 1, bytes + 1) != 0) {
+    bpf::call<BPF_FUNC_ringbuf_discard>(copy, uint64_t{0});
+    return false;
+  }
+  bpf::call<BPF_FUNC_ringbuf_submit>(copy, flags);
+  return true;
+}
+
+bool forward(xdp_md* context, const Inspection& seen, const Decision& decision, uint32_t link) {
+  const Record record = {.time_ns = decision.time_ns,
+                         .flow = seen.flow,
+                         .bytes = static_cast<uint16_t>(seen.ip_bytes),
+                         .link = static_cast<uint8_t>(link),
+                         .verdict = decision.verdict};
+  if (seen.ip_bytes <= 88) return submit<88>(&seawall_clean, context, record, seen.ip_offset, 0);
+  if (seen.ip_bytes <= 600) return submit<600>(&seawall_clean, context, record, seen.ip_offset, 0);
+  return submit<kMaxForwardedBytes>(&seawall_clean, context, record, seen.ip_offset, 0);
+}
+
+void sample(xdp_md* context, Record record, bool is_due) {
+  Sampling& sampling = XdpMemory::state().sampling;
+  record.time_ns = bpf::call<BPF_FUNC_ktime_get_ns, uint64_t>();
+  if (is_due) {
+    bpf::call<BPF_FUNC_ringbuf_output>(&seawall_samples, &record, sizeof(record), uint64_t{BPF_RB_NO_WAKEUP});
+  }
+  if (load(sampling.capture_left) <= 0 || !sampling.capture_source.matches(record.flow.client) ||
+      (sampling.capture_verdicts >> static_cast<uint32_t>(record.verdict) & 1) == 0) {
+    return;
+  }
+  record.is_capture = true;
+  record.bytes = record.frame_bytes < sampling.capture_bytes ? record.frame_bytes : sampling.capture_bytes;
+  __atomic_fetch_add(&sampling.capture_left, -1, __ATOMIC_RELAXED);
+  if (record.bytes <= kShortSampleBytes) {
+    submit<kShortSampleBytes>(&seawall_samples, context, record, 0, 0);
+  } else {
+    submit<kMaxSampledBytes>(&seawall_samples, context, record, 0, 0);
+  }
+}
+
+/// Returns the number of frames so far with the same link and verdict on this processor.
+uint64_t count(uint32_t link, const Decision& decision, uint32_t frame_bytes) {
+  auto* counters = bpf::lookup<Counters>(&seawall_counts, link);
+  const uint64_t verdict = opaque(static_cast<uint64_t>(decision.verdict));
+  if (counters == nullptr || verdict >= kVerdictCount) return 1;
+  if (is_dropped(decision.waived)) {
+    const uint64_t waived = opaque(static_cast<uint64_t>(decision.waived));
+    if (waived < kVerdictCount) ++counters->waived[waived];
+  }
+  counters->by_verdict[verdict].bytes += frame_bytes;
+  return ++counters->by_verdict[verdict].packets;
+}
+
+int transmit(xdp_md* context, uint32_t frame_bytes, uint32_t answer_bytes) {
+  constexpr uint32_t kShortestFrameBytes = 60;
+  if (answer_bytes == 0) return XDP_DROP;
+  if (frame_bytes <= answer_bytes || frame_bytes <= kShortestFrameBytes) return XDP_TX;
+  const long trimmed =
+      bpf::call<BPF_FUNC_xdp_adjust_tail>(context, static_cast<int>(answer_bytes - frame_bytes));
+  return trimmed == 0 ? XDP_TX : XDP_DROP;
+}
+
+}  // namespace
+}  // namespace seawall::filter
+
+extern "C" {
+
+[[gnu::noinline]] int seawall_sample(xdp_md* context, uint32_t source, uint32_t frame_bytes,
+                                     uint32_t link_and_verdict, bool is_due) {
+  using namespace seawall::filter;
+  Record record;
+  __builtin_memset(static_cast<void*>(&record), 0, sizeof(record));
+  record.flow.client = source;
+  record.frame_bytes = frame_bytes;
+  record.link = link_and_verdict >> 8;
+  record.verdict = static_cast<Verdict>(link_and_verdict & 0xff);
+  sample(context, record, is_due);
+  return 0;
+}
+
+[[gnu::section("xdp.frags")]] int seawall_filter(xdp_md* context) {
+  using namespace seawall;
+  using namespace seawall::filter;
+  const XdpMemory memory{context};
+  State& state = XdpMemory::state();
+  Frame frame = first_buffer(context);
+  frame.bytes = bpf::call<BPF_FUNC_xdp_get_buff_len>(context);
+
+  const Inspection seen = inspect(state.policy, frame);
+  Decision decision = Judge(memory, frame, seen).decide();
+
+  const uint32_t link = link_of(state.links, frame, context->ingress_ifindex);
+  if (is_forwarded(decision.verdict) && !forward(context, seen, decision, link)) {
+    decision.verdict = Verdict::daemon_busy;
+  }
+  // Multiples of the golden ratio spread evenly, also over traffic that repeats in a pattern.
+  const bool is_due = count(link, decision, frame.bytes) * 0x9e3779b97f4a7c15 < state.sampling.share;
+  if (is_due || load(state.sampling.capture_left) > 0) {
+    seawall_sample(context, seen.source, frame.bytes, link << 8 | static_cast<uint8_t>(decision.verdict),
+                   is_due);
+  }
+
+  if (!is_answered(decision.verdict)) return decision.verdict == Verdict::host ? XDP_PASS : XDP_DROP;
+  return transmit(context, frame.bytes, answer_syn(memory, frame, seen, decision.verdict, decision.gateway));
+}
+}

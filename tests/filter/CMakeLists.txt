@@ -1,0 +1,1 @@
+seawall_tests(filter_tests filter)

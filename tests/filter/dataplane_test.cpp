@@ -1,0 +1,173 @@
+// A Dataplane on real interfaces, in a network namespace of the test's own.
+//
+//   the test ── TAP ── up0 (192.0.2.1/24) ── XDP ──▶ the Dataplane's handler, or the namespace's own stack
+#include "filter/dataplane.hpp"
+
+#include <bpf/bpf.h>
+#include <poll.h>
+
+#include <boost/asio/io_context.hpp>
+#include <thread>
+
+#include "base/error.hpp"
+#include "base/network_namespace.hpp"
+#include "filter/kernel/interface.hpp"
+#include "tests/filter/rig.hpp"
+
+namespace seawall::filter {
+namespace {
+
+using namespace example;
+using namespace packet;
+
+class OnInterfaces : public testing::Test {
+ protected:
+  OnInterfaces() {
+    host.configure({"link set up0 address 02:00:00:00:00:01"});
+    host.configure(bring_up("up0", "192.0.2.1/24"));
+    host.configure({"neigh add 192.0.2.2 lladdr 02:00:00:00:00:02 dev up0"});
+    check_errno(::setns(host.fd(), CLONE_NEWNET), "enter the namespace");
+  }
+  ~OnInterfaces() override { ::setns(outside_.fd(), CLONE_NEWNET); }
+
+  std::unique_ptr<Dataplane> start() {
+    auto dataplane = std::make_unique<Dataplane>(loop, config, config.sites[0], kMaxPacketBytes);
+    open(*dataplane);
+    dataplane->add_flow(kFlow);
+    dataplane->on_packet([this](const CleanPacket& clean) { links_of_clean.push_back(clean.link); });
+    dataplane->attach();
+    return dataplane;
+  }
+
+  /// The TAP device runs the filter before the write returns.
+  static void send(const UniqueFd& device, const Bytes& frame) {
+    check_errno(::write(device.get(), frame.data(), frame.size()), "send a frame");
+  }
+
+  /// The flags of the next TCP packet that comes out of up0.
+  uint8_t answer() const {
+    Bytes frame(2000);
+    for (pollfd waiting = {wire.get(), POLLIN}; ::poll(&waiting, 1, 10'000) == 1;) {
+      const auto size = check_errno(::read(wire.get(), frame.data(), frame.size()), "read a frame");
+      if (const auto tcp = parse_tcp(ip_of_frame(ByteView(frame).first(size)))) return tcp->flags;
+    }
+    return 0;
+  }
+
+  void turn_loop() {
+    loop.restart();
+    loop.run_for(20ms);
+    loop.poll();
+  }
+
+  NetworkNamespace host = NetworkNamespace::create();
+  UniqueFd wire = host.add_device("up0", Framing::ethernet);
+  config::MeshConfig config = mesh();
+  Loop loop;
+  std::vector<LinkIndex> links_of_clean;
+
+ private:
+  NetworkNamespace outside_ = NetworkNamespace::current();
+};
+
+TEST_F(OnInterfaces, AnswersForwardsAndLetsTheHostSpeakBgp) {
+  const auto dataplane = start();
+  EXPECT_EQ(Interface("up0").attached()->mode, XdpMode::native);
+  send(wire, framed(syn()));
+  send(wire, framed(final_ack()));
+  EXPECT_EQ(answer(), kSyn | kAck);
+  send(wire, framed(syn({kNeighbour, kHost, 50000, 179})));
+  EXPECT_EQ(answer(), kRst | kAck) << "from the host's own stack, where nobody listens";
+  turn_loop();
+  EXPECT_THAT(links_of_clean, testing::ElementsAre(0));
+  EXPECT_EQ(dataplane->counters()[0].offered().packets, 3U);
+}
+
+TEST_F(OnInterfaces, TellsLinksApartByInterfaceAndByMac) {
+  const UniqueFd second = host.add_device("up1", Framing::ethernet);
+  host.configure({"link set up1 up", "neigh add 192.0.2.3 lladdr 02:00:00:00:00:03 dev up0"});
+  auto& neighbours = config.sites[0].neighbours;
+  neighbours.push_back({.address = IpAddress::from_v4(kNeighbour + 1), .interface = "up0"});
+  const auto dataplane = start();
+  neighbours.push_back({.interface = "up1"});
+  dataplane->reconfigure(config, config.sites[0]);
+
+  for (const uint8_t sender : {2, 3, 4}) {
+    send(wire, build_frame({kHostMac, {{2, 0, 0, 0, 0, sender}}}, build_tcp(segment(kFlow))));
+  }
+  send(second, framed(segment(kFlow)));
+  turn_loop();
+  EXPECT_THAT(links_of_clean, testing::ElementsAre(0, 1, 3, 2));
+}
+
+TEST_F(OnInterfaces, AFrozenDaemonAnswersNothingAndDropsWhatWaited) {
+  const auto dataplane = start();
+  send(wire, framed(segment(kFlow)));
+  std::this_thread::sleep_for(700ms);
+  send(wire, framed(syn()));
+  EXPECT_EQ(dataplane->counters()[0][Verdict::daemon_silent].packets, 1U);
+  turn_loop();
+  EXPECT_THAT(links_of_clean, testing::IsEmpty());
+  send(wire, framed(syn()));
+  EXPECT_EQ(answer(), kSyn | kAck);
+}
+
+TEST_F(OnInterfaces, APacketThatOutwaitsTheLeaseIsDropped) {
+  const auto dataplane = start();
+  send(wire, framed(segment(kFlow)));
+  dataplane->serve_until(Clock::now());
+  turn_loop();
+  EXPECT_THAT(links_of_clean, testing::IsEmpty());
+}
+
+TEST_F(OnInterfaces, ASuccessorTakesOverAndThePredecessorCannotDetachIt) {
+  auto first = start();
+  send(wire, framed(segment(kFlow)));
+  turn_loop();
+  const auto second = start();
+  first->detach();
+  send(wire, framed(segment(kFlow)));
+  turn_loop();
+  EXPECT_EQ(links_of_clean.size(), 2U);
+  EXPECT_EQ(second->counters()[0].offered().packets, 1U);
+  second->detach();
+  EXPECT_FALSE(Interface("up0").attached());
+}
+
+TEST_F(OnInterfaces, WhatADeadDaemonLeftIsReplaced) {
+  start();
+  const uint32_t leftover = Interface("up0").attached().value().id;
+  const auto dataplane = start();
+  EXPECT_NE(Interface("up0").attached()->id, leftover);
+}
+
+TEST_F(OnInterfaces, SomeoneElsesProgramIsNamedAndLeftAlone) {
+  const bpf_insn pass_all[] = {{.code = BPF_ALU64 | BPF_MOV, .imm = XDP_PASS}, {.code = BPF_JMP | BPF_EXIT}};
+  const UniqueFd other(bpf_prog_load(BPF_PROG_TYPE_XDP, "other_tool", "", pass_all, 2, nullptr));
+  Interface("up0").attach(other.get());
+  EXPECT_THAT([&] { start(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("other_tool")));
+  EXPECT_EQ(Interface("up0").attached()->name, "other_tool");
+}
+
+TEST_F(OnInterfaces, FallsBackToGenericModeWhereTheDriverHasNoXdp) {
+  host.configure(
+      {"link add br0 address 02:00:00:00:00:01 type bridge", "link set up0 master br0", "link set br0 up"});
+  config.sites[0].neighbours[0].interface = "br0";
+  const auto dataplane = start();
+  EXPECT_EQ(Interface("br0").attached()->mode, XdpMode::generic);
+  send(wire, framed(syn()));
+  EXPECT_EQ(answer(), kSyn | kAck);
+}
+
+TEST_F(OnInterfaces, AttachesNativelyWithJumboFramesAndSeveralQueues) {
+  host.configure(
+      {"link add big0 mtu 9000 numrxqueues 4 numtxqueues 4 type veth peer name big1 mtu 9000 "
+       "numrxqueues 4 numtxqueues 4",
+       "link set big0 up", "link set big1 up"});
+  config.sites[0].neighbours[0].interface = "big0";
+  const auto dataplane = start();
+  EXPECT_EQ(Interface("big0").attached()->mode, XdpMode::native);
+}
+
+}  // namespace
+}  // namespace seawall::filter

@@ -1,0 +1,143 @@
+// The limits that a site applies by itself, on a virtual clock.
+#include "base/random.hpp"
+#include "tests/filter/rig.hpp"
+
+namespace seawall::filter {
+namespace {
+
+using namespace example;
+using namespace packet;
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+class Limits : public testing::Test {
+ protected:
+  Limits() {
+    config.filter.syns_per_network_per_s = 100;
+    config.filter.handshakes_per_source_per_s = 50;
+    config.filter.packets_per_flow_per_s = 200;
+    config.filter.packets_per_source_per_s = 500;
+    rig.configure(config);
+  }
+
+  /// Sends 10,000 packets a second, and returns how many were not dropped.
+  int passed_in(Duration duration, const std::function<TcpPacket()>& next) {
+    int passed = 0;
+    for (const Instant end = rig.now + duration; rig.now < end; rig.now += 100us) {
+      passed += is_dropped(rig.verdict(next())) ? 0 : 1;
+    }
+    return passed;
+  }
+
+  TcpPacket forged_syn(uint32_t source) {
+    TcpPacket tcp = syn({source, kService, static_cast<uint16_t>(random()), 443});
+    tcp.sequence = random();
+    return tcp;
+  }
+
+  config::MeshConfig config = mesh();
+  Rig rig{Engine::native};
+  Random random{1};
+};
+
+TEST_F(Limits, AVictimsNetworkGetsBoundedReflection) {
+  const int answers = passed_in(5s, [&] { return forged_syn(kClient ^ random.below(256)); });
+  EXPECT_THAT(answers, AllOf(Ge(500), Le(605)));
+}
+
+TEST_F(Limits, RefusalsAreBoundedToo) {
+  rig.tables().set_doors(service(), {}, 0);
+  EXPECT_LE(passed_in(5s, [&] { return forged_syn(kClient); }), 605);
+}
+
+TEST_F(Limits, AFloodThatRepeatsItsSynsAtMostDoublesTheBound) {
+  uint32_t next = 0;
+  const int answers =
+      passed_in(5s, [&] { return syn({kClient, kService, static_cast<uint16_t>(++next % 5000), 443}); });
+  EXPECT_LE(answers, 1210);
+}
+
+TEST_F(Limits, AClientWhoseAddressIsForgedConnectsOnARepeatedSyn) {
+  const auto flood = [&] { return forged_syn(kClient); };
+  passed_in(2s, flood);
+  std::vector<Flow> waiting;
+  for (uint16_t port = 1; port <= 40; ++port) waiting.push_back({kClient, kService, port, 443});
+  const auto try_all = [&] {
+    std::erase_if(waiting, [&](const Flow& flow) {
+      return rig.verdict(syn(flow)) == Verdict::syn_answered &&
+             rig.verdict(final_ack(flow)) == Verdict::handshake;
+    });
+  };
+  try_all();
+  EXPECT_GE(waiting.size(), 38U);
+  // A SYN finds its cell taken by the flood 3% of the time, and then needs another repeat.
+  passed_in(1s, flood);
+  try_all();
+  EXPECT_LE(waiting.size(), 10U);
+  for (int repeat = 0; repeat < 7; ++repeat) {
+    passed_in(1s, flood);
+    try_all();
+  }
+  EXPECT_THAT(waiting, testing::IsEmpty());
+}
+
+TEST_F(Limits, ForgedSegmentsDoNotUseUpAClientsShare) {
+  rig.tables().add_flow(kFlow);
+  passed_in(2s,
+            [&] { return segment({kClient, kService, static_cast<uint16_t>(random.below(30000)), 443}); });
+  for (int i = 0; i < 150; ++i) ASSERT_EQ(rig.verdict(segment(kFlow)), Verdict::established);
+}
+
+TEST_F(Limits, OneFlowIsHeldToItsRate) {
+  rig.tables().add_flow(kFlow);
+  EXPECT_NEAR(passed_in(3s, [] { return segment(kFlow); }), 200 * 4, 2);
+}
+
+TEST_F(Limits, ManyFlowsOfOneSourceShareItsRate) {
+  for (uint16_t port = 0; port < 100; ++port) rig.tables().add_flow({kClient, kService, port, 443});
+  uint16_t next = 0;
+  EXPECT_NEAR(
+      passed_in(3s, [&] { return segment({kClient, kService, static_cast<uint16_t>(++next % 100), 443}); }),
+      500 * 4, 2);
+}
+
+TEST_F(Limits, HandshakesOfOneSourceAreHeldToTheirRate) {
+  config.filter.packets_per_source_per_s = 100'000;
+  rig.configure(config);
+  uint16_t port = 0;
+  EXPECT_NEAR(passed_in(3s, [&] { return final_ack({kClient, kService, ++port, 443}); }), 50 * 4, 2);
+}
+
+TEST_F(Limits, AnAllowedSourceIsExemptButCannotBeReflectedAt) {
+  rig.apply({rule_on("198.51.100.7", rules::Action::allow)});
+  rig.tables().add_flow(kFlow);
+  EXPECT_EQ(passed_in(1s, [] { return segment(kFlow); }), 10'000);
+  EXPECT_LE(passed_in(1s, [&] { return forged_syn(kClient); }), 205);
+}
+
+TEST_F(Limits, ALimitRuleCoversAllItsSourcesTogether) {
+  rig.apply({rule_on("100.64.0.0/10", rules::Action::limit, {}, 1000)});
+  EXPECT_NEAR(passed_in(2s, [&] { return forged_syn(0x64400000 + random.below(1 << 22)); }), 2100, 2);
+}
+
+TEST_F(Limits, AFloodAtTheSshPortLeavesBgpAlone) {
+  const Bytes ssh = framed(syn({kClient, kHost, 1, 22}));
+  for (int i = 0; i < 30'000; ++i) rig.verdict(ssh);
+  EXPECT_EQ(rig.verdict(ssh), Verdict::host_limit);
+  EXPECT_EQ(rig.verdict(segment({kNeighbour, kHost, 179, 50000})), Verdict::host);
+}
+
+TEST(CountOnly, CountsWhatItWouldHaveDropped) {
+  Rig rig(Engine::xdp);
+  config::MeshConfig config = mesh();
+  config.filter.count_only = true;
+  rig.configure(config);
+  rig.apply({rule_on("198.51.100.0/24", rules::Action::drop)});
+  EXPECT_EQ(rig.verdict(syn()), Verdict::syn_answered);
+  EXPECT_EQ(rig.verdict(segment(kFlow)), Verdict::unknown_flow);
+  EXPECT_EQ(rig.xdp().counters(0).waived[static_cast<size_t>(Verdict::rule_drop)], 1U);
+}
+
+}  // namespace
+}  // namespace seawall::filter

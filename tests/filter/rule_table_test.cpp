@@ -1,0 +1,250 @@
+// The rule tables against rules::ReferenceMatcher, and the atomic switch between versions.
+#include <atomic>
+#include <thread>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "rules/reference_matcher.hpp"
+#include "tests/filter/rig.hpp"
+
+namespace seawall::filter {
+namespace {
+
+using namespace example;
+using rules::Action;
+using rules::Change;
+
+constexpr rules::Capacity kSmall = {.rules = 120, .detailed_rules = 50};
+
+/// Draws rules and packets from so few values that they overlap all the time.
+class Draws {
+ public:
+  explicit Draws(uint64_t seed) : random_(seed) {}
+
+  Change change(const rules::ReferenceMatcher& present) {
+    Change change;
+    if (!present.rules().empty() && random_.chance(0.4)) {
+      change.rule.match = std::next(present.rules().begin(), random_.below(present.rules().size()))->first;
+      change.remove = random_.chance(0.8);
+    } else {
+      change.rule.match = {Prefix(IpAddress::from_v4(address()), random_.below(33)), conditions()};
+      change.remove = random_.chance(0.05);
+    }
+    change.rule.action = pick({Action::allow, Action::drop, Action::limit, Action::count, Action::count});
+    if (change.rule.action == Action::limit) change.rule.rate_pps = 1'000'000 + random_.below(3);
+    return change;
+  }
+
+  std::pair<rules::PacketFacts, Bytes> packet() {
+    const Bytes payload(pick({0, 100}));
+    packet::TcpPacket tcp =
+        segment({address(), kService, pick<uint16_t>({53, 1000}), pick<uint16_t>({443, 443, 80})},
+                pick({packet::kSyn, packet::kSyn, packet::kAck}));
+    tcp.ip.ttl = pick({10, 64});
+    tcp.ip.fragment = pick<uint16_t>({0, 0, 0, 0, packet::kMoreFragments, 50});
+    tcp.payload = payload;
+    const bool is_tcp = random_.chance(0.8);
+    const Bytes ip =
+        is_tcp ? build_tcp(tcp) : build_udp(tcp.ip, tcp.source_port, tcp.destination_port, payload);
+    return {{IpAddress::from_v4(tcp.ip.source), is_tcp ? packet::kTcp : packet::kUdp, tcp.source_port,
+             tcp.destination_port, tcp.flags, static_cast<uint16_t>(ip.size()), tcp.ip.ttl,
+             tcp.ip.fragment != 0, tcp.ip.fragment != 50},
+            framed(ip)};
+  }
+
+  Random& random() { return random_; }
+
+ private:
+  template <class Value>
+  Value pick(std::initializer_list<Value> values) {
+    return values.begin()[random_.below(values.size())];
+  }
+
+  uint32_t address() {
+    uint32_t address = pick({0x0a000000U, 0xc6336407U, 0xf7fffffeU});
+    while (random_.chance(0.6)) address ^= 1U << random_.below(24);
+    return address;
+  }
+
+  rules::Conditions conditions() {
+    rules::Conditions wanted;
+    while (random_.chance(0.35)) {
+      switch (random_.below(7)) {
+        case 0:
+          wanted.source_port = {0, 53};
+          break;
+        case 1:
+          wanted.destination_port = {443, 443};
+          break;
+        case 2:
+          wanted.length = {41, 140};
+          break;
+        case 3:
+          wanted.protocol = pick<rules::Range<uint8_t>>({{6, 6}, {17, 17}});
+          break;
+        case 4:
+          wanted.ttl = {0, 10};
+          break;
+        case 5:
+          wanted.fragments = pick({rules::Fragments::only, rules::Fragments::never});
+          break;
+        default:
+          wanted.tcp_flags_mask = packet::kSyn;
+          wanted.tcp_flags = pick<uint8_t>({0, packet::kSyn});
+      }
+    }
+    return wanted;
+  }
+
+  Random random_;
+};
+
+bool fits(const rules::ReferenceMatcher& matcher) {
+  std::map<Prefix, size_t> details;
+  size_t all_details = 0;
+  for (const auto& [match, rule] : matcher.rules()) {
+    if (rule.is_plain()) continue;
+    ++all_details;
+    if (++details[match.source] > rules::kMaxRulesOnOnePrefix) return false;
+  }
+  return matcher.rules().size() <= kSmall.rules && all_details <= kSmall.detailed_rules;
+}
+
+std::map<rules::Match, rules::Rule> rules_of(const RuleWriter& writer) {
+  std::map<rules::Match, rules::Rule> all;
+  writer.for_each([&](const rules::Rule& rule) { EXPECT_TRUE(all.emplace(rule.match, rule).second); });
+  return all;
+}
+
+std::map<rules::Rule, uint64_t> counts_of(const RuleWriter& writer) {
+  std::map<rules::Rule, uint64_t> counts;
+  for (const RuleCount& count : writer.counts()) counts[count.rule] = count.packets;
+  return counts;
+}
+
+void expect_agreement(Rig& rig, const rules::ReferenceMatcher& reference, Draws& draws) {
+  const RuleWriter& writer = rig.tables().rules();
+  ASSERT_EQ(rules_of(writer), reference.rules());
+  auto counts = counts_of(writer);
+  for (int i = 0; i < 25; ++i) {
+    auto [facts, frame] = draws.packet();
+    const rules::Outcome expected = reference.judge(facts);
+    for (const rules::Rule& rule : expected.counted_by) ++counts[rule];
+    const Verdict verdict = rig.verdict(frame);
+    const bool is_dropped_by_rule = expected.decided_by && expected.decided_by->action == Action::drop;
+    if (facts.protocol == packet::kTcp && facts.tcp_flags == packet::kSyn && facts.destination_port == 443 &&
+        !facts.is_fragment) {
+      ASSERT_EQ(verdict, is_dropped_by_rule ? Verdict::rule_drop : Verdict::syn_answered);
+    }
+  }
+  ASSERT_EQ(counts_of(writer), counts);
+
+  // A verdict does not tell an allow from no rule, or one limit from another.
+  auto [facts, frame] = draws.packet();
+  const Inspection seen = inspect(rig.tables().state().policy, frame_of(frame));
+  const Decider decider =
+      find_decider(rig.tables().memory(), seen.source, [&] { return facts_of(frame_of(frame), seen); });
+  const auto expected = reference.judge(facts).decided_by;
+  ASSERT_EQ(ruling_of(decider), expected ? ruling_for(expected->action) : Ruling::none);
+  ASSERT_EQ(decider >> 32, expected ? expected->rate_pps : 0);
+}
+
+class RuleTables : public BothEngines {};
+ON_BOTH_ENGINES(RuleTables);
+
+TEST_P(RuleTables, AgreeWithTheReferenceThroughAnyChanges) {
+  int refusals = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Rig small(GetParam(), kSmall);
+    RuleWriter& writer = small.tables().rules();
+    Draws draws(seed);
+    rules::ReferenceMatcher in_force;
+    for (uint64_t version = 1; version <= 200; ++version) {
+      rules::ReferenceMatcher next = in_force;
+      for (uint64_t left = draws.random().below(40); left > 0; --left) {
+        if (draws.random().chance(0.001)) {
+          writer.reset();
+          next = {};
+        }
+        const Change change = draws.change(next);
+        writer.stage(std::array{change});
+        next.apply(change);
+      }
+      ASSERT_NO_FATAL_FAILURE(expect_agreement(small, in_force, draws)) << "staged changes must not show";
+      if (fits(next)) {
+        writer.commit({version});
+        in_force = next;
+      } else {
+        ASSERT_THROW(writer.commit({version}), Error);
+        ++refusals;
+      }
+      ASSERT_NO_FATAL_FAILURE(expect_agreement(small, in_force, draws));
+    }
+  }
+  EXPECT_GT(refusals, 0);
+}
+
+TEST_P(RuleTables, ApplyToEstablishedFlowsAndHandshakes) {
+  rig.tables().add_flow(kFlow);
+  rig.apply({rule_on("198.51.100.0/24", Action::drop), rule_on("2001:db8::/32", Action::drop)});
+  EXPECT_EQ(rig.verdict(segment(kFlow)), Verdict::rule_drop);
+  EXPECT_EQ(rig.verdict(final_ack()), Verdict::rule_drop);
+  rig.apply({rule_on("198.51.100.7", Action::allow)});
+  EXPECT_EQ(rig.verdict(segment(kFlow)), Verdict::established);
+}
+
+// Each version drops the client by a rule of another length, so a packet that saw two would get through.
+TEST_P(RuleTables, NoPacketSeesHalfAVersion) {
+  const auto rule_of = [](uint64_t version, bool remove) {
+    const Prefix source(IpAddress::from_v4(kClient), static_cast<int>(version * 7 % 33));
+    return Change{{{source, {.ttl = {0, static_cast<uint8_t>(255 - version % 2)}}}, Action::drop}, remove};
+  };
+  rig.apply({rule_of(0, false)});
+  std::atomic<uint64_t> versions = 0;
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++versions) {
+      if (versions % 64 == 0) rig.tables().rules().reset();
+      rig.apply({rule_of(versions, true), rule_of(versions + 1, false)});
+    }
+  });
+  const Bytes frame = framed(syn());
+  for (int packets = 0; packets < 50'000 || versions < 20'000; ++packets) {
+    ASSERT_THAT(rig.verdict(frame), testing::AnyOf(Verdict::rule_drop, Verdict::rules_busy));
+  }
+}
+
+TEST(RuleCapacity, AFullTableCanBeReplacedInOneVersionWithAddsFirst) {
+  Rig rig(Engine::native, kSmall);
+  const auto changes = [](uint32_t first, bool remove) {
+    std::vector<Change> all;
+    for (uint32_t i = 0; i < kSmall.rules; ++i)
+      all.push_back({{{Prefix(IpAddress::from_v4(first + i), 32)}}, remove});
+    return all;
+  };
+  rig.apply(changes(kClient + 1000, false));
+  rig.tables().rules().stage(changes(kClient, false));
+  rig.apply(changes(kClient + 1000, true));
+  EXPECT_EQ(rig.verdict(syn()), Verdict::rule_drop);
+  EXPECT_THROW(rig.apply({rule_on("10.0.0.0/8", Action::drop)}), Error);
+  EXPECT_EQ(rig.tables().rules().version().value, 2U);
+}
+
+TEST(RuleCapacity, IsReachedWithScatteredAndWithConsecutiveAddresses) {
+  const rules::Capacity capacity;
+  Rig rig(Engine::native, capacity);
+  for (const uint32_t stride : {1U, 256U, 2654435761U}) {
+    std::vector<Change> changes;
+    for (uint32_t i = 0; i < capacity.rules; ++i)
+      changes.push_back({{{Prefix(IpAddress::from_v4(i * stride), 32)}}});
+    rig.tables().rules().reset();
+    rig.apply(changes);
+    for (uint32_t i = 0; i < 2 * capacity.rules; i += 7) {
+      const Decider decider = find_decider(rig.tables().memory(), i * stride, [] { return Facts{}; });
+      ASSERT_EQ(ruling_of(decider), i < capacity.rules ? Ruling::drop : Ruling::none) << i;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace seawall::filter

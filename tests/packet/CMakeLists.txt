@@ -1,0 +1,1 @@
+seawall_tests(packet_tests packet)
