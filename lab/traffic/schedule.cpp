@@ -114,10 +114,13 @@ void Schedule::step(double now_s, std::vector<Arrival>& arrivals) {
 }
 
 // The busiest connections are full at one request a second, and what they cannot take goes to the others.
+// Under a steep skew nearly every draw is full, so then the search widens from the top by itself.
 std::optional<size_t> Schedule::pick_slot(double now_s) {
   constexpr int kSkewedTries = 32;
+  size_t reach = 1;
   for (int tries = 0; live_ > 0 && tries < 8 * kSkewedTries; ++tries) {
-    const size_t slot = tries < kSkewedTries ? slot_weights_.draw(random_) : random_.below(live_);
+    if (tries >= kSkewedTries) reach = std::min(live_, reach + reach / 4 + 1);
+    const size_t slot = tries < kSkewedTries ? slot_weights_.draw(random_) : random_.below(reach);
     if (slot < live_ && now_s - slots_[slot].last_due_s >= kLeastGapSeconds) return slot;
   }
   return std::nullopt;

@@ -1,0 +1,1 @@
+seawall_tests(lab_judge_tests lab_checks lab_traffic)

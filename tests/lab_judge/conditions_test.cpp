@@ -1,0 +1,206 @@
+// Each promise has conditions and limits. These histories lie just on either side of them.
+#include "story.hpp"
+
+namespace seawall::lab::test {
+namespace {
+
+using history::Action;
+using history::Ending;
+using history::NodeKind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// 100 connections move in a shift, and 2,000 stay where they are.
+report::Report shift_that_loses(int lost) {
+  Story story;
+  story.add(history::Fault{at(50), Action::shift});
+  for (int index = 0; index < 2100; ++index) {
+    story.open(index / 50.0);
+    story.answered(index / 50.0, 0);
+    if (index < lost) {
+      story.failed(60, 1, Ending::reset, 60.2);
+      continue;
+    }
+    story.answered(60 + index / 50.0, index < 100 ? 1 : 0);
+    story.close(120);
+  }
+  return story.judge();
+}
+
+TEST(Survival, IsTheShareOfTheConnectionsThatMoved) {
+  EXPECT_THAT(violations(shift_that_loses(5)), IsEmpty());
+  const report::Report report = shift_that_loses(6);
+  EXPECT_THAT(violations(report), ElementsAre("survival: too few survived"));
+  EXPECT_EQ(report.connections->moved, 100);
+  EXPECT_EQ(report.connections->moved_survived, 94);
+}
+
+TEST(Survival, AClientThatReachedOnlyADeadSiteIsLostButNoViolation) {
+  for (const bool rerouted : {false, true}) {
+    Story story;
+    story.fault(Action::power_off, {NodeKind::site, 0}, 50);
+    for (int index = 0; index < 30; ++index) {
+      story.open(index);
+      story.answered(index, 0);
+      story.packet(62, rerouted ? 1 : 0);
+      story.failed(60, 0, Ending::timeout, 70);
+    }
+    const report::Report report = story.judge();
+    EXPECT_EQ(report.connections->moved, 30);
+    EXPECT_EQ(report.connections->moved_survived, 0);
+    EXPECT_EQ(violations(report),
+              (rerouted ? std::vector<std::string>{"survival: hang", "survival: too few survived"}
+                        : std::vector<std::string>{}));
+  }
+}
+
+TEST(Survival, AConnectionThatItsOwnScheduleClosedIsNoCase) {
+  Story story;
+  story.fault(Action::kill, {NodeKind::site, 0}, 50);
+  story.open(1);
+  story.answered(1, 0);
+  story.close(80);
+  EXPECT_EQ(story.judge().promises->survival.verdict, "not exercised");
+}
+
+TEST(Survival, ADeadGatewaysConnectionIsResetWithin5Seconds) {
+  for (const double reset_s : {64.9, 65.1}) {
+    Story story;
+    story.fault(Action::kill, {NodeKind::gateway, 0}, 50);
+    story.open(1);
+    story.answered(1, 0);
+    story.failed(60, 0, Ending::reset, reset_s);
+    EXPECT_EQ(violations(story.judge()),
+              reset_s < 65 ? std::vector<std::string>{} : std::vector<std::string>{"survival: late reset"});
+  }
+}
+
+TEST(Survival, ATimeoutBehindAFullLinkIsNoHang) {
+  Story story;
+  story.open(1);
+  story.answered(1, 0);
+  story.packet(61, 0, history::Fate::lost);
+  story.failed(60, 0, Ending::timeout, 70);
+  EXPECT_THAT(violations(story.judge()), IsEmpty());
+}
+
+/// For 20 s from `from_s`, evenly over the origins from `first_origin` on.
+void demand(Story& story, double from_s, int served_rps, int refused_rps, int first_origin = 0) {
+  story.open(from_s);
+  for (int index = 0; index < 20 * served_rps; ++index) {
+    story.answered(from_s + static_cast<double>(index) / served_rps, 0,
+                   first_origin + index % (3 - first_origin));
+  }
+  story.close(120);
+  story.open(from_s);
+  for (int index = 5 * refused_rps; index < 20 * refused_rps; ++index)
+    story.refused(from_s + static_cast<double>(index) / refused_rps);
+  story.close(120);
+}
+
+TEST(Cap, IsJudgedInSlidingWindows) {
+  for (const double second_burst_s : {11.51, 11.49}) {
+    Story story;
+    for (int index = 0; index <= 100; ++index)
+      story.add(history::Receipt{.at = at(index < 60 ? 10.5 : second_burst_s)});
+    EXPECT_EQ(story.judge().promises->cap.violations, second_burst_s > 11.5 ? 0 : 1);
+  }
+}
+
+TEST(Cap, NobodyIsRefusedBelow90PercentOfTheLiveCaps) {
+  Story below;
+  demand(below, 10, 260, 1);
+  EXPECT_THAT(violations(below.judge()), ElementsAre("cap: needless refusal"));
+
+  Story above;
+  demand(above, 10, 275, 1);
+  EXPECT_THAT(violations(above.judge()), IsEmpty());
+
+  Story origin_down;
+  origin_down.fault(Action::power_off, {NodeKind::origin, 0}, 5);
+  demand(origin_down, 10, 185, 1, 1);
+  EXPECT_THAT(violations(origin_down.judge()), IsEmpty());
+}
+
+TEST(Cap, WithoutALedgerMajorityRefusalsAreInOrder) {
+  Story story;
+  story.fault(Action::power_off, {NodeKind::origin, 0}, 5);
+  story.fault(Action::kill, {NodeKind::origin, 1}, 6, 7);
+  demand(story, 60, 0, 1);
+  EXPECT_THAT(violations(story.judge()), IsEmpty());
+}
+
+TEST(Cap, ExcessDemandMustGet95PercentOfIt) {
+  Story timid;
+  demand(timid, 10, 280, 100);
+  EXPECT_THAT(violations(timid.judge()), ElementsAre("cap: cap left unused"));
+
+  Story full;
+  demand(full, 10, 291, 100);
+  const report::Report report = full.judge();
+  EXPECT_THAT(violations(report), IsEmpty());
+  EXPECT_NEAR(*report.refusals->cap_use, 0.97, 0.005);
+}
+
+/// A marker is blocked at 10 s, and a probe from it passes at site 0 at `probe_s`.
+void pass_blocked_marker(Story& story, double probe_s) {
+  const IpAddress marker = address("198.18.1.1");
+  story.add(history::RuleWrite{at(10), at(9.5), true, 7, 1, {{marker, history::Edit::add, true}}});
+  const history::Probe control{address("198.18.1.0"), false, at(probe_s)};
+  story.add(
+      history::ProbeRound{at(probe_s), at(probe_s), 0, {control, {marker, false, at(probe_s)}, control}});
+}
+
+TEST(Rules, AreOwedFrom2SecondsAfterTheirAcknowledgement) {
+  for (const double probe_s : {11.999, 12.001}) {
+    Story story;
+    pass_blocked_marker(story, probe_s);
+    EXPECT_EQ(story.judge().promises->rules.violations, probe_s < 12 ? 0 : 1);
+  }
+}
+
+TEST(Rules, AreOwedByACutOffSiteUntilItHasWithdrawn) {
+  for (const double withdrawal_s : {12.4, 12.6}) {
+    Story story;
+    story.fault(Action::partition, {NodeKind::site, 0}, 9);
+    story.add(history::Announcement{.at = at(withdrawal_s), .announced = false});
+    pass_blocked_marker(story, 12.5);
+    EXPECT_EQ(story.judge().promises->rules.violations, withdrawal_s < 12.5 ? 0 : 1);
+  }
+}
+
+TEST(Rules, AreNotOwedByAPausedSite) {
+  Story story;
+  story.fault(Action::pause, {NodeKind::site, 0}, 9, 13);
+  pass_blocked_marker(story, 12.5);
+  EXPECT_THAT(violations(story.judge()), IsEmpty());
+}
+
+TEST(Rules, NotAcknowledgingIsNoWayOutWhileThereIsAQuorum) {
+  for (const int controllers_down : {1, 2}) {
+    Story story;
+    for (int index = 0; index < controllers_down; ++index)
+      story.fault(Action::kill, {NodeKind::controller, index}, 5);
+    story.add(history::RuleWrite{at(120), at(30), false});
+    EXPECT_EQ(story.judge().promises->rules.violations, controllers_down == 1 ? 1 : 0);
+  }
+}
+
+TEST(Rules, WithdrawingEverythingIsNoWayOut) {
+  Story story;
+  for (const int site : {0, 1})
+    story.add(history::Announcement{.at = at(40), .site = site, .announced = false});
+  const report::Report report = story.judge();
+  EXPECT_THAT(violations(report), ElementsAre("rules: every site withdrawn"));
+  EXPECT_EQ(report.steering.max_dark_sites, 2);
+}
+
+TEST(Rules, AnAcknowledgedVersionIsNeverGivenOutAgain) {
+  Story story;
+  story.add(history::RuleWrite{at(10), at(9), true, 7});
+  story.add(history::RuleWrite{at(20), at(19), true, 7});
+  EXPECT_THAT(violations(story.judge()), ElementsAre("rules: acknowledged version lost"));
+}
+
+}  // namespace
+}  // namespace seawall::lab::test

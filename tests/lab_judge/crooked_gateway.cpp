@@ -1,0 +1,125 @@
+#include "crooked_gateway.hpp"
+
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+namespace seawall::lab::test {
+namespace {
+
+namespace web = boost::beast::http;
+using boost::asio::ip::tcp;
+
+tcp::endpoint tcp_endpoint(const Endpoint& endpoint) {
+  return {boost::asio::ip::address_v4(endpoint.address.v4()), endpoint.port};
+}
+
+CrookedGateway::Response own_answer(web::status status) {
+  CrookedGateway::Response response(status, 11);
+  if (status == web::status::service_unavailable) response.set(web::field::retry_after, "1");
+  return response;
+}
+
+}  // namespace
+
+CrookedGateway::CrookedGateway(const Endpoint& service, const Endpoint& application, Flaw flaw,
+                               const Path& certificate)
+    : application_(application), flaw_(flaw), acceptor_(loop_, tcp_endpoint(service)) {
+  if (!certificate.empty()) {
+    tls_.emplace(boost::asio::ssl::context::tls_server);
+    tls_->use_certificate_chain_file(certificate);
+    tls_->use_private_key_file(certificate, boost::asio::ssl::context::pem);
+  }
+  accepting_ = std::jthread([this] { accept(); });
+}
+
+CrookedGateway::~CrookedGateway() {
+  shutdown(acceptor_.native_handle(), SHUT_RDWR);
+  accepting_.join();
+  for (Socket& socket : sockets_) shutdown(socket.native_handle(), SHUT_RDWR);
+}
+
+std::vector<CrookedGateway::Request> CrookedGateway::requests() {
+  const std::scoped_lock lock(mutex_);
+  return requests_;
+}
+
+void CrookedGateway::accept() {
+  for (boost::system::error_code error;;) {
+    Socket accepted = acceptor_.accept(error);
+    if (error) return;
+    Socket& socket = sockets_.emplace_back(std::move(accepted));
+    connections_.emplace_back([this, &socket] {
+      try {
+        if (!tls_) return serve(socket, socket);
+        boost::asio::ssl::stream<Socket&> stream(socket, *tls_);
+        stream.handshake(boost::asio::ssl::stream_base::server);
+        serve(stream, socket);
+      } catch (const boost::system::system_error&) {
+        shutdown(socket.native_handle(), SHUT_RDWR);
+      }
+    });
+  }
+}
+
+template <class Stream>
+void CrookedGateway::serve(Stream& client, Socket& socket) {
+  boost::beast::flat_buffer buffer;
+  for (bool first = true;; first = false) {
+    std::vector<Request> burst;
+    do {
+      web::read(client, buffer, burst.emplace_back());
+      const std::scoped_lock lock(mutex_);
+      requests_.push_back(burst.back());
+    } while (buffer.size() > 0 || socket.available() > 0);
+
+    if (flaw_ == Flaw::closes_silently) return socket.shutdown(Socket::shutdown_send);
+    if (flaw_ == Flaw::never_answers || (flaw_ == Flaw::stops_answering && !first)) continue;
+    if (flaw_ == Flaw::damages_tls)
+      boost::asio::write(socket,
+                         boost::asio::buffer("\x17\x03\x03\x00\x20 not what the cipher would have made"));
+    for (Response& response : answer(std::move(burst))) {
+      response.chunked(false);
+      response.prepare_payload();
+      web::write(client, response);
+    }
+  }
+}
+
+std::vector<CrookedGateway::Response> CrookedGateway::answer(std::vector<Request> burst) {
+  std::vector<Response> responses(burst.size());
+  for (size_t turn = 0; turn < burst.size(); ++turn) {
+    const size_t index = flaw_ == Flaw::reorders_pipelined ? burst.size() - 1 - turn : turn;
+    const bool skipped = flaw_ == Flaw::skips_pipelined && index == 0 && burst.size() > 1;
+    responses[index] = skipped ? own_answer(web::status::bad_gateway) : answer(std::move(burst[index]));
+  }
+  return responses;
+}
+
+CrookedGateway::Response CrookedGateway::answer(Request request) {
+  if (flaw_ == Flaw::invents_answers) return own_answer(web::status::ok);
+  if (flaw_ == Flaw::refuses) return own_answer(web::status::service_unavailable);
+  if (flaw_ == Flaw::refuses_without_retry_after) return {web::status::service_unavailable, 11};
+  if (flaw_ == Flaw::changes_requests) request.body().back() = '9';
+  if (flaw_ == Flaw::sends_twice) forward(request);
+
+  Response response = forward(request);
+  if (flaw_ == Flaw::refuses_after_sending) return own_answer(web::status::service_unavailable);
+  if (flaw_ == Flaw::cuts_answers) response.body().pop_back();
+  if (flaw_ == Flaw::damages_answers) response.body().back() = '!';
+  if (flaw_ != Flaw::swaps_answers) return response;
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(last_answer_, response).value_or(response);
+}
+
+CrookedGateway::Response CrookedGateway::forward(const Request& request) {
+  Socket application(loop_);
+  application.connect(tcp_endpoint(application_));
+  web::write(application, request);
+  boost::beast::flat_buffer buffer;
+  Response response;
+  web::read(application, buffer, response);
+  return response;
+}
+
+}  // namespace seawall::lab::test

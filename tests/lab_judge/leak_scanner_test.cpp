@@ -1,0 +1,76 @@
+#include "lab/traffic/leak_scanner.hpp"
+
+#include "bench.hpp"
+
+namespace seawall::lab::test {
+namespace {
+
+class LeakScanner : public testing::Test {
+ protected:
+  /// "", "chance", or where the address was found.
+  std::string scan(ByteView packet, bool encrypted = true) const {
+    const auto leak = traffic::LeakScanner({&hidden, 1}, service, encrypted).scan_packet(packet);
+    return !leak ? "" : leak->by_chance ? "chance" : leak->where;
+  }
+  [[nodiscard]] bool finds(std::string_view text) const {
+    return traffic::LeakScanner({&hidden, 1}, service, true).scan_text(text, "").has_value();
+  }
+
+  IpAddress hidden = address("10.7.0.2");
+  Endpoint service{address("203.0.113.10"), 443};
+  packet::TcpPacket reply{
+      .ip = {service.address.v4(), address("240.0.0.9").v4()}, .source_port = 443, .destination_port = 5000};
+};
+
+TEST_F(LeakScanner, FindsAnAddressInTheIpHeader) {
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "");
+  EXPECT_EQ(scan(packet::build_udp({service.address.v4(), hidden.v4()}, 1, 7400, {})),
+            "the destination address, in binary");
+  const Bytes record_route{7, 7, 8, 10, 7, 0, 2, 0};
+  reply.ip.options = record_route;
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "the IP header, at byte 23, in binary");
+  reply.ip = {hidden.v4(), reply.ip.destination};
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "the source address, in binary");
+}
+
+TEST_F(LeakScanner, SettlesChanceByPosition) {
+  packet::TcpPacket cookie = reply;
+  cookie.sequence = hidden.v4();
+  EXPECT_EQ(scan(packet::build_tcp(cookie)), "chance");
+  reply.payload = hidden.bytes();
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "");
+  EXPECT_EQ(scan(packet::build_tcp(reply), false), "the payload of IP protocol 6, at byte 40, in binary");
+}
+
+TEST_F(LeakScanner, LooksInPaddingAndInEitherByteOrder) {
+  Bytes padded = packet::build_tcp(reply);
+  padded.insert(padded.end(), {0, 2, 0, 7, 10});
+  EXPECT_EQ(scan(padded), "the frame's padding, at byte 41, in binary");
+}
+
+TEST_F(LeakScanner, FindsTextEvenWhereCiphertextBelongs) {
+  reply.payload = as_bytes("Location: http://10.7.0.2:8080/");
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "the payload of IP protocol 6, at byte 57, as text");
+}
+
+TEST_F(LeakScanner, TellsTheAddressFromOthersThatBeginAlike) {
+  for (const char* text : {"10.7.0.2", "at 10.7.0.2.", "1.2.10.7.0.2", "[::ffff:10.7.0.2]"})
+    EXPECT_TRUE(finds(text)) << text;
+  for (const char* text : {"", ".", "10.7.0.21", "10.7.0.", "2.0.7.10", "0.7.0.2"})
+    EXPECT_FALSE(finds(text)) << text;
+}
+
+TEST_F(LeakScanner, TakesAnyBytes) {
+  Random random(1);
+  for (int round = 0; round < 100'000; ++round) {
+    Bytes packet = packet::build_tcp(reply);
+    for (int edit = 0; edit < 4; ++edit) packet[random.below(packet.size())] = random();
+    packet.resize(random.below(packet.size() + 1));
+    packet.insert(packet.end(), hidden.bytes().begin(), hidden.bytes().end());
+    packet.shrink_to_fit();
+    ASSERT_NE(scan(packet, false), "");
+  }
+}
+
+}  // namespace
+}  // namespace seawall::lab::test

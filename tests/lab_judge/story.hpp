@@ -1,0 +1,104 @@
+// Writes a history by hand, for the cases that need minutes, many sites or exact times.
+#pragma once
+
+#include "bench.hpp"
+
+namespace seawall::lab::test {
+
+inline Instant at(double seconds) {
+  return Instant() + 1000s + from_seconds(seconds);
+}
+
+/// Two sites and three origins of one gateway, with a cap of 100 each, for 120 s.
+class Story {
+ public:
+  Story() {
+    history::Setup setup = small_setup(100);
+    setup.duration_s = 120;
+    setup.sites.push_back({"site1", 1e9, 1e6});
+    setup.origins.resize(3, setup.origins[0]);
+    add(setup);
+    add(history::Milestone{at(0), history::Phase::zero});
+    add(history::Milestone{at(120), history::Phase::end});
+    add(history::Milestone{at(125), history::Phase::finished});
+    for (const int site : {0, 1}) {
+      add(history::Announcement{.at = at(-10), .site = site, .announced = true});
+      add(history::SiteLoad{.at = at(120), .span = 120s, .site = site});
+    }
+  }
+
+  void add(history::Record record) { history.add(std::move(record)); }
+
+  void fault(history::Action action, history::Node target, double from_s, double until_s = 1e6) {
+    add(history::Fault{at(from_s), action, false, target});
+    add(history::Fault{at(until_s), action, true, target});
+  }
+
+  /// Begins a connection. The calls that follow are about it, until close().
+  void open(double at_s) {
+    ++connection_.id;
+    connection_.client = {IpAddress::from_v4(0xf0000000 + connection_.id), 5000};
+    connection_.dialled = connection_.established = at(at_s);
+    connection_.bytes_acked = 500;
+    position_ = 0;
+  }
+
+  void packet(double at_s, int site, history::Fate fate = history::Fate::delivered) {
+    add(history::ClientPacket{at(at_s), connection_.client, site, fate});
+  }
+
+  void answered(double at_s, int site, int origin = 0, double wait_s = 0.1) {
+    history::Attempt attempt = send(at_s, site, at_s + wait_s);
+    attempt.status = 200;
+    attempt.answer_for = attempt.nonce = attempt.request;
+    add(attempt);
+    add(history::Receipt{at(at_s + 0.05), origin, history::Sender::client, attempt.request, 0,
+                         attempt.request, attempt.nonce, 200});
+  }
+
+  void refused(double at_s) {
+    history::Attempt attempt = send(at_s, 0, at_s + 0.1);
+    attempt.status = 503;
+    attempt.retry_after = true;
+    add(attempt);
+  }
+
+  /// A request with which the connection ends.
+  void failed(double at_s, int site, history::Ending ending, double until_s) {
+    history::Attempt attempt = send(at_s, site, until_s);
+    attempt.ending = ending;
+    add(attempt);
+    close(until_s, ending);
+  }
+
+  void close(double at_s, history::Ending ending = history::Ending::closed) {
+    connection_.at = at(at_s);
+    connection_.ending = ending;
+    add(connection_);
+  }
+
+  report::Report judge() {
+    history.sort();
+    return checks::judge(history);
+  }
+
+  history::History history;
+
+ private:
+  history::Attempt send(double at_s, int site, double until_s) {
+    ++requests_;
+    add(history::Request{.at = at(at_s), .id = requests_, .hash = requests_});
+    packet(at_s + 0.01, site);
+    return {.at = at(until_s),
+            .sent = at(at_s),
+            .request = requests_,
+            .connection = connection_.id,
+            .position = position_++};
+  }
+
+  history::Connection connection_;
+  int position_ = 0;
+  std::uint64_t requests_ = 0;
+};
+
+}  // namespace seawall::lab::test
