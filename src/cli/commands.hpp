@@ -11,6 +11,7 @@ namespace seawall::cli {
 void add_init_command(CLI::App& app, Context& context);
 void add_daemon_commands(CLI::App& app, Context& context);
 void add_status_command(CLI::App& app, Context& context);
+void add_steering_commands(CLI::App& app, Context& context);
 void add_reference_commands(CLI::App& app);
 void add_ledger_commands(CLI::App& app, Context& context);
 

@@ -15,6 +15,7 @@
 #include "config/bgp_settings.hpp"
 #include "config/filter_settings.hpp"
 #include "config/ledger_settings.hpp"
+#include "config/steering_settings.hpp"
 
 namespace seawall::config {
 
@@ -109,6 +110,7 @@ struct MeshConfig {
   std::vector<Controller> controllers;
   std::vector<User> users;
   Ports ports;
+  SteeringSettings steering;
   FilterSettings filter;
   LedgerSettings ledger;
 

@@ -1,1 +1,1 @@
-seawall_library(site announce filter flows node rollout)
+seawall_library(site announce filter flows node rollout steering)

@@ -11,6 +11,7 @@
 #include "site/handover.hpp"
 #include "site/lease_gate.hpp"
 #include "site/uplinks.hpp"
+#include "steering/site/site_end.hpp"
 
 namespace seawall::site {
 namespace {
@@ -29,7 +30,10 @@ class Site {
         announcer_(node_.loop(), node_.config(), {node_.self().id, directories.runtime, program},
                    take_legacy()),
         uplinks_(dataplane_, self()),
-        tunnels_(node_.loop(), node_.mesh(), node_.config(), uplinks_, [](const flows::Arrival&) {}),
+        tunnels_(
+            node_.loop(), node_.mesh(), node_.config(), uplinks_,
+            [this](const flows::Arrival& arrival) { steering_.on_arrival(arrival.client, arrival.link); }),
+        steering_(node_, steering_hooks()),
         follower_(node_, rule_hooks()),
         ticker_(node_.loop(), kGatePeriod, [this](Instant now) { tick(now); }),
         restart_signal_(node_.loop(), SIGUSR2) {
@@ -76,8 +80,26 @@ class Site {
                 }};
   }
 
+  steering::SiteEnd::Hooks steering_hooks() {
+    return {.announce = [this](announce::Announcements wanted) { announcer_.set(std::move(wanted)); },
+            .received =
+                [this] {
+                  std::vector<steering::Received> totals;
+                  for (const filter::LinkCounters& link : dataplane_.counters())
+                    totals.push_back({link.offered().packets, link.offered().bytes});
+                  return totals;
+                },
+            .usable =
+                [this] {
+                  std::vector<bool> usable;
+                  for (const announce::Session& session : announcer_.sessions())
+                    usable.push_back(holding_ && session.established);
+                  return usable;
+                }};
+  }
+
   void apply_gate(Instant now) {
-    if (tunnels_.caught_up()) gate_.set_caught_up();
+    if (tunnels_.caught_up() && steering_.has_orders(now)) gate_.set_caught_up();
     // In this order, an open gate has its deadline back before anything is announced again.
     dataplane_.serve_until(gate_.serve_until(now, announcer_.withdrawn()));
     announcer_.hold_until(gate_.announce_until(now));
@@ -166,6 +188,7 @@ class Site {
   announce::Announcer announcer_;
   Uplinks uplinks_;
   flows::SiteEnd tunnels_;
+  steering::SiteEnd steering_;
   LeaseGate gate_;
   rollout::Follower follower_;
   Ticker ticker_;

@@ -1,0 +1,1 @@
+seawall_library(model internet steering lab_report)

@@ -1,0 +1,182 @@
+#include "lab/model/faults.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "lab/internet/weighted.hpp"
+
+namespace seawall::model {
+namespace {
+
+using scenario::Action;
+using scenario::NodeKind;
+using scenario::Pick;
+
+constexpr double kWithdrawnAfterS = 2;
+constexpr double kElectionS = 3;
+
+/// The share of a log-normal service time that is over a second.
+double too_slow_share(scenario::Spread service_ms) {
+  constexpr double kSigmasAtP99 = 2.326;
+  if (service_ms.median <= 0 || service_ms.p99 <= service_ms.median) return service_ms.median >= 1000 ? 1 : 0;
+  const double sigma = std::log(service_ms.p99 / service_ms.median) / kSigmasAtP99;
+  return std::erfc(std::log(1000 / service_ms.median) / sigma / std::numbers::sqrt2) / 2;
+}
+
+}  // namespace
+
+Faults::Faults(const scenario::Scenario& scenario, const internet::Topology& topology,
+               internet::Routing& routing)
+    : scenario_(scenario), topology_(topology), routing_(routing), random_(scenario.seed, "faults") {}
+
+Health Faults::advance(double now_s, const Standings& standings) {
+  for (; next_event_ < scenario_.events.size() && scenario_.events[next_event_].at_s <= now_s;
+       ++next_event_) {
+    const scenario::Event& event = scenario_.events[next_event_];
+    Incident incident{&event, pick_all(event.targets, standings), pick_all(event.from, standings)};
+    if (event.action == Action::shift)
+      incident.shifted = routing_.shift(event.share, standings.connections_by_network);
+    incidents_.push_back(std::move(incident));
+  }
+  const auto is_over = [&](const Incident& incident) {
+    return incident.event->for_s && incident.event->at_s + *incident.event->for_s <= now_s;
+  };
+  for (const Incident& incident : incidents_) {
+    if (is_over(incident) && !incident.shifted.empty()) routing_.unshift(incident.shifted);
+  }
+  std::erase_if(incidents_, is_over);
+
+  Health health{.rps = demand(now_s)};
+  health.served_share = served_share(now_s, health.rps);
+  for (int site = 0; site < scenario_.sites.count; ++site) health.sites.push_back(site_health(site, now_s));
+  elect(now_s);
+  if (now_s >= leads_from_s_) health.leader = leader_;
+  return health;
+}
+
+std::vector<int> Faults::pick(const scenario::Target& target, const Standings& standings) {
+  if (target.pick == Pick::index) return {target.index};
+  if (target.pick == Pick::leader) return {leader_};
+  std::vector<int> picks(scenario_.count_of(target.kind));
+  std::iota(picks.begin(), picks.end(), 0);
+  if (target.pick == Pick::region) {
+    std::erase_if(picks, [&](int index) { return region_of(target.kind, index) != target.region; });
+  }
+  if (target.pick == Pick::all || target.pick == Pick::region) return picks;
+  internet::shuffle(picks, random_);
+  if (target.kind == NodeKind::site && target.pick != Pick::random) {
+    const auto& measure =
+        target.pick == Pick::busiest ? standings.connections_by_site : standings.flood_by_site;
+    std::ranges::sort(picks, std::greater<>(), [&](int site) { return std::pair(measure[site], site); });
+  }
+  picks.resize(target.count);
+  return picks;
+}
+
+std::set<Faults::Node> Faults::pick_all(const std::vector<scenario::Target>& targets,
+                                        const Standings& standings) {
+  std::set<Node> nodes;
+  const int gateways = scenario_.origins.gateways;
+  for (const scenario::Target& target : targets) {
+    for (const int index : pick(target, standings)) {
+      if (target.kind != NodeKind::origin) nodes.emplace(target.kind, index);
+      for (int gateway = 0; target.kind == NodeKind::origin && gateway < gateways; ++gateway) {
+        nodes.emplace(NodeKind::gateway, index * gateways + gateway);
+      }
+    }
+  }
+  return nodes;
+}
+
+scenario::Region Faults::region_of(NodeKind kind, int index) const {
+  if (kind == NodeKind::site) return topology_.sites[index].region;
+  return scenario_.origins.region_of(kind == NodeKind::gateway ? index / scenario_.origins.gateways : index);
+}
+
+std::optional<double> Faults::down_for(Node node, double now_s) const {
+  for (const Incident& incident : incidents_) {
+    const Action action = incident.event->action;
+    const bool stops = action == Action::kill || action == Action::power_off || action == Action::pause;
+    const bool isolates = action == Action::partition && incident.event->from.empty();
+    if ((stops || isolates) && incident.targets.contains(node)) return now_s - incident.event->at_s;
+  }
+  return std::nullopt;
+}
+
+bool Faults::cut_from_all(Node node, NodeKind kind) const {
+  for (int index = 0; index < scenario_.count_of(kind); ++index) {
+    const Node other{kind, index};
+    const auto cuts = [&](const Incident& incident) {
+      return (incident.targets.contains(node) && incident.others.contains(other)) ||
+             (incident.targets.contains(other) && incident.others.contains(node));
+    };
+    if (std::ranges::none_of(incidents_, cuts)) return false;
+  }
+  return true;
+}
+
+/// The mesh relays round a partition unless it cuts a site off from every gateway and controller.
+SiteHealth Faults::site_health(int site, double now_s) const {
+  const Node node{NodeKind::site, site};
+  SiteHealth health{.backhaul_loss = scenario_.sites.backhaul_loss};
+  if (const auto down_s = down_for(node, now_s)) {
+    health = {.serves = false, .announces = *down_s < kWithdrawnAfterS, .reports = false};
+  } else if (cut_from_all(node, NodeKind::gateway) && cut_from_all(node, NodeKind::controller)) {
+    health = {.serves = false, .announces = false, .reports = false};
+  }
+  for (const Incident& incident : incidents_) {
+    if (!incident.targets.contains(node)) continue;
+    health.drained = health.drained || incident.event->action == Action::drain;
+    if (incident.event->action != Action::degrade) continue;
+    health.backhaul_loss = 1 - (1 - health.backhaul_loss) * (1 - incident.event->loss);
+    health.delay_s += incident.event->delay_ms / 1000;
+  }
+  return health;
+}
+
+double Faults::demand(double now_s) const {
+  double rps = scenario_.clients.rps;
+  for (const Incident& incident : incidents_) {
+    const scenario::Event& event = *incident.event;
+    if (event.action != Action::demand || !event.rps) continue;
+    rps =
+        std::lerp(rps, *event.rps, event.ramp_s > 0 ? std::min(1.0, (now_s - event.at_s) / event.ramp_s) : 1);
+  }
+  return rps;
+}
+
+double Faults::served_share(double now_s, double rps) const {
+  const scenario::Origins& origins = scenario_.origins;
+  int live_origins = 0;
+  double in_time = 0;
+  for (int origin = 0; origin < origins.count; ++origin) {
+    bool live = false;
+    for (int gateway = 0; gateway < origins.gateways; ++gateway) {
+      live = live || !down_for({NodeKind::gateway, origin * origins.gateways + gateway}, now_s);
+    }
+    scenario::Spread service_ms = origins.service_ms;
+    for (const Incident& incident : incidents_) {
+      const bool hit = incident.targets.contains({NodeKind::gateway, origin * origins.gateways});
+      if (hit && incident.event->action == Action::slow) service_ms = incident.event->service_ms;
+    }
+    live_origins += live;
+    in_time += live ? 1 - too_slow_share(service_ms) : 0;
+  }
+  if (live_origins == 0) return 0;
+  const double ledger_allows = 2 * live_origins > origins.count ? 1 : 1 - scenario_.clients.keyed_share;
+  return std::min(ledger_allows, live_origins * origins.cap_rps / std::max(1.0, rps)) * in_time /
+         live_origins;
+}
+
+void Faults::elect(double now_s) {
+  std::vector<int> live;
+  for (int index = 0; index < scenario::kControllerCount; ++index) {
+    if (!down_for({NodeKind::controller, index}, now_s)) live.push_back(index);
+  }
+  const bool quorum = 2 * live.size() > scenario::kControllerCount;
+  if (quorum && std::ranges::find(live, leader_) != live.end()) return;
+  leads_from_s_ = now_s + kElectionS;
+  if (quorum) leader_ = live.front();
+}
+
+}  // namespace seawall::model

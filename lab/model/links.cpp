@@ -1,0 +1,28 @@
+#include "lab/model/links.hpp"
+
+namespace seawall::model {
+
+Links::Links(const internet::Topology& topology, std::vector<Rate> offered_by_link)
+    : offered(std::move(offered_by_link)), pass(offered.size()) {
+  for (const internet::Site& site : topology.sites) {
+    const auto fullness = [&](Rate rate) {
+      return std::max(rate.bits_per_s / (site.capacity_gbps * 1e9),
+                      rate.packets_per_s / (site.capacity_mpps * 1e6));
+    };
+    Rate all;
+    Rate past_links;
+    for (const internet::LinkIndex link : site.links) {
+      pass[link] = 1 / std::max(1.0, offered[link].bits_per_s / (topology.links[link].capacity_gbps * 1e9));
+      all += offered[link];
+      past_links += offered[link] * pass[link];
+    }
+    for (const internet::LinkIndex link : site.links) pass[link] /= std::max(1.0, fullness(past_links));
+    utilisation.push_back(fullness(all));
+  }
+}
+
+double on_time_share(double loss) {
+  return std::max(0.0, 1 - loss * (0.03 + loss * (0.5 + loss * 0.6)));
+}
+
+}  // namespace seawall::model

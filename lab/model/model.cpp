@@ -1,0 +1,236 @@
+#include "lab/model/model.hpp"
+
+#include <ctime>
+
+#include "lab/model/mesh.hpp"
+#include "lab/model/oracle.hpp"
+#include "lab/model/peacetime.hpp"
+#include "lab/model/scribe.hpp"
+#include "steering/planner/planner.hpp"
+
+namespace seawall::model {
+namespace {
+
+using internet::kNoLink;
+using internet::LinkIndex;
+
+double thread_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
+
+/// Steps a second at a time. Peacetime runs on negative times, and has clients of its own.
+class Simulation {
+ public:
+  Simulation(const scenario::Scenario& scenario, const internet::Topology& topology, PolicyName policy,
+             Aids aids)
+      : scenario_(scenario),
+        topology_(topology),
+        policy_(policy),
+        random_(scenario.seed, "requests"),
+        routing_(topology, scenario.seed),
+        faults_(scenario, topology, routing_),
+        flood_(scenario, topology),
+        scribe_(scenario, topology, routing_),
+        wanted_(topology.links.size(), 0) {
+    if (policy == PolicyName::planner || policy == PolicyName::oracle) {
+      control_.emplace(scenario, topology, aids,
+                       [this](const steering::Situation& situation) { return plan(situation); });
+    } else {
+      baseline_ = make_baseline(policy, topology, routing_.policy());
+    }
+    for (LinkIndex link = 0; link < wanted_.size(); ++link) routing_.announce(link, 0, 0);
+    routing_.settle_now();
+  }
+
+  void live_through_peacetime() {
+    constexpr double kLongestS = 600;  // Shaping is long over by then.
+    clientele_.emplace(scenario_, topology_, "peacetime clients");
+    const int seconds = control_ ? static_cast<int>(std::min(kLongestS, scenario_.peacetime_s)) : 0;
+    for (int second = -seconds; second < 0; ++second) step(second);
+  }
+
+  [[nodiscard]] Peacetime peacetime() const { return {control_->export_plan(0), wanted_}; }
+
+  Outcome run() {
+    clientele_.emplace(scenario_, topology_, "clients");
+    const RoundTrips round_trips = measure_round_trips();
+    for (int second = 0; second < scenario_.duration_s; ++second) step(second);
+    Outcome outcome{scribe_.finish(), round_trips, lost_ / std::max(1, flood_seconds_), longest_plan_s_};
+    outcome.report.policy = to_string(policy_);
+    return outcome;
+  }
+
+ private:
+  void step(double now_s) {
+    const Health health = faults_.advance(now_s, standings());
+    announce(now_s, health);
+    const double moved = follow_routes(now_s);
+
+    rates_ = flood_.at(now_s + 0.5);
+    double flood_pps = 0;
+    for (const Rate& rate : rates_) flood_pps += rate.packets_per_s;
+    for (const Connection& connection : clientele_->connections()) {
+      rates_[connection.network] += clientele_->per_request() * (health.rps * connection.share);
+    }
+    std::vector<Rate> offered(topology_.links.size());
+    for (size_t network = 0; network < rates_.size(); ++network) {
+      if (const LinkIndex link = routing_.route(network).link; link != kNoLink)
+        offered[link] += rates_[network];
+    }
+    const Links links(topology_, std::move(offered));
+
+    const double on_time = serve_clients(links, health, flood_pps > 0);
+    if (now_s >= 0) scribe_.note_second(health, links, on_time, flood_pps, moved);
+    steer(now_s + 1, links, health);
+    clientele_->age();
+  }
+
+  void announce(double now_s, const Health& health) {
+    for (LinkIndex link = 0; link < wanted_.size(); ++link) {
+      const SiteHealth& site = health.sites[topology_.links[link].site];
+      const bool withdrawn = !site.announces || (baseline_ && site.drained);
+      const internet::Announcement announcement = withdrawn ? std::nullopt : wanted_[link];
+      if (now_s >= 0 && announcement != routing_.announcements()[link])
+        scribe_.note_change(now_s, link, announcement);
+      routing_.announce(link, announcement, now_s);
+    }
+  }
+
+  /// Returns how many connections changed site.
+  double follow_routes(double now_s) {
+    const auto site_of = [&](LinkIndex link) {
+      return link == kNoLink ? kNoLink : topology_.links[link].site;
+    };
+    std::vector<bool> moved(topology_.networks.size());
+    for (const double time_s : {now_s, now_s + 0.5}) {
+      for (const internet::Move& move : routing_.advance(time_s))
+        moved[move.network] = site_of(move.from.link) != site_of(move.to.link);
+    }
+    const auto has_moved = [&](const Connection& connection) { return moved[connection.network]; };
+    return Clientele::kScale *
+           static_cast<double>(std::ranges::count_if(clientele_->connections(), has_moved));
+  }
+
+  /// Returns the share of requests that are on time.
+  double serve_clients(const Links& links, const Health& health, bool flooded) {
+    const auto loss_on = [&](LinkIndex link) {
+      if (link == kNoLink) return 1.0;
+      const SiteHealth& site = health.sites[topology_.links[link].site];
+      if (!site.serves || 2 * site.delay_s >= 1) return 1.0;
+      const double replies_pass = scenario_.sites.backhaul_shared ? links.pass[link] : 1;
+      return 1 - links.pass[link] * replies_pass * (1 - site.backhaul_loss) * (1 - site.backhaul_loss);
+    };
+    double on_time = 0;
+    flood_seconds_ += flooded;
+    for (const Connection& connection : clientele_->connections()) {
+      const internet::Route route = routing_.route(connection.network);
+      const LinkIndex other = connection.flips ? route.alternate : route.link;
+      const double loss = (loss_on(route.link) + loss_on(other)) / 2;
+      on_time += connection.share * on_time_share(loss);
+      if (flooded) lost_ += connection.share * loss;
+      const double requests = connection.share * health.rps / Clientele::kScale;
+      if (control_ && route.link != kNoLink && random_.chance(requests * (1 - loss * loss))) {
+        control_->on_arrival(connection.network, random_.chance(0.5) ? route.link : other);
+      }
+    }
+    return on_time * health.served_share;
+  }
+
+  void steer(double now_s, const Links& links, const Health& health) {
+    flood_by_site_.assign(topology_.sites.size(), 0);
+    for (LinkIndex link = 0; link < wanted_.size(); ++link)
+      flood_by_site_[topology_.links[link].site] += links.offered[link].packets_per_s;
+    if (control_) {
+      control_->tick(now_s, links, health);
+      std::ranges::transform(control_->orders(), wanted_.begin(), to_announcement);
+      return;
+    }
+    std::vector<SiteLoad> loads;
+    loads.reserve(links.utilisation.size());
+    for (const double utilisation : links.utilisation) loads.push_back({utilisation});
+    for (const Connection& connection : clientele_->connections()) {
+      const LinkIndex link = routing_.route(connection.network).link;
+      if (link != kNoLink) loads[topology_.links[link].site].client_share += connection.share;
+    }
+    for (const SiteStep& step : baseline_->step(now_s, loads)) {
+      for (const LinkIndex link : topology_.sites[step.site].links) wanted_[link] = step.announcement;
+    }
+  }
+
+  steering::Proposal plan(const steering::Situation& situation) {
+    const double began_s = thread_seconds();
+    std::vector<double> client_shares(topology_.networks.size());
+    for (const Connection& connection : clientele_->connections())
+      client_shares[connection.network] += connection.share;
+    steering::Proposal proposal =
+        policy_ == PolicyName::oracle
+            ? propose_knowing_all(situation, topology_, routing_.policy(), rates_, client_shares)
+            : propose(situation);
+    longest_plan_s_ = std::max(longest_plan_s_, thread_seconds() - began_s);
+    return proposal;
+  }
+
+  [[nodiscard]] Standings standings() const {
+    Standings standings{std::vector<double>(topology_.networks.size()),
+                        std::vector<double>(topology_.sites.size()), flood_by_site_};
+    standings.flood_by_site.resize(topology_.sites.size());
+    for (const Connection& connection : clientele_->connections()) {
+      ++standings.connections_by_network[connection.network];
+      const LinkIndex link = routing_.route(connection.network).link;
+      if (link != kNoLink) ++standings.connections_by_site[topology_.links[link].site];
+    }
+    return standings;
+  }
+
+  [[nodiscard]] RoundTrips measure_round_trips() const {
+    std::vector<double> times_ms;
+    for (const Connection& connection : clientele_->connections()) {
+      const LinkIndex link = routing_.route(connection.network).link;
+      if (link == kNoLink) continue;
+      const Location site = topology_.sites[topology_.links[link].site].location;
+      times_ms.push_back(2 * to_milliseconds(internet::one_way_delay(
+                                 topology_.networks[connection.network].location(), site)));
+    }
+    std::ranges::sort(times_ms);
+    return times_ms.empty() ? RoundTrips{}
+                            : RoundTrips{times_ms[times_ms.size() / 2], times_ms[times_ms.size() * 95 / 100]};
+  }
+
+  const scenario::Scenario& scenario_;
+  const internet::Topology& topology_;
+  PolicyName policy_;
+  Random random_;
+  internet::Routing routing_;
+  Faults faults_;
+  Flood flood_;
+  Scribe scribe_;
+  std::optional<Clientele> clientele_;
+  std::optional<Control> control_;  // One of these two steers.
+  std::unique_ptr<Baseline> baseline_;
+
+  std::vector<internet::Announcement> wanted_;  // By link.
+  std::vector<Rate> rates_;                     // By network, in the last second.
+  std::vector<double> flood_by_site_;
+  double lost_ = 0;
+  int flood_seconds_ = 0;
+  double longest_plan_s_ = 0;
+};
+
+}  // namespace
+
+Peacetime run_peacetime(const scenario::Scenario& scenario, const internet::Topology& topology) {
+  Simulation simulation(scenario, topology, PolicyName::planner, {});
+  simulation.live_through_peacetime();
+  return simulation.peacetime();
+}
+
+Outcome run_model(const scenario::Scenario& scenario, const internet::Topology& topology, PolicyName policy,
+                  Aids aids) {
+  Simulation simulation(scenario, topology, policy, aids);
+  simulation.live_through_peacetime();
+  return simulation.run();
+}
+
+}  // namespace seawall::model

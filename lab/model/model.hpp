@@ -1,0 +1,25 @@
+// A whole scenario on rates and virtual time: the lab's internet, and the product's own steering code.
+#pragma once
+
+#include "lab/model/baseline.hpp"
+#include "lab/model/control.hpp"
+#include "lab/report/report.hpp"
+
+namespace seawall::model {
+
+struct RoundTrips {
+  double median_ms = 0;
+  double p95_ms = 0;
+};
+
+struct Outcome {
+  lab::report::Report report;
+  RoundTrips round_trips;     ///< Between clients and their sites, at time zero.
+  double raw_loss = 0;        ///< The share of clean packets lost while there was a flood.
+  double longest_plan_s = 0;  ///< Of this thread's processor time.
+};
+
+Outcome run_model(const scenario::Scenario& scenario, const internet::Topology& topology, PolicyName policy,
+                  Aids aids = {});
+
+}  // namespace seawall::model

@@ -1,0 +1,1 @@
+seawall_library(steering announce asmap node store)

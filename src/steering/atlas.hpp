@@ -1,0 +1,24 @@
+// What is publicly known about the internet. Either half may be empty, and both are partly wrong.
+#pragma once
+
+#include "asmap/graph.hpp"
+
+namespace seawall::steering {
+
+/// A network that sends us traffic: an AS number or, above 2^32, a block of addresses that the atlas lacks.
+using SourceId = std::uint64_t;
+
+struct Atlas {
+  asmap::Graph graph{{}};
+  asmap::PrefixTable prefixes;
+
+  /// An address of no known AS counts under its /16, or for IPv6 its /32.
+  [[nodiscard]] SourceId source_of(const IpAddress& address) const {
+    if (const auto asn = prefixes.find(address)) return *asn;
+    SourceId block = address.is_v4() ? 1 << 16 : 2;
+    for (const std::uint8_t byte : address.bytes().first(address.is_v4() ? 2 : 4)) block = block << 8 | byte;
+    return block;
+  }
+};
+
+}  // namespace seawall::steering

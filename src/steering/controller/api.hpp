@@ -1,0 +1,11 @@
+// The operator's calls under /v1/steering. docs/steering.md lists them.
+#pragma once
+
+#include "steering/controller/leader.hpp"
+
+namespace seawall::steering {
+
+/// `find_leader` returns null while this controller does not lead.
+void add_routes(Services& services, std::function<Leader*()> find_leader);
+
+}  // namespace seawall::steering

@@ -1,0 +1,167 @@
+#include "steering/controller/leader.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "steering/planner/planner.hpp"
+
+namespace seawall::steering {
+namespace {
+
+constexpr Duration kStoreWhatIsLearntEvery = 5min;
+/// A site may be this far ahead of a store that was restored from a backup. More would be a lie.
+constexpr std::uint64_t kMaxGenerationLead = 1'000'000;
+/// One site cannot claim more than this many times its capacity, or more arrivals than it has packets.
+constexpr double kMaxOverload = 1000;
+
+double plausible(double value, double max) {
+  return value >= 0 ? std::min(value, max) : 0;
+}
+
+SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout& layout, const Atlas& atlas) {
+  const Layout::Site& limits = layout.sites[site];
+  SiteReport read{std::vector<LinkLoad>(limits.links.size()), std::vector<bool>(limits.links.size())};
+  constexpr size_t kMaxClients = 1000;
+  const double count = plausible(report.arrivals_per_client(), limits.capacity_pps);
+  for (const wire::Report::Link& reported : report.links()) {
+    const auto named = std::ranges::find(limits.links, reported.neighbour(),
+                                         [&](LinkIndex link) { return layout.links[link].name; });
+    if (named == limits.links.end()) continue;
+    read.loads[named - limits.links.begin()] = {
+        plausible(reported.bits_per_s(), kMaxOverload * limits.capacity_bps),
+        plausible(reported.packets_per_s(), kMaxOverload * limits.capacity_pps), reported.clipped()};
+    read.usable[named - limits.links.begin()] = reported.usable();
+    for (const std::string& client : reported.clients()) {
+      if (read.arrivals.size() < kMaxClients)
+        read.arrivals.push_back({atlas.source_of(unpack_client(client)), *named, count});
+    }
+  }
+  return read;
+}
+
+}  // namespace
+
+Leader::Leader(Services& services, store::Term term, const nlohmann::json& stored)
+    : services_(services),
+      term_(term),
+      layout_(std::make_shared<Layout>(services.node.config().sites)),
+      planning_(std::in_place) {
+  const Instant now = Clock::now();
+  helm_.emplace(layout_, services.atlas, services.node.config().steering,
+                stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now);
+  if (!stored.is_null()) generation_ = stored.at("generation");
+  commit();
+}
+
+Leader::~Leader() {
+  for (const auto& done : in_this_write_) done(false);
+  for (const auto& done : waiting_) done(false);
+}
+
+void Leader::on_report(config::NodeId from, const wire::Report& report, Instant now) {
+  const config::Site* configured = services_.node.config().find_site(from);
+  const auto site = configured == nullptr ? std::nullopt : layout_->find_site(configured->name);
+  if (!site) return;
+  helm_->on_report(*site, read_report(report, *site, *layout_, *services_.atlas), now);
+
+  const auto committed = committed_.find(from);
+  if (committed == committed_.end()) return;
+  const wire::Orders& orders = committed->second;
+  const std::uint64_t theirs = report.orders().generation();
+  const bool agrees = theirs == orders.generation() && same_levers(report.orders(), orders);
+  if (!agrees || !report.confirmed()) send_orders(*site);
+  // If the site is ahead, either we have been deposed and the write will fail, or the store has gone back.
+  if (!agrees && theirs >= generation_ && theirs - generation_ < kMaxGenerationLead && !writing_) {
+    generation_ = theirs;
+    needs_generation_ = true;
+    commit();
+  }
+}
+
+void Leader::tick(Instant now) {
+  if (auto situation = helm_->tick(now)) {
+    services_.planners.run(
+        [situation = std::move(*situation)] { return propose(situation); },
+        planning_->guard([this, began = now](const Outcome<Proposal>& outcome) {
+          if (!outcome.value) spdlog::error("steering: planning failed: {}", outcome.error);
+          const Proposal proposal = outcome.value.value_or(Proposal{});
+          spdlog::info("steering: found {} changes in {:.2f} s, for misses of {:.1f}% rather than {:.1f}%",
+                       proposal.changes.size(), to_seconds(Clock::now() - began),
+                       100 * proposal.with_changes.missed_share, 100 * proposal.without_changes.missed_share);
+          helm_->adopt(proposal, Clock::now());
+          if (helm_->revision() != written_revision_) commit();
+        }));
+  }
+  if (helm_->revision() != written_revision_ || now - written_at_ > kStoreWhatIsLearntEvery) commit();
+}
+
+void Leader::reconfigure(Instant now) {
+  auto layout = std::make_shared<Layout>(services_.node.config().sites);
+  State state = load_state(save_state(helm_->state(), *layout_, now), *layout, now);
+  helm_.emplace(layout, services_.atlas, services_.node.config().steering, std::move(state), now);
+  if (*layout != *layout_) helm_->reshape();
+  layout_ = std::move(layout);
+  planning_.emplace();
+  needs_generation_ = true;
+  commit();
+}
+
+void Leader::commit(std::function<void(bool)> done) {
+  if (done) waiting_.push_back(std::move(done));
+  write_wanted_ = true;
+  if (!writing_) write();
+}
+
+void Leader::write() {
+  writing_ = true;
+  write_wanted_ = false;
+  written_revision_ = helm_->revision();
+  written_at_ = Clock::now();
+  in_this_write_ = std::exchange(waiting_, {});
+  const Levers before = std::exchange(numbered_, helm_->state().orders(*layout_));
+  if (std::exchange(needs_generation_, false) || before != numbered_) ++generation_;
+  std::map<config::NodeId, wire::Orders> orders;
+  for (size_t site = 0; site < layout_->sites.size(); ++site)
+    orders[config::node_id(layout_->sites[site].name)] = orders_for(site);
+
+  auto finish = lifetime_.guard([this, orders = std::move(orders)](bool stored) {
+    if (stored) {
+      committed_ = orders;
+      for (size_t site = 0; site < layout_->sites.size(); ++site) send_orders(site);
+    }
+    for (const auto& done : std::exchange(in_this_write_, {})) done(stored);
+    writing_ = false;
+    if (stored && write_wanted_) write();
+  });
+  services_.writer.run(
+      [state = helm_->state(), layout = layout_, generation = generation_, now = written_at_] {
+        nlohmann::json saved = save_state(state, *layout, now);
+        saved["generation"] = generation;
+        return saved.dump();
+      },
+      lifetime_.guard([this, finish = std::move(finish)](Outcome<std::string> text) mutable {
+        if (!text.value) return finish(false);
+        services_.store.write(term_, {.puts = {{std::string(kStateKey), std::move(*text.value)}}}, finish);
+      }));
+}
+
+wire::Orders Leader::orders_for(SiteIndex site) const {
+  wire::Orders orders;
+  orders.set_format(kWireFormat);
+  orders.set_generation(generation_);
+  for (const LinkIndex link : layout_->sites[site].links) {
+    if (numbered_[link] != Lever::announce)
+      (*orders.mutable_levers())[layout_->links[link].name] = static_cast<std::uint32_t>(numbered_[link]);
+  }
+  return orders;
+}
+
+void Leader::send_orders(SiteIndex site) {
+  constexpr size_t kMaxBacklogBytes = 4096;  // A site that still differs will say so, and be told again.
+  const auto orders = committed_.find(config::node_id(layout_->sites[site].name));
+  mesh::Mesh& mesh = services_.node.mesh();
+  if (orders == committed_.end() || mesh.backlog_bytes(orders->first, mesh::Topic::plan) > kMaxBacklogBytes)
+    return;
+  mesh.send_message(orders->first, mesh::Topic::plan, as_bytes(orders->second.SerializeAsString()));
+}
+
+}  // namespace seawall::steering

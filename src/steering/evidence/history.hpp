@@ -1,0 +1,53 @@
+// What the mesh has announced lately. A change takes up to the settling time to reach a network, so at any
+// moment several epochs may be in force somewhere. Each change also earns a flap-damping penalty.
+#pragma once
+
+#include <deque>
+
+#include "base/time.hpp"
+#include "steering/layout.hpp"
+
+namespace seawall::steering {
+
+constexpr size_t kMaxEpochs = 8;
+
+/// Counts up for ever, while old epochs are forgotten.
+using EpochNumber = std::uint32_t;
+
+struct Epoch {
+  Instant began;
+  Levers levers;
+};
+
+/// RFC 2439's penalty with Cisco's defaults, the strictest in common use.
+class FlapPenalty {
+ public:
+  static constexpr double kSuppressAbove = 2000;
+  static double of_change(Lever from, Lever to);
+
+  [[nodiscard]] double at(Instant now) const;
+  void add(double penalty, Instant now);
+
+ private:
+  double value_ = 0;
+  Instant as_of_;
+};
+
+struct History {
+  /// As if `levers` had stood for a long time.
+  History(Levers levers, Instant now);
+
+  /// Begins an epoch if anything differs. Changes that follow each other closely make one epoch.
+  void record(const Levers& levers, Instant now);
+
+  [[nodiscard]] const Epoch& newest() const { return epochs.back(); }
+  [[nodiscard]] const Epoch& epoch(EpochNumber number) const { return epochs[number - oldest]; }
+  /// The newest epoch that had begun by then, or else the oldest that is remembered.
+  [[nodiscard]] EpochNumber epoch_at(Instant time) const;
+
+  std::deque<Epoch> epochs;  ///< Never empty.
+  EpochNumber oldest = 0;
+  std::vector<FlapPenalty> penalties;  ///< By link.
+};
+
+}  // namespace seawall::steering

@@ -1,0 +1,58 @@
+#include "steering/evidence/loads.hpp"
+
+#include <algorithm>
+
+namespace seawall::steering {
+
+double LoadSample::total_bits_per_s() const {
+  double total = 0;
+  for (const LinkLoad& link : links) total += link.bits_per_s;
+  return total;
+}
+
+double LoadSample::utilisation(const Layout& layout, SiteIndex site) const {
+  const Layout::Site& limits = layout.sites[site];
+  LinkLoad sum;
+  double fullest_link = 0;
+  for (const LinkIndex link : limits.links) {
+    sum.bits_per_s += links[link].bits_per_s;
+    sum.packets_per_s += links[link].packets_per_s;
+    fullest_link = std::max(fullest_link, links[link].bits_per_s / layout.links[link].capacity_bps);
+  }
+  return std::max(
+      {fullest_link, sum.bits_per_s / limits.capacity_bps, sum.packets_per_s / limits.capacity_pps});
+}
+
+bool LoadSample::overloads(const Layout& layout) const {
+  for (size_t site = 0; site < layout.sites.size(); ++site) {
+    if (utilisation(layout, site) > 1) return true;
+  }
+  return std::ranges::any_of(links, &LinkLoad::clipped);
+}
+
+void LoadLog::record(LoadSample sample) {
+  constexpr Duration kMemory = 60s;
+  samples_.push_back(std::move(sample));
+  while (newest().at - samples_.front().at > kMemory) samples_.pop_front();
+}
+
+bool LoadLog::ramping() const {
+  return samples_.size() < 2 ||
+         newest().total_bits_per_s() > 1.1 * samples_[samples_.size() - 2].total_bits_per_s();
+}
+
+std::vector<const LoadSample*> LoadLog::at_full_strength() const {
+  // A level that has held for several seconds is the flood's strength now, even if it was higher before.
+  constexpr size_t kRecent = 8;
+  double peak = 0;
+  for (size_t back = 1; back <= std::min(kRecent, samples_.size()); ++back) {
+    peak = std::max(peak, samples_[samples_.size() - back].total_bits_per_s());
+  }
+  std::vector<const LoadSample*> strong;
+  for (auto sample = samples_.rbegin(); sample != samples_.rend(); ++sample) {
+    if (sample->total_bits_per_s() >= 0.8 * peak) strong.push_back(&*sample);
+  }
+  return strong;
+}
+
+}  // namespace seawall::steering

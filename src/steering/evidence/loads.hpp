@@ -1,0 +1,43 @@
+// What each link has been offered, second by second.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/time.hpp"
+#include "steering/layout.hpp"
+
+namespace seawall::steering {
+
+struct LinkLoad {
+  double bits_per_s = 0;
+  double packets_per_s = 0;
+  bool clipped = false;  ///< Counted behind a full link or filter, so more was offered.
+};
+
+struct LoadSample {
+  Instant at;
+  std::vector<LinkLoad> links;
+
+  [[nodiscard]] double total_bits_per_s() const;
+  /// Offered load over capacity, at whichever is tightest: the site's bits, its packets or one of its links.
+  [[nodiscard]] double utilisation(const Layout& layout, SiteIndex site) const;
+  [[nodiscard]] bool overloads(const Layout& layout) const;
+};
+
+class LoadLog {
+ public:
+  void record(LoadSample sample);
+
+  [[nodiscard]] bool empty() const { return samples_.empty(); }
+  [[nodiscard]] const LoadSample& newest() const { return samples_.back(); }
+  /// Whether load is still climbing steeply, so that a plan made now would be for too small a flood.
+  [[nodiscard]] bool ramping() const;
+  /// The samples with the flood near its recent peak, the newest first. The gaps between pulses are left out.
+  [[nodiscard]] std::vector<const LoadSample*> at_full_strength() const;
+
+ private:
+  std::deque<LoadSample> samples_;
+};
+
+}  // namespace seawall::steering

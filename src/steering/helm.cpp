@@ -1,0 +1,287 @@
+#include "steering/helm.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "steering/planner/knob.hpp"
+#include "steering/planner/trial.hpp"
+
+namespace seawall::steering {
+namespace {
+
+constexpr Duration kSilenceMeansDown = 3500ms;
+constexpr Duration kLongestHoldDown = 1h;
+constexpr Duration kWatchBeforeShaping = 10s;
+constexpr double kArrivalsBeforeShaping = 100;
+constexpr int kLongestRampTicks = 8;
+constexpr size_t kDecisionsKept = 20;
+
+Figures by_name(const Forecast& forecast, const Layout& layout) {
+  Figures figures{forecast.missed_share};
+  for (size_t site = 0; site < layout.sites.size(); ++site) {
+    figures.utilisation[layout.sites[site].name] = std::round(100 * forecast.utilisation[site]) / 100;
+  }
+  return figures;
+}
+
+Decision::Change by_name(const LeverChange& change, const Layout& layout) {
+  return {layout.link_name(change.link), std::string(to_string(change.from)),
+          std::string(to_string(change.to)), change.reason};
+}
+
+}  // namespace
+
+Helm::Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> atlas,
+           const config::SteeringSettings& settings, State state, Instant now)
+    : layout_(std::move(layout)),
+      atlas_(std::move(atlas)),
+      default_mode_(settings.mode),
+      settling_(from_seconds(settings.settle_s)),
+      state_(std::move(state)),
+      started_(now),
+      heard_(layout_->sites.size()),
+      rest_until_(now) {}
+
+void Helm::on_report(SiteIndex site, SiteReport report, Instant now) {
+  arrivals_.insert(arrivals_.end(), report.arrivals.begin(), report.arrivals.end());
+  heard_[site] = {std::move(report), now};
+}
+
+std::optional<Situation> Helm::tick(Instant now) {
+  const bool all_heard = std::ranges::all_of(heard_, [](const Heard& heard) { return heard.at.has_value(); });
+  if (!all_heard && now - started_ < kSilenceMeansDown) return std::nullopt;
+  gather_evidence(now);
+  if (planning_ || mode() == Mode::frozen) return std::nullopt;
+  if (mode() == Mode::automatic) restore_posture(now);
+  const std::optional<Goal> goal = goal_due(now);
+  if (!goal) return std::nullopt;
+  planning_ = true;
+  proposal_is_stale_ = false;
+  return situation(*goal, now);
+}
+
+void Helm::gather_evidence(Instant now) {
+  state_.history.record(announced(now), now);
+  state_.clients.record(std::exchange(arrivals_, {}), state_.history, now, settling_);
+
+  LoadSample sample{now};
+  for (size_t site = 0; site < heard_.size(); ++site) {
+    const bool fresh = heard_[site].at && now - *heard_[site].at < kSilenceMeansDown;
+    for (size_t index = 0; index < layout_->sites[site].links.size(); ++index) {
+      sample.links.push_back(fresh ? heard_[site].report.loads[index] : LinkLoad{});
+    }
+  }
+  overloaded_for_ = sample.overloads(*layout_) ? overloaded_for_ + 1 : 0;
+  if (overloaded_for_ > 0) state_.overloaded_at = now;
+  loads_.record(std::move(sample));
+
+  for (Decision& decision : state_.decisions) {
+    if (decision.cause != "relieve" || decision.advice || decision.outcome ||
+        now - decision.at < settling_ + 3s)
+      continue;
+    decision.outcome = by_name(measured(), *layout_);
+    ++revision_;
+  }
+}
+
+std::optional<Goal> Helm::goal_due(Instant now) const {
+  if (now < rest_until_) return std::nullopt;
+  if (lacks_routes(now)) return Goal::relieve;
+  if (overloaded_for_ > 0) {
+    const bool steady = overloaded_for_ >= 2 && (!loads_.ramping() || overloaded_for_ >= kLongestRampTicks);
+    return steady ? std::optional(Goal::relieve) : std::nullopt;
+  }
+  const bool calm = !state_.overloaded_at || now - *state_.overloaded_at > state_.hold_down;
+  // The first round has nothing of its own to wait for. Later ones learn from how the last has settled.
+  const Duration wait = state_.shaping_rounds_left == kShapingRounds
+                            ? kWatchBeforeShaping
+                            : settling_ + from_seconds(KNOB(WATCH, 6));
+  const bool informed = state_.clients.total_activity() >= kArrivalsBeforeShaping &&
+                        now - state_.history.newest().began >= wait;
+  if (state_.shaping_rounds_left > 0 && calm && informed && state_.plan == state_.posture) return Goal::shape;
+  return std::nullopt;
+}
+
+/// Failures or drains have left too few transits announced, and the plan holds back others.
+bool Helm::lacks_routes(Instant now) const {
+  Levers most = announced(now);
+  const size_t have = layout_->sites_with_transit(most);
+  for (size_t link = 0; link < most.size(); ++link) {
+    if (is_usable(link, now) && !state_.pins[link] && !state_.drained[layout_->links[link].site])
+      most[link] = Lever::announce;
+  }
+  return have < std::min<size_t>(2, layout_->sites_with_transit(most));
+}
+
+void Helm::adopt(const Proposal& proposal, Instant now) {
+  planning_ = false;
+  if (proposal_is_stale_) return;
+  const bool shaping = proposal.goal == Goal::shape;
+  const bool advice = mode() == Mode::advise;
+  rest_until_ =
+      now + (advice    ? settling_
+             : shaping ? 0s
+                       : from_seconds(proposal.changes.empty() ? KNOB(IDLE, 10) : KNOB(PERIOD, 15)));
+  if (shaping && !advice) {
+    state_.shaping_rounds_left = proposal.changes.empty() ? 0 : state_.shaping_rounds_left - 1;
+    ++revision_;
+  }
+  if (proposal.changes.empty()) return;
+
+  Decision decision{now, shaping ? "shape" : "relieve", advice};
+  decision.without_changes = by_name(proposal.without_changes, *layout_);
+  decision.forecast = by_name(proposal.with_changes, *layout_);
+  for (const LeverChange& change : proposal.changes) decision.changes.push_back(by_name(change, *layout_));
+  log(std::move(decision));
+  if (advice) return;
+
+  for (const LeverChange& change : proposal.changes) state_.plan[change.link] = change.to;
+  state_.history.record(announced(now), now);
+  if (shaping) {
+    state_.posture = state_.plan;
+    return;
+  }
+  state_.changes_in_attack += static_cast<int>(proposal.changes.size());
+  state_.overloaded_at = now;
+  if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
+    const bool relapse = now - *restored_at < kLongestHoldDown;
+    state_.hold_down = relapse ? std::min(2 * state_.hold_down, kLongestHoldDown) : kShortestHoldDown;
+  }
+}
+
+/// All at once, because half a posture may be worse than none, and so only when no link would be damped.
+void Helm::restore_posture(Instant now) {
+  if (state_.overloaded_at && now - *state_.overloaded_at < state_.hold_down) return;
+  state_.changes_in_attack = 0;
+  if (state_.plan == state_.posture) return;
+  for (size_t link = 0; link < state_.plan.size(); ++link) {
+    const double added = FlapPenalty::of_change(state_.plan[link], state_.posture[link]);
+    if (added > 0 &&
+        state_.history.penalties[link].at(now) + added > FlapPenalty::kSuppressAbove / 2 + added / 2)
+      return;
+  }
+  const Levers kept = std::exchange(state_.plan, state_.posture);
+  const bool would_lack_routes = lacks_routes(now);
+  state_.plan = kept;
+  if (would_lack_routes) return;
+  State next = state_;
+  next.plan = next.posture;
+  obey(std::move(next), "restore", true, now);
+  restored_at_ = now;
+}
+
+void Helm::set_mode(Mode mode) {
+  state_.mode = mode;
+  proposal_is_stale_ = true;
+  rest_until_ = started_;
+  ++revision_;
+}
+
+void Helm::pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, bool force, Instant now) {
+  State next = state_;
+  for (const LinkIndex link : links) next.pins[link] = lever;
+  obey(std::move(next), lever ? "pin" : "unpin", force, now);
+}
+
+void Helm::drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now) {
+  State next = state_;
+  for (const SiteIndex site : sites) next.drained[site] = drained;
+  obey(std::move(next), drained ? "drain" : "undrain", force, now);
+}
+
+void Helm::import(State imported, Instant now) {
+  if (layout_->sites_with_transit(imported.plan) == 0 || layout_->sites_with_transit(imported.posture) == 0) {
+    throw InputError("the plan announces to no transit, so most of the internet would have no route");
+  }
+  State next = state_;
+  next.plan = imported.plan;
+  next.posture = imported.posture;
+  next.shaping_rounds_left = imported.shaping_rounds_left;
+  if (imported.plan != imported.posture) next.overloaded_at = now;
+  if (imported.clients.total_activity() > state_.clients.total_activity()) {
+    // What was learnt elsewhere goes before what is announced here now. Our own flaps are the ones that
+    // count.
+    next.clients = std::move(imported.clients);
+    next.history = std::move(imported.history);
+    next.history.record(state_.history.newest().levers, now - 3s);
+    next.history.penalties = state_.history.penalties;
+  }
+  obey(std::move(next), "import", false, now);
+}
+
+void Helm::reshape() {
+  state_.shaping_rounds_left = kShapingRounds;
+  ++revision_;
+}
+
+void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
+  const Levers before = state_.orders(*layout_);
+  const Levers after = next.orders(*layout_);
+  Levers heard = after;
+  Decision decision{now, cause};
+  for (LinkIndex link = 0; link < after.size(); ++link) {
+    if (!is_usable(link, now)) heard[link] = Lever::withdraw;
+    if (before[link] != after[link])
+      decision.changes.push_back(by_name({link, before[link], after[link], cause}, *layout_));
+  }
+  if (!force && layout_->sites_with_transit(heard) == 0 && layout_->sites_with_transit(announced(now)) > 0) {
+    throw InputError(
+        "no transit would be left with an announcement, so most of the internet would have no route");
+  }
+  state_ = std::move(next);
+  if (is_informed()) state_.history.record(heard, now);
+  proposal_is_stale_ = true;
+  ++revision_;
+  if (!decision.changes.empty()) log(std::move(decision));
+}
+
+void Helm::log(Decision decision) {
+  if (!state_.decisions.empty() && state_.decisions.back().advice) state_.decisions.pop_back();
+  state_.decisions.push_back(std::move(decision));
+  if (state_.decisions.size() > kDecisionsKept) state_.decisions.pop_front();
+  ++revision_;
+}
+
+bool Helm::is_usable(LinkIndex link, Instant now) const {
+  const SiteIndex site = layout_->links[link].site;
+  const Heard& heard = heard_[site];
+  return heard.at && now - *heard.at < kSilenceMeansDown &&
+         heard.report.usable[link - layout_->sites[site].links.front()];
+}
+
+Levers Helm::announced(Instant now) const {
+  Levers levers = state_.orders(*layout_);
+  for (size_t link = 0; link < levers.size(); ++link) {
+    if (!is_usable(link, now)) levers[link] = Lever::withdraw;
+  }
+  return levers;
+}
+
+Situation Helm::situation(Goal goal, Instant now) const {
+  Situation situation{layout_,        atlas_, now,  settling_,     state_.history,
+                      state_.clients, loads_, goal, announced(now)};
+  for (size_t link = 0; link < layout_->links.size(); ++link) {
+    situation.fixed.push_back(state_.pins[link] || state_.drained[layout_->links[link].site] ||
+                              !is_usable(link, now));
+  }
+  situation.fatigue = goal == Goal::relieve ? state_.changes_in_attack * KNOB(FATIGUE, 0.02) : 0;
+  situation.seed = state_.history.oldest + state_.history.epochs.size();
+  return situation;
+}
+
+Forecast Helm::measured() const {
+  Forecast now{0, std::vector<double>(layout_->sites.size())};
+  if (loads_.empty()) return now;
+  for (size_t site = 0; site < layout_->sites.size(); ++site)
+    now.utilisation[site] = loads_.newest().utilisation(*layout_, site);
+  const double total_activity = state_.clients.total_activity();
+  for (const auto& [source, network] : state_.clients.networks) {
+    if (network.sightings.empty() || total_activity <= 0) continue;
+    const double utilisation = now.utilisation[layout_->links[network.sightings.back().link].site];
+    now.missed_share += network.activity / total_activity *
+                        missed_share(static_cast<float>(1 - 1 / std::max(1.0, utilisation)));
+  }
+  return now;
+}
+
+}  // namespace seawall::steering

@@ -1,0 +1,79 @@
+// The mesh as steering sees it: sites, the links to their BGP neighbours, and one lever on each link.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/mesh_config.hpp"
+
+namespace seawall::steering {
+
+using SiteIndex = std::uint16_t;
+using LinkIndex = std::uint16_t;
+using ZoneIndex = std::uint8_t;
+constexpr size_t kMaxLinks = 30'000;
+
+/// What a site tells one neighbour, from the most attractive to the least. The numbers are stored and sent.
+enum class Lever : std::uint8_t { announce = 0, prepend_1 = 1, prepend_2 = 2, prepend_3 = 3, withdraw = 4 };
+constexpr int kLeverCount = 5;
+using Levers = std::vector<Lever>;  ///< By link.
+using Pull = std::pair<LinkIndex, Lever>;
+
+std::string_view to_string(Lever lever);
+/// Throws InputError.
+Lever parse_lever(std::string_view text);
+
+struct Layout {
+  struct Link {
+    std::string name;
+    SiteIndex site = 0;
+    config::Asn asn = 0;
+    bool transit = true;
+    double capacity_bps = 0;
+
+    bool operator==(const Link&) const = default;
+  };
+
+  struct Site {
+    std::string name;
+    Location location;
+    double capacity_bps = 0;
+    double capacity_pps = 0;
+    std::vector<LinkIndex> links;
+    ZoneIndex zone = 0;
+
+    bool operator==(const Site&) const = default;
+  };
+
+  /// Sites that are near each other: roughly a continent. Large networks choose their exit zone by zone.
+  struct Zone {
+    std::vector<SiteIndex> sites;
+    Location centre;  ///< That of its most central site.
+
+    bool operator==(const Zone&) const = default;
+  };
+
+  explicit Layout(const std::vector<config::Site>& configured);
+
+  [[nodiscard]] std::optional<SiteIndex> find_site(std::string_view name) const;
+  /// Takes "SITE/NEIGHBOUR".
+  [[nodiscard]] std::optional<LinkIndex> find_link(std::string_view name) const;
+  [[nodiscard]] std::string link_name(LinkIndex link) const;
+  [[nodiscard]] ZoneIndex zone_of(LinkIndex link) const { return sites[links[link].site].zone; }
+
+  /// Whether the site announces to nobody.
+  [[nodiscard]] bool is_dark(SiteIndex site, const Levers& levers) const;
+  /// Whether the site announces to a transit, and so to the whole internet.
+  [[nodiscard]] bool has_transit(SiteIndex site, const Levers& levers) const;
+  [[nodiscard]] size_t sites_with_transit(const Levers& levers) const;
+
+  bool operator==(const Layout&) const = default;
+
+  std::vector<Site> sites;
+  std::vector<Link> links;
+  std::vector<Zone> zones;
+};
+
+}  // namespace seawall::steering

@@ -1,0 +1,301 @@
+// Fits one world at a time to the sightings, with an epoch in each lane. For each sighting that the world
+// gets wrong it looks for the likeliest explanations, and keeps one if it mends more than it breaks. Changes
+// of preference are tried first, and links that the atlas lacks only for what remains.
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "steering/planner/knob.hpp"
+#include "steering/planner/worlds.hpp"
+
+namespace seawall::steering {
+namespace {
+
+static_assert(kMaxEpochs <= kLanes);
+
+// Costs are roughly the log-odds against an explanation.
+#define kWrongSightingCost KNOB(F_WRONG, 3)
+#define kMissingLinkCost KNOB(F_LINK, 4)
+constexpr size_t kMaxPathLength = 4;
+constexpr int kLowestBias = -2 * kKeyPerRank;
+
+/// The cost of supposing that an offer wins although its key is higher by `gap`.
+double promotion_cost(int gap) {
+  if (gap <= 0) return 0;
+  return gap < kKeyPerRank / 2 ? std::min(2.0, 0.2 + gap / 20.0) : 2.5;
+}
+
+struct Fact {
+  Lanes epochs{};  ///< All ones in the lanes where the link may have been used.
+  LinkIndex link = 0;
+  double weight = 1;
+};
+
+/// A chain of offers, from the sighted node up to one that already has the wanted link.
+struct Explanation {
+  struct Step {
+    NodeIndex node = 0;
+    size_t offer = 0;
+  };
+  absl::InlinedVector<Step, kMaxPathLength> steps;
+  double cost = 0;
+};
+
+class Fitter {
+ public:
+  Fitter(Worlds& worlds, const std::vector<std::vector<Fact>>& facts, const Situation& situation,
+         size_t world)
+      : worlds_(worlds),
+        graph_(worlds.graph),
+        facts_(facts),
+        world_(world),
+        random_(situation.seed + world, "fit"),
+        routes_(graph_, world, levers_by_epoch(situation.history)),
+        visited_(graph_.nodes.size()) {
+    for (const Sender& sender : worlds.senders) {
+      if (!facts[sender.node].empty()) sighted_.push_back(sender.node);
+    }
+  }
+
+  void fit() {
+    for (int pass = 0; pass < KNOB(F_PASSES, 2); ++pass)
+      mend_each([&](NodeIndex node) { return try_preferences(node); });
+    index_carriers();
+    if (KNOB(F_UP, 1))
+      mend_each([&](NodeIndex node) { return try_preferences(node) || try_link_upstream(node); });
+    index_carriers();
+    for (const NodeIndex node : sighted_) {
+      for (const Fact& fact : facts_[node]) {
+        if (!holds(fact, routes_[node])) insist(node, fact, &fact == &facts_[node].back());
+      }
+    }
+  }
+
+ private:
+  static std::vector<const Levers*> levers_by_epoch(const History& history) {
+    std::vector<const Levers*> levers;
+    levers.reserve(history.epochs.size());
+    for (const Epoch& epoch : history.epochs) levers.push_back(&epoch.levers);
+    return levers;
+  }
+
+  static bool holds(const Fact& fact, const Route& route) {
+    return any_lane((route.link == every_lane(fact.link)) & fact.epochs);
+  }
+
+  [[nodiscard]] double wrongness(NodeIndex node, const Route& route) const {
+    double sum = 0;
+    for (const Fact& fact : facts_[node]) sum += holds(fact, route) ? 0 : fact.weight;
+    return sum * kWrongSightingCost;
+  }
+
+  template <class Mend>
+  void mend_each(Mend mend) {
+    std::vector<NodeIndex> order = sighted_;
+    for (size_t left = order.size(); left > 1; --left) std::swap(order[left - 1], order[random_.below(left)]);
+    failed_.clear();
+    for (const NodeIndex node : order) {
+      for (const Fact& fact : facts_[node]) {
+        if (!holds(fact, routes_[node]) && aim_at(fact)) mend(node);
+      }
+    }
+  }
+
+  /// Picks an epoch to explain the fact in. False if the link was withdrawn in all of them.
+  bool aim_at(const Fact& fact) {
+    link_ = static_cast<std::int16_t>(fact.link);
+    for (lane_ = 0; lane_ < kLanes; ++lane_) {
+      if (fact.epochs[lane_] != 0 && routes_[fact.link].link[lane_] == link_) return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] bool has_link(NodeIndex node) const { return routes_[node].link[lane_] == link_; }
+  [[nodiscard]] int key_of(NodeIndex node, size_t offer) const {
+    return routes_.key_of(graph_.nodes[node], graph_.nodes[node].offers[offer])[lane_];
+  }
+  [[nodiscard]] int best_key(NodeIndex node) const {
+    int best = kUnusableKey;
+    for (size_t offer = 0; offer < graph_.nodes[node].offers.size(); ++offer)
+      best = std::min(best, key_of(node, offer));
+    return best;
+  }
+
+  void explain(NodeIndex node, Explanation& so_far, std::vector<Explanation>& found) {
+    const std::vector<RouteGraph::Offer>& offers = graph_.nodes[node].offers;
+    const int best = best_key(node);
+    const double cost = so_far.cost;
+    for (size_t offer = 0; offer < offers.size(); ++offer) {
+      const NodeIndex from = offers[offer].from;
+      const bool arrives = has_link(from);
+      if (!arrives && (so_far.steps.size() + 1 == kMaxPathLength || from < graph_.link_count)) continue;
+      const int key = key_of(node, offer);
+      so_far.cost = cost + promotion_cost(key - best);
+      if (key >= kUnusableKey || so_far.cost > KNOB(F_MAX, 4)) continue;
+      so_far.steps.push_back({node, offer});
+      if (arrives) {
+        found.push_back(so_far);
+        found.back().cost += random_.uniform(0, 0.5);
+      } else if (so_far.cost <= KNOB(F_DEEP, 2)) {
+        explain(from, so_far, found);
+      }
+      so_far.steps.pop_back();
+    }
+  }
+
+  bool try_preferences(NodeIndex node) {
+    Explanation so_far;
+    std::vector<Explanation> found;
+    explain(node, so_far, found);
+    std::ranges::sort(found, {}, &Explanation::cost);
+    int tries = KNOB(F_TRIES, 3);
+    for (const Explanation& explanation : found) {
+      const Explanation::Step top = explanation.steps.back();
+      if (failed_.contains(std::tuple(top.node, top.offer, lane_))) continue;
+      double cost = 0;
+      for (size_t step = explanation.steps.size(); step-- > 0;) cost += promote(explanation.steps[step]);
+      if (keep_if_worth(cost)) return true;
+      failed_.emplace(top.node, top.offer, lane_);
+      if (--tries == 0) break;
+    }
+    return false;
+  }
+
+  /// Supposes that one of the node's providers has a link that the atlas lacks.
+  bool try_link_upstream(NodeIndex node) {
+    for (size_t offer = 0; offer < graph_.nodes[node].offers.size(); ++offer) {
+      const NodeIndex provider = graph_.nodes[node].offers[offer].from;
+      if (provider < graph_.link_count || key_of(node, offer) >= kUnusableKey || has_link(provider)) continue;
+      if (!failed_.emplace(provider, SIZE_MAX - link_, lane_).second) continue;
+      promote(add_missing_link(provider, node));
+      if (keep_if_worth(kMissingLinkCost + promote({node, offer}))) return true;
+    }
+    return false;
+  }
+
+  /// Mends the fact at its own node. Where the network is now matters most, so that is kept at any cost.
+  void insist(NodeIndex node, const Fact& fact, bool is_newest) {
+    if (!aim_at(fact)) return;
+    for (size_t offer = 0; offer < graph_.nodes[node].offers.size(); ++offer) {
+      if (!has_link(graph_.nodes[node].offers[offer].from) || key_of(node, offer) >= kUnusableKey) continue;
+      promote({node, offer});
+      if (keep_if_worth(0)) return;
+    }
+    promote(add_missing_link(node, node));
+    const bool has_customers = graph_.nodes[node].listeners.size() > 1;
+    keep_if_worth(is_newest && !has_customers ? -1e9 : 0);
+  }
+
+  /// Gives the node an offer, absent as yet, from whichever carrier of the link best fits the witness's
+  /// facts.
+  Explanation::Step add_missing_link(NodeIndex node, NodeIndex witness) {
+    std::pair<double, NodeIndex> best{1e9, link_};
+    for (const NodeIndex carrier : carriers_[link_]) {
+      if (carrier >= node || !has_link(carrier)) continue;
+      const double cost = wrongness(witness, routes_[carrier]) +
+                          (worlds_.zones[carrier] != worlds_.zones[node]) -
+                          std::log(graph_.nodes[carrier].listeners.size() / random_.exponential(1)) / 2;
+      best = std::min(best, {cost, carrier});
+    }
+    const std::vector<RouteGraph::Offer>& offers = graph_.nodes[node].offers;
+    const auto is_spare = [&](const RouteGraph::Offer& offer) {
+      return offer.from == best.second && offer.bias[world_] == kAbsentBias;
+    };
+    const size_t index = std::ranges::find_if(offers, is_spare) - offers.begin();
+    if (index == offers.size()) {
+      graph_.add_offer(node, {every_lane(kAbsentBias), best.second});
+      added_to_ = node;
+    }
+    return {node, index};
+  }
+
+  void index_carriers() {
+    carriers_.assign(graph_.link_count, {});
+    for (NodeIndex node = graph_.link_count; node < graph_.nodes.size(); ++node) {
+      if (graph_.nodes[node].listeners.empty()) continue;
+      for (size_t lane = 0; lane < kLanes; ++lane) {
+        const std::int16_t link = routes_[node].link[lane];
+        if (link != kNoRoute && (carriers_[link].empty() || carriers_[link].back() != node))
+          carriers_[link].push_back(node);
+      }
+    }
+  }
+
+  /// Makes the offer just win, and returns the cost of supposing so.
+  double promote(Explanation::Step step) {
+    if (has_link(step.node)) return 0;
+    RouteGraph::Offer& offer = graph_.nodes[step.node].offers[step.offer];
+    if (!has_link(offer.from)) return 0;
+    const int gap = key_of(step.node, step.offer) - best_key(step.node) + 1;
+    const std::int16_t bias = offer.bias[world_];
+    old_biases_.emplace_back(step, bias);
+    offer.bias[world_] = static_cast<std::int16_t>(std::max(kLowestBias, bias - gap));
+    routes_.reconsider(step.node);
+    routes_.propagate();
+    return promotion_cost(gap);
+  }
+
+  bool keep_if_worth(double cost) {
+    ++visit_;
+    for (const Routes::Change& change : routes_.changes()) {
+      if (facts_[change.node].empty() || std::exchange(visited_[change.node], visit_) == visit_) continue;
+      cost += wrongness(change.node, routes_[change.node]) - wrongness(change.node, change.before);
+    }
+    if (cost < 0) {
+      routes_.keep();
+    } else {
+      undo();
+    }
+    old_biases_.clear();
+    added_to_.reset();
+    return cost < 0;
+  }
+
+  void undo() {
+    routes_.undo();
+    for (const auto& [step, bias] : old_biases_)
+      graph_.nodes[step.node].offers[step.offer].bias[world_] = bias;
+    if (added_to_) {
+      std::vector<RouteGraph::Offer>& offers = graph_.nodes[*added_to_].offers;
+      graph_.nodes[offers.back().from].listeners.pop_back();
+      offers.pop_back();
+    }
+  }
+
+  const Worlds& worlds_;
+  RouteGraph& graph_;
+  const std::vector<std::vector<Fact>>& facts_;  // By node.
+  size_t world_;
+  Random random_;
+  Routes routes_;
+  std::vector<NodeIndex> sighted_;
+  std::vector<std::vector<NodeIndex>> carriers_;  // By link: the nodes that pass it on in some epoch.
+  absl::flat_hash_set<std::tuple<NodeIndex, size_t, size_t>> failed_;
+
+  std::int16_t link_ = 0;  // The fact being mended.
+  size_t lane_ = 0;
+  std::vector<std::pair<Explanation::Step, std::int16_t>> old_biases_;
+  std::optional<NodeIndex> added_to_;
+  std::vector<std::uint32_t> visited_;
+  std::uint32_t visit_ = 0;
+};
+
+}  // namespace
+
+void fit_routes(Worlds& worlds, const Situation& situation) {
+  const EpochNumber oldest = situation.history.oldest;
+  std::vector<std::vector<Fact>> facts(worlds.graph.nodes.size());
+  for (const Sender& sender : worlds.senders) {
+    if (sender.seen == nullptr) continue;
+    for (const Sighting& sighting : sender.seen->sightings) {
+      if (sighting.first < oldest) continue;
+      Fact& fact = facts[sender.node].emplace_back(Fact{.link = sighting.link});
+      for (EpochNumber epoch = sighting.first; epoch <= sighting.last; ++epoch)
+        fact.epochs[epoch - oldest] = -1;
+    }
+  }
+  for (size_t world = 0; world < kLanes; ++world) Fitter(worlds, facts, situation, world).fit();
+}
+
+}  // namespace seawall::steering

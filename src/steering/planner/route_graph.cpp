@@ -1,0 +1,86 @@
+#include "steering/planner/route_graph.hpp"
+
+#include <bit>
+
+namespace seawall::steering {
+namespace {
+
+constexpr int kMaxHops = 15;
+
+Route route_for(LinkIndex link, Lever lever) {
+  return lever == Lever::withdraw ? Route{} : Route{every_lane(link), every_lane(static_cast<int>(lever))};
+}
+
+}  // namespace
+
+Routes::Routes(const RouteGraph& graph, const Levers& levers)
+    : graph_(graph), routes_(graph.nodes.size()), stale_(graph.nodes.size() / 64 + 1) {
+  for (size_t link = 0; link < graph.link_count; ++link) set(link, levers[link]);
+  propagate();
+  keep();
+}
+
+Routes::Routes(const RouteGraph& graph, size_t world, const std::vector<const Levers*>& levers_by_lane)
+    : graph_(graph), world_(world), routes_(graph.nodes.size()), stale_(graph.nodes.size() / 64 + 1) {
+  for (size_t link = 0; link < graph.link_count; ++link) {
+    Route route;
+    for (size_t lane = 0; lane < levers_by_lane.size(); ++lane) {
+      const Route alone = route_for(link, (*levers_by_lane[lane])[link]);
+      route.link[lane] = alone.link[0];
+      route.hops[lane] = alone.hops[0];
+    }
+    put(link, route);
+  }
+  propagate();
+  keep();
+}
+
+Lanes Routes::key_of(const RouteGraph::Node& node, const RouteGraph::Offer& offer) const {
+  const Route& heard = routes_[offer.from];
+  const Lanes key = in_view(offer.bias) + (heard.hops + offer.hops) * in_view(node.key_per_hop);
+  return __builtin_elementwise_max(key, (heard.link >> 15) & every_lane(kAbsentBias));
+}
+
+void Routes::set(LinkIndex link, Lever lever) {
+  put(link, route_for(link, lever));
+}
+
+void Routes::propagate() {
+  for (size_t word = 0; word < stale_.size(); ++word) {
+    while (stale_[word] != 0) {
+      const NodeIndex node = word * 64 + std::countr_zero(stale_[word]);
+      stale_[word] &= stale_[word] - 1;
+      put(node, choose(graph_.nodes[node]));
+    }
+  }
+}
+
+void Routes::undo() {
+  for (auto change = changes_.rbegin(); change != changes_.rend(); ++change)
+    routes_[change->node] = change->before;
+  changes_.clear();
+}
+
+inline void Routes::put(NodeIndex node, Route route) {
+  Route& present = routes_[node];
+  if (!any_lane((route.link ^ present.link) | (route.hops ^ present.hops))) return;
+  changes_.push_back({present, node});
+  present = route;
+  for (const NodeIndex listener : graph_.nodes[node].listeners) reconsider(listener);
+}
+
+inline Route Routes::choose(const RouteGraph::Node& node) const {
+  Route best;
+  Lanes best_key = every_lane(kUnusableKey);
+  for (const RouteGraph::Offer& offer : node.offers) {
+    const Lanes key = key_of(node, offer);
+    const Lanes better = key < best_key;
+    best_key = __builtin_elementwise_min(key, best_key);
+    best.link = better ? routes_[offer.from].link : best.link;
+    best.hops = better ? routes_[offer.from].hops + offer.hops : best.hops;
+  }
+  best.hops = __builtin_elementwise_min(best.hops, every_lane(kMaxHops));
+  return best;
+}
+
+}  // namespace seawall::steering

@@ -1,0 +1,268 @@
+// From the atlas to a route graph. Each network has a node in each of its zones for the route that it gives
+// its customers and, if it carries a route of ours upward, one for what it gives its peers and providers.
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "steering/planner/knob.hpp"
+#include "steering/planner/whereabouts.hpp"
+#include "steering/planner/worlds.hpp"
+
+namespace seawall::steering {
+namespace {
+
+enum Rank : std::uint8_t { from_customer, from_peer, from_provider, last_resort };
+
+constexpr double kKmPerKey = 100;
+constexpr double kHiddenMetricKm = 1000;
+constexpr double kIgnoresLengthShare = 0.1;
+constexpr double kUnseenClientShare = 0.05;
+constexpr int kGuessedProviders = 4;
+
+/// The atlas's networks, our neighbours, and every source that clients came from.
+struct Census {
+  explicit Census(const Situation& situation) : graph(situation.atlas->graph) {
+    for (const Layout::Link& link : situation.layout->links) graph.intern(link.asn);
+    asmap::Asn spare_asn = UINT32_MAX;
+    for (const auto& [source, network] : situation.clients.networks) {
+      const std::uint32_t index = graph.intern(source <= UINT32_MAX ? source : --spare_asn);
+      seen[index] = &network;
+      for (const Sighting& sighting : network.sightings) hints.emplace_back(index, sighting.link);
+    }
+  }
+
+  asmap::Graph graph;
+  absl::flat_hash_map<std::uint32_t, const ClientNetwork*> seen;
+  std::vector<ArrivalHint> hints;
+};
+
+/// The busiest networks and a sample of the others, so that the cost of a plan does not grow with the
+/// internet.
+absl::flat_hash_map<std::uint32_t, Sender> choose_senders(const Census& census, double total_activity,
+                                                          Random& random) {
+  const double kQuietSenders = KNOB(QUIET, 2000);
+  const double kBusyShare = KNOB(BUSY, 1.0 / 8000);
+  const auto count = static_cast<double>(census.graph.size());
+  const double unseen_share = total_activity > 0 ? kUnseenClientShare : 1;
+  absl::flat_hash_map<std::uint32_t, Sender> senders;
+  for (std::uint32_t network = 0; network < census.graph.size(); ++network) {
+    const auto seen = census.seen.find(network);
+    Sender sender{.seen = seen == census.seen.end() ? nullptr : seen->second};
+    double share = unseen_share / count;
+    if (sender.seen != nullptr && total_activity > 0)
+      share += (1 - unseen_share) * sender.seen->activity / total_activity;
+    double chance = std::min(1.0, std::max(kQuietSenders / count, share / kBusyShare));
+    if (sender.seen != nullptr) chance = std::max(chance, std::min(1.0, kQuietSenders / census.seen.size()));
+    if (!random.chance(chance)) continue;
+    sender.client_share = static_cast<float>(share / chance);
+    sender.network_share = static_cast<float>(1 / count / chance);
+    senders.emplace(network, sender);
+  }
+  return senders;
+}
+
+class Sketcher {
+ public:
+  explicit Sketcher(const Situation& situation)
+      : layout_(*situation.layout),
+        random_(situation.seed, "sketch"),
+        census_(situation),
+        graph_(census_.graph),
+        places_(locate_networks(graph_, layout_, census_.hints, random_)),
+        senders_(choose_senders(census_, situation.clients.total_activity(), random_)),
+        worlds_{RouteGraph(layout_.links.size())} {
+    for (size_t link = 0; link < layout_.links.size(); ++link) {
+      our_links_[neighbour_of(link)].push_back(link);
+      worlds_.zones.push_back(layout_.zone_of(link));
+    }
+  }
+
+  Worlds sketch() {
+    const std::vector<std::uint32_t>& order = graph_.providers_first();
+    std::vector<bool> needed(graph_.size());
+    for (auto network = order.rbegin(); network != order.rend(); ++network) {
+      add_upward_nodes(*network);
+      if (!needed[*network] && !senders_.contains(*network) && !our_links_.contains(*network)) continue;
+      needed[*network] = true;
+      for (const std::uint32_t provider : graph_[*network].providers) needed[provider] = true;
+    }
+    const auto is_unmapped = [&](std::uint32_t network) {
+      const asmap::Graph::Node& node = graph_[network];
+      return node.providers.empty() && node.customers.empty() && !our_links_.contains(network);
+    };
+    // Stubs go last, so that fitting may give one any transit as a provider that the atlas missed.
+    for (const std::uint32_t network : order) {
+      if (needed[network] && !graph_[network].customers.empty()) add_downward_nodes(network);
+    }
+    for (const std::uint32_t network : order) {
+      if (needed[network] && graph_[network].customers.empty() && !is_unmapped(network))
+        add_downward_nodes(network);
+    }
+    for (const std::uint32_t network : order) {
+      if (needed[network] && is_unmapped(network)) add_unmapped(network);
+    }
+    for (size_t link = 0; link < layout_.links.size(); ++link) add_stranger(link);
+    return std::move(worlds_);
+  }
+
+ private:
+  using NodesByZone = absl::flat_hash_map<std::uint32_t, std::vector<NodeIndex>>;
+
+  [[nodiscard]] std::uint32_t neighbour_of(LinkIndex link) const {
+    return *graph_.find(layout_.links[link].asn);
+  }
+
+  void add_upward_nodes(std::uint32_t network) {
+    const auto links = our_links_.find(network);
+    const bool is_our_transit =
+        links != our_links_.end() &&
+        std::ranges::any_of(links->second, [&](LinkIndex link) { return layout_.links[link].transit; });
+    const auto carries = [&](std::uint32_t customer) { return upward_.contains(customer); };
+    if (!is_our_transit && std::ranges::none_of(graph_[network].customers, carries)) return;
+    const Lanes key_per_hop = draw_key_per_hop();
+    for (const ZoneIndex zone : places_[network].zones) {
+      const NodeIndex node = add_node(zone, key_per_hop);
+      hear_our_links(node, network, true);
+      for (const std::uint32_t customer : graph_[network].customers)
+        hear(node, upward_, customer, from_customer);
+      upward_[network].push_back(node);
+    }
+  }
+
+  void add_downward_nodes(std::uint32_t network) {
+    const asmap::Graph::Node& known = graph_[network];
+    const auto upward = upward_.find(network);
+    const Lanes key_per_hop = draw_key_per_hop();
+    const bool cut_off =
+        known.providers.empty() &&
+        std::ranges::none_of(known.peers, [&](std::uint32_t peer) { return upward_.contains(peer); });
+    for (size_t index = 0; const ZoneIndex zone : places_[network].zones) {
+      const std::optional<NodeIndex> fallback = cut_off ? std::optional(nearest_transit(zone)) : std::nullopt;
+      const NodeIndex node = add_node(zone, key_per_hop);
+      if (upward != upward_.end())
+        worlds_.graph.add_offer(node, {.from = upward->second[index++], .hops = 0});
+      hear_our_links(node, network, false);
+      for (const std::uint32_t peer : known.peers) hear(node, upward_, peer, from_peer);
+      for (const std::uint32_t provider : known.providers) hear(node, downward_, provider, from_provider);
+      if (fallback) offer(node, *fallback, last_resort);
+      downward_[network].push_back(node);
+      if (zone == places_[network].home) add_sender(network, node);
+    }
+  }
+
+  /// A network that the atlas lacks is guessed to buy from some of our own transits near it.
+  void add_unmapped(std::uint32_t network) {
+    const std::vector<SiteIndex>& sites = layout_.zones[places_[network].home].sites;
+    const NodeIndex fallback = nearest_transit(places_[network].home);
+    const NodeIndex node = add_node(places_[network].home, draw_key_per_hop());
+    for (int guess = 0; guess < kGuessedProviders; ++guess) {
+      const std::vector<LinkIndex>& links = layout_.sites[sites[random_.below(sites.size())]].links;
+      if (links.empty()) continue;
+      const LinkIndex link = links[random_.below(links.size())];
+      if (layout_.links[link].transit) hear(node, downward_, neighbour_of(link), from_provider);
+    }
+    offer(node, fallback, last_resort);
+    add_sender(network, node);
+  }
+
+  /// Somebody behind each link, to carry a load that no known network explains.
+  void add_stranger(LinkIndex link) {
+    const NodeIndex node = add_node(layout_.zone_of(link), every_lane(kKeyPerHop));
+    worlds_.graph.add_offer(node, {.from = link});
+    hear(node, downward_, neighbour_of(link), from_provider);
+    worlds_.senders.push_back({node, layout_.zone_of(link), 0, 0.001F / layout_.links.size()});
+  }
+
+  /// Stands for the rest of the internet, where the atlas shows no way on.
+  NodeIndex nearest_transit(ZoneIndex zone) {
+    const auto [entry, added] = nearest_transits_.emplace(zone, 0);
+    if (added) {
+      entry->second = add_node(zone, every_lane(kKeyPerHop));
+      for (size_t link = 0; link < layout_.links.size(); ++link) {
+        if (layout_.links[link].transit) offer(entry->second, link, from_customer);
+      }
+    }
+    return entry->second;
+  }
+
+  void add_sender(std::uint32_t network, NodeIndex node) {
+    const auto sender = senders_.find(network);
+    if (sender == senders_.end()) return;
+    sender->second.node = node;
+    sender->second.zone = worlds_.zones[node];
+    worlds_.senders.push_back(sender->second);
+  }
+
+  Lanes draw_key_per_hop() {
+    Lanes key_per_hop{};
+    for (size_t world = 0; world < kLanes; ++world)
+      key_per_hop[world] = random_.chance(kIgnoresLengthShare) ? 0 : kKeyPerHop;
+    return key_per_hop;
+  }
+
+  /// In each world the node's routers stand beside another of the zone's sites.
+  NodeIndex add_node(ZoneIndex zone, Lanes key_per_hop) {
+    const NodeIndex node = worlds_.graph.add_node();
+    worlds_.graph.nodes[node].key_per_hop = key_per_hop;
+    worlds_.zones.push_back(zone);
+    const std::vector<SiteIndex>& sites = layout_.zones[zone].sites;
+    for (Location& place : places_of_node_)
+      place = layout_.sites[sites[random_.below(sites.size())]].location;
+    return node;
+  }
+
+  void hear_our_links(NodeIndex node, std::uint32_t network, bool transit) {
+    const auto links = our_links_.find(network);
+    if (links == our_links_.end()) return;
+    for (const LinkIndex link : links->second) {
+      if (layout_.links[link].transit == transit) offer(node, link, transit ? from_customer : from_peer);
+    }
+  }
+
+  void hear(NodeIndex node, const NodesByZone& nodes, std::uint32_t network, Rank rank) {
+    const auto found = nodes.find(network);
+    if (found == nodes.end()) return;
+    offer(node, std::ranges::min(found->second, {}, [&](NodeIndex from) { return km_between(node, from); }),
+          rank);
+  }
+
+  void offer(NodeIndex node, NodeIndex from, Rank rank) {
+    const bool from_link = from < layout_.links.size();
+    const double zone_km = km_between(node, from);
+    RouteGraph::Offer offer{.from = from};
+    for (size_t world = 0; world < kLanes; ++world) {
+      const double km =
+          from_link ? distance_km(places_of_node_[world], layout_.sites[layout_.links[from].site].location)
+                    : zone_km + random_.uniform(0, 2 * kHiddenMetricKm);
+      offer.bias[world] = static_cast<std::int16_t>(rank * kKeyPerRank +
+                                                    (km + random_.uniform(0, kHiddenMetricKm)) / kKmPerKey);
+    }
+    worlds_.graph.add_offer(node, offer);
+  }
+
+  [[nodiscard]] double km_between(NodeIndex a, NodeIndex b) const {
+    if (worlds_.zones[a] == worlds_.zones[b]) return 0;
+    return distance_km(layout_.zones[worlds_.zones[a]].centre, layout_.zones[worlds_.zones[b]].centre);
+  }
+
+  const Layout& layout_;
+  Random random_;
+  Census census_;
+  const asmap::Graph& graph_;
+  std::vector<Whereabouts> places_;
+  absl::flat_hash_map<std::uint32_t, Sender> senders_;
+  absl::flat_hash_map<std::uint32_t, std::vector<LinkIndex>> our_links_;
+  NodesByZone upward_;
+  NodesByZone downward_;
+  absl::flat_hash_map<ZoneIndex, NodeIndex> nearest_transits_;
+  std::array<Location, kLanes> places_of_node_;
+  Worlds worlds_;
+};
+
+}  // namespace
+
+Worlds sketch_worlds(const Situation& situation) {
+  return Sketcher(situation).sketch();
+}
+
+}  // namespace seawall::steering

@@ -1,0 +1,191 @@
+#include "steering/site/site_end.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+#include "steering/site/sflow.hpp"
+
+namespace seawall::steering {
+namespace {
+
+constexpr Duration kWaitForOrders = 2s;
+constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
+
+Lever lever_for(const wire::Orders& orders, const std::string& neighbour) {
+  const auto found = orders.levers().find(neighbour);
+  return found == orders.levers().end() ? Lever::announce : static_cast<Lever>(found->second);
+}
+
+std::optional<wire::Orders> decode_orders(ByteView payload) {
+  auto orders = mesh::decode<wire::Orders>(payload);
+  const auto is_known = [](const auto& entry) { return entry.second < kLeverCount; };
+  const bool good = orders && orders->format() == kWireFormat &&
+                    std::all_of(orders->levers().begin(), orders->levers().end(), is_known);
+  return good ? orders : std::nullopt;
+}
+
+}  // namespace
+
+SiteEnd::SiteEnd(node::Node& node, Hooks hooks)
+    : node_(node),
+      hooks_(std::move(hooks)),
+      orders_file_(node.directories().state / "steering-orders"),
+      meter_(self()),
+      loads_(self().neighbours.size()),
+      random_(secret_number()),
+      ticker_(node.loop(), 1s, [this](Instant now) { measure(now); }) {
+  load_orders();
+  listen_for_sflow();
+  node.mesh().on_receive(mesh::Topic::plan, std::bind_front(&SiteEnd::take_orders, this));
+  node.mesh().on_session([this](const mesh::Peer& peer) {
+    if (peer.role == config::Role::controller) send(peer.id, report());
+  });
+  node.on_reload([this] {
+    meter_ = LoadMeter(self());
+    loads_.assign(self().neighbours.size(), {});
+    sampled_.clear();
+    listen_for_sflow();
+  });
+  publish();
+}
+
+void SiteEnd::on_arrival(const IpAddress& client, size_t link) {
+  if (link >= loads_.size()) return;
+  ++arrivals_;
+  if (sampled_.size() < kSampledClients) {
+    sampled_.emplace_back(client, link);
+  } else if (const size_t slot = random_.below(arrivals_); slot < kSampledClients) {
+    sampled_[slot] = {client, link};
+  }
+}
+
+bool SiteEnd::has_orders(Instant now) const {
+  return confirmed_ || now - started_ > kWaitForOrders;
+}
+
+void SiteEnd::load_orders() {
+  if (!std::filesystem::exists(orders_file_)) return;
+  if (auto stored = decode_orders(as_bytes(read_file(orders_file_)))) {
+    orders_ = std::move(*stored);
+    obey();
+  } else {
+    spdlog::warn("ignoring {}, which is damaged or of another format", orders_file_.string());
+  }
+}
+
+void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
+  auto orders = decode_orders(payload);
+  if (from.role != config::Role::controller || !orders) return;
+  const bool changed = !same_levers(*orders, orders_);
+  if (orders->generation() < orders_.generation() + changed) return;
+  const bool is_news = orders->generation() > orders_.generation();
+  orders_ = std::move(*orders);
+  confirmed_ = true;
+  obey();
+  if (changed) spdlog::info("steering: obeying orders {}", orders_.generation());
+  try {
+    if (is_news) write_file(orders_file_, orders_.SerializeAsString());
+  } catch (const Error& error) {
+    spdlog::warn("steering: {}; after a restart this site will need the leader to repeat its orders",
+                 error.what());
+  }
+}
+
+void SiteEnd::obey() {
+  announce::Announcements announcements;
+  for (const auto& [neighbour, lever] : orders_.levers()) {
+    const bool withdrawn = static_cast<Lever>(lever) == Lever::withdraw;
+    announcements[neighbour] = {.announced = !withdrawn,
+                                .prepends = static_cast<std::uint8_t>(withdrawn ? 0 : lever)};
+  }
+  hooks_.announce(std::move(announcements));
+}
+
+void SiteEnd::listen_for_sflow() {
+  sflow_watch_.reset();
+  sflow_socket_.reset();
+  try {
+    sflow_socket_.emplace(Endpoint{IpAddress(), node_.config().steering.sflow_port});
+    sflow_watch_.emplace(node_.loop(), sflow_socket_->fd(),
+                         [this] { sflow_socket_->receive(std::bind_front(&SiteEnd::take_sflow, this)); });
+  } catch (const Error& error) {
+    spdlog::warn("steering: {}; the load behind a full link will be guessed", error.what());
+  }
+}
+
+void SiteEnd::take_sflow(const Endpoint& from, ByteView datagram) {
+  const std::vector<config::Neighbour>& neighbours = self().neighbours;
+  const auto neighbour = std::ranges::find(neighbours, from.address, &config::Neighbour::address);
+  if (neighbour == neighbours.end()) return;
+  for (const Sent& port : parse_sflow(datagram)) {
+    meter_.on_neighbour_counters(neighbour - neighbours.begin(), port, Clock::now());
+  }
+}
+
+void SiteEnd::measure(Instant now) {
+  std::vector<Received> totals = hooks_.received();
+  totals.resize(loads_.size());
+  loads_ = meter_.measure(totals, now);
+  const wire::Report latest = report();
+  for (const mesh::Peer& controller : node_.mesh().peers(config::Role::controller))
+    send(controller.id, latest);
+  sampled_.clear();
+  arrivals_ = 0;
+}
+
+wire::Report SiteEnd::report() const {
+  wire::Report report;
+  report.set_format(kWireFormat);
+  const std::vector<bool> usable = hooks_.usable();
+  for (size_t index = 0; index < loads_.size(); ++index) {
+    wire::Report::Link& link = *report.add_links();
+    link.set_neighbour(self().neighbours[index].name);
+    link.set_bits_per_s(static_cast<float>(loads_[index].bits_per_s));
+    link.set_packets_per_s(static_cast<float>(loads_[index].packets_per_s));
+    link.set_clipped(loads_[index].clipped);
+    link.set_usable(index < usable.size() && usable[index]);
+  }
+  for (const auto& [client, link] : sampled_)
+    report.mutable_links(static_cast<int>(link))->add_clients(pack_client(client));
+  report.set_arrivals_per_client(static_cast<float>(arrivals_) /
+                                 static_cast<float>(std::max<size_t>(1, sampled_.size())));
+  *report.mutable_orders() = orders_;
+  report.set_confirmed(confirmed_);
+  return report;
+}
+
+/// A datagram needs no acknowledgement to come back through a flooded link.
+void SiteEnd::send(config::NodeId controller, const wire::Report& report) {
+  const std::string bytes = report.SerializeAsString();
+  if (bytes.size() <= mesh::kMaxDatagramBytes) {
+    node_.mesh().send_datagram(controller, mesh::Topic::load, as_bytes(bytes));
+  } else if (node_.mesh().backlog_bytes(controller, mesh::Topic::load) <= bytes.size()) {
+    node_.mesh().send_message(controller, mesh::Topic::load, as_bytes(bytes));
+  }
+}
+
+void SiteEnd::publish() {
+  node_.add_status("steering", [this] {
+    http::Json links = http::Json::array();
+    for (size_t index = 0; index < loads_.size(); ++index) {
+      const std::string& name = self().neighbours[index].name;
+      links.push_back({{"neighbour", name},
+                       {"lever", to_string(lever_for(orders_, name))},
+                       {"offered_gbps", loads_[index].bits_per_s / 1e9},
+                       {"offered_mpps", loads_[index].packets_per_s / 1e6},
+                       {"sflow", meter_.hears(index, Clock::now())}});
+    }
+    return http::Json{{"generation", orders_.generation()}, {"links", links}};
+  });
+  node_.add_metrics([this](node::Metrics& metrics) {
+    for (size_t index = 0; index < loads_.size(); ++index) {
+      const node::Metrics::Labels labels{{"neighbour", self().neighbours[index].name}};
+      metrics.gauge("link_offered_bits_per_second", "What the neighbour has for us, with what it discards.",
+                    loads_[index].bits_per_s, labels);
+      metrics.gauge("link_offered_packets_per_second", "The same in packets.", loads_[index].packets_per_s,
+                    labels);
+    }
+  });
+}
+
+}  // namespace seawall::steering

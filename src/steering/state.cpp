@@ -1,0 +1,213 @@
+#include "steering/state.hpp"
+
+#include "base/error.hpp"
+
+namespace seawall::steering {
+
+using nlohmann::json;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Decision::Change, link, from, to, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, missed_share, utilisation)
+
+namespace {
+
+constexpr int kFormat = 1;
+
+double age_of(Instant time, Instant now) {
+  return std::round(10 * to_seconds(now - time)) / 10;
+}
+
+double read_number(const json& value, double max) {
+  const auto number = value.get<double>();
+  if (number < 0 || number > max) throw InputError("{} is out of range in a plan", number);
+  return number;
+}
+
+Instant read_age(const json& age_s, Instant now) {
+  return now - from_seconds(read_number(age_s, 1e9));
+}
+
+/// Only the links that are not plainly announced.
+json write_levers(const Levers& levers, const Layout& layout) {
+  json written = json::object();
+  for (size_t link = 0; link < levers.size(); ++link) {
+    if (levers[link] != Lever::announce) written[layout.link_name(link)] = to_string(levers[link]);
+  }
+  return written;
+}
+
+/// Calls `take` for each member of the object that names a link of the layout.
+template <class Take>
+void for_each_link(const json& by_name, const Layout& layout, Take take) {
+  for (const auto& [name, value] : by_name.get_ref<const json::object_t&>()) {
+    if (const auto link = layout.find_link(name)) take(*link, value);
+  }
+}
+
+Levers read_levers(const json& written, const Layout& layout) {
+  Levers levers(layout.links.size());
+  for_each_link(written, layout, [&](LinkIndex link, const json& lever) {
+    levers[link] = parse_lever(lever.get<std::string>());
+  });
+  return levers;
+}
+
+/// A network is [source, activity, [first epoch, last epoch, link]...], with links numbered as in "links".
+json write_learnt(const State& state, const Layout& layout, Instant now) {
+  json learnt{{"links", json::array()}, {"penalties", json::object()}, {"networks", json::array()}};
+  for (size_t link = 0; link < layout.links.size(); ++link) {
+    learnt["links"].push_back(layout.link_name(link));
+    const double penalty = std::round(state.history.penalties[link].at(now));
+    if (penalty > 0) learnt["penalties"][layout.link_name(link)] = penalty;
+  }
+  for (const Epoch& epoch : state.history.epochs) {
+    learnt["epochs"].push_back(
+        {{"age_s", age_of(epoch.began, now)}, {"levers", write_levers(epoch.levers, layout)}});
+  }
+  const EpochNumber oldest = state.history.oldest;
+  for (const auto& [source, network] : state.clients.networks) {
+    json row{source, std::round(100 * network.activity) / 100};
+    for (const Sighting& seen : network.sightings) {
+      if (seen.first >= oldest) row.push_back({seen.first - oldest, seen.last - oldest, seen.link});
+    }
+    learnt["networks"].push_back(std::move(row));
+  }
+  return learnt;
+}
+
+void read_learnt(const json& learnt, State& state, const Layout& layout, Instant now) {
+  const json& epochs = learnt.at("epochs");
+  if (epochs.empty() || epochs.size() > kMaxEpochs || learnt.at("networks").size() > Clients::kMaxNetworks) {
+    throw InputError("a plan holds 1 to {} epochs and at most {} networks", kMaxEpochs,
+                     Clients::kMaxNetworks);
+  }
+  state.history.epochs.clear();
+  for (const json& epoch : epochs) {
+    state.history.epochs.push_back(
+        {read_age(epoch.at("age_s"), now), read_levers(epoch.at("levers"), layout)});
+  }
+  for_each_link(learnt.at("penalties"), layout, [&](LinkIndex link, const json& penalty) {
+    state.history.penalties[link].add(read_number(penalty, 1e9), now);
+  });
+  std::vector<std::optional<LinkIndex>> links;
+  for (const json& name : learnt.at("links")) links.push_back(layout.find_link(name.get<std::string>()));
+  for (const json& row : learnt.at("networks")) {
+    ClientNetwork& network = state.clients.networks[row.at(0).get<SourceId>()];
+    network.activity = read_number(row.at(1), 1e15);
+    for (size_t column = 2; column < std::min(row.size(), 2 + kMaxEpochs); ++column) {
+      const auto [first, last, link] = row[column].get<std::array<std::uint32_t, 3>>();
+      if (first > last || last >= epochs.size() || link >= links.size())
+        throw InputError("a plan has a bad sighting");
+      if (links[link]) network.sightings.push_back({first, last, *links[link]});
+    }
+  }
+}
+
+State read_plan(const json& document, const Layout& layout, Instant now) {
+  if (!document.is_object() || document.value("format", 0) != kFormat || !document.contains("plan")) {
+    throw InputError("this is not a steering plan of format {}", kFormat);
+  }
+  State state(layout, now);
+  state.plan = read_levers(document.at("plan"), layout);
+  state.posture = read_levers(document.value("posture", document.at("plan")), layout);
+  state.shaping_rounds_left = std::clamp(document.value("shaping_rounds_left", 0), 0, kShapingRounds);
+  if (document.contains("learnt")) read_learnt(document.at("learnt"), state, layout, now);
+  return state;
+}
+
+Decision read_decision(const json& written, Instant now) {
+  const auto figures = [&](const char* key) {
+    return written.contains(key) ? std::optional(written.at(key).get<Figures>()) : std::nullopt;
+  };
+  return {
+      read_age(written.at("age_s"), now), written.at("cause"), written.at("advice"), written.at("changes"),
+      figures("without_changes"),         figures("forecast"), figures("outcome")};
+}
+
+}  // namespace
+
+State::State(const Layout& layout, Instant now)
+    : plan(layout.links.size()),
+      posture(plan),
+      pins(layout.links.size()),
+      drained(layout.sites.size()),
+      history(Levers(layout.links.size(), Lever::withdraw), now) {}
+
+Levers State::orders(const Layout& layout) const {
+  Levers levers = plan;
+  for (size_t link = 0; link < levers.size(); ++link) {
+    levers[link] = drained[layout.links[link].site] ? Lever::withdraw : pins[link].value_or(plan[link]);
+  }
+  return levers;
+}
+
+json export_plan(const State& state, const Layout& layout, Instant now) {
+  return {{"format", kFormat},
+          {"plan", write_levers(state.plan, layout)},
+          {"posture", write_levers(state.posture, layout)},
+          {"shaping_rounds_left", state.shaping_rounds_left},
+          {"learnt", write_learnt(state, layout, now)}};
+}
+
+State read_exported_plan(const json& exported, const Layout& layout, Instant now) {
+  try {
+    State state = read_plan(exported, layout, now);
+    for (const json& levers : {exported.at("plan"), exported.value("posture", json::object())}) {
+      for (const auto& [name, lever] : levers.get_ref<const json::object_t&>()) {
+        if (!layout.find_link(name))
+          throw InputError("the plan names \"{}\", which is no SITE/NEIGHBOUR of this mesh", name);
+      }
+    }
+    return state;
+  } catch (const json::exception& error) {
+    throw InputError("this is not a steering plan: {}", error.what());
+  }
+}
+
+json save_state(const State& state, const Layout& layout, Instant now) {
+  json saved = export_plan(state, layout, now);
+  if (state.mode) saved["mode"] = config::to_string(*state.mode);
+  saved["pins"] = json::object();
+  for (size_t link = 0; link < state.pins.size(); ++link) {
+    if (state.pins[link]) saved["pins"][layout.link_name(link)] = to_string(*state.pins[link]);
+  }
+  saved["drained"] = json::array();
+  for (size_t site = 0; site < state.drained.size(); ++site) {
+    if (state.drained[site]) saved["drained"].push_back(layout.sites[site].name);
+  }
+  saved["changes_in_attack"] = state.changes_in_attack;
+  if (state.overloaded_at) saved["overload_age_s"] = age_of(*state.overloaded_at, now);
+  saved["hold_down_s"] = to_seconds(state.hold_down);
+  saved["decisions"] = json::array();
+  for (const Decision& decision : state.decisions) saved["decisions"].push_back(describe(decision, now));
+  return saved;
+}
+
+State load_state(const json& saved, const Layout& layout, Instant now) {
+  State state = read_plan(saved, layout, now);
+  if (saved.contains("mode")) state.mode = config::parse_steering_mode(saved.at("mode").get<std::string>());
+  for_each_link(saved.at("pins"), layout, [&](LinkIndex link, const json& lever) {
+    state.pins[link] = parse_lever(lever.get<std::string>());
+  });
+  for (const json& name : saved.at("drained")) {
+    if (const auto site = layout.find_site(name.get<std::string>())) state.drained[*site] = true;
+  }
+  state.changes_in_attack = saved.at("changes_in_attack");
+  if (saved.contains("overload_age_s")) state.overloaded_at = read_age(saved.at("overload_age_s"), now);
+  state.hold_down = from_seconds(saved.at("hold_down_s"));
+  for (const json& decision : saved.at("decisions")) state.decisions.push_back(read_decision(decision, now));
+  return state;
+}
+
+json describe(const Decision& decision, Instant now) {
+  json described{{"age_s", age_of(decision.at, now)},
+                 {"cause", decision.cause},
+                 {"advice", decision.advice},
+                 {"changes", decision.changes}};
+  if (decision.without_changes) described["without_changes"] = *decision.without_changes;
+  if (decision.forecast) described["forecast"] = *decision.forecast;
+  if (decision.outcome) described["outcome"] = *decision.outcome;
+  return described;
+}
+
+}  // namespace seawall::steering
