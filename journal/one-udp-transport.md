@@ -53,3 +53,13 @@ loss is high removes most of the rounds that the guess had counted on.
 
 The stream is not fair to TCP on a shared bottleneck: it keeps at least 384 segments in flight. Control traffic is
 bounded by what writers are allowed, so this was accepted.
+
+## Bundling tunnel packets
+
+`bench-mesh` put the cost of one tunnelled packet at 5.7 to 6.7 µs for both ends, even in bursts of 64 that left in
+one `sendmmsg`. Batching system calls was expected to be most of the gain; it was only a third (10.1 to 10.9 µs one at a time),
+because the kernel's cost is for each packet. A payment's packets are small, so the tunnel now packs those of one
+turn of the loop into one sealed packet: 2.8 to 3.3 µs, with nothing added to a lone packet's wait. All on a busy, shared machine.
+
+Two thirds of what remains is in the kernel. Segmentation offload would cut it, but needs packets of equal size. That means
+padding each bundle, or splitting packets across bundles so that one loss takes two. Neither was built.

@@ -53,6 +53,18 @@ void Session::on_ping(ByteView payload, Instant now) {
   path_.describe(peer_, now);
 }
 
+void Session::bundle(ByteView datagram, const SendControl& send) {
+  if (bundle_.size() + datagram.size() > kMaxDatagramBytes) send_bundle(send);
+  const wire::Bundled header{static_cast<std::uint16_t>(datagram.size())};
+  for (const ByteView part : {wire::view(header), datagram})
+    bundle_.insert(bundle_.end(), part.begin(), part.end());
+}
+
+void Session::send_bundle(const SendControl& send) {
+  if (!bundle_.empty()) send(wire::Control::bundle, {}, bundle_);
+  bundle_.clear();
+}
+
 void Session::queue_message(Topic topic, ByteView message) {
   assert(message.size() <= kMaxMessageBytes);
   broken_ |= backlog_bytes(topic) + message.size() > kMaxBacklogBytes;
@@ -80,7 +92,8 @@ void Session::on_ack(ByteView payload, Instant now) {
   if (sender != senders_.end()) sender->second.on_ack(*ack, payload, now);
 }
 
-std::optional<Instant> Session::flush_streams(Instant now, const SendControl& send) {
+std::optional<Instant> Session::flush(Instant now, const SendControl& send) {
+  send_bundle(send);
   for (auto& [topic, receiver] : receivers_) {
     auto ack = receiver.take_ack();
     if (!ack) continue;

@@ -35,14 +35,19 @@ class Session {
   wire::Ping make_ping(Instant now);
   void on_ping(ByteView payload, Instant now);
 
+  /// Holds a tunnel datagram until flush(), so that small ones share a packet. Sends the bundle when it is
+  /// full.
+  void bundle(ByteView datagram, const SendControl& send);
   void queue_message(Topic topic, ByteView message);
   [[nodiscard]] size_t backlog_bytes(Topic topic) const;
   void on_segment(ByteView payload, const std::function<void(Topic, ByteView)>& deliver);
   void on_ack(ByteView payload, Instant now);
-  /// Sends the acks and segments that are due, and returns when more will be.
-  std::optional<Instant> flush_streams(Instant now, const SendControl& send);
+  /// Sends the bundle, acks and segments that are due, and returns when more will be.
+  std::optional<Instant> flush(Instant now, const SendControl& send);
 
  private:
+  void send_bundle(const SendControl& send);
+
   SessionId id_;
   identity::Identity identity_;
   Peer peer_;
@@ -54,6 +59,7 @@ class Session {
   ReplayWindow received_;
   std::map<Topic, StreamSender> senders_;
   std::map<Topic, StreamReceiver> receivers_;
+  Bytes bundle_;
   bool broken_ = false;
 };
 

@@ -53,9 +53,19 @@ void Switchboard::on_session(SessionHandler handler) {
 
 void Switchboard::send_datagram(NodeId to, Topic topic, ByteView payload) {
   assert(payload.size() <= kMaxDatagramBytes);
-  if (Session* session = find_session(to)) {
-    send_sealed(*session, session->path().send_path(), byte(topic), {}, payload);
-  }
+  Session* session = find_session(to);
+  if (session == nullptr) return;
+  // Control datagrams travel alone: a repeat is sent to beat loss, and must not share its original's fate.
+  if (topic != Topic::tunnel)
+    return send_sealed(*session, session->path().send_path(), byte(topic), {}, payload);
+  session->bundle(payload, sender_for(*session));
+  mark_busy(*session);
+}
+
+Session::SendControl Switchboard::sender_for(Session& session) {
+  return [this, &session](Control control, ByteView header, ByteView body) {
+    send_sealed(session, session.path().send_path(), byte(control), header, body);
+  };
 }
 
 void Switchboard::send_message(NodeId to, Topic topic, ByteView payload) {
@@ -134,6 +144,13 @@ void Switchboard::dispatch(Session& session, Via via, ByteView plain, Instant no
     case Control::ack:
       session.on_ack(payload, now);
       return mark_busy(session);
+    case Control::bundle:
+      while (const auto header = wire::take<wire::Bundled>(payload)) {
+        if (header->size > payload.size()) break;
+        deliver(session, Topic::tunnel, payload.first(header->size));
+        payload = payload.subspan(header->size);
+      }
+      return;
     case Control::relay_to:
       if (via == kDirect && profile_.self.role != Role::site) relay(session, payload);
       return;
@@ -195,9 +212,7 @@ Instant Switchboard::poll(Instant now) {
   absl::erase_if(busy_, [&](NodeId id) {
     Session* session = find_session(id);
     if (session == nullptr) return true;
-    const auto due = session->flush_streams(now, [&](Control control, ByteView header, ByteView body) {
-      send_sealed(*session, session->path().send_path(), byte(control), header, body);
-    });
+    const auto due = session->flush(now, sender_for(*session));
     next = std::min(next, due.value_or(next));
     return !due;
   });

@@ -75,6 +75,7 @@ class Switchboard final : public Mesh {
   void deliver(const Session& session, Topic topic, ByteView payload) const;
   void send_sealed(Session& session, Via via, std::uint8_t topic, ByteView header, ByteView body);
   void transmit(NodeId to, const Route& route, ByteView packet);
+  Session::SendControl sender_for(Session& session);
   void ping(Session& session, Instant now);
   void mark_busy(const Session& session);
   [[nodiscard]] std::vector<Via> relays_towards(NodeId target) const;
@@ -86,7 +87,7 @@ class Switchboard final : public Mesh {
   RunId run_;
   absl::flat_hash_map<NodeId, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<SessionId, Session*> sessions_by_id_;
-  absl::flat_hash_set<NodeId> busy_;  // peers whose streams have work
+  absl::flat_hash_set<NodeId> busy_;  // peers with something to flush
   std::map<SessionId, Attempt> attempts_;
   absl::flat_hash_map<NodeId, RunId> replaced_runs_;
   std::array<Handler, 256> handlers_;

@@ -20,7 +20,14 @@ using U64 = boost::endian::big_uint64_t;
 enum class Kind : std::uint8_t { sealed = 0x10, handshake = 0x11 };
 
 /// The transport's own payloads, numbered below every Topic.
-enum class Control : std::uint8_t { ping = 0, segment = 1, ack = 2, relay_to = 3, relayed_from = 4 };
+enum class Control : std::uint8_t {
+  ping = 0,
+  segment = 1,
+  ack = 2,
+  relay_to = 3,
+  relayed_from = 4,
+  bundle = 5
+};
 
 constexpr size_t kTagBytes = 16;
 constexpr size_t kMaxPacketBytes = 1472;
@@ -61,6 +68,11 @@ struct Ack {
   std::uint8_t topic = 0;
   U64 next;
   U64 echo_ns;
+};
+
+/// A bundle is tunnel datagrams back to back, each behind one of these.
+struct Bundled {
+  U16 size;
 };
 
 template <class Header>

@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
         session.queue_message(mesh::Topic::rules, Bytes(payload.size() * 100));
     }
     session.make_ping(now);
-    session.flush_streams(now, [](mesh::wire::Control, ByteView header, ByteView body) {
+    session.flush(now, [](mesh::wire::Control, ByteView header, ByteView body) {
       if (header.size() + body.size() > mesh::kMaxDatagramBytes) std::abort();
     });
   }

@@ -73,6 +73,24 @@ TEST_F(SwitchboardTest, EveryPacketFitsTheBackhaulAndHidesItsPayload) {
   EXPECT_LE(largest, 1500 - 20 - 8);
 }
 
+TEST_F(SwitchboardTest, TunnelDatagramsOfOneTurnSharePackets) {
+  network.cut = {{"site-0", "gateway-0"}};
+  ASSERT_TRUE(connects_within(3s));
+  std::vector<size_t> sizes;
+  network["gateway-0"].on_receive(Topic::tunnel,
+                                  [&](const Peer&, ByteView bytes) { sizes.push_back(bytes.size()); });
+  std::vector<size_t> large_packets;
+  network.tap = [&](const auto& packet) {
+    if (packet.from == "site-0" && packet.bytes.size() > 1000) large_packets.push_back(packet.bytes.size());
+  };
+  for (const size_t size : {54, 600, 0, 700, 1400})
+    network["site-0"].send_datagram(kGateway, Topic::tunnel, Bytes(size));
+  network.run_for(200ms);
+  EXPECT_THAT(sizes, ElementsAre(54, 600, 0, 700, 1400));
+  EXPECT_THAT(large_packets,
+              ElementsAre(testing::Le(wire::kMaxPacketBytes), testing::Le(wire::kMaxPacketBytes)));
+}
+
 TEST_F(SwitchboardTest, ReplayedAndAlteredPacketsAreNeitherDeliveredNorAnswered) {
   std::vector<SimulatedNetwork::Packet> captured;
   network.tap = [&](const auto& packet) {
