@@ -15,6 +15,7 @@
 #include "config/bgp_settings.hpp"
 #include "config/filter_settings.hpp"
 #include "config/ledger_settings.hpp"
+#include "config/rules_settings.hpp"
 #include "config/steering_settings.hpp"
 
 namespace seawall::config {
@@ -113,6 +114,7 @@ struct MeshConfig {
   SteeringSettings steering;
   FilterSettings filter;
   LedgerSettings ledger;
+  RulesSettings rules;
 
   /// Each returns null for a name or id that the mesh does not have.
   [[nodiscard]] const Member* find_member(NodeId id) const;

@@ -89,6 +89,7 @@ class MeshParser {
     mesh_.steering = read_steering_settings(root);
     if (const auto section = root.find("filter")) mesh_.filter = read_filter_settings(TomlTable(*section));
     if (const auto section = root.find("ledger")) mesh_.ledger = read_ledger_settings(TomlTable(*section));
+    if (const auto section = root.find("rules")) mesh_.rules = read_rules_settings(TomlTable(*section));
   }
 
   static Prefix read_prefix(const TomlValue& value) {

@@ -1,1 +1,1 @@
-seawall_library(rules base)
+seawall_library(rules base absl::inlined_vector absl::time protobuf::libprotobuf)

@@ -1,0 +1,212 @@
+// `seawall rules add|remove|sync|diff|clear|undo`: the commands that change rules.
+#include "cli/rules.hpp"
+
+#include <fmt/format.h>
+
+#include <iostream>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "rules/book.hpp"
+#include "rules/text.hpp"
+
+namespace seawall::cli {
+namespace {
+
+using http::Json;
+
+constexpr const char* kRuleHelp = R"(A rule is [allow|drop|count|limit RATE] PREFIX, followed by any of:
+  proto tcp|udp|icmp|N   sport A[-B]   dport A[-B]   flags syn,!ack
+  length A[-B]   ttl A[-B]   fragments only|never   for 10m
+
+Examples:
+  seawall rules add drop 192.0.2.0/24 for 1h
+  seawall rules add limit 1000 198.51.100.7 flags syn
+  seawall rules add --list protected allow 203.0.113.0/24)";
+
+struct WriteOptions {
+  std::vector<std::string> words;
+  std::string file;
+  std::string list = "manual";
+  std::string column;
+  std::uint64_t version = 0;
+  std::string id;
+  std::string note;
+  bool force = false;
+  bool dry_run = false;
+  bool no_wait = false;
+  size_t limit = 1000;
+};
+
+std::string read_input(const std::string& file) {
+  return file == "-" ? std::string(std::istreambuf_iterator<char>(std::cin), {}) : read_file(file);
+}
+
+std::string describe_counts(const Json& result) {
+  std::vector<std::string> counts;
+  for (const char* name : {"added", "replaced", "removed", "unchanged"}) {
+    if (result.at(name) != 0) counts.push_back(fmt::format("{} {}", result.at(name).get<size_t>(), name));
+  }
+  if (const size_t count = result.at("protected"))
+    counts.push_back(fmt::format("{} left out as protected", count));
+  return counts.empty() ? "no change" : fmt::to_string(fmt::join(counts, ", "));
+}
+
+void print_dry_run(const Json& result) {
+  for (const Json& change : result.at("changes")) fmt::print("{}\n", change.get<std::string>());
+  const size_t total = result.at("added").get<size_t>() + result.at("replaced").get<size_t>() +
+                       result.at("removed").get<size_t>();
+  if (const size_t more = total - result.at("changes").size())
+    fmt::print("# and {} more; see --limit\n", more);
+  fmt::print("# against version {}: {}\n", result.at("version").get<std::uint64_t>(),
+             describe_counts(result));
+  if (const double share = result.at("cut_off_share"); share > 0) {
+    fmt::print("# it would cut off {:.1f}% of live clients\n", 100 * share);
+  }
+  if (!result.at("refusal").is_null())
+    fmt::print("# it would be refused: {}\n", result.at("refusal").get<std::string>());
+}
+
+void write(Context& context, const WriteOptions& options, http::Request request) {
+  request.query.insert({{"id", options.id.empty() ? fmt::format("{:016x}", secret_number()) : options.id},
+                        {"note", options.note},
+                        {"force", fmt::to_string(options.force)},
+                        {"dry_run", fmt::to_string(options.dry_run)},
+                        {"wait", fmt::to_string(!options.no_wait)},
+                        {"limit", fmt::to_string(options.limit)}});
+  const Json result = Json::parse(context.call_raw(request).body);
+  if (options.dry_run) return context.print(result, [&] { print_dry_run(result); });
+  const bool acknowledged = result.at("acknowledged");
+  context.print(result, [&] {
+    fmt::print("version {} {}: {}\n", result.at("version").get<std::uint64_t>(),
+               acknowledged ? "acknowledged" : "stored", describe_counts(result));
+  });
+  if (acknowledged || options.no_wait) return;
+  fmt::print(stderr, "seawall: not acknowledged yet; `seawall rules status` shows who lacks it\n");
+  throw CLI::RuntimeError(1);
+}
+
+/// The rule on the command line, or those of a file, as the API takes them.
+std::string changes_of(const WriteOptions& options, bool remove) {
+  if (options.words.empty() == options.file.empty()) throw InputError("give either a rule or --file");
+  std::string text =
+      options.file.empty() ? fmt::to_string(fmt::join(options.words, " ")) : read_input(options.file);
+  if (options.file.empty()) rules::parse_change(text);
+  if (!remove) return text;
+  std::string removals;
+  for (const rules::Change& change : rules::parse_changes(text))
+    removals += rules::to_string({change.rule, true}) + "\n";
+  return removals;
+}
+
+/// Removing a rule from the wrong list would otherwise look like success.
+void check_held_by_list(Context& context, const WriteOptions& options) {
+  const rules::Record wanted = rules::parse_change(fmt::to_string(fmt::join(options.words, " ")));
+  const std::string list = rules::list_name(options.list);
+  const Json held =
+      context.call("GET", "/v1/explain", {{"address", wanted.rule.match.source.address().to_string()}});
+  std::vector<std::string> holders;
+  for (const Json& rule : held.at("rules")) {
+    if (rules::parse_change(rule.at("rule").get<std::string>()).rule.match == wanted.rule.match)
+      holders.push_back(rule.at("list"));
+  }
+  if (std::ranges::count(holders, list) > 0) return;
+  if (!holders.empty())
+    throw InputError("that rule is not in '{}', but in: {}; see --list", list, fmt::join(holders, ", "));
+  throw InputError(
+      "no rule has exactly that prefix and those conditions; `seawall explain` shows the ones that apply");
+}
+
+void change(Context& context, const WriteOptions& options, bool remove) {
+  const std::string body = changes_of(options, remove);
+  if (remove && options.file.empty() && options.id.empty()) check_held_by_list(context, options);
+  write(context, options,
+        {"POST",
+         "/v1/rules/changes",
+         {{"list", options.list}, {"strict", fmt::to_string(options.file.empty())}},
+         body});
+}
+
+std::string list_path(const WriteOptions& options) {
+  return "/v1/rules/lists/" + rules::list_name(options.list);
+}
+
+void sync(Context& context, const WriteOptions& options) {
+  http::Query query = {{"column", options.column}};
+  if (!options.words.empty()) query["rule"] = fmt::to_string(fmt::join(options.words, " "));
+  write(context, options, {"PUT", list_path(options), query, read_input(options.file)});
+}
+
+void undo(Context& context, const WriteOptions& options) {
+  std::uint64_t version = options.version;
+  if (version == 0) {
+    const Json writes =
+        context.call("GET", "/v1/rules/history", {{"mine", "true"}, {"limit", "1"}}).at("writes");
+    if (writes.empty()) throw InputError("you have made no write; name a version");
+    version = writes.front().at("version");
+  }
+  write(context, options, {"POST", "/v1/rules/undo", {{"version", fmt::to_string(version)}}});
+}
+
+/// A subcommand with the options that every write has.
+std::pair<CLI::App*, WriteOptions*> add_write(CLI::App& rules, const std::string& name,
+                                              const std::string& help,
+                                              std::function<void(const WriteOptions&)> run,
+                                              bool only_tries = false) {
+  auto options = std::make_shared<WriteOptions>(WriteOptions{.dry_run = only_tries});
+  CLI::App* command = rules.add_subcommand(name, help)->callback([options, run] { run(*options); });
+  command->add_flag("--force", options->force, "Even if it cuts off many live clients, or the file is empty");
+  command->add_option("--limit", options->limit, "How many changes a dry run shows")->capture_default_str();
+  if (!only_tries) {
+    command->add_flag("--dry-run", options->dry_run, "Show what would change, and change nothing");
+    command->add_flag("--no-wait", options->no_wait, "Return once it is stored, before it is acknowledged");
+    command->add_option("--note", options->note, "The reason, for the audit trail");
+    command->add_option("--id", options->id, "Names the write, so that running it again applies it once");
+  }
+  return {command, options.get()};
+}
+
+}  // namespace
+
+void add_rules_commands(CLI::App& app, Context& context) {
+  CLI::App& rules =
+      *app.add_subcommand("rules", "Change and inspect the filter rules")->require_subcommand(1);
+  for (const bool remove : {false, true}) {
+    const auto [command, options] =
+        add_write(rules, remove ? "remove" : "add",
+                  remove ? "Remove a rule" : "Add a rule, or replace the one with its prefix and conditions",
+                  [&context, remove](const WriteOptions& given) { change(context, given, remove); });
+    command->add_option("rule", options->words, "The rule");
+    command->add_option("--file", options->file, "A file with one rule a line, or - for standard input");
+    command->add_option("--list", options->list, "The list that holds it")->capture_default_str();
+    command->footer(kRuleHelp);
+  }
+  for (const bool diff : {false, true}) {
+    const auto [command, options] =
+        add_write(rules, diff ? "diff" : "sync",
+                  diff ? "Show what sync would change" : "Make a list hold what a file holds",
+                  std::bind_front(sync, std::ref(context)), diff);
+    command->add_option("list", options->list, "The list's name")->required();
+    command
+        ->add_option("file", options->file,
+                     "Addresses, prefixes or ranges; FireHOL, Spamhaus or CSV; - for standard input")
+        ->required();
+    command->add_option("rule", options->words,
+                        "What to do with them, such as: limit 100 for 1h (default: drop)");
+    command->add_option("--column", options->column,
+                        "A CSV column's heading or number, if several hold addresses");
+  }
+  const auto [clear, clearing] = add_write(
+      rules, "clear", "Remove every rule of a list",
+      [&context](const WriteOptions& given) { write(context, given, {"DELETE", list_path(given)}); });
+  clear->add_option("list", clearing->list, "The list's name")->required();
+  const auto [revert, reverting] =
+      add_write(rules, "undo", "Put back what a write replaced, as a new version",
+                std::bind_front(undo, std::ref(context)));
+  revert->add_option("version", reverting->version, "The write's version (default: your latest)")
+      ->check(CLI::PositiveNumber);
+
+  add_rules_queries(app, rules, context);
+}
+
+}  // namespace seawall::cli

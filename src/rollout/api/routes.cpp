@@ -1,0 +1,92 @@
+#include "rollout/api/routes.hpp"
+
+#include <absl/strings/numbers.h>
+
+#include "base/error.hpp"
+#include "rules/text.hpp"
+
+namespace seawall::rollout::api {
+namespace {
+
+constexpr size_t kMaxOpenCalls = 10'000;
+constexpr size_t kMaxParameterBytes = 256;
+
+}  // namespace
+
+Parameters::Parameters(const http::Query& query, const std::vector<std::string_view>& known) : query_(query) {
+  for (const auto& [name, value] : query) {
+    if (std::ranges::find(known, name) == known.end()) {
+      throw InputError("{} is not a parameter of this call, which takes: {}", rules::quote(name),
+                       fmt::join(known, ", "));
+    }
+    if (value.size() > kMaxParameterBytes)
+      throw InputError("{} is over {} bytes long", name, kMaxParameterBytes);
+  }
+}
+
+std::string Parameters::text(const std::string& name, std::string_view fallback) const {
+  return has(name) ? query_.at(name) : std::string(fallback);
+}
+
+bool Parameters::flag(const std::string& name) const {
+  const std::string value = text(name, "false");
+  bool flag = true;
+  if (!value.empty() && !absl::SimpleAtob(value, &flag)) throw InputError("{} must be true or false", name);
+  return flag;
+}
+
+std::uint64_t Parameters::number(const std::string& name, std::uint64_t fallback, std::uint64_t max) const {
+  std::uint64_t number = fallback;
+  if (has(name) && (!absl::SimpleAtoi(text(name), &number) || number > max)) {
+    throw InputError("{} must be a whole number from 0 to {}", name, max);
+  }
+  return number;
+}
+
+Duration Parameters::patience() const {
+  return std::chrono::seconds(number("timeout_s", 20, 60));
+}
+
+void Routes::add(const std::string& method, const std::string& path, std::vector<std::string_view> parameters,
+                 std::function<void(const Call&)> handler) {
+  const auto handle = [this, known = std::move(parameters), handler = std::move(handler)](
+                          const http::Request& request, const http::Respond& respond) {
+    if (leader() == nullptr) return respond(http::Response::error(503, end_.obstacle()));
+    if (open_calls_.size() >= kMaxOpenCalls)
+      return respond(http::Response::error(429, "too many calls are waiting"));
+    const std::uint64_t number = next_call_++;
+    open_calls_[number] = respond;
+    const http::Respond once = [this, number](http::Response response) {
+      if (auto call = open_calls_.extract(number)) call.mapped()(std::move(response));
+    };
+    try {
+      handler({request, Parameters(request.query, known), *leader(), once});
+    } catch (const InputError& error) {
+      once(http::Response::error(400, error.what()));
+    }
+  };
+  node_.api().add(method, path, handle);
+}
+
+void Routes::abandon_calls() {
+  for (const auto& [number, respond] : std::exchange(open_calls_, {})) {
+    respond(http::Response::error(503, "the leader changed; repeat the call, with the same id"));
+  }
+}
+
+http::Json summarise(const Leader& leader) {
+  return {{"version", leader.head().value},
+          {"released", leader.released().value},
+          {"acknowledged", leader.acknowledged().value},
+          {"rules", leader.editor().rule_count()},
+          {"capacity", leader.capacity().rules},
+          {"lag_s", to_seconds(leader.lag())}};
+}
+
+http::Json describe_effect(const stored::Receipt& receipt) {
+  return {{"version", receipt.version()},     {"added", receipt.added()},
+          {"replaced", receipt.replaced()},   {"removed", receipt.removed()},
+          {"unchanged", receipt.unchanged()}, {"protected", receipt.left_out()}};
+}
+
+}  // namespace seawall::rollout::api

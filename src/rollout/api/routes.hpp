@@ -1,0 +1,62 @@
+// What the calls of the rules API share: they need a leader, and must be answered even if it goes meanwhile.
+#pragma once
+
+#include "node/node.hpp"
+#include "rollout/controller_end.hpp"
+
+namespace seawall::rollout::api {
+
+/// Typed access to a call's query. Each throws InputError.
+class Parameters {
+ public:
+  /// A misspelt "dry_run" must not make a real write, so a name that is not `known` is refused.
+  Parameters(const http::Query& query, const std::vector<std::string_view>& known);
+
+  [[nodiscard]] bool has(const std::string& name) const { return query_.contains(name); }
+  [[nodiscard]] std::string text(const std::string& name, std::string_view fallback = "") const;
+  [[nodiscard]] bool flag(const std::string& name) const;
+  [[nodiscard]] std::uint64_t number(const std::string& name, std::uint64_t fallback,
+                                     std::uint64_t max) const;
+  /// How long to wait for an acknowledgement.
+  [[nodiscard]] Duration patience() const;
+
+ private:
+  const http::Query& query_;
+};
+
+struct Call {
+  const http::Request& request;
+  Parameters parameters;
+  Leader& leader;
+  http::Respond respond;  ///< Does nothing if the leader has gone, and the caller has had a 503.
+};
+
+class Routes {
+ public:
+  Routes(node::Node& node, store::Store& store, ControllerEnd& end) : node_(node), store_(store), end_(end) {}
+
+  void add(const std::string& method, const std::string& path, std::vector<std::string_view> parameters,
+           std::function<void(const Call&)> handler);
+  /// Call when the leader has gone.
+  void abandon_calls();
+
+  [[nodiscard]] const node::Node& node() const { return node_; }
+  [[nodiscard]] store::Store& store() const { return store_; }
+  [[nodiscard]] Leader* leader() const { return end_.leader(); }
+
+ private:
+  node::Node& node_;
+  store::Store& store_;
+  ControllerEnd& end_;
+  std::map<std::uint64_t, http::Respond> open_calls_;
+  std::uint64_t next_call_ = 0;
+};
+
+void add_write_routes(Routes& routes);
+void add_read_routes(Routes& routes);
+
+http::Json summarise(const Leader& leader);
+/// The version and the counts.
+http::Json describe_effect(const stored::Receipt& receipt);
+
+}  // namespace seawall::rollout::api

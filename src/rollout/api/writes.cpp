@@ -1,0 +1,189 @@
+// The calls that change rules. Each makes one version.
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "rollout/api/routes.hpp"
+#include "rules/list_file.hpp"
+#include "rules/text.hpp"
+
+namespace seawall::rollout::api {
+namespace {
+
+using http::Json;
+using http::Response;
+using rules::Edit;
+
+constexpr std::string_view kListsPath = "/v1/rules/lists/";
+constexpr std::string_view kDefaultList = "manual";
+constexpr size_t kMaxShownChanges = 100'000;
+
+std::vector<std::string_view> write_parameters(std::vector<std::string_view> own) {
+  own.insert(own.end(), {"id", "note", "force", "dry_run", "limit", "wait", "timeout_s"});
+  return own;
+}
+
+/// How the caller wants to be answered.
+struct Reply {
+  explicit Reply(const Call& call)
+      : respond(call.respond),
+        wait(call.parameters.flag("wait")),
+        patience(call.parameters.patience()),
+        shown_changes(call.parameters.number("limit", 1000, kMaxShownChanges)) {}
+
+  http::Respond respond;
+  bool wait;
+  Duration patience;
+  size_t shown_changes;
+};
+
+Json describe_dry_run(const Verdict& verdict, size_t shown_changes) {
+  Json result = describe_effect(verdict.receipt);
+  result["refusal"] = verdict.reason.empty() ? Json() : Json(verdict.reason);
+  result["cut_off_share"] = verdict.cut_off_share;
+  Json& changes = result["changes"] = Json::array();
+  rules::PageReader reader(verdict.changes.pages);
+  for (const rules::Record* change = nullptr; changes.size() < shown_changes && (change = reader.next());) {
+    changes.push_back(rules::to_string(*change));
+  }
+  return result;
+}
+
+void answer(Leader& leader, const Verdict& verdict, const Reply& reply) {
+  switch (verdict.kind) {
+    case Verdict::Kind::bad_input:
+      return reply.respond(Response::error(400, verdict.reason));
+    case Verdict::Kind::refused:
+      return reply.respond(Response::error(409, verdict.reason));
+    case Verdict::Kind::busy:
+      return reply.respond(Response::error(429, verdict.reason));
+    case Verdict::Kind::tried:
+      return reply.respond(Response::json(describe_dry_run(verdict, reply.shown_changes)));
+    case Verdict::Kind::accepted:
+      break;
+  }
+  const Version version{verdict.receipt.version()};
+  const auto send = [&leader, version, result = describe_effect(verdict.receipt), reply]() mutable {
+    result["acknowledged"] = leader.acknowledged() >= version;
+    reply.respond(Response::json(result));
+  };
+  leader.await_acknowledgement(reply.wait ? version : Version{}, reply.patience, send);
+}
+
+void submit(Leader& leader, Submission submission, const Reply& reply) {
+  leader.submit(std::move(submission),
+                [&leader, reply](const Verdict& verdict) { answer(leader, verdict, reply); });
+}
+
+/// A protocol buffer's text must be UTF-8, and a query's need not be.
+std::string valid_utf8(const std::string& text) {
+  return Json::parse(http::to_text(text));
+}
+
+/// `meaning` is whatever, besides the body, makes this write differ from another.
+Submission make_submission(const Call& call, const std::string& summary, const std::string& meaning = "") {
+  const std::string id = call.parameters.text("id");
+  if (valid_utf8(id) != id) throw InputError("an id must be UTF-8");
+  Submission submission{.bytes = call.request.body.size()};
+  stored::Receipt& receipt = submission.receipt;
+  receipt.set_user(call.request.user);
+  if (!call.parameters.flag("dry_run")) receipt.set_id(id);
+  receipt.set_digest(stable_hash(call.request.body) ^ stable_hash(meaning.empty() ? summary : meaning));
+  receipt.set_summary(valid_utf8(summary));
+  receipt.set_note(valid_utf8(call.parameters.text("note")));
+  return submission;
+}
+
+Edit make_edit(const Call& call, Edit::Kind kind, std::string_view list = "") {
+  Edit edit{.kind = kind, .force = call.parameters.flag("force"), .dry_run = call.parameters.flag("dry_run")};
+  if (kind != Edit::Kind::restore) edit.list = rules::list_name(list);
+  if (edit.list == rules::kMeshList) throw InputError("the list 'mesh' follows mesh.toml; use 'protected'");
+  return edit;
+}
+
+void change(const Call& call) {
+  Edit edit = make_edit(call, Edit::Kind::change, call.parameters.text("list", kDefaultList));
+  edit.refuse_protected = call.parameters.flag("strict");
+  const std::string& body = call.request.body;
+  const std::string meaning = "change " + edit.list;
+  const std::string first_line = body.substr(0, std::min<size_t>(body.find_first_of("\r\n"), 120));
+  const bool is_one_line = first_line.size() + 2 >= body.size();
+  Submission submission = make_submission(call, is_one_line ? meaning + ": " + first_line : meaning, meaning);
+  submission.make_edit = [edit, body]() mutable {
+    edit.records = rules::parse_changes(body);
+    if (edit.records.empty()) throw InputError("there are no changes in the body");
+    return std::move(edit);
+  };
+  submit(call.leader, std::move(submission), Reply(call));
+}
+
+void sync(const Call& call) {
+  Edit edit = make_edit(call, Edit::Kind::sync, call.request.path.substr(kListsPath.size()));
+  const std::string words =
+      call.parameters.text("rule", edit.list == rules::kProtectedList ? "allow" : "drop");
+  const std::string column = call.parameters.text("column");
+  const std::string summary = fmt::format("sync {}: {}", edit.list, words);
+  Submission submission = make_submission(call, summary, summary + column);
+  submission.make_edit = [edit, column, pattern = rules::parse_template(words),
+                          body = call.request.body]() mutable {
+    for (const Prefix& source : rules::parse_list_file(body, column)) {
+      edit.records.push_back(pattern);
+      edit.records.back().rule.match.source = source;
+    }
+    if (edit.records.empty() && !edit.force)
+      throw InputError("the file has no entries; force it to empty the list");
+    return std::move(edit);
+  };
+  submit(call.leader, std::move(submission), Reply(call));
+}
+
+void clear(const Call& call) {
+  const Edit edit = make_edit(call, Edit::Kind::sync, call.request.path.substr(kListsPath.size()));
+  Submission submission = make_submission(call, "clear " + edit.list);
+  submission.make_edit = [edit] { return edit; };
+  submit(call.leader, std::move(submission), Reply(call));
+}
+
+/// The checks come only when its turn does, so that a retry is recognised even if the undo data has gone
+/// since.
+std::function<Edit()> make_undo(Edit edit, Version version, std::optional<stored::Receipt> receipt,
+                                rules::Pages inverse) {
+  return [=]() mutable {
+    if (!receipt) throw InputError("version {} is not in the history", version.value);
+    if (receipt->user() == "seawall/mesh") throw InputError("version {} follows mesh.toml", version.value);
+    if (inverse.bytes() != receipt->undo_bytes())
+      throw InputError("version {} is too old to undo", version.value);
+    edit.records = rules::read_all(inverse.pages);
+    return std::move(edit);
+  };
+}
+
+void undo(const Routes& routes, const Call& call) {
+  if (!call.parameters.has("version")) throw InputError("the parameter version is missing");
+  const Version version{call.parameters.number("version", 0, UINT64_MAX)};
+  const stored::Receipt* found = call.leader.editor().history().find(version);
+  const auto receipt =
+      found != nullptr && version <= call.leader.head() ? std::optional(*found) : std::nullopt;
+  read_undo(
+      routes.store(), version,
+      [&routes, version, receipt, term = routes.store().term(), reply = Reply(call),
+       edit = make_edit(call, Edit::Kind::restore),
+       submission = make_submission(call, fmt::format("undo {}", version.value))](auto inverse) mutable {
+        if (routes.store().term() != term) return;
+        if (!inverse) return reply.respond(Response::error(503, "the controllers have no quorum"));
+        submission.bytes = inverse->bytes();
+        submission.make_edit = make_undo(edit, version, receipt, std::move(*inverse));
+        submit(*routes.leader(), std::move(submission), reply);
+      });
+}
+
+}  // namespace
+
+void add_write_routes(Routes& routes) {
+  const std::string list_path = std::string(kListsPath) + "*";
+  routes.add("POST", "/v1/rules/changes", write_parameters({"list", "strict"}), change);
+  routes.add("PUT", list_path, write_parameters({"rule", "column"}), sync);
+  routes.add("DELETE", list_path, write_parameters({}), clear);
+  routes.add("POST", "/v1/rules/undo", write_parameters({"version"}),
+             std::bind_front(undo, std::cref(routes)));
+}
+
+}  // namespace seawall::rollout::api

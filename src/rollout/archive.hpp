@@ -1,0 +1,36 @@
+// A snapshot and the versions after it, in their encoded form: a few bytes a rule. When the versions outweigh
+// the snapshot they are merged into a new one in the background, so memory stays level under any churn.
+#pragma once
+
+#include <deque>
+
+#include "rollout/protocol.hpp"
+
+namespace seawall::rollout {
+
+class Archive {
+ public:
+  explicit Archive(Background background) : background_(std::move(background)) {}
+
+  /// Takes the version after newest(), or a later snapshot.
+  void append(DeltaPtr delta);
+  /// Starts a new snapshot if one is due, of a version no later than `limit`.
+  void compact(Version limit, std::function<void(const DeltaPtr& snapshot)> on_done = nullptr);
+
+  [[nodiscard]] Version newest() const { return log_.empty() ? snapshot_->version : log_.back()->version; }
+  /// The next step for a node that has `version`. Null if it lacks nothing.
+  [[nodiscard]] DeltaPtr after(Version version) const;
+  [[nodiscard]] size_t bytes() const;
+
+ private:
+  void install(DeltaPtr snapshot);
+
+  Background background_;
+  DeltaPtr snapshot_ = std::make_shared<Delta>(Delta{.is_snapshot = true});
+  std::deque<DeltaPtr> log_;  // reaches back to the snapshot before this one, for nodes that lag a little
+  size_t weight_ = 0;         // of the versions after the snapshot
+  bool compacting_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::rollout

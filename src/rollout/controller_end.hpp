@@ -1,0 +1,55 @@
+// A controller's part in the protocol. While it holds a term it vouches for leases, and once it has rebuilt
+// the log from the store it has a Leader. It also takes in what gateways say about their clients.
+#pragma once
+
+#include "rollout/leader.hpp"
+#include "rollout/quorum_witness.hpp"
+
+namespace seawall::rollout {
+
+constexpr std::string_view kAbusersList = "abusers";
+
+class ControllerEnd {
+ public:
+  ControllerEnd(Surroundings surroundings, Setup setup);
+
+  void configure(Setup setup);
+  void handle_leadership(std::optional<store::Term> term);
+  void handle_ask(const mesh::Peer& from, ByteView payload, Instant now);
+  void handle_abusers(const mesh::Peer& from, ByteView payload);
+  void handle_clients(const mesh::Peer& from, ByteView payload, Instant now);
+  void handle_session(const mesh::Peer& peer);
+  void tick(Instant now);
+
+  /// Null unless this controller leads and is ready.
+  [[nodiscard]] Leader* leader() const { return leader_.get(); }
+  /// Why there is none.
+  [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  struct Sample {
+    Instant taken;
+    std::vector<rules::LiveClient> clients;
+  };
+
+  void load();
+  void take_up(store::Term term, std::vector<store::Entry> entries);
+  void publish_clients();
+  void block_abusers();
+
+  Surroundings surroundings_;
+  Setup setup_;
+  QuorumWitness witness_;
+  Instant now_;
+  std::optional<store::Term> term_;
+  std::string obstacle_;
+  Instant next_load_;
+  std::unique_ptr<Leader> leader_;
+
+  std::map<NodeId, Sample> samples_;
+  std::map<IpAddress, rules::LogTime> abusers_;  // with their lifetimes, waiting to be written
+  Instant next_abusers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::rollout

@@ -1,0 +1,85 @@
+// Turns writes into numbered versions, one at a time. The rule book lives off the loop, because parsing and
+// checking a million rules takes seconds. It runs ahead of the store: if a write then fails, the term is over
+// and the book goes with it.
+#pragma once
+
+#include <deque>
+
+#include "rollout/history.hpp"
+#include "rules/book.hpp"
+
+namespace seawall::rollout {
+
+struct Submission {
+  stored::Receipt receipt;                 ///< Its author's part: user, id, digest, time, summary and note.
+  std::function<rules::Edit()> make_edit;  ///< Runs off the loop, and may throw InputError.
+  size_t bytes = 0;                        ///< What it holds in memory while it waits.
+  std::optional<Roster> roster;            ///< A new one, from this version on.
+  bool skip_if_idle = false;               ///< Makes no version unless it changes a rule.
+};
+
+struct Verdict {
+  enum class Kind : std::uint8_t {
+    accepted,  ///< Also for a retry, with the first receipt.
+    tried,     ///< A dry run, or nothing to do.
+    bad_input,
+    refused,
+    busy,
+  };
+  Kind kind = Kind::accepted;
+  std::string reason;  ///< For a dry run, why the real write would be refused.
+  stored::Receipt receipt;
+  rules::Pages changes;  ///< Of a dry run.
+  double cut_off_share = 0;
+
+  [[nodiscard]] bool failed() const { return kind != Kind::accepted && kind != Kind::tried; }
+};
+
+class Editor {
+ public:
+  using Done = std::function<void(Verdict)>;
+  struct Hooks {
+    /// Nothing while writers must wait. The editor fills in the version.
+    std::function<std::optional<rules::Circumstances>()> circumstances;
+    std::function<void(const stored::Receipt&, rules::Edited, const History::Evicted&, std::optional<Roster>)>
+        on_version;
+  };
+
+  Editor(std::shared_ptr<rules::Book> book, History history, Version last, Background background,
+         Hooks hooks);
+
+  /// An accepted write is not stored yet when `done` is called.
+  void submit(Submission submission, Done done);
+  /// Runs `look` off the loop, between two edits. `done` gets the version that it saw.
+  void inspect(std::function<void(const rules::Book&)> look, std::function<void(Version)> done);
+  /// Call when writers may have to wait no longer.
+  void resume();
+
+  [[nodiscard]] const History& history() const { return history_; }
+  [[nodiscard]] Version last() const { return last_; }
+  [[nodiscard]] size_t rule_count() const { return rule_count_; }
+  /// Zero if nothing expires.
+  [[nodiscard]] rules::LogTime next_expiry() const { return next_expiry_; }
+  [[nodiscard]] size_t waiting() const { return queue_.size(); }
+
+ private:
+  struct Job;
+
+  static void run(Job& job, rules::Book& book, const rules::Circumstances& circumstances);
+  std::optional<Verdict> recognise_retry(const stored::Receipt& receipt) const;
+  void finish(Job& job, Submission submission, const Done& done);
+
+  std::shared_ptr<rules::Book> book_;
+  History history_;
+  Version last_;
+  Background background_;
+  Hooks hooks_;
+  std::deque<std::pair<Submission, Done>> queue_;
+  size_t queued_bytes_ = 0;
+  bool working_ = false;
+  size_t rule_count_;
+  rules::LogTime next_expiry_;
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::rollout

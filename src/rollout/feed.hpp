@@ -1,0 +1,36 @@
+// Streams an archive to its subscribers, each at its own pace. The leader has one, and so has every gateway.
+#pragma once
+
+#include <map>
+
+#include "rollout/archive.hpp"
+#include "rollout/wire.pb.h"
+
+namespace seawall::rollout {
+
+class Feed {
+ public:
+  Feed(mesh::Mesh& mesh, const Archive& archive) : mesh_(mesh), archive_(archive) {}
+
+  void handle_ask(NodeId from, const wire::Ask& ask);
+  /// What was sent on the old session may be lost. The stream starts again with the next Ask.
+  void handle_session(NodeId peer) { cursors_.erase(peer); }
+  /// Call after an append, and at every tick.
+  void pump();
+
+ private:
+  struct Cursor {
+    Version sent;
+    DeltaPtr sending;
+    size_t next_page = 0;
+  };
+
+  void pump(NodeId to, Cursor& cursor);
+  size_t send_page(NodeId to, Cursor& cursor);
+
+  mesh::Mesh& mesh_;
+  const Archive& archive_;
+  std::map<NodeId, Cursor> cursors_;
+};
+
+}  // namespace seawall::rollout

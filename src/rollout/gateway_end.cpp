@@ -1,0 +1,67 @@
+#include "rollout/gateway_end.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+constexpr Duration kAskPeriod = 100ms;
+
+}  // namespace
+
+void GatewayEnd::handle_datagram(const mesh::Peer& from, ByteView payload, Instant now) {
+  if (from.role == Role::site) {
+    if (const auto ask = decode<wire::Ask>(payload)) handle_ask(from.id, *ask);
+  } else if (from.role == Role::controller) {
+    if (const auto answer = decode<wire::Answer>(payload)) handle_answer(from.id, *answer, now);
+  }
+}
+
+void GatewayEnd::handle_ask(NodeId site, const wire::Ask& ask) {
+  wire::Answer answer = vouches_ ? vouch_for(ask) : wire::Answer();
+  answer.set_released(released_.value);
+  answer.set_newest(archive_.newest().value);
+  send_lease_datagram(mesh_, site, std::move(answer));
+  feed_.handle_ask(site, ask);
+}
+
+void GatewayEnd::handle_answer(NodeId controller, const wire::Answer& answer, Instant now) {
+  leader_ = controller;
+  if (asked_at(answer, mesh_)) vouches_ = true;
+  if (Version{answer.released()} <= released_) return;
+  released_ = {answer.released()};
+  ask(controller, now);
+}
+
+void GatewayEnd::handle_page(const mesh::Peer& from, ByteView payload, Instant now) {
+  auto page = decode<wire::Page>(payload);
+  if (!page || from.role != Role::controller) return;
+  DeltaPtr delta = subscriber_.handle_page(from.id, std::move(*page));
+  if (!delta) return;
+  archive_.append(std::move(delta));
+  feed_.pump();
+  next_ask_ = now;
+}
+
+void GatewayEnd::handle_session(const mesh::Peer& peer, Instant now) {
+  feed_.handle_session(peer.id);
+  if (peer.role == Role::controller) ask(peer.id, now);
+}
+
+void GatewayEnd::tick(Instant now) {
+  feed_.pump();
+  archive_.compact(released_);
+  if (now < next_ask_) return;
+  next_ask_ = now + kAskPeriod;
+  for (const mesh::Peer& controller : mesh_.peers(Role::controller)) ask(controller.id, now);
+}
+
+void GatewayEnd::ask(NodeId controller, Instant now) {
+  wire::Ask ask = make_ask(mesh_, now);
+  ask.set_wants_log(true);
+  ask.set_received(subscriber_.received().value);
+  ask.set_holds(archive_.newest().value);
+  ask.set_released(released_.value);
+  ask.set_in_service(vouches_);
+  send_lease_datagram(mesh_, controller, std::move(ask));
+}
+
+}  // namespace seawall::rollout

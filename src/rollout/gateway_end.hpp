@@ -1,0 +1,44 @@
+// A gateway's part in the protocol. It copies the log without decoding it, passes it on to sites that ask,
+// and vouches for the newest release that it knows of. That keeps sites announcing while the controllers are
+// away.
+#pragma once
+
+#include "rollout/feed.hpp"
+#include "rollout/subscriber.hpp"
+
+namespace seawall::rollout {
+
+class GatewayEnd {
+ public:
+  GatewayEnd(mesh::Mesh& mesh, Background background) : mesh_(mesh), archive_(std::move(background)) {}
+
+  /// A site's Ask, or a controller's Answer.
+  void handle_datagram(const mesh::Peer& from, ByteView payload, Instant now);
+  void handle_page(const mesh::Peer& from, ByteView payload, Instant now);
+  void handle_session(const mesh::Peer& peer, Instant now);
+  void tick(Instant now);
+
+  [[nodiscard]] const Archive& archive() const { return archive_; }
+  [[nodiscard]] Version released() const { return released_; }
+  /// An earlier run may have been counted towards an acknowledgement. This one vouches only once the
+  /// controller quorum has told it of every release so far.
+  [[nodiscard]] bool vouches() const { return vouches_; }
+  /// The controller that it last heard lead.
+  [[nodiscard]] NodeId leader() const { return leader_; }
+
+ private:
+  void handle_ask(NodeId site, const wire::Ask& ask);
+  void handle_answer(NodeId controller, const wire::Answer& answer, Instant now);
+  void ask(NodeId controller, Instant now);
+
+  mesh::Mesh& mesh_;
+  Subscriber subscriber_;
+  Archive archive_;
+  Feed feed_{mesh_, archive_};
+  Version released_;
+  bool vouches_ = false;
+  NodeId leader_;
+  Instant next_ask_;
+};
+
+}  // namespace seawall::rollout

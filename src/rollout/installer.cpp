@@ -1,0 +1,62 @@
+#include "rollout/installer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+constexpr size_t kSliceRecords = 2 * rules::kPageRecords;
+/// Versions that come faster than this share a switch.
+constexpr Duration kRestAfterSwitch = 20ms;
+
+}  // namespace
+
+void Installer::add(DeltaPtr delta) {
+  if (delta->is_snapshot) {
+    queue_.clear();
+    next_page_ = 0;
+  }
+  queue_.push_back(std::move(delta));
+}
+
+std::optional<Instant> Installer::next_work() const {
+  return queue_.empty() ? std::nullopt : std::optional(rest_until_);
+}
+
+DeltaPtr Installer::work(Instant now) {
+  if (now < rest_until_) return nullptr;
+  DeltaPtr whole;
+  for (size_t staged = 0; !queue_.empty(); queue_.pop_front()) {
+    const Delta& delta = *queue_.front();
+    // A version that would not end in this slice must not keep those before it waiting.
+    if (whole && staged + delta.pages.records > kSliceRecords) break;
+    if (delta.is_snapshot && next_page_ == 0) hooks_.reset();
+    while (next_page_ < delta.pages.pages.size()) {
+      if (!whole && staged >= kSliceRecords) return nullptr;
+      stage_page(delta);
+      staged += changes_.size();
+    }
+    next_page_ = 0;
+    whole = queue_.front();
+  }
+  if (!whole) return nullptr;
+  if (queue_.empty()) rest_until_ = now + kRestAfterSwitch;
+  try {
+    hooks_.commit(whole->version);
+  } catch (const Error& error) {
+    spdlog::error("cannot enforce rule version {}: {}", whole->version.value, error.what());
+    return nullptr;
+  }
+  return whole;
+}
+
+void Installer::stage_page(const Delta& delta) {
+  rules::PageReader reader(std::span(delta.pages.pages).subspan(next_page_++, 1));
+  changes_.clear();
+  while (const rules::Change* change = reader.next()) changes_.push_back(*change);
+  hooks_.stage(changes_);
+}
+
+}  // namespace seawall::rollout

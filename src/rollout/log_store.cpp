@@ -1,0 +1,215 @@
+#include "rollout/log_store.hpp"
+
+#include <charconv>
+
+#include "base/error.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+constexpr std::string_view kState = "rules/state";
+constexpr std::string_view kLists = "rules/list/";
+constexpr std::string_view kSnapshots = "rules/snapshot/";
+constexpr std::string_view kLog = "rules/log/";
+constexpr std::string_view kReceipts = "rules/receipt/";
+constexpr std::string_view kUndos = "rules-undo/";
+
+constexpr size_t kWriteBytes = size_t{2} << 20;
+constexpr size_t kWriteOperations = 700;
+constexpr size_t kSnapshotPagesPerWrite = 8;
+/// The clock stands still between leaders. This bounds what an idle one's death takes off it.
+constexpr rules::LogTime kClockStep = 5;
+
+std::string key(std::string_view folder, std::uint64_t number) {
+  return fmt::format("{}{:020}", folder, number);
+}
+
+std::string page_key(std::string_view folder, Version version, size_t page) {
+  return fmt::format("{}/{:05}", key(folder, version.value), page);
+}
+
+/// From `first` up to, and without, `end`.
+std::pair<std::string, std::string> versions(std::string_view folder, std::uint64_t first,
+                                             std::uint64_t end = UINT64_MAX) {
+  return {key(folder, first), key(folder, end)};
+}
+
+std::optional<std::uint64_t> number_in(std::string_view key, std::string_view folder) {
+  std::uint64_t number = 0;
+  if (!key.starts_with(folder)) return std::nullopt;
+  std::from_chars(key.begin() + folder.size(), key.end(), number);
+  return number;
+}
+
+/// Every page but the last is full.
+void count_records(rules::Pages& pages) {
+  if (pages.pages.empty()) return;
+  pages.records =
+      (pages.pages.size() - 1) * rules::kPageRecords + rules::read_all({&pages.pages.back(), 1}).size();
+}
+
+std::optional<stored::State> find_state(const std::vector<store::Entry>& entries) {
+  stored::State state;
+  const auto entry = std::ranges::find(entries, kState, &store::Entry::key);
+  if (entry == entries.end()) return state;
+  if (!state.ParseFromString(entry->value) || state.format() != kStoredFormat) return std::nullopt;
+  return state;
+}
+
+size_t operations(const store::Write& write) {
+  return write.puts.size() + write.erases.size() + write.range_erases.size();
+}
+
+template <class Item>
+void move_to(std::vector<Item>& to, std::vector<Item>& from) {
+  std::ranges::move(from, std::back_inserter(to));
+}
+
+}  // namespace
+
+void read_state(store::Store& store, std::function<void(std::optional<stored::State>)> done) {
+  store.read(std::string(kState), [done = std::move(done)](const auto& entries) {
+    done(entries ? find_state(*entries) : std::nullopt);
+  });
+}
+
+void read_undo(store::Store& store, Version version, std::function<void(std::optional<rules::Pages>)> done) {
+  store.read(key(kUndos, version.value), [done = std::move(done)](auto entries) {
+    if (!entries) return done(std::nullopt);
+    rules::Pages pages;
+    for (store::Entry& entry : *entries) pages.pages.push_back(std::move(entry.value));
+    done(std::move(pages));
+  });
+}
+
+void read_log(store::Store& store, std::function<void(std::optional<std::vector<store::Entry>>)> done) {
+  store.read("rules/", std::move(done));
+}
+
+StoredLog parse_log(std::vector<store::Entry> entries) {
+  const auto state = find_state(entries);
+  if (!state) throw Error("the stored rule log is damaged, or not of format {}", kStoredFormat);
+  StoredLog log{*state};
+  log.versions.resize(state->head() - state->snapshot());
+  for (auto& [name, value] : entries) {
+    if (const auto list = number_in(name, kLists)) {
+      log.lists[{static_cast<std::uint16_t>(*list)}] = value;
+    } else if (number_in(name, kSnapshots) == state->snapshot()) {
+      log.snapshot.pages.push_back(std::move(value));
+    } else if (const auto version = number_in(name, kLog);
+               version > state->snapshot() && version <= state->head()) {
+      log.versions[*version - state->snapshot() - 1].pages.push_back(std::move(value));
+    } else if (const auto receipt = number_in(name, kReceipts); receipt && *receipt <= state->head()) {
+      if (!log.receipts.emplace_back().ParseFromString(value)) throw Error("{} is damaged", name);
+    }
+  }
+  count_records(log.snapshot);
+  std::ranges::for_each(log.versions, count_records);
+  return log;
+}
+
+LogWriter::LogWriter(store::Store& store, store::Term term, stored::State state,
+                     std::function<void()> on_stored)
+    : store_(store),
+      term_(term),
+      on_stored_(std::move(on_stored)),
+      stored_(std::move(state)),
+      next_(stored_) {
+  // Pages that a dead leader left would otherwise mix with ours of the same number.
+  const std::uint64_t unused = stored_.head() + 1;
+  send({.range_erases = {versions(kLog, unused), versions(kUndos, unused), versions(kReceipts, unused),
+                         versions(kSnapshots, stored_.snapshot() + 1)}});
+}
+
+void LogWriter::add_version(const stored::Receipt& receipt, const rules::Edited& edited,
+                            const History::Evicted& evicted, std::optional<Roster> roster) {
+  const Version version{receipt.version()};
+  // A write may not put a key and erase it. These are far older than anything in the same write.
+  for (const Version old : evicted.undos)
+    steps_.push_back({{.range_erases = {versions(kUndos, old.value, old.value + 1)}}});
+  for (const Version old : evicted.receipts) steps_.push_back({{.erases = {key(kReceipts, old.value)}}});
+  for (const auto& [folder, pages] :
+       {std::pair(kLog, &edited.applied.stored), {kUndos, &edited.applied.inverse}}) {
+    for (size_t i = 0; i < pages->pages.size(); ++i) {
+      steps_.push_back({{.puts = {{page_key(folder, version, i), pages->pages[i]}}}});
+    }
+  }
+  Step last{
+      {.puts = {{key(kReceipts, version.value), receipt.SerializeAsString()}}}, version, std::move(roster)};
+  if (edited.new_list)
+    last.write.puts.push_back({key(kLists, edited.new_list->first.value), edited.new_list->second});
+  steps_.push_back(std::move(last));
+  write_next();
+}
+
+void LogWriter::add_snapshot(DeltaPtr snapshot) {
+  snapshot_ = std::move(snapshot);
+  next_snapshot_page_ = 0;
+  write_next();
+}
+
+void LogWriter::advance(Version released, Version acknowledged, rules::LogTime clock) {
+  next_.set_released(std::max(next_.released(), released.value));
+  next_.set_acknowledged(acknowledged.value);
+  next_.set_clock_s(clock);
+  write_next();
+}
+
+void LogWriter::write_next() {
+  const bool state_is_due =
+      next_.released() != stored_.released() || next_.clock_s() >= stored_.clock_s() + kClockStep;
+  if (writing_ || (steps_.empty() && !snapshot_ && !state_is_due)) return;
+  store::Write write;
+  take_steps(write);
+  if (snapshot_) take_snapshot_pages(write);
+  send(std::move(write));
+}
+
+void LogWriter::take_steps(store::Write& write) {
+  for (size_t bytes = 0; !steps_.empty() && bytes < kWriteBytes && operations(write) < kWriteOperations;) {
+    Step& step = steps_.front();
+    for (const store::Entry& put : step.write.puts) bytes += put.value.size();
+    move_to(write.puts, step.write.puts);
+    move_to(write.erases, step.write.erases);
+    move_to(write.range_erases, step.write.range_erases);
+    if (step.head) next_.set_head(step.head->value);
+    if (step.roster) {
+      *next_.mutable_previous_roster() = next_.roster();
+      set_roster(next_.mutable_roster(), *step.roster);
+      next_.set_roster_since(next_.head());
+    }
+    steps_.pop_front();
+  }
+}
+
+void LogWriter::take_snapshot_pages(store::Write& write) {
+  const auto& pages = snapshot_->pages.pages;
+  const Version version = snapshot_->version;
+  // It keeps pace with the versions in the write, or the log would outgrow it.
+  const size_t end =
+      std::min(pages.size(),
+               next_snapshot_page_ + std::clamp<size_t>(write.puts.size() / 2, kSnapshotPagesPerWrite, 24));
+  for (; next_snapshot_page_ < end; ++next_snapshot_page_) {
+    write.puts.push_back({page_key(kSnapshots, version, next_snapshot_page_), pages[next_snapshot_page_]});
+  }
+  if (end < pages.size()) return;
+  write.range_erases.push_back(versions(kSnapshots, 0, version.value));
+  write.range_erases.push_back(versions(kLog, 0, version.value + 1));
+  next_.set_snapshot(version.value);
+  snapshot_ = nullptr;
+}
+
+void LogWriter::send(store::Write write) {
+  writing_ = true;
+  next_.set_format(kStoredFormat);
+  write.puts.push_back({std::string(kState), next_.SerializeAsString()});
+  store_.write(term_, std::move(write), lifetime_.guard([this, state = next_](bool committed) {
+    if (!committed) return;
+    stored_ = state;
+    on_stored_();
+    writing_ = false;
+    write_next();
+  }));
+}
+
+}  // namespace seawall::rollout

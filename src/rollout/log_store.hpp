@@ -1,0 +1,82 @@
+// The rule log's layout in the controllers' store, and the queue through which one leader writes it.
+//
+//   rules/state                  stored::State
+//   rules/list/ID                a list's name
+//   rules/snapshot/VERSION/PAGE  every record as of that version
+//   rules/log/VERSION/PAGE       what each later version changed
+//   rules/receipt/VERSION        stored::Receipt
+//   rules-undo/VERSION/PAGE      what it replaced; read only for an undo
+//
+// One write is in flight at a time, and it takes all that has queued meanwhile. A large version spans several
+// writes, and counts only once the state names it.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "rollout/history.hpp"
+#include "rules/book.hpp"
+#include "store/store.hpp"
+
+namespace seawall::rollout {
+
+constexpr std::uint32_t kStoredFormat = 1;
+
+/// All that a new leader starts from.
+struct StoredLog {
+  stored::State state;
+  std::map<rules::ListId, std::string> lists;
+  rules::Pages snapshot;
+  std::vector<rules::Pages> versions;  ///< From the one after the snapshot up to the head.
+  std::vector<stored::Receipt> receipts;
+};
+
+/// Each passes nothing if no quorum answered.
+void read_state(store::Store& store, std::function<void(std::optional<stored::State>)> done);
+void read_undo(store::Store& store, Version version, std::function<void(std::optional<rules::Pages>)> done);
+void read_log(store::Store& store, std::function<void(std::optional<std::vector<store::Entry>>)> done);
+/// Throws Error for a later format, or damage.
+StoredLog parse_log(std::vector<store::Entry> entries);
+
+class LogWriter {
+ public:
+  /// `on_stored` is called after each write that took effect. After one that failed, nothing more is written.
+  LogWriter(store::Store& store, store::Term term, stored::State state, std::function<void()> on_stored);
+
+  /// Queues the next version. With `roster`, that version brings in a new one.
+  void add_version(const stored::Receipt& receipt, const rules::Edited& edited,
+                   const History::Evicted& evicted, std::optional<Roster> roster);
+  /// Goes out a little with each write, so that it delays no version. Then the log that it covers is erased.
+  void add_snapshot(DeltaPtr snapshot);
+  /// A new release is written at once, and the others with the next write.
+  void advance(Version released, Version acknowledged, rules::LogTime clock);
+
+  [[nodiscard]] const stored::State& stored() const { return stored_; }
+  [[nodiscard]] bool is_writing_snapshot() const { return snapshot_ != nullptr; }
+
+ private:
+  /// Part of a version. The last part moves the head.
+  struct Step {
+    store::Write write;
+    std::optional<Version> head;
+    std::optional<Roster> roster;
+  };
+
+  void write_next();
+  void take_steps(store::Write& write);
+  void take_snapshot_pages(store::Write& write);
+  void send(store::Write write);
+
+  store::Store& store_;
+  store::Term term_;
+  std::function<void()> on_stored_;
+  stored::State stored_;
+  stored::State next_;
+  std::deque<Step> steps_;
+  DeltaPtr snapshot_;
+  size_t next_snapshot_page_ = 0;
+  bool writing_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::rollout

@@ -1,0 +1,103 @@
+#include "rollout/progress.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+/// On top of the second of silence after which the mesh calls a peer unreachable.
+constexpr Duration kSilence = 300ms;
+/// A node that comes back out of service has no lease to protect. If it has not caught up by then, the stream
+/// is too fast for it, and writers are slowed after all.
+constexpr Duration kTimeToCatchUp = 5s;
+/// A node that answers but takes nothing for this long is stuck, and is left behind for a while.
+constexpr Duration kPatience = 10s;
+constexpr Duration kStuckExcuse = 60s;
+
+}  // namespace
+
+bool Progress::Node::is_awaited(Instant now) const {
+  return now < reachable_at + kSilence && now >= excused_until;
+}
+
+void Progress::set_members(const std::vector<NodeId>& sites, const std::vector<NodeId>& gateways,
+                           Instant now) {
+  std::map<NodeId, Node> nodes;
+  for (const auto& [role, ids] : {std::pair(Role::site, &sites), std::pair(Role::gateway, &gateways)}) {
+    for (const NodeId id : *ids) {
+      const auto known = nodes_.find(id);
+      const bool keeps = known != nodes_.end() && known->second.role == role;
+      nodes[id] = keeps ? known->second : Node{.role = role, .reachable_at = now, .advanced_at = now};
+    }
+  }
+  nodes_ = std::move(nodes);
+}
+
+void Progress::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
+  const auto entry = nodes_.find(from);
+  if (entry == nodes_.end()) return;
+  Node& node = entry->second;
+  if (node.run != ask.run()) {
+    node.run = ask.run();
+    node.holds = {};
+    node.advanced_at = now;
+    if (!ask.in_service()) node.excused_until = now + kTimeToCatchUp;
+  }
+  if (Version{ask.holds()} > node.holds) {
+    node.holds = {ask.holds()};
+    node.advanced_at = now;
+  }
+  node.knows_released = std::max(node.knows_released, Version{ask.released()});
+  if (node.role == Role::site) node.capacity = {ask.room_for_rules(), ask.room_for_detailed_rules()};
+}
+
+void Progress::tick(const mesh::Mesh& mesh, Version released, Version head, Instant now) {
+  for (auto& [id, node] : nodes_) {
+    const mesh::Peer* peer = mesh.find_peer(id);
+    if (peer != nullptr && peer->reachable) {
+      if (now > node.reachable_at + kLease) node.excused_until = now + kTimeToCatchUp;
+      node.reachable_at = now;
+    }
+    if (node.holds >= head || !node.is_awaited(now)) node.advanced_at = now;
+    if (node.holds >= released) node.excused_until = {};
+    if (now > node.advanced_at + kPatience) node.excused_until = now + kStuckExcuse;
+  }
+}
+
+Version Progress::staged(Version head, Instant now) const {
+  Version staged = head;
+  for (const auto& [id, node] : nodes_) {
+    if (node.is_awaited(now)) staged = std::min(staged, node.holds);
+  }
+  return staged;
+}
+
+Version Progress::acknowledgeable(const Electorate& electorate, Version released, Version already) const {
+  Version everywhere = released;
+  for (const auto& [id, node] : nodes_) {
+    if (node.role == Role::site) everywhere = std::min(everywhere, node.holds);
+  }
+  const auto known_to = [&](const Roster& roster) {
+    return reached_by_majority(roster, [&](NodeId id) {
+      const auto gateway = nodes_.find(id);
+      return gateway == nodes_.end() ? Version{} : std::min(released, gateway->second.knows_released);
+    });
+  };
+  Version safe = std::max(already, everywhere);
+  if (safe < electorate.since) {
+    // With no previous roster, a site that lacks the new one can get a lease from the controllers alone.
+    const Version by_previous = electorate.previous.empty() ? released : known_to(electorate.previous);
+    safe = std::max(safe, std::min(by_previous, Version{electorate.since.value - 1}));
+    if (by_previous < electorate.since) return safe;
+  }
+  return std::max(safe, known_to(electorate.roster));
+}
+
+rules::Capacity Progress::smallest_capacity(rules::Capacity configured) const {
+  for (const auto& [id, node] : nodes_) {
+    if (!node.capacity) continue;
+    configured.rules = std::min(configured.rules, node.capacity->rules);
+    configured.detailed_rules = std::min(configured.detailed_rules, node.capacity->detailed_rules);
+  }
+  return configured;
+}
+
+}  // namespace seawall::rollout

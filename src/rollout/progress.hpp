@@ -1,0 +1,56 @@
+// How far each site and gateway has come, and so what the leader may release and acknowledge.
+//
+// Waiting for a node only protects its lease. The promise holds whether or not a release waits, so the rules
+// for when to stop waiting are free to be heuristics.
+#pragma once
+
+#include <map>
+
+#include "rollout/protocol.hpp"
+#include "rollout/wire.pb.h"
+
+namespace seawall::rollout {
+
+/// Who counts towards an acknowledgement.
+struct Electorate {
+  Roster roster;
+  Version since;    ///< The version that brought in the roster.
+  Roster previous;  ///< Sites that lack that version still listen to these.
+};
+
+class Progress {
+ public:
+  struct Node {
+    Role role = Role::site;
+    std::uint64_t run = 0;
+    Version holds;
+    Version knows_released;
+    std::optional<rules::Capacity> capacity;
+    Instant reachable_at;
+    Instant advanced_at;  ///< When it last lacked nothing, or took another version.
+    Instant excused_until;
+
+    /// Whether releases wait for it.
+    [[nodiscard]] bool is_awaited(Instant now) const;
+  };
+
+  /// Nodes that are no longer named are forgotten.
+  void set_members(const std::vector<NodeId>& sites, const std::vector<NodeId>& gateways, Instant now);
+  void handle_ask(NodeId from, const wire::Ask& ask, Instant now);
+  void tick(const mesh::Mesh& mesh, Version released, Version head, Instant now);
+
+  /// The newest version, up to `head`, that every awaited node has.
+  [[nodiscard]] Version staged(Version head, Instant now) const;
+  /// The newest version that may be acknowledged, given that `already` is.
+  [[nodiscard]] Version acknowledgeable(const Electorate& electorate, Version released,
+                                        Version already) const;
+  /// A site's tables keep their size until it restarts, whatever the configuration now says.
+  [[nodiscard]] rules::Capacity smallest_capacity(rules::Capacity configured) const;
+
+  [[nodiscard]] const std::map<NodeId, Node>& nodes() const { return nodes_; }
+
+ private:
+  std::map<NodeId, Node> nodes_;
+};
+
+}  // namespace seawall::rollout

@@ -1,0 +1,92 @@
+// The rule log, and the lease that a site needs in order to announce. models/lease.pml checks the protocol.
+//
+// A version passes through four states:
+//
+//   stored        It is durable at the controller quorum, and will never change. The leader sends it to every
+//                 site and gateway, and a site enforces it as soon as it has all of it.
+//   staged        Every responsive site and gateway has it.
+//   released      That fact is durable too. From now on, a site that lacks it gets no new lease.
+//   acknowledged  A majority of gateways know of the release, or every site enforces the version.
+//
+// A site keeps asking for the newest release. The controller quorum's answer, or those of a majority of
+// gateways, cover all that was acknowledged before it asked. Once it enforces that much it holds a lease,
+// counted from when it asked. So it never announces for 2 s without an acknowledged version, and a slow site
+// delays a release instead of going dark.
+//
+// The classes here have no sockets, threads or clocks. Follower, Relay and Service give them those.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/loop.hpp"
+#include "base/time.hpp"
+#include "mesh/mesh.hpp"
+#include "rules/pages.hpp"
+
+namespace seawall::rollout {
+
+using config::NodeId;
+using config::Role;
+using rules::Version;
+
+constexpr std::uint32_t kWireFormat = 1;
+
+/// Leaves 300 ms of the promised 2 s for the withdrawal, and for clocks that run at different rates.
+constexpr Duration kLease = 1700ms;
+/// How often tick() should be called.
+constexpr Duration kTickPeriod = 25ms;
+
+/// The gateways whose majority can vouch for a lease, in order.
+using Roster = std::vector<NodeId>;
+
+/// The changes that make one version from the one before, or with `is_snapshot` from nothing.
+struct Delta {
+  Version version;
+  bool is_snapshot = false;
+  Roster roster;  ///< As of this version. If it is empty, only the controllers can vouch.
+  rules::Pages pages;
+};
+using DeltaPtr = std::shared_ptr<const Delta>;
+
+/// Runs `work` off the loop, after all earlier work, and later `then` on the loop. `work` must not throw.
+using Background = std::function<void(std::function<void()> work, std::function<void()> then)>;
+
+/// The greatest value that a majority of the roster has reached. `T{}` for an empty roster.
+template <class ValueOf, class T = std::invoke_result_t<ValueOf, NodeId>>
+T reached_by_majority(const Roster& roster, const ValueOf& value_of) {
+  std::vector<T> values;
+  for (const NodeId id : roster) values.push_back(value_of(id));
+  std::ranges::sort(values, std::greater());
+  return values.empty() ? T{} : values[values.size() / 2];
+}
+
+template <class Numbers>
+Roster to_roster(const Numbers& numbers) {
+  Roster roster;
+  for (const std::uint32_t number : numbers) roster.push_back({number});
+  return roster;
+}
+
+template <class Numbers>
+void set_roster(Numbers* numbers, const Roster& roster) {
+  numbers->Clear();
+  for (const NodeId id : roster) numbers->Add(id.value);
+}
+
+template <class Message>
+std::string encode(Message& message) {
+  message.set_format(kWireFormat);
+  return message.SerializeAsString();
+}
+
+template <class Message>
+std::optional<Message> decode(ByteView payload) {
+  auto message = mesh::decode<Message>(payload);
+  if (message && message->format() != kWireFormat) return std::nullopt;
+  return message;
+}
+
+}  // namespace seawall::rollout

@@ -1,0 +1,96 @@
+#include "rollout/relay.hpp"
+
+#include "node/node.hpp"
+#include "rollout/gateway_end.hpp"
+#include "rollout/thread.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+constexpr Duration kSamplePeriod = 2s;
+constexpr int kMaxWaitingAbusers = 50'000;
+
+}  // namespace
+
+class Relay::Shell {
+ public:
+  Shell(node::Node& node, std::function<ClientSample()> sample_clients)
+      : mesh_(node.mesh()),
+        thread_(node.loop(), 1),
+        end_(mesh_, on_thread(thread_)),
+        ticker_(node.loop(), kTickPeriod, [this](Instant now) { tick(now); }),
+        sampler_(node.loop(), kSamplePeriod,
+                 [this, sample = std::move(sample_clients)](Instant) { send(sample()); }) {
+    mesh_.on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
+      end_.handle_datagram(from, payload, Clock::now());
+    });
+    mesh_.on_receive(mesh::Topic::rules, [this](const mesh::Peer& from, ByteView payload) {
+      end_.handle_page(from, payload, Clock::now());
+    });
+    mesh_.on_session([this](const mesh::Peer& peer) { end_.handle_session(peer, Clock::now()); });
+
+    node.add_status("rules", [this] {
+      return http::Json{{"holds", end_.archive().newest().value},
+                        {"released", end_.released().value},
+                        {"vouches", end_.vouches()}};
+    });
+    node.add_metrics([this](node::Metrics& metrics) {
+      metrics.gauge("rules_held_version", "The newest rule version that this gateway can pass on.",
+                    static_cast<double>(end_.archive().newest().value));
+      metrics.gauge("rules_vouching", "Whether this gateway vouches for sites' leases.",
+                    end_.vouches() ? 1 : 0);
+      metrics.gauge("rules_log_bytes", "Memory that the encoded rule log takes.",
+                    static_cast<double>(end_.archive().bytes()));
+    });
+  }
+
+  void block(const IpAddress& source, Duration lifetime) {
+    if (abusers_.abusers_size() >= kMaxWaitingAbusers) return;
+    auto* abuser = abusers_.add_abusers();
+    abuser->set_address(std::string(as_text(source.bytes())));
+    abuser->set_lifetime_s(std::chrono::ceil<std::chrono::seconds>(lifetime).count());
+  }
+
+ private:
+  void tick(Instant now) {
+    end_.tick(now);
+    if (abusers_.abusers().empty() || !is_ready(mesh_.find_peer(end_.leader()), mesh::Topic::abuse)) return;
+    mesh_.send_message(end_.leader(), mesh::Topic::abuse, as_bytes(encode(abusers_)));
+    abusers_.Clear();
+  }
+
+  /// To every controller, so that a new leader guards its first write.
+  void send(const ClientSample& sample) {
+    wire::Clients clients;
+    clients.set_connections(sample.connections);
+    for (const IpAddress& address : sample.addresses)
+      clients.add_addresses(std::string(as_text(address.bytes())));
+    const std::string message = encode(clients);
+    for (const mesh::Peer& peer : mesh_.peers(Role::controller)) {
+      if (is_ready(&peer, mesh::Topic::clients))
+        mesh_.send_message(peer.id, mesh::Topic::clients, as_bytes(message));
+    }
+  }
+
+  [[nodiscard]] bool is_ready(const mesh::Peer* peer, mesh::Topic topic) const {
+    return peer != nullptr && peer->reachable && mesh_.backlog_bytes(peer->id, topic) < (size_t{64} << 10);
+  }
+
+  mesh::Mesh& mesh_;
+  Workers thread_;
+  GatewayEnd end_;
+  wire::Abusers abusers_;
+  Ticker ticker_;
+  Ticker sampler_;
+};
+
+Relay::Relay(node::Node& node, std::function<ClientSample()> sample_clients)
+    : shell_(std::make_unique<Shell>(node, std::move(sample_clients))) {}
+
+Relay::~Relay() = default;
+
+void Relay::block(const IpAddress& source, Duration lifetime) {
+  shell_->block(source, lifetime);
+}
+
+}  // namespace seawall::rollout

@@ -1,0 +1,94 @@
+#include "rollout/service.hpp"
+
+#include "rollout/api/routes.hpp"
+#include "rollout/thread.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+Setup make_setup(const config::MeshConfig& mesh) {
+  Setup setup{.own_addresses = mesh.prefixes, .settings = mesh.rules};
+  const auto protect = [&](const IpAddress& address) {
+    setup.own_addresses.emplace_back(address, address.bit_count());
+  };
+  for (const config::Member* member : mesh.members()) protect(member->address);
+  for (const config::Gateway* gateway : mesh.gateways()) setup.gateways.push_back(gateway->id);
+  for (const config::Service& service : mesh.services) setup.service_ports.push_back(service.endpoint.port);
+  for (const config::Site& site : mesh.sites) {
+    setup.sites.push_back(site.id);
+    for (const config::Neighbour& neighbour : site.neighbours) {
+      protect(neighbour.address);
+      protect(neighbour.local_address);
+    }
+  }
+  return setup;
+}
+
+std::int64_t unix_time_s() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1s;
+}
+
+void collect(const Leader& leader, node::Metrics& metrics) {
+  const auto gauge = [&](const char* name, const char* help, auto value) {
+    metrics.gauge(name, help, static_cast<double>(value));
+  };
+  gauge("rules_stored_version", "The newest rule version.", leader.head().value);
+  gauge("rules_released_version", "The newest version that a site needs for a lease.",
+        leader.released().value);
+  gauge("rules_acknowledged_version", "The newest acknowledged version.", leader.acknowledged().value);
+  gauge("rules_entries", "Rules in all lists.", leader.editor().rule_count());
+  gauge("rules_capacity_entries", "Rules that every site has room for.", leader.capacity().rules);
+  gauge("rules_waiting_writes", "Writes that wait their turn.", leader.editor().waiting());
+  gauge("rules_lag_seconds", "How long the oldest version has waited for the sites.",
+        to_seconds(leader.lag()));
+  gauge("rules_log_bytes", "Memory that the encoded rule log takes.", leader.log_bytes());
+}
+
+}  // namespace
+
+class Service::Shell {
+ public:
+  Shell(node::Node& node, store::Store& store)
+      : editing_(node.loop(), 1),
+        compacting_(node.loop(), 1),
+        end_({node.mesh(), store, on_thread(editing_), on_thread(compacting_), unix_time_s},
+             make_setup(node.config())),
+        routes_(node, store, end_),
+        ticker_(node.loop(), kTickPeriod, [this](Instant now) { end_.tick(now); }) {
+    mesh::Mesh& mesh = node.mesh();
+    mesh.on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
+      end_.handle_ask(from, payload, Clock::now());
+    });
+    mesh.on_receive(mesh::Topic::clients, [this](const mesh::Peer& from, ByteView payload) {
+      end_.handle_clients(from, payload, Clock::now());
+    });
+    mesh.on_receive(mesh::Topic::abuse, std::bind_front(&ControllerEnd::handle_abusers, &end_));
+    mesh.on_session(std::bind_front(&ControllerEnd::handle_session, &end_));
+    store.on_leadership([this](std::optional<store::Term> term) {
+      end_.handle_leadership(term);
+      routes_.abandon_calls();
+    });
+    node.on_reload([this, &node] { end_.configure(make_setup(node.config())); });
+
+    api::add_write_routes(routes_);
+    api::add_read_routes(routes_);
+    node.add_status("rules",
+                    [this] { return end_.leader() ? api::summarise(*end_.leader()) : http::Json::object(); });
+    node.add_metrics([this](node::Metrics& metrics) {
+      if (end_.leader()) collect(*end_.leader(), metrics);
+    });
+  }
+
+ private:
+  Workers editing_;
+  Workers compacting_;
+  ControllerEnd end_;
+  api::Routes routes_;
+  Ticker ticker_;
+};
+
+Service::Service(node::Node& node, store::Store& store) : shell_(std::make_unique<Shell>(node, store)) {}
+
+Service::~Service() = default;
+
+}  // namespace seawall::rollout

@@ -1,0 +1,22 @@
+// The rule log at a controller, with the operator's API. docs/rules.md describes the calls.
+#pragma once
+
+#include <memory>
+
+#include "node/node.hpp"
+#include "store/store.hpp"
+
+namespace seawall::rollout {
+
+/// Adds the status section "rules", its metrics, /v1/rules and /v1/explain to the node.
+class Service {
+ public:
+  Service(node::Node& node, store::Store& store);
+  ~Service();
+
+ private:
+  class Shell;
+  std::unique_ptr<Shell> shell_;
+};
+
+}  // namespace seawall::rollout

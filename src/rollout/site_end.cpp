@@ -1,0 +1,110 @@
+#include "rollout/site_end.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+constexpr Duration kAskPeriod = 200ms;
+/// With half of all packets lost each way, an exchange succeeds one time in four. Forty tries in the lease's
+/// last second make a witness's silence a one in 100,000 event.
+constexpr Duration kUrgentAskPeriod = 25ms;
+constexpr Duration kUrgentWithin = 1100ms;
+constexpr Duration kStall = 600ms;
+
+}  // namespace
+
+SiteEnd::SiteEnd(mesh::Mesh& mesh, SiteHooks hooks, rules::Capacity capacity)
+    : mesh_(mesh), hooks_(std::move(hooks)), capacity_(capacity) {}
+
+void SiteEnd::handle_answer(const mesh::Peer& from, ByteView payload, Instant now) {
+  const auto answer = decode<wire::Answer>(payload);
+  if (!answer) return;
+  const Version released{answer->released()};
+  const Version newest{answer->newest()};
+  const auto asked = asked_at(*answer, mesh_);
+  const bool vouches = asked && *asked <= now;
+  if (from.role == Role::gateway) {
+    offers_[from.id] = newest;
+    if (newest > received() && !stalled_since_) stalled_since_ = now;
+    if (vouches) lease_.gateway_vouches(from.id, *asked, released);
+  } else if (from.role == Role::controller && vouches) {
+    leader_ = from.id;
+    lease_.quorum_vouches(*asked, released, newest);
+  }
+  publish_lease();
+}
+
+void SiteEnd::handle_page(const mesh::Peer& from, ByteView payload) {
+  auto page = decode<wire::Page>(payload);
+  if (!page || (from.role != Role::controller && from.role != Role::gateway)) return;
+  if (Version{page->version()} > received()) stalled_since_.reset();
+  if (from.role == Role::controller && Version{page->version()} >= received()) stand_in_.reset();
+  if (auto delta = subscriber_.handle_page(from.id, std::move(*page))) installer_.add(std::move(delta));
+}
+
+void SiteEnd::handle_session(const mesh::Peer& peer, Instant now) {
+  offers_.erase(peer.id);
+  ask(peer, now);
+}
+
+Instant SiteEnd::next_due() const {
+  return std::min(next_ask_, installer_.next_work().value_or(Instant::max()));
+}
+
+void SiteEnd::work(Instant now) {
+  if (const DeltaPtr switched = installer_.work(now)) {
+    lease_.enforce(switched->version, switched->roster);
+    publish_lease();
+    if (const mesh::Peer* leader = mesh_.find_peer(leader_)) ask(*leader, now);
+  }
+  if (now < next_ask_) return;
+  choose_stand_in(now);
+  ask_everyone(now);
+  // A site whose lease is long gone is in no hurry.
+  const Instant until = lease_.until().value_or(Instant{});
+  const bool urgent = now + kUrgentWithin > until && now < until + kLease;
+  next_ask_ = now + (urgent ? kUrgentAskPeriod : kAskPeriod);
+}
+
+void SiteEnd::choose_stand_in(Instant now) {
+  if (!stalled_since_ || now < *stalled_since_ + kStall) return;
+  stalled_since_.reset();
+  const mesh::Peer* best = nullptr;
+  for (const auto& [id, newest] : offers_) {
+    const mesh::Peer* gateway = mesh_.find_peer(id);
+    if (gateway == nullptr || !gateway->reachable || newest <= received()) continue;
+    if (id == stand_in_) return;
+    if (best == nullptr || gateway->round_trip < best->round_trip) best = gateway;
+  }
+  if (best != nullptr) stand_in_ = best->id;
+}
+
+void SiteEnd::ask_everyone(Instant now) {
+  for (const Role role : {Role::gateway, Role::controller}) {
+    for (const mesh::Peer& peer : mesh_.peers(role)) ask(peer, now);
+  }
+}
+
+void SiteEnd::ask(const mesh::Peer& peer, Instant now) {
+  wire::Ask ask = make_ask(mesh_, now);
+  ask.set_wants_log(peer.role == Role::controller || peer.id == stand_in_);
+  ask.set_received(received().value);
+  ask.set_holds(enforced().value);
+  ask.set_in_service(lease_.until() > now);
+  ask.set_room_for_rules(capacity_.rules);
+  ask.set_room_for_detailed_rules(capacity_.detailed_rules);
+  send_lease_datagram(mesh_, peer.id, std::move(ask));
+}
+
+void SiteEnd::override_until(Instant until) {
+  overridden_until_ = until;
+  publish_lease();
+}
+
+void SiteEnd::publish_lease() {
+  const Instant until = std::max(lease_.until().value_or(Instant{}), overridden_until_);
+  if (until == published_.value_or(Instant{})) return;
+  published_ = until;
+  hooks_.lease(until);
+}
+
+}  // namespace seawall::rollout

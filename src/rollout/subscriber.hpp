@@ -1,0 +1,36 @@
+// The receiving end of feeds. It puts pages together and hands on each version once, whole and in order.
+// Stored versions never change, so it can listen to several feeds at once and take whichever is first.
+#pragma once
+
+#include <map>
+
+#include "rollout/protocol.hpp"
+#include "rollout/wire.pb.h"
+
+namespace seawall::rollout {
+
+class Subscriber {
+ public:
+  /// The version after the last one, or a later snapshot, if this page completes it. Otherwise null.
+  DeltaPtr handle_page(NodeId from, wire::Page page);
+
+  [[nodiscard]] Version received() const { return received_; }
+
+ private:
+  Version received_;
+  std::map<NodeId, Delta> incomplete_;
+};
+
+/// An Ask with its run and time filled in.
+wire::Ask make_ask(const mesh::Mesh& mesh, Instant now);
+/// When the Ask that this answers was sent. Nothing if the sender does not vouch, or answers an earlier run.
+std::optional<Instant> asked_at(const wire::Answer& answer, const mesh::Mesh& mesh);
+/// An Answer that vouches to the sender of `ask`.
+wire::Answer vouch_for(const wire::Ask& ask);
+
+template <class Message>
+void send_lease_datagram(mesh::Mesh& mesh, NodeId to, Message message) {
+  mesh.send_datagram(to, mesh::Topic::lease, as_bytes(encode(message)));
+}
+
+}  // namespace seawall::rollout

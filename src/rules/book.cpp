@@ -1,0 +1,243 @@
+#include "rules/book.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "rules/text.hpp"
+
+namespace seawall::rules {
+namespace {
+
+/// Blocking this few addresses is plainly meant, whatever their share of a quiet service.
+constexpr size_t kFewClients = 3;
+
+bool protects(ListId list) {
+  return list == kMeshListId || list == kProtectedListId;
+}
+
+bool blocks(const Change& change) {
+  return !change.remove && (change.rule.action == Action::drop || change.rule.action == Action::limit);
+}
+
+bool key_is_less(const Record& a, const Record& b) {
+  return compare_keys(a, b) < 0;
+}
+
+/// Sorts by key, keeps the last change to each, and stamps them with the version.
+void normalise(std::vector<Record>& records, Version version) {
+  // Until it is stamped, `since` remembers the order in which they came.
+  for (size_t i = 0; i < records.size(); ++i) records[i].since = {i};
+  std::ranges::sort(records, [](const Record& a, const Record& b) {
+    const auto order = compare_keys(a, b);
+    return order != 0 ? order < 0 : a.since > b.since;
+  });
+  const auto same_key = [](const Record& a, const Record& b) { return compare_keys(a, b) == 0; };
+  records.erase(std::unique(records.begin(), records.end(), same_key), records.end());
+  for (Record& record : records) record.since = version;
+}
+
+/// Adds the removal of each record of the table that is `unwanted` and that `changes` leave alone.
+void add_removals(std::vector<Record>& changes, const Table& table, const auto& unwanted) {
+  std::vector<Record> removals;
+  table.for_each([&](const Record& record) {
+    if (!unwanted(record) || std::ranges::binary_search(changes, record, key_is_less)) return;
+    removals.push_back(record);
+    removals.back().remove = true;
+  });
+  changes.insert(changes.end(), removals.begin(), removals.end());
+  if (!removals.empty()) std::ranges::sort(changes, key_is_less);
+}
+
+/// Two prefixes are either apart or nested, so a sorted set needs only its outermost ones.
+std::vector<Prefix> outermost(const std::set<std::pair<Prefix, ListId>>& prefixes) {
+  std::vector<Prefix> kept;
+  for (const auto& [prefix, list] : prefixes) {
+    if (kept.empty() || !kept.back().contains(prefix)) kept.push_back(prefix);
+  }
+  return kept;
+}
+
+std::optional<Prefix> find_container(const std::vector<Prefix>& outermost, const Prefix& prefix) {
+  const auto after = std::ranges::upper_bound(outermost, prefix);
+  if (after == outermost.begin() || !std::prev(after)->contains(prefix)) return std::nullopt;
+  return *std::prev(after);
+}
+
+/// Whether the set changed.
+bool track_protection(std::set<std::pair<Prefix, ListId>>& prefixes, std::span<const Record> changes) {
+  bool changed = false;
+  for (const Record& change : changes) {
+    if (!protects(change.list)) continue;
+    const std::pair key(change.rule.match.source, change.list);
+    changed |= change.remove ? prefixes.erase(key) > 0 : prefixes.insert(key).second;
+  }
+  return changed;
+}
+
+/// Applying thousands of rules to one prefix, only to refuse them, would take quadratic time.
+std::optional<Prefix> find_crowd(std::span<const Record> changes) {
+  size_t matches = 0;
+  const Match* last = nullptr;
+  for (const Record& change : changes) {
+    if (change.remove) continue;
+    const Match& match = change.rule.match;
+    if (last == nullptr || last->source != match.source) matches = 0;
+    if ((last == nullptr || *last != match) && ++matches > kMaxRulesOnOnePrefix) return match.source;
+    last = &match;
+  }
+  return std::nullopt;
+}
+
+std::string crowd_refusal(const Prefix& prefix) {
+  return fmt::format("{} would have more than {} rules", prefix.to_string(), kMaxRulesOnOnePrefix);
+}
+
+bool blocks_everyone(const Record& change) {
+  return blocks(change) && change.rule.match.source.length() == 0 && change.rule.is_plain();
+}
+
+}  // namespace
+
+std::string list_name(std::string_view text) {
+  const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; };
+  if (text.empty() || text.size() > 64 || !std::ranges::all_of(text, is_allowed)) {
+    throw InputError("a list's name is up to 64 letters, digits, dots, dashes and underscores, not {}",
+                     quote(text));
+  }
+  return absl::AsciiStrToLower(std::string(text));
+}
+
+Book::Book() : names_{std::string(kMeshList), std::string(kProtectedList)} {}
+
+void Book::name_list(ListId id, const std::string& name) {
+  names_.resize(std::max<size_t>(names_.size(), id.value + 1));
+  names_[id.value] = name;
+}
+
+std::optional<ListId> Book::find_list(std::string_view name) const {
+  const auto found = std::ranges::find(names_, name);
+  if (found == names_.end()) return std::nullopt;
+  return ListId{static_cast<std::uint16_t>(found - names_.begin())};
+}
+
+std::optional<Prefix> Book::protector_of(const Prefix& prefix) const {
+  return find_container(outermost_protected_, prefix);
+}
+
+Pages Book::replay(const Pages& stored) {
+  return apply(read_all(stored.pages)).served;
+}
+
+Applied Book::apply(std::span<const Record> changes) {
+  if (track_protection(protected_, changes)) outermost_protected_ = outermost(protected_);
+  return table_.apply(changes);
+}
+
+Edited Book::edit(Edit edit, const Circumstances& circumstances) {
+  Edited result;
+  const bool names_list = edit.kind == Edit::Kind::change || edit.kind == Edit::Kind::sync;
+  const ListId unused{static_cast<std::uint16_t>(names_.size())};
+  const ListId list = find_list(edit.list).value_or(unused);
+  complete(edit, list, circumstances);
+  const bool opens_list = names_list && list == unused && !std::ranges::all_of(edit.records, &Change::remove);
+  if (opens_list && names_.size() >= kMaxLists) {
+    result.refusal =
+        fmt::format("{} list names have been used, which is the limit; use one of them", kMaxLists);
+    return result;
+  }
+  honour_protection(edit, result);
+  if (edit.kind == Edit::Kind::sync && table_.size_of(list) > 0) {
+    add_removals(edit.records, table_, [&](const Record& record) { return record.list == list; });
+  }
+  if (const auto crowd = find_crowd(edit.records)) result.refusal = crowd_refusal(*crowd);
+  if (result.refusal) return result;
+
+  try_out(edit, circumstances, result);
+  if (result.refusal || edit.dry_run) {
+    replay(result.applied.inverse);
+  } else if (opens_list) {
+    name_list(list, edit.list);
+    result.new_list = {list, edit.list};
+  }
+  return result;
+}
+
+/// Gives each record its list, expiry and version, and puts them in order.
+void Book::complete(Edit& edit, ListId list, const Circumstances& circumstances) const {
+  if (edit.kind == Edit::Kind::expire) edit.records = table_.expired(circumstances.now);
+  for (Record& record : edit.records) {
+    if (edit.kind == Edit::Kind::change || edit.kind == Edit::Kind::sync) {
+      record.list = list;
+      // The clock counts whole seconds. One more makes the rule last at least as long as was asked.
+      if (record.expires != 0) record.expires += circumstances.now + 1;
+    }
+    if (record.expires != 0 && record.expires <= circumstances.now) record.remove = true;
+    const bool is_allow = record.remove || record.rule.action == Action::allow;
+    if (protects(record.list) && !(is_allow && record.rule.match.conditions.is_any())) {
+      throw InputError("the list '{}' takes only 'allow PREFIX', without conditions",
+                       names_[record.list.value]);
+    }
+  }
+  normalise(edit.records, circumstances.version);
+}
+
+/// A broader rule gives way to the protected prefix's own allow rule, which is longer. A rule inside it would
+/// win, so none is let in, and protecting a prefix removes those that are there.
+void Book::honour_protection(Edit& edit, Edited& result) const {
+  std::optional<std::vector<Prefix>> changed;
+  if (std::ranges::any_of(edit.records, protects, &Record::list)) {
+    auto prefixes = protected_;
+    if (track_protection(prefixes, edit.records)) changed = outermost(prefixes);
+  }
+  const auto protector = [&](const Record& record) {
+    if (!blocks(record)) return std::optional<Prefix>();
+    return find_container(changed ? *changed : outermost_protected_, record.rule.match.source);
+  };
+  result.left_out = std::erase_if(edit.records, [&](const Record& record) {
+    const auto found = protector(record);
+    if (found && edit.refuse_protected && !result.refusal) {
+      result.refusal =
+          fmt::format("'{}' is inside {}, which is protected", to_string(record), found->to_string());
+    }
+    return found.has_value();
+  });
+  if (changed) add_removals(edit.records, table_, protector);
+}
+
+void Book::try_out(const Edit& edit, const Circumstances& circumstances, Edited& result) {
+  const LiveClients& live = *circumstances.clients;
+  const std::vector<LiveClient> touched = live.touched_by(edit.records);
+  const std::vector<LiveClient> cut_before = live.cut_off(touched, table_);
+  const size_t size_before = table_.size();
+  const size_t detailed_before = table_.detailed_size();
+
+  result.applied = apply(edit.records);
+
+  std::vector<LiveClient> cut;
+  std::ranges::set_difference(live.cut_off(touched, table_), cut_before, std::back_inserter(cut), {},
+                              &LiveClient::address, &LiveClient::address);
+  result.cut_off_share = live.share(cut);
+  const Capacity& capacity = circumstances.capacity;
+  if (table_.size() > std::max<size_t>(capacity.rules, size_before)) {
+    result.refusal =
+        fmt::format("there would be {} rules, and sites have room for {}", table_.size(), capacity.rules);
+  } else if (table_.detailed_size() > std::max<size_t>(capacity.detailed_rules, detailed_before)) {
+    result.refusal =
+        fmt::format("there would be {} rules with conditions or a limit, and sites have room for {}",
+                    table_.detailed_size(), capacity.detailed_rules);
+  } else if (result.applied.crowded) {
+    result.refusal = crowd_refusal(*result.applied.crowded);
+  } else if (edit.force) {
+    return;
+  } else if (std::ranges::any_of(edit.records, blocks_everyone)) {
+    result.refusal = "it would drop every source that no other rule allows; force it if that is meant";
+  } else if (cut.size() > kFewClients && result.cut_off_share > circumstances.max_cut_off_share) {
+    result.refusal =
+        fmt::format("it would cut off {:.0f}% of live clients, {} among them; force it if that is meant",
+                    100 * result.cut_off_share, cut.front().address.to_string());
+  }
+}
+
+}  // namespace seawall::rules

@@ -1,0 +1,17 @@
+// Block lists as they are published: plain addresses, prefixes and ranges, FireHOL sets, Spamhaus text and
+// JSON, and CSV. The format is recognised from the content.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/address.hpp"
+
+namespace seawall::rules {
+
+/// `column` picks a CSV column by its heading, or by its number from 1. It is needed only if several hold
+/// addresses. Throws InputError for a bad line, which it names, an error page, or a file that shows it was
+/// cut.
+std::vector<Prefix> parse_list_file(std::string_view file, std::string_view column = "");
+
+}  // namespace seawall::rules

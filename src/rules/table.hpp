@@ -1,0 +1,75 @@
+// Every record of every list, indexed by source. It works out what each change means for the sites.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "rules/pages.hpp"
+
+namespace seawall::rules {
+
+struct Tally {
+  size_t added = 0;
+  size_t replaced = 0;
+  size_t removed = 0;
+  size_t unchanged = 0;
+};
+
+struct Applied {
+  Pages stored;   ///< The changes that did something.
+  Pages inverse;  ///< Applying these takes them back.
+  Pages served;   ///< What changes for a site: the strongest rule of each Match, without list or expiry.
+  Tally tally;
+  std::optional<Prefix> crowded;  ///< One that now has more than kMaxRulesOnOnePrefix.
+};
+
+class Table {
+ public:
+  /// The changes are in the order of compare_keys(), with no key twice.
+  Applied apply(std::span<const Record> changes);
+
+  /// In no order.
+  void for_each(const std::function<void(const Record&)>& visit) const;
+  /// Those whose source holds the address.
+  [[nodiscard]] std::vector<Record> covering(const IpAddress& address) const;
+  [[nodiscard]] std::vector<Record> expired(LogTime now) const;
+  /// Zero if nothing expires.
+  [[nodiscard]] LogTime next_expiry() const { return expiries_.empty() ? 0 : expiries_.begin()->first; }
+
+  [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] size_t detailed_size() const { return detailed_size_; }
+  [[nodiscard]] size_t size_of(ListId list) const;
+
+ private:
+  /// A record without its source.
+  struct Slot {
+    Conditions conditions;
+    Action action;
+    ListId list;
+    std::uint32_t rate_pps;
+    LogTime expires;
+    Version since;
+
+    [[nodiscard]] Record to_record(const Prefix& source) const;
+  };
+  using Slots = absl::InlinedVector<Slot, 1>;
+  struct Writers;
+
+  static std::optional<Rule> strongest(const Slots& slots, const Match& match);
+  static bool is_crowded(const Slots& slots);
+  void apply_one(Slots& slots, const Record& change, Writers& out);
+  void index(const Record& record, int step);
+
+  absl::flat_hash_map<Prefix, Slots> by_source_;
+  absl::btree_multiset<std::pair<LogTime, Prefix>> expiries_;
+  absl::flat_hash_map<ListId, size_t> list_sizes_;
+  size_t size_ = 0;
+  size_t detailed_size_ = 0;
+};
+
+}  // namespace seawall::rules
