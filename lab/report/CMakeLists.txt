@@ -1,2 +1,6 @@
 seawall_library(lab_report lab_history)
-seawall_embed(lab_report report_page page.html)
+seawall_embed(lab_report report_page page/page.html)
+seawall_embed(lab_report report_style page/page.css)
+foreach(script elements timeline story)
+  seawall_embed(lab_report report_${script} page/${script}.js)
+endforeach()

@@ -6,7 +6,11 @@
 
 namespace seawall::embedded {
 std::string_view report_page();
-}
+std::string_view report_style();
+std::string_view report_elements();
+std::string_view report_timeline();
+std::string_view report_story();
+}  // namespace seawall::embedded
 
 namespace seawall::lab::report {
 
@@ -18,7 +22,12 @@ void write_report(const Report& report, const Path& directory) {
   const std::string data =
       absl::StrReplaceAll(json.dump(-1, ' ', false, kReplaceBadText), {{"<", "\\u003c"}});
   write_file(directory / "report.html",
-             absl::StrReplaceAll(std::string(embedded::report_page()), {{"@REPORT@", data}}));
+             absl::StrReplaceAll(std::string(embedded::report_page()),
+                                 {{"@STYLE@", std::string(embedded::report_style())},
+                                  {"@ELEMENTS@", std::string(embedded::report_elements())},
+                                  {"@TIMELINE@", std::string(embedded::report_timeline())},
+                                  {"@STORY@", std::string(embedded::report_story())},
+                                  {"@REPORT@", data}}));
   json.erase("timeline");
   write_file(directory / "report.json", json.dump(2, ' ', false, kReplaceBadText) + "\n");
 }
