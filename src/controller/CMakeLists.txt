@@ -1,1 +1,1 @@
-seawall_library(controller flows ledger node steering store)
+seawall_library(controller flows ledger node rollout steering store)

@@ -4,6 +4,7 @@
 #include "controller/status_board.hpp"
 #include "flows/witness.hpp"
 #include "ledger/overseer.hpp"
+#include "rollout/service.hpp"
 #include "steering/controller/controller_end.hpp"
 #include "store/etcd_store.hpp"
 
@@ -15,6 +16,7 @@ void run(const node::Directories& directories, store::Force force) {
   const StatusBoard status_board(node, store);
   flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
   ledger::Overseer ledger(node, store);
+  const rollout::Service rules(node, store);
   steering::ControllerEnd steering(node, store);
   route_calls(node, store);
   node.notify_ready();
