@@ -3,15 +3,24 @@
 
 #include <CLI/CLI.hpp>
 
-namespace seawall::lab::cli {
+#include "base/files.hpp"
+#include "lab/world/exit_code.hpp"
 
-// Scripts rely on these. An InputError exits with kBadInput, and any other exception with kInvalidRun.
-constexpr int kPromisesKept = 0;
-constexpr int kPromiseBroken = 1;
-constexpr int kBadInput = 2;
-constexpr int kInvalidRun = 3;
+namespace seawall::lab::cli {
 
 /// Makes `action`, which returns the exit code, what the command does.
 void on_command(CLI::App& command, std::function<int()> action);
+
+/// run, demo and node, and the hidden worker.
+void add_run(CLI::App& app);
+/// up and down.
+void add_up(CLI::App& app);
+/// exec, ctl, do and show.
+void add_visit(CLI::App& app);
+void add_check(CLI::App& app);
+
+/// Judges the histories in `directories`, writes the report to `out`, prints the verdict and returns the exit
+/// code.
+int judge_and_report(const std::vector<Path>& directories, const Path& out);
 
 }  // namespace seawall::lab::cli

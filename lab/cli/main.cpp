@@ -1,10 +1,9 @@
-#include "base/error.hpp"
 #include "lab/cli/commands.hpp"
 
 namespace seawall::lab::cli {
 
 void on_command(CLI::App& command, std::function<int()> action) {
-  command.callback([action = std::move(action)] { throw CLI::RuntimeError(action()); });
+  command.callback([action = std::move(action)] { throw CLI::RuntimeError(exit_code_of(action)); });
 }
 
 }  // namespace seawall::lab::cli
@@ -13,6 +12,10 @@ int main(int argc, char** argv) {
   using namespace seawall::lab::cli;
   CLI::App app("A sealed stand-in for the internet, which tests Seawall from the outside.", "seawall-lab");
   app.require_subcommand(1);
+  add_run(app);
+  add_check(app);
+  add_up(app);
+  add_visit(app);
 
   try {
     app.parse(argc, argv);
@@ -20,12 +23,6 @@ int main(int argc, char** argv) {
   } catch (const CLI::RuntimeError& finished) {
     return finished.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kBadInput;
-  } catch (const seawall::InputError& error) {
-    fmt::print(stderr, "seawall-lab: {}\n", error.what());
-    return kBadInput;
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "seawall-lab: {}\n", error.what());
-    return kInvalidRun;
+    return app.exit(error) == 0 ? 0 : seawall::lab::kBadInput;
   }
 }

@@ -1,0 +1,238 @@
+#include "lab/run/lab.hpp"
+
+#include <fmt/ranges.h>
+
+#include "base/error.hpp"
+#include "lab/model/model.hpp"
+#include "lab/run/stage.hpp"
+#include "lab/world/mesh/description.hpp"
+
+namespace seawall::lab::run {
+namespace {
+
+constexpr Duration kStartPatience = 120s;
+constexpr Duration kClientPatience = 300s;
+
+/// The product's tables are sized for the whole mission by default, and the lab holds dozens of sites.
+std::string table_sizes(const traffic::Population& population) {
+  constexpr size_t kSpareFlows = 500'000;
+  return fmt::format("\n[filter]\nflows = {}\n", population.clients().size() + kSpareFlows);
+}
+
+std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layout,
+                                  history::Recorder& recorder) {
+  if (!options.trunk) return nullptr;
+  const auto description =
+      fmt::format("{} {} {} {} {} {}", to_toml(options.scenario), options.scale, to_string(options.policy),
+                  options.placement.machines, options.placement.real_delay, options.start_unix_s);
+  const Duration lead =
+      from_seconds(options.start_unix_s) - std::chrono::system_clock::now().time_since_epoch();
+  return std::make_unique<Trunk>(std::move(*options.trunk), layout, description, Clock::now() + lead,
+                                 recorder);
+}
+
+const NetworkNamespace* running_controller(world::World& world) {
+  for (const auto& [station, node] : world.fleet()) {
+    if (world.layout().stations()[station].role == world::Role::controller && node.is_running()) {
+      return &node.host()->network();
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Lab::Lab(LabOptions options)
+    : options_(std::move(options)),
+      layout_(options_.scenario, options_.scale, options_.placement),
+      population_(options_.scenario, options_.scale, source_networks(layout_)),
+      recorder_(options_.out, "lab"),
+      steersman_(layout_, options_.policy),
+      trunk_(make_trunk(options_, layout_, recorder_)),
+      world_(layout_, population_, recorder_, prepare_nodes(), taps(),
+             [this](int machine, world::Port to, ByteView packet) { trunk_->ship(machine, to, packet); }),
+      traffic_(std::make_unique<traffic::Traffic>(options_.scenario, options_.scale, population_,
+                                                  stage_of(world_, options_.out), recorder_)),
+      director_(world_, *traffic_, recorder_,
+                [this](const std::string& text) {
+                  say(zero_ == Instant()
+                          ? text
+                          : fmt::format("{:4.0f} s  {}", to_seconds(Clock::now() - zero_), text));
+                }),
+      control_(loop_, [this](const Json& question, auto respond) { answer(question, respond); }) {
+  tapped_ = traffic_.get();
+  recorder_.add(setup_of(layout_, to_string(options_.policy)));
+  options_.dashboard.serve(loop_, [this] { return running_controller(world_); });
+  if (trunk_) trunk_->connect(world_);
+}
+
+Lab::~Lab() {
+  if (trunk_) trunk_->disconnect();
+  world_.wire().stop();
+}
+
+world::NodeOptions Lab::prepare_nodes() {
+  if (options_.placement.machine == 0) {
+    initialise_mesh(layout_, options_.program,
+                    Steersman::settings() + table_sizes(population_) + "\n" + options_.settings);
+    if (trunk_) trunk_->offer_configuration();
+  } else {
+    trunk_->fetch_configuration();
+  }
+  const bool clock_jumps = std::ranges::any_of(options_.scenario.events, [](const scenario::Event& event) {
+    return event.action == scenario::Action::clock;
+  });
+  return {options_.program, options_.out / "logs", options_.interactive || clock_jumps};
+}
+
+world::Taps Lab::taps() {
+  return {.leaving =
+              [this](int site, ByteView packet) {
+                if (auto* traffic = tapped_.load()) traffic->tap_leaving(site, packet);
+              },
+          .client =
+              [this](int site, history::Fate fate, ByteView packet) {
+                if (auto* traffic = tapped_.load()) traffic->tap_client(site, fate, packet);
+              }};
+}
+
+void Lab::tick() {
+  loop_.run_until(next_tick_);
+  const Instant now = Clock::now();
+  next_tick_ = std::max(next_tick_ + world::kTickPeriod, now + world::kTickPeriod / 2);
+  director_.tick(now);
+  world_.tick(Clock::now());
+  steersman_.tick(world_, now);
+  if (trunk_) trunk_->tick(world_, now);
+}
+
+void Lab::wait_for(const std::function<std::string()>& what, Duration patience,
+                   const std::function<bool()>& done) {
+  const Instant deadline = Clock::now() + patience;
+  for (tick(); !done(); tick()) {
+    const Instant now = Clock::now();
+    if (now > deadline) {
+      throw Error("gave up after {:.0f} s of waiting for {}; see the logs in {}", to_seconds(patience),
+                  what(), (options_.out / "logs").string());
+    }
+    progress_.show("waiting for " + what(), now);
+  }
+}
+
+std::vector<std::string> Lab::silent_sites() {
+  std::vector<std::string> names;
+  for (const internet::Site& site : layout_.topology.sites) {
+    const auto announces = [&](world::LinkIndex link) {
+      return world_.routing().announcements()[link].has_value();
+    };
+    if (!std::ranges::all_of(site.links, announces)) names.push_back(site.name);
+  }
+  return names;
+}
+
+void Lab::introduce() {
+  const scenario::Scenario& played = options_.scenario;
+  say(fmt::format("{} at 1:{:g}, seed {}, policy {}: {} sites, {} origins, {} controllers, {} networks",
+                  played.name, options_.scale, played.seed, to_string(options_.policy), played.sites.count,
+                  played.origins.count, scenario::kControllerCount, played.internet.networks));
+}
+
+void Lab::start_mesh() {
+  const Instant started = Clock::now();
+  wait_for(
+      [&] {
+        const auto silent = silent_sites();
+        return fmt::format("{} of {} sites to announce, such as {}", silent.size(),
+                           layout_.topology.sites.size(), silent.front());
+      },
+      kStartPatience,
+      [&] {
+        director_.throw_if_crashing();
+        return silent_sites().empty();
+      });
+  wait_for([] { return "the peacetime plan"; }, kStartPatience, [&] { return steersman_.shape(world_); });
+  world_.end_start_up();
+  say(fmt::format("The mesh is up after {:.1f} s. Its dashboard: {}", to_seconds(Clock::now() - started),
+                  options_.dashboard.url));
+}
+
+void Lab::start_clients() {
+  director_.prepare();
+  traffic_->prepare();
+  wait_for(
+      [&] {
+        return fmt::format("the first rules and the clients ({} connected)",
+                           traffic_->progress().connections);
+      },
+      kClientPatience, [&] { return traffic_->is_ready(); });
+  clients_ = Clients::connected;
+}
+
+void Lab::begin() {
+  if (trunk_ && Clock::now() > trunk_->zero()) {
+    throw Error("this machine was ready {:.0f} s after the start time: choose a later one",
+                to_seconds(Clock::now() - trunk_->zero()));
+  }
+  while (trunk_ && Clock::now() + world::kTickPeriod < trunk_->zero()) {
+    progress_.show(fmt::format("starting in {:.0f} s", to_seconds(trunk_->zero() - Clock::now())),
+                   Clock::now());
+    tick();
+  }
+  zero_ = trunk_ ? trunk_->zero() : Clock::now();
+  if (clients_ == Clients::connected) {
+    traffic_->start(zero_);
+    clients_ = Clients::playing;
+  }
+  for (const scenario::Attack& attack : options_.scenario.attacks) world_.add_attack(attack, zero_);
+  director_.play(zero_);
+  steersman_.take_charge(world_, zero_);
+}
+
+void Lab::wait_for_operator() {
+  wait_for([] { return "the controllers"; }, kStartPatience, [&] { return world_.console().is_idle(); });
+}
+
+void Lab::play_until(Instant end) {
+  for (Instant next_line = zero_ + 1s; Clock::now() < end; tick()) {
+    if (!awaiting_clients_.empty()) {
+      start_clients();
+      traffic_->start(Clock::now());
+      clients_ = Clients::playing;
+      for (const auto& event : std::exchange(awaiting_clients_, {})) event();
+    }
+    if (const Instant now = Clock::now(); now >= next_line) {
+      next_line += 1s;
+      progress_.show(fmt::format("{:4.0f} s  {}", to_seconds(now - zero_),
+                                 progress_.describe(world_, traffic_->progress(), now)),
+                     now);
+    }
+  }
+}
+
+void Lab::finish() {
+  traffic_->end();
+  world_.end_attacks();
+  director_.end();
+  const scenario::Clients& clients = options_.scenario.clients;
+  // A request in the queue of a hung connection, and then the closing one, can each use up every retry.
+  const Duration patience =
+      kStartPatience + from_seconds(2 * (clients.timeout_s + 5) * (clients.retries + 1));
+  wait_for([] { return "the last requests"; }, patience, [&] { return traffic_->is_finished(); });
+  if (trunk_) {
+    trunk_->finish();
+    wait_for([] { return "the other machines"; }, patience,
+             [&] { return trunk_->others_are_finished(Clock::now()); });
+  }
+  log_resources(world_);
+  world_.wire().stop();
+  traffic_.reset();
+  for (const auto policy : {model::PolicyName::fixed, model::PolicyName::oracle}) {
+    if (layout_.placement.machine != 0 || options_.scenario.attacks.empty()) break;
+    const auto on_time = model::run_model(options_.scenario, layout_.topology, policy).report.on_time;
+    if (on_time) recorder_.add(history::ModelledScore{std::string(to_string(policy)), *on_time});
+  }
+  recorder_.seal();
+  say("");
+}
+
+}  // namespace seawall::lab::run

@@ -1,0 +1,93 @@
+// One lab from start to end, inside its seal: the world, the mesh in it, the traffic through it and the
+// events that befall it. Its steps are plain calls in the order of their declarations, and each keeps the
+// world ticking while it waits.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+
+#include "lab/run/control.hpp"
+#include "lab/run/dashboard_door.hpp"
+#include "lab/run/progress.hpp"
+#include "lab/run/steersman.hpp"
+#include "lab/run/trunk.hpp"
+#include "lab/world/events/director.hpp"
+
+namespace seawall::lab::run {
+
+struct LabOptions {
+  scenario::Scenario scenario;
+  double scale = 1000;
+  model::PolicyName policy = model::PolicyName::planner;
+  Path out;                  ///< For the history and the logs.
+  Path program;              ///< `seawall`
+  std::string settings;      ///< TOML that is added to mesh.toml.
+  bool interactive = false;  ///< Any event may come, and not only the scenario's.
+  DashboardDoor dashboard;
+
+  // On several machines:
+  world::Placement placement;
+  std::optional<TrunkSockets> trunk;
+  double start_unix_s = 0;
+};
+
+class Lab {
+ public:
+  explicit Lab(LabOptions options);
+  ~Lab();
+
+  /// Says what is about to run.
+  void introduce();
+  /// Until every site announces what the policy wants in peacetime.
+  void start_mesh();
+  /// Until the first rules are in and every client is connected.
+  void start_clients();
+  /// Makes this moment time zero, from which the policy steers and attacks and events count.
+  void begin();
+  /// Until the policy's commands have been obeyed.
+  void wait_for_operator();
+  /// Until `end`. A lab without clients gets them when a `demand` event asks for some.
+  void play_until(Instant end);
+  /// Follows the open requests to their outcome, and seals the history.
+  void finish();
+
+  [[nodiscard]] const scenario::Scenario& scenario() const { return options_.scenario; }
+  [[nodiscard]] Instant zero() const { return zero_; }
+  void say(std::string_view text) { progress_.say(text); }
+
+ private:
+  enum class Clients : std::uint8_t { none, connected, playing };
+
+  [[nodiscard]] world::NodeOptions prepare_nodes();
+  [[nodiscard]] world::Taps taps();
+  void tick();
+  /// Throws, saying what was awaited, if it takes longer than `patience`.
+  void wait_for(const std::function<std::string()>& what, Duration patience,
+                const std::function<bool()>& done);
+  [[nodiscard]] std::vector<std::string> silent_sites();
+  void answer(const Json& question, const ControlServer::Respond& respond);
+  [[nodiscard]] Json describe_host(const Json& question);
+  [[nodiscard]] Json describe(world::NetworkIndex network);
+  void improvise(const std::vector<std::string>& words, const ControlServer::Respond& respond);
+  [[nodiscard]] world::NetworkIndex network_in(const Json& question) const;
+
+  LabOptions options_;
+  const world::Layout layout_;
+  const traffic::Population population_;
+  history::Recorder recorder_;
+  Progress progress_;
+  Steersman steersman_;
+  std::unique_ptr<Trunk> trunk_;
+  std::atomic<traffic::Traffic*> tapped_ = nullptr;
+  world::World world_;
+  std::unique_ptr<traffic::Traffic> traffic_;
+  world::Director director_;
+  Loop loop_;
+  ControlServer control_;
+
+  Instant next_tick_ = Clock::now();
+  Instant zero_;
+  Clients clients_ = Clients::none;
+  std::vector<std::function<void()>> awaiting_clients_;
+};
+
+}  // namespace seawall::lab::run

@@ -1,0 +1,89 @@
+#include "lab/run/stage.hpp"
+
+#include <fmt/format.h>
+
+#include "config/mesh_config.hpp"
+#include "lab/world/mesh/description.hpp"
+
+namespace seawall::lab::run {
+namespace {
+
+using world::Role;
+
+Path path_to(const NetworkNamespace& network) {
+  return fmt::format("/proc/{}/fd/{}", ::getpid(), network.fd());
+}
+
+void add_station(traffic::Stage& stage, world::World& world, world::StationIndex index) {
+  const world::Station& station = world.layout().stations()[index];
+  const bool here = world.layout().is_here(index);
+  const Path network = here ? path_to(world.fleet().at(index).host()->network()) : Path();
+  if (station.origin >= 0) stage.hidden.push_back(station.address);
+  if (station.role == Role::site && here) stage.local_sites.push_back(station.index);
+  if (station.role == Role::gateway) stage.gateways.push_back({station.address, config::Ports().mesh});
+  if (station.role == Role::application)
+    stage.origins.push_back({network, {station.address, world::kApplicationPort}});
+  if (station.role == Role::console && here) stage.operator_namespace = network;
+}
+
+}  // namespace
+
+history::Setup setup_of(const world::Layout& layout, std::string_view policy) {
+  const scenario::Scenario& scenario = layout.scenario;
+  history::Setup setup{.scenario = scenario.name,
+                       .seed = scenario.seed,
+                       .scale = layout.scale,
+                       .policy = std::string(policy),
+                       .duration_s = scenario.duration_s,
+                       .controllers = scenario::kControllerCount,
+                       .machines = layout.placement.machines};
+  for (const internet::Site& site : layout.topology.sites) {
+    setup.sites.push_back(
+        {site.name, site.capacity_gbps * 1e9 / layout.scale, site.capacity_mpps * 1e6 / layout.scale});
+  }
+  for (int origin = 0; origin < scenario.origins.count; ++origin) {
+    setup.origins.push_back(
+        {world::origin_name(origin), static_cast<double>(layout.cap_rps()), scenario.origins.gateways});
+  }
+  return setup;
+}
+
+std::vector<traffic::SourceNetwork> source_networks(const world::Layout& layout) {
+  const auto& attacks = layout.scenario.attacks;
+  std::vector<traffic::SourceNetwork> networks;
+  networks.reserve(layout.topology.networks.size());
+  for (const internet::Network& network : layout.topology.networks) {
+    networks.push_back({network.prefix, network.client_share, std::vector<double>(attacks.size())});
+  }
+  for (size_t attack = 0; attack < attacks.size(); ++attack) {
+    for (const auto& source :
+         internet::attack_sources(layout.topology, attacks[attack], layout.scenario.seed, attack, 0)) {
+      networks[source.network].bot_weights[attack] = source.share;
+    }
+  }
+  return networks;
+}
+
+traffic::Stage stage_of(world::World& world, const Path& out) {
+  const world::Layout& layout = world.layout();
+  traffic::Stage stage{.out = out,
+                       .worker_command = {"/proc/self/exe", "worker"},
+                       .machine = layout.placement.machine,
+                       .machines = layout.placement.machines,
+                       .service = layout.service(),
+                       .server_name = std::string(world::kServerName),
+                       .service_ca = world::service_ca(),
+                       .clients_namespace = path_to(world.outside().clients(true)),
+                       .clients_without_timestamps_namespace = path_to(world.outside().clients(false)),
+                       .operator_config = world::config_of("admin"),
+                       .markers = *Prefix::parse(world::kMarkers),
+                       .rule_space = {*Prefix::parse("100.64.0.0/10"), *Prefix::parse("248.0.0.0/6")},
+                       .inject = [&world](int site, ByteView packet) {
+                         world.wire().inject(world.layout().topology.sites[site].links.front(), packet);
+                       }};
+  for (world::StationIndex index = 0; index < layout.stations().size(); ++index)
+    add_station(stage, world, index);
+  return stage;
+}
+
+}  // namespace seawall::lab::run

@@ -1,0 +1,79 @@
+// Joins the lab's machines. Each sends the others the packets that are bound for their devices, and ten times
+// a second what its sites announce. Each makes the flood of its own sites, so no flood packet crosses.
+// Nothing but that report is sent to an address until a lab with the same run has answered from it.
+//
+// A datagram is a format version, the run's fingerprint and a kind, and then that kind's fields in network
+// order.
+#pragma once
+
+#include "lab/world/world.hpp"
+
+namespace seawall::lab::run {
+
+/// A trunk's sockets on the host's network, which must be opened before the lab is sealed.
+struct TrunkSockets {
+  std::vector<Endpoint> machines;
+  UniqueFd datagrams;
+  UniqueFd configuration;  ///< The first machine listens, and the others are connected to it.
+
+  /// Waits until `deadline` for the first machine.
+  static TrunkSockets open(std::vector<Endpoint> machines, int machine, Instant deadline);
+};
+
+class Trunk {
+ public:
+  /// `description` is whatever must be the same on all machines. The references must outlive this.
+  Trunk(TrunkSockets sockets, const world::Layout& layout, std::string_view description, Instant zero,
+        history::Recorder& recorder);
+
+  /// The mesh's keys are made once, on the first machine, which hands its mesh directory to the others.
+  void offer_configuration();
+  void fetch_configuration();
+
+  void connect(world::World& world);
+  void disconnect() { receiver_ = {}; }
+  /// Any thread may call it.
+  void ship(int machine, world::Port to, ByteView packet);
+  void tick(world::World& world, Instant now);
+
+  /// Time zero, as the first machine has it.
+  [[nodiscard]] Instant zero();
+  void finish() { finished_ = true; }
+  /// Whether every other machine has finished or fallen silent.
+  [[nodiscard]] bool others_are_finished(Instant now);
+
+ private:
+  enum class Kind : std::uint8_t { packet, report, clock };
+
+  struct Peer {
+    std::atomic<Instant> heard{};
+    std::atomic<bool> finished = false;
+    std::atomic<std::uint64_t> newest_report = 0;
+    bool silent = true;
+  };
+
+  [[nodiscard]] Bytes begin(Kind kind) const;
+  void send(int machine, ByteView datagram) const;
+  void receive_until(const std::stop_token& stop, world::World& world);
+  void handle(int machine, ByteView datagram, world::World& world);
+  void handle_report(int machine, ByteView fields, world::World& world);
+  void handle_clock(ByteView fields);
+  [[nodiscard]] std::vector<world::LinkIndex> links_on(int machine) const;
+
+  TrunkSockets sockets_;
+  const world::Layout& layout_;
+  history::Recorder& recorder_;
+  std::uint64_t fingerprint_;
+  std::vector<Peer> peers_;
+  bool finished_ = false;
+  Instant next_reading_;
+
+  std::mutex clock_mutex_;
+  Instant zero_;
+  std::optional<history::ClockReading> best_reading_;
+
+  std::jthread server_;
+  std::jthread receiver_;
+};
+
+}  // namespace seawall::lab::run

@@ -1,0 +1,2 @@
+pkg_check_modules(libbpf REQUIRED IMPORTED_TARGET libbpf)
+seawall_library(lab_world base packet scenario internet lab_history lab_traffic model PkgConfig::libbpf)

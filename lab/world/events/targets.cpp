@@ -1,0 +1,98 @@
+#include "lab/world/events/targets.hpp"
+
+#include <numeric>
+
+#include "lab/internet/weighted.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+using scenario::NodeKind;
+using scenario::Pick;
+
+bool belongs_to(const Station& station, Victim victim) {
+  if (victim.kind == NodeKind::origin) return station.origin == victim.index;
+  const Role role = victim.kind == NodeKind::site      ? Role::site
+                    : victim.kind == NodeKind::gateway ? Role::gateway
+                                                       : Role::controller;
+  return station.role == role && station.index == victim.index;
+}
+
+const Station& first_station(Victim victim, const Layout& layout) {
+  return layout.stations()[*stations_of({victim}, layout).begin()];
+}
+
+std::vector<int> pick(const scenario::Target& target, const Layout& layout, const Standings& standings,
+                      Random& random) {
+  std::vector<int> indexes(layout.scenario.count_of(target.kind));
+  std::iota(indexes.begin(), indexes.end(), 0);
+  const auto rank_by = [&](const std::vector<double>& by_station) {
+    std::vector<double> scores(indexes.size());
+    for (const int index : indexes) {
+      for (const StationIndex station : stations_of({{target.kind, index}}, layout))
+        scores[index] += by_station[station];
+    }
+    std::ranges::sort(indexes, {}, [&](int index) { return std::pair(-scores[index], index); });
+  };
+  switch (target.pick) {
+    case Pick::index:
+      return {target.index};
+    case Pick::leader:
+      return {standings.leader};
+    case Pick::region:
+      std::erase_if(indexes, [&](int index) {
+        return first_station({target.kind, index}, layout).region != target.region;
+      });
+      return indexes;
+    case Pick::all:
+      return indexes;
+    case Pick::random:
+      internet::shuffle(indexes, random);
+      break;
+    case Pick::busiest:
+      rank_by(standings.connections);
+      break;
+    case Pick::hottest:
+      rank_by(standings.flood);
+      break;
+  }
+  indexes.resize(target.count);
+  return indexes;
+}
+
+}  // namespace
+
+std::set<Victim> pick_victims(const std::vector<scenario::Target>& targets, const Layout& layout,
+                              const Standings& standings, Random& random) {
+  std::set<Victim> victims;
+  for (const scenario::Target& target : targets) {
+    for (const int index : pick(target, layout, standings, random)) victims.insert({target.kind, index});
+  }
+  return victims;
+}
+
+std::set<Victim> possible_victims(std::vector<scenario::Target> targets, const Layout& layout,
+                                  Random random) {
+  for (scenario::Target& target : targets) {
+    if (target.pick == Pick::busiest || target.pick == Pick::hottest || target.pick == Pick::leader) {
+      target.pick = Pick::all;
+    }
+  }
+  return pick_victims(targets, layout, {}, random);
+}
+
+Stations stations_of(const std::set<Victim>& victims, const Layout& layout) {
+  Stations stations;
+  for (StationIndex station = 0; station < layout.stations().size(); ++station) {
+    for (const Victim victim : victims) {
+      if (belongs_to(layout.stations()[station], victim)) stations.insert(station);
+    }
+  }
+  return stations;
+}
+
+std::string name_of(Victim victim, const Layout& layout) {
+  return victim.kind == NodeKind::origin ? origin_name(victim.index) : first_station(victim, layout).name;
+}
+
+}  // namespace seawall::lab::world

@@ -1,0 +1,168 @@
+#include "lab/world/flood/forge.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+using packet::kAck;
+using packet::kFin;
+using packet::kRst;
+using packet::kSyn;
+using scenario::Vector;
+
+constexpr double kLeastBytes = 52;  // a bare segment with timestamps
+constexpr double kMostBytes = 1500;
+constexpr size_t kIpBytes = sizeof(packet::Ipv4Header);
+constexpr size_t kUdpBytes = kIpBytes + sizeof(packet::UdpHeader);
+constexpr std::uint8_t kIcmpEcho = 8;
+/// DNS, NTP, CLDAP, SSDP, memcached and chargen.
+constexpr std::array<std::uint16_t, 6> kReflectorPorts{53, 123, 389, 1900, 11211, 19};
+
+bool is_bare(Vector vector) {
+  return vector == Vector::syn || vector == Vector::synack || vector == Vector::rst || vector == Vector::fin;
+}
+
+std::uint16_t ephemeral_port(Random& random) {
+  return 32768 + random.below(28232);
+}
+
+}  // namespace
+
+Forge::Forge(const Layout& layout, const traffic::Population& population, const scenario::Attack& attack)
+    : layout_(layout), population_(population), attack_(attack), filler_(kMostBytes) {
+  for (std::uint32_t vector = 0; vector < scenario::kVectorCount; ++vector) {
+    vectors_.add(vector, attack.vectors[vector]);
+  }
+  internet::Weighted networks;
+  for (NetworkIndex network = 0; network < layout.topology.networks.size(); ++network) {
+    networks.add(network, layout.topology.networks[network].client_share);
+  }
+  Random random(layout.scenario.seed, "forge");
+  forged_networks_.resize(1 << 15);
+  std::ranges::generate(forged_networks_, [&] { return networks.draw(random); });
+  std::ranges::generate(filler_, std::ref(random));
+  if (attack.mpps > 0) fit_sizes(attack.gbps * 1000 / 8 / attack.mpps);
+}
+
+/// Handshake and closing segments stay bare unless the others, at their largest, cannot reach the mean.
+void Forge::fit_sizes(double mean_frame_bytes) {
+  const double mean = mean_frame_bytes - sizeof(packet::EthernetHeader);
+  const double bare_share = attack_.share(Vector::syn) + attack_.share(Vector::synack) +
+                            attack_.share(Vector::rst) + attack_.share(Vector::fin);
+  const auto fit = [&](double share, double others_bytes) {
+    const double bytes = (mean - (1 - share) * others_bytes) / std::max(share, 1e-9);
+    return std::clamp(bytes, kLeastBytes, kMostBytes);
+  };
+  bulky_bytes_ = fit(1 - bare_share, kLeastBytes);
+  bare_bytes_ = fit(bare_share, bulky_bytes_);
+}
+
+size_t Forge::packet_bytes(Vector vector, Random& random) const {
+  const double mean = is_bare(vector) ? bare_bytes_ : bulky_bytes_;
+  const double spread = std::min(mean - kLeastBytes, kMostBytes - mean);
+  return spread < 1 && mean < kLeastBytes + 1 ? 0 : std::lround(random.uniform(mean - spread, mean + spread));
+}
+
+ByteView Forge::filler(size_t packet_bytes, size_t header_bytes) const {
+  return ByteView(filler_).first(std::max(packet_bytes, header_bytes) - header_bytes);
+}
+
+std::uint32_t Forge::address_in(NetworkIndex network, Random& random) const {
+  const std::uint32_t first = layout_.router_address(network) + 1;
+  std::uint32_t address = 0;
+  for (int attempt = 0; attempt < 16; ++attempt) {
+    address = first + random.below(layout_.visitor_address(network) - first);
+    if (population_.find_client(address) == nullptr) break;
+  }
+  return address;
+}
+
+std::uint32_t Forge::source_address(const internet::AttackSource& source, Random& random) const {
+  if (!source.forges) return address_in(source.network, random);
+  const auto& clients = population_.clients();
+  if (!clients.empty() && random.chance(attack_.spoof_clean_share)) {
+    return clients[random.below(clients.size())].address.v4();
+  }
+  return address_in(forged_networks_[random.below(forged_networks_.size())], random);
+}
+
+packet::TcpPacket Forge::segment(const packet::Ip& ip, std::uint8_t flags, Random& random) const {
+  const auto word = [&] { return static_cast<std::uint32_t>(random()); };
+  const bool opens = (flags & kSyn) != 0;
+  const bool acknowledges = (flags & kAck) != 0;
+  packet::TcpPacket tcp{.ip = ip,
+                        .source_port = ephemeral_port(random),
+                        .destination_port = layout_.service().port,
+                        .sequence = word(),
+                        .acknowledgement = acknowledges ? word() : 0,
+                        .flags = flags,
+                        .window = static_cast<std::uint16_t>(opens ? 64240 : 63)};
+  if (opens) tcp.options = {.mss = 1460, .window_scale = 10, .sack_permitted = true};
+  if (flags != kRst && !random.chance(layout_.scenario.clients.no_timestamps_share)) {
+    tcp.options.timestamps = {word(), acknowledges ? word() : 0};
+  }
+  return tcp;
+}
+
+Bytes Forge::tcp(const packet::Ip& ip, std::uint8_t flags, size_t bytes, Random& random) const {
+  packet::TcpPacket tcp = segment(ip, flags, random);
+  const size_t option_bytes = (tcp.options.mss ? 12 : 0) + (!tcp.options.timestamps ? 0
+                                                            : tcp.options.mss       ? 8
+                                                                                    : 12);
+  tcp.payload = filler(bytes, kIpBytes + sizeof(packet::TcpHeader) + option_bytes);
+  if (flags == kAck && !tcp.payload.empty()) tcp.flags |= packet::kPsh;
+  return packet::build_tcp(tcp);
+}
+
+Bytes Forge::malformed(const packet::Ip& ip, size_t bytes, Random& random) const {
+  constexpr std::array<std::uint8_t, 4> kImpossibleFlags{0, kSyn | kFin, kSyn | kRst, 0xff};
+  const auto fault = random.below(9);
+  if (fault < kImpossibleFlags.size()) return tcp(ip, kImpossibleFlags[fault], bytes, random);
+  if (fault == 4) return packet::build_ip(ip, packet::kTcp, filler(8, 0));  // a cut header
+
+  Bytes packet = tcp(ip, kSyn, bytes, random);
+  auto& header = *reinterpret_cast<packet::Ipv4Header*>(packet.data());
+  auto& segment = *reinterpret_cast<packet::TcpHeader*>(packet.data() + kIpBytes);
+  if (fault == 5) header.version_and_words = 0x43;
+  if (fault == 6) header.total_bytes = 0xffff;
+  if (fault == 7) segment.words = 0x20;
+  if (fault == 8) segment.checksum = segment.checksum ^ 0x5555;
+  return packet;
+}
+
+Bytes Forge::make(const internet::AttackSource& source, Random& random) const {
+  const auto vector = static_cast<Vector>(vectors_.draw(random));
+  const size_t bytes = packet_bytes(vector, random);
+  packet::Ip ip{.source = source_address(source, random),
+                .destination = kServiceAddress,
+                .id = static_cast<std::uint16_t>(random())};
+  switch (vector) {
+    case Vector::syn:
+      return tcp(ip, kSyn, bytes, random);
+    case Vector::ack:
+      return tcp(ip, kAck, bytes, random);
+    case Vector::rst:
+      return tcp(ip, kRst, bytes, random);
+    case Vector::fin:
+      return tcp(ip, kFin | kAck, bytes, random);
+    case Vector::synack:
+      return tcp(ip, kSyn | kAck, bytes, random);
+    case Vector::udp:
+      return packet::build_udp(ip, ephemeral_port(random), layout_.service().port, filler(bytes, kUdpBytes));
+    case Vector::reflection:
+      return packet::build_udp(ip, kReflectorPorts[random.below(kReflectorPorts.size())],
+                               ephemeral_port(random), filler(bytes, kUdpBytes));
+    case Vector::icmp:
+      return packet::build_icmp(ip, kIcmpEcho, 0, random(), filler(bytes, kUdpBytes));
+    case Vector::fragment:
+      ip.fragment = packet::kMoreFragments | (random.chance(0.5) ? 0 : 185);
+      return packet::build_ip(ip, random.chance(0.5) ? packet::kTcp : packet::kUdp,
+                              filler(std::max<size_t>(bytes, kLeastBytes), kIpBytes));
+    case Vector::gre:
+      return packet::build_ip(ip, packet::kGre, filler(std::max<size_t>(bytes, kLeastBytes), kIpBytes));
+    case Vector::malformed:
+      return malformed(ip, bytes, random);
+  }
+  return {};
+}
+
+}  // namespace seawall::lab::world

@@ -1,0 +1,103 @@
+#include "lab/world/host/sandbox.hpp"
+
+#include <bpf/libbpf.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include "base/error.hpp"
+#include "base/process.hpp"
+#include "base/unique_fd.hpp"
+#include "lab/world/exit_code.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+void require(bool present, std::string_view what) {
+  if (!present) throw Error("the lab needs {}", what);
+}
+
+bool may_make_namespaces() {
+  const pid_t child = check_errno(::fork(), "fork");
+  if (child == 0) ::_exit(::unshare(CLONE_NEWNET | CLONE_NEWNS | CLONE_NEWPID) == 0 ? 0 : 1);
+  int status = 0;
+  return ::waitpid(child, &status, 0) == child && status == 0;
+}
+
+void seal(const Path& directory) {
+  check_errno(::unshare(CLONE_NEWNET | CLONE_NEWNS), "make the lab's namespaces");
+  check_errno(::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make the lab's mounts private");
+  check_errno(::mount("proc", "/proc", "proc", 0, nullptr), "mount /proc");
+  const UniqueFd own(check_errno(::open(directory.c_str(), O_PATH | O_CLOEXEC), "open the lab's directory"));
+  check_errno(::mount("tmpfs", "/run", "tmpfs", 0, "mode=755"), "mount /run");
+  std::filesystem::create_directory("/run/seawall");
+  std::filesystem::create_directory(inside());
+  const std::string source = fmt::format("/proc/self/fd/{}", own.get());
+  check_errno(::mount(source.c_str(), inside().c_str(), nullptr, MS_BIND, nullptr),
+              "mount the lab's directory");
+}
+
+void become_lab(int supervisor, const Path& directory) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  pollfd died{.fd = supervisor, .events = POLLIN};
+  if (::poll(&died, 1, 0) != 0) ::_exit(1);
+  (void)::signal(SIGPIPE, SIG_IGN);
+  seal(directory);
+}
+
+}  // namespace
+
+void check_requirements() {
+  require(::geteuid() == 0, "root, to make network namespaces and load XDP programs: run it with sudo");
+  require(may_make_namespaces(),
+          "network, mount and PID namespaces (CAP_SYS_ADMIN; in a container, --privileged)");
+  require(static_cast<bool>(UniqueFd(::open("/dev/net/tun", O_RDWR | O_CLOEXEC))),
+          "/dev/net/tun (CONFIG_TUN; try `modprobe tun`)");
+  require(libbpf_probe_bpf_prog_type(BPF_PROG_TYPE_XDP, nullptr) == 1,
+          "a kernel that loads XDP programs (CONFIG_BPF_SYSCALL and CAP_BPF)");
+  for (const auto& [program, package] :
+       {std::pair{"ip", "iproute2"}, {"bird", "bird2"}, {"etcd", "etcd-server"}}) {
+    try {
+      run({.arguments = {program, "--version"}});
+    } catch (const Error&) {
+      require(false, fmt::format("the program {}: install the package {}", program, package));
+    }
+  }
+}
+
+int run_sealed(const Path& directory, const std::function<int()>& lab) {
+  sigset_t awaited;
+  sigemptyset(&awaited);
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&awaited, number);
+  ::sigprocmask(SIG_BLOCK, &awaited, nullptr);
+
+  const UniqueFd self(check_errno(::syscall(SYS_pidfd_open, ::getpid(), 0), "open a pidfd"));
+  check_errno(::unshare(CLONE_NEWPID), "make a PID namespace");
+  (void)std::fflush(nullptr);
+  const pid_t child = check_errno(::fork(), "start the lab");
+  if (child == 0) {
+    const int exit_code = exit_code_of([&] {
+      become_lab(self.get(), directory);
+      return lab();
+    });
+    (void)std::fflush(nullptr);
+    ::_exit(exit_code);
+  }
+
+  int status = 0;
+  while (::waitpid(child, &status, WNOHANG) != child) {
+    const int number = ::sigwaitinfo(&awaited, nullptr);
+    if (number < 0 || number == SIGCHLD) continue;
+    ::kill(child, SIGKILL);
+    ::waitpid(child, nullptr, 0);
+    return 128 + number;
+  }
+  if (!WIFEXITED(status)) throw Error("the lab died of signal {}", WTERMSIG(status));
+  return WEXITSTATUS(status);
+}
+
+}  // namespace seawall::lab::world

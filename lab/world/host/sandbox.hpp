@@ -1,0 +1,25 @@
+// The seal round a whole lab. The lab runs as the first process of a new PID namespace, with mounts and an
+// empty network stack of its own, so the kernel ends every process, device and mount of it when it ends. The
+// process that the user started stays outside, and only waits.
+#pragma once
+
+#include <functional>
+
+#include "base/files.hpp"
+
+namespace seawall::lab::world {
+
+/// Where a sealed lab sees its own directory. That hides the host's /run, and with it the host's sockets.
+inline Path inside(const Path& name = {}) {
+  return Path("/run/lab") / name;
+}
+
+/// Throws an Error that names the privilege, kernel feature or program that this machine lacks.
+void check_requirements();
+
+/// Runs `lab` sealed, in a child, and returns its exit code once nothing of it is left. SIGINT, SIGTERM or
+/// SIGHUP ends it at once, for 128 plus the signal. So does this process's death. Call before any thread
+/// starts.
+int run_sealed(const Path& directory, const std::function<int()>& lab);
+
+}  // namespace seawall::lab::world

@@ -1,0 +1,133 @@
+#include "lab/world/layout.hpp"
+
+#include <fmt/format.h>
+
+namespace seawall::lab::world {
+namespace {
+
+constexpr std::uint32_t kFirstLinkAddress = 0xac100002;  // 172.16.0.2
+
+IpAddress backhaul_address(std::uint32_t second, std::uint32_t third, std::uint32_t fourth) {
+  return IpAddress::from_v4((10U << 24) + (second << 16) + (third << 8) + fourth);
+}
+
+}  // namespace
+
+Layout::Layout(const scenario::Scenario& scenario, double scale, Placement placement)
+    : scenario(scenario),
+      scale(scale),
+      placement(placement),
+      topology(internet::generate_topology(scenario)),
+      home_network_(std::ranges::max_element(topology.networks, {}, &internet::Network::client_share) -
+                    topology.networks.begin()) {
+  add_sites();
+  add_origins();
+  add_controllers();
+  for (StationIndex station = 0; station < stations_.size(); ++station) {
+    by_address_[stations_[station].address.v4()] = station;
+  }
+}
+
+// Origins, controllers and sites are dealt to the machines in turn, in that order.
+
+void Layout::add_sites() {
+  const int first_turn = scenario.origins.count + scenario::kControllerCount;
+  for (int index = 0; const internet::Site& site : topology.sites) {
+    stations_.push_back({site.name, Role::site, index, -1, site.region, site.location,
+                         backhaul_address(1, 0, 1 + index), (first_turn + index) % placement.machines});
+    ++index;
+  }
+}
+
+void Layout::add_origins() {
+  // The search for leaks looks for these bytes, so they are unlike any header's, and differ by seed.
+  const std::uint32_t block = 101 + scenario.seed % 100;
+  for (int origin = 0; origin < scenario.origins.count; ++origin) {
+    const scenario::Region region = scenario.origins.region_of(origin);
+    const auto add = [&](std::string name, Role role, int index, std::uint32_t second) {
+      stations_.push_back({std::move(name), role, index, origin, region, internet::region_centre(region),
+                           backhaul_address(second, block, 131 + index), origin % placement.machines});
+    };
+    for (int gateway = 0; gateway < scenario.origins.gateways; ++gateway) {
+      const int index = origin * scenario.origins.gateways + gateway;
+      add(fmt::format("gateway-{}", index), Role::gateway, index, 213);
+    }
+    add(fmt::format("application-{}", origin), Role::application, origin, 229);
+  }
+}
+
+void Layout::add_controllers() {
+  const auto add = [&](std::string_view kind, Role role, int index, int machine, int beside) {
+    const scenario::Region region = scenario.origins.region_of(beside);
+    stations_.push_back({fmt::format("{}-{}", kind, index), role, index, -1, region,
+                         internet::region_centre(region),
+                         backhaul_address(role == Role::controller ? 3 : 4, 0, 1 + index), machine});
+  };
+  for (int index = 0; index < scenario::kControllerCount; ++index) {
+    add("controller", Role::controller, index, (scenario.origins.count + index) % placement.machines, index);
+  }
+  for (int machine = 0; machine < placement.machines; ++machine) {
+    add("console", Role::console, machine, machine, 0);
+  }
+}
+
+std::vector<StationIndex> Layout::with_role(Role role) const {
+  std::vector<StationIndex> found;
+  for (StationIndex station = 0; station < stations_.size(); ++station) {
+    if (stations_[station].role == role) found.push_back(station);
+  }
+  return found;
+}
+
+std::optional<StationIndex> Layout::station_at(std::uint32_t address) const {
+  const auto found = by_address_.find(address);
+  return found == by_address_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Endpoint Layout::service() const {
+  return {IpAddress::from_v4(kServiceAddress), static_cast<std::uint16_t>(scenario.clients.tls ? 443 : 80)};
+}
+
+std::string Layout::service_url() const {
+  return fmt::format("{}://{}/", scenario.clients.tls ? "https" : "http", service().address.to_string());
+}
+
+std::uint32_t Layout::cap_rps() const {
+  return std::max(1.0, std::round(scenario.origins.cap_rps / scale));
+}
+
+IpAddress Layout::neighbour_address(LinkIndex link) {
+  return IpAddress::from_v4(kFirstLinkAddress + 2 * link);
+}
+
+IpAddress Layout::site_address(LinkIndex link) {
+  return IpAddress::from_v4(kFirstLinkAddress + 2 * link + 1);
+}
+
+std::optional<LinkIndex> Layout::link_at(std::uint32_t address) const {
+  const LinkIndex link = (address - kFirstLinkAddress) / 2;
+  return link < topology.links.size() ? std::optional(link) : std::nullopt;
+}
+
+std::string Layout::device_of(LinkIndex link) const {
+  return fmt::format("link{}", link - topology.sites[topology.links[link].site].links.front());
+}
+
+std::uint32_t Layout::router_address(NetworkIndex network) const {
+  return topology.networks[network].prefix.address().v4();
+}
+
+std::uint32_t Layout::visitor_address(NetworkIndex network) const {
+  return router_address(network) | (~0U >> topology.networks[network].prefix.length());
+}
+
+std::string_view to_string(Role role) {
+  constexpr std::array kNames{"site", "gateway", "controller", "application", "console"};
+  return kNames.at(static_cast<size_t>(role));
+}
+
+std::string origin_name(int origin) {
+  return fmt::format("origin-{}", origin);
+}
+
+}  // namespace seawall::lab::world

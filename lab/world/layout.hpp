@@ -1,0 +1,104 @@
+// Who is where in the lab, and at which address. Every address is a reserved one:
+//
+//   203.0.113.0/24  the anycast prefix        10.0.0.0/8     the backhaul
+//   240.0.0.0/5     the source networks       172.16.0.0/12  a /31 between each site and neighbour
+//   198.18.0.0/16   the sources of probes     100.64.0.0/10 and 248.0.0.0/6  what churned rules cover
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "lab/internet/topology.hpp"
+
+namespace seawall::lab::world {
+
+using internet::LinkIndex;
+using internet::NetworkIndex;
+using internet::SiteIndex;
+using StationIndex = std::uint32_t;
+
+constexpr std::uint32_t kMeshAsn = 64496;
+constexpr std::string_view kAnycastPrefix = "203.0.113.0/24";
+constexpr std::uint32_t kServiceAddress = 0xcb00710a;  // 203.0.113.10
+constexpr std::string_view kServerName = "pay.harborline.example";
+constexpr std::string_view kSourceNetworks = "240.0.0.0/5";
+constexpr std::string_view kMarkers = "198.18.0.0/16";
+constexpr std::uint16_t kApplicationPort = 8080;
+constexpr std::uint16_t kSmallMtu = 1280;
+
+enum class Role : std::uint8_t { site, gateway, controller, application, console };
+std::string_view to_string(Role role);
+
+/// A machine on the backhaul. The operator sits at the console.
+struct Station {
+  std::string name;
+  Role role = Role::site;
+  int index = 0;    ///< Among those of its role.
+  int origin = -1;  ///< Of a gateway or an application.
+  scenario::Region region{};
+  Location location;
+  IpAddress address;
+  int machine = 0;  ///< Which of the lab's real machines holds it.
+
+  /// Whether it runs `seawall`.
+  [[nodiscard]] bool is_node() const { return role <= Role::controller; }
+};
+
+/// This process's place among the real machines that the lab spans.
+struct Placement {
+  int machine = 0;
+  int machines = 1;
+  bool real_delay = false;  ///< The backhaul between machines has only the delay of their own network.
+};
+
+class Layout {
+ public:
+  /// The scenario must outlive this.
+  Layout(const scenario::Scenario& scenario, double scale, Placement placement = {});
+
+  const scenario::Scenario& scenario;
+  const double scale;
+  const Placement placement;
+  const internet::Topology topology;
+
+  /// Sites come first, so a site's index is also its station's.
+  [[nodiscard]] const std::vector<Station>& stations() const { return stations_; }
+  [[nodiscard]] std::vector<StationIndex> with_role(Role role) const;
+  [[nodiscard]] std::optional<StationIndex> station_at(std::uint32_t address) const;
+  /// This machine's own.
+  [[nodiscard]] StationIndex console() const { return with_role(Role::console).at(placement.machine); }
+  [[nodiscard]] bool is_here(StationIndex station) const {
+    return stations_[station].machine == placement.machine;
+  }
+
+  [[nodiscard]] Endpoint service() const;
+  [[nodiscard]] std::string service_url() const;
+  /// An origin's cap at this scale.
+  [[nodiscard]] std::uint32_t cap_rps() const;
+  /// The network with the most clients.
+  [[nodiscard]] NetworkIndex home_network() const { return home_network_; }
+
+  [[nodiscard]] static IpAddress neighbour_address(LinkIndex link);
+  [[nodiscard]] static IpAddress site_address(LinkIndex link);
+  /// The link that has this address at either end.
+  [[nodiscard]] std::optional<LinkIndex> link_at(std::uint32_t address) const;
+  /// The name of a link's device at its site.
+  [[nodiscard]] std::string device_of(LinkIndex link) const;
+
+  /// A network's first address, from which its ICMP errors come.
+  [[nodiscard]] std::uint32_t router_address(NetworkIndex network) const;
+  /// A network's last address, which programs under `seawall-lab exec` have.
+  [[nodiscard]] std::uint32_t visitor_address(NetworkIndex network) const;
+
+ private:
+  void add_sites();
+  void add_origins();
+  void add_controllers();
+
+  std::vector<Station> stations_;
+  absl::flat_hash_map<std::uint32_t, StationIndex> by_address_;
+  NetworkIndex home_network_;
+};
+
+std::string origin_name(int origin);
+
+}  // namespace seawall::lab::world

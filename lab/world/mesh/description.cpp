@@ -1,0 +1,101 @@
+#include "lab/world/mesh/description.hpp"
+
+#include <fmt/format.h>
+
+#include "base/process.hpp"
+#include "lab/internet/public_map.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+std::string file(std::string_view name) {
+  return mesh_directory() / name;
+}
+
+std::string located(Location location) {
+  return fmt::format("location = [{:.3f}, {:.3f}]\n", location.latitude, location.longitude);
+}
+
+std::string member(std::string_view table, const Station& station) {
+  return fmt::format("\n[[{}]]\nname = \"{}\"\naddress = \"{}\"\n", table, station.name,
+                     station.address.to_string());
+}
+
+std::string describe_service(const Layout& layout) {
+  std::string text = fmt::format("\n[[service]]\nname = \"payments\"\naddress = \"{}\"\nport = {}\n",
+                                 layout.service().address.to_string(), layout.service().port);
+  if (layout.scenario.clients.tls) {
+    text += fmt::format("certificate = \"{}\"\nkey = \"{}\"\n", file("service.pem"), file("service.key"));
+  }
+  return text;
+}
+
+std::string describe_site(const Layout& layout, const Station& station) {
+  const internet::Site& site = layout.topology.sites[station.index];
+  std::string text = member("site", station) + located(site.location) +
+                     fmt::format("capacity_gbps = {:.6g}\ncapacity_mpps = {:.6g}\n",
+                                 site.capacity_gbps / layout.scale, site.capacity_mpps / layout.scale);
+  for (const LinkIndex index : site.links) {
+    const internet::Link& link = layout.topology.links[index];
+    text += fmt::format(
+        "\n[[site.neighbour]]\nname = \"{}\"\nasn = {}\naddress = \"{}\"\nlocal_address = \"{}\"\n"
+        "interface = \"{}\"\nrelation = \"{}\"\ncapacity_gbps = {:.6g}\n",
+        link.name, layout.topology.networks[link.neighbour].asn, Layout::neighbour_address(index).to_string(),
+        Layout::site_address(index).to_string(), layout.device_of(index), link.transit ? "transit" : "peer",
+        link.capacity_gbps / layout.scale);
+  }
+  return text;
+}
+
+std::string describe_origin(const Layout& layout, const Station& application) {
+  std::string text =
+      fmt::format("\n[[origin]]\nname = \"{}\"\n{}cap_rps = {}\napplications = {{ payments = [\"{}\"] }}\n",
+                  origin_name(application.origin), located(application.location), layout.cap_rps(),
+                  Endpoint{application.address, kApplicationPort}.to_string());
+  for (const Station& station : layout.stations()) {
+    if (station.role == Role::gateway && station.origin == application.origin) {
+      text += member("origin.gateway", station);
+    }
+  }
+  return text;
+}
+
+void make_certificate(const std::string& name, const std::string& subject, std::vector<std::string> options) {
+  options.insert(
+      options.begin(),
+      {"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc", "-days",
+       "30", "-subj", "/CN=" + subject, "-keyout", file(name + ".key"), "-out", file(name + ".pem")});
+  run_checked({.arguments = std::move(options)});
+}
+
+}  // namespace
+
+std::string describe_mesh(const Layout& layout) {
+  std::string text =
+      fmt::format("name = \"harborline\"\nasn = {}\nprefixes = [\"{}\"]\n", kMeshAsn, kAnycastPrefix);
+  text += describe_service(layout);
+  for (const Station& station : layout.stations()) {
+    if (station.role == Role::site) text += describe_site(layout, station);
+    if (station.role == Role::application) text += describe_origin(layout, station);
+    if (station.role == Role::controller) text += member("controller", station) + located(station.location);
+  }
+  return text;
+}
+
+void initialise_mesh(const Layout& layout, const Path& program, std::string_view settings) {
+  const scenario::Scenario& scenario = layout.scenario;
+  std::filesystem::create_directories(mesh_directory());
+  make_certificate("service-ca", "Seawall lab CA", {"-addext", "keyUsage=critical,keyCertSign"});
+  make_certificate(
+      "service", std::string(kServerName),
+      {"-CA", service_ca(), "-CAkey", file("service-ca.key"), "-addext", "basicConstraints=critical,CA:FALSE",
+       "-addext",
+       fmt::format("subjectAltName=DNS:{},IP:{}", kServerName, layout.service().address.to_string())});
+  write_file(public_links_file(), asmap::format_relationships(internet::public_links(
+                                      layout.topology, scenario.internet.map_error, scenario.seed)));
+  write_file(public_prefixes_file(), internet::public_prefixes(layout.topology));
+  write_file(file("mesh.toml"), describe_mesh(layout) + std::string(settings));
+  run_checked({.arguments = {program, "init", file("mesh.toml"), "--out", config_of("admin").parent_path()}});
+}
+
+}  // namespace seawall::lab::world

@@ -1,0 +1,141 @@
+#include "lab/world/mesh/node.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <fstream>
+
+#include "base/error.hpp"
+#include "lab/world/mesh/description.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+namespace fs = std::filesystem;
+using scenario::Action;
+
+constexpr Duration kRestartDelay = 1s;
+
+void append(std::vector<std::string>& lines, const std::vector<std::string>& more) {
+  lines.insert(lines.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+Node::Node(const Layout& layout, StationIndex station, Wire& wire, const NodeOptions& options)
+    : layout_(layout), index_(station), station_(layout.stations()[station]), wire_(wire), options_(options) {
+  fs::create_directories(disk());
+  if (options.settable_clock) shift_clock(0);
+  power_on();
+}
+
+Path Node::disk() const {
+  return inside("disks") / station_.name;
+}
+
+Path Node::clock_file() const {
+  return inside("disks") / (station_.name + ".clock");
+}
+
+std::vector<LinkIndex> Node::links() const {
+  return station_.role == Role::site ? layout_.topology.sites[index_].links : std::vector<LinkIndex>();
+}
+
+void Node::power_on() {
+  const NetworkNamespace& network = host_.emplace().network();
+  wire_.plug({PortKind::station, index_}, network.add_device("backhaul", Framing::ip));
+  auto lines = bring_up("backhaul", station_.address.to_string() + "/8");
+  std::vector<UniqueFd> devices;
+  for (const LinkIndex link : links()) {
+    const std::string name = layout_.device_of(link);
+    devices.push_back(network.add_device(name, Framing::ethernet));
+    lines.push_back(fmt::format("link set {} address {:02x}", name,
+                                fmt::join(frame_header(link, 0).destination.bytes, ":")));
+    append(lines, bring_up(name, Layout::site_address(link).to_string() + "/31"));
+  }
+  if (!devices.empty()) {
+    network.set("ipv4/tcp_timestamps", "2");  // With no random offset, they say when a BGP message was sent.
+    // Whatever the kernel sends by itself then leaves as well, past the tap.
+    lines.push_back("route add default via " + Layout::neighbour_address(links().front()).to_string());
+  }
+  network.configure(lines);
+  for (auto device = devices.begin(); const LinkIndex link : links()) {
+    wire_.plug({PortKind::link, link}, std::move(*device++));
+  }
+}
+
+void Node::power_off() {
+  // The cables go first, so that no dying socket is heard.
+  wire_.unplug({PortKind::station, index_});
+  for (const LinkIndex link : links()) wire_.unplug({PortKind::link, link});
+  for (const pid_t process : host_->processes()) ::kill(process, SIGKILL);
+  process_.reset();
+  host_.reset();
+}
+
+void Node::start() {
+  if (const auto next = std::exchange(next_disk_, std::nullopt)) {
+    fs::remove_all(disk());
+    if (fs::exists(*next)) fs::rename(*next, disk());
+    fs::create_directories(disk());
+  }
+  Command command{.arguments = {options_.program, std::string(to_string(station_.role)), "--config",
+                                config_of(station_.name), "--state", disk(), "--runtime", "/run/seawall"},
+                  .output = log()};
+  if (options_.settable_clock) {
+    command.environment = {"LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+                           "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_CACHE_DURATION=1", "NO_FAKE_STAT=1",
+                           "FAKETIME_TIMESTAMP_FILE=" + clock_file().string()};
+  }
+  process_ = host_->start(std::move(command));
+  draining_ = false;
+  if (is_under(Action::pause)) process_->signal(SIGSTOP);
+}
+
+std::optional<int> Node::supervise(Instant now) {
+  if (const auto exit_code = process_ ? process_->poll() : std::nullopt) {
+    process_.reset();
+    if (!draining_) {
+      start_after_ = now + kRestartDelay;
+      return exit_code;
+    }
+  }
+  const bool kept_down = is_under(Action::kill) || is_under(Action::power_off) || is_under(Action::drain);
+  if (station_.is_node() && !process_ && !kept_down && now >= start_after_) start();
+  return std::nullopt;
+}
+
+void Node::impose(Action action) {
+  faults_.insert(action);
+  if (action == Action::power_off && host_) power_off();
+  if (!process_) return;
+  if (action == Action::kill) process_.reset();
+  if (action == Action::pause) process_->signal(SIGSTOP);
+  if (action == Action::drain && !std::exchange(draining_, true)) process_->signal(SIGTERM);
+}
+
+void Node::lift(Action action) {
+  faults_.erase(faults_.find(action));
+  if (is_under(action)) return;
+  if (action == Action::power_off) power_on();
+  if (action == Action::pause && process_) process_->signal(SIGCONT);
+}
+
+void Node::shift_clock(double seconds) {
+  clock_offset_s_ += seconds;
+  const Path draft = clock_file() += ".new";
+  std::ofstream(draft) << fmt::format("{:+f}\n", clock_offset_s_);
+  fs::rename(draft, clock_file());
+}
+
+void Node::copy_disk(const Path& copy) const {
+  const std::vector<pid_t> processes = host_ ? host_->processes() : std::vector<pid_t>();
+  for (const pid_t process : processes) ::kill(process, SIGSTOP);
+  const absl::Cleanup thaw = [&] {
+    for (const pid_t process : processes) {
+      if (!(is_under(Action::pause) && process_ && process == process_->pid())) ::kill(process, SIGCONT);
+    }
+  };
+  run_checked({.arguments = {"cp", "--archive", "--no-target-directory", disk(), copy}});
+}
+
+}  // namespace seawall::lab::world

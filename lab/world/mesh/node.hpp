@@ -1,0 +1,69 @@
+// One station's host and, if it is a node, the `seawall` process on it. Faults are counted, so that they can
+// overlap: the process runs again only when the last one that keeps it down is undone.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "lab/world/host/host.hpp"
+#include "lab/world/wire/wire.hpp"
+
+namespace seawall::lab::world {
+
+struct NodeOptions {
+  Path program;  ///< `seawall`
+  Path logs;
+  bool settable_clock = false;  ///< Loads libfaketime into the process, which shift_clock() needs.
+};
+
+class Node {
+ public:
+  /// Powers the host on. The arguments must outlive this.
+  Node(const Layout& layout, StationIndex station, Wire& wire, const NodeOptions& options);
+
+  /// Starts the process, restarts one that has crashed, and finishes a drain. Returns an exit code that no
+  /// fault explains.
+  std::optional<int> supervise(Instant now);
+
+  /// For kill, power_off, pause, and drain, which here is SIGTERM.
+  void impose(scenario::Action action);
+  void lift(scenario::Action action);
+  void shift_clock(double seconds);
+
+  /// Copies the disk as a snapshot would, with the host frozen for that moment.
+  void copy_disk(const Path& copy) const;
+  /// At the next start the disk is that copy, or empty if there is none.
+  void replace_disk(Path copy) { next_disk_ = std::move(copy); }
+
+  [[nodiscard]] bool is_running() const { return process_.has_value(); }
+  /// Null while the power is off.
+  [[nodiscard]] const Host* host() const { return host_ ? &*host_ : nullptr; }
+  [[nodiscard]] Path log() const { return options_.logs / (station_.name + ".log"); }
+
+ private:
+  [[nodiscard]] Path disk() const;
+  [[nodiscard]] Path clock_file() const;
+  [[nodiscard]] std::vector<LinkIndex> links() const;
+  [[nodiscard]] bool is_under(scenario::Action action) const { return faults_.contains(action); }
+  void power_on();
+  void power_off();
+  void start();
+
+  const Layout& layout_;
+  StationIndex index_;
+  const Station& station_;
+  Wire& wire_;
+  const NodeOptions& options_;
+  std::optional<Host> host_;
+  std::optional<Process> process_;  // After the host, so that it goes first.
+  std::multiset<scenario::Action> faults_;
+  bool draining_ = false;
+  Instant start_after_;
+  std::optional<Path> next_disk_;
+  double clock_offset_s_ = 0;
+};
+
+/// The stations on this machine.
+using Fleet = std::map<StationIndex, Node>;
+
+}  // namespace seawall::lab::world

@@ -1,0 +1,169 @@
+#include "lab/world/neighbours/bgp_session.hpp"
+
+#include <fmt/format.h>
+
+#include "lab/world/wire/big_endian.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+using std::uint16_t;
+using std::uint32_t;
+using std::uint8_t;
+
+constexpr size_t kMarkerBytes = 16;
+constexpr size_t kHeaderBytes = 19;
+constexpr uint8_t kVersion = 4;
+constexpr uint16_t kTransitionAsn = 23456;
+constexpr uint8_t kCapabilities = 2;
+constexpr uint8_t kMultiprotocol = 1;
+constexpr uint8_t kFourByteAsn = 65;
+constexpr uint8_t kAsPath = 2;
+constexpr uint8_t kExtendedLength = 0x10;
+
+// Error codes of a NOTIFICATION.
+constexpr uint8_t kBadHeader = 1;
+constexpr uint8_t kBadOpen = 2;
+constexpr uint8_t kHoldTimeExpired = 4;
+constexpr uint8_t kOutOfTurn = 5;
+
+Bytes open_message(const BgpPeering& peering) {
+  Bytes body{kVersion};
+  append_number<uint16_t>(body, peering.own_asn > 0xffff ? kTransitionAsn : peering.own_asn);
+  append_number<uint16_t>(body, to_seconds(kBgpHoldTime));
+  append_number<uint32_t>(body, peering.router_id.v4());
+  // One parameter with two capabilities: IPv4 unicast, and our whole AS number.
+  body.insert(body.end(), {14, kCapabilities, 12, kMultiprotocol, 4, 0, 1, 0, 1, kFourByteAsn, 4});
+  append_number<uint32_t>(body, peering.own_asn);
+  return body;
+}
+
+std::optional<uint32_t> four_byte_asn(ByteView parameters) {
+  for (FieldReader list(parameters); !list.rest().empty();) {
+    const auto kind = list.number<uint8_t>();
+    FieldReader capabilities(list.take(list.number<uint8_t>()));
+    while (kind == kCapabilities && !capabilities.rest().empty()) {
+      const auto code = capabilities.number<uint8_t>();
+      FieldReader value(capabilities.take(capabilities.number<uint8_t>()));
+      if (code == kFourByteAsn) return value.number<uint32_t>();
+    }
+  }
+  return std::nullopt;
+}
+
+int path_length(ByteView attributes) {
+  int length = 0;
+  for (FieldReader list(attributes); !list.rest().empty();) {
+    const bool extended = (list.number<uint8_t>() & kExtendedLength) != 0;
+    const auto code = list.number<uint8_t>();
+    FieldReader segments(list.take(extended ? list.number<uint16_t>() : list.number<uint8_t>()));
+    while (code == kAsPath && !segments.rest().empty()) {
+      segments.take(1);
+      const auto count = segments.number<uint8_t>();
+      segments.take(count * sizeof(uint32_t));
+      length += count;
+    }
+  }
+  return length;
+}
+
+}  // namespace
+
+BgpSession::BgpSession(const BgpPeering& peering, Instant now)
+    : peering_(peering), last_heard_(now), last_keepalive_(now) {
+  send(Type::open, open_message(peering));
+}
+
+void BgpSession::handle_bytes(ByteView bytes, Instant now) {
+  input_.insert(input_.end(), bytes.begin(), bytes.end());
+  try {
+    while (!end_ && input_.size() >= kHeaderBytes) {
+      FieldReader message(ByteView(input_).subspan(kMarkerBytes));
+      const size_t length = message.number<uint16_t>();
+      if (length > input_.size()) return;
+      const auto type = static_cast<Type>(message.number<uint8_t>());
+      last_heard_ = now;
+      handle_message(type, message.take(length - kHeaderBytes));
+      input_.erase(input_.begin(), input_.begin() + length);
+    }
+  } catch (const std::out_of_range&) {
+    fail(kBadHeader, 2, "the site sent a malformed message");
+  }
+}
+
+void BgpSession::handle_time(Instant now) {
+  if (end_) return;
+  if (now - last_heard_ >= kBgpHoldTime) {
+    fail(kHoldTimeExpired, 0, "the hold time ran out");
+  } else if (state_ != State::open_sent && now - last_keepalive_ >= kBgpHoldTime / 4) {
+    last_keepalive_ = now;
+    send(Type::keepalive);
+  }
+}
+
+Bytes BgpSession::poll_output() {
+  return std::exchange(output_, {});
+}
+
+void BgpSession::handle_message(Type type, ByteView body) {
+  if (type == Type::notification) {
+    finish(fmt::format("the site sent notification {}", fmt::join(FieldReader(body).take(2), "/")));
+  } else if (type == Type::open && state_ == State::open_sent) {
+    handle_open(body);
+  } else if (type == Type::keepalive && state_ != State::open_sent) {
+    state_ = State::established;
+  } else if (type == Type::update && established()) {
+    handle_update(body);
+  } else {
+    fail(kOutOfTurn, 0, "the site sent a message out of turn");
+  }
+}
+
+void BgpSession::handle_open(ByteView body) {
+  FieldReader open(body);
+  if (open.number<uint8_t>() != kVersion) return fail(kBadOpen, 1, "the site does not speak BGP-4");
+  open.take(8);  // The short AS number, the router's id, and a hold time that cannot be below ours.
+  if (four_byte_asn(open.take(open.number<uint8_t>())) != peering_.site_asn) {
+    return fail(kBadOpen, 2, "the site named the wrong AS");
+  }
+  state_ = State::open_confirm;
+  send(Type::keepalive);
+}
+
+void BgpSession::handle_update(ByteView body) {
+  FieldReader update(body);
+  if (covers_service(update.take(update.number<uint16_t>()))) prepends_.reset();
+  const ByteView attributes = update.take(update.number<uint16_t>());
+  if (covers_service(update.rest())) prepends_ = std::max(path_length(attributes) - 1, 0);
+}
+
+bool BgpSession::covers_service(ByteView prefixes) const {
+  for (FieldReader list(prefixes); !list.rest().empty();) {
+    const int length = list.number<uint8_t>();
+    if (length > 32) throw std::out_of_range("the prefix is too long");
+    std::array<uint8_t, 4> address{};
+    std::ranges::copy(list.take((length + 7) / 8), address.begin());
+    if (Prefix(IpAddress::from_bytes(address), length).contains(peering_.service)) return true;
+  }
+  return false;
+}
+
+void BgpSession::send(Type type, const Bytes& body) {
+  output_.insert(output_.end(), kMarkerBytes, 0xff);
+  append_number<uint16_t>(output_, kHeaderBytes + body.size());
+  output_.push_back(static_cast<uint8_t>(type));
+  output_.insert(output_.end(), body.begin(), body.end());
+}
+
+void BgpSession::finish(std::string reason) {
+  state_ = State::over;
+  prepends_.reset();
+  end_ = std::move(reason);
+}
+
+void BgpSession::fail(uint8_t code, uint8_t subcode, std::string reason) {
+  send(Type::notification, {code, subcode});
+  finish(std::move(reason));
+}
+
+}  // namespace seawall::lab::world

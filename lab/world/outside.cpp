@@ -1,0 +1,95 @@
+#include "lab/world/outside.hpp"
+
+#include <netinet/in.h>
+
+#include <fstream>
+#include <set>
+
+#include "base/error.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+constexpr size_t kMostVisitors = 1000;
+
+/// The local address of each established TCP connection in a namespace.
+std::vector<std::uint32_t> established_in(const NetworkNamespace& network) {
+  std::vector<std::uint32_t> addresses;
+  network.visit([&] {
+    std::ifstream table("/proc/thread-self/net/tcp");
+    for (std::string slot, local, remote, state, rest;
+         table >> slot >> local >> remote >> state && std::getline(table, rest);) {
+      if (state == "01") addresses.push_back(ntohl(std::stoul(local, nullptr, 16)));
+    }
+  });
+  return addresses;
+}
+
+}  // namespace
+
+Outside::Outside(const Layout& layout, const traffic::Population& population, Wire& wire)
+    : layout_(layout), population_(population), wire_(wire) {
+  set_up_routers();
+  set_up_clients(true);
+  set_up_clients(false);
+}
+
+void Outside::set_up_routers() {
+  UniqueFd device = routers_.add_device("links", Framing::ip);
+  auto lines = bring_up("links", "192.0.2.1/32");
+  for (LinkIndex link = 0; link < layout_.topology.links.size(); ++link) {
+    lines.push_back(fmt::format("address add {}/31 dev links", Layout::neighbour_address(link).to_string()));
+  }
+  routers_.configure(lines);
+  wire_.plug(kRoutersPort, std::move(device));
+}
+
+void Outside::set_up_clients(bool timestamps) {
+  const NetworkNamespace& network = clients(timestamps);
+  network.set("ipv4/tcp_timestamps", timestamps ? "1" : "0");
+  network.set("ipv4/tcp_no_metrics_save", "1");  // These are many hosts, which learn nothing from each other.
+  UniqueFd device = network.add_device("internet", Framing::ip);
+  auto lines = bring_up("internet", "192.0.2.1/32");
+  lines.push_back(fmt::format("route add local {} dev lo", kSourceNetworks));
+  lines.push_back(fmt::format("route add local {} dev lo", kMarkers));
+  lines.push_back(fmt::format("route add {} dev internet", kAnycastPrefix));
+
+  // A client behind a small MTU knows it for what it sends, and still announces a full MSS. Learning it by
+  // ICMP would shrink the path of every client in this stack.
+  lines.push_back(
+      fmt::format("route add {} dev internet mtu {} advmss 1460 table 2", kAnycastPrefix, kSmallMtu));
+  std::set<IpAddress> narrow;
+  for (const traffic::Host& host : population_.clients()) {
+    if (host.small_mtu && host.timestamps == timestamps && narrow.insert(host.address).second) {
+      lines.push_back(fmt::format("rule add from {} lookup 2", host.address.to_string()));
+    }
+  }
+  network.configure(lines);
+  wire_.plug(clients_port(timestamps), std::move(device));
+}
+
+const Host& Outside::visitor(NetworkIndex network) {
+  if (const auto found = visitors_.find(network); found != visitors_.end()) return found->second;
+  if (visitors_.size() == kMostVisitors)
+    throw InputError("a lab has visitors in at most {} networks", kMostVisitors);
+  const Host& host = visitors_[network];
+  UniqueFd device = host.network().add_device("internet", Framing::ip);
+  auto lines = bring_up("internet", IpAddress::from_v4(layout_.visitor_address(network)).to_string() + "/32");
+  lines.emplace_back("route add default dev internet");
+  host.network().configure(lines);
+  wire_.plug({PortKind::visitor, network}, std::move(device));
+  return host;
+}
+
+std::vector<double> Outside::open_connections() const {
+  std::vector<double> counts(layout_.topology.networks.size());
+  for (const NetworkNamespace& network : clients_) {
+    for (const std::uint32_t address : established_in(network)) {
+      if (const traffic::Host* client = population_.find_client(address)) ++counts[client->network];
+    }
+  }
+  for (const auto& [network, host] : visitors_) counts[network] += established_in(host.network()).size();
+  return counts;
+}
+
+}  // namespace seawall::lab::world

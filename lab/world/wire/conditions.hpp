@@ -1,0 +1,39 @@
+// The state of the internet that packets meet. The world publishes a new one ten times a second, and the
+// wire's threads read it without locks.
+#pragma once
+
+#include <memory>
+
+#include "lab/internet/policy.hpp"
+#include "lab/world/flood/forge.hpp"
+
+namespace seawall::lab::world {
+
+/// One attack's packets on one link.
+struct FloodStream {
+  std::shared_ptr<const Forge> forge;
+  double pps = 0;  ///< What the link lets through. The lab does not make packets only to drop them.
+  std::vector<internet::AttackSource> sources;
+  internet::Weighted picks;  ///< Indexes into `sources`.
+};
+
+struct LinkCondition {
+  double pass = 1;  ///< The share of packets, clean or not, that get through to the site.
+  std::vector<FloodStream> flood;
+};
+
+struct BackhaulPath {
+  Duration delay{};
+  double pass = 1;
+};
+
+/// By sender, then by receiver.
+using Backhaul = std::vector<std::vector<BackhaulPath>>;
+
+struct Conditions {
+  std::vector<internet::Route> routes;  ///< By network.
+  std::vector<LinkCondition> links;
+  std::shared_ptr<const Backhaul> backhaul;
+};
+
+}  // namespace seawall::lab::world

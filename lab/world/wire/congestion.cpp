@@ -1,0 +1,92 @@
+#include "lab/world/wire/congestion.hpp"
+
+#include "lab/model/links.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+/// Clean traffic is averaged over about this long, since at the lab's scale one request is a burst.
+constexpr double kCleanSmoothingS = 1;
+
+}  // namespace
+
+Congestion::Congestion(const Layout& layout, const traffic::Population& population)
+    : layout_(layout),
+      population_(population),
+      rates_(layout.topology.links.size()),
+      totals_(layout.topology.links.size()) {}
+
+void Congestion::add_attack(const scenario::Attack& attack, double zero_s) {
+  floods_.push_back({attack, zero_s, std::make_shared<Forge>(layout_, population_, attack)});
+}
+
+std::vector<LinkCondition> Congestion::update(double now_s, const std::vector<internet::Route>& routes,
+                                              const std::vector<Volume>& clean) {
+  account(now_s - updated_s_.value_or(now_s), clean);
+  updated_s_ = now_s;
+
+  std::vector<LinkCondition> links(rates_.size());
+  for (LinkRates& rates : rates_) rates.flood = {};
+  for (size_t number = 0; number < floods_.size(); ++number) route_flood(number, now_s, routes, links);
+
+  std::vector<model::Rate> full_size;
+  for (const LinkRates& rates : rates_) {
+    const Volume offered = (rates.clean + rates.flood) * layout_.scale;
+    full_size.push_back({offered.bytes * 8, offered.packets});
+  }
+  const model::Links limited(layout_.topology, std::move(full_size));
+  utilisation_ = limited.utilisation;
+  for (LinkIndex link = 0; link < links.size(); ++link) {
+    links[link].pass = rates_[link].pass = limited.pass[link];
+    for (FloodStream& stream : links[link].flood) stream.pps *= rates_[link].pass;
+  }
+  return links;
+}
+
+void Congestion::account(double span_s, const std::vector<Volume>& clean) {
+  if (span_s <= 0) return;
+  const double weight = 1 - std::exp(-span_s / kCleanSmoothingS);
+  for (LinkIndex link = 0; link < rates_.size(); ++link) {
+    LinkRates& rates = rates_[link];
+    const Volume fresh = clean[link] - std::exchange(rates.clean_so_far, clean[link]);
+    const Volume flood = rates.flood * span_s;
+    totals_[link].offered += fresh + flood;
+    totals_[link].passed += (fresh + flood) * rates.pass;
+    totals_[link].flood_offered += flood.packets;
+    totals_[link].flood_passed += flood.packets * rates.pass;
+    rates.clean = rates.clean * (1 - weight) + fresh * (weight / span_s);
+  }
+}
+
+void Congestion::route_flood(size_t number, double now_s, const std::vector<internet::Route>& routes,
+                             std::vector<LinkCondition>& links) {
+  Flood& flood = floods_[number];
+  const double at_s = now_s - flood.zero_s;
+  const Volume rate = Volume{flood.attack.mpps * 1e6, flood.attack.gbps * 1e9 / 8} *
+                      (flood.attack.intensity(at_s) / layout_.scale);
+  if (rate.packets <= 0) return;
+  if (const int wave = internet::attack_wave(flood.attack, at_s); std::exchange(flood.wave, wave) != wave) {
+    flood.sources =
+        internet::attack_sources(layout_.topology, flood.attack, layout_.scenario.seed, number, wave);
+  }
+
+  for (const internet::AttackSource& source : flood.sources) {
+    const LinkIndex link = routes[source.network].link;
+    if (link == internet::kNoLink || source.share <= 0) continue;
+    auto& streams = links[link].flood;
+    if (streams.empty() || streams.back().forge != flood.forge) streams.push_back({.forge = flood.forge});
+    FloodStream& stream = streams.back();
+    stream.picks.add(stream.sources.size(), source.share);
+    stream.sources.push_back(source);
+    stream.pps += rate.packets * source.share;
+    rates_[link].flood += rate * source.share;
+  }
+}
+
+double Congestion::flood_pps(SiteIndex site) const {
+  double pps = 0;
+  for (const LinkIndex link : layout_.topology.sites[site].links) pps += rates_[link].flood.packets;
+  return pps;
+}
+
+}  // namespace seawall::lab::world

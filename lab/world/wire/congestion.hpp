@@ -1,0 +1,78 @@
+// How full each link is, worked out on rates. A full-size link sees a thousand times more packets than the
+// lab's, so there every packet has the same chance, whatever burst it came in. A token bucket at this scale
+// would instead favour whichever of flood and clients happened to write first.
+#pragma once
+
+#include "lab/world/wire/conditions.hpp"
+
+namespace seawall::lab::world {
+
+/// An amount of traffic, or an amount each second.
+struct Volume {
+  double packets = 0;
+  double bytes = 0;  ///< Of Ethernet frames.
+
+  Volume operator+(const Volume& other) const { return {packets + other.packets, bytes + other.bytes}; }
+  Volume operator-(const Volume& other) const { return *this + other * -1; }
+  Volume operator*(double factor) const { return {packets * factor, bytes * factor}; }
+  Volume& operator+=(const Volume& other) { return *this = *this + other; }
+};
+
+/// What has come to one link since the start.
+struct LinkTotals {
+  Volume offered;
+  Volume passed;
+  double flood_offered = 0;  ///< In packets, as is the next.
+  double flood_passed = 0;
+};
+
+/// Times are seconds from any origin.
+class Congestion {
+ public:
+  /// The arguments must outlive this.
+  Congestion(const Layout& layout, const traffic::Population& population);
+
+  /// The attack's own times count from `zero_s`.
+  void add_attack(const scenario::Attack& attack, double zero_s);
+  void end_attacks() { floods_.clear(); }
+
+  /// `clean` is all the clean traffic that each link has been offered so far. The result holds until the next
+  /// call.
+  std::vector<LinkCondition> update(double now_s, const std::vector<internet::Route>& routes,
+                                    const std::vector<Volume>& clean);
+
+  [[nodiscard]] const std::vector<LinkTotals>& totals() const { return totals_; }
+  /// Offered load over capacity, in bits or in packets, whichever is higher.
+  [[nodiscard]] double utilisation(SiteIndex site) const { return utilisation_[site]; }
+  [[nodiscard]] double flood_pps(SiteIndex site) const;
+
+ private:
+  struct Flood {
+    scenario::Attack attack;
+    double zero_s = 0;
+    std::shared_ptr<const Forge> forge;
+    int wave = -1;
+    std::vector<internet::AttackSource> sources;
+  };
+
+  struct LinkRates {
+    Volume clean_so_far;
+    Volume clean;
+    Volume flood;
+    double pass = 1;
+  };
+
+  void account(double span_s, const std::vector<Volume>& clean);
+  void route_flood(size_t number, double now_s, const std::vector<internet::Route>& routes,
+                   std::vector<LinkCondition>& links);
+
+  const Layout& layout_;
+  const traffic::Population& population_;
+  std::vector<Flood> floods_;
+  std::vector<LinkRates> rates_;
+  std::vector<LinkTotals> totals_;
+  std::vector<double> utilisation_;
+  std::optional<double> updated_s_;
+};
+
+}  // namespace seawall::lab::world

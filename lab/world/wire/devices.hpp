@@ -1,0 +1,39 @@
+// The far ends of the lab's devices. A port keeps one descriptor number for good, and unplugging points that
+// at /dev/null, so a thread can read or write a port without a lock while its host loses power.
+#pragma once
+
+#include <atomic>
+
+#include "base/unique_fd.hpp"
+#include "lab/world/wire/ports.hpp"
+
+namespace seawall::lab::world {
+
+class Devices {
+ public:
+  explicit Devices(const Layout& layout);
+  Devices(const Devices&) = delete;
+  Devices& operator=(const Devices&) = delete;
+
+  /// These two are for one thread. plug() returns the port's descriptor.
+  int plug(Port port, UniqueFd device);
+  void unplug(Port port);
+
+  [[nodiscard]] bool exists(Port port) const { return descriptors_.contains(port); }
+  /// -1 if it was never plugged.
+  [[nodiscard]] int descriptor(Port port) { return descriptors_[port].value.load(std::memory_order_acquire); }
+  /// False if the device refused the packet. An unplugged port takes everything, as a cable to a dead host
+  /// does.
+  bool write(Port port, ByteView packet, std::uint16_t ether_type);
+
+ private:
+  struct Descriptor {
+    std::atomic<int> value = -1;
+  };
+
+  UniqueFd nowhere_;
+  std::vector<UniqueFd> owned_;
+  ByPort<Descriptor> descriptors_;
+};
+
+}  // namespace seawall::lab::world

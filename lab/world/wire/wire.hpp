@@ -1,0 +1,45 @@
+// The user-space wire that joins every device of the lab: a few threads that read packets, decide their fate,
+// wait out the distance and write them. It has no socket, and can write only to devices that were plugged in.
+#pragma once
+
+#include "lab/world/wire/lane.hpp"
+
+namespace seawall::lab::world {
+
+class Wire {
+ public:
+  /// The layout must outlive this.
+  Wire(const Layout& layout, const traffic::Population& population, Taps taps, Ship ship,
+       const std::shared_ptr<const Conditions>& conditions);
+
+  /// These three are for one thread.
+  void plug(Port port, UniqueFd device);
+  void unplug(Port port);
+  void publish(const std::shared_ptr<const Conditions>& conditions);
+
+  /// Ends the threads, so that no tap is called again.
+  void stop();
+
+  /// Writes an IP packet to a link at once, however full that is. Any thread may call it.
+  void inject(LinkIndex link, ByteView packet);
+  /// Takes a packet that another machine shipped. Any thread may call it.
+  void receive(Port to, ByteView packet);
+
+  LinkTally& tally(LinkIndex link) { return forwarder_.tally(link); }
+  /// The longest that a packet has been kept past its time since the last call.
+  Duration take_worst_lateness();
+
+ private:
+  [[nodiscard]] Lane& lane_of(Port port) const;
+
+  const Layout& layout_;
+  Devices devices_;
+  Forwarder forwarder_;
+  std::vector<size_t> lane_of_site_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
+};
+
+/// How many cores this process may use.
+int usable_cores();
+
+}  // namespace seawall::lab::world

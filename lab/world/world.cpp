@@ -1,0 +1,170 @@
+#include "lab/world/world.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+namespace seawall::lab::world {
+namespace {
+
+/// A wire that holds packets this long has spoilt the score by itself.
+constexpr Duration kMostLateness = 1s;
+constexpr Duration kNotableLateness = 50ms;
+
+/// Rules are judged to the millisecond against a withdrawal, so the lab's own delay in reading it must not
+/// count.
+Instant when_sent(const LinkTally& link, Instant heard) {
+  const auto whole_ms = std::chrono::floor<std::chrono::milliseconds>(heard);
+  const std::chrono::milliseconds age(static_cast<std::uint32_t>(whole_ms.time_since_epoch().count()) -
+                                      link.bgp_sent_ms);
+  return age < kMostLateness ? whole_ms - age : heard;  // An older one means that the hold time ran out.
+}
+
+}  // namespace
+
+World::World(const Layout& layout, const traffic::Population& population, history::Recorder& recorder,
+             NodeOptions node_options, Taps taps, Ship ship)
+    : layout_(layout),
+      recorder_(recorder),
+      node_options_(std::move(node_options)),
+      routing_(layout.topology, layout.scenario.seed),
+      congestion_(layout, population),
+      backhaul_(std::make_shared<Backhaul>(make_backhaul(layout, {}))),
+      recorded_totals_(layout.topology.sites.size()),
+      wire_(layout, population, std::move(taps), std::move(ship),
+            conditions_at(born_, std::vector<Volume>(layout.topology.links.size()))),
+      outside_(layout, population, wire_),
+      sflow_(layout, [this](LinkIndex link, ByteView packet) { wire_.inject(link, packet); }),
+      fleet_(power_on_hosts()),
+      console_(*fleet_.at(layout.console()).host(), node_options_.program),
+      speakers_(layout, outside_.routers(), [this](LinkIndex link, internet::Announcement held, Instant at) {
+        const SiteIndex site = layout_.topology.links[link].site;
+        const LinkIndex neighbour = link - layout_.topology.sites[site].links.front();
+        recorder_.add(history::Announcement{when_sent(wire_.tally(link), at), static_cast<int>(site),
+                                            static_cast<int>(neighbour), held.has_value(), held.value_or(0)});
+        hear(link, held);
+      }) {}
+
+Fleet World::power_on_hosts() {
+  Fleet fleet;
+  for (StationIndex station = 0; station < layout_.stations().size(); ++station) {
+    if (layout_.is_here(station)) fleet.try_emplace(station, layout_, station, wire_, node_options_);
+  }
+  return fleet;
+}
+
+void World::hear(LinkIndex link, internet::Announcement announcement) {
+  const std::scoped_lock lock(hearing_);
+  heard_.emplace_back(link, announcement);
+}
+
+void World::tick(Instant now) {
+  move_routes(now);
+  std::vector<Volume> clean;
+  for (LinkIndex link = 0; link < layout_.topology.links.size(); ++link) {
+    const LinkTally& tally = wire_.tally(link);
+    clean.push_back({static_cast<double>(tally.clean_packets), static_cast<double>(tally.clean_bytes)});
+  }
+  wire_.publish(conditions_at(now, clean));
+  if (now - recorded_ >= 1s - kTickPeriod / 2) {
+    record_load(now);
+    record_internet(now);
+    sflow_.poll(now - born_, congestion_.totals());
+    recorded_ = now;
+  }
+  console_.poll();
+}
+
+void World::move_routes(Instant now) {
+  const auto heard = [&] {
+    const std::scoped_lock lock(hearing_);
+    return std::exchange(heard_, {});
+  }();
+  for (const auto& [link, announcement] : heard) routing_.announce(link, announcement, seconds(now));
+  if (starting_up_ && !heard.empty()) routing_.settle_now();
+  routing_.advance(seconds(now));
+}
+
+std::shared_ptr<const Conditions> World::conditions_at(Instant now, const std::vector<Volume>& clean) {
+  auto conditions = std::make_shared<Conditions>();
+  for (NetworkIndex network = 0; network < layout_.topology.networks.size(); ++network) {
+    conditions->routes.push_back(routing_.route(network));
+  }
+  conditions->links = congestion_.update(seconds(now), conditions->routes, clean);
+  conditions->backhaul = backhaul_;
+  return conditions;
+}
+
+void World::record_load(Instant now) {
+  const Duration span = now - recorded_;
+  flood_pps_ = 0;
+  for (SiteIndex site = 0; site < recorded_totals_.size(); ++site) {
+    if (!layout_.is_here(site)) continue;
+    SiteTotals totals;
+    for (const LinkIndex link : layout_.topology.sites[site].links) {
+      totals.offered += congestion_.totals()[link].offered;
+      totals.flood_offered += congestion_.totals()[link].flood_offered;
+      totals.flood_due += congestion_.totals()[link].flood_passed;
+      totals.flood_delivered += static_cast<double>(wire_.tally(link).flood_packets);
+    }
+    const SiteTotals before = std::exchange(recorded_totals_[site], totals);
+    const Volume rate = (totals.offered - before.offered) * (1 / to_seconds(span));
+    const double delivered = totals.flood_delivered - before.flood_delivered;
+    recorder_.add(history::SiteLoad{now, span, static_cast<int>(site), rate.bytes * 8, rate.packets,
+                                    totals.flood_offered - before.flood_offered,
+                                    totals.flood_due - before.flood_due, delivered});
+    flood_pps_ += delivered / to_seconds(span);
+  }
+}
+
+void World::record_internet(Instant now) {
+  int unrouted = 0;
+  for (NetworkIndex network = 0; network < layout_.topology.networks.size(); ++network) {
+    unrouted += routing_.route(network).link == internet::kNoLink ? 1 : 0;
+  }
+  const Duration lateness = wire_.take_worst_lateness();
+  if (starting_up_) return;
+  recorder_.add(history::InternetState{now, static_cast<int>(routing_.damped_networks()), unrouted});
+  if (lateness < kNotableLateness) return;
+  const std::string what =
+      fmt::format("the wire held a packet {:.0f} ms too long", to_milliseconds(lateness));
+  spdlog::warn(what);
+  if (lateness >= kMostLateness) recorder_.add(history::LabFailure{now, what});
+}
+
+void World::add_attack(const scenario::Attack& attack, Instant zero) {
+  congestion_.add_attack(attack, seconds(zero));
+}
+
+void World::impair(int event, Impairment impairment) {
+  impairments_[event] = std::move(impairment);
+  backhaul_ = std::make_shared<Backhaul>(make_backhaul(layout_, impairments_));
+}
+
+void World::repair(int event) {
+  impairments_.erase(event);
+  backhaul_ = std::make_shared<Backhaul>(make_backhaul(layout_, impairments_));
+}
+
+bool World::is_announcing(SiteIndex site) const {
+  return std::ranges::any_of(layout_.topology.sites[site].links,
+                             [&](LinkIndex link) { return routing_.announcements()[link].has_value(); });
+}
+
+std::vector<double> World::connections() const {
+  std::vector<double> counts = outside_.open_connections();
+  if (layout_.placement.machines == 1 && std::reduce(counts.begin(), counts.end()) > 0) return counts;
+  std::ranges::transform(layout_.topology.networks, counts.begin(), &internet::Network::client_share);
+  return counts;
+}
+
+std::vector<double> World::by_site(const std::vector<double>& by_network) const {
+  std::vector<double> sums(layout_.topology.sites.size());
+  for (NetworkIndex network = 0; network < by_network.size(); ++network) {
+    const LinkIndex link = routing_.route(network).link;
+    if (link != internet::kNoLink) sums[layout_.topology.links[link].site] += by_network[network];
+  }
+  return sums;
+}
+
+}  // namespace seawall::lab::world

@@ -1,0 +1,94 @@
+// Everything round the mesh, put together and kept moving. Ten times a second, what the neighbours heard on
+// BGP becomes routes, routes and attacks become the load on each link, and the wire is told the result.
+#pragma once
+
+#include "lab/history/recorder.hpp"
+#include "lab/internet/routing.hpp"
+#include "lab/world/mesh/console.hpp"
+#include "lab/world/mesh/node.hpp"
+#include "lab/world/neighbours/bgp_speakers.hpp"
+#include "lab/world/neighbours/sflow_agents.hpp"
+#include "lab/world/outside.hpp"
+#include "lab/world/wire/backhaul.hpp"
+
+namespace seawall::lab::world {
+
+constexpr Duration kTickPeriod = 100ms;
+
+/// Use it from one thread.
+class World {
+ public:
+  /// Powers every host on. The first tick starts the nodes. The references must outlive this.
+  World(const Layout& layout, const traffic::Population& population, history::Recorder& recorder,
+        NodeOptions node_options, Taps taps, Ship ship);
+
+  void tick(Instant now);
+
+  /// What a neighbour now holds. Any thread may call it.
+  void hear(LinkIndex link, internet::Announcement announcement);
+  /// Until this is called, every network follows a change at once and forgives flaps.
+  void end_start_up() { starting_up_ = false; }
+
+  void add_attack(const scenario::Attack& attack, Instant zero);
+  void end_attacks() { congestion_.end_attacks(); }
+  /// `event` names it for repair().
+  void impair(int event, Impairment impairment);
+  void repair(int event);
+
+  [[nodiscard]] const Layout& layout() const { return layout_; }
+  [[nodiscard]] const Congestion& congestion() const { return congestion_; }
+  /// Whether any of its neighbours holds a route.
+  [[nodiscard]] bool is_announcing(SiteIndex site) const;
+  /// Flood packets a second that the wire has lately written to this machine's sites.
+  [[nodiscard]] double flood_pps() const { return flood_pps_; }
+  /// By network. On several machines, or with no connection open, it is how many are to be expected.
+  [[nodiscard]] std::vector<double> connections() const;
+  /// The sum for each site, over the networks whose route leads there.
+  [[nodiscard]] std::vector<double> by_site(const std::vector<double>& by_network) const;
+  internet::Routing& routing() { return routing_; }
+  Wire& wire() { return wire_; }
+  Outside& outside() { return outside_; }
+  Fleet& fleet() { return fleet_; }
+  Console& console() { return console_; }
+
+ private:
+  struct SiteTotals {
+    Volume offered;
+    double flood_offered = 0;
+    double flood_due = 0;
+    double flood_delivered = 0;
+  };
+
+  Fleet power_on_hosts();
+  void move_routes(Instant now);
+  std::shared_ptr<const Conditions> conditions_at(Instant now, const std::vector<Volume>& clean);
+  void record_load(Instant now);
+  void record_internet(Instant now);
+  [[nodiscard]] double seconds(Instant at) const { return to_seconds(at - born_); }
+
+  const Layout& layout_;
+  history::Recorder& recorder_;
+  const NodeOptions node_options_;
+  const Instant born_ = Clock::now();
+  bool starting_up_ = true;
+
+  internet::Routing routing_;
+  std::mutex hearing_;
+  std::vector<std::pair<LinkIndex, internet::Announcement>> heard_;
+  Congestion congestion_;
+  Impairments impairments_;
+  std::shared_ptr<const Backhaul> backhaul_;
+
+  Instant recorded_ = born_;
+  std::vector<SiteTotals> recorded_totals_;
+  double flood_pps_ = 0;
+
+  Wire wire_;
+  Outside outside_;
+  SflowAgents sflow_;
+  Fleet fleet_;
+  Console console_;
+  BgpSpeakers speakers_;
+};
+
+}  // namespace seawall::lab::world

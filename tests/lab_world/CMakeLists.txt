@@ -1,0 +1,1 @@
+seawall_tests(lab_world_tests lab_run)

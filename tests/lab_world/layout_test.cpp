@@ -1,0 +1,105 @@
+#include <gtest/gtest.h>
+
+#include "config/mesh_config.hpp"
+#include "lab/world/events/targets.hpp"
+#include "lab/world/mesh/description.hpp"
+#include "tests/lab_world/small_world.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+TEST(Description, GivesTheProductTheScenariosMeshAtScale) {
+  const SmallWorld world("", {"origins.count=4", "origins.gateways=3", "origins.cap_rps=50000",
+                              "origins.regions=[\"eu\", \"oc\"]"});
+  const config::MeshConfig mesh = config::parse_mesh_config(describe_mesh(world.layout), "mesh.toml");
+  ASSERT_EQ(mesh.sites.size(), 12);
+  ASSERT_EQ(mesh.origins.size(), 4);
+  EXPECT_EQ(mesh.gateways().size(), 12);
+  EXPECT_EQ(mesh.origins[3].cap_rps, 50);
+  EXPECT_EQ(mesh.origins[3].location, internet::region_centre(scenario::Region::oc));
+  EXPECT_EQ(mesh.controllers[2].location, internet::region_centre(scenario::Region::eu));
+  double gbps = 0;
+  double mpps = 0;
+  for (const config::Site& site : mesh.sites) {
+    gbps += site.capacity_gbps;
+    mpps += site.capacity_mpps;
+  }
+  EXPECT_NEAR(gbps, 3, 1e-4);
+  EXPECT_NEAR(mpps, 1.35, 1e-4);
+}
+
+TEST(Description, LeavesTlsOutIfClientsUseNone) {
+  const SmallWorld world("", {"clients.tls=false"});
+  EXPECT_FALSE(config::parse_mesh_config(describe_mesh(world.layout), "mesh.toml").services.at(0).tls);
+  EXPECT_EQ(world.layout.service_url(), "http://203.0.113.10/");
+}
+
+TEST(Layout, UsesOnlyReservedAddresses) {
+  const SmallWorld world("", {"sites.count=300", "internet.networks=5000"});
+  const auto lies_in = [](const char* prefix, const auto& what) {
+    return Prefix::parse(prefix)->contains(what);
+  };
+  std::set<IpAddress> addresses;
+  for (const Station& station : world.layout.stations()) {
+    EXPECT_TRUE(lies_in("10.0.0.0/8", station.address));
+    EXPECT_TRUE(addresses.insert(station.address).second);
+  }
+  for (const auto& network : world.layout.topology.networks)
+    EXPECT_TRUE(lies_in("240.0.0.0/5", network.prefix));
+  EXPECT_TRUE(lies_in("172.16.0.0/12", Layout::site_address(world.layout.topology.links.size())));
+}
+
+struct Targets : testing::Test {
+  std::vector<int> pick(const std::string& target, std::uint64_t seed = 1) {
+    Random random(seed);
+    std::vector<int> indexes;
+    for (const Victim victim : pick_victims(parse(target), world.layout, standings, random))
+      indexes.push_back(victim.index);
+    return indexes;
+  }
+
+  [[nodiscard]] std::vector<scenario::Target> parse(const std::string& target) const {
+    return scenario::parse_event({"kill", target}, world.scenario).targets;
+  }
+
+  SmallWorld world;
+  Standings standings{std::vector<double>(world.layout.stations().size()),
+                      std::vector<double>(world.layout.stations().size()), 2};
+};
+
+TEST_F(Targets, GoByIndexRegionAndLeadership) {
+  EXPECT_EQ(pick("site:7"), std::vector{7});
+  EXPECT_EQ(pick("origin:all"), (std::vector{0, 1, 2}));
+  EXPECT_EQ(pick("gateway:region=eu"), (std::vector{2, 3}));
+  EXPECT_EQ(pick("controller:leader"), std::vector{2});
+}
+
+TEST_F(Targets, GoByConnectionsAndFlood) {
+  standings.connections[4] = standings.flood[9] = 5;
+  standings.connections[6] = standings.flood[1] = 3;
+  standings.connections[world.layout.with_role(Role::gateway)[5]] = 1;
+  EXPECT_EQ(pick("site:busiest"), std::vector{4});
+  EXPECT_EQ(pick("site:busiest*2"), (std::vector{4, 6}));
+  EXPECT_EQ(pick("site:hottest*2"), (std::vector{1, 9}));
+  EXPECT_EQ(pick("origin:busiest"), std::vector{2});
+}
+
+TEST_F(Targets, RandomOnesFollowTheSeedSoTheirDisksCanBeCopiedBeforehand) {
+  EXPECT_EQ(pick("site:random*4").size(), 4);
+  EXPECT_NE(pick("site:random*4", 1), pick("site:random*4", 2));
+  Random random(5);
+  const auto foreseen = possible_victims(parse("site:random*4"), world.layout, random);
+  EXPECT_EQ(foreseen, pick_victims(parse("site:random*4"), world.layout, standings, random));
+  EXPECT_EQ(possible_victims(parse("site:busiest"), world.layout, random).size(), 12);
+}
+
+TEST_F(Targets, AnOriginIsItsGatewaysAndItsApplication) {
+  std::vector<std::string> names;
+  for (const auto station : stations_of({{scenario::NodeKind::origin, 1}}, world.layout)) {
+    names.push_back(world.layout.stations()[station].name);
+  }
+  EXPECT_EQ(names, (std::vector<std::string>{"gateway-2", "gateway-3", "application-1"}));
+}
+
+}  // namespace
+}  // namespace seawall::lab::world

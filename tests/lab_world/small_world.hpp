@@ -1,0 +1,31 @@
+// A scenario's layout, population and settled routes, with no devices or processes.
+#pragma once
+
+#include "lab/internet/routing.hpp"
+#include "lab/run/stage.hpp"
+
+namespace seawall::lab::world {
+
+struct SmallWorld {
+  explicit SmallWorld(std::string_view text = "", scenario::Overrides overrides = {})
+      : scenario(parse(text, std::move(overrides))) {
+    internet::Routing routing(layout.topology, scenario.seed);
+    for (LinkIndex link = 0; link < layout.topology.links.size(); ++link) routing.announce(link, 0, 0);
+    routing.settle_now();
+    for (NetworkIndex network = 0; network < layout.topology.networks.size(); ++network) {
+      routes.push_back(routing.route(network));
+    }
+  }
+
+  static scenario::Scenario parse(std::string_view text, scenario::Overrides overrides) {
+    overrides.insert(overrides.begin(), {"sites.count=12", "internet.networks=1000"});
+    return scenario::parse_scenario(text, "test", overrides);
+  }
+
+  const scenario::Scenario scenario;
+  const Layout layout{scenario, 1000};
+  const traffic::Population population{scenario, layout.scale, run::source_networks(layout)};
+  std::vector<internet::Route> routes;
+};
+
+}  // namespace seawall::lab::world
