@@ -3,6 +3,8 @@
 #include "announce/keeper.hpp"
 #include "cli/commands.hpp"
 #include "controller/controller.hpp"
+#include "gateway/gateway.hpp"
+#include "proxy/worker/worker.hpp"
 
 namespace seawall::cli {
 
@@ -14,6 +16,10 @@ void add_daemon_commands(CLI::App& app, Context& context) {
   controller->callback([&context, force] {
     controller::run(context.directories, *force ? store::Force::yes : store::Force::no);
   });
+  app.add_subcommand("gateway", "Run a gateway")->callback([&context] { gateway::run(context.directories); });
+  app.add_subcommand(gateway::kWorkerCommand, "Serve clients for the gateway that started this")
+      ->group("")
+      ->callback(proxy::run_worker_process);
   app.add_subcommand("keep-bgp", "Run BIRD for the site that started this")->group("")->callback([&context] {
     announce::run_keeper(STDIN_FILENO, context.directories.runtime);
   });

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/mesh_config.hpp"
 #include "config/toml_table.hpp"
 
 namespace seawall::config {
@@ -35,7 +36,7 @@ ApplicationSettings read_application(TomlTable table) {
 
 }  // namespace
 
-GatewaySettings read_gateway_settings(TomlTable table, const std::vector<std::string>& service_names) {
+GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service>& declared) {
   GatewaySettings settings;
   table.read("workers", settings.workers, 1, 256);
   table.read("max_connections", settings.max_connections, 1, 4'000'000);
@@ -49,9 +50,9 @@ GatewaySettings read_gateway_settings(TomlTable table, const std::vector<std::st
     settings.hidden_addresses.push_back(value.address());
   if (const auto value = table.find("service")) {
     TomlTable services(*value);
-    for (const std::string& name : service_names) {
-      if (const auto service = services.find(name))
-        settings.services[name] = read_application(TomlTable(*service));
+    for (const Service& service : declared) {
+      const auto section = services.find(service.name);
+      if (section) settings.services[service.name] = read_application(TomlTable(*section));
     }
     services.finish();
   }

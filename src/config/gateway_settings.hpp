@@ -13,6 +13,7 @@
 namespace seawall::config {
 
 class TomlTable;
+struct Service;
 
 /// How to reach one service's applications: [gateway.service.NAME].
 struct ApplicationSettings {
@@ -34,6 +35,6 @@ struct GatewaySettings {
   std::map<std::string, ApplicationSettings> services;
 };
 
-GatewaySettings read_gateway_settings(TomlTable table, const std::vector<std::string>& service_names);
+GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service>& declared);
 
 }  // namespace seawall::config

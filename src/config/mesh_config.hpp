@@ -14,6 +14,7 @@
 #include "base/tagged.hpp"
 #include "config/bgp_settings.hpp"
 #include "config/filter_settings.hpp"
+#include "config/gateway_settings.hpp"
 #include "config/ledger_settings.hpp"
 #include "config/rules_settings.hpp"
 #include "config/steering_settings.hpp"
@@ -113,6 +114,7 @@ struct MeshConfig {
   Ports ports;
   SteeringSettings steering;
   FilterSettings filter;
+  GatewaySettings gateway;
   LedgerSettings ledger;
   RulesSettings rules;
 

@@ -86,6 +86,9 @@ class MeshParser {
  private:
   /// The sections that tune one component each.
   void read_settings(TomlTable& root) {
+    if (const auto section = root.find("gateway")) {
+      mesh_.gateway = read_gateway_settings(TomlTable(*section), mesh_.services);
+    }
     mesh_.steering = read_steering_settings(root);
     if (const auto section = root.find("filter")) mesh_.filter = read_filter_settings(TomlTable(*section));
     if (const auto section = root.find("ledger")) mesh_.ledger = read_ledger_settings(TomlTable(*section));

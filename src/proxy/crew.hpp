@@ -54,6 +54,7 @@ class Crew {
   /// The next message to a worker, which leaves when the loop's turn ends. Null if that worker has died.
   wire::ToWorker* outbox(WorkerId id);
 
+  [[nodiscard]] const wire::Setup& setup() const { return setup_; }
   [[nodiscard]] size_t connections() const { return connections_; }
   [[nodiscard]] std::vector<pid_t> pids() const;
   /// The clients of about `count` connections, picked evenly.

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/beast/http/status.hpp>
-
 namespace seawall::proxy {
 namespace {
 
@@ -22,7 +20,7 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"too_slow", 408, true, "The request did not arrive in time."},
     {"over_cap", 503, false, "The service is at its limit. The request was not carried out."},
     {"slow_down", 503, false, "Too many requests on this connection. The request was not carried out."},
-    {"gateway_busy", 503, false, "The gateway is at its limit. The request was not carried out."},
+    {"gateway_busy", 503, true, "The gateway is at its limit. The request was not carried out."},
     {"no_application", 503, false, "The service cannot be reached. The request was not carried out."},
     {"ledger_unavailable", 503, false, "The key cannot be recorded now. The request was not carried out."},
     {"key_running", 409, true, "A request with this key is still running."},
@@ -52,14 +50,11 @@ std::string_view to_string(Refusal refusal) {
 
 Answer answer_for(Refusal refusal) {
   const Wording& words = wording(refusal);
-  Answer answer{.body = fmt::format(R"({{"error":"{}","message":"{}"}})"
-                                    "\n",
-                                    words.name, words.message)};
-  answer.head.status = words.status;
-  answer.head.reason = obsolete_reason(boost::beast::http::int_to_status(words.status));
-  answer.head.fields = {{"Content-Type", "application/json"},
-                        {"Cache-Control", "no-store"},
-                        {"Seawall-Status", std::string(words.name)}};
+  Answer answer =
+      make_answer(words.status, "application/json",
+                  fmt::format(R"({{"error":"{}","message":"{}"}})", words.name, words.message) + "\n");
+  answer.head.set("Cache-Control", "no-store");
+  answer.head.set("Seawall-Status", words.name);
   if (words.status == 503 || refusal == Refusal::key_running) answer.head.set("Retry-After", "1");
   return answer;
 }

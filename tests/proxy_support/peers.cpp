@@ -1,5 +1,6 @@
 #include "tests/proxy_support/peers.hpp"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
@@ -150,6 +151,14 @@ UniqueFd Listener::accept() {
 
 void Listener::stop() {
   shutdown(socket_.get(), SHUT_RDWR);
+}
+
+std::pair<Peer, UniqueFd> connected_pair() {
+  Listener door;
+  Peer client(door.connect());
+  UniqueFd socket = door.accept();
+  fcntl(socket.get(), F_SETFL, O_NONBLOCK);
+  return {std::move(client), std::move(socket)};
 }
 
 std::string answer_text(int status, std::string_view body, std::string_view fields) {

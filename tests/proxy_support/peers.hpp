@@ -71,6 +71,9 @@ class Listener {
   Endpoint endpoint_;
 };
 
+/// A client, and the other end of its connection as a gateway would adopt it.
+std::pair<Peer, UniqueFd> connected_pair();
+
 std::string answer_text(int status, std::string_view body, std::string_view fields = "");
 
 /// An application with a thread for each connection. It keeps every request that it receives whole.

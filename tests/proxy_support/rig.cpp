@@ -1,6 +1,5 @@
 #include "tests/proxy_support/rig.hpp"
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include "tests/support/paths.hpp"
@@ -54,13 +53,11 @@ void Rig::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
 }
 
 Peer Rig::connect() {
-  Peer client(door_.connect());
-  UniqueFd socket = door_.accept();
-  fcntl(socket.get(), F_SETFL, O_NONBLOCK);
+  auto [client, socket] = connected_pair();
   with_crew([&](proxy::Crew& crew) {
     crew.adopt(next_connection_++, "pay", *IpAddress::parse(kClientAddress), std::move(socket));
   });
-  return client;
+  return std::move(client);
 }
 
 void Rig::judge_with(Judge judge) {

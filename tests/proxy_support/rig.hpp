@@ -48,7 +48,6 @@ class Rig {
   void on_message(proxy::WorkerId worker, const proxy::wire::FromWorker& message);
 
   Loop loop_;
-  Listener door_;
   Judge judge_;
   proxy::wire::FromWorker heard_;
   std::uint64_t next_connection_ = 1;

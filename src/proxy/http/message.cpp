@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/beast/http/status.hpp>
 
 namespace seawall::proxy {
 
@@ -67,8 +68,19 @@ void write_body(std::string& out, std::string_view part, Framing framing, bool i
   if (is_last) out += "0\r\n\r\n";
 }
 
-bool answer_has_body(std::string_view method, int status) {
-  return method != "HEAD" && status >= 200 && status != 204 && status != 304;
+void write_answer(std::string& out, const Answer& answer, std::string_view method) {
+  const bool has_body = method != "HEAD" && answer.head.status != 204 && answer.head.status != 304;
+  const Framing framing = has_body ? Framing::of_length(answer.body.size()) : Framing{};
+  out.reserve(out.size() + answer.body.size() + 512);
+  write_head(out, answer.head, framing);
+  write_body(out, answer.body, framing, true);
+}
+
+Answer make_answer(int status, std::string content_type, std::string body) {
+  return {{.status = status,
+           .reason = obsolete_reason(boost::beast::http::int_to_status(status)),
+           .fields = {{"Content-Type", std::move(content_type)}}},
+          std::move(body)};
 }
 
 }  // namespace seawall::proxy

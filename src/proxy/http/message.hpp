@@ -55,8 +55,9 @@ struct Framing {
 void write_head(std::string& out, const Head& head, Framing framing);
 /// Appends the next part of a body.
 void write_body(std::string& out, std::string_view part, Framing framing, bool is_last);
+/// Appends a whole answer to a request with that method.
+void write_answer(std::string& out, const Answer& answer, std::string_view method);
 
-/// Whether an answer has a body, if only an empty one.
-bool answer_has_body(std::string_view method, int status);
+Answer make_answer(int status, std::string content_type, std::string body);
 
 }  // namespace seawall::proxy

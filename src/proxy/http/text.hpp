@@ -1,7 +1,7 @@
 // The little text handling that HTTP fields need.
 #pragma once
 
-#include <strings.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <string_view>
@@ -10,7 +10,7 @@
 namespace seawall::proxy {
 
 inline bool same_ignoring_case(std::string_view a, std::string_view b) {
-  return a.size() == b.size() && (a.empty() || strncasecmp(a.data(), b.data(), a.size()) == 0);
+  return std::ranges::equal(a, b, {}, absl::ascii_tolower, absl::ascii_tolower);
 }
 
 inline bool starts_ignoring_case(std::string_view text, std::string_view start) {

@@ -1,11 +1,11 @@
 #include "proxy/worker/exchange.hpp"
 
 #include "ledger/request.hpp"
+#include "proxy/stored_answer.hpp"
 
 namespace seawall::proxy {
 namespace {
 
-constexpr std::uint32_t kStoredAnswerVersion = 1;
 /// The longest body that is held whole, for the ledger or to be searched for addresses.
 constexpr size_t kHeldAnswerBytes = ledger::kMaxAnswerBytes - 2 * kMaxHeadBytes;
 
@@ -70,18 +70,16 @@ void Exchange::ask() {
 }
 
 Task<Exchange::Next> Exchange::replay(const std::string& stored_bytes) {
-  wire::StoredAnswer stored;
-  Parser copy = Parser::for_answer(request_.head().method);
-  if (stored.ParseFromString(stored_bytes) && stored.version() == kStoredAnswerVersion) {
-    copy.feed(stored.message());
-  }
-  if (!copy.done()) co_return co_await refuse({Refusal::key_answer_withheld});
+  auto stored = decode_stored(stored_bytes, request_.head().method);
+  if (!stored) co_return co_await refuse({Refusal::key_answer_withheld});
   if (const auto trouble = co_await request_.skip_tail()) co_return co_await refuse(*trouble);
-  if (request_.tail_digest() != stored.tail_digest()) co_return co_await refuse({Refusal::key_mismatch});
+  if (stored->tail_digest && *stored->tail_digest != request_.tail_digest()) {
+    co_return co_await refuse({Refusal::key_mismatch});
+  }
   ++context_.counters.replays();
   outcome_ = "replayed";
-  copy.head().set("Idempotent-Replayed", "true");
-  co_return co_await send_whole({std::move(copy.head()), std::move(copy.body())});
+  stored->answer.head.set("Idempotent-Replayed", "true");
+  co_return co_await send_whole(std::move(stored->answer));
 }
 
 Task<Exchange::Next> Exchange::forward() {
@@ -167,12 +165,9 @@ Task<Exchange::Next> Exchange::refuse(Trouble trouble) {
 }
 
 Task<Exchange::Next> Exchange::send_whole(Answer answer) {
-  const Framing framing = framing_of(answer);
   settle_connection(answer.head);
   std::string bytes;
-  bytes.reserve(answer.body.size() + 512);
-  write_head(bytes, answer.head, framing);
-  write_body(bytes, std::exchange(answer.body, {}), framing, true);
+  write_answer(bytes, std::exchange(answer, {}), request_.head().method);
   const Next broken = co_await send(bytes);
   co_return broken ? broken : next_;
 }
@@ -188,21 +183,12 @@ Viewer Exchange::viewer() {
   return {sender_.address, sender_.uses_tls, request_.head(), request_.start_of_body()};
 }
 
-Framing Exchange::framing_of(const Answer& answer) {
-  const bool has_body = answer_has_body(request_.head().method, answer.head.status);
-  return has_body ? Framing::of_length(answer.body.size()) : Framing{};
-}
-
 std::optional<std::string> Exchange::for_ledger(const Answer& answer) {
   // After an early answer the body's end was never seen, so no repeat could be compared with it.
   if (!keyed_ || !request_.parser().done()) return std::nullopt;
-  wire::StoredAnswer stored;
-  stored.set_version(kStoredAnswerVersion);
-  stored.set_tail_digest(request_.tail_digest());
-  write_head(*stored.mutable_message(), answer.head, framing_of(answer));
-  write_body(*stored.mutable_message(), answer.body, framing_of(answer), true);
-  if (stored.ByteSizeLong() > ledger::kMaxAnswerBytes) return std::nullopt;
-  return stored.SerializeAsString();
+  std::string stored = encode_stored(answer, request_.head().method, request_.tail_digest());
+  if (stored.size() > ledger::kMaxAnswerBytes) return std::nullopt;
+  return stored;
 }
 
 void Exchange::settle_connection(Head& head) {

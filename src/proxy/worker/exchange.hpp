@@ -35,7 +35,6 @@ class Exchange {
   Task<Next> send_whole(Answer answer);
 
   [[nodiscard]] Viewer viewer();
-  [[nodiscard]] Framing framing_of(const Answer& answer);
   std::optional<std::string> for_ledger(const Answer& answer);
   /// Decides whether the connection stays open, and says so in the head.
   void settle_connection(Head& head);

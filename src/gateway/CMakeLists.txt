@@ -1,0 +1,1 @@
+seawall_library(gateway admission flows ledger node proxy rollout)

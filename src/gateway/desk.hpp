@@ -1,0 +1,56 @@
+// Rules on each request that a worker wants to send: first the ledger's claim, if it has a key, and then the
+// cap's permit. It holds both until the worker reports how the request ended, or dies.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "admission/admission.hpp"
+#include "ledger/ledger.hpp"
+#include "proxy/crew.hpp"
+
+namespace seawall::gateway {
+
+class Desk {
+ public:
+  /// Gives the next message to a worker, or null if it has died.
+  using Outbox = std::function<proxy::wire::ToWorker*(proxy::WorkerId)>;
+
+  Desk(admission::Admission& admission, ledger::Ledger& ledger, Outbox outbox);
+
+  void on_question(proxy::WorkerId worker, const proxy::wire::Question& question,
+                   admission::Standing standing);
+  /// For a question that is not worth a claim or a permit.
+  void refuse(proxy::WorkerId worker, const proxy::wire::Question& question, proxy::Refusal refusal);
+  void on_report(proxy::WorkerId worker, const proxy::wire::Report& report);
+  /// Any of its requests may have arrived.
+  void on_death(proxy::WorkerId worker);
+
+  /// Requests that have been asked about and have not ended.
+  [[nodiscard]] size_t in_flight() const { return cases_.size(); }
+
+ private:
+  using CaseId = std::pair<proxy::WorkerId, std::uint64_t>;
+
+  struct Case {
+    IpAddress source;
+    admission::Standing standing{};
+    std::optional<ledger::Claim> claim;
+    std::optional<admission::Permit> permit;
+  };
+
+  void on_claim(CaseId id, ledger::Decision decision);
+  void ask_permit(CaseId id, const Case& open_case);
+  void on_permit(CaseId id, std::optional<admission::Permit> permit);
+  void refuse(CaseId id, proxy::Refusal refusal);
+  proxy::wire::Ruling& rule(CaseId id);
+
+  admission::Admission& admission_;
+  ledger::Ledger& ledger_;
+  Outbox outbox_;
+  absl::flat_hash_map<CaseId, Case> cases_;  // only those of live workers
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::gateway

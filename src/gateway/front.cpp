@@ -1,0 +1,209 @@
+#include "gateway/front.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+#include "gateway/setup.hpp"
+
+namespace seawall::gateway {
+namespace {
+
+namespace wire = proxy::wire;
+using admission::Standing;
+
+constexpr Duration kTicketKeyLifetime = 12h;
+/// Handshakes that sites began before they heard that the door is shut.
+constexpr Duration kStragglers = 2s;
+constexpr double kCrowdedShare = 0.8;
+constexpr double kNearlyFullShare = 0.98;
+
+std::vector<std::string> names_of_services(const config::MeshConfig& mesh) {
+  std::vector<std::string> names;
+  names.reserve(mesh.services.size());
+  for (const config::Service& service : mesh.services) names.push_back(service.name);
+  return names;
+}
+
+}  // namespace
+
+Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& ledger,
+             std::vector<std::string> worker_command, Handlers handlers)
+    : node_(node),
+      admission_(admission),
+      handlers_(std::move(handlers)),
+      service_names_(names_of_services(node.config())),
+      crew_(node.loop(), std::move(worker_command), crew_size(), make_setup(node),
+            {.on_message = std::bind_front(&Front::on_message, this),
+             .on_death = [this](proxy::WorkerId worker) { desk_.on_death(worker); },
+             .on_closed = handlers_.on_closed}),
+      desk_(admission, ledger, [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
+      ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
+      forgetting_(node.loop(), 60s, [this](Instant now) { sources_.forget_old(now); }),
+      ticket_rotation_(node.loop(), [this](Instant) { reload(); }) {
+  check_health(crew_.setup());
+  ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
+  node.on_reload([this] { reload(); });
+  node.add_status("proxy", [this] { return status(); });
+  node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
+}
+
+proxy::Crew::Size Front::crew_size() const {
+  return {node_.config().gateway.workers, node_.config().gateway.max_connections};
+}
+
+void Front::reload() {
+  ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
+  try {
+    crew_.reconfigure(crew_size(), make_setup(node_));
+  } catch (const Error& error) {
+    spdlog::error("keeping the present certificates and applications: {}", error.what());
+    return;
+  }
+  service_names_ = names_of_services(node_.config());
+  check_health(crew_.setup());
+}
+
+void Front::check_health(const wire::Setup& setup) {
+  health_.emplace(node_.loop(), setup, [this](std::function<void(proxy::HealthChecks::Permit)> decide) {
+    admission_.request(node_.self().address, Standing::established,
+                       [decide = std::move(decide)](std::optional<admission::Permit> permit) {
+                         decide(permit ? std::make_shared<admission::Permit>(std::move(*permit)) : nullptr);
+                       });
+  });
+}
+
+bool Front::admit(const IpAddress& client, size_t service) {
+  const auto& services = node_.config().services;
+  const bool known =
+      service < services.size() && std::ranges::count(service_names_, services[service].name) > 0;
+  const bool admitted = known && crew_.has_room() && !closing_ && !sources_.is_banned(Clock::now(), client);
+  if (!admitted) ++refused_connections_;
+  return admitted;
+}
+
+void Front::accept(std::uint64_t connection, const IpAddress& client, size_t service, UniqueFd socket) {
+  crew_.adopt(connection, node_.config().services[service].name, client, std::move(socket));
+}
+
+void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
+  const Instant now = Clock::now();
+  for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
+  if (admission_.under_pressure()) sources_.on_pressure(now);
+  for (const wire::Question& question : message.questions()) on_question(now, worker, question);
+  for (const wire::Offence& offence : message.offences()) on_offence(now, offence);
+}
+
+void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Question& question) {
+  const IpAddress source = IpAddress::from_bytes(as_bytes(question.client_address()));
+  switch (
+      sources_.on_request(now, source, static_cast<proxy::Manner>(question.manner()), question.certified())) {
+    case proxy::Treatment::normal:
+      return desk_.on_question(worker, question,
+                               question.first_on_connection() ? Standing::fresh : Standing::established);
+    case proxy::Treatment::spare_only:
+      return desk_.on_question(worker, question, Standing::suspect);
+    case proxy::Treatment::slow_down:
+      return desk_.refuse(worker, question, proxy::Refusal::slow_down);
+  }
+}
+
+void Front::on_offence(Instant now, const wire::Offence& offence) {
+  const IpAddress source = IpAddress::from_bytes(as_bytes(offence.client_address()));
+  const auto ending = static_cast<proxy::Ending>(offence.ending());
+  const auto lifetime = sources_.on_offence(now, source, ending);
+  if (!lifetime) return;
+  spdlog::debug("banning {} for {:.0f} s: {}", source.to_string(), to_seconds(*lifetime), to_string(ending));
+  ++bans_;
+  crew_.ban(source);
+  handlers_.on_ban(source, *lifetime);
+}
+
+void Front::drain(std::function<void()> on_drained) {
+  spdlog::info("draining {} connections", crew_.connections());
+  drain_began_ = Clock::now();
+  on_drained_ = std::move(on_drained);
+  tick(*drain_began_);
+}
+
+void Front::tick(Instant now) {
+  const config::GatewaySettings& settings = node_.config().gateway;
+  const double fullness = static_cast<double>(crew_.connections()) / settings.max_connections;
+  const Duration drained_for = drain_began_ ? now - *drain_began_ : Duration();
+  const bool emptied = crew_.connections() == 0 && drained_for >= kStragglers;
+  closing_ = drain_began_ && (closing_ || emptied || drained_for >= from_seconds(settings.drain_s));
+
+  wire::Conditions conditions;
+  conditions.set_crowded(fullness >= kCrowdedShare);
+  conditions.set_draining(drain_began_.has_value());
+  conditions.set_closing(closing_);
+  bool can_serve = false;
+  for (const auto& finding : health_->findings()) {
+    can_serve = can_serve || finding.healthy;
+    if (finding.healthy) continue;
+    wire::Conditions::Sick& sick = *conditions.add_sick_applications();
+    sick.set_service(finding.service);
+    sick.set_endpoint(finding.application.to_string());
+  }
+  crew_.set_conditions(conditions);
+
+  admission_.set_connections(crew_.connections());
+  flows::Room room = admission_.room();
+  if (!can_serve) room.wanted = 0;  // if no origin can do better, a 503 tells a client more than a reset
+  if (drain_began_ || fullness >= kNearlyFullShare || !crew_.has_room()) room = {};
+  handlers_.on_room(room);
+
+  const bool overdue = drained_for >= from_seconds(settings.drain_s + settings.application_timeout_s);
+  if (on_drained_ && (emptied || overdue)) std::exchange(on_drained_, nullptr)();
+}
+
+http::Json Front::status() const {
+  const auto findings = health_->findings();
+  return {
+      {"connections", crew_.connections()},
+      {"requests_in_flight", desk_.in_flight()},
+      {"workers", crew_.pids().size()},
+      {"applications", findings.size()},
+      {"healthy_applications", std::ranges::count(findings, true, &proxy::HealthChecks::Finding::healthy)},
+      {"draining", drain_began_.has_value()},
+      {"under_siege", sources_.under_siege(Clock::now())},
+      {"bans", bans_}};
+}
+
+void Front::collect(node::Metrics& metrics) const {
+  metrics.gauge("proxy_connections", "Clients' connections that are open.", crew_.connections());
+  metrics.gauge("proxy_connections_max", "The limit on open connections.",
+                node_.config().gateway.max_connections);
+  metrics.gauge("proxy_requests_in_flight", "Requests that wait for a ruling or an answer.",
+                desk_.in_flight());
+  metrics.gauge("proxy_workers", "Worker processes.", crew_.pids().size());
+  metrics.gauge("proxy_under_siege", "Whether hasty strangers are being slowed down.",
+                sources_.under_siege(Clock::now()));
+  metrics.counter("proxy_worker_deaths_total", "Workers that ended unasked.", crew_.deaths());
+  metrics.counter("proxy_bans_total", "Sources that this gateway has banned.", bans_);
+  metrics.counter("proxy_refused_connections_total",
+                  "Handshakes that were reset for lack of room, or for a ban.", refused_connections_);
+  for (const auto& finding : health_->findings()) {
+    metrics.gauge("proxy_application_healthy", "Whether an application passes its health check.",
+                  finding.healthy,
+                  {{"service", finding.service}, {"application", finding.application.to_string()}});
+  }
+  proxy::Counters counters = crew_.counters();
+  metrics.counter("proxy_replays_total", "Repeats that got a stored answer.", counters.replays());
+  metrics.counter("proxy_masked_answers_total", "Answers in which an address was hidden.", counters.masked());
+  for (int status_class = 2; status_class <= 5; ++status_class) {
+    metrics.counter("proxy_answers_total", "Answers of the applications.", counters.answers(status_class),
+                    {{"status", fmt::format("{}xx", status_class)}});
+  }
+  for (size_t i = 0; i < proxy::kRefusalCount; ++i) {
+    const auto refusal = static_cast<proxy::Refusal>(i);
+    metrics.counter("proxy_refusals_total", "Answers that the gateway gave itself.",
+                    counters.refusals(refusal), {{"reason", std::string(to_string(refusal))}});
+  }
+  for (size_t i = 0; i < proxy::kEndingCount; ++i) {
+    const auto ending = static_cast<proxy::Ending>(i);
+    metrics.counter("proxy_ended_connections_total", "Connections that have ended.", counters.endings(ending),
+                    {{"reason", std::string(to_string(ending))}});
+  }
+}
+
+}  // namespace seawall::gateway

@@ -1,0 +1,63 @@
+// All of a gateway from a client's socket onward: the workers, the rulings on their requests, health checks,
+// the watch on bots, and the drain. It knows nothing of tunnels.
+#pragma once
+
+#include "gateway/desk.hpp"
+#include "node/node.hpp"
+#include "proxy/abuse/sources.hpp"
+#include "proxy/health.hpp"
+
+namespace seawall::gateway {
+
+class Front {
+ public:
+  struct Handlers {
+    std::function<void(flows::Room)> on_room;
+    std::function<void(std::uint64_t connection)> on_closed;
+    std::function<void(const IpAddress& source, Duration lifetime)> on_ban;
+  };
+
+  /// Adds the status section "proxy" and its metrics, and follows the node's reloads.
+  Front(node::Node& node, admission::Admission& admission, ledger::Ledger& ledger,
+        std::vector<std::string> worker_command, Handlers handlers);
+
+  /// Whether a client that has finished its TCP handshake can have a socket. `service` is an index.
+  bool admit(const IpAddress& client, size_t service);
+  /// Must follow admit() at once.
+  void accept(std::uint64_t connection, const IpAddress& client, size_t service, UniqueFd socket);
+
+  /// Shuts the door and lets the connections end. Calls back when none is left, or waiting longer is in vain.
+  void drain(std::function<void()> on_drained);
+
+  [[nodiscard]] const proxy::Crew& crew() const { return crew_; }
+
+ private:
+  void on_message(proxy::WorkerId worker, const proxy::wire::FromWorker& message);
+  void on_question(Instant now, proxy::WorkerId worker, const proxy::wire::Question& question);
+  void on_offence(Instant now, const proxy::wire::Offence& offence);
+  void reload();
+  void check_health(const proxy::wire::Setup& setup);
+  void tick(Instant now);
+  [[nodiscard]] proxy::Crew::Size crew_size() const;
+  [[nodiscard]] http::Json status() const;
+  void collect(node::Metrics& metrics) const;
+
+  node::Node& node_;
+  admission::Admission& admission_;
+  Handlers handlers_;
+  std::vector<std::string> service_names_;  // those that the workers know
+  proxy::Sources sources_;
+  std::optional<proxy::HealthChecks> health_;
+  proxy::Crew crew_;
+  Desk desk_;
+  std::optional<Instant> drain_began_;
+  bool closing_ = false;
+  std::function<void()> on_drained_;
+  std::uint64_t bans_ = 0;
+  std::uint64_t refused_connections_ = 0;
+  Ticker ticker_;
+  Ticker forgetting_;
+  Timer ticket_rotation_;
+};
+
+}  // namespace seawall::gateway

@@ -1,0 +1,82 @@
+#include "gateway/setup.hpp"
+
+#include "base/error.hpp"
+#include "proxy/worker/context.hpp"
+
+namespace seawall::gateway {
+namespace {
+
+namespace wire = proxy::wire;
+
+void add_client_tls(wire::Service& out, const config::ServiceTls& tls) {
+  out.set_certificate(read_file(tls.certificate));
+  out.set_key(read_file(tls.key));
+  if (tls.client_ca) out.set_client_ca(read_file(*tls.client_ca));
+  if (tls.client_ca && out.client_ca().empty()) throw InputError("{} is empty", tls.client_ca->string());
+  std::array<std::uint8_t, proxy::kTicketKeyBytes> ticket_key{};
+  fill_secret(ticket_key);
+  out.set_ticket_key(ticket_key.data(), ticket_key.size());
+  proxy::client_tls(out);
+}
+
+void add_application_settings(wire::Service& out, const config::ApplicationSettings& settings,
+                              const Path& folder) {
+  out.set_health_path(settings.health_path);
+  out.set_application_name(settings.tls_name);
+  if (settings.tls_ca) out.set_application_ca(read_file(folder / *settings.tls_ca));
+  if (settings.tls_ca && out.application_ca().empty())
+    throw InputError("{} is empty", settings.tls_ca->string());
+  proxy::application_tls(out);
+}
+
+void add_addresses(wire::Setup& setup, const config::MeshConfig& mesh) {
+  for (const config::Origin& origin : mesh.origins) {
+    for (const config::Gateway& gateway : origin.gateways)
+      setup.add_hidden_addresses(gateway.address.to_string());
+    for (const auto& [service, applications] : origin.applications) {
+      for (const Endpoint& application : applications)
+        setup.add_hidden_addresses(application.address.to_string());
+    }
+  }
+  for (const IpAddress& address : mesh.gateway.hidden_addresses)
+    setup.add_hidden_addresses(address.to_string());
+  for (const Prefix& prefix : mesh.prefixes) setup.add_shown_prefixes(prefix.to_string());
+  for (const Prefix& prefix : mesh.gateway.shown_addresses) setup.add_shown_prefixes(prefix.to_string());
+  setup.add_shown_prefixes("127.0.0.1");  // a native app's OAuth redirect points there
+}
+
+}  // namespace
+
+wire::Setup make_setup(const node::Node& node) {
+  const config::MeshConfig& mesh = node.config();
+  const config::GatewaySettings& settings = mesh.gateway;
+  wire::Setup setup;
+  add_addresses(setup, mesh);
+  setup.set_account_header(settings.account_header);
+  setup.set_idle_timeout_s(settings.idle_timeout_s);
+  setup.set_application_timeout_s(settings.application_timeout_s);
+  if (settings.access_log) {
+    setup.set_access_log(node.directories().state / *settings.access_log);
+    proxy::AccessLog().open(setup.access_log());
+  }
+  const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(node.self().id)->origin);
+  for (const config::Service& service : mesh.services) {
+    wire::Service& out = *setup.add_services();
+    out.set_name(service.name);
+    out.set_endpoint(service.endpoint.to_string());
+    if (const auto found = origin.applications.find(service.name); found != origin.applications.end()) {
+      for (const Endpoint& application : found->second) out.add_applications(application.to_string());
+    }
+    try {
+      if (service.tls) add_client_tls(out, *service.tls);
+      if (const auto found = settings.services.find(service.name); found != settings.services.end()) {
+        add_application_settings(out, found->second, node.directories().config);
+      }
+    } catch (const InputError& error) {
+      throw InputError("service {}: {}", service.name, error.what());
+    }
+  }
+  return setup;
+}
+
+}  // namespace seawall::gateway

@@ -1,0 +1,13 @@
+// What workers need to know, taken from the mesh's description and the files that it names.
+#pragma once
+
+#include "node/node.hpp"
+#include "proxy/worker.pb.h"
+
+namespace seawall::gateway {
+
+/// Reads certificates afresh and makes new session-ticket keys. Throws InputError, naming the service, if a
+/// file is unusable, so that a bad one never reaches a worker.
+proxy::wire::Setup make_setup(const node::Node& node);
+
+}  // namespace seawall::gateway

@@ -1,0 +1,1 @@
+seawall_tests(gateway_tests gateway proxy_support)

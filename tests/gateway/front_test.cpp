@@ -1,0 +1,179 @@
+// Three origins with the real cap, ledger and workers. Only the tunnels are left out.
+//
+//   Peer ──▶ Front ×3 ──▶ one Application
+#include "gateway/front.hpp"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "base/error.hpp"
+#include "proxy/stored_answer.hpp"
+#include "tests/proxy_support/peers.hpp"
+#include "tests/support/loopback_mesh.hpp"
+#include "tests/support/paths.hpp"
+
+namespace seawall::test {
+namespace {
+
+using proxy::Answer;
+
+struct Gateway {
+  explicit Gateway(const node::Directories& directories) : node(config::Role::gateway, directories) {}
+
+  node::Node node;
+  admission::Admission admission{node};
+  ledger::Ledger ledger{node, [](const http::Response& answer) { return answer.body; }};
+  flows::Room room;
+  std::vector<IpAddress> banned;
+  gateway::Front front{node,
+                       admission,
+                       ledger,
+                       {program_path("test-worker")},
+                       {.on_room = [this](flows::Room latest) { room = latest; },
+                        .on_closed = [](std::uint64_t) {},
+                        .on_ban = [this](const IpAddress& source, Duration) { banned.push_back(source); }}};
+};
+
+std::string charge(std::string_view body, std::string_view token = "t1") {
+  return fmt::format(
+      "POST /charge HTTP/1.1\r\nHost: a\r\nIdempotency-Key: k\r\nAuthorization: {}\r\nContent-Length: "
+      "{}\r\n\r\n{}",
+      token, body.size(), body);
+}
+
+constexpr std::string_view kGet = "GET / HTTP/1.1\r\nHost: a\r\n\r\n";
+
+std::string outcome(const std::optional<Answer>& answer) {
+  if (!answer) return "no answer";
+  if (const std::string* status = answer->head.find("Seawall-Status")) return *status;
+  return answer->head.find("Idempotent-Replayed") != nullptr ? "replayed" : "answered";
+}
+
+class Front : public testing::Test {
+ protected:
+  void start(int cap_rps = 1000, const std::string& extra_toml = "") {
+    mesh.emplace(MeshShape{.origins = 3,
+                           .cap_rps = cap_rps,
+                           .application = application.endpoint().to_string(),
+                           .extra_toml = extra_toml});
+    for (int i = 0; i < 3; ++i) {
+      gateways.push_back(std::make_unique<Gateway>(mesh->directories(fmt::format("gateway-{}", i))));
+      nodes.push_back(&gateways.back()->node);
+    }
+    ASSERT_TRUE(run_until(nodes, [&] {
+      return std::ranges::all_of(
+          gateways, [](const auto& one) { return one->ledger.available() && one->room.wanted > 0; });
+    }));
+  }
+
+  Peer connect(int gateway, std::uint32_t source = 0) {
+    const IpAddress address = IpAddress::from_v4(0xc6336400 + source);
+    auto [client, socket] = connected_pair();
+    if (!gateways[gateway]->front.admit(address, 0)) throw Error("refused");
+    gateways[gateway]->front.accept(++connections, address, 0, std::move(socket));
+    return std::move(client);
+  }
+
+  /// Runs the gateways while `work`, which blocks, runs on a thread.
+  template <class Work>
+  auto meanwhile(Work work) {
+    auto result = std::async(std::launch::async, work);
+    EXPECT_TRUE(run_until(nodes, [&] { return result.wait_for(0s) == std::future_status::ready; }));
+    return result.get();
+  }
+
+  /// Like a payment SDK, it repeats a request that it was told to repeat.
+  std::string ask(int gateway, std::string_view request) {
+    std::string result;
+    for (const Instant end = Clock::now() + 30s; Clock::now() < end;) {
+      Peer client = connect(gateway);
+      result = outcome(meanwhile([&] { return client.ask(request); }));
+      if (result != "key_running" && result != "ledger_unavailable") break;
+    }
+    return result;
+  }
+
+  Application application;
+  std::optional<LoopbackMesh> mesh;
+  std::vector<std::unique_ptr<Gateway>> gateways;
+  std::vector<node::Node*> nodes;
+  std::uint64_t connections = 0;
+};
+
+TEST_F(Front, ARetryAtAnotherOriginIsNeverCarriedOutAgain) {
+  start();
+  EXPECT_EQ(ask(0, charge("5 EUR")), "answered");
+  EXPECT_EQ(ask(1, charge("5 EUR")), "replayed");
+  EXPECT_EQ(ask(2, charge("6 EUR")), "key_mismatch");
+  EXPECT_EQ(ask(2, charge("5 EUR", "another token")), "key_answer_withheld");
+  EXPECT_EQ(application.receipts().size(), 1);
+}
+
+TEST_F(Front, ARequestWhoseWorkerDiedIsNeverCarriedOutAgain) {
+  start();
+  application.handle([](Peer&, const Answer&) { return true; });
+  Peer client = connect(0);
+  client.send(charge("5 EUR"));
+  ASSERT_TRUE(run_until(nodes, [&] { return !application.receipts().empty(); }));
+  for (const pid_t worker : gateways[0]->front.crew().pids()) kill(worker, SIGKILL);
+  EXPECT_EQ(ask(1, charge("5 EUR")), "key_outcome_lost");
+  EXPECT_EQ(application.receipts().size(), 1);
+}
+
+TEST_F(Front, WithItsApplicationDownAnOriginUsesNoKeyAndWantsNoClients) {
+  start();
+  application.stop();
+  EXPECT_EQ(ask(0, charge("5 EUR")), "no_application");
+  EXPECT_EQ(ask(1, charge("6 EUR")), "no_application");
+  EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room.wanted == 0; }));
+}
+
+TEST_F(Front, ACrowdOfFloodersIsBannedAndTheirHandshakesRefused) {
+  start(200);
+  std::vector<std::jthread> bots;
+  std::atomic<bool> stop = false;
+  for (std::uint32_t source = 1; source <= 5; ++source) {
+    bots.emplace_back([&, client = connect(0, source)]() mutable {
+      while (!stop && client.ask(kGet)) {
+      }
+    });
+  }
+  EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->banned.size() == 5; }));
+  stop = true;
+  meanwhile([&] { bots.clear(); });
+  EXPECT_THROW(connect(0, 1), Error);
+  EXPECT_EQ(ask(0, kGet), "answered");
+}
+
+TEST_F(Front, ADrainShutsTheDoorAndEndsWithTheLastConnection) {
+  start(1000, "[gateway]\ndrain_s = 600\n");
+  Peer client = connect(0);
+  bool drained = false;
+  gateways[0]->front.drain([&] { drained = true; });
+  EXPECT_EQ(gateways[0]->room, flows::Room());
+  const auto answer = meanwhile([&] { return client.ask(kGet); });
+  EXPECT_EQ(outcome(answer), "answered");
+  EXPECT_EQ(*answer->head.find("Connection"), "close");
+  EXPECT_FALSE(drained);
+  client.close();
+  EXPECT_TRUE(run_until(nodes, [&] { return drained; }));
+}
+
+TEST_F(Front, AtItsLimitItShutsTheDoorAndRefusesHandshakes) {
+  start(1000, "[gateway]\nmax_connections = 1\n");
+  const Peer client = connect(0);
+  EXPECT_THROW(connect(0), Error);
+  EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
+}
+
+TEST(Resolution, IsReplayedForAnyBodyAndCannotAddFields) {
+  const auto stored =
+      proxy::decode_stored(proxy::encode_resolution(201, "text/plain", "done"), "POST").value();
+  EXPECT_EQ(stored.answer.body, "done");
+  EXPECT_FALSE(stored.tail_digest);
+  EXPECT_THROW(proxy::encode_resolution(200, "a\r\nSet-Cookie: b", ""), InputError);
+}
+
+}  // namespace
+}  // namespace seawall::test
