@@ -5,6 +5,7 @@
 #include "controller/controller.hpp"
 #include "gateway/gateway.hpp"
 #include "proxy/worker/worker.hpp"
+#include "site/site.hpp"
 
 namespace seawall::cli {
 
@@ -20,6 +21,9 @@ void add_daemon_commands(CLI::App& app, Context& context) {
   app.add_subcommand(gateway::kWorkerCommand, "Serve clients for the gateway that started this")
       ->group("")
       ->callback(proxy::run_worker_process);
+  app.add_subcommand("site", "Run a scrubbing site")->callback([&context] {
+    site::run(context.directories);
+  });
   app.add_subcommand("keep-bgp", "Run BIRD for the site that started this")->group("")->callback([&context] {
     announce::run_keeper(STDIN_FILENO, context.directories.runtime);
   });

@@ -47,6 +47,7 @@ int main(int argc, char** argv) {
   cli::add_init_command(app, context);
   cli::add_daemon_commands(app, context);
   cli::add_status_command(app, context);
+  cli::add_restart_command(app, context);
   cli::add_steering_commands(app, context);
   cli::add_reference_commands(app);
   cli::add_ledger_commands(app, context);

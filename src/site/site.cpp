@@ -69,6 +69,8 @@ class Site {
 
   const config::Site& self() { return *node_.config().find_site(node_.self().id); }
 
+  std::string run_name() { return fmt::format("{:016x}", node_.mesh().run().value); }
+
   rollout::SiteHooks rule_hooks() {
     return {.reset = [this] { dataplane_.reset_rules(); },
             .stage = [this](std::span<const rules::Change> changes) { dataplane_.stage(changes); },
@@ -132,7 +134,7 @@ class Site {
     });
     node_.api().add_json("POST", "/v1/restart", [this](const http::Request&) {
       begin_handover();
-      return http::Json{{"restarting", node_.self().name}};
+      return http::Json{{"run", run_name()}};
     });
     await_restart_signal();
   }
@@ -168,7 +170,7 @@ class Site {
                             {"exporting", session.exporting},
                             {"detail", session.detail}});
       }
-      return http::Json{{"may_announce", holding_}, {"sessions", sessions}};
+      return http::Json{{"run", run_name()}, {"may_announce", holding_}, {"sessions", sessions}};
     });
     node_.add_metrics([this](node::Metrics& metrics) {
       tunnels_.collect(metrics);

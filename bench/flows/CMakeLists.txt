@@ -1,0 +1,2 @@
+add_executable(bench-flows main.cpp)
+target_link_libraries(bench-flows PRIVATE filter flows test_support)

@@ -1,0 +1,46 @@
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+
+namespace seawall::cli {
+namespace {
+
+constexpr Duration kPatience = 30s;
+
+/// Returns the successor's status.
+http::Json restart(Context& context, const std::string& site) {
+  const std::string node = "/v1/nodes/" + site;
+  if (!context.call("GET", node + "/v1/node").contains("bgp")) {
+    throw InputError("{} is not a site; restart its service instead", site);
+  }
+  const http::Json predecessor = context.call("POST", node + "/v1/restart").at("run");
+  for (const Instant limit = Clock::now() + kPatience; Clock::now() < limit;) {
+    std::this_thread::sleep_for(500ms);
+    try {
+      http::Json status = context.call("GET", node + "/v1/node");
+      if (status.at("bgp").at("run") != predecessor && status.at("bgp").at("may_announce").get<bool>())
+        return status;
+    } catch (const Error& error) {
+      spdlog::debug("no answer yet: {}", error.what());
+    }
+  }
+  throw Error("{} has not caught up after {} s; see its log", site, kPatience / 1s);
+}
+
+}  // namespace
+
+void add_restart_command(CLI::App& app, Context& context) {
+  CLI::App* command = app.add_subcommand("restart", "Restart or upgrade a site without changing its routes");
+  const CLI::Option* name = command->add_option("site")->description("The site's name")->required();
+  command->callback([&context, name] {
+    const auto site = name->as<std::string>();
+    const auto version = restart(context, site).at("version").get<std::string>();
+    context.print({{"site", site}, {"version", version}},
+                  [&] { fmt::print("{} is serving again, with version {}\n", site, version); });
+  });
+}
+
+}  // namespace seawall::cli
