@@ -48,6 +48,7 @@ history::Setup small_setup(double cap_rps) {
 
 std::vector<traffic::SourceNetwork> source_networks() {
   std::vector<traffic::SourceNetwork> networks;
+  networks.reserve(256);
   for (std::uint32_t index = 0; index < 256; ++index) {
     networks.push_back(
         {Prefix(IpAddress::from_v4(0xf0000000 + (index << 16)), 16), 1, {index < 10 ? 1.0 : 0.0}});

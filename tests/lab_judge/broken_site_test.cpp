@@ -157,7 +157,7 @@ TEST(RuleChurn, WritesTheInitialRulesAndThenTheRateOfChanges) {
 
   const auto writes = history::History::load({&directory.path(), 1}).all<history::RuleWrite>();
   EXPECT_EQ(writes.front().changes - writes.front().markers.size(), 5000);
-  for (const auto& write : std::span(writes).subspan(1)) EXPECT_NEAR(write.changes, 6000 / 20, 6);
+  for (const auto& write : std::span(writes).subspan(1)) EXPECT_NEAR(write.changes, 6000.0 / 20, 6);
   std::map<std::string, int> verbs;
   for (const std::string& line : std::span(site.lines).subspan(writes.front().changes)) {
     const std::vector<std::string> words = absl::StrSplit(line, ' ');

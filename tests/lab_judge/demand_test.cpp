@@ -67,7 +67,7 @@ TEST(Schedule, ConnectionsSetsHowManySlotsAreUsed) {
 
 TEST(Schedule, ConnectionSkewFavoursSomeButKeepsTheirRequestsASecondApart) {
   const auto busiest = [](const Arrival& arrival) { return arrival.slot < 100; };
-  EXPECT_NEAR(requests(arrivals({"clients.connection_skew=0"}), busiest), 30'000 / 40, 150);
+  EXPECT_NEAR(requests(arrivals({"clients.connection_skew=0"}), busiest), 30'000.0 / 40, 150);
   const std::vector<Arrival> skewed = arrivals({"clients.connection_skew=2"});
   EXPECT_GT(requests(skewed, busiest), 7000);
   EXPECT_NEAR(rate(skewed, 0, 100), 300, 6);
@@ -80,7 +80,7 @@ TEST(Schedule, ConnectionSkewFavoursSomeButKeepsTheirRequestsASecondApart) {
 }
 
 TEST(Schedule, LifetimeSetsHowOftenConnectionsAreReplaced) {
-  EXPECT_NEAR(std::ranges::count(arrivals({}), true, &Arrival::closes_last), 4000 * 100 / 300, 120);
+  EXPECT_NEAR(std::ranges::count(arrivals({}), true, &Arrival::closes_last), 4000.0 * 100 / 300, 120);
   EXPECT_NEAR(std::ranges::count(arrivals({"clients.lifetime_s=50"}), true, &Arrival::closes_last), 8000,
               300);
 }
