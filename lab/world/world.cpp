@@ -23,7 +23,7 @@ Instant when_sent(const LinkTally& link, Instant heard) {
 }  // namespace
 
 World::World(const Layout& layout, const traffic::Population& population, history::Recorder& recorder,
-             NodeOptions node_options, Taps taps, Ship ship)
+             NodeOptions node_options, Taps taps, const Ship& ship)
     : layout_(layout),
       recorder_(recorder),
       node_options_(std::move(node_options)),
@@ -31,7 +31,7 @@ World::World(const Layout& layout, const traffic::Population& population, histor
       congestion_(layout, population),
       backhaul_(std::make_shared<Backhaul>(make_backhaul(layout, {}))),
       recorded_totals_(layout.topology.sites.size()),
-      wire_(layout, population, std::move(taps), std::move(ship),
+      wire_(layout, population, std::move(taps), ship,
             conditions_at(born_, std::vector<Volume>(layout.topology.links.size()))),
       outside_(layout, population, wire_),
       sflow_(layout, [this](LinkIndex link, ByteView packet) { wire_.inject(link, packet); }),
@@ -122,9 +122,13 @@ void World::record_internet(Instant now) {
   for (NetworkIndex network = 0; network < layout_.topology.networks.size(); ++network) {
     unrouted += routing_.route(network).link == internet::kNoLink ? 1 : 0;
   }
+  for (const StationIndex gateway : layout_.with_role(Role::gateway)) {
+    if (layout_.is_here(gateway)) flood_at_gateways_ += gateway_taps_[gateway].poll(fleet_.at(gateway).pid());
+  }
   const Duration lateness = wire_.take_worst_lateness();
   if (starting_up_) return;
-  recorder_.add(history::InternetState{now, static_cast<int>(routing_.damped_networks()), unrouted});
+  recorder_.add(history::InternetState{now, static_cast<int>(routing_.damped_networks()), unrouted,
+                                       flood_at_gateways_});
   if (lateness < kNotableLateness) return;
   const std::string what =
       fmt::format("the wire held a packet {:.0f} ms too long", to_milliseconds(lateness));

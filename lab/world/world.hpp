@@ -4,6 +4,7 @@
 
 #include "lab/history/recorder.hpp"
 #include "lab/internet/routing.hpp"
+#include "lab/world/flood/gateway_tap.hpp"
 #include "lab/world/mesh/console.hpp"
 #include "lab/world/mesh/node.hpp"
 #include "lab/world/neighbours/bgp_speakers.hpp"
@@ -20,7 +21,7 @@ class World {
  public:
   /// Powers every host on. The first tick starts the nodes. The references must outlive this.
   World(const Layout& layout, const traffic::Population& population, history::Recorder& recorder,
-        NodeOptions node_options, Taps taps, Ship ship);
+        NodeOptions node_options, Taps taps, const Ship& ship);
 
   void tick(Instant now);
 
@@ -82,6 +83,8 @@ class World {
   Instant recorded_ = born_;
   std::vector<SiteTotals> recorded_totals_;
   double flood_pps_ = 0;
+  std::map<StationIndex, GatewayTap> gateway_taps_;
+  double flood_at_gateways_ = 0;
 
   Wire wire_;
   Outside outside_;

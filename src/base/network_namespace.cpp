@@ -29,6 +29,11 @@ NetworkNamespace NetworkNamespace::current() {
       check_errno(::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "open a network namespace")));
 }
 
+std::optional<NetworkNamespace> NetworkNamespace::open(const std::string& file) {
+  UniqueFd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  return fd ? std::optional(NetworkNamespace(std::move(fd))) : std::nullopt;
+}
+
 NetworkNamespace NetworkNamespace::create() {
   NetworkNamespace made = current();
   made.visit([&] {

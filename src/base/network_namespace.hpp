@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ class NetworkNamespace {
   static NetworkNamespace create();
   /// The one that the calling thread is in.
   static NetworkNamespace current();
+  /// The one that a file such as /proc/PID/ns/net stands for, unless that is gone.
+  static std::optional<NetworkNamespace> open(const std::string& file);
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 

@@ -92,7 +92,7 @@ packet::TcpPacket Forge::segment(const packet::Ip& ip, std::uint8_t flags, Rando
   packet::TcpPacket tcp{.ip = ip,
                         .source_port = ephemeral_port(random),
                         .destination_port = layout_.service().port,
-                        .sequence = word(),
+                        .sequence = marked_sequence(ip),
                         .acknowledgement = acknowledges ? word() : 0,
                         .flags = flags,
                         .window = static_cast<std::uint16_t>(opens ? 64240 : 63)};

@@ -11,6 +11,13 @@
 
 namespace seawall::lab::world {
 
+constexpr std::uint32_t kMarkMultiplier = 0x9e3779b1;
+
+/// The sequence number of a flood segment. It looks random, and lets the lab know its own packets again.
+constexpr std::uint32_t marked_sequence(const packet::Ip& ip) {
+  return (ip.source ^ ip.id) * kMarkMultiplier;
+}
+
 /// Any thread may use it, with a generator of its own.
 class Forge {
  public:

@@ -36,6 +36,9 @@ class Node {
   void replace_disk(Path copy) { next_disk_ = std::move(copy); }
 
   [[nodiscard]] bool is_running() const { return process_.has_value(); }
+  [[nodiscard]] std::optional<pid_t> pid() const {
+    return process_ ? std::optional(process_->pid()) : std::nullopt;
+  }
   /// Null while the power is off.
   [[nodiscard]] const Host* host() const { return host_ ? &*host_ : nullptr; }
   [[nodiscard]] Path log() const { return options_.logs / (station_.name + ".log"); }

@@ -42,7 +42,7 @@ int usable_cores() {
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-Wire::Wire(const Layout& layout, const traffic::Population& population, Taps taps, Ship ship,
+Wire::Wire(const Layout& layout, const traffic::Population& population, Taps taps, const Ship& ship,
            const std::shared_ptr<const Conditions>& conditions)
     : layout_(layout),
       devices_(layout),

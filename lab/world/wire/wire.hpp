@@ -9,7 +9,7 @@ namespace seawall::lab::world {
 class Wire {
  public:
   /// The layout must outlive this.
-  Wire(const Layout& layout, const traffic::Population& population, Taps taps, Ship ship,
+  Wire(const Layout& layout, const traffic::Population& population, Taps taps, const Ship& ship,
        const std::shared_ptr<const Conditions>& conditions);
 
   /// These three are for one thread.

@@ -1,0 +1,75 @@
+#include "lab/world/flood/gateway_tap.hpp"
+
+#include <linux/filter.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <netinet/in.h>
+
+#include "base/error.hpp"
+#include "base/network_namespace.hpp"
+#include "lab/world/flood/forge.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Accepts a packet whose sequence number is marked_sequence() of its source and IP id.
+constexpr auto kMarkFilter = std::to_array<sock_filter>({
+    BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(packet::Ipv4Header, id)),
+    BPF_STMT(BPF_MISC | BPF_TAX, 0),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(packet::Ipv4Header, source)),
+    BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0),
+    BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kMarkMultiplier),
+    BPF_STMT(BPF_MISC | BPF_TAX, 0),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(packet::Ipv4Header) + offsetof(packet::TcpHeader, sequence)),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, 1),
+    BPF_STMT(BPF_RET | BPF_K, 1),
+    BPF_STMT(BPF_RET | BPF_K, 0),
+});
+
+/// The network namespace that a process holds open, other than the one it is in.
+std::optional<NetworkNamespace> private_stack_of(pid_t process) {
+  std::error_code gone;
+  const Path directory = fmt::format("/proc/{}", process);
+  const Path own = fs::read_symlink(directory / "ns/net", gone);
+  for (fs::directory_iterator fd(directory / "fd", gone); fd != fs::directory_iterator();
+       fd.increment(gone)) {
+    const Path name = fs::read_symlink(*fd, gone);
+    if (name == own || !name.string().starts_with("net:")) continue;
+    if (auto found = NetworkNamespace::open(fd->path())) return found;
+  }
+  return std::nullopt;
+}
+
+UniqueFd listen_for_mark(const NetworkNamespace& stack) {
+  UniqueFd socket;
+  stack.visit([&] {
+    socket.reset(check_errno(::socket(AF_PACKET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a packet socket"));
+  });
+  auto filter = kMarkFilter;
+  const sock_fprog program{filter.size(), filter.data()};
+  check_errno(::setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program),
+              "filter a packet socket");
+  const sockaddr_ll every_device{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP)};
+  check_errno(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&every_device), sizeof every_device),
+              "bind a packet socket");
+  return socket;
+}
+
+}  // namespace
+
+std::uint64_t GatewayTap::poll(std::optional<pid_t> gateway) {
+  // Nothing is ever read: the statistics count what the full queue drops too, and reset when asked.
+  tpacket_stats counted{};
+  socklen_t size = sizeof counted;
+  if (socket_) ::getsockopt(socket_.get(), SOL_PACKET, PACKET_STATISTICS, &counted, &size);
+
+  if (std::exchange(gateway_, gateway) != gateway) socket_.reset();
+  if (gateway && !socket_) {
+    if (const auto stack = private_stack_of(*gateway)) socket_ = listen_for_mark(*stack);
+  }
+  return counted.tp_packets;
+}
+
+}  // namespace seawall::lab::world
