@@ -1,6 +1,7 @@
 #include "controller/controller.hpp"
 
 #include "controller/call_routing.hpp"
+#include "controller/dashboard.hpp"
 #include "controller/status_board.hpp"
 #include "flows/witness.hpp"
 #include "ledger/overseer.hpp"
@@ -18,6 +19,7 @@ void run(const node::Directories& directories, store::Force force) {
   ledger::Overseer ledger(node, store);
   const rollout::Service rules(node, store);
   steering::ControllerEnd steering(node, store);
+  serve_dashboard(node.api());
   route_calls(node, store);
   node.notify_ready();
   node.run();

@@ -1,5 +1,7 @@
 #include "controller/status_board.hpp"
 
+#include "filter/verdict.hpp"
+
 namespace seawall::controller {
 namespace {
 
@@ -62,6 +64,10 @@ Json StatusBoard::describe_mesh() const {
   }
   for (const config::Controller& controller : config.controllers)
     mesh["controllers"].push_back(describe(controller));
+  for (std::uint32_t number = 0; number < filter::kVerdictCount; ++number) {
+    const auto verdict = static_cast<filter::Verdict>(number);
+    if (is_dropped(verdict)) mesh["drop_reasons"].push_back(name_of(verdict));
+  }
   return mesh;
 }
 

@@ -60,7 +60,7 @@ class Node::Parts {
   }
 
   [[nodiscard]] http::Json status() const {
-    http::Json status{{"version", version()}, {"uptime_s", (Clock::now() - started_) / 1s}};
+    http::Json status{{"version", version()}, {"uptime_s", to_seconds(Clock::now() - started_)}};
     for (const auto& [section, describe] : status_sections) status[section] = describe();
     return status;
   }
