@@ -16,7 +16,7 @@ using http::Json;
 using Table = std::vector<std::vector<std::string>>;
 
 void add_site_option(CLI::App& command, std::string& site) {
-  command.add_option("site", site, "The site to ask; without it, the one on this machine");
+  command.add_option("site", site, "The site to ask; without it, the one on this machine")->type_name("NAME");
 }
 
 Json call_site(Context& context, const std::string& site, const std::string& method, const std::string& path,

@@ -48,6 +48,8 @@ int main(int argc, char** argv) {
   cli::add_daemon_commands(app, context);
   cli::add_status_command(app, context);
   cli::add_restart_command(app, context);
+  cli::add_check_command(app, context);
+  cli::add_filter_commands(app, context);
   cli::add_steering_commands(app, context);
   cli::add_reference_commands(app);
   cli::add_ledger_commands(app, context);

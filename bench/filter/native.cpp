@@ -1,0 +1,124 @@
+// The native filter on frames in memory, and the cost of writing rules.
+#include <future>
+
+#include "bench/filter/parts.hpp"
+#include "experiments/af_xdp/batch_filter.hpp"
+#include "filter/kernel/xdp_filter.hpp"
+
+namespace seawall::bench {
+namespace {
+
+using filter::BatchFilter;
+using filter::Judgement;
+using filter::NativeFilter;
+
+using Frames = std::span<const std::span<uint8_t>>;
+
+/// Copies each batch into fresh buffers, as a network card would, and checks each verdict.
+template <class Run>
+void run_flood(const Flood& flood, uint32_t first, Run run) {
+  std::array<Slot, BatchFilter::kBatch> buffers;
+  std::array<std::span<uint8_t>, BatchFilter::kBatch> frames;
+  uint64_t wrong = 0;
+  for (uint32_t done = 0; done < kFrames; done += buffers.size()) {
+    const uint32_t start = (first + done) % kFrames;
+    std::copy_n(&flood.frames[start], buffers.size(), buffers.begin());
+    for (size_t i = 0; i < frames.size(); ++i) frames[i] = {buffers[i].bytes, buffers[i].size};
+    const std::span<const Judgement> results = run(frames, Clock::now());
+    for (size_t i = 0; i < frames.size(); ++i) {
+      wrong += is_answered(results[i].verdict) != flood.is_answered[start + i] ? 1 : 0;
+    }
+  }
+  expect_count("wrong verdicts", wrong, 0);
+}
+
+void run_singly(const NativeFilter& filter, const Flood& flood) {
+  std::array<Judgement, BatchFilter::kBatch> results;
+  run_flood(flood, 0, [&](Frames frames, Instant now) {
+    for (size_t i = 0; i < frames.size(); ++i) results[i] = filter.run(frames[i], now);
+    return std::span(results);
+  });
+}
+
+void run_batched(NativeFilter& filter, const Flood& flood, uint32_t first) {
+  BatchFilter batch(filter.tables().memory());
+  run_flood(flood, first, [&](Frames frames, Instant now) { return batch.run(frames, now); });
+}
+
+void check_batched_answers(NativeFilter& filter, const Flood& flood) {
+  BatchFilter batch(filter.tables().memory());
+  size_t next = 0;
+  run_flood(flood, 0, [&](Frames frames, Instant now) {
+    const std::span<const Judgement> results = batch.run(frames, now);
+    for (const Judgement& result : results) {
+      Slot copy = flood.frames[next++];
+      if (!std::ranges::equal(filter.run({copy.bytes, copy.size}, now).output, result.output)) {
+        throw Error("the batch filter's answer to frame {} differs", next - 1);
+      }
+    }
+    return results;
+  });
+}
+
+/// In millions a second of this thread's processor time.
+double rate_of(double count, const std::function<void()>& work) {
+  const double before = thread_cpu_seconds();
+  work();
+  return count / (thread_cpu_seconds() - before) / 1e6;
+}
+
+double rate_on_all_cores(NativeFilter& filter, const Flood& flood) {
+  constexpr int kPasses = 8;
+  const uint32_t cores = std::thread::hardware_concurrency();
+  const Instant start = Clock::now();
+  std::vector<std::future<void>> threads;
+  threads.reserve(cores);
+  for (uint32_t core = 0; core < cores; ++core) {
+    const uint32_t first = kFrames / BatchFilter::kBatch / cores * core * BatchFilter::kBatch;
+    threads.push_back(std::async(std::launch::async, [&, first] {
+      for (int pass = 0; pass < kPasses; ++pass) run_batched(filter, flood, first);
+    }));
+  }
+  for (auto& thread : threads) thread.get();
+  return 1.0 * kFrames * kPasses * cores / to_seconds(Clock::now() - start) / 1e6;
+}
+
+}  // namespace
+
+void measure_native(Workload& workload, Figures& figures) {
+  NativeFilter filter(kFullSize);
+  workload.fill(filter.tables());
+  const Flood flood = workload.flood(kMissionMix);
+  check_batched_answers(filter, flood);
+  const auto churn = keep_changing([&](auto changes) { commit(filter.tables(), changes); });
+  const auto rates =
+      compare({{"batched", [&] { return rate_of(kFrames, [&] { run_batched(filter, flood, 0); }); }},
+               {"one at a time", [&] { return rate_of(kFrames, [&] { run_singly(filter, flood); }); }},
+               {"batched, all cores", [&] { return rate_on_all_cores(filter, flood); }}},
+              "million packets/s");
+  figures.at_least("native filter, million packets/s a core", rates[0], 50);
+  figures.at_least("native filter, million packets/s on all cores", rates[2], 900);
+}
+
+void measure_rule_writes(Workload& workload, Figures& figures) {
+  constexpr size_t kPerVersion = 12'500;
+  constexpr size_t kVersions = 200;
+  filter::XdpFilter filter(kFullSize);
+  filter::Tables& tables = filter.tables();
+  Churn churn;
+  const auto load = [&] {
+    tables.rules().reset();
+    commit(tables, workload.rules());
+    expect_count("rules", tables.rules().used().rules, kRules);
+  };
+  const auto change = [&] {
+    for (size_t version = 0; version < kVersions; ++version) commit(tables, churn.next(kPerVersion));
+  };
+  const auto rates = compare({{"loading", [&] { return rate_of(kRules, load); }},
+                              {"changing", [&] { return rate_of(kPerVersion * kVersions, change); }}},
+                             "million rules/s");
+  figures.at_most("seconds to load a million rules into the filter", 1 / rates[0], 1);
+  figures.at_least("million rule changes/s into the filter, one core", rates[1], 0.25);
+}
+
+}  // namespace seawall::bench

@@ -1,0 +1,94 @@
+// What `seawall check` finds on a site's machine, and that its remedies work.
+#include "filter/preflight.hpp"
+
+#include <absl/strings/str_split.h>
+
+#include "base/network_namespace.hpp"
+#include "base/process.hpp"
+#include "filter/kernel/interface.hpp"
+#include "tests/filter/rig.hpp"
+
+namespace seawall::filter {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Preflight : public testing::Test {
+ protected:
+  Preflight() {
+    host.configure(bring_up("up0", "192.0.2.1/24"));
+    host.set("ipv4/ip_forward", "0");
+    neighbour().local_address = IpAddress::from_v4(example::kHost);
+  }
+
+  config::Neighbour& neighbour() { return mesh.sites[0].neighbours[0]; }
+
+  std::vector<Finding> problems(bool daemon_is_running = false) {
+    std::vector<Finding> found;
+    host.visit([&] { found = check_site(mesh, mesh.sites[0], daemon_is_running); });
+    std::erase_if(found, [](const Finding& finding) { return finding.level == Finding::Level::ok; });
+    return found;
+  }
+
+  /// There is one problem, and running its remedy leaves none.
+  void expect_remedied(const std::string& text) {
+    const std::vector<Finding> found = problems();
+    ASSERT_THAT(found, ElementsAre(Field(&Finding::text, HasSubstr(text))));
+    const std::vector<std::string> choices = absl::StrSplit(found[0].remedy, "or: ");
+    host.visit([&] { run_checked({absl::StrSplit(choices.back(), ' ')}); });
+    EXPECT_THAT(problems(), IsEmpty());
+  }
+
+  NetworkNamespace host = NetworkNamespace::create();
+  UniqueFd wire = host.add_device("up0", Framing::ethernet);
+  config::MeshConfig mesh = example::mesh();
+};
+
+TEST_F(Preflight, FindsASmallMtu) {
+  host.configure({"link set up0 mtu 1400"});
+  expect_remedied("MTU is 1400");
+}
+
+TEST_F(Preflight, FindsAnInterfaceThatIsDown) {
+  host.configure({"link set up0 down"});
+  expect_remedied("down");
+}
+
+TEST_F(Preflight, FindsTheServicesAddressOnTheHost) {
+  host.configure({"address add 203.0.113.1/32 dev lo"});
+  expect_remedied("could reset clients");
+}
+
+TEST_F(Preflight, FindsAnOffloadThatStripsTags) {
+  host.configure({"link add v0 type veth peer name v1", "link set v1 up"});
+  host.configure(bring_up("v0", "192.0.2.1/32"));
+  neighbour().interface = "v0";
+  expect_remedied("rx-vlan-offload");
+}
+
+TEST_F(Preflight, TellsALeftoverFilterFromARunningOne) {
+  EXPECT_THAT(problems(true), ElementsAre(Field(&Finding::text, HasSubstr("not attached"))));
+  Rig rig(Engine::xdp);
+  host.visit([&] { Interface("up0").attach(rig.xdp().program()); });
+  EXPECT_THAT(problems(true), IsEmpty());
+  expect_remedied("left from an earlier run");
+}
+
+TEST_F(Preflight, NamesWhatIsMissing) {
+  neighbour().local_address = IpAddress::from_v4(example::kHost + 8);
+  EXPECT_THAT(problems(), ElementsAre(Field(&Finding::text, HasSubstr("lacks 192.0.2.9"))));
+  neighbour().interface = "eth9";
+  EXPECT_THAT(problems(), ElementsAre(Field(&Finding::subject, "eth9")));
+}
+
+TEST_F(Preflight, WarnsOfADriverWithoutXdp) {
+  host.configure({"link add br0 type bridge"});
+  neighbour().interface = "br0";
+  EXPECT_THAT(problems(), testing::Contains(Field(&Finding::text, HasSubstr("generic mode"))));
+}
+
+}  // namespace
+}  // namespace seawall::filter
