@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
-#include "rules/book.hpp"
+#include "rules/backup.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::cli {
@@ -67,14 +67,18 @@ void print_dry_run(const Json& result) {
     fmt::print("# it would be refused: {}\n", result.at("refusal").get<std::string>());
 }
 
-void write(Context& context, const WriteOptions& options, http::Request request) {
+http::Request with_options(const WriteOptions& options, http::Request request) {
   request.query.insert({{"id", options.id.empty() ? fmt::format("{:016x}", secret_number()) : options.id},
                         {"note", options.note},
                         {"force", fmt::to_string(options.force)},
                         {"dry_run", fmt::to_string(options.dry_run)},
                         {"wait", fmt::to_string(!options.no_wait)},
                         {"limit", fmt::to_string(options.limit)}});
-  const Json result = Json::parse(context.call_raw(request).body);
+  return request;
+}
+
+void write(Context& context, const WriteOptions& options, http::Request request) {
+  const Json result = Json::parse(context.call_raw(with_options(options, std::move(request))).body);
   if (options.dry_run) return context.print(result, [&] { print_dry_run(result); });
   const bool acknowledged = result.at("acknowledged");
   context.print(result, [&] {
@@ -148,6 +152,54 @@ void undo(Context& context, const WriteOptions& options) {
   write(context, options, {"POST", "/v1/rules/undo", {{"version", fmt::to_string(version)}}});
 }
 
+void resume(Context& context) {
+  const Json stored = context.call("POST", "/v1/rules/resume");
+  const Json result =
+      context.call("GET", "/v1/rules/version", {{"acknowledged", stored.at("version").dump()}});
+  if (result.at("acknowledged") < stored.at("version"))
+    throw Error("not acknowledged yet; see `seawall rules status`");
+  context.print(result, [&] { fmt::print("version {} acknowledged\n", stored.at("version").dump()); });
+}
+
+/// One write for each list. What is not in the backup goes first, to make room.
+void restore(Context& context, WriteOptions options) {
+  const std::string file = read_input(options.file);
+  const std::vector<rules::SavedList> saved = rules::read_backup(file);
+  const auto send = [&](http::Request request) {
+    context.call_raw(with_options(options, std::move(request)));
+  };
+  options.no_wait = true;
+  const Json present = context.call("GET", "/v1/rules/lists").at("lists");
+  for (const auto& list : present.items()) {
+    if (list.key() == rules::kMeshList || std::ranges::count(saved, list.key(), &rules::SavedList::name) > 0)
+      continue;
+    send({"DELETE", "/v1/rules/lists/" + list.key()});
+  }
+  for (const auto& [name, text] : saved) {
+    send({"POST", "/v1/rules/changes", {{"list", name}, {"replace", "true"}}, std::string(text)});
+  }
+  resume(context);
+}
+
+void add_backup_commands(CLI::App& rules, Context& context) {
+  auto options = std::make_shared<WriteOptions>(WriteOptions{.note = "restore"});
+  CLI::App* backup =
+      rules.add_subcommand("backup", "Save every list to a file")->callback([&context, options] {
+        write_file(options->file, context.call_raw({"GET", "/v1/rules/backup"}).body);
+        context.print({{"file", options->file}}, [] {});
+      });
+  backup->add_option("file", options->file, "The file to write")->required();
+  CLI::App* restoring =
+      rules.add_subcommand("restore", "Make every list hold what a backup holds, as new versions");
+  restoring->callback([&context, options] { restore(context, *options); });
+  restoring->add_option("file", options->file, "A file that backup wrote")->required();
+  restoring->add_flag("--force", options->force, "Even if it cuts off many live clients");
+  rules
+      .add_subcommand("resume",
+                      "After a loss of the controllers' store: give the sites the rules that it has now")
+      ->callback([&context] { resume(context); });
+}
+
 /// A subcommand with the options that every write has.
 std::pair<CLI::App*, WriteOptions*> add_write(CLI::App& rules, const std::string& name,
                                               const std::string& help,
@@ -206,6 +258,7 @@ void add_rules_commands(CLI::App& app, Context& context) {
   revert->add_option("version", reverting->version, "The write's version (default: your latest)")
       ->check(CLI::PositiveNumber);
 
+  add_backup_commands(rules, context);
   add_rules_queries(app, rules, context);
 }
 

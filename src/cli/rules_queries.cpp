@@ -75,6 +75,10 @@ void print_versions(const Json& result) {
 
 void print_status(const Json& result) {
   print_versions(result);
+  if (result.at("on_hold") == true) {
+    fmt::print(
+        "ON HOLD: the store lost rules, and sites keep theirs until `seawall rules restore` or `resume`\n");
+  }
   const Json& left_behind = result.at("left_behind");
   Table table = {{"NODE", "VERSION", ""}};
   for (const char* group : {"sites", "gateways"}) {

@@ -19,9 +19,10 @@ std::optional<IpAddress> to_address(const std::string& bytes) {
 
 }  // namespace
 
-ControllerEnd::ControllerEnd(Surroundings surroundings, Setup setup)
+ControllerEnd::ControllerEnd(Surroundings surroundings, Setup setup, std::function<void()> on_leader_gone)
     : surroundings_(std::move(surroundings)),
       setup_(std::move(setup)),
+      on_leader_gone_(std::move(on_leader_gone)),
       witness_(surroundings_.mesh, surroundings_.store) {
   handle_leadership(surroundings_.store.term());
 }
@@ -33,7 +34,7 @@ void ControllerEnd::configure(Setup setup) {
 
 void ControllerEnd::handle_leadership(std::optional<store::Term> term) {
   term_ = term;
-  leader_.reset();
+  if (std::exchange(leader_, nullptr)) on_leader_gone_();
   obstacle_ = term ? "the leading controller is loading the rules" : "this controller does not lead";
   next_load_ = {};
   next_abusers_ = {};
@@ -68,17 +69,37 @@ void ControllerEnd::take_up(store::Term term, std::vector<store::Entry> entries)
       obstacle_ = job->error;
       return spdlog::error("{}", obstacle_);
     }
-    leader_ = std::make_unique<Leader>(surroundings_, term, std::move(*job->recovered), setup_, now_);
-    publish_clients();
+    lead(std::move(*job->recovered));
   }));
 }
 
+void ControllerEnd::lead(Recovered recovered) {
+  if (recovered.state.head() < seen_.value) {
+    spdlog::error(
+        "the store has lost rules: it ends at version {}, and sites have {}. They keep theirs until "
+        "`seawall rules restore` or `seawall rules resume`",
+        recovered.state.head(), seen_.value);
+    return skip_ahead(surroundings_.store, *term_, recovered.state, seen_,
+                      lifetime_.guard([this, term = term_] {
+                        if (term == term_) next_load_ = {};
+                      }));
+  }
+  leader_ = std::make_unique<Leader>(surroundings_, *term_, std::move(recovered), setup_, now_);
+  publish_clients();
+}
+
+void ControllerEnd::update_seen() {
+  seen_ = reached_by_majority(setup_.sites, [&](NodeId site) { return received_[site]; });
+  for (const NodeId gateway : setup_.gateways) seen_ = std::max(seen_, received_[gateway]);
+}
+
 void ControllerEnd::handle_ask(const mesh::Peer& from, ByteView payload, Instant now) {
-  if (!term_ || (from.role != Role::site && from.role != Role::gateway)) return;
+  if (from.role != Role::site && from.role != Role::gateway) return;
   const auto ask = decode<wire::Ask>(payload);
   if (!ask) return;
-  witness_.handle_ask(from.id, *ask);
-  if (leader_) leader_->handle_ask(from.id, *ask, now);
+  received_[from.id] = {ask->received()};
+  if (term_) witness_.handle_ask(from.id, *ask);
+  if (leader()) leader_->handle_ask(from.id, *ask, now);
 }
 
 void ControllerEnd::handle_session(const mesh::Peer& peer) {
@@ -88,9 +109,11 @@ void ControllerEnd::handle_session(const mesh::Peer& peer) {
 void ControllerEnd::tick(Instant now) {
   now_ = now;
   if (!term_) return;
-  witness_.tick(now);
+  update_seen();
+  witness_.tick(seen_, now);
+  if (leader_ && !leader() && leader_->is_idle()) handle_leadership(term_);
   if (now >= next_load_) load();
-  if (!leader_) return;
+  if (!leader()) return;
   leader_->tick(now);
   if (!abusers_.empty() && now >= next_abusers_) block_abusers();
 }

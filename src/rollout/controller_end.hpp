@@ -11,7 +11,8 @@ constexpr std::string_view kAbusersList = "abusers";
 
 class ControllerEnd {
  public:
-  ControllerEnd(Surroundings surroundings, Setup setup);
+  /// `on_leader_gone` is called whenever callbacks given to the Leader have been dropped.
+  ControllerEnd(Surroundings surroundings, Setup setup, std::function<void()> on_leader_gone);
 
   void configure(Setup setup);
   void handle_leadership(std::optional<store::Term> term);
@@ -22,7 +23,9 @@ class ControllerEnd {
   void tick(Instant now);
 
   /// Null unless this controller leads and is ready.
-  [[nodiscard]] Leader* leader() const { return leader_.get(); }
+  [[nodiscard]] Leader* leader() const {
+    return leader_ && leader_->head() >= seen_ ? leader_.get() : nullptr;
+  }
   /// Why there is none.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
 
@@ -34,17 +37,23 @@ class ControllerEnd {
 
   void load();
   void take_up(store::Term term, std::vector<store::Entry> entries);
+  void lead(Recovered recovered);
+  void update_seen();
   void publish_clients();
   void block_abusers();
 
   Surroundings surroundings_;
   Setup setup_;
+  std::function<void()> on_leader_gone_;
   QuorumWitness witness_;
   Instant now_;
   std::optional<store::Term> term_;
   std::string obstacle_;
   Instant next_load_;
   std::unique_ptr<Leader> leader_;
+
+  std::map<NodeId, Version> received_;
+  Version seen_;  // by a gateway, or by most sites: one site's word must not stop the log
 
   std::map<NodeId, Sample> samples_;
   std::map<IpAddress, rules::LogTime> abusers_;  // with their lifetimes, waiting to be written

@@ -38,6 +38,7 @@ Leader::Leader(Surroundings surroundings, store::Term term, Recovered recovered,
       stored_(surroundings_.compacting),
       served_(surroundings_.compacting),
       feed_(surroundings_.mesh, served_),
+      staged_{recovered.state.released()},
       acknowledged_{recovered.state.acknowledged()} {
   for (DeltaPtr& delta : recovered.stored) stored_.append(std::move(delta));
   for (DeltaPtr& delta : recovered.served) served_.append(std::move(delta));
@@ -118,13 +119,14 @@ void Leader::on_stored() {
 }
 
 void Leader::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
+  if (Version{ask.received()} > head()) return;  // Then it is not from this log.
   progress_.handle_ask(from, ask, now);
-  feed_.handle_ask(from, ask);
+  if (!is_on_hold()) feed_.handle_ask(from, ask);
 }
 
 void Leader::tick(Instant now) {
   now_ = now;
-  progress_.tick(surroundings_.mesh, released(), head(), now);
+  progress_.tick(surroundings_.mesh, staged_, head(), now);
   feed_.pump();
   advance();
   served_.compact(released());
@@ -135,15 +137,16 @@ void Leader::tick(Instant now) {
 }
 
 void Leader::advance() {
-  const Version staged = std::max(released(), progress_.staged(head(), now_));
-  for (; !unstaged_.empty() && unstaged_.front().version <= staged; unstaged_.pop_front()) {
+  if (!is_on_hold()) staged_ = std::max(staged_, progress_.staged(head(), now_));
+  const Version settled = is_on_hold() ? head() : staged_;
+  for (; !unstaged_.empty() && unstaged_.front().version <= settled; unstaged_.pop_front()) {
     unstaged_records_ -= unstaged_.front().records;
   }
   const stored::State& state = writer_.stored();
   const Electorate electorate{
       to_roster(state.roster()), {state.roster_since()}, to_roster(state.previous_roster())};
   acknowledged_ = progress_.acknowledgeable(electorate, released(), acknowledged_);
-  writer_.advance(staged, acknowledged_, clock());
+  writer_.advance(staged_, acknowledged_, clock());
   answer_waiters();
   editor_.resume();
 }

@@ -44,6 +44,11 @@ class Leader {
   /// Calls back when the version is acknowledged, or when `patience` runs out.
   void await_acknowledgement(Version version, Duration patience, std::function<void()> done);
 
+  /// Ends the hold that follows a loss of the store, and lets the sites have the log as it now is.
+  void resume() { writer_.resume(); }
+
+  [[nodiscard]] bool is_on_hold() const { return writer_.stored().on_hold(); }
+  [[nodiscard]] bool is_idle() const { return writer_.is_idle(); }
   [[nodiscard]] Version head() const { return {writer_.stored().head()}; }
   [[nodiscard]] Version released() const { return {writer_.stored().released()}; }
   [[nodiscard]] Version acknowledged() const { return acknowledged_; }
@@ -98,6 +103,7 @@ class Leader {
   Progress progress_;
   std::deque<Unstaged> unstaged_;
   size_t unstaged_records_ = 0;
+  Version staged_;
   Version announced_release_;
   Version acknowledged_;
   std::multimap<Version, Waiter> awaiting_acknowledgement_;

@@ -20,6 +20,9 @@ constexpr size_t kSnapshotPagesPerWrite = 8;
 /// The clock stands still between leaders. This bounds what an idle one's death takes off it.
 constexpr rules::LogTime kClockStep = 5;
 
+/// Clears the versions of nodes that were not heard, too.
+constexpr std::uint64_t kSkip = 1'000'000;
+
 std::string key(std::string_view folder, std::uint64_t number) {
   return fmt::format("{}{:020}", folder, number);
 }
@@ -56,6 +59,13 @@ std::optional<stored::State> find_state(const std::vector<store::Entry>& entries
   return state;
 }
 
+/// Pages that a dead leader left would otherwise mix with later ones of the same number.
+store::Write erase_leftovers(const stored::State& state) {
+  const std::uint64_t unused = state.head() + 1;
+  return {.range_erases = {versions(kLog, unused), versions(kUndos, unused), versions(kReceipts, unused),
+                           versions(kSnapshots, state.snapshot() + 1)}};
+}
+
 size_t operations(const store::Write& write) {
   return write.puts.size() + write.erases.size() + write.range_erases.size();
 }
@@ -89,8 +99,8 @@ void read_log(store::Store& store, std::function<void(std::optional<std::vector<
 StoredLog parse_log(std::vector<store::Entry> entries) {
   const auto state = find_state(entries);
   if (!state) throw Error("the stored rule log is damaged, or not of format {}", kStoredFormat);
-  StoredLog log{*state};
-  log.versions.resize(state->head() - state->snapshot());
+  StoredLog log{.state = *state, .base = {std::max(state->snapshot(), state->skipped_to())}};
+  std::map<std::uint64_t, rules::Pages> versions;
   for (auto& [name, value] : entries) {
     if (const auto list = number_in(name, kLists)) {
       log.lists[{static_cast<std::uint16_t>(*list)}] = value;
@@ -98,14 +108,37 @@ StoredLog parse_log(std::vector<store::Entry> entries) {
       log.snapshot.pages.push_back(std::move(value));
     } else if (const auto version = number_in(name, kLog);
                version > state->snapshot() && version <= state->head()) {
-      log.versions[*version - state->snapshot() - 1].pages.push_back(std::move(value));
+      versions[*version].pages.push_back(std::move(value));
     } else if (const auto receipt = number_in(name, kReceipts); receipt && *receipt <= state->head()) {
       if (!log.receipts.emplace_back().ParseFromString(value)) throw Error("{} is damaged", name);
     }
   }
+  std::vector<const rules::Pages*> before_skip = {&log.snapshot};
+  log.versions.resize(state->head() - log.base.value);
+  for (auto& [version, pages] : versions) {
+    if (version <= log.base.value) {
+      before_skip.push_back(&pages);
+    } else {
+      log.versions[version - log.base.value - 1] = std::move(pages);
+    }
+  }
+  if (before_skip.size() > 1) log.snapshot = rules::merge(before_skip);
   count_records(log.snapshot);
   std::ranges::for_each(log.versions, count_records);
   return log;
+}
+
+void skip_ahead(store::Store& store, store::Term term, stored::State state, Version seen,
+                std::function<void()> done) {
+  store::Write write = erase_leftovers(state);
+  state.set_format(kStoredFormat);
+  state.set_head(seen.value + kSkip);
+  state.set_skipped_to(state.head());
+  state.set_on_hold(true);
+  write.puts.push_back({std::string(kState), state.SerializeAsString()});
+  store.write(term, std::move(write), [done = std::move(done)](bool committed) {
+    if (committed) done();
+  });
 }
 
 LogWriter::LogWriter(store::Store& store, store::Term term, stored::State state,
@@ -115,10 +148,7 @@ LogWriter::LogWriter(store::Store& store, store::Term term, stored::State state,
       on_stored_(std::move(on_stored)),
       stored_(std::move(state)),
       next_(stored_) {
-  // Pages that a dead leader left would otherwise mix with ours of the same number.
-  const std::uint64_t unused = stored_.head() + 1;
-  send({.range_erases = {versions(kLog, unused), versions(kUndos, unused), versions(kReceipts, unused),
-                         versions(kSnapshots, stored_.snapshot() + 1)}});
+  send(erase_leftovers(stored_));
 }
 
 void LogWriter::add_version(const stored::Receipt& receipt, const rules::Edited& edited,
@@ -155,9 +185,14 @@ void LogWriter::advance(Version released, Version acknowledged, rules::LogTime c
   write_next();
 }
 
+void LogWriter::resume() {
+  next_.set_on_hold(false);
+  write_next();
+}
+
 void LogWriter::write_next() {
-  const bool state_is_due =
-      next_.released() != stored_.released() || next_.clock_s() >= stored_.clock_s() + kClockStep;
+  const bool state_is_due = next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
+                            next_.clock_s() >= stored_.clock_s() + kClockStep;
   if (writing_ || (steps_.empty() && !snapshot_ && !state_is_due)) return;
   store::Write write;
   take_steps(write);

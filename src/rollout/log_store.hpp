@@ -26,6 +26,7 @@ constexpr std::uint32_t kStoredFormat = 1;
 struct StoredLog {
   stored::State state;
   std::map<rules::ListId, std::string> lists;
+  Version base;  ///< Of the snapshot.
   rules::Pages snapshot;
   std::vector<rules::Pages> versions;  ///< From the one after the snapshot up to the head.
   std::vector<stored::Receipt> receipts;
@@ -37,6 +38,10 @@ void read_undo(store::Store& store, Version version, std::function<void(std::opt
 void read_log(store::Store& store, std::function<void(std::optional<std::vector<store::Entry>>)> done);
 /// Throws Error for a later format, or damage.
 StoredLog parse_log(std::vector<store::Entry> entries);
+
+/// Puts the log on hold, and moves its numbers far above `seen`. No LogWriter may be at work.
+void skip_ahead(store::Store& store, store::Term term, stored::State state, Version seen,
+                std::function<void()> done);
 
 class LogWriter {
  public:
@@ -51,6 +56,10 @@ class LogWriter {
   /// A new release is written at once, and the others with the next write.
   void advance(Version released, Version acknowledged, rules::LogTime clock);
 
+  /// Ends a hold.
+  void resume();
+
+  [[nodiscard]] bool is_idle() const { return !writing_; }
   [[nodiscard]] const stored::State& stored() const { return stored_; }
   [[nodiscard]] bool is_writing_snapshot() const { return snapshot_ != nullptr; }
 

@@ -49,7 +49,7 @@ void Progress::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
   if (node.role == Role::site) node.capacity = {ask.room_for_rules(), ask.room_for_detailed_rules()};
 }
 
-void Progress::tick(const mesh::Mesh& mesh, Version released, Version head, Instant now) {
+void Progress::tick(const mesh::Mesh& mesh, Version staged, Version head, Instant now) {
   for (auto& [id, node] : nodes_) {
     const mesh::Peer* peer = mesh.find_peer(id);
     if (peer != nullptr && peer->reachable) {
@@ -57,7 +57,7 @@ void Progress::tick(const mesh::Mesh& mesh, Version released, Version head, Inst
       node.reachable_at = now;
     }
     if (node.holds >= head || !node.is_awaited(now)) node.advanced_at = now;
-    if (node.holds >= released) node.excused_until = {};
+    if (node.holds >= staged) node.excused_until = {};
     if (now > node.advanced_at + kPatience) node.excused_until = now + kStuckExcuse;
   }
 }

@@ -37,7 +37,7 @@ class Progress {
   /// Nodes that are no longer named are forgotten.
   void set_members(const std::vector<NodeId>& sites, const std::vector<NodeId>& gateways, Instant now);
   void handle_ask(NodeId from, const wire::Ask& ask, Instant now);
-  void tick(const mesh::Mesh& mesh, Version released, Version head, Instant now);
+  void tick(const mesh::Mesh& mesh, Version staged, Version head, Instant now);
 
   /// The newest version, up to `head`, that every awaited node has.
   [[nodiscard]] Version staged(Version head, Instant now) const;

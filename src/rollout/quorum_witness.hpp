@@ -15,7 +15,9 @@ class QuorumWitness {
   QuorumWitness(mesh::Mesh& mesh, store::Store& store) : mesh_(mesh), store_(store) {}
 
   void handle_ask(NodeId from, const wire::Ask& ask) { waiting_[from] = vouch_for(ask); }
-  void tick(Instant now);
+  /// `seen` is a version that nodes are known to have. A store that lacks it has lost data, and proves
+  /// nothing.
+  void tick(Version seen, Instant now);
 
  private:
   mesh::Mesh& mesh_;

@@ -16,7 +16,7 @@ Recovered recover(std::vector<store::Entry> entries) {
         std::make_shared<Delta>(version, is_snapshot, roster, recovered.book->replay(pages)));
     recovered.stored.push_back(std::make_shared<Delta>(version, is_snapshot, roster, std::move(pages)));
   };
-  Version version{log.state.snapshot()};
+  Version version = log.base;
   replay(version, true, std::move(log.snapshot));
   for (rules::Pages& pages : log.versions) replay(version = version.next(), false, std::move(pages));
   return recovered;

@@ -36,6 +36,8 @@ void collect(const Leader& leader, node::Metrics& metrics) {
   gauge("rules_released_version", "The newest version that a site needs for a lease.",
         leader.released().value);
   gauge("rules_acknowledged_version", "The newest acknowledged version.", leader.acknowledged().value);
+  gauge("rules_on_hold", "Whether the log waits for an operator after a loss of the store.",
+        leader.is_on_hold());
   gauge("rules_entries", "Rules in all lists.", leader.editor().rule_count());
   gauge("rules_capacity_entries", "Rules that every site has room for.", leader.capacity().rules);
   gauge("rules_waiting_writes", "Writes that wait their turn.", leader.editor().waiting());
@@ -52,7 +54,7 @@ class Service::Shell {
       : editing_(node.loop(), 1),
         compacting_(node.loop(), 1),
         end_({node.mesh(), store, on_thread(editing_), on_thread(compacting_), unix_time_s},
-             make_setup(node.config())),
+             make_setup(node.config()), [this] { routes_.abandon_calls(); }),
         routes_(node, store, end_),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) { end_.tick(now); }) {
     mesh::Mesh& mesh = node.mesh();
@@ -64,10 +66,7 @@ class Service::Shell {
     });
     mesh.on_receive(mesh::Topic::abuse, std::bind_front(&ControllerEnd::handle_abusers, &end_));
     mesh.on_session(std::bind_front(&ControllerEnd::handle_session, &end_));
-    store.on_leadership([this](std::optional<store::Term> term) {
-      end_.handle_leadership(term);
-      routes_.abandon_calls();
-    });
+    store.on_leadership(std::bind_front(&ControllerEnd::handle_leadership, &end_));
     node.on_reload([this, &node] { end_.configure(make_setup(node.config())); });
 
     api::add_write_routes(routes_);

@@ -3,6 +3,7 @@
 
 #include "base/error.hpp"
 #include "rollout/api/routes.hpp"
+#include "rules/backup.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::rollout::api {
@@ -85,6 +86,15 @@ void get_rules(const Call& call) {
   answer_from_book(call, [selection, now = call.leader.clock()](const Book& book) {
     return list_rules(book, selection, now);
   });
+}
+
+void get_backup(const Call& call) {
+  auto text = std::make_shared<std::string>();
+  call.leader.inspect(
+      [text, now = call.leader.clock()](const Book& book) { *text = rules::write_backup(book, now); },
+      [text, respond = call.respond](Version) {
+        respond({.content_type = "text/plain", .body = std::move(*text)});
+      });
 }
 
 void get_lists(const Call& call) {
@@ -194,6 +204,7 @@ void get_explanation(const node::Node& node, const Call& call) {
 void add_read_routes(Routes& routes) {
   const auto node = std::cref(routes.node());
   routes.add("GET", "/v1/rules", {"list", "within", "offset", "limit"}, get_rules);
+  routes.add("GET", "/v1/rules/backup", {}, get_backup);
   routes.add("GET", "/v1/rules/lists", {}, get_lists);
   routes.add("GET", "/v1/rules/history", {"user", "mine", "until", "limit"}, get_history);
   routes.add("GET", "/v1/rules/version", {"acknowledged", "timeout_s"}, std::bind_front(get_version, node));

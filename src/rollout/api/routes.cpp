@@ -80,6 +80,7 @@ http::Json summarise(const Leader& leader) {
           {"acknowledged", leader.acknowledged().value},
           {"rules", leader.editor().rule_count()},
           {"capacity", leader.capacity().rules},
+          {"on_hold", leader.is_on_hold()},
           {"lag_s", to_seconds(leader.lag())}};
 }
 

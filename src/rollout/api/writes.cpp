@@ -65,7 +65,8 @@ void answer(Leader& leader, const Verdict& verdict, const Reply& reply) {
     result["acknowledged"] = leader.acknowledged() >= version;
     reply.respond(Response::json(result));
   };
-  leader.await_acknowledgement(reply.wait ? version : Version{}, reply.patience, send);
+  leader.await_acknowledgement(reply.wait && !leader.is_on_hold() ? version : Version{}, reply.patience,
+                               send);
 }
 
 void submit(Leader& leader, Submission submission, const Reply& reply) {
@@ -100,10 +101,12 @@ Edit make_edit(const Call& call, Edit::Kind kind, std::string_view list = "") {
 }
 
 void change(const Call& call) {
-  Edit edit = make_edit(call, Edit::Kind::change, call.parameters.text("list", kDefaultList));
+  const bool replaces = call.parameters.flag("replace");
+  Edit edit = make_edit(call, replaces ? Edit::Kind::sync : Edit::Kind::change,
+                        call.parameters.text("list", kDefaultList));
   edit.refuse_protected = call.parameters.flag("strict");
   const std::string& body = call.request.body;
-  const std::string meaning = "change " + edit.list;
+  const std::string meaning = (replaces ? "replace " : "change ") + edit.list;
   const std::string first_line = body.substr(0, std::min<size_t>(body.find_first_of("\r\n"), 120));
   const bool is_one_line = first_line.size() + 2 >= body.size();
   Submission submission = make_submission(call, is_one_line ? meaning + ": " + first_line : meaning, meaning);
@@ -164,10 +167,9 @@ void undo(const Routes& routes, const Call& call) {
       found != nullptr && version <= call.leader.head() ? std::optional(*found) : std::nullopt;
   read_undo(
       routes.store(), version,
-      [&routes, version, receipt, term = routes.store().term(), reply = Reply(call),
-       edit = make_edit(call, Edit::Kind::restore),
+      [&routes, version, receipt, reply = Reply(call), edit = make_edit(call, Edit::Kind::restore),
        submission = make_submission(call, fmt::format("undo {}", version.value))](auto inverse) mutable {
-        if (routes.store().term() != term) return;
+        if (routes.leader() == nullptr) return reply.respond(Response::error(503, "the leader changed"));
         if (!inverse) return reply.respond(Response::error(503, "the controllers have no quorum"));
         submission.bytes = inverse->bytes();
         submission.make_edit = make_undo(edit, version, receipt, std::move(*inverse));
@@ -179,11 +181,15 @@ void undo(const Routes& routes, const Call& call) {
 
 void add_write_routes(Routes& routes) {
   const std::string list_path = std::string(kListsPath) + "*";
-  routes.add("POST", "/v1/rules/changes", write_parameters({"list", "strict"}), change);
+  routes.add("POST", "/v1/rules/changes", write_parameters({"list", "strict", "replace"}), change);
   routes.add("PUT", list_path, write_parameters({"rule", "column"}), sync);
   routes.add("DELETE", list_path, write_parameters({}), clear);
   routes.add("POST", "/v1/rules/undo", write_parameters({"version"}),
              std::bind_front(undo, std::cref(routes)));
+  routes.add("POST", "/v1/rules/resume", {}, [](const Call& call) {
+    call.leader.resume();
+    call.respond(Response::json(summarise(call.leader)));
+  });
 }
 
 }  // namespace seawall::rollout::api

@@ -1,0 +1,1 @@
+seawall_tests(rollout_tests rollout)
