@@ -12,6 +12,7 @@ void add_init_command(CLI::App& app, Context& context);
 void add_daemon_commands(CLI::App& app, Context& context);
 void add_restart_command(CLI::App& app, Context& context);
 void add_status_command(CLI::App& app, Context& context);
+void add_rules_commands(CLI::App& app, Context& context);
 void add_check_command(CLI::App& app, Context& context);
 void add_filter_commands(CLI::App& app, Context& context);
 void add_steering_commands(CLI::App& app, Context& context);
