@@ -38,8 +38,8 @@ void write_file(const Path& path, std::string_view content, mode_t mode) {
   check_errno(::fsync(directory.get()), attempt);
 }
 
-TempDirectory::TempDirectory() {
-  std::string pattern = std::filesystem::temp_directory_path() / "seawall-XXXXXX";
+TempDirectory::TempDirectory(const Path& parent) {
+  std::string pattern = parent / "seawall-XXXXXX";
   check_errno(::mkdtemp(pattern.data()) == nullptr ? -1 : 0, "make a temporary directory");
   path_ = pattern;
 }

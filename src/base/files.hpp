@@ -19,7 +19,8 @@ void write_file(const Path& path, std::string_view content, mode_t mode = 0644);
 /// A fresh directory that is removed, with its content, when this goes.
 class TempDirectory {
  public:
-  TempDirectory();
+  TempDirectory() : TempDirectory(std::filesystem::temp_directory_path()) {}
+  explicit TempDirectory(const Path& parent);
   TempDirectory(const TempDirectory&) = delete;
   TempDirectory& operator=(const TempDirectory&) = delete;
   ~TempDirectory();

@@ -26,6 +26,11 @@ Layout::Layout(const config::MeshConfig& config, const std::set<std::string>& re
   for (const config::Origin& origin : config.origins) {
     if (!retired_origins.contains(origin.name)) seats_.push_back(seat_of(origin.gateways));
   }
+  if (seats_.size() == 1 && config.origins.size() > 1) {
+    // They held a seat while there were two origins. With the one retired last they are a majority of that
+    // layout, so their logs must be read, and their voting ended, before this one is used.
+    for (const config::Controller& controller : config.controllers) members_.insert(controller.id);
+  }
   if (seats_.size() == 1) seats_ = deal_into_three(seats_.front());
   if (seats_.size() == 2 && !config.controllers.empty()) seats_.push_back(seat_of(config.controllers));
   std::ranges::sort(seats_);

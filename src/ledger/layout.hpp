@@ -29,6 +29,7 @@ class Layout {
     return seats_[seat][shard % seats_[seat].size()];
   }
   [[nodiscard]] bool votes_on(NodeId node, Shard shard) const;
+  /// All that may hold claims: the voters, and any whose seat has only just gone.
   [[nodiscard]] const std::set<NodeId>& members() const { return members_; }
 
  private:

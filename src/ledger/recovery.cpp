@@ -11,7 +11,7 @@ constexpr Duration kRoundPause = 500ms;
 }  // namespace
 
 Recovery::Recovery(NodeId self, const Layout& layout, const Head& head, std::uint64_t run)
-    : self_(self), layout_(layout), pulls_(run / 2) {
+    : self_(self), layout_(layout), settled_(head.settled_layout() == layout.id()), pulls_(run / 2) {
   for (const NodeId member : layout.members()) {
     if (member == self) continue;
     const auto mark = head.marks().find(member.value);
@@ -70,7 +70,7 @@ bool Recovery::has_merged_enough(Shard shard) const {
   // Every majority that included us has a member among any `overlap` of the others. Voters that have
   // themselves just started may have lost the same vote, so only all of them together will do.
   const size_t overlap = layout_.seat_count() - layout_.majority() + 1;
-  return settled == others || voting >= overlap;
+  return others == 0 ? settled_ : settled == others || voting >= overlap;
 }
 
 void Recovery::review() {

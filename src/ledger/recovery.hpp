@@ -53,6 +53,7 @@ class Recovery {
 
   NodeId self_;
   const Layout& layout_;
+  bool settled_;  ///< Our own disk.
   std::map<NodeId, Source> sources_;
   std::uint64_t pulls_;  ///< Starts at random, so that no page meant for an earlier run is taken.
   std::bitset<kShardCount> ready_;

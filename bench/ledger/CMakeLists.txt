@@ -1,0 +1,2 @@
+add_executable(bench-ledger main.cpp)
+target_link_libraries(bench-ledger PRIVATE ledger test_support)

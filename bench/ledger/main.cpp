@@ -1,0 +1,166 @@
+// One origin's keyed requests through the whole ledger: three origins of two gateways, each a node with its
+// own loop and voter thread, over loopback UDP. The two gateways under test keep their ledgers on this
+// machine's disk. The other four stand for machines with disks of their own, so theirs are in memory.
+//
+// Afterwards a sample of the keys is retried at another origin, and each must get the answer that was stored.
+//
+//   bench-ledger [REQUESTS_PER_S [SECONDS]]
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <thread>
+
+#include "base/error.hpp"
+#include "bench/figures.hpp"
+#include "ledger/ledger.hpp"
+#include "tests/support/loopback_mesh.hpp"
+
+using namespace seawall;
+
+namespace {
+
+constexpr int kGateways = 6;
+constexpr int kLoaded = 2;
+constexpr double kTargetRps = 120'000;
+constexpr std::uint64_t kSampleEvery = 97;
+
+/// As in the mission: log-normal, with a median of 600 bytes and a 99th percentile of 16,000.
+std::string answer_for(const std::string& key) {
+  Random random(stable_hash(key));
+  std::string answer = key;
+  answer.resize(std::clamp(600 * std::exp(1.411 * random.normal()), 32.0, 500'000.0), '.');
+  return answer;
+}
+
+ledger::KeyedRequest payment(const std::string& key) {
+  return {"pay", key, "", "token", "POST", "/charges", key};
+}
+
+struct Result {
+  std::vector<double> waits_ms;
+  double seconds = 0;
+  double loop_cpu_s = 0;
+  std::uint64_t refused = 0;
+};
+
+class Gateway {
+ public:
+  explicit Gateway(const node::Directories& directories)
+      : node_(config::Role::gateway, directories), ledger_(node_, {}), thread_([this] { node_.run(); }) {}
+  ~Gateway() { node_.stop(); }
+
+  bool is_ready() {
+    std::promise<bool> ready;
+    post(node_.loop(),
+         [&] { ready.set_value(ledger_.available() && node_.status()["ledger"]["voter"] == "voting"); });
+    return ready.get_future().get();
+  }
+
+  /// Open loop: a request's wait counts from when it was due.
+  std::future<Result> offer(const std::string& prefix, double rps, std::uint64_t count) {
+    post(node_.loop(), [=, this] {
+      result_.loop_cpu_s = -bench::thread_cpu_seconds();
+      ticker_.emplace(node_.loop(), 250us, [=, this, start = Clock::now(), sent = 0UL](Instant now) mutable {
+        for (; sent < std::min<double>(count, to_seconds(now - start) * rps); ++sent) {
+          send(prefix + std::to_string(sent), start + from_seconds(sent / rps), start, count);
+        }
+      });
+    });
+    return done_.get_future();
+  }
+
+  std::future<ledger::Decision> retry(const std::string& key) {
+    const auto decided = std::make_shared<std::promise<ledger::Decision>>();
+    post(node_.loop(), [=, this] {
+      ledger_.claim(payment(key), [decided](ledger::Decision decision) {
+        decision.claim.reset();
+        decided->set_value(std::move(decision));
+      });
+    });
+    return decided->get_future();
+  }
+
+ private:
+  void send(const std::string& key, Instant due, Instant start, std::uint64_t count) {
+    ledger_.claim(payment(key), [=, this](ledger::Decision decision) {
+      result_.waits_ms.push_back(to_milliseconds(Clock::now() - due));
+      if (decision.claim) {
+        decision.claim->mark_sent();
+        decision.claim->complete(answer_for(key));
+      } else {
+        ++result_.refused;
+      }
+      if (result_.waits_ms.size() < count) return;
+      result_.seconds = to_seconds(Clock::now() - start);
+      result_.loop_cpu_s += bench::thread_cpu_seconds();
+      done_.set_value(std::move(result_));
+    });
+  }
+
+  node::Node node_;
+  ledger::Ledger ledger_;
+  std::optional<Ticker> ticker_;
+  Result result_;
+  std::promise<Result> done_;
+  std::jthread thread_;
+};
+
+void check_sample(Gateway& elsewhere, std::uint64_t count) {
+  for (std::uint64_t number = 0; number < count; number += kSampleEvery) {
+    const std::string key = fmt::format("{}-{}", number % kLoaded, number);
+    const ledger::Decision decision = elsewhere.retry(key).get();
+    if (decision.answer != answer_for(key))
+      throw Error("a retry of {} got {}", key, to_string(decision.verdict));
+  }
+}
+
+Result measure(double rps, double seconds) {
+  const test::LoopbackMesh files(
+      {.sites = 1, .origins = kGateways / kLoaded, .gateways_per_origin = kLoaded});
+  const TempDirectory memory("/dev/shm");
+  std::vector<std::unique_ptr<Gateway>> gateways;
+  for (int i = 0; i < kGateways; ++i) {
+    node::Directories directories = files.directories(fmt::format("gateway-{}", i));
+    if (i >= kLoaded) directories.state = memory.path() / std::to_string(i);
+    gateways.push_back(std::make_unique<Gateway>(directories));
+  }
+  while (!std::ranges::all_of(gateways, &Gateway::is_ready)) std::this_thread::sleep_for(100ms);
+
+  const auto count = static_cast<std::uint64_t>(rps / kLoaded * seconds);
+  std::array<std::future<Result>, kLoaded> running;
+  for (int i = 0; i < kLoaded; ++i)
+    running[i] = gateways[i]->offer(fmt::format("{}-", i), rps / kLoaded, count);
+  Result total;
+  for (auto& future : running) {
+    const Result part = future.get();
+    total.waits_ms.insert(total.waits_ms.end(), part.waits_ms.begin(), part.waits_ms.end());
+    total.seconds = std::max(total.seconds, part.seconds);
+    total.loop_cpu_s += part.loop_cpu_s;
+    total.refused += part.refused;
+  }
+  std::ranges::sort(total.waits_ms);
+  std::this_thread::sleep_for(1s);
+  if (total.refused == 0) check_sample(*gateways.back(), count);
+  return total;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  spdlog::set_level(spdlog::level::off);
+  const double rps = argc > 1 ? std::stod(argv[1]) : kTargetRps * 1.02;
+  const Result result = measure(rps, argc > 2 ? std::stod(argv[2]) : 10);
+  const auto count = static_cast<double>(result.waits_ms.size());
+  const auto wait_ms = [&](double share) {
+    return result.waits_ms[static_cast<size_t>(share * (count - 1))];
+  };
+  fmt::print(stderr,
+             "ledger: waits of {:.2f} ms median, {:.2f} p90, {:.2f} at most; {:.1f} us of a loop for each\n",
+             wait_ms(0.5), wait_ms(0.9), wait_ms(1), result.loop_cpu_s * 1e6 / count);
+  bench::Figures figures;
+  figures.at_least("ledger_keyed_requests_per_s_at_one_origin", (count - result.refused) / result.seconds,
+                   kTargetRps);
+  figures.at_most("ledger_refused_requests", result.refused, 0);
+  figures.at_most("ledger_wait_ms_p99", wait_ms(0.99), 10);
+  figures.print();
+}

@@ -1,0 +1,168 @@
+#include "tests/ledger/simulation/nemesis.hpp"
+
+namespace seawall::simulation {
+
+using ledger::FakeDisk;
+
+Nemesis::Nemesis(Cluster& cluster, Random& random)
+    : cluster_(cluster),
+      random_(random),
+      mean_gap_s_(random.uniform(0.2, 2)),
+      start_(cluster.time.now()),
+      backups_(cluster.size()) {
+  for (size_t from = 0; from < cluster.size(); ++from) {
+    for (size_t to = 0; to < cluster.size(); ++to)
+      cluster.network.set_delay(from, to, from == to ? 0s : usual_delay());
+  }
+  cluster.time.after(2s, [this] { strike(); });
+}
+
+void Nemesis::note(std::string_view what, size_t node) {
+  diary_ += fmt::format("{:8.3f} s  {} {}\n", to_seconds(cluster_.time.now() - start_), what, node);
+}
+
+void Nemesis::undo_later(std::function<void()> undo) {
+  const double span_s = 0.005 * std::pow(1500, random_.uniform());
+  cluster_.time.after(from_seconds(span_s), [this, index = undos_.size()] {
+    if (const auto due = std::exchange(undos_[index], {})) due();
+  });
+  undos_.push_back(std::move(undo));
+}
+
+void Nemesis::stop() {
+  stopped_ = true;
+  for (auto& undo : undos_) {
+    if (const auto due = std::exchange(undo, {})) due();
+  }
+}
+
+void Nemesis::strike() {
+  if (stopped_) return;
+  for (size_t node = 0; node < cluster_.size(); ++node)
+    backups_[node].push_back(cluster_.disks[node].image());
+  const size_t node = any_node();
+  const std::uint64_t draw = random_.below(40);
+  if (draw < 14) {
+    crash(node, true);
+  } else if (draw < 15) {
+    for (size_t each = 0; each < cluster_.size(); ++each) crash(each, each == node);
+  } else if (draw < 21) {
+    pause(node);
+  } else if (draw < 28) {
+    partition(node);
+  } else if (draw < 35) {
+    slow_down(node);
+  } else if (draw < 38) {
+    spoil_disk(node);
+  } else {
+    change_retirements();
+  }
+  cluster_.time.after(from_seconds(random_.exponential(mean_gap_s_)), [this] { strike(); });
+}
+
+void Nemesis::crash(size_t node, bool may_lose) {
+  if (!cluster_.network.is_up(node)) return;
+  const bool loses_disk = may_lose && random_.chance(0.8) && may_lose_disk(node);
+  note("kill", node);
+  cluster_.kill(node);
+  if (loses_disk) lose_disk(node);
+  undo_later([this, node] {
+    note("start", node);
+    cluster_.start(node);
+  });
+}
+
+// A change of layout is allowed for as one lost seat: a retired origin takes its disks with it.
+bool Nemesis::may_lose_disk(size_t node) {
+  std::erase_if(lacking_, [&](size_t lacking) { return cluster_.is_voting(lacking); });
+  bool all_vote = true;
+  for (size_t each = 0; each < cluster_.size(); ++each) all_vote &= cluster_.is_voting(each);
+  changing_layout_ &= !all_vote;
+
+  const ledger::Layout layout(cluster_.config, cluster_.retired);
+  size_t seats_lacking = changing_layout_ ? layout.seat_count() : 0;
+  for (size_t seat = 0; seat < layout.seat_count(); ++seat) {
+    bool lacks = false;
+    for (size_t shard = 0; shard < cluster_.size(); ++shard) {
+      const size_t voter = layout.voter(seat, shard).value;
+      lacks |= voter == node || lacking_.contains(voter);
+    }
+    seats_lacking += lacks ? 1 : 0;
+  }
+  return seats_lacking <= layout.seat_count() - layout.majority();
+}
+
+void Nemesis::lose_disk(size_t node) {
+  const auto& backups = backups_[node];
+  const size_t age = random_.chance(0.5) ? random_.below(3) + 1 : random_.below(2 * backups.size()) + 1;
+  note(age < backups.size() ? "old disk at" : "empty disk at", node);
+  cluster_.disks[node].restore(age < backups.size() ? backups[backups.size() - 1 - age] : FakeDisk::Image());
+  lacking_.insert(node);
+}
+
+void Nemesis::pause(size_t node) {
+  if (!cluster_.network.is_up(node)) return;
+  note("pause", node);
+  cluster_.network.pause(node);
+  undo_later([this, node] {
+    note("resume", node);
+    cluster_.network.resume(node);
+  });
+}
+
+void Nemesis::partition(size_t node) {
+  note("cut links of", node);
+  const bool one_way = random_.chance(0.3);
+  for (size_t peer = 0; peer < cluster_.size(); ++peer) {
+    if (random_.chance(0.4)) continue;
+    cluster_.network.set_cut(node, peer, true);
+    cluster_.network.set_cut(peer, node, !one_way);
+    undo_later([this, node, peer] {
+      if (random_.chance(0.5)) cluster_.network.renew_session(node, peer);
+      cluster_.network.set_cut(node, peer, false);
+      cluster_.network.set_cut(peer, node, false);
+    });
+  }
+}
+
+void Nemesis::slow_down(size_t node) {
+  note("slow links of", node);
+  for (size_t peer = 0; peer < cluster_.size(); ++peer) {
+    if (peer == node || random_.chance(0.3)) continue;
+    cluster_.network.set_delay(node, peer, from_seconds(random_.uniform(0.2, 3)));
+    undo_later([this, node, peer] { cluster_.network.set_delay(node, peer, usual_delay()); });
+  }
+}
+
+void Nemesis::spoil_disk(size_t node) {
+  note("failing or full disk at", node);
+  FakeDisk& disk = cluster_.disks[node];
+  disk.failure = static_cast<FakeDisk::Failure>(random_.below(3));
+  disk.full = disk.failure == FakeDisk::Failure::none;
+  undo_later([&disk] {
+    disk.failure = FakeDisk::Failure::none;
+    disk.full = false;
+  });
+}
+
+// Only as the controllers allow it without force. The nodes hear of it at different times.
+void Nemesis::change_retirements() {
+  for (size_t node = 0; node < cluster_.size(); ++node) {
+    if (cluster_.config.origins.size() == 1 || !cluster_.is_voting(node)) return;
+  }
+  if (cluster_.retired.empty()) {
+    const size_t origin = random_.below(cluster_.config.origins.size());
+    note("retire origin", origin);
+    cluster_.retired.insert(cluster_.config.origins[origin].name);
+  } else {
+    note("reinstate origins:", std::exchange(cluster_.retired, {}).size());
+  }
+  changing_layout_ = true;
+  for (size_t node = 0; node < cluster_.size(); ++node) {
+    undo_later([this, node] {
+      cluster_.network.after(node, {}, [this, node] { cluster_.follow_retirements(node); });
+    });
+  }
+}
+
+}  // namespace seawall::simulation
