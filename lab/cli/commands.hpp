@@ -18,6 +18,7 @@ void add_up(CLI::App& app);
 /// exec, ctl, do and show.
 void add_visit(CLI::App& app);
 void add_check(CLI::App& app);
+void add_model(CLI::App& app);
 
 /// Judges the histories in `directories`, writes the report to `out`, prints the verdict and returns the exit
 /// code.

@@ -1,9 +1,10 @@
 #include "lab/model/faults.hpp"
 
-#include <algorithm>
-#include <numeric>
+#include <fmt/format.h>
 
-#include "lab/internet/weighted.hpp"
+#include <algorithm>
+
+#include "lab/internet/picks.hpp"
 
 namespace seawall::model {
 namespace {
@@ -27,12 +28,13 @@ double too_slow_share(scenario::Spread service_ms) {
 
 Faults::Faults(const scenario::Scenario& scenario, const internet::Topology& topology,
                internet::Routing& routing)
-    : scenario_(scenario), topology_(topology), routing_(routing), random_(scenario.seed, "faults") {}
+    : scenario_(scenario), topology_(topology), routing_(routing), random_(scenario.seed) {}
 
 Health Faults::advance(double now_s, const Standings& standings) {
   for (; next_event_ < scenario_.events.size() && scenario_.events[next_event_].at_s <= now_s;
        ++next_event_) {
     const scenario::Event& event = scenario_.events[next_event_];
+    random_ = Random(scenario_.seed, fmt::format("event {}", next_event_));
     Incident incident{&event, pick_all(event.targets, standings), pick_all(event.from, standings)};
     if (event.action == Action::shift)
       incident.shifted = routing_.shift(event.share, standings.connections_by_network);
@@ -54,31 +56,15 @@ Health Faults::advance(double now_s, const Standings& standings) {
   return health;
 }
 
-std::vector<int> Faults::pick(const scenario::Target& target, const Standings& standings) {
-  if (target.pick == Pick::index) return {target.index};
-  if (target.pick == Pick::leader) return {leader_};
-  std::vector<int> picks(scenario_.count_of(target.kind));
-  std::iota(picks.begin(), picks.end(), 0);
-  if (target.pick == Pick::region) {
-    std::erase_if(picks, [&](int index) { return region_of(target.kind, index) != target.region; });
-  }
-  if (target.pick == Pick::all || target.pick == Pick::region) return picks;
-  internet::shuffle(picks, random_);
-  if (target.kind == NodeKind::site && target.pick != Pick::random) {
-    const auto& measure =
-        target.pick == Pick::busiest ? standings.connections_by_site : standings.flood_by_site;
-    std::ranges::sort(picks, std::greater<>(), [&](int site) { return std::pair(measure[site], site); });
-  }
-  picks.resize(target.count);
-  return picks;
-}
-
 std::set<Faults::Node> Faults::pick_all(const std::vector<scenario::Target>& targets,
                                         const Standings& standings) {
   std::set<Node> nodes;
   const int gateways = scenario_.origins.gateways;
   for (const scenario::Target& target : targets) {
-    for (const int index : pick(target, standings)) {
+    const auto& by_site =
+        target.pick == Pick::busiest ? standings.connections_by_site : standings.flood_by_site;
+    const auto score = [&](int index) { return target.kind == NodeKind::site ? by_site[index] : 0; };
+    for (const int index : internet::pick_nodes(target, scenario_, topology_, leader_, score, random_)) {
       if (target.kind != NodeKind::origin) nodes.emplace(target.kind, index);
       for (int gateway = 0; target.kind == NodeKind::origin && gateway < gateways; ++gateway) {
         nodes.emplace(NodeKind::gateway, index * gateways + gateway);
@@ -86,11 +72,6 @@ std::set<Faults::Node> Faults::pick_all(const std::vector<scenario::Target>& tar
     }
   }
   return nodes;
-}
-
-scenario::Region Faults::region_of(NodeKind kind, int index) const {
-  if (kind == NodeKind::site) return topology_.sites[index].region;
-  return scenario_.origins.region_of(kind == NodeKind::gateway ? index / scenario_.origins.gateways : index);
 }
 
 std::optional<double> Faults::down_for(Node node, double now_s) const {

@@ -52,9 +52,7 @@ class Faults {
     std::vector<internet::NetworkIndex> shifted;
   };
 
-  std::vector<int> pick(const scenario::Target& target, const Standings& standings);
   std::set<Node> pick_all(const std::vector<scenario::Target>& targets, const Standings& standings);
-  [[nodiscard]] scenario::Region region_of(scenario::NodeKind kind, int index) const;
   /// For how long the node has been stopped or wholly cut off.
   [[nodiscard]] std::optional<double> down_for(Node node, double now_s) const;
   [[nodiscard]] bool cut_from_all(Node node, scenario::NodeKind kind) const;

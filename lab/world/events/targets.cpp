@@ -1,8 +1,6 @@
 #include "lab/world/events/targets.hpp"
 
-#include <numeric>
-
-#include "lab/internet/weighted.hpp"
+#include "lab/internet/picks.hpp"
 
 namespace seawall::lab::world {
 namespace {
@@ -24,40 +22,14 @@ const Station& first_station(Victim victim, const Layout& layout) {
 
 std::vector<int> pick(const scenario::Target& target, const Layout& layout, const Standings& standings,
                       Random& random) {
-  std::vector<int> indexes(layout.scenario.count_of(target.kind));
-  std::iota(indexes.begin(), indexes.end(), 0);
-  const auto rank_by = [&](const std::vector<double>& by_station) {
-    std::vector<double> scores(indexes.size());
-    for (const int index : indexes) {
-      for (const StationIndex station : stations_of({{target.kind, index}}, layout))
-        scores[index] += by_station[station];
-    }
-    std::ranges::sort(indexes, {}, [&](int index) { return std::pair(-scores[index], index); });
+  const auto score = [&](int index) {
+    const std::vector<double>& by_station =
+        target.pick == Pick::busiest ? standings.connections : standings.flood;
+    double sum = 0;
+    for (const StationIndex station : stations_of({{target.kind, index}}, layout)) sum += by_station[station];
+    return sum;
   };
-  switch (target.pick) {
-    case Pick::index:
-      return {target.index};
-    case Pick::leader:
-      return {standings.leader};
-    case Pick::region:
-      std::erase_if(indexes, [&](int index) {
-        return first_station({target.kind, index}, layout).region != target.region;
-      });
-      return indexes;
-    case Pick::all:
-      return indexes;
-    case Pick::random:
-      internet::shuffle(indexes, random);
-      break;
-    case Pick::busiest:
-      rank_by(standings.connections);
-      break;
-    case Pick::hottest:
-      rank_by(standings.flood);
-      break;
-  }
-  indexes.resize(target.count);
-  return indexes;
+  return internet::pick_nodes(target, layout.scenario, layout.topology, standings.leader, score, random);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace seawall::steering {
 namespace {
 
 constexpr Duration kMeasuringDelay = 1s;
-constexpr int kPaces = 4;  // A network follows a change early, late, or in between.
+constexpr int kPaces = 5;  // A network follows a change early, late, or in between.
 
 /// Evenly spaced samples, the newest first.
 std::vector<const LoadSample*> choose_samples(const LoadLog& loads) {
@@ -33,7 +33,7 @@ class Attribution {
         columns_(situation.layout->links.size() + 1),
         random_(situation.seed + world, "flood") {
     for (int pace = 0; pace < kPaces; ++pace) {
-      const Duration delay = from_seconds(to_seconds(situation.settling) * (pace + 1) / (kPaces + 0.5));
+      const Duration delay = from_seconds(to_seconds(situation.settling) * pace / (kPaces - 0.75));
       for (const LoadSample* sample : samples) {
         epochs_[pace].push_back(situation.history.epoch_at(sample->at - kMeasuringDelay - delay) -
                                 situation.history.oldest);

@@ -1,0 +1,17 @@
+// Which nodes an event's target means. Runs and models share this, so one seed hits the same nodes in both.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/random.hpp"
+#include "lab/internet/topology.hpp"
+
+namespace seawall::internet {
+
+/// Indexes among the nodes of the target's kind. `score` ranks them for `busiest` and `hottest`.
+std::vector<int> pick_nodes(const scenario::Target& target, const scenario::Scenario& scenario,
+                            const Topology& topology, int leader,
+                            const std::function<double(int index)>& score, Random& random);
+
+}  // namespace seawall::internet

@@ -1,0 +1,1 @@
+seawall_tests(asmap_tests asmap)

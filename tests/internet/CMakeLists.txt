@@ -1,0 +1,1 @@
+seawall_tests(internet_tests internet)

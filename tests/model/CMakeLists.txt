@@ -1,0 +1,1 @@
+seawall_tests(model_tests model)

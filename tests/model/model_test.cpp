@@ -1,0 +1,147 @@
+#include "lab/model/model.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "lab/model/mesh.hpp"
+#include "lab/model/peacetime.hpp"
+#include "tests/support/paths.hpp"
+
+namespace seawall::model {
+namespace {
+
+using lab::report::Report;
+
+Outcome play(const std::string& name, PolicyName policy, const scenario::Overrides& overrides = {},
+             Aids aids = {}) {
+  const scenario::Scenario scenario =
+      scenario::load_scenario(test::source_path("scenarios/" + name + ".toml"), overrides);
+  return run_model(scenario, internet::generate_topology(scenario), policy, aids);
+}
+
+Report play_text(const std::string& toml, PolicyName policy = PolicyName::fixed) {
+  const scenario::Scenario scenario = scenario::parse_scenario(toml, "test");
+  return run_model(scenario, internet::generate_topology(scenario), policy).report;
+}
+
+/// A fifth of the mission, for the tests that need the planner but not its figures.
+scenario::Overrides smaller(scenario::Overrides more = {}) {
+  more.insert(more.end(), {"internet.networks=1000", "sites.count=12", "attack.networks=160"});
+  return more;
+}
+
+double median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return (values[values.size() / 2] + values[(values.size() - 1) / 2]) / 2;
+}
+
+TEST(Internet, IsHardWithoutSteeringAndCascadesUnderTheNaivePolicy) {
+  std::vector<double> on_time;
+  std::vector<double> dark;
+  for (int seed = 1; seed <= 24; ++seed) {
+    on_time.push_back(*play("mission", PolicyName::fixed, {fmt::format("seed={}", seed)}).report.on_time);
+    dark.push_back(play("mission", PolicyName::naive, {fmt::format("seed={}", seed), "duration_s=80"})
+                       .report.steering.max_dark_sites);
+  }
+  EXPECT_LE(median(on_time), 0.88);
+  EXPECT_GE(median(dark), 25);
+}
+
+TEST(Planner, CarriesTheMissionCalmly) {
+  const Report report = play("mission", PolicyName::planner).report;
+  EXPECT_GE(*report.on_time, 0.96);
+  EXPECT_LE(report.steering.max_reversals, 2);
+  EXPECT_LE(report.steering.max_dark_sites, 3);
+  EXPECT_EQ(report.steering.damped_networks + report.steering.unrouted_networks, 0);
+}
+
+TEST(Planner, MissesUnderHalfAsManyAsThePlaybookFromAColdStart) {
+  const double planner = *play("cold-start", PolicyName::planner, {"seed=2"}).report.on_time;
+  const double playbook = *play("cold-start", PolicyName::playbook, {"seed=2"}).report.on_time;
+  EXPECT_GT(playbook, *play("cold-start", PolicyName::fixed, {"seed=2"}).report.on_time);
+  EXPECT_GE(planner, 0.92);
+  EXPECT_LE(1 - planner, (1 - playbook) / 2);
+}
+
+TEST(Planner, RestsOnceShapedAndCostsLittleLatency) {
+  const Outcome shaped = play("quiet", PolicyName::planner, {"seed=3"});
+  const Outcome plain = play("quiet", PolicyName::fixed, {"seed=3"});
+  EXPECT_EQ(shaped.report.steering.changes, 0);
+  EXPECT_LE(shaped.round_trips.median_ms, plain.round_trips.median_ms + 10);
+  EXPECT_LE(shaped.round_trips.p95_ms, plain.round_trips.p95_ms + 30);
+}
+
+TEST(Planner, BeatsStaticWithoutAMapOrCountersAndSoDoesTheOracle) {
+  const double fixed = *play("mission", PolicyName::fixed, smaller()).report.on_time;
+  EXPECT_GT(
+      *play("mission", PolicyName::planner, smaller(), {.public_map = false, .neighbour_counters = false})
+           .report.on_time,
+      fixed);
+  EXPECT_GT(*play("mission", PolicyName::oracle, smaller()).report.on_time, fixed);
+}
+
+TEST(Planner, ASuccessorTakesOverFromALeaderKilledInMidPlanAndNothingChangesWithoutAQuorum) {
+  const std::string mission =
+      "peacetime_s = 0\n[internet]\nnetworks = 1000\n[sites]\ncount = 12\n[[attack]]\nstart_s = 2\nnetworks "
+      "= 160\n";
+  const double sent_at_s = play_text(mission, PolicyName::planner).timeline.changes.at(0).at_s;
+  const auto killing = [&](const char* target) {
+    return play_text(
+        fmt::format("{}[[event]]\nat_s = {}\ndo = 'kill'\ntarget = '{}'\n", mission, sent_at_s - 1, target),
+        PolicyName::planner);
+  };
+  const Report succeeded = killing("controller:leader");
+  EXPECT_GT(succeeded.timeline.changes.at(0).at_s, sent_at_s);
+  EXPECT_GT(*succeeded.on_time, *play_text(mission).on_time);
+  EXPECT_EQ(killing("controller:all").steering.changes, 0);
+}
+
+TEST(Peacetime, ExportsAPlanThatTheProductReads) {
+  const scenario::Scenario scenario =
+      scenario::load_scenario(test::source_path("scenarios/mission.toml"), smaller());
+  const internet::Topology topology = internet::generate_topology(scenario);
+  const Peacetime peacetime = run_peacetime(scenario, topology);
+  const steering::State state = read_exported_plan(nlohmann::json::parse(peacetime.exported_plan),
+                                                   steering::Layout(configured_sites(topology)), {});
+  EXPECT_NE(state.plan, steering::Levers(topology.links.size()));
+  EXPECT_GT(state.clients.networks.size(), 300);
+  for (size_t link = 0; link < state.plan.size(); ++link)
+    EXPECT_EQ(to_announcement(state.plan[link]), peacetime.announcements[link]);
+}
+
+TEST(Events, ADeadSiteLosesItsClientsUntilRoutesSettleAndADrainedOneLosesNone) {
+  for (const std::string action : {"kill", "power_off", "pause", "partition", "drain"}) {
+    const Report report =
+        play_text("duration_s = 50\n[[event]]\nat_s = 10\ntarget = 'site:busiest'\ndo = '" + action + "'");
+    EXPECT_EQ(report.timeline.on_time[12] < 0.95, action != "drain") << action;
+    EXPECT_NEAR(report.timeline.on_time[45], 1, 1e-9) << action;
+    EXPECT_GT(report.steering.changes, 0) << action;
+  }
+}
+
+TEST(Events, BearOnTheShareThatIsOnTime) {
+  const auto during = [](const std::string& event) {
+    const Report report = play_text("duration_s = 20\n[[event]]\nat_s = 5\nfor_s = 10\n" + event);
+    EXPECT_NEAR(report.timeline.on_time[16], 1, 1e-9) << event;
+    return report.timeline.on_time[10];
+  };
+  EXPECT_NEAR(during("do = 'demand'\nrps = 720000"), 0.5, 1e-6);
+  EXPECT_NEAR(during("do = 'power_off'\ntarget = 'origin:0'"), 0.8, 1e-6);
+  EXPECT_NEAR(during("do = 'slow'\ntarget = 'origin:all'\nservice_ms = [1000, 2000]"), 0.5, 1e-6);
+  EXPECT_LT(during("do = 'degrade'\ntarget = 'site:all'\nloss = 0.3"), 0.9);
+  EXPECT_NEAR(during("do = 'shift'\nshare = 0.15"), 1, 1e-6);
+}
+
+TEST(Keys, EachLimitBitesByItself) {
+  const auto on_time = [](const char* key) {
+    return *play("mission", PolicyName::fixed, {"duration_s=40", key}).report.on_time;
+  };
+  const double plain = on_time("seed=1");
+  for (const char* key : {"sites.capacity_gbps=2000", "sites.capacity_mpps=900", "sites.link_share=0.4",
+                          "sites.backhaul_shared=true", "sites.backhaul_loss=0.1"}) {
+    EXPECT_LT(on_time(key), plain - 0.01) << key;
+  }
+}
+
+}  // namespace
+}  // namespace seawall::model

@@ -1,0 +1,1 @@
+seawall_tests(steering_tests steering)

@@ -1,0 +1,195 @@
+#include "steering/helm.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "steering/planner/planner.hpp"
+#include "tests/steering/small_mesh.hpp"
+
+namespace seawall::steering {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// Three sites with no map. All clients and load arrive at s0, whatever is announced.
+class HelmTest : public testing::Test {
+ protected:
+  HelmTest() {
+    State state(*layout, now);
+    state.shaping_rounds_left = 0;
+    take_over(std::move(state));
+    run_for(60s);
+  }
+
+  void take_over(State state) {
+    helm.emplace(layout, std::make_shared<Atlas>(), config::SteeringSettings{}, std::move(state), now);
+  }
+
+  std::optional<Situation> tick() {
+    now += 1s;
+    for (SiteIndex site = 0; site < 3; ++site) {
+      const double gbps = site == 0 ? gbps_at_s0 / 2 : 0;
+      SiteReport report{{{gbps * 1e9, gbps * 1e5}, {gbps * 1e9, gbps * 1e5}}, {true, true}};
+      for (SourceId source = 100; site == 0 && source < 120; ++source)
+        report.arrivals.push_back({source, static_cast<LinkIndex>(source % 2), 1});
+      if (site != silent_site) helm->on_report(site, report, now);
+    }
+    return helm->tick(now);
+  }
+
+  void run_for(Duration span) {
+    for (const Instant until = now + span; now < until;) {
+      if (const auto situation = tick()) helm->adopt(propose(*situation), now);
+    }
+  }
+
+  void flood_for(Duration span) {
+    gbps_at_s0 = 18;
+    run_for(span);
+    gbps_at_s0 = 1;
+  }
+
+  Levers orders() { return helm->state().orders(*layout); }
+  bool is_plain() { return orders() == Levers(6); }
+
+  std::shared_ptr<const Layout> layout = std::make_shared<Layout>(small_mesh(3));
+  Instant now{1000s};
+  std::optional<Helm> helm;
+  double gbps_at_s0 = 1;
+  int silent_site = -1;
+};
+
+TEST_F(HelmTest, AbsorbsASpikeAndShedsASustainedOverloadWithReasonsAndAnOutcome) {
+  flood_for(1s);
+  run_for(20s);
+  EXPECT_TRUE(is_plain());
+
+  flood_for(40s);
+  EXPECT_FALSE(is_plain());
+  const Decision& first = helm->state().decisions.front();
+  EXPECT_THAT(first.changes.front().reason, HasSubstr("s0"));
+  EXPECT_LT(first.forecast->missed_share, first.without_changes->missed_share);
+  EXPECT_DOUBLE_EQ(first.outcome->utilisation.at("s0"), 1.8);
+}
+
+TEST_F(HelmTest, NeverDarkensASmallMeshNorPassesTheDampingLimitAndComesToRest) {
+  gbps_at_s0 = 60;
+  for (int second = 0; second < 1800; ++second) {
+    run_for(1s);
+    ASSERT_EQ(layout->sites_with_transit(orders()), 3);
+    for (const FlapPenalty& penalty : helm->state().history.penalties)
+      ASSERT_LT(penalty.at(now), FlapPenalty::kSuppressAbove);
+  }
+  EXPECT_GT(now - helm->state().decisions.back().at, 15min);
+}
+
+TEST_F(HelmTest, RestoresThePostureAfterAHoldDownThatDoublesOnRelapse) {
+  flood_for(5s);
+  run_for(290s);
+  EXPECT_FALSE(is_plain());
+  run_for(20s);
+  EXPECT_TRUE(is_plain());
+
+  run_for(40min);
+  flood_for(5s);
+  run_for(590s);
+  EXPECT_FALSE(is_plain());
+  run_for(20s);
+  EXPECT_TRUE(is_plain());
+}
+
+TEST_F(HelmTest, AdviceChangesNothingAndAFrozenHelmDoesNotEvenAdvise) {
+  helm->set_mode(Mode::frozen);
+  flood_for(20s);
+  EXPECT_TRUE(helm->state().decisions.empty());
+  helm->set_mode(Mode::advise);
+  flood_for(100s);
+  EXPECT_TRUE(is_plain());
+  ASSERT_EQ(helm->state().decisions.size(), 1);
+  EXPECT_TRUE(helm->state().decisions[0].advice);
+}
+
+TEST_F(HelmTest, ThePlannerLeavesPinsAlone) {
+  helm->pin({0, 1}, Lever::announce, false, now);
+  flood_for(30s);
+  EXPECT_THAT(Levers({helm->state().plan[0], helm->state().plan[1]}), Each(Lever::announce));
+}
+
+TEST_F(HelmTest, DropsAProposalThatAnOperatorOvertook) {
+  gbps_at_s0 = 18;
+  std::optional<Situation> situation;
+  while (!situation) situation = tick();
+  const Proposal proposal = propose(*situation);
+  ASSERT_FALSE(proposal.changes.empty());
+  helm->set_mode(Mode::frozen);
+  helm->adopt(proposal, now);
+  EXPECT_TRUE(is_plain());
+}
+
+TEST_F(HelmTest, RefusesToWithdrawTheLastLiveSiteUnlessForced) {
+  silent_site = 2;
+  run_for(5s);
+  EXPECT_THROW(helm->drain({0, 1}, true, false, now), InputError);
+  EXPECT_TRUE(is_plain());
+  helm->drain({0, 1}, true, true, now);
+  EXPECT_EQ(layout->sites_with_transit(orders()), 1);
+}
+
+TEST_F(HelmTest, AnnouncesWhatThePlanHeldBackWhenOtherSitesFail) {
+  helm->import(read_exported_plan({{"format", 1}, {"plan", {{"s1/a", "withdraw"}, {"s1/b", "withdraw"}}}},
+                                  *layout, now),
+               now);
+  run_for(60s);
+  EXPECT_FALSE(layout->has_transit(1, orders()));
+  silent_site = 2;
+  run_for(6s);
+  EXPECT_TRUE(layout->has_transit(1, orders()));
+}
+
+TEST_F(HelmTest, ASuccessorInheritsThePlanAndWhatIsInFlight) {
+  helm->pin({5}, Lever::prepend_2, false, now);
+  flood_for(5s);
+  const nlohmann::json saved = save_state(helm->state(), *layout, now);
+  const Levers before = orders();
+  const Duration in_flight_for = now - helm->state().history.newest().began;
+  now += 5h;  // Another controller's clock.
+  take_over(load_state(nlohmann::json::parse(saved.dump()), *layout, now));
+  EXPECT_EQ(save_state(helm->state(), *layout, now), saved);
+  run_for(5s);
+  EXPECT_EQ(orders(), before);
+  EXPECT_EQ(now - helm->state().history.newest().began, in_flight_for + 5s);
+}
+
+TEST_F(HelmTest, StoredStateSurvivesTheRetirementOfASite) {
+  helm->pin({2}, Lever::prepend_1, false, now);
+  helm->drain({0}, true, false, now);
+  std::vector<config::Site> fewer = small_mesh(3);
+  fewer.erase(fewer.begin());
+  const Layout smaller(fewer);
+  EXPECT_THAT(load_state(save_state(helm->state(), *layout, now), smaller, now).orders(smaller),
+              ElementsAre(Lever::prepend_1, Lever::announce, Lever::announce, Lever::announce));
+}
+
+TEST_F(HelmTest, RefusesPlansThatAreNotForThisMesh) {
+  for (const char* text :
+       {R"([])", R"({"format": 2, "plan": {}})", R"({"format": 1, "plan": {"s9/a": "withdraw"}})",
+        R"({"format": 1, "plan": {"s0/a": "louder"}})", R"({"format": 1, "plan": 3})",
+        R"({"format": 1, "plan": {}, "learnt": {"epochs": [], "networks": []}})"}) {
+    EXPECT_THROW(read_exported_plan(nlohmann::json::parse(text), *layout, now), InputError) << text;
+  }
+}
+
+TEST_F(HelmTest, ForeseesWhereADrainedSitesLoadWillGo) {
+  gbps_at_s0 = 8;
+  run_for(10s);
+  const Prospect prospect =
+      look_ahead(helm->situation(Goal::relieve, now), {{0, Lever::withdraw}, {1, Lever::withdraw}}, false);
+  EXPECT_NEAR(prospect.before.utilisation[0], 0.8, 0.01);
+  EXPECT_NEAR(prospect.after.utilisation[0], 0, 0.01);
+  EXPECT_NEAR(prospect.after.utilisation[1] + prospect.after.utilisation[2], 0.8, 0.01);
+}
+
+}  // namespace
+}  // namespace seawall::steering

@@ -1,0 +1,76 @@
+#include "steering/site/load_meter.hpp"
+
+#include <gtest/gtest.h>
+
+#include "steering/site/sflow.hpp"
+#include "tests/steering/small_mesh.hpp"
+
+namespace seawall::steering {
+namespace {
+
+constexpr Instant kStart{100s};
+
+/// One second in which the site of small_mesh() is full, all from its first neighbour.
+LinkLoad measure_full_second(LoadMeter& meter, Instant from) {
+  meter.measure({{}, {}}, from);
+  return meter.measure({{.packets = 1'000'000, .bytes = 1'250'000'000}, {}}, from + 1s)[0];
+}
+
+TEST(LoadMeter, AFullSiteWithoutCountersKnowsThatItSeesOnlyPart) {
+  LoadMeter meter(small_mesh(1)[0]);
+  const LinkLoad load = measure_full_second(meter, kStart);
+  EXPECT_DOUBLE_EQ(load.bits_per_s, 10e9);
+  EXPECT_TRUE(load.clipped);
+}
+
+TEST(LoadMeter, DiscardsCountAsOfferedAlsoWhenCountersWrap) {
+  LoadMeter meter(small_mesh(1)[0]);
+  meter.on_neighbour_counters(0, {.packets = UINT32_MAX - 49, .discards = 7}, kStart);
+  meter.on_neighbour_counters(0, {.packets = 50, .discards = 207}, kStart);
+  const LinkLoad load = measure_full_second(meter, kStart);
+  EXPECT_DOUBLE_EQ(load.bits_per_s, 30e9);
+  EXPECT_DOUBLE_EQ(load.packets_per_s, 3e6);
+  EXPECT_FALSE(load.clipped);
+  EXPECT_TRUE(measure_full_second(meter, kStart + 1min).clipped);
+}
+
+TEST(LoadMeter, BelievesNeitherARestartedRouterNorAnotherPort) {
+  LoadMeter meter(small_mesh(1)[0]);
+  meter.on_neighbour_counters(0, {1, 5000, 5000}, kStart);
+  meter.on_neighbour_counters(0, {1, 10, 10}, kStart);
+  meter.on_neighbour_counters(0, {2, 9000, 9000}, kStart);
+  EXPECT_FALSE(meter.hears(0, kStart));
+}
+
+Bytes to_xdr(const std::vector<std::uint32_t>& words) {
+  Bytes bytes;
+  for (const std::uint32_t word : words) {
+    for (const int shift : {24, 16, 8, 0}) bytes.push_back(word >> shift);
+  }
+  return bytes;
+}
+
+TEST(Sflow, FindsInterfaceCountersAmongOtherSamplesAndRefusesEveryCutDatagram) {
+  const Bytes datagram = to_xdr({
+      5,  1,   0xc6120001, 0,  77, 123456, 2,  // version, agent, sub-agent, sequence, uptime, two samples
+      1,  4,   0,                              // a flow sample
+      2,  120, 9,          3,  2,              // a counter sample: sequence, source, two records
+      2,  4,   0,                              // Ethernet counters
+      1,  88,  3,          6,  0,  1000,   1,
+      3,  // ifIndex, ifType, ifSpeed, ifDirection, ifStatus
+      0,  11,  12,         13, 14, 15,     16,
+      17,  // inbound
+      0,  21,  22,         23, 24, 25,     26,
+      0,  // outbound: octets, unicast, multicast, broadcast, discards, errors
+  });
+  const std::vector<Sent> ports = parse_sflow(datagram);
+  ASSERT_EQ(ports.size(), 1);
+  EXPECT_EQ(ports[0].interface_index, 3);
+  EXPECT_EQ(ports[0].packets, 22);
+  EXPECT_EQ(ports[0].discards, 25);
+  for (size_t size = 0; size < datagram.size(); ++size)
+    EXPECT_TRUE(parse_sflow({datagram.data(), size}).empty());
+}
+
+}  // namespace
+}  // namespace seawall::steering
