@@ -92,7 +92,7 @@ class CapCheck {
     for (const Attempt* attempt : story.attempts) {
       if (is_refusal(*attempt)) add_refusal({&story, attempt, "with 503"}, figures_.with_503);
     }
-    if (!story.was_established()) return;
+    if (!story.was_established()) return check_unopened(story);
     findings_.add_cases("handshakes");
     if (story.last_answer()) return;
 
@@ -109,6 +109,18 @@ class CapCheck {
                       connection.id, connection.bytes_acked, cut_short ? "was closed" : "timed out"),
           story.evidence());
     }
+  }
+
+  void check_unopened(const ConnectionStory& story) {
+    const history::Connection& connection = *story.connection;
+    const std::optional<Instant> worked = run_.path_worked_from(story, connection.dialled);
+    if (connection.ending != Ending::timeout || !worked || connection.at - *worked <= kResetDeadline) return;
+    findings_.add_violation(
+        "SYN ignored", connection.at,
+        fmt::format(
+            "the SYNs of connection {} from {} reached a working site, and got neither handshake nor reset",
+            connection.id, connection.client.to_string()),
+        story.evidence());
   }
 
   [[nodiscard]] bool path_was_flawless(const ConnectionStory& story) const {

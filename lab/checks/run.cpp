@@ -134,7 +134,7 @@ std::optional<size_t> Run::second_of(Instant at) const {
 std::optional<Instant> Run::path_worked_from(const ConnectionStory& story, Instant since) const {
   std::optional<Instant> from;
   for (const ClientPacket* packet : story.packets) {
-    if (packet->at < since || packet->syn) continue;
+    if (packet->at < since || packet->syn == story.was_established()) continue;
     const Instant until = std::min(packet->at + kResetDeadline, story.connection->at);
     if (packet->fate != history::Fate::delivered ||
         !health.sites.at(packet->site).working.covers(packet->at, until)) {

@@ -90,7 +90,8 @@ void Clients::retire(size_t slot) {
 void Clients::send_closing(size_t slot, Instant due) {
   const auto found = slots_.find(slot);
   if (found == slots_.end()) return;
-  send({due, slot, found->second->host, kClosingRequests + slot, 1, Purpose::closing});
+  if (found->second->link->is_open())
+    send({due, slot, found->second->host, kClosingRequests + slot, 1, Purpose::closing});
   retire(slot);
 }
 

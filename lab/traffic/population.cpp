@@ -57,9 +57,11 @@ Population::Population(const scenario::Scenario& scenario, double scale,
     const bool shared = random.chance(scenario.clients.nat_share);
     const bool joins = shared && nat && ++behind_nat % kClientsBehindOneNat != 0;
     Host host = joins ? *nat : book.take(client_weights);
-    if (!joins) host.small_mtu = random.chance(scenario.clients.small_mtu_share);
+    if (!joins) {  // the world knows both by address
+      host.small_mtu = random.chance(scenario.clients.small_mtu_share);
+      host.timestamps = !random.chance(scenario.clients.no_timestamps_share);
+    }
     if (shared) nat = host;
-    host.timestamps = !random.chance(scenario.clients.no_timestamps_share);
     by_address_.emplace(host.address.v4(), index);
     clients_.push_back(host);
   }

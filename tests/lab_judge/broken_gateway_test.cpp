@@ -1,4 +1,6 @@
 // Real clients meet a gateway with one flaw, and the checks must name that flaw and no other.
+#include <linux/filter.h>
+
 #include <boost/asio/ip/udp.hpp>
 
 #include "bench.hpp"
@@ -97,6 +99,17 @@ TEST(BrokenGateway, AResetForEverySyn) {
   const report::Report report = bench.judge();
   EXPECT_THAT(violations(report), ElementsAre("cap: needless refusal"));
   EXPECT_EQ(report.refusals->at_syn, 1);
+}
+
+TEST(BrokenGateway, NoAnswerToAnySyn) {
+  Bench bench(Flaw::none, {"clients.timeout_s=8"});
+  bench.gateway.reset();
+  const UniqueFd deaf = traffic::listen_on(bench.stage.clients_namespace, bench.stage.service);
+  sock_filter drop = BPF_STMT(BPF_RET, 0);
+  const sock_fprog program{1, &drop};
+  ASSERT_EQ(setsockopt(deaf.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  bench.send(0);
+  EXPECT_THAT(violations(bench.judge()), ElementsAre("cap: SYN ignored"));
 }
 
 TEST(BrokenGateway, ARefusalOfWhatWasPassedOn) {

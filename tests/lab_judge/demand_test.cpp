@@ -114,7 +114,8 @@ TEST(Schedule, DemandRampsUpAndComesBack) {
 }
 
 TEST(Population, SharesOfClientsLackTimestampsOrHaveASmallPath) {
-  EXPECT_NEAR(share_of_clients({}, [](const Host& host) { return !host.timestamps; }), 0.3, 0.02);
+  EXPECT_NEAR(share_of_clients({"clients.nat_share=0"}, [](const Host& host) { return !host.timestamps; }),
+              0.3, 0.02);
   EXPECT_EQ(
       share_of_clients({"clients.no_timestamps_share=0"}, [](const Host& host) { return !host.timestamps; }),
       0);
@@ -127,7 +128,10 @@ TEST(Population, NatClientsShareAnAddressWithAHundredOthers) {
   const scenario::Scenario scenario = scenario_with({"clients.nat_share=0.25"});
   const traffic::Population population(scenario, kScale, source_networks());
   std::map<IpAddress, int> clients_at;
-  for (const Host& host : population.clients()) ++clients_at[host.address];
+  for (const Host& host : population.clients()) {
+    ++clients_at[host.address];
+    ASSERT_EQ(host.timestamps, population.find_client(host.address.v4())->timestamps);
+  }
   EXPECT_NEAR(std::ranges::count_if(clients_at, [](const auto& entry) { return entry.second == 100; }), 20,
               2);
   EXPECT_NEAR(std::ranges::count_if(clients_at, [](const auto& entry) { return entry.second == 1; }), 6000,
