@@ -8,7 +8,6 @@
 namespace seawall::steering {
 namespace {
 
-constexpr Duration kMeasuringDelay = 1s;
 constexpr int kPaces = 5;  // A network follows a change early, late, or in between.
 
 /// Evenly spaced samples, the newest first.
@@ -35,8 +34,7 @@ class Attribution {
     for (int pace = 0; pace < kPaces; ++pace) {
       const Duration delay = from_seconds(to_seconds(situation.settling) * pace / (kPaces - 0.75));
       for (const LoadSample* sample : samples) {
-        epochs_[pace].push_back(situation.history.epoch_at(sample->at - kMeasuringDelay - delay) -
-                                situation.history.oldest);
+        epochs_[pace].push_back(situation.history.epoch_at(sample->at - delay) - situation.history.oldest);
       }
     }
     // Behind a full link we see only its capacity, so each world guesses how much more there is.

@@ -1,0 +1,2 @@
+seawall_tests(steering_system_tests steering SYSTEM)
+add_dependencies(steering_system_tests seawall)
