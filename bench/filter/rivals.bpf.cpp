@@ -32,9 +32,10 @@ int counted(int action) {
 /// Runs `judge` on a parsed frame.
 template <class Judge>
 int run(xdp_md* context, Judge judge) {
-  Frame frame = first_buffer(context);
-  frame.bytes = frame.end - frame.begin;
-  return counted(judge(frame, inspect(XdpMemory::state().policy, frame)));
+  const Frame frame = first_buffer(context);
+  Inspection seen;
+  inspect(XdpMemory{context}, frame, seen);
+  return counted(judge(frame, seen));
 }
 
 bool trie_blocks(uint32_t source) {
@@ -74,7 +75,7 @@ PROGRAM(replay) {
   const auto* slot = bpf::lookup<const Slot>(&slots, replay->next);
   replay->next = replay->next + 1 == replay->count ? 0 : replay->next + 1;
   const Frame before = first_buffer(context);
-  bpf::call<BPF_FUNC_xdp_adjust_tail>(context, static_cast<int>(Slot::kRoom - (before.end - before.begin)));
+  bpf::call<BPF_FUNC_xdp_adjust_tail>(context, static_cast<int>(Slot::kRoom - before.first_bytes()));
   auto* words = first_buffer(context).at<uint64_t[Slot::kRoom / 8]>(0);
   if (slot == nullptr || words == nullptr) return XDP_ABORTED;
 #pragma unroll

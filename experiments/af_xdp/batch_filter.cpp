@@ -21,13 +21,14 @@ using Vector = uint64_t __attribute__((vector_size(kLanes * sizeof(uint64_t)), m
 std::span<const Judgement> BatchFilter::run(std::span<const std::span<uint8_t>> frames, Instant now) {
   const Memory memory = memory_.at(now);
   const State& state = memory.state();
-  const bool counts_all = (load(state.rules) & kAnyCountRule) != 0;
+  const bool counts_all = rules_in_force(state).has(RulesWord::kAnyCountRule);
   Queue syns;
   Queue segments;
   Queue others;
   for (size_t i = 0; i < frames.size(); ++i) {
     frames_[i] = frame_of(frames[i]);
-    const Inspection& seen = seen_[i] = inspect(state.policy, frames_[i]);
+    Inspection& seen = seen_[i] = {};
+    inspect(memory, frames_[i], seen);
     results_[i] = {.verdict = seen.verdict, .flow = seen.flow};
     syns.add_if(seen.verdict == Verdict::syn_answered, i);
     segments.add_if(is_forwarded(seen.verdict), i);
@@ -49,28 +50,24 @@ std::span<const Judgement> BatchFilter::run(std::span<const std::span<uint8_t>> 
 
 void BatchFilter::prefetch_summaries(const Queue& syns) const {
   State& state = memory_.state();
-  const Geometry& geometry = state.geometry;
-  const uint32_t side = geometry.rule_sides[side_of(load(state.rules))].first;
+  const SideLayout side(state.geometry, rules_in_force(state));
   for (const size_t i : syns) {
     const uint32_t source = seen_[i].source;
-    __builtin_prefetch(
-        memory_.line(side + geometry.coarse_summary.first + coarse_cell(source) / kCellsPerLine));
-    __builtin_prefetch(
-        memory_.line(side + geometry.fine_summary.first + fine_cell(geometry, source) / kCellsPerLine));
+    __builtin_prefetch(memory_.line(side.coarse_line(source)));
+    __builtin_prefetch(memory_.line(side.fine_line(source)));
     __builtin_prefetch(&meter_of(state.scratch.syns, state, source >> 8), 1);
   }
 }
 
 void BatchFilter::prefetch_prefixes(const Queue& syns) const {
   const Geometry& geometry = memory_.state().geometry;
-  const uint64_t rules_word = load(memory_.state().rules);
-  const uint32_t side = geometry.rule_sides[side_of(rules_word)].first;
+  const RulesWord word = rules_in_force(memory_.state());
+  const Region prefixes = SideLayout(geometry, word).prefixes();
   for (const size_t i : syns) {
     const uint32_t source = seen_[i].source;
-    for (uint64_t sizes = candidate_sizes(memory_, rules_word, side, source); sizes != 0;
-         sizes &= sizes - 1) {
+    for (uint64_t sizes = candidate_sizes(memory_, word, source); sizes != 0; sizes &= sizes - 1) {
       const Probe probe(geometry.secret, prefix_key(source, sizes & -sizes));
-      __builtin_prefetch(memory_.line(probe.line(on_side(side, geometry.prefixes))));
+      __builtin_prefetch(memory_.line(probe.line(prefixes)));
     }
   }
 }

@@ -8,8 +8,8 @@ constexpr Duration kHeartbeatPeriod = 100ms;
 constexpr Duration kPatience = 500ms;
 constexpr size_t kPacketsPerTurn = 256;
 
-/// The filter reads the kernel's coarse clock, which lags by up to one tick. A tick is at most this long.
-constexpr Duration kClockLag = 10ms;
+/// The filter's clock lags by up to two ticks of the kernel, each of 10 ms at most.
+constexpr Duration kClockLag = 20ms;
 
 }  // namespace
 

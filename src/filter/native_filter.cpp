@@ -12,7 +12,8 @@ NativeFilter::NativeFilter(const TableSizes& sizes, const Geometry& geometry)
 Judgement NativeFilter::run(std::span<uint8_t> frame, Instant now) const {
   const Memory memory = tables_.memory().at(now);
   const Frame view = frame_of(frame);
-  const Inspection seen = inspect(memory.state().policy, view);
+  Inspection seen;
+  inspect(memory, view, seen);
   const Decision decision = Judge(memory, view, seen).decide();
   Judgement result = {.verdict = decision.verdict, .flow = seen.flow};
   if (is_forwarded(result.verdict)) result.output = frame.subspan(seen.ip_offset, seen.ip_bytes);

@@ -30,7 +30,7 @@ class NativeFilter {
 };
 
 inline Frame frame_of(std::span<uint8_t> bytes) {
-  return {bytes.data(), bytes.data() + bytes.size(), static_cast<uint32_t>(bytes.size())};
+  return {bytes.data(), bytes.data() + bytes.size()};
 }
 
 }  // namespace seawall::filter

@@ -3,6 +3,14 @@
 
 #include <stdint.h>
 
+/// Marks a struct that is laid over a frame, at any address. The BPF compiler would read a packed one byte by
+/// byte, although the kernel allows unaligned access to packets.
+#ifdef __bpf__
+#define SEAWALL_ON_THE_WIRE [[gnu::may_alias]]
+#else
+#define SEAWALL_ON_THE_WIRE [[gnu::may_alias, gnu::packed]]
+#endif
+
 namespace seawall::packet {
 
 /// Converts between host and network order, in either direction.
@@ -15,7 +23,7 @@ constexpr Number swap_network(Number value) {
 
 /// A field in network order that reads and writes as a host number.
 template <class Number>
-struct [[gnu::packed, gnu::may_alias]] BigEndian {
+struct SEAWALL_ON_THE_WIRE BigEndian {
   Number raw;
 
   constexpr operator Number() const { return swap_network<Number>(raw); }

@@ -99,7 +99,12 @@ class Draws {
   Random random_;
 };
 
-bool fits(const rules::ReferenceMatcher& matcher) {
+/// Small tables fill up, and larger ones grow and shrink.
+rules::Capacity capacity_for(uint64_t seed) {
+  return seed % 2 == 0 ? kSmall : rules::Capacity{.rules = 2500, .detailed_rules = 2500};
+}
+
+bool fits(const rules::ReferenceMatcher& matcher, rules::Capacity capacity) {
   std::map<Prefix, size_t> details;
   size_t all_details = 0;
   for (const auto& [match, rule] : matcher.rules()) {
@@ -107,7 +112,7 @@ bool fits(const rules::ReferenceMatcher& matcher) {
     ++all_details;
     if (++details[match.source] > rules::kMaxRulesOnOnePrefix) return false;
   }
-  return matcher.rules().size() <= kSmall.rules && all_details <= kSmall.detailed_rules;
+  return matcher.rules().size() <= capacity.rules && all_details <= capacity.detailed_rules;
 }
 
 std::map<rules::Match, rules::Rule> rules_of(const RuleWriter& writer) {
@@ -141,7 +146,8 @@ void expect_agreement(Rig& rig, const rules::ReferenceMatcher& reference, Draws&
 
   // A verdict does not tell an allow from no rule, or one limit from another.
   auto [facts, frame] = draws.packet();
-  const Inspection seen = inspect(rig.tables().state().policy, frame_of(frame));
+  Inspection seen;
+  inspect(rig.tables().memory(), frame_of(frame), seen);
   const Decider decider =
       find_decider(rig.tables().memory(), seen.source, [&] { return facts_of(frame_of(frame), seen); });
   const auto expected = reference.judge(facts).decided_by;
@@ -156,7 +162,7 @@ TEST_P(RuleTables, AgreeWithTheReferenceThroughAnyChanges) {
   int refusals = 0;
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(seed);
-    Rig small(GetParam(), kSmall);
+    Rig small(GetParam(), capacity_for(seed));
     RuleWriter& writer = small.tables().rules();
     Draws draws(seed);
     rules::ReferenceMatcher in_force;
@@ -172,7 +178,7 @@ TEST_P(RuleTables, AgreeWithTheReferenceThroughAnyChanges) {
         next.apply(change);
       }
       ASSERT_NO_FATAL_FAILURE(expect_agreement(small, in_force, draws)) << "staged changes must not show";
-      if (fits(next)) {
+      if (fits(next, capacity_for(seed))) {
         writer.commit({version});
         in_force = next;
       } else {

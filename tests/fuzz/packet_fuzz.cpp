@@ -48,7 +48,17 @@ void check_answer(ByteView question, ByteView answer) {
   require(!reply->options.sack_permitted || syn->options.sack_permitted);
 }
 
+/// The shortcut for the usual options must read what the loop reads.
+void check_shortcut(Bytes options) {
+  const uint32_t size = std::min<size_t>(options.size(), 40);
+  if (Offer offer; read_usual_offer(frame_of(options), 0, size, offer)) {
+    require(offer.bits() == read_offer(frame_of(options), 0, size).bits());
+  }
+}
+
 void judge(const Bytes& original) {
+  constexpr size_t kOptionsOffset = 54;
+  if (original.size() > kOptionsOffset) check_shortcut({original.begin() + kOptionsOffset, original.end()});
   static Instant now;
   Bytes frame = original;
   const Judgement judged = example_filter().run(frame, now += 1ms);

@@ -9,6 +9,10 @@
 
 namespace seawall::filter {
 
+constexpr uint32_t kTwoNops = packet::kOptionNop << 8 | packet::kOptionNop;
+constexpr uint32_t kSackOption = packet::kOptionSackPermitted << 8 | 2;
+constexpr uint32_t kTimestampsHead = packet::kOptionTimestamps << 8 | 10;
+
 /// The options of a SYN, in one word so that it can be returned in a register.
 class Offer {
  public:
@@ -68,6 +72,28 @@ inline Offer read_offer(const Frame& frame, uint64_t offset, uint64_t end) {
   return offer;
 }
 
+/// Reads the options of Linux and of Windows without a loop. For any other layout it returns false.
+inline bool read_usual_offer(const Frame& frame, uint64_t offset, uint32_t option_bytes, Offer& offer) {
+  using namespace packet;
+  constexpr uint32_t kMssHead = kOptionMss << 8 | 4;
+  constexpr uint32_t kScaleHead = kOptionNop << 16 | kOptionWindowScale << 8 | 3;
+  const auto* words = frame.at<const Be32[3]>(offset);
+  if (words == nullptr || (*words)[0] >> 16 != kMssHead) return false;
+  uint32_t scale = (*words)[1];
+  if (option_bytes == 20 && (*words)[1] == (kSackOption << 16 | kTimestampsHead)) {
+    const auto* last = frame.at<const Be32>(offset + 16);
+    if (last == nullptr) return false;
+    offer.set_timestamp((*words)[2]);
+    scale = *last;
+  } else if (option_bytes != 12 || (*words)[2] != (kTwoNops << 16 | kSackOption)) {
+    return false;
+  }
+  offer.set_mss((*words)[0]);
+  offer.set_window_scale(scale);
+  offer.set_sack();
+  return scale >> 8 == kScaleHead;
+}
+
 /// Writes an answer word by word, and sums it on the way.
 class Answer {
  public:
@@ -77,16 +103,14 @@ class Answer {
   /// Each returns the length of the answer's frame, or zero if it does not fit.
   uint32_t accept(Cookie cookie, Offer offer, uint32_t max_packet_bytes) {
     using namespace packet;
-    constexpr uint32_t kNops = kOptionNop << 8 | kOptionNop;
-    constexpr uint32_t kSackOption = kOptionSackPermitted << 8 | 2;
     const CookieOptions agreed = cookie.options();
     if (offer.has_mss()) add_option(kOptionMss << 24 | 4 << 16 | (max_packet_bytes - sizeof(Headers)));
     if (offer.has_timestamp()) {
-      add_option((agreed.sack ? kSackOption : kNops) << 16 | kOptionTimestamps << 8 | 10);
+      add_option((agreed.sack ? kSackOption : kTwoNops) << 16 | kTimestampsHead);
       add_option(cookie.timestamp());
       add_option(offer.timestamp());
     } else if (agreed.sack) {
-      add_option(kNops << 16 | kSackOption);
+      add_option(kTwoNops << 16 | kSackOption);
     }
     if (agreed.window_scale != kNoWindowScale) {
       add_option(kOptionNop << 24 | kOptionWindowScale << 16 | 3 << 8 | kServerWindowScale);
@@ -101,9 +125,8 @@ class Answer {
     packet::Be32 ip[5];
     packet::Be32 tcp[5];
   };
-  struct [[gnu::packed, gnu::may_alias]] MacBits {
-    uint32_t head;
-    uint16_t tail;
+  struct SEAWALL_ON_THE_WIRE Macs {
+    uint32_t words[3];
   };
 
   void add_option(uint32_t word) {
@@ -116,14 +139,14 @@ class Answer {
     using namespace packet;
     constexpr uint32_t kTtl = 64;
     const uint64_t ip_offset = header_offset(seen_.ip_offset);
-    auto* macs = frame_.at<MacBits[2]>(0);
+    auto* macs = frame_.at<Macs>(0);
     auto* headers = frame_.at<Headers>(ip_offset);
     if (macs == nullptr || headers == nullptr) return 0;
-    const MacBits ours = {(*macs)[0].head, (*macs)[0].tail};
-    (*macs)[0].head = (*macs)[1].head;
-    (*macs)[0].tail = (*macs)[1].tail;
-    (*macs)[1].head = ours.head;
-    (*macs)[1].tail = ours.tail;
+    static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__);
+    const Macs came = *macs;
+    macs->words[0] = came.words[1] >> 16 | came.words[2] << 16;
+    macs->words[1] = came.words[2] >> 16 | came.words[0] << 16;
+    macs->words[2] = came.words[0] >> 16 | came.words[1] << 16;
 
     const Flow& flow = seen_.flow;
     const uint32_t ip_bytes = end_ - ip_offset;
@@ -158,8 +181,9 @@ class Answer {
 /// `Memory` has read_offer(frame, offset, end), for the same reason as its consult calls.
 template <class Memory>
 Offer offer_of(const Memory& memory, const Frame& frame, const Inspection& seen) {
-  const uint32_t start = seen.transport_offset + sizeof(packet::TcpHeader);
-  return memory.read_offer(frame, start, start + seen.option_bytes);
+  const uint64_t start = header_offset(seen.transport_offset) + sizeof(packet::TcpHeader);
+  if (Offer offer; read_usual_offer(frame, start, seen.option_bytes, offer)) return offer;
+  return seen.option_bytes == 0 ? Offer() : memory.read_offer(frame, start, start + seen.option_bytes);
 }
 
 /// Returns the length of the answer's frame, or zero if there is none.

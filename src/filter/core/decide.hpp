@@ -1,8 +1,7 @@
 // The second stage: the verdict, from the flows, the lease, the rules, the doors and the limits, in that
 // order.
 //
-// `Memory` is what differs between XDP and native code. It has state(), line(index), now_ns(), and the two
-// consult calls of rule_lookup.hpp, which XDP keeps apart so that the verifier checks each only once.
+// `Memory` is what differs between XDP and native code: see xdp/memory.hpp and tables/memory.hpp.
 #pragma once
 
 #include "filter/core/inspect.hpp"
@@ -35,7 +34,8 @@ class Judge {
 
     // A frame that is dropped anyway is spared the lookup, unless some rule wants to count it.
     const bool is_wanted = !is_dropped(verdict);
-    if (!is_wanted && !(seen_.is_protected && (load(state().rules) & kAnyCountRule) != 0)) return verdict;
+    if (!is_wanted && !(seen_.is_protected && rules_in_force(state()).has(RulesWord::kAnyCountRule)))
+      return verdict;
     const Decider decider = find_decider(memory_, seen_.source, [this] { return facts_of(frame_, seen_); });
     if (!is_wanted) return verdict;
 

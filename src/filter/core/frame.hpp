@@ -7,13 +7,15 @@ namespace seawall::filter {
 
 struct Frame {
   uint8_t* begin;
-  uint8_t* end;    ///< Of the first buffer, which holds every header. A jumbo frame goes on in others.
-  uint32_t bytes;  ///< Of all its buffers.
+  uint8_t* end;  ///< Of the first buffer, which holds every header. A jumbo frame goes on in others.
+
+  [[nodiscard]] uint32_t first_bytes() const { return opaque(static_cast<uint64_t>(end - begin)); }
 
   /// Null unless the whole header is there.
   template <class Header>
   [[nodiscard]] Header* at(uint64_t offset) const {
     uint8_t* start = opaque(begin + offset);
+    __builtin_assume(start != nullptr);
     return opaque(start + sizeof(Header)) > end ? nullptr : reinterpret_cast<Header*>(start);
   }
 };
@@ -25,7 +27,7 @@ inline uint64_t header_offset(uint64_t offset) {
 
 /// The link that a frame came in on.
 inline uint32_t link_of(const Links& links, const Frame& frame, uint32_t interface) {
-  struct [[gnu::packed, gnu::may_alias]] SourceAndType {
+  struct SEAWALL_ON_THE_WIRE SourceAndType {
     uint64_t bits;
   };
   const auto* sender = frame.at<const SourceAndType>(sizeof(packet::Mac));

@@ -10,16 +10,17 @@ struct Inspection {
   /// A drop is final. Any other verdict is what the frame gets if the later stages have no objection.
   Verdict verdict = Verdict::malformed;
   bool is_protected = false;  ///< It is well-formed IPv4, addressed to one of our prefixes.
-  uint32_t ip_offset = 0;
-  uint32_t transport_offset = 0;
-  uint32_t ip_bytes = 0;
+  uint8_t ip_offset = 0;
+  uint8_t transport_offset = 0;
+  uint8_t option_bytes = 0;
+  uint8_t tcp_flags = 0;
+  uint16_t ip_bytes = 0;
   uint32_t source = 0;
-  uint32_t service_index = 0;
+  uint32_t frame_bytes = 0;
   packet::Flow flow;
+  uint32_t service_index = 0;
   uint32_t sequence = 0;
   uint32_t acknowledgement = 0;
-  uint32_t tcp_flags = 0;
-  uint32_t option_bytes = 0;
   uint64_t stranger = 0;  ///< For Verdict::host: the network to charge, or zero if the sender is trusted.
 };
 
@@ -61,7 +62,7 @@ inline bool find_service(const Policy& policy, Inspection& out) {
 }
 
 inline Verdict of_tcp(const Policy& policy, const Frame& frame, uint32_t transport_bytes, Inspection& out) {
-  const auto* tcp = frame.at<const TcpHeader>(out.transport_offset);
+  const auto* tcp = frame.at<const TcpHeader>(header_offset(out.transport_offset));
   if (tcp == nullptr || tcp->header_bytes() < sizeof(TcpHeader) || tcp->header_bytes() > transport_bytes) {
     return Verdict::malformed;
   }
@@ -80,10 +81,10 @@ inline Verdict of_tcp(const Policy& policy, const Frame& frame, uint32_t transpo
 /// Only "too big" is of use. It comes from some router, so it belongs to the flow that it quotes, of which a
 /// router need quote no more than 8 bytes of TCP.
 inline Verdict of_icmp(const Policy& policy, const Frame& frame, uint32_t transport_bytes, Inspection& out) {
-  const auto* icmp = frame.at<const IcmpHeader>(out.transport_offset);
+  const auto* icmp = frame.at<const IcmpHeader>(header_offset(out.transport_offset));
   if (icmp == nullptr || transport_bytes < sizeof(IcmpHeader)) return Verdict::malformed;
   if (icmp->type != kIcmpUnreachable || icmp->code != kIcmpTooBigCode) return Verdict::wrong_protocol;
-  const uint32_t quote_offset = out.transport_offset + sizeof(IcmpHeader);
+  const uint64_t quote_offset = header_offset(out.transport_offset) + sizeof(IcmpHeader);
   const auto* quoted = frame.at<const Ipv4Header>(quote_offset);
   if (quoted == nullptr) return Verdict::malformed;
   const uint32_t quoted_header_bytes = quoted->header_bytes();
@@ -109,15 +110,18 @@ inline bool is_impossible_source(const Policy& policy, uint32_t source) {
   return first == 0 || first == 127 || first >> 4 == 14 || source == 0xffffffff || is_ours(policy, source);
 }
 
-inline Verdict of_ipv4(const Policy& policy, const Frame& frame, Inspection& out) {
+template <class Memory>
+Verdict of_ipv4(const Memory& memory, const Frame& frame, Inspection& out) {
+  const Policy& policy = memory.state().policy;
   const auto* ip = frame.at<const Ipv4Header>(out.ip_offset);
   if (ip == nullptr || ip->version() != 4) return Verdict::malformed;
   const uint32_t header_bytes = ip->header_bytes();
   out.transport_offset = out.ip_offset + header_bytes;
   out.ip_bytes = ip->total_bytes;
   out.source = ip->source;
-  if (header_bytes < sizeof(Ipv4Header) || out.ip_bytes < header_bytes ||
-      out.ip_offset + out.ip_bytes > frame.bytes) {
+  const uint32_t ip_end = out.ip_offset + out.ip_bytes;
+  if (ip_end > out.frame_bytes) out.frame_bytes = memory.all_bytes(frame);
+  if (header_bytes < sizeof(Ipv4Header) || out.ip_bytes < header_bytes || ip_end > out.frame_bytes) {
     return Verdict::malformed;
   }
   if (!is_ours(policy, ip->destination)) {
@@ -134,7 +138,8 @@ inline Verdict of_ipv4(const Policy& policy, const Frame& frame, Inspection& out
                               : of_icmp(policy, frame, transport_bytes, out);
 }
 
-inline Verdict of_frame(const Policy& policy, const Frame& frame, Inspection& out) {
+template <class Memory>
+Verdict of_frame(const Memory& memory, const Frame& frame, Inspection& out) {
   constexpr int kMaxVlanTags = 2;
   const auto* ethernet = frame.at<const EthernetHeader>(0);
   if (ethernet == nullptr) return Verdict::malformed;
@@ -146,17 +151,20 @@ inline Verdict of_frame(const Policy& policy, const Frame& frame, Inspection& ou
     type = tag->type;
     out.ip_offset += sizeof(VlanTag);
   }
-  if (type == kEtherIpv4) return of_ipv4(policy, frame, out);
-  if (type == kEtherIpv6) return of_ipv6(policy, frame, out);
+  if (type == kEtherIpv4) return of_ipv4(memory, frame, out);
+  if (type == kEtherIpv6) return of_ipv6(memory.state().policy, frame, out);
   return type == kEtherArp || type == kEtherLacp || type == kEtherLldp ? Verdict::host : Verdict::not_for_us;
 }
 
 }  // namespace inspection
 
-inline Inspection inspect(const Policy& policy, const Frame& frame) {
-  Inspection result;
-  result.verdict = inspection::of_frame(policy, frame, result);
-  return result;
+/// `result` must be fresh.
+template <class Memory>
+void inspect(const Memory& memory, const Frame& frame, Inspection& result) {
+  keep_in_memory(result);
+  result.frame_bytes = frame.first_bytes();
+  result.verdict = inspection::of_frame(memory, frame, result);
+  keep_in_memory(result);
 }
 
 /// For a frame that is protected.

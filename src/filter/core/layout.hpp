@@ -38,9 +38,18 @@ Value opaque(Value value) {
   return value;
 }
 
+/// BPF has ten registers. Without this, the compiler copies every field of a large struct at every branch.
+template <class Object>
+void keep_in_memory([[maybe_unused]] Object& object) {
+#ifdef __bpf__
+  asm volatile("" : : "r"(&object) : "memory");
+#endif
+}
+
 union alignas(64) Line {
   uint64_t words[8];
-  uint32_t cells[16];
+  uint32_t fine_cells[16];
+  uint16_t coarse_cells[32];
 };
 
 /// A run of lines.
@@ -168,11 +177,25 @@ struct alignas(64) Scratch {
   uint64_t uncounted_packets;  ///< They matched a count rule for which no cell was free.
 };
 
-/// The low bits of State::rules. The bits above them count commits, and their lowest picks the side in force.
-constexpr uint64_t kAnyRule = 1;
-constexpr uint64_t kRuleOnEveryone = 2;  ///< A rule on 0.0.0.0/0.
-constexpr uint64_t kAnyCountRule = 4;
-constexpr uint32_t kRuleFlagBits = 3;
+/// State::rules: which side of the rules is in force, and what a lookup must know about it.
+struct RulesWord {
+  static constexpr uint64_t kAnyRule = 1;
+  static constexpr uint64_t kRuleOnEveryone = 2;  ///< A rule on 0.0.0.0/0.
+  static constexpr uint64_t kAnyCoarseRule = 4;
+  static constexpr uint64_t kAnyCountRule = 8;
+  static constexpr uint32_t kShrinkShift = 4;
+  static constexpr uint32_t kFineShrinkShift = 8;
+  static constexpr uint32_t kCommitsShift = 12;
+
+  uint64_t bits;
+
+  [[nodiscard]] bool has(uint64_t flag) const { return (bits & flag) != 0; }
+  /// With few rules, only the first 1 / 2^shrink of a table is used, so that it stays in the caches.
+  [[nodiscard]] uint32_t shrink() const { return bits >> kShrinkShift & 15; }
+  [[nodiscard]] uint32_t fine_shrink() const { return bits >> kFineShrinkShift & 15; }
+  [[nodiscard]] uint64_t commits() const { return bits >> kCommitsShift; }
+  [[nodiscard]] uint32_t side() const { return commits() & 1; }
+};
 
 /// All zeroes is a filter that serves nothing. Times are on CLOCK_MONOTONIC.
 struct State {
@@ -195,6 +218,8 @@ struct Counters {
     uint64_t bytes;
   } by_verdict[kVerdictCount];
   uint64_t waived[kVerdictCount];
+  uint64_t clock_tick;  ///< The kernel's tick in which `clock_ns` was read.
+  uint64_t clock_ns;
 };
 
 /// What precedes a forwarded IP packet, or a sampled frame, in a ring buffer.

@@ -9,10 +9,12 @@ namespace seawall::filter {
 inline bool charge(uint64_t& free_at_ns, Rate rate, uint64_t now_ns) {
   const uint64_t free_at = load(free_at_ns);
   if (free_at > now_ns + rate.burst_ns) return false;
-  if (free_at < now_ns) {
-    store(free_at_ns, now_ns + rate.interval_ns);
-  } else {
+  if (free_at > now_ns + rate.burst_ns / 2) {
     __atomic_fetch_add(&free_at_ns, rate.interval_ns, __ATOMIC_RELAXED);
+  } else {
+    // Far from the limit, a charge that another processor overwrites does no harm.
+    const auto ahead = static_cast<int64_t>(free_at - now_ns);
+    store(free_at_ns, now_ns + (ahead & ~opaque(ahead >> 63)) + rate.interval_ns);
   }
   return true;
 }

@@ -1,8 +1,10 @@
 // Finding the rule that decides a packet. tables/rule_writer.hpp keeps the tables.
 //
-//   source ─▶ coarse summary ─▶ fine summary ─▶ prefix table ─▶ details
-//             a cell per /16    a cell per /20   an entry per    the rules with conditions
-//                                                prefix          or a rate, in precedence
+//            ┌▶ coarse summary, a cell per /16 ─┐
+//   source ──┤                                  ├▶ prefix table, an entry ─▶ details: the rules with
+//   conditions
+//            └▶ fine summary, a cell per /20 ───┘  for each prefix           or a rate, in order of
+//            precedence
 //
 // A summary cell says which prefix lengths may cover the source, so most packets never reach the prefix
 // table. A summary may say "maybe" too often, which costs only time.
@@ -84,42 +86,67 @@ constexpr uint64_t count_key(uint64_t prefix, uint32_t detail) {
   return prefix << kPrefixValueBits | detail;
 }
 
-constexpr uint32_t side_of(uint64_t rules_word) {
-  return rules_word >> kRuleFlagBits & 1;
-}
-constexpr Region on_side(uint32_t side_start, Region region) {
-  return {side_start + region.first, region.count};
+inline RulesWord rules_in_force(const State& state) {
+  return {load(state.rules)};
 }
 
-/// The low half of a summary cell has a bit for each prefix size. The high half has one for each sixteenth of
-/// the cell's addresses in which a prefix of the fine summary lies.
-constexpr uint32_t kCellsPerLine = 16;
-constexpr uint32_t coarse_cell(uint32_t address) {
-  return address >> 16;
-}
-constexpr uint32_t fine_cell(const Geometry& geometry, uint32_t address) {
-  return address >> 12 & (geometry.fine_summary.count * kCellsPerLine - 1);
-}
-constexpr uint32_t coarse_part_bit(uint32_t address) {
-  return 0x10000U << (address >> 12 & 15);
-}
-constexpr uint32_t fine_part_bit(uint32_t address) {
-  return 0x10000U << (address >> 8 & 15);
-}
+/// Where things lie in the side that a RulesWord names.
+///
+/// A coarse cell has a bit for each prefix length from /16 to /1. The low half of a fine cell has one for
+/// each from /32 to /17, and its high half has one for each /24 that such a prefix touches.
+class SideLayout {
+ public:
+  static constexpr uint32_t kCoarseCellsPerLine = 32;
+  static constexpr uint32_t kFineCellsPerLine = 16;
 
-/// A bit for each size of prefix that may cover `source`.
+  SideLayout(const Geometry& geometry, RulesWord word)
+      : geometry_(geometry), word_(word), start_(geometry.rule_sides[word.side()].first) {}
+
+  [[nodiscard]] uint32_t coarse_line(uint32_t address) const {
+    return start_ + geometry_.coarse_summary.first + (address >> 16) / kCoarseCellsPerLine;
+  }
+  [[nodiscard]] uint32_t fine_line(uint32_t address) const {
+    const uint32_t mask = (geometry_.fine_summary.count - 1) >> word_.fine_shrink();
+    return start_ + geometry_.fine_summary.first + ((address >> 12) / kFineCellsPerLine & mask);
+  }
+  [[nodiscard]] Region prefixes() const {
+    return {start_ + geometry_.prefixes.first, geometry_.prefixes.count >> word_.shrink()};
+  }
+  [[nodiscard]] uint32_t detail_line(uint32_t number) const {
+    return start_ + geometry_.details.first + number / kDetailsPerLine;
+  }
+
+  static uint16_t& coarse_cell(Line& line, uint32_t address) {
+    return line.coarse_cells[(address >> 16) % kCoarseCellsPerLine];
+  }
+  static uint32_t& fine_cell(Line& line, uint32_t address) {
+    return line.fine_cells[(address >> 12) % kFineCellsPerLine];
+  }
+  static uint32_t part_shift(uint32_t address) { return 16 + (address >> 8 & 15); }
+  static Detail& detail(Line& line, uint32_t number) {
+    return reinterpret_cast<Detail*>(&line)[number % kDetailsPerLine];
+  }
+
+ private:
+  const Geometry& geometry_;
+  RulesWord word_;
+  uint32_t start_;
+};
+
+/// A bit for each size of prefix that may cover `source`. No branch depends on the cells, so their reads
+/// overlap.
 template <class Memory>
-uint64_t candidate_sizes(const Memory& memory, uint64_t rules_word, uint32_t side_start, uint32_t source) {
-  const Geometry& geometry = memory.state().geometry;
-  const auto read = [&](Region summary, uint32_t cell) {
-    const Line* line = memory.line(side_start + summary.first + cell / kCellsPerLine);
-    return line == nullptr ? 0 : load(line->cells[cell % kCellsPerLine]);
-  };
-  const uint32_t coarse = read(geometry.coarse_summary, coarse_cell(source));
-  const uint64_t sizes = (rules_word & kRuleOnEveryone) << 31 | coarse << 16;
-  if ((coarse & coarse_part_bit(source)) == 0) return sizes;
-  const uint32_t fine = read(geometry.fine_summary, fine_cell(geometry, source));
-  return (fine & fine_part_bit(source)) == 0 ? sizes : sizes | (fine & 0xffff);
+uint64_t candidate_sizes(const Memory& memory, RulesWord word, uint32_t source) {
+  const SideLayout side(memory.state().geometry, word);
+  uint64_t sizes = (word.bits & RulesWord::kRuleOnEveryone) << 31;
+  if (Line* line = memory.line(side.fine_line(source))) {
+    const uint32_t cell = load(SideLayout::fine_cell(*line, source));
+    sizes |= cell & opaque(cell >> SideLayout::part_shift(source) & 1) * 0xffff;
+  }
+  if (Line* line = word.has(RulesWord::kAnyCoarseRule) ? memory.line(side.coarse_line(source)) : nullptr) {
+    sizes |= uint64_t{load(SideLayout::coarse_cell(*line, source))} << 16;
+  }
+  return sizes;
 }
 
 constexpr uint32_t kCountProbes = 4;
@@ -147,17 +174,16 @@ using Decider = uint64_t;
 
 /// Tries the rules on one prefix, and counts the count rules that come before the decider.
 template <class Memory>
-Decider consult_prefix(const Memory& memory, uint32_t side_start, uint64_t key, const Facts& facts) {
-  const Geometry& geometry = memory.state().geometry;
-  const uint64_t entry =
-      find_entry<kPrefixValueBits>(memory, on_side(side_start, geometry.prefixes), key,
-                                   [](uint32_t, uint32_t, uint64_t found) { return found; });
+Decider consult_prefix(const Memory& memory, RulesWord word, uint64_t key, const Facts& facts) {
+  const SideLayout side(memory.state().geometry, word);
+  const uint64_t entry = find_entry<kPrefixValueBits>(
+      memory, side.prefixes(), key, [](uint32_t, uint32_t, uint64_t found) { return found; });
   uint32_t number = detail_of(entry);
 #pragma nounroll
   for (uint32_t i = 0; i < kMaxDetailsOnOnePrefix && number != 0; ++i) {
-    const Line* line = memory.line(side_start + geometry.details.first + number / kDetailsPerLine);
+    Line* line = memory.line(side.detail_line(number));
     if (line == nullptr) break;
-    const Detail& detail = reinterpret_cast<const Detail*>(line)[number % kDetailsPerLine];
+    const Detail& detail = SideLayout::detail(*line, number);
     if (detail.matches(facts)) {
       if (detail.ruling != Ruling::count) {
         return uint64_t{detail.rate_pps} << 32 | number << kRulingBits | static_cast<uint8_t>(detail.ruling);
@@ -173,11 +199,11 @@ Decider consult_prefix(const Memory& memory, uint32_t side_start, uint64_t key, 
 
 /// Tries the prefixes of the given sizes, the smallest first.
 template <class Memory>
-Decider consult_prefixes(const Memory& memory, uint32_t side_start, uint32_t source, uint64_t sizes,
+Decider consult_prefixes(const Memory& memory, RulesWord word, uint32_t source, uint64_t sizes,
                          const Facts& facts) {
 #pragma nounroll
   for (uint32_t i = 0; i <= 32 && sizes != 0; ++i, sizes &= sizes - 1) {
-    const Decider decider = memory.consult_prefix(side_start, prefix_key(source, sizes & -sizes), facts);
+    const Decider decider = memory.consult_prefix(word, prefix_key(source, sizes & -sizes), facts);
     if (decider != 0) return decider;
   }
   return 0;
@@ -190,13 +216,12 @@ Decider find_decider(const Memory& memory, uint32_t source, FactsOf facts_of) {
   const State& state = memory.state();
 #pragma nounroll
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    const uint64_t rules_word = load(state.rules);
-    if ((rules_word & kAnyRule) == 0) return 0;
-    const uint32_t side_start = state.geometry.rule_sides[side_of(rules_word)].first;
-    const uint64_t sizes = candidate_sizes(memory, rules_word, side_start, source);
-    const Decider decider = sizes == 0 ? 0 : memory.consult_prefixes(side_start, source, sizes, facts_of());
+    const RulesWord word = rules_in_force(state);
+    if (!word.has(RulesWord::kAnyRule)) return 0;
+    const uint64_t sizes = candidate_sizes(memory, word, source);
+    const Decider decider = sizes == 0 ? 0 : consult_prefixes(memory, word, source, sizes, facts_of());
     asm volatile("" ::: "memory");
-    if (load(state.rules) == rules_word) return decider;
+    if (rules_in_force(state).bits == word.bits) return decider;
   }
   return static_cast<uint8_t>(Ruling::overtaken);
 }

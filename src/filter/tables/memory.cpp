@@ -31,9 +31,10 @@ Geometry plan_geometry(const TableSizes& sizes) {
   uint32_t next = 0;
   const auto take = [&next](uint32_t count) { return Region{std::exchange(next, next + count), count}; };
 
-  geometry.coarse_summary = take(kCoarseCells / kCellsPerLine);
+  geometry.coarse_summary = take(kCoarseCells / SideLayout::kCoarseCellsPerLine);
   geometry.fine_summary =
-      take(std::bit_ceil(std::clamp(sizes.rules.rules, kCellsPerLine, kMostFineCells)) / kCellsPerLine);
+      take(std::bit_ceil(std::clamp(sizes.rules.rules, SideLayout::kFineCellsPerLine, kMostFineCells)) /
+           SideLayout::kFineCellsPerLine);
   geometry.prefixes = take(lines_for(sizes.rules.rules));
   geometry.details = take(sizes.rules.detailed_rules / kDetailsPerLine + 1);
   const uint32_t side_lines = std::exchange(next, 0);

@@ -43,12 +43,9 @@ class Memory {
   }
   [[nodiscard]] uint64_t now_ns() const { return now_ns_; }
 
-  [[nodiscard]] Decider consult_prefix(uint32_t side_start, uint64_t key, const Facts& facts) const {
-    return filter::consult_prefix(*this, side_start, key, facts);
-  }
-  [[nodiscard]] Decider consult_prefixes(uint32_t side_start, uint32_t source, uint64_t sizes,
-                                         const Facts& facts) const {
-    return filter::consult_prefixes(*this, side_start, source, sizes, facts);
+  static uint32_t all_bytes(const Frame& frame) { return frame.first_bytes(); }
+  [[nodiscard]] Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) const {
+    return filter::consult_prefix(*this, word, key, facts);
   }
   static Offer read_offer(const Frame& frame, uint64_t offset, uint64_t end) {
     return filter::read_offer(frame, offset, end);

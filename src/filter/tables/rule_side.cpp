@@ -13,6 +13,7 @@ static_assert(kMaxDetailsOnOnePrefix == rules::kMaxRulesOnOnePrefix);
 constexpr uint64_t kEveryoneKey = uint64_t{1} << 32;
 constexpr int kCoarseHostBits = 16;
 constexpr int kFineHostBits = 12;
+constexpr size_t kAhead = 8;
 
 constexpr uint64_t key_in(uint64_t entry) {
   return entry >> kPrefixValueBits;
@@ -20,10 +21,6 @@ constexpr uint64_t key_in(uint64_t entry) {
 
 constexpr bool has_rules(uint64_t entry) {
   return detail_of(entry) != 0 || ruling_of(entry) != Ruling::none;
-}
-
-void zero(std::span<Line> lines) {
-  std::memset(lines.data(), 0, lines.size_bytes());
 }
 
 }  // namespace
@@ -35,19 +32,20 @@ void RuleSide::Journal::add(uint32_t line) {
 
 RuleSide::RuleSide(Memory memory, uint32_t which, rules::Capacity capacity)
     : memory_(memory),
+      which_(which),
       side_(geometry().rule_sides[which]),
       capacity_(capacity),
       journal_{.limit = side_.count / 2},
-      prefixes_(memory, on_side(side_.first, geometry().prefixes), {&journal_, side_.first}) {}
+      totals_{.shrink = shrink_for(0)} {}
 
 void RuleSide::prefetch(uint64_t key) const {
-  prefixes_.prefetch(key);
-  __builtin_prefetch(&cell_at(geometry().fine_summary, fine_cell(geometry(), address_of(key))), 1);
-  __builtin_prefetch(&cell_at(geometry().coarse_summary, coarse_cell(address_of(key))), 1);
+  prefixes().prefetch(key);
+  __builtin_prefetch(memory_.line(layout().fine_line(address_of(key))), 1);
 }
 
 bool RuleSide::put(uint64_t key, const rules::Rule& rule) {
-  const Prefixes::Place place = prefixes_.find(key);
+  if (totals_.rules >= room() && totals_.shrink != 0) rebuild(totals_.rules + 1);
+  const Prefixes::Place place = prefixes().find(key);
   const uint64_t rest = without(key << kPrefixValueBits | place.entry, rule.match.conditions);
   const std::optional<uint64_t> entry = with(rest, rule);
   if (write_back(place, entry.value_or(rest))) return entry.has_value();
@@ -56,7 +54,7 @@ bool RuleSide::put(uint64_t key, const rules::Rule& rule) {
 }
 
 void RuleSide::remove(uint64_t key, const rules::Conditions& conditions) {
-  const Prefixes::Place place = prefixes_.find(key);
+  const Prefixes::Place place = prefixes().find(key);
   if (place.entry != 0) write_back(place, without(place.entry, conditions));
 }
 
@@ -64,12 +62,12 @@ bool RuleSide::write_back(const Prefixes::Place& place, uint64_t entry) {
   if (place.entry == 0) {
     if (!has_rules(entry)) return true;
     mark(key_in(entry));
-    return prefixes_.insert(entry);
+    return prefixes().insert(entry);
   }
   if (has_rules(entry)) {
-    prefixes_.overwrite(place, entry);
+    prefixes().overwrite(place, entry);
   } else {
-    prefixes_.erase(place);
+    prefixes().erase(place);
     ++totals_.removed_prefixes;
   }
   return true;
@@ -142,65 +140,102 @@ void RuleSide::mark(uint64_t key) {
   const int host_bits = host_bits_of(key);
   const uint64_t first = address_of(key);
   const uint64_t end = first + (uint64_t{1} << host_bits);
+  const SideLayout side = layout();
+  const auto mark_cell = [&](uint32_t line, auto cell_of, uint32_t address, uint32_t bits) {
+    auto& cell = cell_of(*memory_.line(line), address);
+    if ((cell & bits) == bits) return false;
+    cell |= bits;
+    journal_.add(line);
+    return true;
+  };
   if (host_bits >= kCoarseHostBits) {
+    totals_.has_coarse_marks = true;
     const uint32_t size_bit = 1U << (host_bits - kCoarseHostBits);
-    if ((cell_at(geometry().coarse_summary, coarse_cell(first)) & size_bit) != 0) return;
     for (uint64_t address = first; address < end; address += 1U << kCoarseHostBits) {
-      mark_cell(geometry().coarse_summary, coarse_cell(address), size_bit);
+      if (!mark_cell(side.coarse_line(address), SideLayout::coarse_cell, address, size_bit)) return;
     }
     return;
   }
   // As many neighbouring parts of a fine cell as the prefix has /24s.
   const uint32_t parts = (1U << (1U << std::clamp(host_bits - 8, 0, 4))) - 1;
   for (uint64_t address = first; address < end; address += 1U << kFineHostBits) {
-    mark_cell(geometry().fine_summary, fine_cell(geometry(), address),
-              parts * fine_part_bit(address) | 1U << host_bits);
-    mark_cell(geometry().coarse_summary, coarse_cell(address), coarse_part_bit(address));
+    mark_cell(side.fine_line(address), SideLayout::fine_cell, address,
+              parts << SideLayout::part_shift(address) | 1U << host_bits);
   }
 }
 
-void RuleSide::mark_cell(Region summary, uint32_t cell, uint32_t bits) {
-  uint32_t& marks = cell_at(summary, cell);
-  if ((marks & bits) == bits) return;
-  marks |= bits;
-  journal_.add(summary.first + cell / kCellsPerLine);
+RulesWord RuleSide::shape() const {
+  // A roomier summary says "maybe" less often.
+  const uint32_t fine_shrink = totals_.shrink - std::min(totals_.shrink, 2U);
+  return {totals_.shrink << RulesWord::kShrinkShift | fine_shrink << RulesWord::kFineShrinkShift |
+          which_ << RulesWord::kCommitsShift};
 }
 
-void RuleSide::rebuild_summaries() {
-  journal_.is_everything = true;
-  zero(lines(geometry().coarse_summary));
-  zero(lines(geometry().fine_summary));
-  prefixes_.for_each([this](uint64_t entry) { mark(key_in(entry)); });
+uint32_t RuleSide::shrink_for(uint32_t rules) const {
+  constexpr uint32_t kFewestLines = 32;
+  constexpr uint32_t kMostShrink = 14;
+  uint32_t shrink = 0;
+  while (shrink < kMostShrink && capacity_.rules >> (shrink + 2) >= rules &&
+         geometry().prefixes.count >> (shrink + 2) >= kFewestLines) {
+    shrink += 2;
+  }
+  return shrink;
+}
+
+void RuleSide::rebuild(uint32_t rules) {
+  std::vector<uint64_t> entries;
+  entries.reserve(totals_.rules);
+  prefixes().for_each([&](uint64_t entry) { entries.push_back(entry); });
+  zero_index();
+  totals_.shrink = shrink_for(rules);
   totals_.removed_prefixes = 0;
+  totals_.has_coarse_marks = false;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if (i + kAhead < entries.size()) prefetch(key_in(entries[i + kAhead]));
+    // All of them fitted, and do again unless 32 lines in a row are full.
+    if (!write_back({}, entries[i])) std::abort();
+  }
+}
+
+/// Only what is in use at the present size, since the rest is zero already.
+void RuleSide::zero_index() {
+  const SideLayout side = layout();
+  const auto zero = [this](Region region) {
+    std::ranges::fill(memory_.lines(region), Line{});
+    for (uint32_t i = 0; i < region.count && !journal_.is_everything; ++i) journal_.add(region.first + i);
+  };
+  zero(side.prefixes());
+  zero({side.fine_line(0), side.fine_line(~0U) - side.fine_line(0) + 1});
+  if (totals_.has_coarse_marks) zero({side.coarse_line(0), geometry().coarse_summary.count});
 }
 
 void RuleSide::clear() {
-  if (totals_.rules != 0 || totals_.removed_prefixes != 0) {
-    journal_.is_everything = true;
-    zero(memory_.lines(side_));
-  }
-  totals_ = {};
+  zero_index();
+  totals_ = {.shrink = shrink_for(0)};
   retired_counts_.reset();
 }
 
 uint64_t RuleSide::seal() {
-  if (totals_.removed_prefixes > capacity_.rules / 2) rebuild_summaries();
-  return (totals_.rules != 0 ? kAnyRule : 0) | (totals_.count_rules != 0 ? kAnyCountRule : 0) |
-         (prefixes_.find(kEveryoneKey).entry != 0 ? kRuleOnEveryone : 0);
+  if (totals_.removed_prefixes > room() / 2) rebuild(totals_.rules);
+  const auto flag = [](bool is_set, uint64_t bit) { return is_set ? bit : 0; };
+  return (shape().bits & ((1U << RulesWord::kCommitsShift) - 1)) |
+         flag(totals_.rules != 0, RulesWord::kAnyRule) |
+         flag(prefixes().find(kEveryoneKey).entry != 0, RulesWord::kRuleOnEveryone) |
+         flag(totals_.has_coarse_marks, RulesWord::kAnyCoarseRule) |
+         flag(totals_.count_rules != 0, RulesWord::kAnyCountRule);
 }
 
 void RuleSide::copy_from(RuleSide& other) {
-  constexpr size_t kAhead = 8;
   const std::span<Line> to = memory_.lines(side_);
   const std::span<Line> from = memory_.lines(other.side_);
-  for (Journal* journal : {&journal_, &other.journal_}) {
-    const std::vector<uint32_t>& changed = journal->lines;
-    if (journal->is_everything) std::memcpy(to.data(), from.data(), from.size_bytes());
-    for (size_t i = 0; i < changed.size() && !journal->is_everything; ++i) {
-      if (i + kAhead < changed.size()) __builtin_prefetch(&to[changed[i + kAhead]], 1);
-      to[changed[i]] = from[changed[i]];
+  for (RuleSide* side : {this, &other}) {
+    const Journal journal = std::exchange(side->journal_, {.limit = journal_.limit});
+    const auto offset = [&](size_t i) { return journal.lines[i] - side->side_.first; };
+    if (journal.is_everything) std::memcpy(to.data(), from.data(), from.size_bytes());
+    for (size_t i = 0; i < journal.lines.size() && !journal.is_everything; ++i) {
+      if (i + kAhead < journal.lines.size()) __builtin_prefetch(&to[offset(i + kAhead)], 1);
+      to[offset(i)] = from[offset(i)];
     }
-    *journal = {.limit = journal->limit};
   }
   totals_ = other.totals_;
   retired_counts_.emplace();
@@ -211,7 +246,7 @@ std::optional<std::vector<uint64_t>> RuleSide::take_retired_counts() {
 }
 
 void RuleSide::for_each(const std::function<void(const rules::Rule&, uint64_t)>& visit) const {
-  prefixes_.for_each([&](uint64_t entry) {
+  prefixes().for_each([&](uint64_t entry) {
     const uint64_t key = key_in(entry);
     for (uint32_t number = detail_of(entry); number != 0; number = detail(number).next) {
       visit(rule_for(prefix_of(key), detail(number)), count_key(key, number));
@@ -222,16 +257,12 @@ void RuleSide::for_each(const std::function<void(const rules::Rule&, uint64_t)>&
   });
 }
 
-uint32_t& RuleSide::cell_at(Region summary, uint32_t cell) const {
-  return lines(summary)[cell / kCellsPerLine].cells[cell % kCellsPerLine];
-}
-
 const Detail& RuleSide::detail(uint32_t number) const {
-  return reinterpret_cast<const Detail*>(lines(geometry().details).data())[number];
+  return SideLayout::detail(*memory_.line(layout().detail_line(number)), number);
 }
 
 Detail& RuleSide::edit_detail(uint32_t number) {
-  journal_.add(geometry().details.first + number / kDetailsPerLine);
+  journal_.add(layout().detail_line(number));
   return const_cast<Detail&>(detail(number));
 }
 

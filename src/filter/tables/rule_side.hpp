@@ -23,7 +23,7 @@ class RuleSide {
   void remove(uint64_t key, const rules::Conditions& conditions);
   void clear();
 
-  /// Makes the side ready for packets, and returns its flags for State::rules.
+  /// Makes the side ready for packets, and returns its RulesWord, less the commits.
   uint64_t seal();
   /// Becomes equal to `other`, by copying the lines that either has changed since they last were equal.
   void copy_from(RuleSide& other);
@@ -36,7 +36,7 @@ class RuleSide {
   void for_each(const std::function<void(const rules::Rule&, uint64_t count_key)>& visit) const;
 
  private:
-  /// Which lines have changed, counted from the side's start.
+  /// Which lines have changed, by their index in the memory.
   struct Journal {
     std::vector<uint32_t> lines;
     size_t limit = 0;  ///< Past this, copying everything is cheaper.
@@ -46,8 +46,7 @@ class RuleSide {
   };
   struct Touch {
     Journal* journal;
-    uint32_t side_start;
-    void operator()(uint32_t line) const { journal->add(line - side_start); }
+    void operator()(uint32_t line) const { journal->add(line); }
   };
   using Prefixes = LineWriter<kPrefixValueBits, Touch>;
 
@@ -59,6 +58,8 @@ class RuleSide {
     uint32_t removed_prefixes = 0;  ///< They are still marked in the summaries.
     uint32_t first_free_detail = 0;
     uint32_t details_ever_used = 0;
+    uint32_t shrink = 0;
+    bool has_coarse_marks = false;
   };
 
   /// Each of these takes a prefix's entry and returns what it becomes.
@@ -70,22 +71,24 @@ class RuleSide {
   bool write_back(const Prefixes::Place& place, uint64_t entry);
 
   void mark(uint64_t key);
-  void mark_cell(Region summary, uint32_t cell, uint32_t bits);
-  void rebuild_summaries();
+  /// Lays the prefixes and the summaries out afresh, at the size that suits this many rules.
+  void rebuild(uint32_t rules);
+  void zero_index();
+  [[nodiscard]] uint32_t shrink_for(uint32_t rules) const;
+  [[nodiscard]] uint32_t room() const { return capacity_.rules >> totals_.shrink; }
 
   [[nodiscard]] const Geometry& geometry() const { return memory_.state().geometry; }
-  [[nodiscard]] std::span<Line> lines(Region region) const {
-    return memory_.lines(on_side(side_.first, region));
-  }
-  [[nodiscard]] uint32_t& cell_at(Region summary, uint32_t cell) const;
+  [[nodiscard]] RulesWord shape() const;
+  [[nodiscard]] SideLayout layout() const { return {geometry(), shape()}; }
+  [[nodiscard]] Prefixes prefixes() const { return {memory_, layout().prefixes(), {&journal_}}; }
   [[nodiscard]] const Detail& detail(uint32_t number) const;
   Detail& edit_detail(uint32_t number);
 
   Memory memory_;
+  uint32_t which_;
   Region side_;
   rules::Capacity capacity_;
-  Journal journal_;
-  Prefixes prefixes_;
+  mutable Journal journal_;
   Totals totals_;
   std::optional<std::vector<uint64_t>> retired_counts_{std::in_place};
 };

@@ -47,8 +47,8 @@ void RuleWriter::commit(rules::Version version) {
         version.value, capacity_.rules, capacity_.detailed_rules, kMaxDetailsOnOnePrefix);
   }
 
-  const uint64_t commits = (memory_.state().rules >> kRuleFlagBits) + 1;
-  std::atomic_ref(memory_.state().rules).exchange(commits << kRuleFlagBits | next.seal());
+  const uint64_t commits = rules_in_force(memory_.state()).commits() + 1;
+  std::atomic_ref(memory_.state().rules).exchange(commits << RulesWord::kCommitsShift | next.seal());
   version_ = version;
   forget_counts(next.take_retired_counts());
   // A packet that is still reading the previous side notices the commit, and looks again.
@@ -78,7 +78,7 @@ void RuleWriter::for_each(const std::function<void(const rules::Rule&)>& visit) 
 
 std::vector<RuleCount> RuleWriter::counts() const {
   std::vector<RuleCount> counts;
-  if ((memory_.state().rules & kAnyCountRule) == 0) return counts;
+  if (!rules_in_force(memory_.state()).has(RulesWord::kAnyCountRule)) return counts;
   in_force().for_each([&](const rules::Rule& rule, uint64_t key) {
     uint64_t packets = 0;
     for (uint32_t step = 0; rule.action == rules::Action::count && step < kCountProbes; ++step) {

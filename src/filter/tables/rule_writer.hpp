@@ -35,7 +35,7 @@ class RuleWriter {
   [[nodiscard]] std::vector<RuleCount> counts() const;
 
  private:
-  [[nodiscard]] uint32_t side_in_force() const { return side_of(memory_.state().rules); }
+  [[nodiscard]] uint32_t side_in_force() const { return rules_in_force(memory_.state()).side(); }
   [[nodiscard]] const RuleSide& in_force() const { return sides_[side_in_force()]; }
   RuleSide& idle() { return sides_[1 - side_in_force()]; }
   void apply(const rules::Change& change);

@@ -59,16 +59,15 @@ void sample(xdp_md* context, Record record, bool is_due) {
 }
 
 /// Returns the number of frames so far with the same link and verdict on this processor.
-uint64_t count(uint32_t link, const Decision& decision, uint32_t frame_bytes) {
-  auto* counters = bpf::lookup<Counters>(&seawall_counts, link);
-  const uint64_t verdict = opaque(static_cast<uint64_t>(decision.verdict));
-  if (counters == nullptr || verdict >= kVerdictCount) return 1;
+uint64_t count(Counters& counters, const Decision& decision, uint32_t frame_bytes) {
   if (is_dropped(decision.waived)) {
     const uint64_t waived = opaque(static_cast<uint64_t>(decision.waived));
-    if (waived < kVerdictCount) ++counters->waived[waived];
+    if (waived < kVerdictCount) ++counters.waived[waived];
   }
-  counters->by_verdict[verdict].bytes += frame_bytes;
-  return ++counters->by_verdict[verdict].packets;
+  const uint64_t verdict = opaque(static_cast<uint64_t>(decision.verdict));
+  if (verdict >= kVerdictCount) return 1;
+  counters.by_verdict[verdict].bytes += frame_bytes;
+  return ++counters.by_verdict[verdict].packets;
 }
 
 int transmit(xdp_md* context, uint32_t frame_bytes, uint32_t answer_bytes) {
@@ -101,26 +100,28 @@ extern "C" {
 [[gnu::section("xdp.frags")]] int seawall_filter(xdp_md* context) {
   using namespace seawall;
   using namespace seawall::filter;
-  const XdpMemory memory{context};
   State& state = XdpMemory::state();
-  Frame frame = first_buffer(context);
-  frame.bytes = bpf::call<BPF_FUNC_xdp_get_buff_len>(context);
-
-  const Inspection seen = inspect(state.policy, frame);
-  Decision decision = Judge(memory, frame, seen).decide();
-
+  const Frame frame = first_buffer(context);
   const uint32_t link = link_of(state.links, frame, context->ingress_ifindex);
+  const XdpMemory memory = {context, bpf::lookup<Counters>(&seawall_counts, link)};
+  if (memory.counters == nullptr) return XDP_ABORTED;
+
+  Inspection seen;
+  inspect(memory, frame, seen);
+  Decision decision = Judge(memory, frame, seen).decide();
   if (is_forwarded(decision.verdict) && !forward(context, seen, decision, link)) {
     decision.verdict = Verdict::daemon_busy;
   }
   // Multiples of the golden ratio spread evenly, also over traffic that repeats in a pattern.
-  const bool is_due = count(link, decision, frame.bytes) * 0x9e3779b97f4a7c15 < state.sampling.share;
+  const bool is_due =
+      count(*memory.counters, decision, seen.frame_bytes) * 0x9e3779b97f4a7c15 < state.sampling.share;
   if (is_due || load(state.sampling.capture_left) > 0) {
-    seawall_sample(context, seen.source, frame.bytes, link << 8 | static_cast<uint8_t>(decision.verdict),
+    seawall_sample(context, seen.source, seen.frame_bytes, link << 8 | static_cast<uint8_t>(decision.verdict),
                    is_due);
   }
 
   if (!is_answered(decision.verdict)) return decision.verdict == Verdict::host ? XDP_PASS : XDP_DROP;
-  return transmit(context, frame.bytes, answer_syn(memory, frame, seen, decision.verdict, decision.gateway));
+  return transmit(context, seen.frame_bytes,
+                  answer_syn(memory, frame, seen, decision.verdict, decision.gateway));
 }
 }

@@ -10,10 +10,9 @@ extern "C" {
 alignas(64) uint64_t seawall_state[sizeof(seawall::filter::State) / sizeof(uint64_t)];
 SEAWALL_MAP(seawall_lines, BPF_MAP_TYPE_ARRAY, 1, BPF_F_MMAPABLE, 4, sizeof(seawall::filter::Line));
 
-// The verifier checks a global function once, and not once for each path that leads to it.
-uint64_t seawall_consult_prefix(uint32_t side_start, uint64_t key, const seawall::filter::Facts* facts);
-uint64_t seawall_consult_prefixes(uint32_t side_start, uint32_t source, uint64_t sizes,
-                                  const seawall::filter::Facts* facts);
+// The verifier checks a global function once, and not once for each path that leads to it. But a call is dear
+// on processors that guard their returns, so the common paths make none.
+uint64_t seawall_consult_prefix(uint64_t rules_word, uint64_t key, const seawall::filter::Facts* facts);
 uint64_t seawall_read_offer(xdp_md* context, uint64_t offset, uint64_t end);
 }
 
@@ -22,22 +21,30 @@ namespace seawall::filter {
 inline Frame first_buffer(const xdp_md* context) {
   auto* begin = reinterpret_cast<uint8_t*>(static_cast<uint64_t>(context->data));
   auto* end = reinterpret_cast<uint8_t*>(static_cast<uint64_t>(context->data_end));
-  return {begin, end, 0};
+  return {begin, end};
 }
 
 struct XdpMemory {
   xdp_md* context;
+  Counters* counters = nullptr;  ///< This processor's, for the frame's link. Only now_ns() needs them.
 
   static State& state() { return *reinterpret_cast<State*>(seawall_state); }
   static Line* line(uint32_t index) { return bpf::lookup<Line>(&seawall_lines, index); }
-  /// The coarse clock lags by up to one tick of the kernel, and costs a tenth as much as the exact one.
-  static uint64_t now_ns() { return bpf::call<BPF_FUNC_ktime_get_coarse_ns, uint64_t>(); }
-
-  static Decider consult_prefix(uint32_t side_start, uint64_t key, const Facts& facts) {
-    return seawall_consult_prefix(side_start, key, &facts);
+  /// Lags by up to two ticks of the kernel. Reading the tick count is no call, unlike reading any clock.
+  [[nodiscard]] uint64_t now_ns() const {
+    const auto tick = bpf::call<BPF_FUNC_jiffies64, uint64_t>();
+    if (counters->clock_tick != tick) {
+      counters->clock_ns = bpf::call<BPF_FUNC_ktime_get_coarse_ns, uint64_t>();
+      counters->clock_tick = tick;
+    }
+    return counters->clock_ns;
   }
-  static Decider consult_prefixes(uint32_t side_start, uint32_t source, uint64_t sizes, const Facts& facts) {
-    return seawall_consult_prefixes(side_start, source, sizes, &facts);
+  [[nodiscard]] uint32_t all_bytes(const Frame& /*frame*/) const {
+    return bpf::call<BPF_FUNC_xdp_get_buff_len>(context);
+  }
+
+  static Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) {
+    return seawall_consult_prefix(word.bits, key, &facts);
   }
   [[nodiscard]] Offer read_offer(const Frame& /*frame*/, uint64_t offset, uint64_t end) const {
     return Offer(seawall_read_offer(context, offset, end));
@@ -47,16 +54,10 @@ struct XdpMemory {
 }  // namespace seawall::filter
 
 extern "C" {
-[[gnu::noinline]] uint64_t seawall_consult_prefix(uint32_t side_start, uint64_t key,
+[[gnu::noinline]] uint64_t seawall_consult_prefix(uint64_t rules_word, uint64_t key,
                                                   const seawall::filter::Facts* facts) {
   using namespace seawall::filter;
-  return facts == nullptr ? 0 : consult_prefix(XdpMemory{}, side_start, key, *facts);
-}
-
-[[gnu::noinline]] uint64_t seawall_consult_prefixes(uint32_t side_start, uint32_t source, uint64_t sizes,
-                                                    const seawall::filter::Facts* facts) {
-  using namespace seawall::filter;
-  return facts == nullptr ? 0 : consult_prefixes(XdpMemory{}, side_start, source, sizes, *facts);
+  return facts == nullptr ? 0 : consult_prefix(XdpMemory{}, {rules_word}, key, *facts);
 }
 
 [[gnu::noinline]] uint64_t seawall_read_offer(xdp_md* context, uint64_t offset, uint64_t end) {
