@@ -38,6 +38,9 @@ bit asked;
 bit answered[GATEWAYS];
 byte from_gateways;  /* the highest of their answers; one that the site sets aside is as good as lost */
 byte from_quorum = NONE;
+#ifdef FLAW_ANSWER_OUTLIVES_RESTART
+byte head_at_answer;
+#endif
 
 /* Known to the checker alone. */
 byte owed;  /* what was acknowledged when the site asked */
@@ -62,6 +65,7 @@ byte owed;  /* what was acknowledged when the site asked */
                         (enforced < changed_at -> OLD_MAJORITY(answered, 1) : NEW_MAJORITY(answered, 1)))
 
 #define CAUGHT_UP (enforced >= floor)
+#define FORGET_FLOOR floor = (CAUGHT_UP -> 0 : floor)  /* only to merge states that no longer differ */
 #define MAX(a, b) (a > b -> a : b)
 
 inline forget_answers() {
@@ -71,11 +75,15 @@ inline forget_answers() {
 
 inline answer_from_quorum(version) {
   from_quorum = version;
-#ifdef FLAW_CATCH_UP_TO_RELEASE
-  floor = (floor == NONE -> version : floor)
-#else
-  floor = (floor == NONE -> head : floor)
+#ifdef FLAW_ANSWER_OUTLIVES_RESTART
+  head_at_answer = head;
 #endif
+#ifdef FLAW_CATCH_UP_TO_RELEASE
+  floor = (floor == NONE -> version : floor);
+#else
+  floor = (floor == NONE -> head : floor);
+#endif
+  FORGET_FLOOR
 }
 
 active proctype controllers() {
@@ -123,7 +131,7 @@ active proctype site() {
 end:
   do
   /* It enforces a version as soon as it has it, released or not. */
-  :: d_step { enforced < head -> enforced++; site_reported = MAX(site_reported, enforced) }
+  :: d_step { enforced < head -> enforced++; site_reported = MAX(site_reported, enforced); FORGET_FLOOR }
   :: d_step { asked = 1; owed = acknowledged; forget_answers() }
 #ifdef FLAW_CATCH_UP_FROM_GATEWAYS
   :: d_step { floor == NONE && OLD_MAJORITY(answered, 1) -> floor = from_gateways }
@@ -136,7 +144,7 @@ end:
   /* A site that has caught up forwards, with a lease or withdrawn. */
   :: d_step { CAUGHT_UP -> assert(enforced >= site_reported) }
 #ifdef FLAW_ANSWER_OUTLIVES_RESTART
-  :: d_step { enforced = 0; floor = (from_quorum == NONE -> NONE : floor) }
+  :: d_step { from_quorum != NONE -> enforced = 0; floor = head_at_answer }
 #else
   :: d_step { enforced = 0; floor = NONE; asked = 0; owed = 0; forget_answers() }
 #endif

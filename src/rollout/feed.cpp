@@ -43,7 +43,7 @@ size_t Feed::send_page(NodeId to, Cursor& cursor) {
   set_roster(page.mutable_roster(), delta.roster);
   page.set_records(delta.pages.records);
   page.set_index(cursor.next_page);
-  if (!delta.pages.pages.empty()) page.set_page(delta.pages.pages[cursor.next_page]);
+  if (cursor.next_page < delta.pages.pages.size()) page.set_page(delta.pages.pages[cursor.next_page]);
   if (++cursor.next_page >= delta.pages.pages.size()) cursor = {delta.version};
 
   const std::string message = encode(page);

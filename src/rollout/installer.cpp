@@ -17,8 +17,9 @@ void Installer::add(DeltaPtr delta) {
   if (delta->is_snapshot) {
     queue_.clear();
     next_page_ = 0;
+    needs_snapshot_ = false;
   }
-  queue_.push_back(std::move(delta));
+  if (!needs_snapshot_) queue_.push_back(std::move(delta));
 }
 
 std::optional<Instant> Installer::next_work() const {
@@ -27,6 +28,22 @@ std::optional<Instant> Installer::next_work() const {
 
 DeltaPtr Installer::work(Instant now) {
   if (now < rest_until_) return nullptr;
+  try {
+    const DeltaPtr whole = stage_slice();
+    if (!whole) return nullptr;
+    if (queue_.empty()) rest_until_ = now + kRestAfterSwitch;
+    hooks_.commit(whole->version);
+    return whole;
+  } catch (const Error& error) {
+    // The filter has dropped what was staged, so later changes would make a version that never existed.
+    spdlog::error("{}; this site takes no more rules, and will lose its lease", error.what());
+    queue_.clear();
+    needs_snapshot_ = true;
+    return nullptr;
+  }
+}
+
+DeltaPtr Installer::stage_slice() {
   DeltaPtr whole;
   for (size_t staged = 0; !queue_.empty(); queue_.pop_front()) {
     const Delta& delta = *queue_.front();
@@ -41,22 +58,15 @@ DeltaPtr Installer::work(Instant now) {
     next_page_ = 0;
     whole = queue_.front();
   }
-  if (!whole) return nullptr;
-  if (queue_.empty()) rest_until_ = now + kRestAfterSwitch;
-  try {
-    hooks_.commit(whole->version);
-  } catch (const Error& error) {
-    spdlog::error("cannot enforce rule version {}: {}", whole->version.value, error.what());
-    return nullptr;
-  }
   return whole;
 }
 
 void Installer::stage_page(const Delta& delta) {
-  rules::PageReader reader(std::span(delta.pages.pages).subspan(next_page_++, 1));
+  rules::PageReader reader(std::span(delta.pages.pages).subspan(next_page_, 1));
   changes_.clear();
   while (const rules::Change* change = reader.next()) changes_.push_back(*change);
   hooks_.stage(changes_);
+  ++next_page_;
 }
 
 }  // namespace seawall::rollout

@@ -19,12 +19,15 @@ class Installer {
   [[nodiscard]] std::optional<Instant> next_work() const;
 
  private:
+  /// Returns the last version that it staged, unless it stopped inside one.
+  DeltaPtr stage_slice();
   void stage_page(const Delta& delta);
 
   const SiteHooks& hooks_;
   std::deque<DeltaPtr> queue_;
   size_t next_page_ = 0;  // of the first in the queue
   Instant rest_until_;
+  bool needs_snapshot_ = false;
   std::vector<rules::Change> changes_;
 };
 

@@ -36,8 +36,7 @@ bool is_comment(std::string_view line) {
 /// Splits a file into lines, without their outer spaces. A quoted CSV field may hold line ends.
 class Rows {
  public:
-  explicit Rows(std::string_view file)
-      : rest_(file), line_end_(file.find('\n') == std::string_view::npos ? '\r' : '\n') {}
+  explicit Rows(std::string_view file) : rest_(file), line_end_(line_end_of(file)) {}
 
   std::optional<Row> next() {
     if (rest_.empty()) return std::nullopt;
@@ -109,6 +108,7 @@ bool resembles_entry(std::string_view field) {
 }
 
 [[noreturn]] void fail_entry(size_t line, std::string_view field) {
+  if (field.empty()) throw InputError("line {} has nothing in the column of addresses", line);
   throw InputError("line {}: {} is not an address, a prefix or a range", line, quote(field));
 }
 
@@ -224,7 +224,7 @@ std::vector<Prefix> parse_spamhaus_json(std::string_view file) {
   std::vector<Prefix> prefixes;
   std::optional<size_t> promised;
   size_t line = 0;
-  for (const absl::string_view piece : absl::StrSplit(view(file), '\n')) {
+  for (const absl::string_view piece : absl::StrSplit(view(file), line_end_of(file))) {
     const std::string_view text(piece.data(), piece.size());
     ++line;
     if (trim(text).empty()) continue;
@@ -237,7 +237,8 @@ std::vector<Prefix> parse_spamhaus_json(std::string_view file) {
       continue;
     }
     const auto cidr = object.find("cidr");
-    if (cidr == object.end() || !cidr->is_string()) throw InputError("line {} has no \"cidr\"", line);
+    if (cidr == object.end() || !cidr->is_string())
+      throw InputError(R"(line {} has no "cidr", nor a count of "records")", line);
     const auto prefix = Prefix::parse(cidr->get<std::string>());
     if (!prefix) fail_entry(line, cidr->get<std::string>());
     prefixes.push_back(*prefix);
@@ -255,6 +256,8 @@ std::vector<Prefix> parse_list_file(std::string_view file, std::string_view colu
   file = plain_text(file);
   const std::string_view start = trim_start(file);
   if (start.starts_with('<')) throw InputError("the file is a web page, not a list; did the download fail?");
+  if (start.starts_with("[{") || start.starts_with("[\n"))
+    throw InputError("the file is a JSON array; give one object a line, as `jq -c '.[]'` does");
   if (start.starts_with('{')) return parse_spamhaus_json(file);
   TableReader reader(column);
   Rows rows(file);

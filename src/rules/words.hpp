@@ -18,6 +18,11 @@ inline bool is_word(std::string_view text, std::string_view word) {
   return absl::EqualsIgnoreCase(view(text), view(word));
 }
 
+/// A carriage return ends lines only in a file that has no line feed.
+inline char line_end_of(std::string_view file) {
+  return file.find('\n') == std::string_view::npos ? '\r' : '\n';
+}
+
 inline std::string_view trim_start(std::string_view text) {
   return {std::ranges::find_if_not(text, absl::ascii_isspace), text.end()};
 }

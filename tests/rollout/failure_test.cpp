@@ -147,6 +147,18 @@ TEST_F(RolloutTest, WritersWaitForAStuckSiteAndThenLeaveItBehind) {
   EXPECT_EQ(mesh.announcing(), 3);
 }
 
+TEST_F(RolloutTest, ASiteWhoseFilterRefusedAVersionBuildsNoOtherOnTopOfIt) {
+  Simulation::Site& site = mesh.sites["site-0"];
+  site.filter_is_stuck = true;
+  mesh.run_for(200ms);
+  site.filter_is_stuck = false;
+  const Version before = site.enforced;
+  mesh.run_for(1s);
+  EXPECT_EQ(site.enforced, before);
+  mesh.start("site-0");
+  mesh.expect_convergence();
+}
+
 TEST_F(RolloutTest, ANewRosterNeedsTheOldMajorityToo) {
   // The site listens to the old majority, which hears nothing of the change.
   for (const char* side : {"site-0", "gateway-0", "gateway-1"}) {

@@ -1,0 +1,2 @@
+seawall_tests(rollout_system_tests SYSTEM rollout)
+add_dependencies(rollout_system_tests seawall)

@@ -1,0 +1,1 @@
+seawall_tests(rules_tests rules)

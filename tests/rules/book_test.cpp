@@ -1,0 +1,189 @@
+#include "rules/book.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "rules/backup.hpp"
+#include "rules/text.hpp"
+
+namespace seawall::rules {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Optional;
+
+std::vector<std::string> lines(const Pages& pages) {
+  std::vector<std::string> text;
+  for (const Record& record : read_all(pages.pages)) text.push_back(to_string(record));
+  return text;
+}
+
+class BookTest : public testing::Test {
+ protected:
+  /// Also checks that what is refused changes nothing.
+  Edited write(Edit edit) {
+    const std::string before = write_backup(book, 0);
+    const bool dry_run = edit.dry_run;
+    world.version = world.version.next();
+    Edited edited = book.edit(std::move(edit), world);
+    if (edited.refusal || dry_run) EXPECT_EQ(write_backup(book, 0), before);
+    return edited;
+  }
+  Edited change(const std::string& list, std::string_view text) {
+    return write({.list = list, .records = parse_changes(text)});
+  }
+  std::vector<std::string> served(const std::string& list, std::string_view text) {
+    return lines(change(list, text).applied.served);
+  }
+  std::vector<std::string> expire_at(LogTime now) {
+    world.now = now;
+    return lines(write({Edit::Kind::expire}).applied.served);
+  }
+
+  Book book;
+  Circumstances world;
+};
+
+TEST_F(BookTest, SitesGetTheStrongestOfSeveralListsRules) {
+  EXPECT_THAT(served("a", "limit 9 10.0.0.1"), ElementsAre("limit 9 10.0.0.1/32"));
+  EXPECT_THAT(served("b", "drop 10.0.0.1"), ElementsAre("drop 10.0.0.1/32"));
+  EXPECT_THAT(served("c", "drop 10.0.0.1"), IsEmpty());
+  EXPECT_THAT(served("b", "remove 10.0.0.1"), IsEmpty());
+  EXPECT_THAT(served("c", "remove 10.0.0.1"), ElementsAre("limit 9 10.0.0.1/32"));
+  EXPECT_THAT(served("a", "allow 10.0.0.1\nremove 10.0.0.1"), ElementsAre("remove 10.0.0.1/32"));
+}
+
+TEST_F(BookTest, ASyncChangesOnlyTheDifferenceAndOnlyItsList) {
+  change("feed", "10.0.0.1\n10.0.0.2");
+  change("manual", "10.0.0.9");
+  Edit sync{Edit::Kind::sync, "feed", parse_changes("10.0.0.3\n10.0.0.2"), false, true};
+  EXPECT_THAT(lines(write(sync).applied.stored), ElementsAre("remove 10.0.0.1/32", "drop 10.0.0.3/32"));
+  sync.dry_run = false;
+  EXPECT_EQ(write(sync).applied.tally.unchanged, 1);
+  EXPECT_EQ(book.table().size(), 3);
+}
+
+TEST_F(BookTest, ARuleLastsItsLifetimeUnlessRenewed) {
+  world.now = 100;
+  change("a", "10.0.0.1 for 10s\n10.0.0.2 for 10s\n10.0.0.3 for 10s");
+  world.now = 105;
+  EXPECT_THAT(served("a", "10.0.0.2 for 10s\n10.0.0.3"), IsEmpty());
+  EXPECT_THAT(expire_at(110), IsEmpty());
+  EXPECT_THAT(expire_at(111), ElementsAre("remove 10.0.0.1/32"));
+  EXPECT_THAT(expire_at(999), ElementsAre("remove 10.0.0.2/32"));
+  EXPECT_EQ(book.table().next_expiry(), 0);
+}
+
+TEST_F(BookTest, NothingBlocksAProtectedPrefix) {
+  change("feed", "10.0.0.0/8\n10.1.2.3\ncount 10.1.2.4");
+  const Edited protecting = change("protected", "allow 10.1.2.0/24");
+  EXPECT_THAT(lines(protecting.applied.served), ElementsAre("allow 10.1.2.0/24", "remove 10.1.2.3/32"));
+  EXPECT_EQ(change("feed", "10.1.2.5\nlimit 1 10.1.2.0/24 flags syn\n10.1.2.0/23").left_out, 2);
+  EXPECT_THAT(
+      write({.list = "manual", .records = parse_changes("10.1.2.5"), .force = true, .refuse_protected = true})
+          .refusal,
+      Optional(HasSubstr("inside 10.1.2.0/24")));
+  EXPECT_THROW(change("protected", "drop 10.9.9.9"), InputError);
+
+  const Edited undone = write({Edit::Kind::restore, "", read_all(protecting.applied.inverse.pages)});
+  EXPECT_THAT(lines(undone.applied.served), ElementsAre("remove 10.1.2.0/24", "drop 10.1.2.3/32"));
+}
+
+TEST_F(BookTest, AFullTableRefusesTheWholeWrite) {
+  world.capacity = {.rules = 12, .detailed_rules = 9};
+  std::string crowd;
+  for (int ttl = 1; ttl <= 8; ++ttl) crowd += fmt::format("10.0.0.1 ttl {}\n", ttl);
+  EXPECT_FALSE(change("a", crowd).refusal);
+  EXPECT_THAT(change("b", "10.0.0.1").refusal, Optional(HasSubstr("more than 8 rules")));
+  EXPECT_THAT(change("a", "limit 1 10.0.0.2\nlimit 1 10.0.0.3").refusal,
+              Optional(HasSubstr("10 rules with conditions")));
+  EXPECT_FALSE(change("a", "10.0.0.2\n10.0.0.3\n10.0.0.4\n10.0.0.5").refusal);
+  EXPECT_THAT(change("a", "allow 10.0.0.2\n10.0.0.6").refusal, Optional(HasSubstr("13 rules")));
+  EXPECT_FALSE(change("a", "10.0.0.6\nremove 10.0.0.2").refusal);
+  world.capacity.rules = 5;
+  EXPECT_FALSE(change("a", "remove 10.0.0.3").refusal);
+}
+
+TEST_F(BookTest, CuttingOffManyLiveClientsMustBeForced) {
+  std::vector<LiveClient> sample;
+  for (std::uint32_t i = 0; i < 100; ++i) sample.push_back({IpAddress::from_v4(0x0a000000 + i), 10});
+  world.clients = std::make_shared<LiveClients>(sample, std::vector<std::uint16_t>{443});
+  world.max_cut_off_share = 0.1;
+  EXPECT_THAT(change("a", "10.0.0.0/28").refusal, Optional(HasSubstr("16% of live clients")));
+  EXPECT_TRUE(change("a", "10.0.0.0/8 dport 443 flags syn").refusal);
+  EXPECT_TRUE(change("a", "limit 50 10.0.0.0/8").refusal);
+  EXPECT_FALSE(change("a", "10.0.0.0/8 proto udp\n10.0.0.0/29\nlimit 5000 10.0.0.0/16").refusal);
+
+  EXPECT_FALSE(change("a", "allow 10.0.0.0/24\n10.0.0.0/20").refusal);
+  EXPECT_TRUE(change("a", "remove 10.0.0.0/24").refusal);
+  EXPECT_NEAR(
+      write({.list = "a", .records = parse_changes("remove 10.0.0.0/24"), .force = true}).cut_off_share, 0.92,
+      1e-9);
+  EXPECT_THAT(change("a", "0.0.0.0/0").refusal, Optional(HasSubstr("every source")));
+}
+
+TEST_F(BookTest, ABackupRestoresEveryList) {
+  change("b", "10.0.0.1 for 1m\nlimit 3 2001:db8::/32 ttl 4");
+  change("protected", "allow 10.9.0.0/16");
+  const std::string backup = write_backup(book, 1);
+  Book restored;
+  for (const auto& [name, rules] : read_backup(backup))
+    restored.edit({Edit::Kind::sync, name, parse_changes(rules)}, {});
+  EXPECT_EQ(write_backup(restored, 1), backup);
+  EXPECT_EQ(restored.table().size(), 3);
+  EXPECT_THROW(read_backup(backup.substr(0, backup.size() - 8)), InputError);
+}
+
+std::string random_change(Random& random) {
+  constexpr std::array kActions = {"allow", "drop", "count", "limit 5", "limit 70000", "remove", "remove"};
+  constexpr std::array kSources = {"10.0.0.{}", "10.0.{}.0/24", "10.0.0.{}/29", "2001:db8::{}",
+                                   "25{}.0.0.0/8"};
+  constexpr std::array kTails = {"", "", "", "proto udp sport 53", "flags syn,!ack length 40-60", "for 3s"};
+  const std::string source =
+      fmt::format(fmt::runtime(kSources[random.below(kSources.size())]), random.below(6));
+  return fmt::format("{} {} {}\n", kActions[random.below(kActions.size())], source,
+                     kTails[random.below(kTails.size())]);
+}
+
+TEST_F(BookTest, TheLogAndItsSnapshotsRebuildWhatSitesHave) {
+  Random random(7);
+  std::vector<Pages> stored;
+  std::vector<Pages> served;
+  for (int step = 0; step < 1000; ++step) {
+    world.now += random.below(2);
+    std::string text;
+    for (auto count = random.below(12); count > 0; --count) text += random_change(random);
+    const auto kind = std::array{Edit::Kind::sync, Edit::Kind::expire,
+                                 Edit::Kind::change}[std::min<size_t>(random.below(9), 2)];
+    const Edited edited = write({kind, fmt::format("list-{}", random.below(3)), parse_changes(text)});
+    ASSERT_FALSE(edited.refusal);
+    stored.push_back(edited.applied.stored);
+    served.push_back(edited.applied.served);
+    if (step % 20 != 0) continue;
+
+    std::map<Match, Rule> strongest;
+    book.table().for_each([&](const Record& record) {
+      Rule& best = strongest.try_emplace(record.rule.match, record.rule).first->second;
+      if (precedes(record.rule, best)) best = record.rule;
+    });
+    ReferenceMatcher site;
+    for (const Pages& version : served) {
+      for (const Record& record : read_all(version.pages)) site.apply(record);
+    }
+    ASSERT_EQ(site.rules(), strongest);
+
+    const auto fold = [](const std::vector<Pages>& log) {
+      std::vector<const Pages*> layers(log.size());
+      std::ranges::transform(log, layers.begin(), [](const Pages& pages) { return &pages; });
+      return merge(layers);
+    };
+    ASSERT_EQ(Book().replay(fold(stored)).pages, fold(served).pages);
+    ASSERT_EQ(fold(stored).records, book.table().size());
+  }
+}
+
+}  // namespace
+}  // namespace seawall::rules

@@ -1,0 +1,96 @@
+#include "rules/list_file.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+
+namespace seawall::rules {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::string read(std::string_view file, std::string_view column = "") {
+  std::vector<std::string> prefixes;
+  for (const Prefix& prefix : parse_list_file(file, column)) prefixes.push_back(prefix.to_string());
+  return fmt::to_string(fmt::join(prefixes, " "));
+}
+
+constexpr std::string_view kFirehol =
+    "#\n# sample\n# Entries         : 2 subnets, 257 unique IPs\n#\n192.0.2.0/24\n198.51.100.7\n";
+constexpr std::string_view kSpamhaus =
+    "; Spamhaus DROP List\n192.0.2.0/24 ; SBL000001\n198.51.100.7/32 ; SBL000002\n; EOF\n";
+constexpr std::string_view kSpamhausJson = R"({"cidr":"192.0.2.0/24","sblid":"SBL000001"}
+{"cidr":"198.51.100.7/32","sblid":"SBL000002"}
+{"type":"metadata","records":2}
+)";
+
+TEST(ListFile, EveryFormGivesTheSameEntries) {
+  const std::vector<std::string_view> files = {
+      kFirehol,
+      kSpamhaus,
+      kSpamhausJson,
+      "192.0.2.0/24\n198.51.100.7",
+      "192.0.2.0/24\r198.51.100.7\r",
+      "\xef\xbb\xbf\r\n 192.0.2.17/255.255.255.0 # a \"note\r\n\r\n\t198.51.100.7 \r\n",
+      "\t192.0.2.0/24\n198.51.100.7\n",
+      "192.0.2.0 - 192.0.2.255\nSome-Org:198.51.100.7-198.51.100.7\n",
+      "192.0.2.0/24,\"scanners, noisy\"\n198.51.100.7\n",
+      "duration,reason,value\n24h,\"two\nlines, \"\"quoted\"\"\",192.0.2.0/24\n1h,x,\"198.51.100.7\"\n",
+      "Blocked sources;;\n;;\nReason;Address;Score\na, b;192.0.2.0/24;1,5\n;198.51.100.7;2\n;;\n",
+      "score\tipAddress\n100\t192.0.2.0/24\nscore\tipAddress\n90\t198.51.100.7\n",
+  };
+  for (const std::string_view file : files) EXPECT_EQ(read(file), "192.0.2.0/24 198.51.100.7/32") << file;
+}
+
+TEST(ListFile, ARangeBecomesTheFewestPrefixes) {
+  EXPECT_EQ(read("192.0.2.10-192.0.2.17"), "192.0.2.10/31 192.0.2.12/30 192.0.2.16/31");
+  EXPECT_EQ(read("192.0.2.0/25 - 192.0.3.0/24\n"), "192.0.2.0/23");
+  EXPECT_EQ(read("0.0.0.0-255.255.255.255"), "0.0.0.0/0");
+  EXPECT_EQ(read("2001:db8:: - 2001:db8::2"), "2001:db8::/127 2001:db8::2/128");
+}
+
+TEST(ListFile, SeveralColumnsOfAddressesNeedAChoice) {
+  constexpr std::string_view kFile = "Victim,Attacker\n203.0.113.1,192.0.2.9\n";
+  EXPECT_THAT([&] { read(kFile); }, ThrowsMessage<InputError>(HasSubstr("line 2: several columns")));
+  EXPECT_EQ(read(kFile, "attacker"), "192.0.2.9/32");
+  EXPECT_EQ(read(kFile, "2"), "192.0.2.9/32");
+  EXPECT_THAT([&] { read(kFile, "source"); }, ThrowsMessage<InputError>(HasSubstr("no column 'source'")));
+}
+
+TEST(ListFile, WhatIsNotAListIsRefusedWithItsCause) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"192.0.2.1\n010.0.0.1\n", "line 2: '010.0.0.1'"},
+      {"192.0.2.256\n192.0.2.1\n", "line 1: '192.0.2.256'"},
+      {"example.com\n192.0.2.1\n", "line 1: 'example.com'"},
+      {"192.0.2.1\n10.1\n", "line 2"},
+      {"192.0.2.9-192.0.2.1\n", "line 1"},
+      {"192.0.2.1-2001:db8::1\n", "line 1"},
+      {"192.0.2.0/255.0.255.0\n", "line 1"},
+      {"192.0.2.1\n192.0.2.2,192.0.2.3\n", "line 2: several columns"},
+      {"192.0.2.1,\"open\n192.0.2.2\n", "line 1: a quoted field"},
+      {"\n<!DOCTYPE html>\n<title>404</title>", "web page"},
+      {"Too many requests\n", "line 1"},
+      {R"({"error":"rate limited"})", "no \"cidr\""},
+      {"\x1f\x8b\x08", "gunzip"},
+      {std::string("1\0009\0", 4), "UTF-16"},
+      {"198.51.100.7\n192.0.2.0/2", "cut short"},
+  };
+  for (const auto& [file, cause] : cases)
+    EXPECT_THAT([&] { read(file); }, ThrowsMessage<InputError>(HasSubstr(cause))) << file;
+}
+
+TEST(ListFile, APublishedListThatIsCutAnywhereIsRefusedOrEmpty) {
+  for (const std::string_view file : {kFirehol, kSpamhaus, kSpamhausJson}) {
+    for (size_t length = 0; length < file.size() - 1; ++length) {
+      try {
+        EXPECT_EQ(read(file.substr(0, length)), "") << file.substr(0, length);
+      } catch (const InputError&) {
+        continue;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace seawall::rules
