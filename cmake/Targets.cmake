@@ -48,7 +48,7 @@ function(seawall_embed target symbol file)
   get_filename_component(path ${file} ABSOLUTE)
   set(source ${PROJECT_BINARY_DIR}/generated/embedded/${symbol}.cc)
   configure_file(${PROJECT_SOURCE_DIR}/cmake/embedded.cc.in ${source} @ONLY)
-  set_source_files_properties(${source} PROPERTIES OBJECT_DEPENDS ${path} COMPILE_OPTIONS -Wno-c23-extensions)
+  set_source_files_properties(${source} PROPERTIES OBJECT_DEPENDS ${path})
   target_sources(${target} PRIVATE ${source})
 endfunction()
 

@@ -121,8 +121,9 @@ PROGRAM(our_cookies) {
 PROGRAM(our_rules) {
   const Frame frame = first_buffer(context);
   const auto* ethernet = frame.at<const packet::EthernetHeader>(0);
+  if (ethernet == nullptr || ethernet->type != packet::kEtherIpv4) return counted(XDP_PASS);
   const auto* ip = frame.at<const packet::Ipv4Header>(sizeof(packet::EthernetHeader));
-  if (ethernet == nullptr || ip == nullptr || ethernet->type != packet::kEtherIpv4) return counted(XDP_PASS);
+  if (ip == nullptr) return counted(XDP_PASS);
   const Decider decider = find_decider(XdpMemory{context}, ip->source, [] { return Facts{}; });
   return counted(ruling_of(decider) == Ruling::drop ? XDP_DROP : XDP_PASS);
 }

@@ -15,8 +15,10 @@ struct Frame {
   template <class Header>
   [[nodiscard]] Header* at(uint64_t offset) const {
     uint8_t* start = opaque(begin + offset);
+    if (opaque(start + sizeof(Header)) > end) return nullptr;
+    start = opaque(start);
     __builtin_assume(start != nullptr);
-    return opaque(start + sizeof(Header)) > end ? nullptr : reinterpret_cast<Header*>(start);
+    return reinterpret_cast<Header*>(start);
   }
 };
 
