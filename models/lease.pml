@@ -92,9 +92,10 @@ end:
   :: d_step { head < LAST -> head++ }
   :: d_step { head < LAST && changed_at == NONE -> head++; changed_at = head }
   /* Waiting for sites before a release keeps them announcing. Safety must not depend on it. */
-  :: d_step { released < head -> released++; told = MAX(told, released) }
 #ifdef FLAW_RELEASE_NOT_STORED
   :: d_step { told < head -> told++ }
+#else
+  :: d_step { released < head -> released++; told = MAX(told, released) }
 #endif
   :: d_step { acknowledged < told && (GATEWAYS_KNOW(acknowledged + 1) || site_reported > acknowledged) ->
               acknowledged++ }
