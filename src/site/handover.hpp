@@ -7,7 +7,7 @@
 namespace seawall::site {
 
 /// How long announcements stand for a successor that has yet to catch up.
-constexpr Duration kHandoverGrace = 10s;
+constexpr Duration kHandoverGrace = 20s;
 
 /// What a predecessor left, or nothing.
 announce::Announcer::Legacy take_legacy();

@@ -40,6 +40,14 @@ TEST_F(Connections, GetTheirAnswerThroughAnotherSiteWhenTheirsDies) {
   EXPECT_GT(sites[1]->logic.counts().replies, 0) << "the nearest site stands in";
 }
 
+TEST_F(Connections, GetTheirAnswerThroughAnotherSiteWhenTheWayToTheirsIsCongested) {
+  const Call made = call();
+  gateways[0]->mesh.sessions[sites[0]->mesh.self()].loss = 0.5;
+  gateways[0]->mesh.sessions[sites[1]->mesh.self()].loss = 0.3;
+  EXPECT_TRUE(converses(made));
+  EXPECT_GT(sites[2]->logic.counts().replies, 0);
+}
+
 TEST_F(Connections, AreKnownToARestartedSiteBeforeItIsCaughtUp) {
   const Call made = call();
   delays = [&](const auto& letter) { return letter.from.id == gateways[0]->mesh.self() && letter.reliable; };
@@ -196,6 +204,18 @@ TEST_F(Connections, DisplaceTheFlowsOfEndedRunsFromAFullTable) {
   start_gateway(0);
   advance(1s);
   const Call fresh = call();
+  advance(200ms);
+  route = [](const auto&) { return 2; };
+  EXPECT_TRUE(converses(fresh));
+}
+
+TEST_F(Connections, DisplaceTheFlowsOfALongDeadGatewayFromAFullTable) {
+  sites[2]->edge.capacity = 1;
+  const Call old = call();
+  kill_gateway(0);
+  sites[2]->mesh.sessions.erase(config.gateways()[0]->id);
+  advance(11s);
+  const Call fresh = call(1);
   advance(200ms);
   route = [](const auto&) { return 2; };
   EXPECT_TRUE(converses(fresh));

@@ -56,12 +56,12 @@ void Directory::end_runs(NodeId gateway, Instant now) {
   }
 }
 
-size_t Directory::forget_ended(Instant time, size_t most) {
+void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most) {
   size_t count = 0;
   for (auto next = runs_.begin(); next != runs_.end();) {
     const auto entry = next++;
     auto& [id, run] = *entry;
-    if (!run.ended || *run.ended > time) continue;
+    if (!is_chosen(id, run)) continue;
     for (auto flow = run.flows.begin(); flow != run.flows.end() && count < most; ++count) {
       const auto [key, cookie] = *flow;
       run.flows.erase(flow++);
@@ -69,7 +69,6 @@ size_t Directory::forget_ended(Instant time, size_t most) {
     }
     if (run.flows.empty()) runs_.erase(entry);
   }
-  return count;
 }
 
 std::optional<Claim> Directory::find(const packet::Flow& flow, std::uint32_t acknowledgement) const {

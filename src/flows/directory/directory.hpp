@@ -55,8 +55,8 @@ class Directory {
   /// Notes a run that is in being, which ends the earlier runs of its gateway.
   void begin_run(NodeId gateway, RunId run, Instant now);
   void end_runs(NodeId gateway, Instant now);
-  /// Forgets up to `most` flows of runs that ended before `time`, and returns how many.
-  size_t forget_ended(Instant time, size_t most);
+  /// Forgets up to `most` flows of the chosen runs, and each such run once it has none.
+  void forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most);
 
   [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;
   [[nodiscard]] const Run* find_run(RunId run) const;

@@ -44,7 +44,9 @@ void Subscriber::tick(Instant now) {
     if (gateway.reachable && directory_.find_run(gateway.run) != nullptr)
       directory_.begin_run(gateway.id, gateway.run, now);
   }
-  directory_.forget_ended(now - Directory::kAfterlife, kMostForgottenAtOnce);
+  directory_.forget(
+      [now](RunId, const auto& run) { return run.ended && now - *run.ended > Directory::kAfterlife; },
+      kMostForgottenAtOnce);
 }
 
 void Subscriber::subscribe(NodeId holder, RunId run) {

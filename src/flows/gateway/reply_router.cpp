@@ -1,29 +1,36 @@
 #include "flows/gateway/reply_router.hpp"
 
-#include <limits>
-
 namespace seawall::flows {
+namespace {
+
+/// Above the noise in the mesh's measure of a backhaul that loses one packet in a hundred.
+constexpr double kTolerableLoss = 0.1;
+
+}  // namespace
 
 void ReplyRouter::reply(WayIn way, ByteView ip) {
-  if (!is_reachable(mesh_, way.site)) {
-    mesh::NodeId& stand_in = stand_ins_[way.site];
-    if (!is_reachable(mesh_, stand_in)) stand_in = nearest_to(way.site);
-    way = {stand_in, kAnyLink};
+  if (loss_towards(way.site) > kTolerableLoss) {
+    const auto [entry, is_new] = stand_ins_.try_emplace(way.site);
+    if (is_new) entry->second = stand_in_for(way.site);
+    if (entry->second != way.site) way = {entry->second, kAnyLink};
   }
   send_frame(mesh_, way.site, {Frame::Kind::reply, way.link, ip});
 }
 
-mesh::NodeId ReplyRouter::nearest_to(mesh::NodeId site) const {
-  const config::Site* lost = config_.find_site(site);
-  mesh::NodeId nearest = site;
-  double least_km = std::numeric_limits<double>::infinity();
-  for (const config::Site& other : config_.sites) {
-    const double km = lost == nullptr ? 0 : distance_km(lost->location, other.location);
-    if (km >= least_km || !is_reachable(mesh_, other.id)) continue;
-    least_km = km;
-    nearest = other.id;
-  }
-  return nearest;
+double ReplyRouter::loss_towards(mesh::NodeId site) const {
+  const mesh::Peer* peer = mesh_.find_peer(site);
+  return peer != nullptr && peer->reachable ? peer->loss : 1;
+}
+
+mesh::NodeId ReplyRouter::stand_in_for(mesh::NodeId site) const {
+  const config::Site* troubled = config_.find_site(site);
+  const Location place = troubled == nullptr ? Location() : troubled->location;
+  // Loss counts in steps, so that distance decides between sites that are about as well off.
+  const auto rank = [&](const config::Site& other) {
+    return std::pair(static_cast<int>(loss_towards(other.id) / kTolerableLoss),
+                     distance_km(place, other.location));
+  };
+  return std::ranges::min_element(config_.sites, {}, rank)->id;
 }
 
 }  // namespace seawall::flows

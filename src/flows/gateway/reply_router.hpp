@@ -1,4 +1,5 @@
-// Sends a reply out through the site that last carried its flow or, if that site is gone, the nearest to it.
+// Sends a reply out through the site that last carried its flow or, if that site is gone or the way to it
+// is congested, the nearest one to it that is better off.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -19,9 +20,12 @@ class ReplyRouter {
 
   void reply(WayIn way, ByteView ip);
   void disown(WayIn way, ByteView ip) { send_frame(mesh_, way.site, {Frame::Kind::disowned, way.link, ip}); }
+  /// Call a few times a second.
+  void reconsider() { stand_ins_.clear(); }
 
  private:
-  [[nodiscard]] mesh::NodeId nearest_to(mesh::NodeId site) const;
+  [[nodiscard]] double loss_towards(mesh::NodeId site) const;
+  [[nodiscard]] mesh::NodeId stand_in_for(mesh::NodeId site) const;
 
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;

@@ -148,6 +148,7 @@ void Switchboard::release(FlowId id, Instant now) {
 }
 
 void Switchboard::tick(Instant now) {
+  router_.reconsider();
   const auto revisit_due = [now](auto& reminders, const auto& revisit) {
     while (!reminders.empty() && reminders.begin()->first <= now) {
       Reminder reminder = reminders.begin()->second;

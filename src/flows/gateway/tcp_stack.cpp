@@ -57,7 +57,8 @@ TcpStack::TcpStack()
   network_.set("ipv4/tcp_no_metrics_save", "1");
   network_.configure({"link set tunnel addrgenmode none",
                       fmt::format("link set tunnel mtu {} txqueuelen 16384 up", kMaxPacketBytes),
-                      "route add default dev tunnel"});
+                      // A flood fills the way in, so an answer should not have to wait for acknowledgements.
+                      "route add default dev tunnel initcwnd 32"});
 }
 
 void TcpStack::serve(std::uint32_t address) {

@@ -26,6 +26,7 @@ void Roster::handle_session(const mesh::Peer& peer) {
     const Signer previous = entry.beacon_number > 0 ? entry.present : entry.previous;
     entry = {.present = {.run = peer.run}, .previous = previous};
   }
+  entry.room.reset();
   v1::GatewayMessage message;
   message.mutable_greeting()->set_free_key_index(entry.previous.keys.signing ^ 1);
   mesh_.send_message(peer.id, mesh::Topic::gateways, as_bytes(message.SerializeAsString()));
@@ -47,7 +48,7 @@ void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beaco
   entry.beacon_number = beacon.number();
   const auto& halves = beacon.key_halves();
   entry.present.keys = {{{halves[0], halves[1]}, {halves[2], halves[3]}}, beacon.signing() & 1};
-  entry.room = {as_share(beacon.wanted()), as_share(beacon.bearable())};
+  entry.room = Room{as_share(beacon.wanted()), as_share(beacon.bearable())};
 }
 
 void Roster::refresh(Instant now) {
@@ -98,7 +99,8 @@ std::optional<Doors> Roster::doors_for(const config::Service& service) const {
       const auto slot = std::ranges::find(slots_, gateway.id);
       if (slot == slots_.end() || !is_usable(gateway.id)) continue;
       any_usable = true;
-      open.push_back({static_cast<filter::GatewaySlot>(slot - slots_.begin()), entries_.at(gateway.id).room});
+      open.push_back(
+          {static_cast<filter::GatewaySlot>(slot - slots_.begin()), *entries_.at(gateway.id).room});
     }
   }
   // A site that is cut off refuses nobody: the client's next SYN may reach a better one.
@@ -136,7 +138,7 @@ Fate Roster::fate_of_gateway(NodeId gateway) const {
 bool Roster::is_usable(NodeId gateway) const {
   if (fate_of_gateway(gateway) != Fate::alive) return false;
   const Entry& entry = entries_.at(gateway);
-  return entry.beacon_number > 0 && directory_.find_run(entry.present.run)->complete;
+  return entry.room && directory_.find_run(entry.present.run)->complete;
 }
 
 }  // namespace seawall::flows

@@ -48,7 +48,7 @@ class Roster {
     Signer present;
     Signer previous;  // its signing key fills the gap in the present run's, so that its clients can be reset
     std::uint64_t beacon_number = 0;
-    Room room;
+    std::optional<Room> room;  // as of this session, so that stale keys never sign
     std::map<NodeId, Instant> accusers;
     bool declared_dead = false;
   };

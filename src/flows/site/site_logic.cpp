@@ -168,18 +168,21 @@ void SiteLogic::tick(Instant now) {
     const Expiry& expiry = expiries_.front();
     if (provisional_.contains(expiry.flow)) follow(expiry.flow, {.cookie = expiry.cookie}, false);
   }
-  if (!left_out_.empty()) make_room(now);
+  if (!left_out_.empty()) make_room();
   subscriber_.tick(now);
   refresh(now);
   undertaker_.tick(now);
   recent_.tick(now);
 }
 
-// Living connections come before the flows of ended runs.
-void SiteLogic::make_room(Instant now) {
+// Living connections come first. A dead gateway with no session sends a fresh snapshot if it ever wakes.
+void SiteLogic::make_room() {
   constexpr size_t kMostInATick = 20'000;
   const size_t count = std::min(left_out_.size(), kMostInATick);
-  directory_.forget_ended(now, 4 * count);
+  const auto is_expendable = [this](RunId id, const Directory::Run& run) {
+    return run.ended || (roster_.fate(id) == Fate::dead && mesh_.find_peer(run.gateway) == nullptr);
+  };
+  directory_.forget(is_expendable, 4 * count);
   const std::vector<packet::Flow> batch(left_out_.end() - count, left_out_.end());
   left_out_.resize(left_out_.size() - count);
   for (const packet::Flow& flow : batch) {

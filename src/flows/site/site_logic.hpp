@@ -59,7 +59,7 @@ class SiteLogic {
   void follow(const packet::Flow& flow, const Claim& claim, bool added);
   void admit(const packet::Flow& flow);
   void drop_provisional(const packet::Flow& flow, std::uint32_t cookie);
-  void make_room(Instant now);
+  void make_room();
   void refresh(Instant now);
 
   mesh::Mesh& mesh_;
