@@ -8,11 +8,13 @@ constexpr size_t kUpdateOverheadBytes = 80;
 
 }  // namespace
 
-void Outbox::flush(std::uint64_t layout, const std::function<void(const ToVoter&)>& send) {
+void Outbox::flush(std::uint64_t owner_run, std::uint64_t layout,
+                   const std::function<void(const ToVoter&)>& send) {
   const auto send_batch = [&](ToVoter& message) {
     Batch& batch = *message.mutable_batch();
     batch.set_id(++batches_);
     batch.set_layout(layout);
+    batch.set_owner_run(owner_run);
     send(message);
     Sent& sent = unconfirmed_[batches_];
     sent.bytes = message.ByteSizeLong();

@@ -16,7 +16,7 @@ class Outbox {
   void add_update(Update update) { *next_.mutable_batch()->add_updates() = std::move(update); }
 
   /// Passes what was added to `send`, in messages of bounded size.
-  void flush(std::uint64_t layout, const std::function<void(const ToVoter&)>& send);
+  void flush(std::uint64_t owner_run, std::uint64_t layout, const std::function<void(const ToVoter&)>& send);
   void handle_reply(const Reply& reply);
 
   /// Queues again the updates that the voter failed to store, or after a new session, all that it has not

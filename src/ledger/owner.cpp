@@ -85,6 +85,7 @@ void Owner::settle(Ticket ticket, State state, std::string answer) {
 }
 
 void Owner::handle_reply(NodeId from, Reply reply, Instant now) {
+  if (reply.owner_run() != run_) return;
   outboxes_[from].handle_reply(reply);
   const auto view = std::make_shared<View>();
   for (const VoterRun& known : reply.view()) view->emplace(NodeId{known.node()}, known.run());
@@ -180,7 +181,7 @@ void Owner::tick(Instant now) {
 
 void Owner::flush() {
   for (auto& [voter, outbox] : outboxes_) {
-    outbox.flush(layout_.id(), [&](const ToVoter& message) { links_.send(voter, message); });
+    outbox.flush(run_, layout_.id(), [&](const ToVoter& message) { links_.send(voter, message); });
   }
 }
 

@@ -8,6 +8,13 @@ constexpr int kPageEntries = 2048;
 constexpr Duration kAnnouncementPeriod = 1s;
 constexpr Duration kReopenPause = 1s;
 
+Reply reply_to(const Batch& batch) {
+  Reply reply;
+  reply.set_batch(batch.id());
+  reply.set_owner_run(batch.owner_run());
+  return reply;
+}
+
 }  // namespace
 
 Voter::Voter(NodeId self, std::uint64_t run, Layout layout, Disk& disk, Duration retention)
@@ -31,8 +38,7 @@ Voter::Output Voter::step(std::vector<Input> inputs, Instant now) {
   output = {};
   for (const Input& input : inputs) {
     if (!input.message.has_batch()) continue;
-    Reply& reply = output.replies.emplace_back(input.from, Reply()).second;
-    reply.set_batch(input.message.batch().id());
+    Reply& reply = output.replies.emplace_back(input.from, reply_to(input.message.batch())).second;
     for (const Ask& ask : input.message.batch().asks()) reply.add_votes()->set_number(ask.attempt().number());
   }
   return output;
@@ -87,8 +93,7 @@ void Voter::apply(google::protobuf::RepeatedPtrField<Update>& updates) {
 
 Reply Voter::answer_batch(Batch& batch) {
   apply(*batch.mutable_updates());
-  Reply reply;
-  reply.set_batch(batch.id());
+  Reply reply = reply_to(batch);
   reply.set_stored(true);
   if (batch.asks().empty()) return reply;
   for (Ask& ask : *batch.mutable_asks()) cast_vote(ask, batch.layout() == layout_.id(), *reply.add_votes());

@@ -1,0 +1,69 @@
+// Races that chance rarely reaches, scripted against one Owner.
+#include "ledger/owner.hpp"
+
+#include <gtest/gtest.h>
+
+#include "ledger/recovery.hpp"
+#include "tests/ledger/mesh_shape.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+class OneClaim : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kRun = 77;
+
+  OneClaim() {
+    owner.claim({}, "", [this](const Finding& finding) { won = finding.won.has_value(); }, now);
+  }
+
+  /// `view` is the run that the voter knows of each of the three.
+  void say_yes(std::uint32_t voter, std::array<std::uint64_t, 3> view, std::uint64_t owner_run = kRun) {
+    Reply reply;
+    reply.set_owner_run(owner_run);
+    reply.add_votes()->set_number(1);
+    reply.mutable_votes(0)->set_kind(Vote::YES);
+    for (std::uint32_t node = 0; node < view.size(); ++node) {
+      VoterRun& known = *reply.add_view();
+      known.set_node(node);
+      known.set_run(view[node]);
+    }
+    owner.handle_reply({voter}, reply, now);
+  }
+
+  Instant now{1h};
+  Owner owner{kRun, Layout(mesh_of(3, 1), {}), {[](NodeId) { return true; }, [](NodeId, const ToVoter&) {}}};
+  std::optional<bool> won;
+};
+
+TEST_F(OneClaim, WinsOnTheSecondYesWithoutWaitingForTheThird) {
+  say_yes(0, {1, 1, 1});
+  say_yes(0, {1, 1, 1});
+  EXPECT_FALSE(won.has_value());
+  say_yes(1, {1, 1, 1});
+  EXPECT_EQ(won, true);
+}
+
+TEST_F(OneClaim, DoesNotCountAVoterThatHasRestartedSince) {
+  say_yes(0, {1, 1, 1});
+  say_yes(1, {2, 1, 1});
+  EXPECT_FALSE(won.has_value());
+  say_yes(0, {2, 1, 1});
+  EXPECT_EQ(won, true);
+}
+
+TEST_F(OneClaim, DoesNotCountAVoteMeantForItsPreviousRun) {
+  say_yes(0, {1, 1, 1}, kRun - 1);
+  say_yes(1, {1, 1, 1});
+  EXPECT_FALSE(won.has_value());
+}
+
+TEST_F(OneClaim, DoesNotWinAfterItsWindow) {
+  say_yes(0, {1, 1, 1});
+  now += kClaimWindow;
+  say_yes(1, {1, 1, 1});
+  EXPECT_EQ(won, false);
+}
+
+}  // namespace
+}  // namespace seawall::ledger
