@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <thread>
+
+#include "base/error.hpp"
 #include "cli/commands.hpp"
 
 namespace seawall::cli {
@@ -86,11 +89,65 @@ void print_mesh(const Json& mesh) {
   }
 }
 
+/// The nodes that could not yet do their job, judged only by what they have said within `max_age`.
+std::vector<std::string> unready_nodes(const Json& mesh, Duration max_age) {
+  std::vector<std::string> names;
+  const auto require = [&](const Json& node, bool is_ready) {
+    const bool is_fresh = node.at("up").get<bool>() && node.value("report_age_s", 0.0) <= to_seconds(max_age);
+    if (!is_fresh || !is_ready) names.push_back(node.at("name"));
+  };
+  for (const Json& site : mesh.at("sites")) {
+    const auto is_up = [](const Json& session) { return session.value("established", false); };
+    require(site, field(site, "/bgp/may_announce", false) &&
+                      std::ranges::any_of(field(site, "/bgp/sessions", Json::array()), is_up));
+  }
+  for (const Json& origin : mesh.at("origins")) {
+    for (const Json& gateway : origin.at("gateways")) {
+      require(gateway, field(gateway, "/cap/share_rps", 0) > 0 && field(gateway, "/rules/vouches", false) &&
+                           field(gateway, "/ledger/available", false) &&
+                           field<std::string>(gateway, "/ledger/voter", "") != "merging" &&
+                           !field(gateway, "/proxy/draining", false));
+    }
+  }
+  for (const Json& controller : mesh.at("controllers")) {
+    require(controller, field<std::string>(controller, "/store/state", "") == "serving" &&
+                            field<std::string>(controller, "/ledger/voter", "") != "merging" &&
+                            !mesh.at("leader").is_null());
+  }
+  return names;
+}
+
+Json wait_until_ready(Context& context, Duration limit) {
+  // A node that is just now restarting needs a moment before its silence shows.
+  constexpr Duration kSettling = 1500ms;
+  const Instant start = Clock::now();
+  for (std::this_thread::sleep_for(kSettling);; std::this_thread::sleep_for(250ms)) {
+    std::string obstacle;
+    try {
+      Json mesh = context.call("GET", "/v1/status");
+      const auto unready = unready_nodes(mesh, kSettling);
+      if (unready.empty()) return mesh;
+      obstacle = fmt::format("not ready: {}", fmt::join(unready, ", "));
+    } catch (const InputError&) {
+      throw;
+    } catch (const Error& error) {
+      obstacle = error.what();
+    }
+    if (Clock::now() - start > limit) throw Error("after {:.0f} s, {}", to_seconds(limit), obstacle);
+  }
+}
+
 }  // namespace
 
 void add_status_command(CLI::App& app, Context& context) {
-  app.add_subcommand("status", "Show every site, gateway and controller")->callback([&context] {
-    const Json mesh = context.call("GET", "/v1/status");
+  CLI::App* status = app.add_subcommand("status", "Show every site, gateway and controller");
+  const CLI::Option* wait =
+      status->add_option("--wait", "First wait, at most this long, until every node is ready")
+          ->type_name("SECONDS")
+          ->check(CLI::Range(1, 3600));
+  status->callback([&context, wait] {
+    const Json mesh =
+        *wait ? wait_until_ready(context, 1s * wait->as<int>()) : context.call("GET", "/v1/status");
     context.print(mesh, [&] { print_mesh(mesh); });
   });
 }

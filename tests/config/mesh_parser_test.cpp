@@ -22,7 +22,7 @@ TEST(MeshParser, ReadsTheExampleAndFillsInDefaults) {
 }
 
 TEST(MeshParser, ReadsAFileSavedOnWindows) {
-  EXPECT_EQ(parse_mesh_config("\xef\xbb\xbf" + example("\n", "\r\n"), "mesh.toml").members().size(), 4);
+  EXPECT_EQ(parse_mesh_config("\xef\xbb\xbf" + example("\n", "\r\n"), "mesh.toml").members().size(), 5);
 }
 
 TEST(MeshParser, NamesTheLineAndTheCause) {

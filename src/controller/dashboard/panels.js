@@ -25,7 +25,7 @@ function drawFigures({ sites, origins, drops, steering, rules }) {
     figure("Offered", bits, si(bits, "bit/s")),
     figure("Dropped by filters", dropped, si(dropped, "pps")),
     figure("Requests to origins", requests, si(requests, "/s")),
-    figure("Late from full links, estimated", missed, steering ? percent(missed, 1) : "–"),
+    figure("Requests late (estimate)", missed, steering ? percent(missed, 1) : "–"),
     figure("Sites announcing", announcing, `${announcing} of ${sites.length}`),
     figure("Rule lag", rules?.lag_s ?? 0, rules ? `${Math.round(1000 * rules.lag_s)} ms` : "–"));
 }

@@ -1,0 +1,2 @@
+-- Keeps wrk well under the origin's cap.
+function delay() return 5 end
