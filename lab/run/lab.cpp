@@ -31,6 +31,15 @@ std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layo
                                  recorder);
 }
 
+/// The same scenario and seed with no steering, and with an all-knowing planner.
+void record_modelled_scores(const world::Layout& layout, history::Recorder& recorder) {
+  if (layout.placement.machine != 0 || layout.scenario.attacks.empty()) return;
+  for (const auto policy : {model::PolicyName::fixed, model::PolicyName::oracle}) {
+    const auto on_time = model::run_model(layout.scenario, layout.topology, policy).report.on_time;
+    if (on_time) recorder.add(history::ModelledScore{std::string(to_string(policy)), *on_time});
+  }
+}
+
 const NetworkNamespace* running_controller(world::World& world) {
   for (const auto& [station, node] : world.fleet()) {
     if (world.layout().stations()[station].role == world::Role::controller && node.is_running()) {
@@ -213,6 +222,8 @@ void Lab::finish() {
   traffic_->end();
   world_.end_attacks();
   director_.end();
+  std::future<void> modelling =
+      std::async(std::launch::async, record_modelled_scores, std::cref(layout_), std::ref(recorder_));
   const scenario::Clients& clients = options_.scenario.clients;
   // A request in the queue of a hung connection, and then the closing one, can each use up every retry.
   const Duration patience =
@@ -223,14 +234,12 @@ void Lab::finish() {
     wait_for([] { return "the other machines"; }, patience,
              [&] { return trunk_->others_are_finished(Clock::now()); });
   }
+  wait_for([] { return "the model of other policies"; }, patience,
+           [&] { return modelling.wait_for(0s) == std::future_status::ready; });
+  modelling.get();
   log_resources(world_);
   world_.wire().stop();
   traffic_.reset();
-  for (const auto policy : {model::PolicyName::fixed, model::PolicyName::oracle}) {
-    if (layout_.placement.machine != 0 || options_.scenario.attacks.empty()) break;
-    const auto on_time = model::run_model(options_.scenario, layout_.topology, policy).report.on_time;
-    if (on_time) recorder_.add(history::ModelledScore{std::string(to_string(policy)), *on_time});
-  }
   recorder_.seal();
   say("");
 }

@@ -20,6 +20,10 @@ Layout::Layout(const scenario::Scenario& scenario, double scale, Placement place
       topology(internet::generate_topology(scenario)),
       home_network_(std::ranges::max_element(topology.networks, {}, &internet::Network::client_share) -
                     topology.networks.begin()) {
+  for (const internet::Network& network : topology.networks) {
+    const std::uint32_t first = network.prefix.address().v4();
+    ends_.emplace_back(first, first | (~0U >> network.prefix.length()));
+  }
   add_sites();
   add_origins();
   add_controllers();
@@ -111,14 +115,6 @@ std::optional<LinkIndex> Layout::link_at(std::uint32_t address) const {
 
 std::string Layout::device_of(LinkIndex link) const {
   return fmt::format("link{}", link - topology.sites[topology.links[link].site].links.front());
-}
-
-std::uint32_t Layout::router_address(NetworkIndex network) const {
-  return topology.networks[network].prefix.address().v4();
-}
-
-std::uint32_t Layout::visitor_address(NetworkIndex network) const {
-  return router_address(network) | (~0U >> topology.networks[network].prefix.length());
 }
 
 std::string_view to_string(Role role) {

@@ -85,9 +85,9 @@ class Layout {
   [[nodiscard]] std::string device_of(LinkIndex link) const;
 
   /// A network's first address, from which its ICMP errors come.
-  [[nodiscard]] std::uint32_t router_address(NetworkIndex network) const;
+  [[nodiscard]] std::uint32_t router_address(NetworkIndex network) const { return ends_[network].first; }
   /// A network's last address, which programs under `seawall-lab exec` have.
-  [[nodiscard]] std::uint32_t visitor_address(NetworkIndex network) const;
+  [[nodiscard]] std::uint32_t visitor_address(NetworkIndex network) const { return ends_[network].second; }
 
  private:
   void add_sites();
@@ -97,6 +97,8 @@ class Layout {
   std::vector<Station> stations_;
   absl::flat_hash_map<std::uint32_t, StationIndex> by_address_;
   NetworkIndex home_network_;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>>
+      ends_;  // Of each network, packed for the flood's sake.
 };
 
 std::string origin_name(int origin);

@@ -47,10 +47,9 @@ void Outside::set_up_routers() {
 void Outside::set_up_clients(bool timestamps) {
   const NetworkNamespace& network = clients(timestamps);
   network.set("ipv4/tcp_timestamps", timestamps ? "1" : "0");
-  network.set("ipv4/ip_local_port_range", timestamps
-                                              ? fmt::format("32768 {}", kFirstPortWithoutTimestamps - 1)
-                                              : fmt::format("{} 60999", kFirstPortWithoutTimestamps));
   network.set("ipv4/tcp_no_metrics_save", "1");  // These are many hosts, which learn nothing from each other.
+  network.set("ipv4/conf/all/accept_local",
+              "1");  // Spares each arriving packet a walk through the rules below.
   UniqueFd device = network.add_device("internet", Framing::ip);
   auto lines = bring_up("internet", "192.0.2.1/32");
   lines.push_back(fmt::format("route add local {} dev lo", kSourceNetworks));

@@ -116,15 +116,6 @@ TEST(Forwarder, SomeClientsAlternateBetweenTwoSites) {
   }
 }
 
-TEST(Forwarder, RepliesFindBothStacksBehindOneNatAddress) {
-  InstantWire wire({"clients.nat_share=1"});
-  for (const auto& [port, timestamps] : {std::pair<std::uint16_t, bool>{40000, true}, {50000, false}}) {
-    const Bytes reply =
-        packet::build_tcp({.ip = {kServiceAddress, wire.client.address.v4()}, .destination_port = port});
-    EXPECT_EQ(wire.carry({PortKind::link, 0}, reply)->port, clients_port(timestamps));
-  }
-}
-
 TEST(Forwarder, ASmallPathAnswersALargePacketWithIcmpToTheAnycastAddress) {
   InstantWire wire({"clients.small_mtu_share=1", "internet.flip_share=0"});
   EXPECT_EQ(wire.to_client(wire.client, 1280)->port, clients_port(wire.client.timestamps));

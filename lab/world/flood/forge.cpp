@@ -37,7 +37,7 @@ Forge::Forge(const Layout& layout, const traffic::Population& population, const 
     networks.add(network, layout.topology.networks[network].client_share);
   }
   Random random(layout.scenario.seed, "forge");
-  forged_networks_.resize(1 << 15);
+  forged_networks_.resize(1 << 13);
   std::ranges::generate(forged_networks_, [&] { return networks.draw(random); });
   std::ranges::generate(filler_, std::ref(random));
   if (attack.mpps > 0) fit_sizes(attack.gbps * 1000 / 8 / attack.mpps);

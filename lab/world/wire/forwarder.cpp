@@ -67,10 +67,9 @@ Forwarder::Forwarder(const Layout& layout, const traffic::Population& population
 
 void Forwarder::add_outsider(const traffic::Host& host, int machine) {
   Random random(layout_.scenario.seed ^ (std::uint64_t{host.address.v4()} << 32), "flips");
-  const Outsider outsider{static_cast<NetworkIndex>(host.network), clients_port(host.timestamps), machine,
-                          host.small_mtu, random.chance(layout_.scenario.internet.flip_share)};
-  Outsider& known = outsiders_.try_emplace(host.address.v4(), outsider).first->second;
-  known.in_both_stacks |= known.port != outsider.port;
+  outsiders_.try_emplace(host.address.v4(), Outsider{static_cast<NetworkIndex>(host.network),
+                                                     clients_port(host.timestamps), machine, host.small_mtu,
+                                                     random.chance(layout_.scenario.internet.flip_share)});
 }
 
 std::optional<Forwarder::Outsider> Forwarder::outsider_at(std::uint32_t address) const {
@@ -117,9 +116,7 @@ void Forwarder::leave_site(LinkIndex link, ByteView frame, const Turn& turn) {
     turn.outlet.write(kRoutersPort, packet, kEtherIpv4);
   } else if (const auto to = outsider_at(header.destination)) {
     packet = packet.first(std::clamp<size_t>(header.total_bytes, sizeof header, packet.size()));
-    const auto tcp = to->in_both_stacks ? packet::parse_tcp(packet) : std::nullopt;
-    const Port port = tcp ? clients_port(tcp->destination_port < kFirstPortWithoutTimestamps) : to->port;
-    turn.outlet.send(to->machine, port, packet, delay_between(to->network, site));
+    turn.outlet.send(to->machine, to->port, packet, delay_between(to->network, site));
   }
 }
 

@@ -70,7 +70,6 @@ class Forwarder {
     int machine = 0;
     bool small_mtu = false;
     bool flips = false;
-    bool in_both_stacks = false;
   };
 
   void add_outsider(const traffic::Host& host, int machine);

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include "base/error.hpp"
 
@@ -9,6 +10,11 @@ namespace seawall::lab::world {
 namespace {
 
 constexpr Duration kIdleWait = 50ms;
+/// A busy lane naps until this long after its last turn began. Waking for each packet costs more than the
+/// packet.
+constexpr Duration kTurnSpacing = 500us;
+/// The wire stands for hardware, which does not wait for the programs that use it.
+constexpr int kNiceness = -10;
 constexpr Duration kFloodStep = 1ms;
 /// A step floods a part of the links, so that each gets a burst worth its system calls.
 constexpr size_t kStepsPerRound = 8;
@@ -61,6 +67,7 @@ Duration Lane::take_worst_lateness() {
 
 void Lane::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "lab-wire");
+  ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness);
   std::array<epoll_event, 128> events{};
   while (!stop.stop_requested()) {
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_due() - Clock::now());
@@ -81,6 +88,7 @@ void Lane::run(const std::stop_token& stop) {
       port == kBell ? land_received(turn) : read_device(port, turn);
     }
     if (now_ >= next_flood_) flood_some_links(*conditions);
+    if (ready > 1 && next_flood_ > now_) std::this_thread::sleep_until(now_ + kTurnSpacing);
   }
 }
 

@@ -21,9 +21,6 @@ constexpr Port clients_port(bool timestamps) {
   return {PortKind::clients, timestamps ? 0U : 1U};
 }
 
-/// Clients of both stacks can share a NAT address, so each stack has half of the usual ephemeral TCP ports.
-constexpr std::uint16_t kFirstPortWithoutTimestamps = 46884;
-
 /// Something for each port.
 template <class Item>
 class ByPort {

@@ -7,8 +7,8 @@
 namespace seawall::lab::world {
 namespace {
 
-/// Under half of what a lane can make, since a flood is never spread evenly.
-constexpr double kFloodPpsPerLane = 150'000;
+/// A third of what a lane can make, since a flood is never spread evenly.
+constexpr double kFloodPpsPerLane = 100'000;
 constexpr double kSitesPerLane = 15;
 
 size_t lanes_for(const Layout& layout) {
