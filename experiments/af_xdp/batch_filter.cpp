@@ -55,7 +55,7 @@ void BatchFilter::prefetch_summaries(const Queue& syns) const {
     const uint32_t source = seen_[i].source;
     __builtin_prefetch(memory_.line(side.coarse_line(source)));
     __builtin_prefetch(memory_.line(side.fine_line(source)));
-    __builtin_prefetch(&meter_of(state.scratch.syns, state, source >> 8), 1);
+    __builtin_prefetch(&syn_meter(state.scratch.syns, state, source), 1);
   }
 }
 

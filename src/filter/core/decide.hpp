@@ -31,6 +31,8 @@ class Judge {
     Verdict verdict = seen_.verdict;
     if (verdict == Verdict::host) return for_host();
     if (is_forwarded(verdict)) verdict = recognise();
+    // BPF cannot prefetch. Reading the meter now lets its cache miss overlap those of the rules.
+    if (verdict == Verdict::syn_answered) load(syn_meter(state().scratch.syns, state(), seen_.source));
 
     // A frame that is dropped anyway is spared the lookup, unless some rule wants to count it.
     const bool is_wanted = !is_dropped(verdict);

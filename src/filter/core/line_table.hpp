@@ -30,11 +30,11 @@ class Probe {
 
 /// Calls `found(line index, slot, entry)` for the entry whose bits above `kValueBits` are `key`, which is not
 /// zero, and returns its result. Without such an entry it returns zero.
-template <uint32_t kValueBits, class Memory, class Found>
+template <uint32_t kValueBits, uint32_t kProbes = kMaxProbes, class Memory, class Found>
 uint64_t find_entry(const Memory& memory, Region table, uint64_t key, Found found) {
   Probe probe(memory.state().geometry.secret, key);
 #pragma nounroll
-  for (uint32_t step = 0; step < kMaxProbes; ++step) {
+  for (uint32_t step = 0; step < kProbes; ++step) {
     const Line* line = memory.line(probe.line(table));
     if (line == nullptr) break;
 #pragma unroll
@@ -48,6 +48,8 @@ uint64_t find_entry(const Memory& memory, Region table, uint64_t key, Found foun
   return 0;
 }
 
+constexpr auto kWholeEntry = [](uint32_t /*line*/, uint32_t /*slot*/, uint64_t entry) { return entry; };
+
 /// The flow table's entry, which is all key.
 constexpr uint64_t flow_entry(const packet::Flow& flow, uint32_t service_index) {
   return uint64_t{flow.client} << 32 | uint32_t{flow.client_port} << 16 | (service_index + 1);
@@ -55,7 +57,7 @@ constexpr uint64_t flow_entry(const packet::Flow& flow, uint32_t service_index) 
 
 template <class Memory>
 bool holds_flow(const Memory& memory, uint64_t entry) {
-  return find_entry<0>(memory, memory.state().geometry.flows, entry, [](auto...) { return 1; }) != 0;
+  return find_entry<0>(memory, memory.state().geometry.flows, entry, kWholeEntry) != 0;
 }
 
 }  // namespace seawall::filter

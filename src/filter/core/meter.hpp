@@ -23,6 +23,10 @@ inline uint64_t& meter_of(Meters& meters, const State& state, uint64_t key) {
   return meters[scatter(state.geometry.secret, key) >> (64 - kMeterBits)];
 }
 
+inline uint64_t& syn_meter(Meters& meters, const State& state, uint32_t client) {
+  return meter_of(meters, state, client >> 8);
+}
+
 /// Whether this very SYN was turned away before, a quarter of a second ago or more. A real client repeats its
 /// SYN, and a flood rarely does. A first sighting is noted, and kept long enough for that repeat.
 inline bool is_repeated(Scratch& scratch, uint64_t syn_hash, uint64_t now_ns) {
@@ -44,9 +48,9 @@ inline bool is_repeated(Scratch& scratch, uint64_t syn_hash, uint64_t now_ns) {
 /// Bounds the answers that forged SYNs can aim at one /24. Repeated SYNs have an allowance of their own.
 inline bool may_answer(State& state, uint32_t client, uint64_t syn_hash, uint64_t now_ns) {
   const Rate rate = state.policy.syn_rate;
-  if (charge(meter_of(state.scratch.syns, state, client >> 8), rate, now_ns)) return true;
+  if (charge(syn_meter(state.scratch.syns, state, client), rate, now_ns)) return true;
   return is_repeated(state.scratch, syn_hash, now_ns) &&
-         charge(meter_of(state.scratch.repeated_syns, state, client >> 8), rate, now_ns);
+         charge(syn_meter(state.scratch.repeated_syns, state, client), rate, now_ns);
 }
 
 }  // namespace seawall::filter

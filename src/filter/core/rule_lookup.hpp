@@ -81,6 +81,9 @@ constexpr Ruling ruling_of(uint64_t entry) {
 constexpr uint32_t detail_of(uint64_t entry) {
   return (entry & ((1U << kPrefixValueBits) - 1)) >> kRulingBits;
 }
+constexpr bool is_plain_decider(uint64_t entry) {
+  return detail_of(entry) == 0 && (ruling_of(entry) == Ruling::allow || ruling_of(entry) == Ruling::drop);
+}
 /// Names a count rule by its prefix and its detail, which is zero for a plain rule.
 constexpr uint64_t count_key(uint64_t prefix, uint32_t detail) {
   return prefix << kPrefixValueBits | detail;
@@ -176,8 +179,7 @@ using Decider = uint64_t;
 template <class Memory>
 Decider consult_prefix(const Memory& memory, RulesWord word, uint64_t key, const Facts& facts) {
   const SideLayout side(memory.state().geometry, word);
-  const uint64_t entry = find_entry<kPrefixValueBits>(
-      memory, side.prefixes(), key, [](uint32_t, uint32_t, uint64_t found) { return found; });
+  const uint64_t entry = find_entry<kPrefixValueBits>(memory, side.prefixes(), key, kWholeEntry);
   uint32_t number = detail_of(entry);
 #pragma nounroll
   for (uint32_t i = 0; i < kMaxDetailsOnOnePrefix && number != 0; ++i) {
@@ -198,9 +200,16 @@ Decider consult_prefix(const Memory& memory, RulesWord word, uint64_t key, const
 }
 
 /// Tries the prefixes of the given sizes, the smallest first.
-template <class Memory>
+template <class Memory, class FactsOf>
 Decider consult_prefixes(const Memory& memory, RulesWord word, uint32_t source, uint64_t sizes,
-                         const Facts& facts) {
+                         FactsOf facts_of) {
+  // The usual hit is a plain rule in its home line, and is worth sparing a call.
+  const uint64_t usual =
+      find_entry<kPrefixValueBits, 1>(memory, SideLayout(memory.state().geometry, word).prefixes(),
+                                      prefix_key(source, sizes & -sizes), kWholeEntry);
+  if (is_plain_decider(usual)) return static_cast<uint8_t>(ruling_of(usual));
+
+  const Facts facts = facts_of();
 #pragma nounroll
   for (uint32_t i = 0; i <= 32 && sizes != 0; ++i, sizes &= sizes - 1) {
     const Decider decider = memory.consult_prefix(word, prefix_key(source, sizes & -sizes), facts);
@@ -219,7 +228,7 @@ Decider find_decider(const Memory& memory, uint32_t source, FactsOf facts_of) {
     const RulesWord word = rules_in_force(state);
     if (!word.has(RulesWord::kAnyRule)) return 0;
     const uint64_t sizes = candidate_sizes(memory, word, source);
-    const Decider decider = sizes == 0 ? 0 : consult_prefixes(memory, word, source, sizes, facts_of());
+    const Decider decider = sizes == 0 ? 0 : consult_prefixes(memory, word, source, sizes, facts_of);
     asm volatile("" ::: "memory");
     if (rules_in_force(state).bits == word.bits) return decider;
   }
