@@ -1,6 +1,4 @@
 // The announcer, its keeper and BIRD, judged by what a second BIRD learns over a real session.
-//
-//   site 198.18.0.2 ── veth ── neighbour 198.18.0.1, AS 64600
 #include "announce/announcer.hpp"
 
 #include <gmock/gmock.h>
@@ -10,8 +8,7 @@
 
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
-#include "base/network_namespace.hpp"
-#include "base/process.hpp"
+#include "tests/announce/neighbour.hpp"
 #include "tests/support/paths.hpp"
 
 namespace seawall::announce {
@@ -33,38 +30,20 @@ class Announcing : public testing::Test {
                                    .asn = 64600,
                                    .address = *IpAddress::parse("198.18.0.1"),
                                    .local_address = *IpAddress::parse("198.18.0.2")}};
-    site.configure({fmt::format("link add uplink type veth peer name downlink netns /proc/{}/fd/{}",
-                                ::getpid(), outside.fd()),
-                    "address add 198.18.0.2/24 dev uplink", "link set uplink up"});
-    outside.configure({"address add 198.18.0.1/24 dev downlink", "link set downlink up"});
   }
 
   void start(const std::string& neighbour_options = "") {
-    write_file(folder.path() / "neighbour.conf", fmt::format(R"(router id 198.18.0.1;
-protocol device {{}}
-protocol bfd {{}}
-protocol bgp site {{ local as 64600; neighbor 198.18.0.2 as 64512; passive; {} ipv4 {{ import all; export none; }}; }}
-)",
-                                                             neighbour_options));
-    outside.visit([&] {
-      neighbour.emplace(Command{.arguments = {"bird", "-f", "-c", folder.path() / "neighbour.conf", "-s",
-                                              folder.path() / "neighbour.ctl"}});
-    });
+    neighbour.start(neighbour_options);
     start_announcer({});
   }
 
   void start_announcer(Announcer::Legacy legacy) {
-    site.visit([&] {
+    neighbour.site.visit([&] {
       announcer.emplace(loop, config,
                         Announcer::Options{config.sites[0].id, folder.path(), test::program_path("seawall")},
                         std::move(legacy));
     });
   }
-
-  std::string ask(const std::string& command) {
-    return run({.arguments = {"birdc", "-s", folder.path() / "neighbour.ctl", command}}).output;
-  }
-  std::string routes() { return ask("show route all"); }
 
   /// The daemon's loop runs meanwhile, unless it is `frozen`.
   bool eventually(const std::function<bool()>& condition, bool frozen = false) {
@@ -75,27 +54,25 @@ protocol bgp site {{ local as 64600; neighbor 198.18.0.2 as 64512; passive; {} i
     return false;
   }
   bool sees(std::string_view text) {
-    return eventually([&] { return routes().find(text) != std::string::npos; });
+    return eventually([&] { return neighbour.routes().find(text) != std::string::npos; });
   }
   bool sees_no_route(bool frozen = false) {
-    return eventually([&] { return routes().find("203.0.113.0/24") == std::string::npos; }, frozen);
+    return eventually([&] { return !neighbour.has_route(); }, frozen);
   }
   void hold() { announcer->hold_until(Clock::now() + 1h); }
   config::BgpSettings& settings() { return config.sites[0].neighbours[0].bgp; }
 
   config::MeshConfig config;
   TempDirectory folder;
-  NetworkNamespace site = NetworkNamespace::create();
-  NetworkNamespace outside = NetworkNamespace::create();
+  test::Neighbour neighbour;
   Loop loop;
-  std::optional<Process> neighbour;
   std::optional<Announcer> announcer;
 };
 
 TEST_F(Announcing, FollowsThePlanWhileTheHoldLasts) {
   start();
   ASSERT_TRUE(eventually([&] { return announcer->sessions()[0].established && announcer->withdrawn(); }));
-  EXPECT_THAT(routes(), Not(HasSubstr("203.0.113.0/24")));
+  EXPECT_THAT(neighbour.routes(), Not(HasSubstr("203.0.113.0/24")));
 
   hold();
   EXPECT_FALSE(announcer->withdrawn());
@@ -115,7 +92,7 @@ TEST_F(Announcing, LapsesWithoutAnyHelpFromTheDaemon) {
   ASSERT_TRUE(sees("203.0.113.0/24"));
   announcer->hold_until(Clock::now() + 300ms);
   EXPECT_TRUE(sees_no_route(true));
-  EXPECT_THAT(ask("show protocols site"), HasSubstr("Established"));
+  EXPECT_THAT(neighbour.ask("show protocols site"), HasSubstr("Established"));
   EXPECT_TRUE(eventually([&] { return announcer->withdrawn(); }));
 
   hold();
@@ -129,15 +106,14 @@ TEST_F(Announcing, StandsUnchangedThroughAHandover) {
   announcer->set({{kOddName, {.prepends = 1}}});
   hold();
   ASSERT_TRUE(sees("as_path: 64512 64512\n"));
-  const std::string before = ask("show protocols all site");
-  const auto updates = [](const std::string& text) { return text.substr(text.find("Import updates"), 160); };
+  const std::string before = neighbour.changes();
 
   start_announcer(announcer->hand_over(1min));
   announcer->hold_until({});
   EXPECT_TRUE(eventually([limit = Clock::now() + 300ms] { return Clock::now() > limit; }));
   hold();
   EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].exporting; }));
-  EXPECT_EQ(updates(ask("show protocols all site")), updates(before));
+  EXPECT_EQ(neighbour.changes(), before);
 }
 
 TEST_F(Announcing, KeepsToTheNeighboursProfile) {
@@ -151,8 +127,10 @@ TEST_F(Announcing, KeepsToTheNeighboursProfile) {
   hold();
   announcer->set({{kOddName, {.prepends = 3}}});
   ASSERT_TRUE(sees("community: (64600,80) (64600,102)"));
-  EXPECT_THAT(routes(), testing::AllOf(HasSubstr("as_path: 64512\n"), HasSubstr("(64600, 1, 70000)")));
-  EXPECT_TRUE(eventually([&] { return ask("show bfd sessions").find(" Up ") != std::string::npos; }));
+  EXPECT_THAT(neighbour.routes(),
+              testing::AllOf(HasSubstr("as_path: 64512\n"), HasSubstr("(64600, 1, 70000)")));
+  EXPECT_TRUE(
+      eventually([&] { return neighbour.ask("show bfd sessions").find(" Up ") != std::string::npos; }));
 }
 
 TEST_F(Announcing, RefusesAPasswordThatWouldBeReadAsSyntax) {

@@ -1,0 +1,2 @@
+seawall_tests(site_system_tests SYSTEM proxy_support)
+add_dependencies(site_system_tests seawall)

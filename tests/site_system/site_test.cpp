@@ -1,0 +1,98 @@
+// The three daemons as an operator runs them, with one client's connection held open through what befalls
+// them.
+//
+//   client, neighbour ── veth ── site ── loopback ── controller, gateway ── application
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+
+#include "tests/announce/neighbour.hpp"
+#include "tests/proxy_support/peers.hpp"
+#include "tests/support/loopback_mesh.hpp"
+
+namespace seawall::site {
+namespace {
+
+using test::eventually;
+
+class RunningSite : public testing::Test {
+ protected:
+  void SetUp() override {
+    neighbour.start();
+    neighbour.site.visit([&] { application.emplace(); });
+    mesh.emplace(test::MeshShape{.sites = 1,
+                                 .application = application->endpoint().to_string(),
+                                 .extra_toml = "[filter]\nflows = 10000\n"});
+    start(controller, "controller");
+    start(gateway, "gateway");
+    start(site, "site");
+    ASSERT_TRUE(eventually([&] { return neighbour.has_route() && connect() && is_answered(); }));
+  }
+
+  void start(std::optional<Process>& daemon, const std::string& role) {
+    neighbour.site.visit([&] { daemon.emplace(Command{mesh->command(role + "-0", {role})}); });
+  }
+
+  bool connect() {
+    UniqueFd socket;
+    neighbour.outside.visit([&] { socket.reset(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)); });
+    const sockaddr_in to = {.sin_family = AF_INET, .sin_port = htons(80), .sin_addr = {htonl(0xcb007101)}};
+    const int fd = client.emplace(std::move(socket)).fd();
+    return ::connect(fd, reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0;
+  }
+
+  bool is_answered() {
+    const auto answer = client->ask("GET /pay HTTP/1.1\r\nHost: shop\r\n\r\n");
+    return answer && answer->head.status == 200;
+  }
+
+  test::Neighbour neighbour;
+  std::optional<test::Application> application;
+  std::optional<test::LoopbackMesh> mesh;
+  std::optional<Process> controller;
+  std::optional<Process> gateway;
+  std::optional<Process> site;
+  std::optional<test::Peer> client;
+};
+
+TEST_F(RunningSite, HandsOverWithNoRouteChangeAndNoLostConnection) {
+  const std::string changes = neighbour.changes();
+  for (int restart = 0; restart < 2; ++restart) {
+    neighbour.site.visit([&] { run_checked({mesh->command("admin", {"restart", "site-0"})}); });
+    EXPECT_TRUE(is_answered());
+  }
+  EXPECT_EQ(neighbour.changes(), changes);
+  EXPECT_EQ(site->poll(), std::nullopt);
+}
+
+TEST_F(RunningSite, IsWithdrawnWhileFrozenOrDeadAndThenCarriesTheSameConnection) {
+  site->signal(SIGSTOP);
+  EXPECT_TRUE(eventually([&] { return !neighbour.has_route(); }));
+  site->signal(SIGCONT);
+  EXPECT_TRUE(eventually([&] { return neighbour.has_route(); }));
+  EXPECT_TRUE(is_answered());
+
+  site.reset();
+  EXPECT_TRUE(eventually([&] { return !neighbour.has_route(); }));
+  start(site, "site");
+  EXPECT_TRUE(eventually([&] { return neighbour.has_route(); }));
+  EXPECT_TRUE(is_answered());
+}
+
+TEST_F(RunningSite, WithdrawsButServesOnWhileItStops) {
+  neighbour.outside.configure(
+      {"route add 203.0.0.0/16 via 198.18.0.2 src 198.51.100.7"});  // a route that is slow to move
+  site->signal(SIGTERM);
+  EXPECT_TRUE(eventually([&] { return is_answered() && !neighbour.has_route(); }));
+  EXPECT_TRUE(is_answered());
+  EXPECT_EQ(site->wait(), 0);
+}
+
+TEST_F(RunningSite, ResetsTheIdleClientOfADeadGateway) {
+  gateway.reset();
+  EXPECT_EQ(client->read_to_end(), proxy::Io::failed);
+  start(gateway, "gateway");
+  EXPECT_TRUE(eventually([&] { return connect() && is_answered(); }));
+}
+
+}  // namespace
+}  // namespace seawall::site
