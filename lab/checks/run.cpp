@@ -146,20 +146,32 @@ std::optional<Instant> Run::path_worked_from(const ConnectionStory& story, Insta
   return from;
 }
 
+Duration Run::last_wait(const ConnectionStory& story, Instant since) const {
+  const auto waiting = std::ranges::find_if(
+      story.attempts, [](const Attempt* attempt) { return attempt->ending != Ending::answered; });
+  if (waiting == story.attempts.end()) return {};
+  const Attempt& attempt = **waiting;
+  const Instant first_packet =
+      attempt.position < 0 ? story.last_answer().value_or(story.connection->dialled) : attempt.sent;
+  const std::optional<Instant> worked =
+      path_worked_from(story, std::max(since, first_packet - history.clock_error));
+  if (!worked) return {};
+  Instant from = std::max(*worked, story.last_answer().value_or(kAlways));
+  if (const Receipt* receipt = story_of(attempt).receipt_of(attempt))
+    from = std::max(from, receipt->at + receipt->service);
+  return story.connection->at - from - history.clock_error;
+}
+
 bool Run::hung(const ConnectionStory& story) const {
-  const history::Connection& connection = *story.connection;
-  if (connection.ending != Ending::timeout || !story.was_established()) return false;
-  Instant since = connection.dialled;
-  Instant application_done = since;
+  return story.connection->ending == Ending::timeout && story.was_established() &&
+         last_wait(story) > kResetDeadline;
+}
+
+std::optional<int> Run::origin_of(const ConnectionStory& story) const {
   for (const Attempt* attempt : story.attempts) {
-    if (attempt->ending == Ending::answered) since = attempt->sent;
-    if (const Receipt* receipt = story_of(*attempt).receipt_of(*attempt))
-      application_done = receipt->at + receipt->service;
+    if (const Receipt* receipt = story_of(*attempt).receipt_of(*attempt)) return receipt->origin;
   }
-  const auto waiting = std::ranges::find(story.attempts, Ending::timeout, &Attempt::ending);
-  if (waiting != story.attempts.end() && (*waiting)->position >= 0) since = (*waiting)->sent;
-  const std::optional<Instant> worked = path_worked_from(story, since - history.clock_error);
-  return worked && connection.at - std::max(*worked, application_done) > kResetDeadline + history.clock_error;
+  return std::nullopt;
 }
 
 }  // namespace seawall::lab::checks

@@ -57,11 +57,14 @@ struct Run {
     return requests[request_index.at(attempt.request)];
   }
 
-  /// When the connection's wait for its next answer began to be the mesh's fault: the first packet from
-  /// `since` on, after which every packet reached a working site. Nothing if the path never worked.
+  /// The first packet from `since` on, after which every one reached a working site.
   [[nodiscard]] std::optional<Instant> path_worked_from(const ConnectionStory& story, Instant since) const;
-  /// Whether it timed out although its path had worked for 5 s, and not for a slow application.
+  /// How long its first unanswered request had waited when the connection ended, for no fault of the path
+  /// or of the application. Packets before `since` do not count.
+  [[nodiscard]] Duration last_wait(const ConnectionStory& story, Instant since = kAlways) const;
   [[nodiscard]] bool hung(const ConnectionStory& story) const;
+  /// Known once one of its requests has arrived.
+  [[nodiscard]] std::optional<int> origin_of(const ConnectionStory& story) const;
 
   const history::History& history;
   const history::Setup& setup;

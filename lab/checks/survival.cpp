@@ -138,13 +138,11 @@ class SurvivalCheck {
 
   /// Such a connection is owed a reset, wherever its packets go.
   [[nodiscard]] bool lost_its_gateway(const ConnectionStory& story) const {
-    const Spans* troubled = &run_.health.any_gateway_troubled;
-    for (const Attempt* attempt : story.attempts) {
-      if (const auto* receipt = run_.story_of(*attempt).receipt_of(*attempt))
-        troubled = &run_.health.origin_troubled.at(receipt->origin);
-    }
-    return troubled->touches(story.last_answer().value_or(story.connection->dialled) - 1s,
-                             story.connection->at);
+    const std::optional<int> origin = run_.origin_of(story);
+    const Spans& troubled =
+        origin ? run_.health.origin_troubled.at(*origin) : run_.health.any_gateway_troubled;
+    return troubled.touches(story.last_answer().value_or(story.connection->dialled) - 1s,
+                            story.connection->at);
   }
 
   [[nodiscard]] bool could_not_arrive(const ConnectionStory& story, Instant since) const {
@@ -200,19 +198,23 @@ class SurvivalCheck {
     if (connection.ending != Ending::reset || (connection.bytes_acked == 0 && !story.last_answer())) return;
     ++figures_.reset;
     findings_.add_cases("reset");
-    if (const Duration wait = wait_for_reset(story); wait > kResetDeadline + run_.history.clock_error) {
+    if (const Duration wait = run_.last_wait(story, last_gateway_fault(story)); wait > kResetDeadline) {
       report("late reset", fmt::format("was reset {:.1f} s after its next packet reached a working site",
                                        to_seconds(wait)));
     }
   }
 
-  [[nodiscard]] Duration wait_for_reset(const ConnectionStory& story) const {
-    const Instant reset = story.connection->at;
-    Instant since = story.last_answer().value_or(story.connection->dialled);
-    // A packet that came before its gateway failed is not the next one.
-    const Instant failed = (~run_.health.any_gateway_troubled).first_outside(since);
-    if (failed < reset) since = failed;
-    return reset - run_.path_worked_from(story, since).value_or(reset);
+  /// A packet that came before its gateway failed is not the next one. Which gateway it had cannot be seen.
+  [[nodiscard]] Instant last_gateway_fault(const ConnectionStory& story) const {
+    const std::optional<int> origin = run_.origin_of(story);
+    Instant last = kAlways;
+    for (size_t gateway = 0; gateway < run_.health.gateway_troubled.size(); ++gateway) {
+      if (origin && run_.health.origin_of_gateway[gateway] != *origin) continue;
+      for (const Span& trouble : run_.health.gateway_troubled[gateway]) {
+        if (trouble.from < story.connection->at) last = std::max(last, trouble.from);
+      }
+    }
+    return last;
   }
 
   void check_bytes(const Attempt& attempt) {

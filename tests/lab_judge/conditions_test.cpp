@@ -75,6 +75,19 @@ TEST(Survival, ADeadGatewaysConnectionIsResetWithin5Seconds) {
   }
 }
 
+TEST(Survival, OnlyItsOwnOriginsFailureRestartsTheTimeForAReset) {
+  for (const int gateway : {0, 1}) {
+    Story story;
+    story.fault(Action::kill, {NodeKind::gateway, 2}, 50);
+    story.fault(Action::kill, {NodeKind::gateway, gateway}, 62);
+    story.open(1);
+    story.answered(1, 0);
+    story.packet(63, 0);
+    story.failed(60, 0, Ending::reset, 66);
+    EXPECT_EQ(story.judge().promises->survival.violations, gateway);
+  }
+}
+
 TEST(Survival, ATimeoutBehindAFullLinkIsNoHang) {
   Story story;
   story.open(1);
