@@ -56,6 +56,10 @@ std::string IpAddress::to_string() const {
 
 Prefix::Prefix(IpAddress address, int length) : length_(length) {
   assert(length >= 0 && length <= address.bit_count());
+  if (address.is_v4()) {  // Sites build one for every rule change.
+    address_ = IpAddress::from_v4(address.v4() & ~(0xffffffffULL >> length));
+    return;
+  }
   std::array<std::uint8_t, 16> masked{};
   const ByteView bytes = address.bytes();
   for (int i = 0; i * 8 < length; ++i) masked[i] = bytes[i] & (0xff00 >> std::min(8, length - i * 8));

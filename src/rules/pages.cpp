@@ -55,6 +55,12 @@ unsigned flags_of(const Record& record, const Record& last) {
          (record.rule.match.conditions.is_any() ? 0 : kHasConditions) | (same_origin ? 0 : kHasOrigin);
 }
 
+/// Agrees with compare_keys() wherever two differ, which spares a merge nearly all full comparisons.
+std::uint64_t rank_of(const Record& record) {
+  const IpAddress& address = record.rule.match.source.address();
+  return address.is_v4() ? address.v4() : kMax<std::uint64_t>;
+}
+
 [[noreturn]] void fail() {
   throw Error("a page of rules is damaged");
 }
@@ -164,11 +170,13 @@ std::vector<Record> read_all(std::span<const std::string> pages) {
 
 Pages merge(std::span<const Pages* const> layers) {
   struct Cursor {
+    std::uint64_t rank;
     const Record* record;
     size_t layer;
   };
   // The top of the heap is the lowest key, from the latest layer that has it.
   const auto comes_later = [](const Cursor& a, const Cursor& b) {
+    if (a.rank != b.rank) return a.rank > b.rank;
     const auto order = compare_keys(*a.record, *b.record);
     return order != 0 ? order > 0 : a.layer < b.layer;
   };
@@ -177,7 +185,7 @@ Pages merge(std::span<const Pages* const> layers) {
   const auto advance = [&](size_t layer) {
     const Record* record = readers[layer].next();
     if (record == nullptr) return;
-    heap.push_back({record, layer});
+    heap.push_back({rank_of(*record), record, layer});
     std::ranges::push_heap(heap, comes_later);
   };
   for (const Pages* layer : layers) readers.emplace_back(layer->pages);

@@ -8,6 +8,8 @@
 namespace seawall::rules {
 namespace {
 
+constexpr std::ptrdiff_t kPrefetchAhead = 8;
+
 Record removal(const Match& match, ListId list = {}) {
   return {{.rule = {.match = match}, .remove = true}, list};
 }
@@ -29,6 +31,8 @@ Applied Table::apply(std::span<const Record> changes) {
   Writers out;
   std::optional<Prefix> crowded;
   for (auto change = changes.begin(); change != changes.end();) {
+    if (changes.end() - change > kPrefetchAhead)
+      by_source_.prefetch(change[kPrefetchAhead].rule.match.source);
     const Match& match = change->rule.match;
     const auto entry = by_source_.try_emplace(match.source).first;
     Slots& slots = entry->second;
