@@ -45,9 +45,10 @@ void FrontDesk::look_up(const Key& key, Owner::OnFinding on_finding) {
   flush_soon();
 }
 
-void FrontDesk::settle(Ticket ticket, State state, std::string_view answer) {
-  std::string sealed = state == ANSWERED ? keyring_.seal(ticket.key, ticket.attempt.binding(), answer) : "";
-  owner_.settle(std::move(ticket), state, std::move(sealed));
+void FrontDesk::settle(const Ticket& ticket, State state, std::string_view answer) {
+  const std::string sealed =
+      state == ANSWERED ? keyring_.seal(ticket.key, ticket.attempt.binding(), answer) : "";
+  owner_.settle(ticket, state, sealed);
   flush_soon();
 }
 

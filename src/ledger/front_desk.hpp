@@ -15,7 +15,7 @@ class FrontDesk {
   void claim(const KeyedRequest& request, std::function<void(Verdict, Finding)> on_verdict);
   void look_up(const Key& key, Owner::OnFinding on_finding);
   /// Encrypts the answer, if the state is ANSWERED.
-  void settle(Ticket ticket, State state, std::string_view answer = {});
+  void settle(const Ticket& ticket, State state, std::string_view answer = {});
 
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
   [[nodiscard]] bool available() const { return owner_.available(); }

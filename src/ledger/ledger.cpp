@@ -13,7 +13,7 @@ class Claim::Holder {
 
   /// Only the first call has any effect.
   void settle(State state, std::string_view answer = {}) {
-    if (const auto desk = std::exchange(desk_, {}).lock()) desk->settle(std::move(ticket_), state, answer);
+    if (const auto desk = std::exchange(desk_, {}).lock()) desk->settle(ticket_, state, answer);
   }
 
   bool sent = false;

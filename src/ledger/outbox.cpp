@@ -56,7 +56,7 @@ void Outbox::repeat_failed() {
       ++sent;
       continue;
     }
-    for (Update& update : sent->second.updates) add_update(std::move(update));
+    for (Update& update : sent->second.updates) add_update() = std::move(update);
     unconfirmed_bytes_ -= sent->second.bytes;
     sent = unconfirmed_.erase(sent);
   }

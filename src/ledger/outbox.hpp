@@ -13,7 +13,7 @@ namespace seawall::ledger {
 class Outbox {
  public:
   Ask& add_ask() { return *next_.mutable_batch()->add_asks(); }
-  void add_update(Update update) { *next_.mutable_batch()->add_updates() = std::move(update); }
+  Update& add_update() { return *next_.mutable_batch()->add_updates(); }
 
   /// Passes what was added to `send`, in messages of bounded size.
   void flush(std::uint64_t owner_run, std::uint64_t layout, const std::function<void(const ToVoter&)>& send);

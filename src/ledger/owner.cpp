@@ -8,6 +8,8 @@ namespace seawall::ledger {
 namespace {
 
 constexpr Duration kRepeatPeriod = 1s;
+constexpr size_t kMaxPending = 65'536;
+constexpr size_t kMinPendingLimit = 2048;
 
 void learn(Finding& finding, Vote& vote) {
   for (const Attempt& attempt : vote.record().attempts()) merge_attempt(finding.record, attempt);
@@ -21,7 +23,7 @@ void learn(Finding& finding, Vote& vote) {
 }  // namespace
 
 Owner::Owner(std::uint64_t run, Layout layout, Links links)
-    : run_(run), layout_(std::move(layout)), links_(std::move(links)) {}
+    : run_(run), layout_(std::move(layout)), links_(std::move(links)), pending_limit_(kMaxPending) {}
 
 void Owner::set_layout(Layout layout) {
   for (auto& [number, poll] : pending_) {
@@ -33,6 +35,7 @@ void Owner::set_layout(Layout layout) {
 }
 
 void Owner::claim(const Key& key, std::string binding, OnFinding on_finding, Instant now) {
+  if (pending_.size() >= pending_limit_) return turned_away_.push_back(std::move(on_finding));
   start(key, std::move(binding), false, std::move(on_finding), now);
 }
 
@@ -72,15 +75,16 @@ void Owner::ask_voters(Poll& poll) {
   }
 }
 
-void Owner::settle(Ticket ticket, State state, std::string answer) {
-  Update update;
-  update.set_key(ticket.key.data(), ticket.key.size());
-  update.set_answer(std::move(answer));
-  *update.mutable_attempt() = std::move(ticket.attempt);
-  update.mutable_attempt()->set_state(state);
+void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
   for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
     const NodeId voter = layout_.voter(seat, ticket.key.front());
-    if ((ticket.asked_seats >> seat & 1) != 0 || usable(voter)) outboxes_[voter].add_update(update);
+    if ((ticket.asked_seats >> seat & 1) == 0 && !usable(voter)) continue;
+    const bool stores_answer = state == ANSWERED && (ticket.winning_seats >> seat & 1) != 0;
+    Update& update = outboxes_[voter].add_update();
+    update.set_key(ticket.key.data(), ticket.key.size());
+    *update.mutable_attempt() = ticket.attempt;
+    update.mutable_attempt()->set_state(stores_answer ? ANSWERED : std::min(state, DONE));
+    if (stores_answer) update.set_answer(answer.data(), answer.size());
   }
 }
 
@@ -139,14 +143,33 @@ void Owner::review(std::uint64_t number, Instant now) {
   }
   if (heard || late) failing_[shard] = !heard;
 
-  Poll ended = std::move(pending_.extract(number).mapped());
-  ended.finding.majority_heard = heard;
+  poll.finding.majority_heard = heard;
+  adapt_limit(poll, now);
+  finish(std::move(pending_.extract(number).mapped()), won);
+}
+
+void Owner::finish(Poll poll, bool won) {
   if (won) {
-    ended.finding.won = std::move(ended.ticket);
-  } else if (!ended.only_look) {
-    settle(std::move(ended.ticket), RELEASED);
+    poll.ticket.winning_seats = 0;
+    for (size_t seat = 0; seat < poll.ballots.size(); ++seat) {
+      if (poll.ballots[seat].vote == Vote::YES) poll.ticket.winning_seats |= std::uint64_t{1} << seat;
+    }
+    poll.finding.won = std::move(poll.ticket);
+  } else if (!poll.only_look) {
+    settle(poll.ticket, RELEASED);
   }
-  ended.on_finding(std::move(ended.finding));
+  poll.on_finding(std::move(poll.finding));
+}
+
+// Voters that are given more than they can do answer everything after its window, and then no claim wins at
+// all.
+void Owner::adapt_limit(const Poll& poll, Instant now) {
+  if (now < poll.deadline - kClaimWindow * 3 / 4) {
+    pending_limit_ = std::min(pending_limit_ + 1, kMaxPending);
+  } else if (poll.ticket.attempt.number() > limit_cut_at_) {
+    pending_limit_ = std::max(pending_.size() / 2, kMinPendingLimit);
+    limit_cut_at_ = attempts_;
+  }
 }
 
 // A voter may be saying no because of an attempt whose release it missed.
@@ -180,6 +203,7 @@ void Owner::tick(Instant now) {
 }
 
 void Owner::flush() {
+  for (const OnFinding& on_finding : std::exchange(turned_away_, {})) on_finding({});
   for (auto& [voter, outbox] : outboxes_) {
     outbox.flush(run_, layout_.id(), [&](const ToVoter& message) { links_.send(voter, message); });
   }

@@ -19,11 +19,13 @@ namespace seawall::ledger {
 
 constexpr Duration kOwnerTick = 100ms;
 
-/// An attempt, and the seats that may have heard of it.
+/// An attempt, and who knows of it. The sets have a bit for each seat.
 struct Ticket {
   Key key{};
   Attempt attempt;
   std::uint64_t asked_seats = 0;
+  std::uint64_t winning_seats =
+      ~std::uint64_t{0};  ///< The first majority to say yes. Only they store the answer.
 };
 
 /// How asking ended. If the attempt did not win it has been released.
@@ -50,7 +52,7 @@ class Owner {
   void claim(const Key& key, std::string binding, OnFinding on_finding, Instant now);
   void look_up(const Key& key, OnFinding on_finding, Instant now);
   /// Tells the voters what became of an attempt.
-  void settle(Ticket ticket, State state, std::string answer = {});
+  void settle(const Ticket& ticket, State state, std::string_view answer = {});
 
   /// `now` is read after the reply arrived.
   void handle_reply(NodeId from, Reply reply, Instant now);
@@ -88,7 +90,9 @@ class Owner {
   [[nodiscard]] static bool counts(const Ballot& ballot, const Poll& poll);
   [[nodiscard]] bool awaits_votes(const Poll& poll) const;
   void review(std::uint64_t number, Instant now);
+  void finish(Poll poll, bool won);
   void repair(const Poll& poll);
+  void adapt_limit(const Poll& poll, Instant now);
 
   std::uint64_t run_;
   Layout layout_;
@@ -99,6 +103,10 @@ class Owner {
   std::bitset<kShardCount>
       failing_;  ///< Their last claim found no majority, so the next does not wait for one.
   Instant next_repeat_;
+
+  size_t pending_limit_;
+  std::uint64_t limit_cut_at_ = 0;  ///< The newest attempt at that moment.
+  std::vector<OnFinding> turned_away_;
 };
 
 }  // namespace seawall::ledger
