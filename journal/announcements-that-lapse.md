@@ -1,0 +1,37 @@
+# Announcements that lapse
+
+## The problem
+
+A site must stop announcing within 2 s of losing its lease, and also when its daemon is killed or stopped with
+SIGSTOP while the host stays up. The lease is 1.7 s, so the withdrawal has 300 ms. The daemon must also know when
+the withdrawal has gone out, because it may pass packets again only then.
+
+## Options
+
+Only the last was built. The others were ruled out on paper.
+
+| Option | Why not |
+| --- | --- |
+| The daemon runs `birdc` itself | A frozen daemon runs nothing |
+| The daemon feeds BIRD over a local BGP session | The shortest hold time is 3 s |
+| A kernel address with a lifetime, which BIRD exports | The kernel expires addresses lazily |
+| A static route that depends on BFD from the daemon | Tight enough, but it needs our own BFD speaker and a spare interface, and still says nothing of when the withdrawal left |
+| **A keeper process with a deadline** | One more process for each site |
+
+The keeper holds two configs, announcing and silent, and a deadline on the monotonic clock. It is the only writer
+to BIRD, so a renewal cannot race a withdrawal. Its report of a withdrawal names the deadline that lapsed, and the
+daemon ignores a report about any deadline but its latest.
+
+`build/bin/bench-announce` times it; docs/bgp.md has the figures.
+
+## Handover
+
+The first plan was a new process that starts beside the old one. But gateways keep one session for each site, so the
+old process would lose its tunnels and its lease the moment that the new one dialled, before the new one had
+any rules. Nothing would overlap but the loading of the filter.
+
+So the daemon calls `execv` and passes on the keeper's socket with a longer deadline. The process id stays, which
+suits systemd, and there is no state to convert between versions. The cost is a stall: in the lab, with 4 sites and
+no rules, the site was deaf for 1.4 s, of which 0.8 s was starting up and 0.6 s catching up. A curl that asked ten
+times a second kept its connection, and its slowest answer took 1.2 s. The stall grows with the rules and flows to be fetched. To remove it, the mesh
+would have to let two runs of one site hold sessions together.

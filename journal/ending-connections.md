@@ -1,0 +1,29 @@
+# Ending connections without leaving a client hanging
+
+Sites drop every packet of a flow that they do not know, silently. That is what defeats an ACK flood, and it
+means that any connection which is forgotten too early hangs until the client's own timeout, 80 s in payment SDKs.
+Each case below was worked out before the code was written, and each is a test in `tests/flows`.
+
+| Case | What would go wrong | What is done |
+| --- | --- | --- |
+| The gateway dies while a client waits for its answer | The request was acknowledged, so the client sends nothing more, and nothing draws a reset | Sites probe the dead run's flows. A reset cannot be sent blind, since clients take one only at the exact sequence number |
+| The client sent a packet just before the verdict | With a 400 ms timer it retransmits at 2.8 s and next at 6 s, past the promised 5 s | Sites remember the last acknowledgement of flows that they carried lately, and reset those at the verdict |
+| The gateway restarts between SYN-ACK and ACK | The new run's keys replace the old, and the cookie fails silently | Sites tell the new run which key index is free, and keep the old key in the other |
+| A site starts after the gateway died | It never had the flows | Gateways copy each other's flows and offer them |
+| Everything restarts | Nobody has the flows | Each gateway logs its own to disk, unsynced |
+| The gateway's own reset is lost | The flow has left the directory when the client next speaks | A closed flow lingers and is probed until the client confirms |
+| A paused gateway wakes after its clients were reset | A request waiting in its socket buffer would run, though the client saw it refused | It drops what queued up during the pause |
+| A client finishes the handshake and stays quiet | If the bare ACK were ignored, the cookie would expire before the first request | The gateway probes after 1 s, and adopts a client that answers. A forger never does |
+
+## Death is not final
+
+A verdict of death could have fenced the gateway for good, so that it had to restart on waking. But a 4 s pause would
+then cost all its connections, and a fence needs agreement, where a revocable verdict needs only a count of recent
+testimony. Nothing unsafe follows from waking: a client that was reset retries with its key, and the ledger stops
+the second run.
+
+## A misleading run
+
+The first lab run with gateway faults reported 476 late resets. The history showed two causes, neither in the
+product. The machine was overloaded, and the lab's clients noticed resets seconds after their kernels had stopped
+retransmitting. And with overlapping faults, the check started its clock at another gateway's outage.
