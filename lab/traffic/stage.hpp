@@ -43,8 +43,9 @@ struct Stage {
   Path operator_config;            ///< The directory that `seawall init` made for a writer.
   std::vector<Endpoint> gateways;  ///< Their tunnel and control ports, in the history's order.
 
-  /// A /16 that probes come from, and nobody else. Its first /24 holds a few real connections, which the
-  /// world carries like those of some client network; packets for the rest can be dropped after the tap.
+  /// A /16 that probes come from, and nobody else. Its first /24 holds a few real connections without
+  /// timestamps, which the world carries like those of some client network; packets for the rest can be
+  /// dropped after the tap.
   Prefix markers;
   /// The churned rules cover parts of these, so they hold no clean client, no marker and nothing of the mesh.
   /// Together they need at least twice as many addresses as there are rules.

@@ -61,7 +61,7 @@ Forwarder::Forwarder(const Layout& layout, const traffic::Population& population
   for (size_t attack = 0; attack < layout.scenario.attacks.size(); ++attack) add_all(population.bots(attack));
   const std::uint32_t markers = Prefix::parse(kMarkers)->address().v4();
   for (std::uint32_t address = markers; address < markers + 256; ++address) {
-    outsiders_[address] = {.network = layout.home_network(), .port = clients_port(true)};
+    outsiders_[address] = {.network = layout.home_network(), .port = clients_port(false)};
   }
 }
 
