@@ -29,7 +29,7 @@ std::optional<Instant> Installer::next_work() const {
 DeltaPtr Installer::work(Instant now) {
   if (now < rest_until_) return nullptr;
   try {
-    const DeltaPtr whole = stage_slice();
+    DeltaPtr whole = stage_slice();
     if (!whole) return nullptr;
     if (queue_.empty()) rest_until_ = now + kRestAfterSwitch;
     hooks_.commit(whole->version);

@@ -141,7 +141,7 @@ std::uint64_t PageReader::take_number(std::uint64_t max) {
 
 std::string_view PageReader::take_bytes(size_t count) {
   if (rest_.size() < count) fail();
-  const std::string_view bytes(rest_.data(), count);
+  const std::string_view bytes = rest_.substr(0, count);
   rest_.remove_prefix(count);
   return bytes;
 }

@@ -229,7 +229,7 @@ void inject_fault(Simulation& mesh, Random& random) {
   };
   const auto node = [&] {
     const std::array names = {any("site", 4), any("gateway", 3), any("controller", 3)};
-    const std::string name = names[random.below(3)];
+    const std::string& name = names[random.below(3)];
     return random.chance(0.15) ? name.substr(0, name.find('-')) : name;
   };
   const std::string target = node();

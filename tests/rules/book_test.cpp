@@ -108,8 +108,8 @@ TEST_F(BookTest, AFullTableRefusesTheWholeWrite) {
 }
 
 TEST_F(BookTest, CuttingOffManyLiveClientsMustBeForced) {
-  std::vector<LiveClient> sample;
-  for (std::uint32_t i = 0; i < 100; ++i) sample.push_back({IpAddress::from_v4(0x0a000000 + i), 10});
+  std::vector<LiveClient> sample(100);
+  for (std::uint32_t i = 0; i < 100; ++i) sample[i] = {IpAddress::from_v4(0x0a000000 + i), 10};
   world.clients = std::make_shared<LiveClients>(sample, std::vector<std::uint16_t>{443});
   world.max_cut_off_share = 0.1;
   EXPECT_THAT(change("a", "10.0.0.0/28").refusal, Optional(HasSubstr("16% of live clients")));

@@ -139,7 +139,7 @@ void sync(const Call& call) {
 }
 
 void clear(const Call& call) {
-  const Edit edit = make_edit(call, Edit::Kind::sync, call.request.path.substr(kListsPath.size()));
+  Edit edit = make_edit(call, Edit::Kind::sync, call.request.path.substr(kListsPath.size()));
   Submission submission = make_submission(call, "clear " + edit.list);
   submission.make_edit = [edit] { return edit; };
   submit(call.leader, std::move(submission), Reply(call));
