@@ -180,8 +180,8 @@ void SiteEnd::publish() {
   node_.add_metrics([this](node::Metrics& metrics) {
     for (size_t index = 0; index < loads_.size(); ++index) {
       const node::Metrics::Labels labels{{"neighbour", self().neighbours[index].name}};
-      metrics.gauge("link_offered_bits_per_second", "What the neighbour has for us, with what it discards.",
-                    loads_[index].bits_per_s, labels);
+      metrics.gauge("link_offered_bytes_per_second", "What the neighbour has for us, with what it discards.",
+                    loads_[index].bits_per_s / 8, labels);
       metrics.gauge("link_offered_packets_per_second", "The same in packets.", loads_[index].packets_per_s,
                     labels);
     }

@@ -1,0 +1,81 @@
+groups:
+  - name: seawall
+    rules:
+      - alert: SeawallAttackBegan
+        expr: >-
+          sum(rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m]))
+          > 1000 + 10 * sum(avg_over_time(rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m])[1h:1m] offset 5m))
+        for: 15s
+        labels: { severity: info }
+        annotations:
+          summary: "The filters are turning away ten times their usual packets. Nothing needs doing unless another alert follows."
+      - alert: SeawallClientsLate
+        expr: >-
+          max(seawall_steering_missed_share) > 0.02
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Full links make over 2% of requests late, and steering has not cured it. See `seawall steering`."
+      - alert: SeawallOriginsRefusing
+        expr: >-
+          sum(rate(seawall_cap_requests_total{outcome="refused"}[1m])) > 0 or max(seawall_cap_door_open) == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Demand is over the origins' caps."
+      - alert: SeawallSitesDark
+        expr: >-
+          sum(max by (instance) (seawall_bgp_announcing)) < 0.8 * count(max by (instance) (seawall_bgp_announcing))
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Over a fifth of the sites announce nothing. See `seawall status`."
+      - alert: SeawallKeyedRequestsRefused
+        expr: >-
+          min(seawall_ledger_available) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A gateway cannot reach a majority of the retry ledger. See `seawall ledger`."
+      - alert: SeawallApplicationDown
+        expr: >-
+          max by (instance, service) (seawall_proxy_application_healthy) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no healthy application for {{ $labels.service }}."
+      - alert: SeawallNoLeader
+        expr: >-
+          (max(seawall_store_leading) or vector(0)) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No controller leads. Traffic is served, but rules and announcements cannot change, and restarted nodes wait."
+      - alert: SeawallNodeDown
+        expr: >-
+          max by (peer, role) (seawall_node_up) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "No controller hears the {{ $labels.role }} {{ $labels.peer }}."
+      - alert: SeawallBgpSessionDown
+        expr: >-
+          seawall_bgp_session_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no session with {{ $labels.neighbour }}."
+      - alert: SeawallRulesLagging
+        expr: >-
+          max(seawall_rules_lag_seconds) > 2
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A slow site is holding rule writers back."
+      - alert: SeawallTableNearlyFull
+        expr: >-
+          seawall_filter_table_entries > 0.9 * seawall_filter_table_capacity_entries
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.table }} table at {{ $labels.instance }} is over 90% full."

@@ -1,0 +1,36 @@
+rule_files: [../../packaging/monitoring/alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: An attack stands out from an hour of background noise
+    interval: 15s
+    input_series:
+      - series: seawall_filter_packets_total{outcome="dropped"}
+        values: 0+30000x240 7200000+3000000x40
+    alert_rule_test:
+      - { eval_time: 59m, alertname: SeawallAttackBegan, exp_alerts: [] }
+      - eval_time: 61m
+        alertname: SeawallAttackBegan
+        exp_alerts:
+          - exp_labels: { severity: info }
+            exp_annotations:
+              summary: The filters are turning away ten times their usual packets. Nothing needs doing unless another alert follows.
+
+  - name: One controller's broken path is not a dead node, and no controller at all is no leader
+    interval: 1m
+    input_series:
+      - { series: 'seawall_node_up{instance="a", peer="ams", role="site"}', values: 0+0x10 }
+      - { series: 'seawall_node_up{instance="b", peer="ams", role="site"}', values: 1+0x4 0+0x5 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: SeawallNodeDown, exp_alerts: [] }
+      - eval_time: 9m
+        alertname: SeawallNodeDown
+        exp_alerts:
+          - exp_labels: { severity: warning, peer: ams, role: site }
+            exp_annotations: { summary: No controller hears the site ams. }
+      - eval_time: 2m
+        alertname: SeawallNoLeader
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No controller leads. Traffic is served, but rules and announcements cannot change, and restarted nodes wait.
