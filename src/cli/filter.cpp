@@ -1,4 +1,4 @@
-// Looking at what reaches a site: `seawall capture` and `seawall top`.
+// Looking at what reaches a site: `seawall capture`, `seawall top` and `seawall rules counts`.
 #include <absl/strings/escaping.h>
 
 #include <thread>
@@ -92,7 +92,7 @@ void add_capture_command(CLI::App& app, Context& context) {
 }
 
 void print_top(const Json& sources) {
-  if (sources.empty()) return fmt::print("Too few packets in the last 10 s to tell.\n");
+  if (sources.empty()) return fmt::print("No source stood out in the last 10 s.\n");
   Table rows = {{"SOURCE", "PACKETS/S", "MBIT/S", "DROPPED", "MOSTLY"}};
   for (const Json& top : sources) {
     rows.push_back({top.at("source"), fmt::format("{:.0f}", top.at("packets_per_s").get<double>()),
@@ -122,11 +122,35 @@ void add_top_command(CLI::App& app, Context& context) {
   });
 }
 
+/// Sums over the sites that are up.
+void show_counts(Context& context) {
+  std::map<std::string, uint64_t> packets;
+  uint64_t others = 0;
+  const Json mesh = context.call("GET", "/v1/status");
+  for (const Json& site : mesh.at("sites")) {
+    if (!site.at("up").get<bool>()) continue;
+    const Json counts = call_site(context, site.at("name"), "GET", "/v1/filter/counts", {});
+    for (const auto& [rule, count] : counts.at("rules").items()) packets[rule] += count.get<uint64_t>();
+    others += counts.at("other_rules").get<uint64_t>();
+  }
+  context.print({{"rules", packets}, {"other_rules", others}}, [&] {
+    std::vector<std::pair<std::string, uint64_t>> sorted(packets.begin(), packets.end());
+    std::ranges::sort(sorted, std::greater(), [](const auto& entry) { return entry.second; });
+    if (others != 0) sorted.emplace_back("(rules for which the sites had no counter left)", others);
+    Table rows = {{"PACKETS", "RULE"}};
+    for (const auto& [rule, count] : sorted) rows.push_back({std::to_string(count), rule});
+    sorted.empty() ? fmt::print("No count rule has matched a packet.\n") : print_table(rows);
+  });
+}
+
 }  // namespace
 
 void add_filter_commands(CLI::App& app, Context& context) {
   add_capture_command(app, context);
   add_top_command(app, context);
+  app.get_subcommand("rules")
+      ->add_subcommand("counts", "Show how many packets each count rule has matched")
+      ->callback([&context] { show_counts(context); });
 }
 
 }  // namespace seawall::cli

@@ -24,9 +24,10 @@ Dataplane::Parts::Parts(Loop& loop, const TableSizes& sizes, size_t max_bytes)
       heartbeat_(loop, kHeartbeatPeriod,
                  [this](Instant now) {
                    vouch(now);
+                   tables.halve_source_limit(strain_.tick(now));
                    watcher.tick(now);
                  }),
-      link_check_(loop, 1s, [this](Instant /*now*/) { uplinks.identify_links(); }) {}
+      link_check_(loop, 1s, [this](Instant /*now*/) { uplinks.refresh(); }) {}
 
 void Dataplane::Parts::vouch(Instant now) {
   tables.alive_until(now + kPatience);
@@ -34,7 +35,9 @@ void Dataplane::Parts::vouch(Instant now) {
 
 void Dataplane::Parts::deliver(const Record& record, ByteView ip) {
   const Instant now = Clock::now();
-  if (!tables.is_serving(now) || record.time_ns < to_nanoseconds(now - kPatience)) {
+  const Duration waited = now.time_since_epoch() - std::chrono::nanoseconds(record.time_ns);
+  strain_.note(waited - kClockLag);
+  if (!tables.is_serving(now) || waited > kPatience) {
     ++stale_packets;
   } else if (on_packet) {
     on_packet({.ip = ip, .flow = record.flow, .link = record.link, .verdict = record.verdict});

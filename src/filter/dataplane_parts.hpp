@@ -4,6 +4,7 @@
 #include "filter/dataplane.hpp"
 #include "filter/kernel/uplinks.hpp"
 #include "filter/kernel/xdp_filter.hpp"
+#include "filter/strain.hpp"
 #include "filter/watch/watcher.hpp"
 
 namespace seawall::filter {
@@ -25,6 +26,7 @@ class Dataplane::Parts {
  private:
   void deliver(const Record& record, ByteView ip);
 
+  Strain strain_;
   Ring clean_ring_;
   ReadWatch clean_watch_;
   Ticker heartbeat_;

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "filter/dataplane_parts.hpp"
 #include "node/node.hpp"
+#include "rules/text.hpp"
 
 namespace seawall::filter {
 namespace {
@@ -148,6 +149,9 @@ void Dataplane::publish(node::Node& node) {
     add_table_metrics(metrics, parts.tables);
     metrics.counter("filter_stale_packets_total", "Clean packets dropped because they waited too long.",
                     parts.stale_packets);
+    metrics.gauge("filter_source_limit_halvings",
+                  "How often the limit on each source is halved to spare the daemon.",
+                  parts.tables.state().source_halvings);
     for (const auto& [name, mode] : parts.uplinks.modes()) {
       metrics.gauge("filter_native", "1 if the filter runs in the interface's driver, and 0 in generic mode.",
                     mode == XdpMode::native ? 1 : 0, {{"interface", name}});
@@ -156,6 +160,12 @@ void Dataplane::publish(node::Node& node) {
   node.api().add_json("GET", "/v1/filter/top", [&parts](const http::Request& request) {
     return describe(parts.watcher.top_sources().top(number_in(request, "count", 20, 1000),
                                                     number_in(request, "length", 24, 32)));
+  });
+  node.api().add_json("GET", "/v1/filter/counts", [&parts](const http::Request& /*request*/) {
+    Json counts = Json::object();
+    for (const RuleCount& count : parts.tables.rules().counts())
+      counts[rules::to_string({count.rule})] = count.packets;
+    return Json{{"rules", counts}, {"other_rules", load(parts.tables.state().scratch.uncounted_packets)}};
   });
   add_capture_api(node.api(), parts.watcher, parts.uplinks);
 }

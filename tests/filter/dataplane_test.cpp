@@ -100,6 +100,17 @@ TEST_F(OnInterfaces, TellsLinksApartByInterfaceAndByMac) {
   EXPECT_THAT(links_of_clean, testing::ElementsAre(0, 1, 3, 2));
 }
 
+TEST_F(OnInterfaces, FollowsAnInterfaceThatIsMadeAnew) {
+  const auto dataplane = start();
+  wire.reset();
+  wire = host.add_device("up0", Framing::ethernet);
+  host.configure({"link set up0 up"});
+  turn_loop();
+  send(wire, framed(segment(kFlow)));
+  turn_loop();
+  EXPECT_THAT(links_of_clean, testing::ElementsAre(0));
+}
+
 TEST_F(OnInterfaces, AFrozenDaemonAnswersNothingAndDropsWhatWaited) {
   const auto dataplane = start();
   send(wire, framed(segment(kFlow)));

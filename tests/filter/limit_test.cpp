@@ -1,5 +1,8 @@
 // The limits that a site applies by itself, on a virtual clock.
+#include <deque>
+
 #include "base/random.hpp"
+#include "filter/strain.hpp"
 #include "tests/filter/rig.hpp"
 
 namespace seawall::filter {
@@ -126,6 +129,37 @@ TEST_F(Limits, AFloodAtTheSshPortLeavesBgpAlone) {
   for (int i = 0; i < 30'000; ++i) rig.verdict(ssh);
   EXPECT_EQ(rig.verdict(ssh), Verdict::host_limit);
   EXPECT_EQ(rig.verdict(segment({kNeighbour, kHost, 179, 50000})), Verdict::host);
+}
+
+// Twenty bots with real connections offer five times what the daemon carries, each within the usual limits.
+TEST_F(Limits, WhenTheDaemonFallsBehindOnlyHeavySendersLose) {
+  constexpr size_t kQueuePackets = 4000;
+  rig.configure(mesh());
+  const auto bot = [](uint32_t number) { return Flow{0x64400001 + number % 20, kService, 1, 443}; };
+  for (uint32_t number = 0; number < 20; ++number) rig.tables().add_flow(bot(number));
+  rig.tables().add_flow(kFlow);
+
+  Strain strain;
+  std::deque<Instant> queue;
+  const auto offer = [&](const Flow& flow) {
+    const bool fits = is_forwarded(rig.verdict(segment(flow))) && queue.size() < kQueuePackets;
+    if (fits) queue.push_back(rig.now);
+    return fits;
+  };
+  int client_losses = 0;
+  for (uint32_t step = 0; step < 1'000'000; ++step, rig.now += 10us) {
+    offer(bot(step));
+    if (step % 1009 == 0 && !offer(kFlow) && step > 200'000) ++client_losses;
+    if (step % 5 == 0 && !queue.empty()) {
+      strain.note(rig.now - queue.front());
+      queue.pop_front();
+    }
+    if (step % 10'000 == 0) rig.tables().halve_source_limit(strain.tick(rig.now));
+  }
+  EXPECT_EQ(client_losses, 0);
+
+  for (int tick = 0; tick < 210; ++tick) strain.tick(rig.now += 100ms);
+  EXPECT_EQ(strain.tick(rig.now), 0U);
 }
 
 TEST(CountOnly, CountsWhatItWouldHaveDropped) {

@@ -99,7 +99,9 @@ class Judge {
       return !is_allowed && !charge(meter_of(meters, state(), key), rate, now_ns()) && enforce(limit);
     };
     if (exceeds(scratch.flows, flow_key(), policy.flow_rate, Verdict::flow_limit)) return Verdict::flow_limit;
-    if (exceeds(scratch.sources, seen_.flow.client, policy.source_rate, Verdict::source_limit)) {
+    const Rate source_rate = {policy.source_rate.interval_ns << (load(state().source_halvings) & 15),
+                              policy.source_rate.burst_ns};
+    if (exceeds(scratch.sources, seen_.flow.client, source_rate, Verdict::source_limit)) {
       return Verdict::source_limit;
     }
     if (verdict != Verdict::handshake) return verdict;

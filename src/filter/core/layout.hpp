@@ -202,6 +202,7 @@ struct State {
   uint64_t alive_until_ns;
   uint64_t serve_until_ns;
   uint64_t rules;
+  uint64_t source_halvings;  ///< Of Policy::source_rate. See filter/strain.hpp.
   Geometry geometry;
   Sampling sampling;
   Links links;

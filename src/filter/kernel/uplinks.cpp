@@ -1,5 +1,6 @@
 #include "filter/kernel/uplinks.hpp"
 
+#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include <cstring>
@@ -59,6 +60,22 @@ void Uplinks::detach() {
 void Uplinks::detach(Uplink& uplink) const {
   if (uplink.mode) uplink.interface.detach(program_, *uplink.mode);
   uplink.mode.reset();
+}
+
+void Uplinks::refresh() {
+  for (auto& [name, uplink] : uplinks_) {
+    const uint32_t index = ::if_nametoindex(name.c_str());
+    if (index == 0 || index == uplink.interface.index()) continue;
+    spdlog::info("{} is a new interface", name);
+    try {
+      detach(uplink);
+      uplink.interface = Interface(name);
+      if (is_attached_) attach();
+    } catch (const Error& error) {
+      spdlog::error("{}", error.what());
+    }
+  }
+  identify_links();
 }
 
 void Uplinks::identify_links() {

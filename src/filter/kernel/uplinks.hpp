@@ -18,8 +18,8 @@ class Uplinks {
   void configure(const std::vector<config::Neighbour>& neighbours);
   void attach();
   void detach();
-  /// Neighbours that share an interface are told apart by their MAC addresses, which can change.
-  void identify_links();
+  /// Call now and then: an interface can be made anew, and a neighbour's MAC address can change.
+  void refresh();
 
   [[nodiscard]] const std::vector<config::Neighbour>& neighbours() const { return neighbours_; }
   /// Of the interfaces that the filter is attached to, by name.
@@ -33,6 +33,8 @@ class Uplinks {
   };
 
   void detach(Uplink& uplink) const;
+  /// Neighbours that share an interface are told apart by their MAC addresses.
+  void identify_links();
 
   int program_;
   Links& links_;

@@ -35,7 +35,7 @@ DoorCells spread(std::span<const Door> doors, double refused_share) {
 }  // namespace
 
 TableSizes table_sizes(const config::MeshConfig& mesh) {
-  return {.flows = mesh.filter.flows, .rules = {}};
+  return {.flows = mesh.filter.flows, .rules = mesh.rules.capacity};
 }
 
 Tables::Tables(Memory memory, const TableSizes& sizes)

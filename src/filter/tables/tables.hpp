@@ -22,6 +22,8 @@ class Tables {
   void serve_until(Instant deadline) { store(state().serve_until_ns, to_nanoseconds(deadline)); }
   [[nodiscard]] bool is_serving(Instant now) const { return to_nanoseconds(now) < state().serve_until_ns; }
 
+  void halve_source_limit(uint32_t times) { store(state().source_halvings, times); }
+
   RuleWriter& rules() { return rules_; }
   [[nodiscard]] const RuleWriter& rules() const { return rules_; }
 

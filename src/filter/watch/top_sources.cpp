@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t kShortestPeriod = 32;
 constexpr uint32_t kLongestPeriod = 1U << 24;
 constexpr size_t kWantedPerAdapt = 40;
+constexpr size_t kFewestSamples = 4;  // Fewer are chance.
 constexpr size_t kMaxSamples = 1U << 16;
 
 }  // namespace
@@ -40,16 +41,19 @@ std::vector<TopSource> TopSources::top(size_t count, int prefix_length) const {
   struct Sums {
     std::array<double, kVerdictCount> packets{};
     double bytes = 0;
+    size_t samples = 0;
   };
   absl::flat_hash_map<Prefix, Sums> by_source;
   for (const Sample& sample : samples_) {
     Sums& sums = by_source[Prefix(IpAddress::from_v4(sample.source), prefix_length)];
     sums.packets.at(static_cast<size_t>(sample.verdict)) += sample.weight;
+    ++sums.samples;
     sums.bytes += static_cast<double>(sample.weight) * sample.frame_bytes;
   }
 
   std::vector<TopSource> sources;
   for (const auto& [source, sums] : by_source) {
+    if (sums.samples < kFewestSamples) continue;
     double packets = 0;
     double dropped = 0;
     for (uint32_t verdict = 0; verdict < kVerdictCount; ++verdict) {
