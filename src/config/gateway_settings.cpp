@@ -45,6 +45,7 @@ GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service
   table.read("drain_s", settings.drain_s, 0, 3600);
   if (const auto header = table.find("account_header")) settings.account_header = read_word(*header);
   if (const auto file = table.find("access_log")) settings.access_log = file->text();
+  for (const auto& value : table.list("partners")) settings.partners.push_back(value.prefix());
   for (const auto& value : table.list("shown_addresses")) settings.shown_addresses.push_back(value.prefix());
   for (const auto& value : table.list("hidden_addresses"))
     settings.hidden_addresses.push_back(value.address());

@@ -30,6 +30,7 @@ struct GatewaySettings {
   double drain_s = 30;
   std::string account_header;
   std::optional<Path> access_log;  ///< A relative path is below the state directory.
+  std::vector<Prefix> partners;    ///< Never slowed down or banned.
   std::vector<Prefix> shown_addresses;
   std::vector<IpAddress> hidden_addresses;  ///< Besides those that the mesh's description names.
   std::map<std::string, ApplicationSettings> services;

@@ -32,13 +32,13 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       admission_(admission),
       handlers_(std::move(handlers)),
       service_names_(names_of_services(node.config())),
+      bots_(node, admission, {handlers_.is_protected, std::bind_front(&Front::ban, this)}),
       crew_(node.loop(), std::move(worker_command), crew_size(), make_setup(node),
             {.on_message = std::bind_front(&Front::on_message, this),
              .on_death = [this](proxy::WorkerId worker) { desk_.on_death(worker); },
              .on_closed = handlers_.on_closed}),
       desk_(admission, ledger, [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
       ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
-      forgetting_(node.loop(), 60s, [this](Instant now) { sources_.forget_old(now); }),
       ticket_rotation_(node.loop(), [this](Instant) { reload(); }) {
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
@@ -76,7 +76,7 @@ bool Front::admit(const IpAddress& client, size_t service) {
   const auto& services = node_.config().services;
   const bool known =
       service < services.size() && std::ranges::count(service_names_, services[service].name) > 0;
-  const bool admitted = known && crew_.has_room() && !closing_ && !sources_.is_banned(Clock::now(), client);
+  const bool admitted = known && crew_.has_room() && !closing_ && !bots_.is_banned(client);
   if (!admitted) ++refused_connections_;
   return admitted;
 }
@@ -88,15 +88,12 @@ void Front::accept(std::uint64_t connection, const IpAddress& client, size_t ser
 void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
   const Instant now = Clock::now();
   for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
-  if (admission_.under_pressure()) sources_.on_pressure(now);
   for (const wire::Question& question : message.questions()) on_question(now, worker, question);
-  for (const wire::Offence& offence : message.offences()) on_offence(now, offence);
+  for (const wire::Offence& offence : message.offences()) bots_.on_offence(now, offence);
 }
 
 void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Question& question) {
-  const IpAddress source = IpAddress::from_bytes(as_bytes(question.client_address()));
-  switch (
-      sources_.on_request(now, source, static_cast<proxy::Manner>(question.manner()), question.certified())) {
+  switch (bots_.on_question(now, question)) {
     case proxy::Treatment::normal:
       return desk_.on_question(worker, question,
                                question.first_on_connection() ? Standing::fresh : Standing::established);
@@ -107,15 +104,9 @@ void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Questio
   }
 }
 
-void Front::on_offence(Instant now, const wire::Offence& offence) {
-  const IpAddress source = IpAddress::from_bytes(as_bytes(offence.client_address()));
-  const auto ending = static_cast<proxy::Ending>(offence.ending());
-  const auto lifetime = sources_.on_offence(now, source, ending);
-  if (!lifetime) return;
-  spdlog::debug("banning {} for {:.0f} s: {}", source.to_string(), to_seconds(*lifetime), to_string(ending));
-  ++bans_;
+void Front::ban(const IpAddress& source, Duration lifetime) {
   crew_.ban(source);
-  handlers_.on_ban(source, *lifetime);
+  handlers_.on_ban(source, lifetime);
 }
 
 void Front::drain(std::function<void()> on_drained) {
@@ -165,8 +156,8 @@ http::Json Front::status() const {
       {"applications", findings.size()},
       {"healthy_applications", std::ranges::count(findings, true, &proxy::HealthChecks::Finding::healthy)},
       {"draining", drain_began_.has_value()},
-      {"under_siege", sources_.under_siege(Clock::now())},
-      {"bans", bans_}};
+      {"under_siege", bots_.under_siege()},
+      {"bans", bots_.bans()}};
 }
 
 void Front::collect(node::Metrics& metrics) const {
@@ -176,10 +167,9 @@ void Front::collect(node::Metrics& metrics) const {
   metrics.gauge("proxy_requests_in_flight", "Requests that wait for a ruling or an answer.",
                 desk_.in_flight());
   metrics.gauge("proxy_workers", "Worker processes.", crew_.pids().size());
-  metrics.gauge("proxy_under_siege", "Whether hasty strangers are being slowed down.",
-                sources_.under_siege(Clock::now()));
+  metrics.gauge("proxy_under_siege", "Whether hasty strangers are being slowed down.", bots_.under_siege());
   metrics.counter("proxy_worker_deaths_total", "Workers that ended unasked.", crew_.deaths());
-  metrics.counter("proxy_bans_total", "Sources that this gateway has banned.", bans_);
+  metrics.counter("proxy_bans_total", "Sources that this gateway has banned.", bots_.bans());
   metrics.counter("proxy_refused_connections_total",
                   "Handshakes that were reset for lack of room, or for a ban.", refused_connections_);
   for (const auto& finding : health_->findings()) {

@@ -2,9 +2,9 @@
 // the watch on bots, and the drain. It knows nothing of tunnels.
 #pragma once
 
+#include "gateway/bot_watch.hpp"
 #include "gateway/desk.hpp"
 #include "node/node.hpp"
-#include "proxy/abuse/sources.hpp"
 #include "proxy/health.hpp"
 
 namespace seawall::gateway {
@@ -15,6 +15,7 @@ class Front {
     std::function<void(flows::Room)> on_room;
     std::function<void(std::uint64_t connection)> on_closed;
     std::function<void(const IpAddress& source, Duration lifetime)> on_ban;
+    std::function<bool(const IpAddress& source)> is_protected;
   };
 
   /// Adds the status section "proxy" and its metrics, and follows the node's reloads.
@@ -34,7 +35,7 @@ class Front {
  private:
   void on_message(proxy::WorkerId worker, const proxy::wire::FromWorker& message);
   void on_question(Instant now, proxy::WorkerId worker, const proxy::wire::Question& question);
-  void on_offence(Instant now, const proxy::wire::Offence& offence);
+  void ban(const IpAddress& source, Duration lifetime);
   void reload();
   void check_health(const proxy::wire::Setup& setup);
   void tick(Instant now);
@@ -46,17 +47,15 @@ class Front {
   admission::Admission& admission_;
   Handlers handlers_;
   std::vector<std::string> service_names_;  // those that the workers know
-  proxy::Sources sources_;
+  BotWatch bots_;
   std::optional<proxy::HealthChecks> health_;
   proxy::Crew crew_;
   Desk desk_;
   std::optional<Instant> drain_began_;
   bool closing_ = false;
   std::function<void()> on_drained_;
-  std::uint64_t bans_ = 0;
   std::uint64_t refused_connections_ = 0;
   Ticker ticker_;
-  Ticker forgetting_;
   Timer ticket_rotation_;
 };
 

@@ -55,7 +55,12 @@ class Gateway {
   Front::Handlers front_handlers() {
     return {.on_room = [this](flows::Room room) { tunnels_.set_room(room); },
             .on_closed = [this](std::uint64_t connection) { tunnels_.release({connection}); },
-            .on_ban = [this](const IpAddress& source, Duration lifetime) { relay_.block(source, lifetime); }};
+            .on_ban = [this](const IpAddress& source, Duration lifetime) { relay_.block(source, lifetime); },
+            .is_protected =
+                [this](const IpAddress& source) {
+                  return std::ranges::any_of(node_.config().gateway.partners,
+                                             [&](const Prefix& prefix) { return prefix.contains(source); });
+                }};
   }
 
   [[nodiscard]] rollout::ClientSample sample_clients() const {

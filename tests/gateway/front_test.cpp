@@ -18,6 +18,9 @@ namespace {
 
 using proxy::Answer;
 
+constexpr std::uint32_t kSources = 0xc6336400;
+const IpAddress kPartner = IpAddress::from_v4(kSources + 6);
+
 struct Gateway {
   explicit Gateway(const node::Directories& directories) : node(config::Role::gateway, directories) {}
 
@@ -32,7 +35,8 @@ struct Gateway {
                        {program_path("test-worker")},
                        {.on_room = [this](flows::Room latest) { room = latest; },
                         .on_closed = [](std::uint64_t) {},
-                        .on_ban = [this](const IpAddress& source, Duration) { banned.push_back(source); }}};
+                        .on_ban = [this](const IpAddress& source, Duration) { banned.push_back(source); },
+                        .is_protected = [](const IpAddress& source) { return source == kPartner; }}};
 };
 
 std::string charge(std::string_view body, std::string_view token = "t1") {
@@ -68,7 +72,7 @@ class Front : public testing::Test {
   }
 
   Peer connect(int gateway, std::uint32_t source = 0) {
-    const IpAddress address = IpAddress::from_v4(0xc6336400 + source);
+    const IpAddress address = IpAddress::from_v4(kSources + source);
     auto [client, socket] = connected_pair();
     if (!gateways[gateway]->front.admit(address, 0)) throw Error("refused");
     gateways[gateway]->front.accept(++connections, address, 0, std::move(socket));
@@ -129,11 +133,11 @@ TEST_F(Front, WithItsApplicationDownAnOriginUsesNoKeyAndWantsNoClients) {
   EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room.wanted == 0; }));
 }
 
-TEST_F(Front, ACrowdOfFloodersIsBannedAndTheirHandshakesRefused) {
+TEST_F(Front, ACrowdOfFloodersIsBannedButForTheProtectedOne) {
   start(200);
   std::vector<std::jthread> bots;
   std::atomic<bool> stop = false;
-  for (std::uint32_t source = 1; source <= 5; ++source) {
+  for (std::uint32_t source = 1; source <= 6; ++source) {
     bots.emplace_back([&, client = connect(0, source)]() mutable {
       while (!stop && client.ask(kGet)) {
       }
@@ -142,6 +146,7 @@ TEST_F(Front, ACrowdOfFloodersIsBannedAndTheirHandshakesRefused) {
   EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->banned.size() == 5; }));
   stop = true;
   meanwhile([&] { bots.clear(); });
+  EXPECT_THAT(gateways[0]->banned, testing::Not(testing::Contains(kPartner)));
   EXPECT_THROW(connect(0, 1), Error);
   EXPECT_EQ(ask(0, kGet), "answered");
 }

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kMemory = 10min;
 constexpr double kHalfLifeS = 60;
 constexpr Duration kRegularAfter = 30s;  // of being a client, outside a siege
+constexpr size_t kMaxBusyRegulars = 50'000;
 constexpr size_t kCrowd = 4;
 constexpr Duration kCrowdWindow = 30s;
 constexpr float kPatienceThatProtects = 2.5;
@@ -52,11 +53,19 @@ Treatment Sources::on_request(Instant now, const IpAddress& address, Manner mann
     if (manner == Manner::patient) source->patience += 1;
     const bool has_history = now - source->first_request >= kRegularAfter && source->bans == 0;
     if (vouched || (has_history && !under_siege(now))) source->regular = true;
+    if (source->regular && manner == Manner::hasty && !source->busy) add_busy_regular(now, address);
     if (source->regular) return Treatment::normal;
   }
   if (manner != Manner::hasty || vouched) return Treatment::normal;
   if (source != nullptr) on_hasty_stranger(now, *source);
   return under_siege(now) ? Treatment::slow_down : Treatment::spare_only;
+}
+
+void Sources::add_busy_regular(Instant now, const IpAddress& address) {
+  Source* source = touch(now, address);
+  if (source == nullptr) return;
+  source->regular = source->busy = true;
+  if (busy_regulars_.size() < kMaxBusyRegulars) busy_regulars_.insert(address);
 }
 
 void Sources::on_hasty_stranger(Instant now, Source& source) {
@@ -93,6 +102,7 @@ void Sources::forget_old(Instant now) {
   absl::erase_if(sources_, [&](const auto& entry) {
     return now - std::max(entry.second.last_seen, entry.second.banned_until) > kMemory;
   });
+  std::erase_if(busy_regulars_, [&](const IpAddress& address) { return !sources_.contains(address); });
 }
 
 }  // namespace seawall::proxy

@@ -9,6 +9,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "base/address.hpp"
 #include "proxy/abuse/pace.hpp"
@@ -28,7 +29,7 @@ class Sources {
 
   /// `vouched`: the client has a certificate.
   Treatment on_request(Instant now, const IpAddress& address, Manner manner, bool vouched);
-  /// The cap is refusing requests, or has none to spare.
+  /// The cap is nearly used up, and requests are waiting for it.
   void on_pressure(Instant now) { pressure_until_ = now + 10s; }
   /// Returns for how long the source is banned, if this is one offence too many.
   std::optional<Duration> on_offence(Instant now, const IpAddress& address, Ending ending);
@@ -36,6 +37,11 @@ class Sources {
   [[nodiscard]] bool is_banned(Instant now, const IpAddress& address) const;
   [[nodiscard]] bool under_siege(Instant now) const { return now < siege_until_; }
   [[nodiscard]] size_t size() const { return sources_.size(); }
+
+  /// The regulars that have been hasty. A gateway keeps them across a restart, or they would return as a
+  /// crowd of strangers.
+  [[nodiscard]] const std::set<IpAddress>& busy_regulars() const { return busy_regulars_; }
+  void add_busy_regular(Instant now, const IpAddress& address);
 
   /// Forgets sources that have been quiet for ten minutes.
   void forget_old(Instant now);
@@ -50,6 +56,7 @@ class Sources {
     float offences = 0;
     std::uint8_t bans = 0;
     bool regular = false;
+    bool busy = false;
   };
 
   /// Null if the table is full.
@@ -57,6 +64,7 @@ class Sources {
   void on_hasty_stranger(Instant now, Source& source);
 
   absl::flat_hash_map<IpAddress, Source> sources_;
+  std::set<IpAddress> busy_regulars_;
   std::deque<Instant> crowd_;  // when the last few strangers turned hasty
   Instant pressure_until_;
   Instant siege_until_;

@@ -111,7 +111,7 @@ std::optional<Mention> read_ipv6(Text before, Text from) {
 
 /// The length of a leading "%20" or "\n" and the like, whose letters are not part of the word that follows.
 size_t escape_length(Text text) {
-  if (text.starts_with('%')) return run_length(text.substr(1, 2), absl::ascii_isxdigit) == 2 ? 3 : 0;
+  if (text.starts_with('%') || text.starts_with("\\x")) return text[0] == '%' ? 3 : 4;
   if (text.starts_with("\\u")) return 6;
   return text.starts_with('\\') ? 2 : 0;
 }
@@ -120,24 +120,21 @@ size_t escape_length(Text text) {
 
 std::vector<Mention> find_mentions(std::string_view text, bool with_ipv6) {
   std::vector<Mention> mentions;
-  bool in_word = false;
-  bool in_digits = false;
+  size_t fresh_start = 0;  // a word begins here, whatever stands before it
   for (size_t at = 0; at < text.size();) {
     const Text before = text.substr(0, at);
     const Text from = text.substr(at);
-    const bool is_digit = absl::ascii_isdigit(from[0]);
+    const char last = at == fresh_start ? ' ' : before.back();
     std::optional<Mention> found;
-    if (is_digit && !in_digits) found = read_quad(before, from);
-    if (!found && !in_word && absl::ascii_isxdigit(from[0])) {
+    if (absl::ascii_isdigit(from[0]) && !absl::ascii_isdigit(last)) found = read_quad(before, from);
+    if (!found && absl::ascii_isxdigit(from[0]) && !absl::ascii_isalnum(last)) {
       if (with_ipv6) found = read_ipv6(before, from);
       if (!found) found = read_number(before, from);
     }
-    // A doubtful mention must not swallow the start of a certain one, as in "7,10.1.2.3".
-    const size_t skip = found && found->unmistakable ? found->length : escape_length(from);
     if (found) mentions.push_back(*found);
-    in_word = skip == 0 && absl::ascii_isalnum(from[0]);
-    in_digits = skip == 0 && is_digit;
-    at += std::max<size_t>(skip, 1);
+    if (const size_t escape = escape_length(from)) fresh_start = at + escape;
+    // A doubtful mention must not swallow the start of a certain one, as in "7,10.1.2.3".
+    at += found && found->unmistakable ? found->length : 1;
   }
   return mentions;
 }

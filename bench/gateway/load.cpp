@@ -1,0 +1,281 @@
+#include "bench/gateway/load.hpp"
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+#include <list>
+#include <thread>
+
+#include "base/asio_address.hpp"
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "proxy/http/parser.hpp"
+#include "proxy/io/stream.hpp"
+
+namespace seawall::bench {
+
+using proxy::Fiber;
+using proxy::Io;
+using proxy::Parser;
+using proxy::Task;
+using SocketAddress = boost::asio::ip::tcp::endpoint;
+
+constexpr Duration kBucket = 50us;
+constexpr size_t kBuckets = 100'000;
+
+struct Clients::Board {
+  std::atomic<std::uint64_t> connected, right, refused, wrong;
+  std::atomic<bool> asking;
+  std::array<std::atomic<std::uint32_t>, kBuckets> waits;
+};
+
+namespace {
+
+Task<bool> read_message(proxy::Stream& stream, Parser& parser) {
+  do {
+    stream.input.consume(parser.feed(stream.input.view()));
+    if (parser.done() || parser.failed()) break;
+  } while (co_await stream.receive(Fiber::kNever) == Io::done);
+  co_return parser.done();
+}
+
+/// A request's body starts with its number, and so does its answer's.
+constexpr size_t kNumberBytes = 16;
+
+std::string padded(std::string_view number, size_t size) {
+  std::string text(number.substr(0, kNumberBytes));
+  text.resize(size, 'x');
+  return text;
+}
+
+struct Served {
+  Served(proxy::Poller& poller, UniqueFd socket) : stream(poller, std::move(socket), nullptr) {
+    stream.attach(&fiber);
+    task.start();
+  }
+
+  Task<> serve() {
+    for (Parser request = Parser::for_request(); co_await read_message(stream, request);
+         request = Parser::for_request()) {
+      std::string bytes;
+      const size_t size = std::stoul(request.head().target.substr(1));
+      write_answer(bytes, proxy::make_answer(200, "application/json", padded(request.body(), size)), "POST");
+      if (co_await stream.send(bytes, 1min) != Io::done) break;
+    }
+    over = true;
+  }
+
+  Fiber fiber;
+  proxy::Stream stream;
+  bool over = false;
+  Task<> task = serve();
+};
+
+/// One process's share of the clients.
+class Crowd {
+ public:
+  Crowd(Clients::Board& board, const Demand& demand, int index, const std::string& authority)
+      : board_(board),
+        demand_(demand),
+        index_(index),
+        tls_(proxy::TlsContext::for_application(kServiceName, authority)) {}
+
+  [[noreturn]] void run() {
+    const size_t count = (demand_.connections + demand_.processes - 1 - index_) / demand_.processes;
+    while (!board_.asking) {
+      for (; clients_.size() < count && connecting_ < kConnectingAtOnce; ++connecting_) {
+        Client& client = clients_.emplace_back();
+        client.task = live(client, (clients_.size() - 1) * demand_.processes + index_);
+        client.task.start();
+      }
+      poller_.poll(20ms);
+      if (const Instant now = Clock::now(); now > next_sweep_) {
+        for (Client& client : clients_) client.fiber.wake_if_due(now);
+        next_sweep_ = now + 500ms;
+      }
+    }
+    const Instant start = Clock::now();
+    for (std::uint64_t asked = 0;; poller_.poll(1ms)) {
+      const double due =
+          demand_.rate > 0 ? to_seconds(Clock::now() - start) * demand_.rate / demand_.processes : count;
+      for (; asked < static_cast<std::uint64_t>(due); ++asked) {
+        Client& client = clients_[asked % count];
+        ++client.owed;
+        client.fiber.wake();
+      }
+    }
+  }
+
+ private:
+  static constexpr int kConnectingAtOnce = 24;
+
+  struct Client {
+    Fiber fiber;
+    int owed = 0;
+    Task<> task;
+  };
+
+  /// 100.(64 + site).0.0/16 is routed through that site.
+  UniqueFd dial(size_t number) const {
+    const std::uint32_t source = 100U << 24 | (64 + number % demand_.sites) << 16 | (number * 257 % 65521);
+    const auto from = to_asio<SocketAddress>({IpAddress::from_v4(source), 0});
+    const auto to = to_asio<SocketAddress>({*IpAddress::parse(kServiceAddress), 443});
+    UniqueFd fd(check_errno(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "open a client's socket"));
+    const int on = 1;
+    setsockopt(fd.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+    check_errno(bind(fd.get(), from.data(), from.size()), "bind a client's socket");
+    std::ignore = connect(fd.get(), to.data(), to.size());
+    return fd;
+  }
+
+  Task<> live(Client& client, size_t number) {
+    std::optional<proxy::Stream> stream;
+    while (true) {
+      stream.emplace(poller_, dial(number), tls_.new_session());
+      stream->attach(&client.fiber);
+      if (co_await stream->handshake(Clock::now() + 5s) == Io::done) break;
+      stream.reset();
+      co_await client.fiber.wait(Clock::now());
+    }
+    --connecting_;
+    ++board_.connected;
+    do {
+      while (client.owed == 0) {
+        stream->try_receive();  // the session ticket
+        co_await client.fiber.wait(Fiber::kNever);
+      }
+      if (demand_.rate > 0) --client.owed;
+    } while (co_await ask(*stream));
+  }
+
+  bool complain(std::string_view what) {
+    if (board_.wrong++ == 0) fmt::print(stderr, "the first wrong answer: {}\n", what.substr(0, 200));
+    return false;
+  }
+
+  Task<bool> ask(proxy::Stream& stream) {
+    const std::string number = fmt::format("{:016x}", random_());
+    const std::string request = fmt::format(
+        "POST /{} HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer sk_bench\r\nContent-Type: "
+        "application/json\r\n{}"
+        "Content-Length: {}\r\n\r\n{}",
+        demand_.answer_bytes, kServiceName, demand_.keyed ? "Idempotency-Key: " + number + "\r\n" : "",
+        demand_.request_bytes, padded(number, demand_.request_bytes));
+    const Instant began = Clock::now();
+    Parser answer = Parser::for_answer("POST");
+    if (co_await stream.send(request, 1min) != Io::done || !co_await read_message(stream, answer)) {
+      co_return complain("a connection broke");
+    }
+    ++board_.waits[std::min<size_t>((Clock::now() - began) / kBucket, kBuckets - 1)];
+    const bool refused = answer.head().status == 503;
+    if (!refused && answer.body() != padded(number, demand_.answer_bytes)) co_return complain(answer.body());
+    ++(refused ? board_.refused : board_.right);
+    co_return true;
+  }
+
+  Clients::Board& board_;
+  Demand demand_;
+  int index_;
+  proxy::TlsContext tls_;
+  proxy::Poller poller_;
+  std::deque<Client> clients_;
+  int connecting_ = 0;
+  Instant next_sweep_;
+  Random random_{secret_number()};
+};
+
+}  // namespace
+
+Children::~Children() {
+  signal(SIGKILL);
+  for (const pid_t pid : pids_) waitpid(pid, nullptr, 0);
+}
+
+void Children::signal(int number) const {
+  for (const pid_t pid : pids_) kill(pid, number);
+}
+
+void Children::start(const NetworkNamespace& network, const std::function<void()>& work) {
+  if (const pid_t pid = check_errno(fork(), "fork"); pid != 0) return pids_.push_back(pid);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  try {
+    network.visit(work);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+  }
+  _exit(1);
+}
+
+void run_application() {
+  struct Acceptor final : proxy::Poller::Listener {
+    void on_ready(std::uint32_t) override {
+      while (UniqueFd next{accept4(socket.get(), nullptr, nullptr, SOCK_NONBLOCK)})
+        served.emplace_back(poller, std::move(next));
+    }
+    UniqueFd socket{::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)};
+    proxy::Poller poller;
+    std::list<Served> served;
+  } acceptor;
+  const int fd = acceptor.socket.get();
+  const int on = 1;
+  const auto address = to_asio<SocketAddress>(*Endpoint::parse(kApplication));
+  setsockopt(fd, SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
+  check_errno(bind(fd, address.data(), address.size()), "bind the application");
+  listen(fd, 4096);
+  std::ignore = acceptor.poller.add(fd, acceptor);
+  while (true) {
+    for (const Instant end = Clock::now() + 1s; Clock::now() < end;) acceptor.poller.poll(1s);
+    acceptor.served.remove_if([](const Served& one) { return one.over; });
+  }
+}
+
+Clients::Clients(const NetworkNamespace& network, const Demand& demand, const std::string& authority)
+    : board_(new(mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0))
+                 Board()) {
+  for (int index = 0; index < demand.processes; ++index) {
+    children_.start(network, [&] { Crowd(*board_, demand, index, authority).run(); });
+  }
+  std::uint64_t connected = 0;
+  for (Instant progressed = Clock::now(); connected < demand.connections; std::this_thread::sleep_for(50ms)) {
+    if (std::exchange(connected, board_->connected) != board_->connected) progressed = Clock::now();
+    if (Clock::now() > progressed + 40s)
+      throw Error("only {} of {} clients could connect", connected, demand.connections);
+  }
+}
+
+Clients::~Clients() {
+  munmap(board_, sizeof(Board));
+}
+
+void Clients::start_asking() {
+  board_->asking = true;
+  children_.signal(SIGCONT);
+}
+
+void Clients::pause() const {
+  children_.signal(SIGSTOP);
+}
+
+Clients::Tally Clients::measure(Duration length) {
+  for (auto& count : board_->waits) count = 0;
+  board_->right = board_->refused = 0;
+  const Instant began = Clock::now();
+  std::this_thread::sleep_for(length);
+  Tally tally{board_->right, board_->refused, board_->wrong, to_seconds(Clock::now() - began)};
+  const auto wait_ms = [&](double share) {
+    size_t bucket = 0;
+    for (double seen = 0; bucket < kBuckets && seen < share * (tally.right + tally.refused); ++bucket) {
+      seen += board_->waits[bucket];
+    }
+    return to_milliseconds(kBucket * bucket);
+  };
+  tally.wait_p50_ms = wait_ms(0.5);
+  tally.wait_p99_ms = wait_ms(0.99);
+  return tally;
+}
+
+}  // namespace seawall::bench

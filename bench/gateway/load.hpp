@@ -1,0 +1,70 @@
+// The clients and the application, as forked processes. Every answer is checked against its request.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/network_namespace.hpp"
+#include "base/time.hpp"
+
+namespace seawall::bench {
+
+constexpr const char* kServiceAddress = "203.0.113.10";
+constexpr const char* kServiceName = "pay.example";
+constexpr const char* kApplication = "10.0.0.250:8080";
+
+/// Forked children, which end with this.
+class Children {
+ public:
+  Children() = default;
+  Children(const Children&) = delete;
+  Children& operator=(const Children&) = delete;
+  ~Children();
+
+  void start(const NetworkNamespace& network, const std::function<void()>& work);
+  void signal(int number) const;
+
+ private:
+  std::vector<pid_t> pids_;
+};
+
+/// Serves kApplication for ever, beside others that do. It answers with as many bytes as the path asks for.
+void run_application();
+
+struct Demand {
+  int sites = 1;
+  int processes = 1;
+  size_t connections = 0;
+  double rate = 0;  ///< Over all connections, in turn. At 0, each asks again as soon as it has its answer.
+  bool keyed = false;
+  size_t request_bytes = 400;
+  size_t answer_bytes = 600;
+};
+
+class Clients {
+ public:
+  struct Tally {
+    std::uint64_t right = 0;
+    std::uint64_t refused = 0;  ///< Answered with 503.
+    std::uint64_t wrong = 0;    ///< Anything else, a broken connection included.
+    double seconds = 0;
+    double wait_p50_ms = 0;
+    double wait_p99_ms = 0;
+  };
+
+  /// Returns once all are connected and have finished TLS.
+  Clients(const NetworkNamespace& network, const Demand& demand, const std::string& authority);
+  ~Clients();
+
+  void start_asking();
+  void pause() const;
+  Tally measure(Duration length);
+
+  struct Board;
+
+ private:
+  Board* board_;  // shared with the children
+  Children children_;
+};
+
+}  // namespace seawall::bench

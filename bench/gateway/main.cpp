@@ -1,0 +1,159 @@
+// The cost of a TLS request through a site, the tunnel and a gateway, beside wireguard-go and HAProxy; and
+// one origin with many connections and the ledger on. docs/gateway.md has the figures.
+#include <sched.h>
+#include <sys/mount.h>
+
+#include <CLI/CLI.hpp>
+#include <sstream>
+#include <thread>
+
+#include "base/error.hpp"
+#include "bench/figures.hpp"
+#include "bench/gateway/testbed.hpp"
+
+namespace seawall::bench {
+namespace {
+
+struct Measured {
+  Clients::Tally tally;
+  double requests_per_cpu_second = 0;
+};
+
+Measured measure(const std::string& name, const Testbed& testbed, Clients& clients, Duration length) {
+  const auto before = testbed.cpu_seconds();
+  const Clients::Tally tally = clients.measure(length);
+  if (tally.wrong > 0 || tally.right == 0)
+    throw Error("{}: {} right and {} wrong answers", name, tally.right, tally.wrong);
+  double total = 0;
+  std::string parts;
+  for (const auto& [kind, seconds] : testbed.cpu_seconds()) {
+    total += seconds - before.at(kind);
+    parts += fmt::format(" {} {:.1f}", kind, (seconds - before.at(kind)) / tally.right * 1e6);
+  }
+  fmt::print(stderr, "{}: {:.0f} requests/s, {} refused, wait p50 {:.2f} p99 {:.2f} ms; µs of CPU each:{}\n",
+             name, tally.right / tally.seconds, tally.refused, tally.wait_p50_ms, tally.wait_p99_ms, parts);
+  return {tally, tally.right / total};
+}
+
+struct Contender {
+  Contender(std::string title, const Demand& demand, const std::function<void(Testbed&)>& start)
+      : name(std::move(title)) {
+    start(testbed);
+    clients.emplace(testbed.clients(), demand, testbed.authority());
+  }
+
+  void take_turn(Duration spell) {
+    clients->start_asking();
+    std::this_thread::sleep_for(300ms);
+    rates.push_back(measure(name, testbed, *clients, spell).requests_per_cpu_second);
+    clients->pause();
+  }
+
+  double median_rate() {
+    std::ranges::sort(rates);
+    fmt::print(stderr, "{}: {:.0f} requests a core ({:.0f} to {:.0f})\n", name, rates[rates.size() / 2],
+               rates.front(), rates.back());
+    return rates[rates.size() / 2];
+  }
+
+  std::string name;
+  Testbed testbed{1, 1};
+  std::optional<Clients> clients;
+  std::vector<double> rates;
+};
+
+/// The three take turns, so that whatever else the machine is doing falls on all alike.
+void compare(Figures& figures, size_t request_bytes, size_t answer_bytes, Duration spell) {
+  const Demand demand{
+      .processes = 2, .connections = 256, .request_bytes = request_bytes, .answer_bytes = answer_bytes};
+  Contender ours("Seawall", demand, [](Testbed& testbed) { testbed.start_seawall({}); });
+  Contender peer("wireguard-go and HAProxy", demand, &Testbed::start_wireguard_and_haproxy);
+  Contender limit("HAProxy alone", demand, &Testbed::start_haproxy_alone);
+  for (int round = 0; round < 5; ++round) {
+    for (Contender* contender : {&ours, &peer, &limit}) contender->take_turn(spell);
+  }
+  limit.median_rate();
+  figures.at_least(fmt::format("TLS requests a core, {} B up and {} B down, times wireguard-go and HAProxy",
+                               request_bytes, answer_bytes),
+                   ours.median_rate() / peer.median_rate(), 2);
+}
+
+/// The kernel's objects behind one idle socket that epoll watches.
+double kernel_bytes_per_socket() {
+  const std::set<std::string> caches = {"TCP", "sock_inode_cache", "dentry", "filp"};
+  constexpr double kEpollAndPortBytes = 320;  // these share general caches
+  double bytes = kEpollAndPortBytes;
+  std::istringstream lines(read_file("/proc/slabinfo"));
+  for (std::string line; std::getline(lines, line);) {
+    std::string name;
+    double active = 0;
+    double total = 0;
+    double size = 0;
+    if (std::istringstream(line) >> name >> active >> total >> size && caches.contains(name)) bytes += size;
+  }
+  return bytes;
+}
+
+void load_one_origin(Figures& figures, Demand demand, Testbed::MeshSize size, Duration length) {
+  constexpr size_t kConnectionsPerProcess = 18'000;
+  demand.processes = std::max<int>(2 * demand.sites, demand.connections / kConnectionsPerProcess + 1);
+  Testbed testbed(demand.sites, demand.sites);
+  testbed.start_seawall(size);
+  {
+    const Clients first(testbed.clients(), {.connections = 1}, testbed.authority());
+  }
+  std::this_thread::sleep_for(4s);  // for the other origins to find that they have no application
+  const double memory_before = testbed.gateway_memory_bytes();
+  const Instant began = Clock::now();
+  Clients clients(testbed.clients(), demand, testbed.authority());
+  fmt::print(stderr, "{} connections took {:.1f} s to open\n", demand.connections,
+             to_seconds(Clock::now() - began));
+  const double user_bytes = (testbed.gateway_memory_bytes() - memory_before) / demand.connections;
+  fmt::print(stderr, "an idle connection: {:.0f} B in the gateway, {:.0f} B in the kernel\n", user_bytes,
+             kernel_bytes_per_socket());
+  clients.start_asking();
+  std::this_thread::sleep_for(3s);
+  const Clients::Tally tally = measure("one origin", testbed, clients, length).tally;
+  figures.at_least("one origin: connections", demand.connections, 1'300'000);
+  figures.at_least("one origin: keyed requests/s", std::round(tally.right / tally.seconds / 1000) * 1000,
+                   120'000);
+  figures.at_most("one origin: p99 wait in ms, ledger included", tally.wait_p99_ms, 10);
+  figures.at_most("one origin: KB an idle connection, kernel included",
+                  (user_bytes + kernel_bytes_per_socket()) / 1000, 20);
+}
+
+}  // namespace
+}  // namespace seawall::bench
+
+int main(int argc, char** argv) {
+  using namespace seawall;
+  std::string only;
+  int seconds = 2;
+  bench::Demand demand{.connections = 60'000, .rate = 10'000, .keyed = true};
+  bench::Testbed::MeshSize size{.origins = 3, .gateways = 1, .workers = 2};
+  CLI::App app("Measures the gateway. The full size of one origin is --connections 1300000 --rate 120000.");
+  app.add_option("--only", only)->check(CLI::IsMember({"small", "large", "origin"}));
+  app.add_option("--seconds", seconds, "The length of a spell; the origin runs for five")
+      ->check(CLI::Range(1, 60));
+  app.add_option("--connections", demand.connections)->check(CLI::Range(1000, 2'000'000));
+  app.add_option("--rate", demand.rate)->check(CLI::Range(1, 500'000));
+  app.add_option("--keyed", demand.keyed);
+  app.add_option("--sites", demand.sites)->check(CLI::Range(1, 16));
+  app.add_option("--gateways", size.gateways, "At each origin")->check(CLI::Range(1, 16));
+  CLI11_PARSE(app, argc, argv);
+
+  try {
+    // wireguard-go keeps its sockets in /run, so this process gets a private one.
+    check_errno(unshare(CLONE_NEWNS), "make a mount namespace");
+    check_errno(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make mounts private");
+    check_errno(mount("run", "/run", "tmpfs", 0, nullptr), "mount /run");
+    bench::Figures figures;
+    if (only.empty() || only == "small") bench::compare(figures, 400, 600, seconds * 1s);
+    if (only.empty() || only == "large") bench::compare(figures, 4000, 16'000, seconds * 1s);
+    if (only.empty() || only == "origin") bench::load_one_origin(figures, demand, size, 5 * seconds * 1s);
+    figures.print();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}

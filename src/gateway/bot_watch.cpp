@@ -1,0 +1,84 @@
+#include "gateway/bot_watch.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+namespace seawall::gateway {
+namespace {
+
+constexpr std::string_view kFileHeader = "seawall regulars 1";
+/// Requests also wait while a restarted gateway sits out its old permits, and that is not for lack of room.
+constexpr double kNearlyUsedUp = 0.75;
+
+}  // namespace
+
+BotWatch::BotWatch(node::Node& node, const admission::Admission& admission, Handlers handlers)
+    : node_(node),
+      admission_(admission),
+      handlers_(std::move(handlers)),
+      file_(node.directories().state / "regulars"),
+      disk_(node.loop(), 1),
+      measuring_(node.loop(), 1s, [this](Instant now) { measure_demand(now); }),
+      saving_(node.loop(), 10s, [this](Instant) { save_regulars(); }),
+      forgetting_(node.loop(), 60s, [this](Instant now) { sources_.forget_old(now); }) {
+  load_regulars();
+}
+
+void BotWatch::measure_demand(Instant now) {
+  const double permits = admission_.share_rps() * to_seconds(now - std::exchange(counted_since_, now));
+  nearly_used_up_ = std::exchange(questions_, 0) > kNearlyUsedUp * permits && permits > 0;
+}
+
+proxy::Treatment BotWatch::on_question(Instant now, const proxy::wire::Question& question) {
+  ++questions_;
+  if (nearly_used_up_ && admission_.under_pressure()) sources_.on_pressure(now);
+  const IpAddress source = IpAddress::from_bytes(as_bytes(question.client_address()));
+  const auto manner = static_cast<proxy::Manner>(question.manner());
+  const proxy::Treatment treatment = sources_.on_request(now, source, manner, question.certified());
+  if (treatment != proxy::Treatment::slow_down) return treatment;
+  return only_counts() || handlers_.is_protected(source) ? proxy::Treatment::spare_only : treatment;
+}
+
+void BotWatch::on_offence(Instant now, const proxy::wire::Offence& offence) {
+  const IpAddress source = IpAddress::from_bytes(as_bytes(offence.client_address()));
+  if (handlers_.is_protected(source)) return;
+  const auto ending = static_cast<proxy::Ending>(offence.ending());
+  const auto lifetime = sources_.on_offence(now, source, ending);
+  if (!lifetime) return;
+  spdlog::debug("banning {} for {:.0f} s: {}", source.to_string(), to_seconds(*lifetime), to_string(ending));
+  ++bans_;
+  if (!only_counts()) handlers_.on_ban(source, *lifetime);
+}
+
+bool BotWatch::is_banned(const IpAddress& source) const {
+  return sources_.is_banned(Clock::now(), source) && !only_counts() && !handlers_.is_protected(source);
+}
+
+// The file is only a head start, so one that is missing or unreadable is no error.
+void BotWatch::load_regulars() {
+  std::ifstream file(file_);
+  std::string line;
+  if (!std::getline(file, line) || line != kFileHeader) return;
+  while (std::getline(file, line)) {
+    if (const auto address = IpAddress::parse(line)) sources_.add_busy_regular(Clock::now(), *address);
+  }
+  saved_ = sources_.busy_regulars();
+}
+
+void BotWatch::save_regulars() {
+  if (saved_ == sources_.busy_regulars()) return;
+  saved_ = sources_.busy_regulars();
+  disk_.run(
+      [file = file_, regulars = saved_] {
+        std::string text = std::string(kFileHeader) + '\n';
+        for (const IpAddress& address : regulars) text += address.to_string() + '\n';
+        write_file(file, text);
+        return true;
+      },
+      [](const Outcome<bool>& outcome) {
+        if (!outcome.value) spdlog::warn("{}", outcome.error);
+      });
+}
+
+}  // namespace seawall::gateway
