@@ -60,11 +60,14 @@ class Gate {
     metrics.counter("cap_requests_total", help, counters.granted, {{"outcome", "granted"}});
     metrics.counter("cap_requests_total", help, counters.refused, {{"outcome", "refused"}});
     metrics.counter("cap_waits_total", "Requests that had to wait for a permit.", counters.waited);
+    metrics.counter("cap_moved_clients_total", "Clients asked to reconnect, to even out the origins.",
+                    counters.moved);
     metrics.gauge("cap_share", "Requests a second that this gateway may send.", governor.share().total());
     metrics.gauge("cap_demand", "Requests a second that ask for a permit, without suspects.",
                   governor.demand());
     metrics.gauge("cap_waiting", "Requests waiting for a permit.", governor.waiting());
-    metrics.gauge("cap_door_open", "1 while new connections are taken.", governor.door().closed() ? 0 : 1);
+    metrics.gauge("cap_door_open", "1 while no new connection is turned away.",
+                  governor.door().closed() ? 0 : 1);
   }
 
   node::Node& node_;
@@ -100,6 +103,10 @@ void Admission::request(const IpAddress& source, Standing standing, OnDecision o
   };
   gate_->governor.request(source, standing, std::move(on_permit), Clock::now());
   gate_->schedule();
+}
+
+bool Admission::should_move_client() {
+  return gate_->governor.should_move_client();
 }
 
 void Admission::set_connections(std::uint32_t count) {

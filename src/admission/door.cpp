@@ -10,6 +10,8 @@ constexpr double kBalancingBand = 0.08;
 constexpr double kNeverRefuseLoad = 0.9;
 constexpr double kFullLoad = 0.975;
 constexpr double kMaxOvershoot = 0.025;  // bounds how long the door stays shut after demand has fallen
+constexpr double kMoveAboveLoad = 0.92;
+constexpr double kMaxMovingShare = 0.2;
 constexpr double kReportSpanS = 0.5;
 
 /// A connection stays where it began, so it must be placed well before its requests show. New ones are taken
@@ -32,6 +34,7 @@ double wanted_share(const Surroundings& loads, double growth) {
 void Load::add(const Report& report) {
   home += report.home();
   demand += report.demand();
+  fresh_demand += report.fresh_demand();
   steady_demand += report.steady_demand();
   connections += report.connections();
   new_connections += report.new_connections();
@@ -54,14 +57,41 @@ bool Door::is_full(const Surroundings& loads, Duration elapsed) {
   return full;
 }
 
+// Refused clients keep knocking, so a door that was either open or shut would let in a crowd each time it
+// opened. How many are knocking follows from how many came in, and how far the door was open when they did.
+double Door::share_that_fits(const Load& origin, Duration elapsed) {
+  constexpr double kAjar = 0.01;  // behind a door long shut, assume a whole cap's worth
+  past_opening_[0].add(room_.bearable, elapsed);
+  past_opening_[1].add(past_opening_[0].value, elapsed);
+  fresh_demand_.add(origin.fresh_demand, elapsed);
+  const double knocking = (fresh_demand_.value + kAjar * origin.home) / (past_opening_[1].value + kAjar);
+
+  // A small cap is left unused in lulls unless its mean demand is a little higher.
+  const double target = kFullLoad + 0.3 / std::sqrt(origin.home);
+  established_load_.add((origin.demand - origin.fresh_demand) / origin.home, elapsed);
+  established_load_.value = std::min(established_load_.value, target + 2 * kMaxOvershoot);
+  return std::clamp((target - established_load_.value) * origin.home / knocking, 0.0, 1.0);
+}
+
 void Door::update(const Surroundings& loads, Duration elapsed) {
   earlier_connections_.add(loads.mesh.connections, elapsed);
-  const double growth = std::max(1.0, loads.mesh.connections / (earlier_connections_.value + 1));
-  if (loads.gateway.home == 0 || is_full(loads, elapsed)) {
+  if (loads.gateway.home == 0) {
     room_ = {};
-  } else {
-    room_ = {.wanted = wanted_share(loads, growth), .bearable = 1};
+    return;
   }
+  const double fits = share_that_fits(loads.origin, elapsed);
+  rationing_ = (is_full(loads, elapsed) || rationing_) && fits < 1;
+  const double growth = std::max(1.0, loads.mesh.connections / (earlier_connections_.value + 1));
+  room_ = rationing_ ? flows::Room{0, fits} : flows::Room{wanted_share(loads, growth), 1};
+
+  // Connections last for minutes, so an origin that filled up while another was away would stay full that
+  // long.
+  const double mesh_load = loads.mesh.steady_demand / loads.mesh.home;
+  mesh_is_busy_ = mesh_load > kNeverRefuseLoad;
+  lasting_load_.add(loads.origin.demand / loads.origin.home, elapsed);
+  const double excess = std::min(lasting_load_.value, loads.origin.steady_demand / loads.origin.home) -
+                        std::max(kMoveAboveLoad, mesh_load + kBalancingBand);
+  moving_share_ = mesh_load < kFullLoad ? std::clamp(2 * excess, 0.0, kMaxMovingShare) : 0;
 }
 
 }  // namespace seawall::admission

@@ -1,4 +1,5 @@
-// Decides how many new connections a gateway should be sent, from the load here and elsewhere.
+// Decides how many new connections a gateway should be sent, and whether some of its clients should be asked
+// to connect afresh, from the load here and elsewhere.
 #pragma once
 
 #include <array>
@@ -13,6 +14,7 @@ namespace seawall::admission {
 struct Load {
   double home = 0;
   double demand = 0;
+  double fresh_demand = 0;
   double steady_demand = 0;
   double connections = 0;
   double new_connections = 0;
@@ -32,14 +34,29 @@ class Door {
   void update(const Surroundings& loads, Duration elapsed);
 
   [[nodiscard]] flows::Room room() const { return room_; }
-  [[nodiscard]] bool closed() const { return room_.bearable == 0; }
+  /// Some or all new connections are turned away.
+  [[nodiscard]] bool closed() const { return room_.bearable < 1; }
+  /// This origin is full, and so is the mesh: waiting will not help a request.
+  [[nodiscard]] bool overloaded() const { return closed() && mesh_is_busy_; }
+  /// The share of answers after which the connection should close, so that its client lands at another
+  /// origin.
+  [[nodiscard]] double moving_share() const { return moving_share_; }
 
  private:
   bool is_full(const Surroundings& loads, Duration elapsed);
+  double share_that_fits(const Load& origin, Duration elapsed);
 
   std::array<Average, 3> origin_load_{{{0.1}, {1.5}, {7.5}}};
+  Average established_load_{1};
+  Average fresh_demand_{0.7};
+  std::array<Average, 2> past_opening_{{{0.9}, {0.7}}};
   Average earlier_connections_{0.2};
+  Average lasting_load_{3};
+
   flows::Room room_;
+  bool rationing_ = false;
+  bool mesh_is_busy_ = false;
+  double moving_share_ = 0;
 };
 
 }  // namespace seawall::admission

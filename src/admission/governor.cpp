@@ -51,13 +51,22 @@ void Governor::request(const IpAddress& source, Standing standing, OnPermit on_p
   advance(now);
   const bool suspect = standing == Standing::suspect;
   ++(suspect ? suspect_arrivals_ : arrivals_);
+  fresh_arrivals_ += standing == Standing::fresh ? 1 : 0;
   if (!suspect && waiting_.count() == 0 && share_.allows_another(pool_)) return decide(on_permit, true);
   if (!waiting_.enter(source, standing, on_permit, share_.total(), now)) return decide(on_permit, false);
   ++counters_.waited;
 }
 
+bool Governor::should_move_client() {
+  moves_owed_ += door_.moving_share();
+  if (moves_owed_ < 1) return false;
+  --moves_owed_;
+  ++counters_.moved;
+  return true;
+}
+
 Duration Governor::patience(Instant now) const {
-  return door_.closed() && now - last_without_queue_ > kStandingQueue ? kShortWait : kLongWait;
+  return door_.overloaded() && now - last_without_queue_ > kStandingQueue ? kShortWait : kLongWait;
 }
 
 // Permits taken in a bunch come free in a bunch a second later, for as long as there is a queue. In between,
@@ -98,6 +107,7 @@ Report Governor::measure(Duration elapsed, Instant now) {
   const double seconds = std::max(to_seconds(elapsed), 1e-3);
   const double demand = std::exchange(arrivals_, 0) / seconds + pool_.in_flight();
   demand_.add(demand, elapsed);
+  fresh_demand_.add(std::exchange(fresh_arrivals_, 0) / seconds, elapsed);
   steady_demand_.add(demand, elapsed);
   suspect_demand_.add(std::exchange(suspect_arrivals_, 0) / seconds, elapsed);
   settled_connections_.add(connections_, elapsed);
@@ -107,6 +117,7 @@ Report Governor::measure(Duration elapsed, Instant now) {
   report.set_sent_at_ns(now.time_since_epoch().count());
   report.set_home(share_.home());
   report.set_demand(demand_.value);
+  report.set_fresh_demand(fresh_demand_.value);
   report.set_steady_demand(steady_demand_.value);
   report.set_connections(connections_);
   report.set_new_connections(std::max(0.0, connections_ - settled_connections_.value));
@@ -169,7 +180,8 @@ std::vector<std::pair<NodeId, Report>> Governor::tick(Instant now) {
 
 void Governor::handle_report(NodeId from, const Report& report, Instant now) {
   const auto peer = peers_.find(from);
-  const bool sane = std::isfinite(report.demand() + report.steady_demand() + report.new_connections());
+  const bool sane = std::isfinite(report.demand() + report.fresh_demand() + report.steady_demand() +
+                                  report.new_connections());
   if (peer == peers_.end() || report.format() != kFormat || !sane) return;
   peer->second.report = report;
   peer->second.heard = now;

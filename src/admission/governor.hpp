@@ -19,6 +19,7 @@ class Governor {
     std::uint64_t granted = 0;
     std::uint64_t refused = 0;
     std::uint64_t waited = 0;
+    std::uint64_t moved = 0;
   };
 
   Governor(NodeId self, const config::MeshConfig& config, Instant now);
@@ -29,6 +30,9 @@ class Governor {
   void finish(Instant now) { pool_.finish(now); }
   void return_unused() { pool_.return_unused(); }
   void set_connections(std::uint32_t count) { connections_ = count; }
+
+  /// True for the door's moving share of calls.
+  bool should_move_client();
 
   /// Grants or refuses one waiting request. False if none is ready for either.
   bool serve_one(Instant now);
@@ -85,12 +89,15 @@ class Governor {
 
   Instant last_tick_;
   std::uint32_t arrivals_ = 0;
+  std::uint32_t fresh_arrivals_ = 0;
   std::uint32_t suspect_arrivals_ = 0;
   std::uint32_t connections_ = 0;
   Average demand_{0.5};
+  Average fresh_demand_{0.5};
   Average steady_demand_{2};
   Average suspect_demand_{2};
   Average settled_connections_{60};
+  double moves_owed_ = 0;
   Counters counters_;
 };
 

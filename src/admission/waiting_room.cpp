@@ -28,17 +28,22 @@ OnPermit WaitingRoom::pop(Lane lane) {
   return std::move(waiter.on_permit);
 }
 
-// Each lane starts kShortWait behind the one before. Under overload nobody waits longer than that, so the
-// priority is strict; in a passing burst a later lane is delayed but not starved.
+// Of sixteen turns, two go to first requests and one to the surplus, and a turn that is not needed goes to
+// the earliest lane. So a client that the door has let in gets its answer, and the rest is for established
+// ones.
 OnPermit WaitingRoom::pop_next() {
-  const auto rank = [this](Lane lane) { return deadline(lane, kShortWait * static_cast<int>(lane)); };
-  return pop(std::ranges::min({established, fresh, surplus}, {}, rank));
+  ++turn_;
+  const Lane favoured = turn_ % 8 == 0 ? fresh : turn_ % 16 == 4 ? surplus : established;
+  for (const Lane lane : {favoured, established, fresh}) {
+    if (!lanes_[lane].empty()) return pop(lane);
+  }
+  return pop(surplus);
 }
 
 Instant WaitingRoom::deadline(Lane lane, Duration patience) const {
   if (lanes_[lane].empty()) return Instant::max();
-  // Refusing a bot sooner would only bring its next request sooner.
-  return lanes_[lane].front().since + (lane == suspects ? kLongWait : patience);
+  // Refusing a bot or a newcomer sooner would only bring it back sooner.
+  return lanes_[lane].front().since + (lane == suspects || lane == fresh ? kLongWait : patience);
 }
 
 OnPermit WaitingRoom::pop_overdue(Duration patience, Instant now) {

@@ -55,6 +55,7 @@ class WaitingRoom {
   [[nodiscard]] Instant deadline(Lane lane, Duration patience) const;
 
   std::array<std::deque<Waiter>, 4> lanes_;
+  unsigned turn_ = 0;
   absl::flat_hash_map<IpAddress, std::uint32_t> in_front_lanes_;
 };
 

@@ -73,7 +73,10 @@ void Desk::on_permit(CaseId id, std::optional<admission::Permit> permit) {
   if (!permit) return refuse(id, Refusal::over_cap);
   found->second.permit = std::move(permit);
   if (found->second.claim) found->second.claim->mark_sent();
-  rule(id).set_proceed(true);
+  wire::Ruling& ruling = rule(id);
+  ruling.set_proceed(true);
+  ruling.set_move_on(found->second.standing == admission::Standing::established &&
+                     admission_.should_move_client());
 }
 
 void Desk::refuse(proxy::WorkerId worker, const wire::Question& question, Refusal refusal) {

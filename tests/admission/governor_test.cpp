@@ -35,7 +35,7 @@ TEST_P(AtEachSize, NobodyIsRefusedBelowNinetyPercentHoweverSkewed) {
     origins.time.run_for(span + 3s);
     double late = 0;
     for (const auto& tally : tallies) {
-      EXPECT_EQ(tally->refused, 0) << skew;
+      EXPECT_EQ(tally->refused + tally->turned_away, 0) << skew;
       late += tally->late;
     }
     EXPECT_LT(late, 0.02 * cap * to_seconds(span)) << skew;
@@ -68,13 +68,15 @@ TEST_P(AtEachSize, ExcessDemandUsesTheCapAndShutsTheDoor) {
 
 TEST_P(AtEachSize, EstablishedClientsComeFirst) {
   Origins origins(1, 1, cap);
-  const auto fresh = origins.offer(0, cap, span + 5s, Standing::fresh);
+  origins.offer(0, cap, 5s, Standing::fresh);
   origins.offer(0, 0.7 * cap, 5s);
   origins.time.run_for(5s);
+  const auto fresh = origins.offer(0, cap, span, Standing::fresh);
   const auto established = origins.offer(0, 0.7 * cap, span);
   origins.time.run_for(span);
   EXPECT_LT(established->refused, 0.002 * established->granted);
-  EXPECT_GT(fresh->refused, fresh->granted);
+  EXPECT_GT(established->granted + fresh->granted, 0.95 * cap * to_seconds(span));
+  EXPECT_LT(fresh->refused, 0.01 * fresh->turned_away);
 }
 
 TEST_P(AtEachSize, OneSourceCannotStarveTheOthers) {
@@ -112,6 +114,19 @@ TEST(Door, ASlowApplicationShutsIt) {
   origins.offer(1, 400, 10s);
   origins.time.run_for(10s);
   EXPECT_TRUE(origins.gateways[0]->governor.door().closed());
+}
+
+TEST(Door, MovesClientsOnlyToWhereThereIsRoom) {
+  const auto moving_share = [](double here_rps, double elsewhere_rps) {
+    Origins origins(2, 1, 1200);
+    origins.offer(0, here_rps, 20s);
+    origins.offer(1, elsewhere_rps, 20s);
+    origins.time.run_for(20s);
+    return origins.gateways[0]->governor.door().moving_share();
+  };
+  EXPECT_GT(moving_share(1200, 700), 0.05);
+  EXPECT_EQ(moving_share(1000, 100), 0);
+  EXPECT_EQ(moving_share(1500, 1200), 0);
 }
 
 TEST(Door, SpreadsConnectionsThatHaveSentNothingYet) {

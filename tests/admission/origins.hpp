@@ -11,7 +11,8 @@ namespace seawall::admission {
 struct Tally {
   double granted = 0;
   double refused = 0;
-  double late = 0;  ///< Granted after more than half a second.
+  double turned_away = 0;  ///< First requests whose connection the door refused.
+  double late = 0;         ///< Granted after more than half a second.
 };
 
 class Origins {
@@ -81,8 +82,17 @@ class Origins {
   void arrive(const Stream& stream) {
     time.after(from_seconds(random.exponential(1 / stream.rps)), [this, stream] {
       if (time.now() > stream.end) return;
-      request(stream.gateway, stream.source.value_or(IpAddress::from_v4(random())), stream.standing,
-              stream.tally);
+      const auto enter = [this, stream] {
+        request(stream.gateway, stream.source.value_or(IpAddress::from_v4(random())), stream.standing,
+                stream.tally);
+      };
+      if (stream.standing != Standing::fresh) {
+        enter();
+      } else if (random.chance(gateways[stream.gateway]->governor.door().room().bearable)) {
+        time.after(400ms, enter);
+      } else {
+        ++stream.tally->turned_away;
+      }
       arrive(stream);
     });
   }

@@ -41,6 +41,7 @@ Task<Exchange::Next> Exchange::serve() {
   const wire::Ruling& ruling = *co_await ticket_.ruling();
   if (ruling.has_replay()) co_return co_await replay(ruling.replay());
   if (ruling.has_refusal()) co_return co_await refuse({static_cast<Refusal>(ruling.refusal())});
+  move_on_ = ruling.move_on();
   co_return co_await forward();
 }
 
@@ -195,6 +196,9 @@ void Exchange::settle_connection(Head& head) {
   status_ = head.status;
   const bool reusable = request_.parser().done() && request_.parser().keeps_alive();
   if (!next_ && (!reusable || context_.conditions.draining())) next_ = Ending::finished;
+  // Moving a client is optional, and not worth cutting off a request that it has already sent.
+  if (!next_ && move_on_ && client_.input.empty() && client_.try_receive() == Io::blocked)
+    next_ = Ending::finished;
   if (next_) {
     head.fields.push_back({"Connection", "close"});
   } else if (request_.head().version < 11) {

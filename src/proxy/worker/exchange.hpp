@@ -51,6 +51,7 @@ class Exchange {
   Ticket ticket_;
   HeldBytes held_answer_;
   bool keyed_ = false;
+  bool move_on_ = false;
   Next next_;
 
   std::string_view outcome_;
