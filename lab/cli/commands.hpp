@@ -15,8 +15,8 @@ void on_command(CLI::App& command, std::function<int()> action);
 void add_run(CLI::App& app);
 /// up and down.
 void add_up(CLI::App& app);
-/// exec, ctl, do and show.
-void add_visit(CLI::App& app);
+/// exec, ctl, do and show. `passed_on` is what follows "--".
+void add_visit(CLI::App& app, std::vector<std::string> passed_on);
 void add_check(CLI::App& app);
 void add_model(CLI::App& app);
 

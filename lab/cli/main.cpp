@@ -16,10 +16,12 @@ int main(int argc, char** argv) {
   add_model(app);
   add_check(app);
   add_up(app);
-  add_visit(app);
+  // The parser would take apart such words as "[a,b]" in a command that is only to be passed on.
+  char** const dashes = std::find(argv, argv + argc, std::string_view("--"));
+  add_visit(app, {std::min(dashes + 1, argv + argc), argv + argc});
 
   try {
-    app.parse(argc, argv);
+    app.parse(static_cast<int>(dashes - argv), argv);
     return 0;
   } catch (const CLI::RuntimeError& finished) {
     return finished.get_exit_code();

@@ -12,10 +12,12 @@ struct Visit {
   std::optional<std::int64_t> network;
   std::optional<std::string> node;
   std::vector<std::string> words;
+  std::vector<std::string> passed_on;
   bool json = false;
 
   [[nodiscard]] run::Answer ask(std::string_view what) const {
-    Json question{{"ask", what}, {"words", words}};
+    Json question{{"ask", what}};
+    if (what == "do") question["words"] = words;
     if (network) question["network"] = *network;
     if (node) question["node"] = *node;
     return run::ask_lab(lab, question);
@@ -64,14 +66,19 @@ CLI::App& add_command(CLI::App& app, const std::string& name, const std::string&
                       const std::shared_ptr<Visit>& visit, std::function<int(Visit&)> action) {
   CLI::App& command = *app.add_subcommand(name, description);
   add_lab_option(command, visit->lab);
-  on_command(command, [visit, action = std::move(action)] { return action(*visit); });
+  on_command(command, [visit, name, action = std::move(action)] {
+    visit->words.insert(visit->words.end(), visit->passed_on.begin(), visit->passed_on.end());
+    if (visit->words.empty() && name != "show")
+      throw InputError("say what to {}: see `seawall-lab {} --help`", name == "do" ? "do" : "run", name);
+    return action(*visit);
+  });
   return command;
 }
 
 }  // namespace
 
-void add_visit(CLI::App& app) {
-  const auto visit = std::make_shared<Visit>();
+void add_visit(CLI::App& app, std::vector<std::string> passed_on) {
+  const auto visit = std::make_shared<Visit>(Visit{.passed_on = std::move(passed_on)});
   constexpr auto kNetwork = "A source network's number; by default the one with the most clients";
 
   CLI::App& exec = add_command(app, "exec", "Run a program as a client, with SEAWALL_URL and SEAWALL_CA set",
@@ -79,7 +86,7 @@ void add_visit(CLI::App& app) {
   CLI::Option* network = exec.add_option("--network", visit->network, kNetwork);
   exec.add_option("--node", visit->node, "Run it on this node's host instead, or at the console")
       ->excludes(network);
-  exec.add_option("COMMAND", visit->words)->required();
+  exec.add_option("COMMAND", visit->words, "Put -- before it");
 
   CLI::App& ctl =
       add_command(app, "ctl", "Run `seawall ARGUMENTS` as the mesh's operator", visit, [](Visit& chosen) {
@@ -88,14 +95,14 @@ void add_visit(CLI::App& app) {
         chosen.words.insert(chosen.words.begin(), console.body.at("program"));
         return run_on(console, chosen.words);
       });
-  ctl.add_option("ARGUMENTS", visit->words)->required();
+  ctl.add_option("ARGUMENTS", visit->words, "Put -- before it");
 
   CLI::App& act =
       add_command(app, "do", "Carry out one scenario event, or `attack`", visit, [](Visit& chosen) {
         fmt::print("{}\n", chosen.ask("do").body.at("done").get<std::string>());
         return 0;
       });
-  act.add_option("WORDS", visit->words, "ACTION [TARGET] [KEY=VALUE...]")->required();
+  act.add_option("WORDS", visit->words, "ACTION [TARGET] [KEY=VALUE...]");
 
   CLI::App& show =
       add_command(app, "show", "Show the world's side: nodes, loads, announcements and a network's route",

@@ -9,6 +9,8 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "base/error.hpp"
 #include "base/process.hpp"
 #include "base/unique_fd.hpp"
@@ -47,6 +49,10 @@ void become_lab(int supervisor, const Path& directory) {
   if (::poll(&died, 1, 0) != 0) ::_exit(1);
   (void)::signal(SIGPIPE, SIG_IGN);
   seal(directory);
+  // Where Linux shares the cores out by session, each node is one. The wire and the clients stand for the
+  // whole rest of the world, and must not starve beside 70 of them.
+  ::setsid();
+  std::ofstream("/proc/self/autogroup") << "-15";
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+seawall_tests(lab_system_tests SYSTEM base)
