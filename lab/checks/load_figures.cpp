@@ -17,12 +17,15 @@ void add_flood(const Run& run, report::Report& report) {
     total.flood_due += load.flood_due;
     total.flood_delivered += load.flood_delivered;
     if (load.flood_offered > 0) flooded.add({load.at - load.span, load.at});
-    const std::optional<size_t> second = run.second_of(load.at - load.span / 2);
-    if (!second) continue;
+    // A sample speaks for each second whose middle it covers.
     const history::SiteSetup& site = run.setup.sites.at(load.site);
-    double& shown = report.timeline.sites[load.site].load[*second];
-    if (std::isnan(shown)) report.timeline.flood_pps[*second] += load.flood_offered / to_seconds(load.span);
-    shown = std::max(load.offered_bps / site.capacity_bps, load.offered_pps / site.capacity_pps);
+    const double until_s = std::min<double>(run.seconds(load.at), run.length_s);
+    for (size_t second = std::max(0.0, std::round(run.seconds(load.at - load.span))); second + 0.5 <= until_s;
+         ++second) {
+      report.timeline.flood_pps[second] += load.flood_offered / to_seconds(load.span);
+      report.timeline.sites[load.site].load[second] =
+          std::max(load.offered_bps / site.capacity_bps, load.offered_pps / site.capacity_pps);
+    }
   }
 
   double at_gateways = 0;

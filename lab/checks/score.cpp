@@ -32,7 +32,7 @@ std::optional<report::Trouble> find_trouble(const Run& run) {
     trouble = {std::min(trouble->from_s, run.seconds(from)), std::max(trouble->until_s, run.seconds(until))};
   };
   for (const history::SiteLoad& load : run.all<history::SiteLoad>()) {
-    // Samples are a second long, so their middle names the second that the flood began or ended in.
+    // Samples are about a second long, so their middle names the second that the flood began or ended in.
     if (load.flood_offered > 0) include(load.at - load.span / 2, load.at - load.span / 2);
   }
   for (const history::Fault& fault : run.all<history::Fault>()) include(fault.at, fault.at);

@@ -1,13 +1,16 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "lab/report/report.hpp"
 
 namespace seawall::lab::report {
 namespace {
 
+/// Rounded down, so that 100% means all.
 std::string percent(Figure share) {
-  return share ? fmt::format("{:.2f}%", *share * 100) : "no requests";
+  return share ? fmt::format("{:.2f}%", std::floor(*share * 1e4 + 1e-6) / 100) : "no requests";
 }
 
 std::string row(std::string_view label, std::string_view text) {

@@ -13,6 +13,7 @@ namespace seawall::lab::traffic {
 namespace {
 
 constexpr Duration kTickPeriod = 1ms;
+constexpr int kClientNiceness = -10;
 constexpr std::uint64_t kConnectionsOfOneWorker = 1'000'000'000;
 
 /// Takes its part of the three rounds of a run: the opening requests, the schedule and the closing requests.
@@ -39,8 +40,8 @@ class Worker {
     std::vector<Host> hosts;
     std::ranges::copy_if(plan_.bots[index], std::back_inserter(hosts),
                          [&](const Host& host) { return plan_.is_local(host); });
-    if (hosts.empty()) return;
-    const double share = static_cast<double>(hosts.size()) / plan_.bots[index].size() / plan_.workers;
+    if (hosts.empty() || plan_.worker < plan_.client_workers) return;
+    const double share = static_cast<double>(hosts.size()) / plan_.bots[index].size() / plan_.bot_workers;
     const Random random(scenario_.seed, fmt::format("bots {} {} {}", index, plan_.machine, plan_.worker));
     bots_.emplace_back(attack, share * attack.connections_per_s / plan_.scale, std::move(hosts),
                        kConnectionsPerWorker / plan_.bots.size(), random, dialer_, recorder);
@@ -62,7 +63,7 @@ class Worker {
     clients_.tick(now);
   }
 
-  [[nodiscard]] bool owns(size_t slot) const { return slot % plan_.workers == plan_.worker; }
+  [[nodiscard]] bool owns(size_t slot) const { return slot % plan_.client_workers == plan_.worker; }
   [[nodiscard]] Instant turn_of(size_t slot, Instant start) const {
     return start + from_seconds(slot / round_rps_);
   }
@@ -137,6 +138,8 @@ int worker_main(const Path& plan_file) {
   history::Recorder recorder(plan.out, fmt::format("clients-{}", plan.worker));
   try {
     allow_descriptors_up_to_the_limit();
+    // Real clients have processors of their own. If this is refused, the checks still notice lateness.
+    if (plan.worker < plan.client_workers) setpriority(PRIO_PROCESS, 0, kClientNiceness);
     Loop loop;
     Worker worker(loop, plan, recorder);
     loop.run();

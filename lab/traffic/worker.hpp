@@ -23,7 +23,9 @@ struct WorkerPlan {
   int machine = 0;
   int machines = 1;
   size_t worker = 0;
-  size_t workers = 1;
+  size_t client_workers =
+      1;  ///< These come first. Bots have workers of their own, so that they delay no client.
+  size_t bot_workers = 0;
 
   /// The world sends the answers for an address to this machine.
   [[nodiscard]] bool is_local(const Host& host) const {
@@ -32,7 +34,7 @@ struct WorkerPlan {
 };
 BOOST_DESCRIBE_STRUCT(WorkerPlan, (),
                       (scenario, scale, out, board, destination, hidden, clients, bots, machine, machines,
-                       worker, workers))
+                       worker, client_workers, bot_workers))
 
 /// The rate of the opening and of the closing requests: as fast as the origins can take them with room to
 /// spare.

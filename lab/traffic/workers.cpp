@@ -1,5 +1,7 @@
 #include "lab/traffic/workers.hpp"
 
+#include <thread>
+
 #include "lab/history/described.hpp"
 #include "lab/traffic/worker.hpp"
 
@@ -8,20 +10,25 @@ namespace {
 
 /// After the last opening request was due. Stragglers then count against the product, in the score.
 constexpr Duration kPatience = 30s;
-/// What one worker does with ease while other programs want its core.
-constexpr double kRequestsPerWorker = 4000;
+/// TLS handshakes are a worker's main cost, and the opening round makes one with every request.
+constexpr double kHandshakesPerWorker = 100;
+constexpr double kMostBotWorkers = 8;
 
-size_t worker_count(const scenario::Scenario& scenario, double scale, int machines) {
-  double bots = 0;
+size_t client_workers(const scenario::Scenario& scenario, double scale, int machines) {
+  const double for_descriptors =
+      static_cast<double>(peak_connections(scenario, scale)) / kConnectionsPerWorker / machines;
+  const double for_speed = std::min(round_rps(scenario, scale) / kHandshakesPerWorker / machines,
+                                    std::thread::hardware_concurrency() / 2.0);
+  return std::ceil(std::max({1.0, for_descriptors, for_speed}));
+}
+
+size_t bot_workers(const scenario::Scenario& scenario, double scale, int machines) {
+  double connections = 0;
   for (const scenario::Attack& attack : scenario.attacks) {
-    bots += attack.connections_per_s / scale *
-            std::max(0.0, std::min(attack.end_s, scenario.duration_s) - attack.start_s);
+    connections += attack.connections_per_s / scale *
+                   std::max(0.0, std::min(attack.end_s, scenario.duration_s) - attack.start_s);
   }
-  const double connections =
-      std::max<double>(peak_connections(scenario, scale), std::min(bots, 8.0 * kConnectionsPerWorker));
-  const double needed =
-      std::max(connections / kConnectionsPerWorker, scenario.clients.rps / scale / kRequestsPerWorker);
-  return std::max(1.0, std::ceil(needed / machines));
+  return std::ceil(std::min(connections / kConnectionsPerWorker / machines, kMostBotWorkers));
 }
 
 }  // namespace
@@ -38,7 +45,8 @@ Workers::Workers(const scenario::Scenario& scenario, double scale, const Populat
                   .clients = population.clients(),
                   .machine = stage.machine,
                   .machines = stage.machines,
-                  .workers = worker_count(scenario, scale, stage.machines)};
+                  .client_workers = client_workers(scenario, scale, stage.machines),
+                  .bot_workers = bot_workers(scenario, scale, stage.machines)};
   for (size_t attack = 0; attack < scenario.attacks.size(); ++attack)
     plan.bots.push_back(population.bots(attack));
 
@@ -48,7 +56,7 @@ Workers::Workers(const scenario::Scenario& scenario, double scale, const Populat
   board_->openings_left = openings_;
   patience_until_ = Clock::now() + from_seconds(slots / round_rps(scenario, scale)) + kPatience;
 
-  for (; plan.worker < plan.workers; ++plan.worker) {
+  for (; plan.worker < plan.client_workers + plan.bot_workers; ++plan.worker) {
     const Path file = directory_.path() / fmt::format("plan-{}.json", plan.worker);
     write_file(file, history::encode(plan).dump());
     Command command{.arguments = stage.worker_command, .output = log_};

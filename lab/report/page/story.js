@@ -71,11 +71,16 @@ const describeFields = (fields) =>
   Object.entries(fields).sort(([, a], [, b]) => Number(Array.isArray(a)) - Number(Array.isArray(b)))
     .map(([name, value]) => `${name}=${describeField(name, value)}`).join("  ");
 
-/** @param {string} line */
-function describeRecord(line) {
+/** @type {(line: string, summary: string) => string[]} */
+function describeRecord(line, summary) {
   // Hashes have more digits than a JavaScript number holds.
   const exact = line.replace(/"(hash|nonce|answer_for|id|request)":(\d+)/g, '"$1":"$2"');
   const [[kind, { at, ...fields }]] = Object.entries(JSON.parse(exact));
+  if (fields.markers?.length > 12) {
+    const named = summary.split(" ");
+    fields.other_markers = fields.markers.length - 1;
+    fields.markers = fields.markers.filter((/** @type {{marker: string}} */ change) => named.some((word) => word.replace(",", "") === change.marker));
+  }
   return [describeField("at", at), kind.replace("_", " "), describeFields(fields)];
 }
 
@@ -84,7 +89,7 @@ function drawViolation({ at_s, kind, summary, history }, index) {
   return html("details", { class: "violation", ...(index === 0 && { open: "" }) },
     html("summary", {}, html("b", {}, kind), ` at ${at_s.toFixed(3)} s: ${summary}`),
     history.length > 0 && html("div", { class: "history" },
-      table(history.map(describeRecord)),
+      table(history.map((line) => describeRecord(line, summary))),
       html("details", { class: "soft" }, html("summary", {}, "As the lines stand in history/"), html("pre", {}, history.join("\n")))));
 }
 

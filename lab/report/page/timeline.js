@@ -99,7 +99,7 @@ class Timeline {
     };
     area(series, colour);
     if (part && highest(part) > 0) area(part, "var(--bad)");
-    if (limit !== undefined) this.rule(y(limit), format(limit), "limit");
+    if (limit !== undefined) this.rule(y(limit), y(low) - y(limit) > 12 ? format(limit) : "", "limit");
     this.y += height;
     this.readers.push((second) => [[title, series[second] == null ? NONE : format(Number(series[second]))]]);
   }
