@@ -16,8 +16,8 @@ using filter::Verdict;
 constexpr uint32_t kFramesCheckedSingly = 20'000;
 
 /// Times `program`, and checks that `counted` grows by `expected` each time.
-Contender net_cost(std::string name, const Rivals& rivals, int program, std::function<uint64_t()> counted,
-                   uint64_t expected) {
+Contender net_cost(const std::string& name, const Rivals& rivals, int program,
+                   std::function<uint64_t()> counted, uint64_t expected) {
   return {name, [=, &rivals] {
             const uint64_t before = counted();
             const double cost = rivals.replay(program) - rivals.replay(rivals.program("empty"));
@@ -26,17 +26,17 @@ Contender net_cost(std::string name, const Rivals& rivals, int program, std::fun
           }};
 }
 
-Contender net_cost(std::string name, const Rivals& rivals, const char* program, uint32_t action,
+Contender net_cost(const std::string& name, const Rivals& rivals, const char* program, uint32_t action,
                    uint64_t expected) {
   return net_cost(
-      std::move(name), rivals, rivals.program(program), [&rivals, action] { return rivals.counted(action); },
-      expected);
+      name, rivals, rivals.program(program), [&rivals, action] { return rivals.counted(action); }, expected);
 }
 
-Contender net_cost(std::string name, const Rivals& rivals, const filter::XdpFilter& ours, uint64_t answers) {
+Contender net_cost(const std::string& name, const Rivals& rivals, const filter::XdpFilter& ours,
+                   uint64_t answers) {
   return net_cost(
-      std::move(name), rivals, ours.program(),
-      [&ours] { return ours.counters(0)[Verdict::syn_answered].packets; }, answers);
+      name, rivals, ours.program(), [&ours] { return ours.counters(0)[Verdict::syn_answered].packets; },
+      answers);
 }
 
 void check_singly(int program, const Flood& flood) {

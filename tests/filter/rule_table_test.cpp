@@ -224,6 +224,7 @@ TEST(RuleCapacity, AFullTableCanBeReplacedInOneVersionWithAddsFirst) {
   Rig rig(Engine::native, kSmall);
   const auto changes = [](uint32_t first, bool remove) {
     std::vector<Change> all;
+    all.reserve(kSmall.rules);
     for (uint32_t i = 0; i < kSmall.rules; ++i)
       all.push_back({{{Prefix(IpAddress::from_v4(first + i), 32)}}, remove});
     return all;
@@ -241,6 +242,7 @@ TEST(RuleCapacity, IsReachedWithScatteredAndWithConsecutiveAddresses) {
   Rig rig(Engine::native, capacity);
   for (const uint32_t stride : {1U, 256U, 2654435761U}) {
     std::vector<Change> changes;
+    changes.reserve(capacity.rules);
     for (uint32_t i = 0; i < capacity.rules; ++i)
       changes.push_back({{{Prefix(IpAddress::from_v4(i * stride), 32)}}});
     rig.tables().rules().reset();

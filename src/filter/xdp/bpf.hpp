@@ -11,7 +11,7 @@
     int (*map_flags)[flags];                                            \
     int (*key_size)[key_bytes];                                         \
     int (*value_size)[value_bytes];                                     \
-  } name __attribute__((section(".maps"), used))
+  }(name) __attribute__((section(".maps"), used))
 
 namespace seawall::bpf {
 
