@@ -28,6 +28,7 @@ void write_report(const Report& report, const Path& directory) {
                                   {"@TIMELINE@", std::string(embedded::report_timeline())},
                                   {"@STORY@", std::string(embedded::report_story())},
                                   {"@REPORT@", data}}));
+  write_file(directory / "timeline.json", json["timeline"].dump(-1, ' ', false, kReplaceBadText) + "\n");
   json.erase("timeline");
   write_file(directory / "report.json", json.dump(2, ' ', false, kReplaceBadText) + "\n");
 }

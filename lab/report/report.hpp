@@ -210,7 +210,7 @@ BOOST_DESCRIBE_STRUCT(Report, (),
                        established_connections, without_timestamps, small_mtu, comparisons, promises,
                        connections, refusals, steering, rules, flood, timeline))
 
-/// Writes report.json and report.html into the directory.
+/// Writes report.json, timeline.json and report.html into the directory.
 void write_report(const Report& report, const Path& directory);
 
 /// The verdict for a terminal: the score, a line for each promise, and the evidence of what was broken.

@@ -14,7 +14,15 @@ using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
 
-enum class SiteFlaw { none, lags_3_s, rolls_back, ignores_removals, spares_connections, answers_nothing };
+enum class SiteFlaw {
+  none,
+  lags_3_s,
+  rolls_back,
+  applies_half,
+  ignores_removals,
+  spares_connections,
+  answers_nothing
+};
 
 /// A controller that acknowledges at once, and the one site that follows it.
 class CrookedSite {
@@ -38,16 +46,23 @@ class CrookedSite {
     if (flaw_ == SiteFlaw::answers_nothing) return false;
     if (flaw_ == SiteFlaw::spares_connections && probe.flags != packet::kSyn) return true;
     const std::map<size_t, bool>& changes = drops_[probe.ip.source];
-    const auto after = changes.upper_bound(version());
-    return after == changes.begin() || !std::prev(after)->second;
+    if (flaw_ == SiteFlaw::applies_half && !changes.empty() && !drops_in(changes, written_at_.size()))
+      return true;
+    return !drops_in(changes, version());
   }
 
   std::vector<std::string> lines;
 
  private:
+  static bool drops_in(const std::map<size_t, bool>& changes, size_t version) {
+    const auto after = changes.upper_bound(version);
+    return after != changes.begin() && std::prev(after)->second;
+  }
+
   // The site that rolls back is never more than 1.5 s behind, so only its going back can be held against it.
   size_t version() {
-    const bool behind = flaw_ == SiteFlaw::rolls_back && Clock::now().time_since_epoch() / 300ms % 2 == 0;
+    const bool behind = flaw_ == SiteFlaw::applies_half ||
+                        (flaw_ == SiteFlaw::rolls_back && Clock::now().time_since_epoch() / 300ms % 2 == 0);
     const Duration lag = flaw_ == SiteFlaw::lags_3_s ? 3s : behind ? 1500ms : 0s;
     return std::max<size_t>(1,
                             std::ranges::upper_bound(written_at_, Clock::now() - lag) - written_at_.begin());
@@ -119,6 +134,10 @@ TEST(BrokenSite, AStaleSite) {
 
 TEST(BrokenSite, ARollback) {
   EXPECT_THAT(violations(judge_site(SiteFlaw::rolls_back)), ElementsAre("rules: rollback"));
+}
+
+TEST(BrokenSite, AVersionWhoseRemovalsComeBeforeItsAdds) {
+  EXPECT_THAT(violations(judge_site(SiteFlaw::applies_half)), ElementsAre("rules: rollback"));
 }
 
 TEST(BrokenSite, RulesThatAreNeverRemoved) {
