@@ -73,6 +73,10 @@ TEST_F(Events, BefallProcessesClocksAndTheBackhaul) {
     return read_file(home() / "default/logs/controller-1.log").find("\n" + year) != std::string::npos;
   }));
 
+  lab({"do", "clock", "gateway:all", "offset_s=4000"});
+  lab({"do", "kill", "gateway:all", "for_s=0.1"});
+  EXPECT_TRUE(eventually([&] { return get() == "200"; })) << "timers still run";
+
   lab({"do", "degrade", "site:1", "delay_ms=300"});
   EXPECT_GT(connect_s(name(1)), 0.6);
   lab({"do", "partition", "site:1", "from=controller:0", "for_s=4"});

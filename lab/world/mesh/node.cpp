@@ -1,11 +1,14 @@
 #include "lab/world/mesh/node.hpp"
 
 #include <absl/cleanup/cleanup.h>
-
-#include <fstream>
+#include <fcntl.h>
 
 #include "base/error.hpp"
 #include "lab/world/mesh/description.hpp"
+
+namespace seawall::embedded {
+std::string_view shifted_clock();
+}
 
 namespace seawall::lab::world {
 namespace {
@@ -14,6 +17,12 @@ namespace fs = std::filesystem;
 using scenario::Action;
 
 constexpr Duration kRestartDelay = 1s;
+
+Path clock_library() {
+  Path path = inside("shifted-clock.so");
+  if (!fs::exists(path)) write_file(path, embedded::shifted_clock());
+  return path;
+}
 
 void append(std::vector<std::string>& lines, const std::vector<std::string>& more) {
   lines.insert(lines.end(), more.begin(), more.end());
@@ -82,9 +91,8 @@ void Node::start() {
                                 config_of(station_.name), "--state", disk(), "--runtime", "/run/seawall"},
                   .output = log()};
   if (options_.settable_clock) {
-    command.environment = {"LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
-                           "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_CACHE_DURATION=1", "NO_FAKE_STAT=1",
-                           "FAKETIME_TIMESTAMP_FILE=" + clock_file().string()};
+    command.environment = {"LD_PRELOAD=" + clock_library().string(),
+                           "SHIFTED_CLOCK=" + clock_file().string()};
   }
   process_ = host_->start(std::move(command));
   draining_ = false;
@@ -121,10 +129,10 @@ void Node::lift(Action action) {
 }
 
 void Node::shift_clock(double seconds) {
-  clock_offset_s_ += seconds;
-  const Path draft = clock_file() += ".new";
-  std::ofstream(draft) << fmt::format("{:+f}\n", clock_offset_s_);
-  fs::rename(draft, clock_file());
+  clock_shift_ += from_seconds(seconds);
+  const std::int64_t shift_ns = clock_shift_.count();
+  const UniqueFd file(::open(clock_file().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  check_errno(::write(file.get(), &shift_ns, sizeof shift_ns), "set a node's clock");
 }
 
 void Node::copy_disk(const Path& copy) const {

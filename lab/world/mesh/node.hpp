@@ -13,7 +13,7 @@ namespace seawall::lab::world {
 struct NodeOptions {
   Path program;  ///< `seawall`
   Path logs;
-  bool settable_clock = false;  ///< Loads libfaketime into the process, which shift_clock() needs.
+  bool settable_clock = false;  ///< Loads lab/clock into the process, which shift_clock() needs.
 };
 
 class Node {
@@ -63,7 +63,7 @@ class Node {
   bool draining_ = false;
   Instant start_after_;
   std::optional<Path> next_disk_;
-  double clock_offset_s_ = 0;
+  Duration clock_shift_{};
 };
 
 /// The stations on this machine.
