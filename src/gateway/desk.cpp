@@ -6,6 +6,10 @@ namespace {
 namespace wire = proxy::wire;
 using proxy::Refusal;
 
+/// Slow uploads must not hold all the permits, or all the connections to the application.
+constexpr long kMinUploads = 4;
+constexpr long kMaxUploads = 500;
+
 Refusal refusal_for(ledger::Verdict verdict) {
   switch (verdict) {
     case ledger::Verdict::running:
@@ -28,7 +32,10 @@ Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, Outbox outbo
 
 void Desk::on_question(proxy::WorkerId worker, const wire::Question& question, admission::Standing standing) {
   const CaseId id(worker, question.ticket());
-  const Case& opened = cases_[id] = {IpAddress::from_bytes(as_bytes(question.client_address())), standing};
+  const long most_uploads = std::clamp<long>(admission_.share_rps() / 4, kMinUploads, kMaxUploads);
+  if (question.long_body() && uploads_.use_count() > most_uploads) return refuse(id, Refusal::gateway_busy);
+  const Case& opened = cases_[id] = {IpAddress::from_bytes(as_bytes(question.client_address())), standing,
+                                     question.long_body() ? uploads_ : nullptr};
   if (!question.has_keyed()) return ask_permit(id, opened);
   const wire::Question::Keyed& keyed = question.keyed();
   ledger_.claim(

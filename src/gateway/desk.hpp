@@ -36,6 +36,7 @@ class Desk {
   struct Case {
     IpAddress source;
     admission::Standing standing{};
+    std::shared_ptr<const bool> upload;  // a share of uploads_
     std::optional<ledger::Claim> claim;
     std::optional<admission::Permit> permit;
   };
@@ -49,7 +50,8 @@ class Desk {
   admission::Admission& admission_;
   ledger::Ledger& ledger_;
   Outbox outbox_;
-  absl::flat_hash_map<CaseId, Case> cases_;  // only those of live workers
+  absl::flat_hash_map<CaseId, Case> cases_;                         // only those of live workers
+  std::shared_ptr<const bool> uploads_ = std::make_shared<bool>();  // counts long bodies by its owners
   Lifetime lifetime_;
 };
 

@@ -139,8 +139,7 @@ void Front::tick(Instant now) {
 
   admission_.set_connections(crew_.connections());
   flows::Room room = admission_.room();
-  if (!can_serve) room.wanted = 0;  // if no origin can do better, a 503 tells a client more than a reset
-  if (drain_began_ || fullness >= kNearlyFullShare || !crew_.has_room()) room = {};
+  if (!can_serve || drain_began_ || fullness >= kNearlyFullShare || !crew_.has_room()) room = {};
   handlers_.on_room(room);
 
   const bool overdue = drained_for >= from_seconds(settings.drain_s + settings.application_timeout_s);

@@ -43,7 +43,7 @@ enum class Ending : std::uint8_t {
   tls_failed,
   answer_cut,
   idle,
-  silent,     ///< It never finished its TLS handshake, or was never used while sockets were short.
+  silent,     ///< It never began a request.
   stalled,    ///< It stopped in the middle of a message, which a dead path also causes.
   trickling,  ///< It kept a request open with a byte now and then.
   flooding,   ///< It kept ignoring slow_down.

@@ -130,7 +130,7 @@ TEST_F(Front, WithItsApplicationDownAnOriginUsesNoKeyAndWantsNoClients) {
   application.stop();
   EXPECT_EQ(ask(0, charge("5 EUR")), "no_application");
   EXPECT_EQ(ask(1, charge("6 EUR")), "no_application");
-  EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room.wanted == 0; }));
+  EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
 }
 
 TEST_F(Front, ACrowdOfFloodersIsBannedButForTheProtectedOne) {
@@ -148,6 +148,20 @@ TEST_F(Front, ACrowdOfFloodersIsBannedButForTheProtectedOne) {
   meanwhile([&] { bots.clear(); });
   EXPECT_THAT(gateways[0]->banned, testing::Not(testing::Contains(kPartner)));
   EXPECT_THROW(connect(0, 1), Error);
+  EXPECT_EQ(ask(0, kGet), "answered");
+}
+
+TEST_F(Front, UnfinishedUploadsCannotTakeAllThePermits) {
+  start(16);
+  const std::string upload =
+      "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 9000000\r\n\r\n" + std::string(300'000, 'x');
+  std::vector<Peer> uploaders;
+  for (size_t count = 1; count <= 4; ++count) {
+    Peer& client = uploaders.emplace_back(connect(0));
+    meanwhile([&] { client.send(upload); });
+    ASSERT_TRUE(run_until(nodes, [&] { return nodes[0]->status()["proxy"]["requests_in_flight"] == count; }));
+  }
+  EXPECT_EQ(ask(0, upload), "gateway_busy");
   EXPECT_EQ(ask(0, kGet), "answered");
 }
 

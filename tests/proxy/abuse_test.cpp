@@ -72,6 +72,19 @@ TEST_F(Abuse, ACrowdOfFloodersIsBannedAfterAFewRequestsEachAndTheBanExpires) {
   EXPECT_FALSE(banned(100));
 }
 
+TEST_F(Abuse, StragglersOfASiegeGetTwoRequestsEachAndItEndsAfterThem) {
+  add_crowd();
+  run(3s, true);
+  for (int source = 110; source < 120; ++source) {
+    const size_t bot = add(source, 300ms);
+    run(20s, false);
+    EXPECT_TRUE(banned(source));
+    EXPECT_EQ(clients[bot].served, 2);
+  }
+  run(60s, false);
+  EXPECT_FALSE(sources.under_siege(now));
+}
+
 TEST_F(Abuse, NobodyIsSlowedWhileTheCapHasRoom) {
   add_crowd();
   run(20s, false);

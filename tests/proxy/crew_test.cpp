@@ -162,12 +162,18 @@ TEST(Crew, AClientThatKeepsIgnoringSlowDownIsDroppedAndReported) {
   EXPECT_EQ(rig.heard().offences(0).ending(), static_cast<int>(proxy::Ending::flooding));
 }
 
-TEST(Crew, AnIdleConnectionIsClosedInGoodOrder) {
+TEST(Crew, AnIdleConnectionIsClosedInGoodOrderAndOneNeverUsedIsAnOffence) {
   Application application;
   wire::Setup setup = plain_setup({application.endpoint()});
-  setup.set_idle_timeout_s(0.1);
   Rig rig(setup);
-  EXPECT_EQ(rig.connect().read_to_end(), Io::closed);
+  Peer used = rig.connect();
+  Peer unused = rig.connect();
+  ASSERT_EQ(status_of(used.ask(kGet)), 200);
+  setup.set_idle_timeout_s(0.1);
+  rig.with_crew([&](Crew& crew) { crew.reconfigure({1, 1000}, setup); });
+  EXPECT_EQ(used.read_to_end(), Io::closed);
+  EXPECT_EQ(unused.read_to_end(), Io::failed);
+  EXPECT_TRUE(eventually([&] { return rig.heard().offences_size() == 1; }));
 }
 
 TEST(Crew, TheAccessLogHoldsNoSecrets) {

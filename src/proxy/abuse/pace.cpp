@@ -8,6 +8,7 @@ namespace {
 constexpr double kCreditPerSecond = 1.25;
 constexpr double kMaxCredit = 200;
 constexpr int kFreeBurst = 4;  // pipelined requests that count as one
+constexpr int kBriskRun = 3;
 constexpr int kMaxDefiances = 3;
 constexpr Duration kPause = 700ms;
 
@@ -28,11 +29,13 @@ Manner Pace::on_request(Instant now, bool pipelined) {
   } else if (told_to_slow_down_ && burst_ == 0 && ++defiances_ >= kMaxDefiances) {
     return Manner::defiant;
   }
-  if (burst_ > 0) return hasty_ ? Manner::hasty : Manner::ordinary;
-  hasty_ = credit_ < 1;
-  if (hasty_) return Manner::hasty;
+  if (burst_ > 0) return manner_ == Manner::patient ? Manner::ordinary : manner_;
+  unpaused_ = paused ? 1 : std::min(unpaused_ + 1, kBriskRun);
+  if (credit_ < 1) return manner_ = Manner::hasty;
+  const bool brisk = unpaused_ == kBriskRun && credit_ < kFirstCredit;
   credit_ -= 1;
-  return paused ? Manner::patient : Manner::ordinary;
+  if (brisk) return manner_ = Manner::brisk;
+  return manner_ = paused ? Manner::patient : Manner::ordinary;
 }
 
 void Pace::on_answer(Instant now, bool told_to_slow_down) {

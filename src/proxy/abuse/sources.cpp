@@ -11,6 +11,7 @@ constexpr Duration kRegularAfter = 30s;  // of being a client, outside a siege
 constexpr size_t kMaxBusyRegulars = 50'000;
 constexpr size_t kCrowd = 4;
 constexpr Duration kCrowdWindow = 30s;
+constexpr Duration kSiege = 60s;  // after the last sign of it
 constexpr float kPatienceThatProtects = 2.5;
 constexpr float kOffencesThatBan = 7.5;
 constexpr Duration kFirstBan = 5min;  // it doubles with each repeat
@@ -53,30 +54,32 @@ Treatment Sources::on_request(Instant now, const IpAddress& address, Manner mann
     if (manner == Manner::patient) source->patience += 1;
     const bool has_history = now - source->first_request >= kRegularAfter && source->bans == 0;
     if (vouched || (has_history && !under_siege(now))) source->regular = true;
-    if (source->regular && manner == Manner::hasty && !source->busy) add_busy_regular(now, address);
+    if (source->regular && manner == Manner::hasty && !source->listed) add_busy_regular(now, address);
     if (source->regular) return Treatment::normal;
   }
-  if (manner != Manner::hasty || vouched) return Treatment::normal;
-  if (source != nullptr) on_hasty_stranger(now, *source);
+  if (vouched) return Treatment::normal;
+  if (manner == Manner::hasty && source != nullptr) on_hasty_stranger(now, *source);
+  // Each bot's first requests look like a client's, and many bots' add up, so a tight cap allows fewer.
+  const bool unproven = manner == Manner::brisk && (source == nullptr || source->patience < 0.5);
+  const bool suspect = manner == Manner::hasty || (unproven && (now < pressure_until_ || under_siege(now)));
+  if (!suspect) return Treatment::normal;
   return under_siege(now) ? Treatment::slow_down : Treatment::spare_only;
 }
 
 void Sources::add_busy_regular(Instant now, const IpAddress& address) {
   Source* source = touch(now, address);
   if (source == nullptr) return;
-  source->regular = source->busy = true;
+  source->regular = source->listed = true;
   if (busy_regulars_.size() < kMaxBusyRegulars) busy_regulars_.insert(address);
 }
 
 void Sources::on_hasty_stranger(Instant now, Source& source) {
-  if (source.last_hasty < now - kCrowdWindow) {
-    source.last_hasty = now;
+  if (!std::exchange(source.counted, true)) {
     crowd_.push_back(now);
     if (crowd_.size() > kCrowd) crowd_.pop_front();
   }
   const bool is_crowd = crowd_.size() == kCrowd && now - crowd_.front() < kCrowdWindow;
-  // Slowing the crowd down relieves the cap, so a siege lasts for as long as the crowd does.
-  if (is_crowd && (now < pressure_until_ || under_siege(now))) siege_until_ = now + kCrowdWindow;
+  if (is_crowd && now < pressure_until_) siege_until_ = now + kSiege;
 }
 
 std::optional<Duration> Sources::on_offence(Instant now, const IpAddress& address, Ending ending) {
@@ -89,6 +92,9 @@ std::optional<Duration> Sources::on_offence(Instant now, const IpAddress& addres
   const Duration ban = kFirstBan * (1 << std::min<int>(source->bans, kMaxDoublings));
   source->bans = std::min(source->bans + 1, kMaxDoublings);
   source->offences = 0;
+  source->counted = false;
+  // Slowing the crowd down relieves the cap, so a siege lasts for as long as new flooders keep coming.
+  if (ending == Ending::flooding) siege_until_ = now + kSiege;
   source->banned_until = now + ban;
   return ban;
 }

@@ -51,12 +51,12 @@ class Sources {
     Instant last_seen;
     Instant first_request = Instant::max();
     Instant banned_until;
-    Instant last_hasty = Instant::min();
     float patience = 0;  // recent patient requests; this and the next fade
     float offences = 0;
     std::uint8_t bans = 0;
     bool regular = false;
-    bool busy = false;
+    bool listed = false;   // among the busy regulars
+    bool counted = false;  // towards a crowd
   };
 
   /// Null if the table is full.

@@ -52,11 +52,15 @@ Task<Ending> Connection::serve() {
   co_return *ending;
 }
 
+Instant Connection::idle_deadline() const {
+  const Duration unused = context_.conditions.crowded() ? kUnusedWhenCrowded : kClientPatience;
+  return idle_since_ + (used_ ? context_.idle_timeout : std::min(unused, context_.idle_timeout));
+}
+
 std::optional<Ending> Connection::reason_to_leave(Instant now) const {
   if (banned_) return Ending::banned;
-  if (!used_ && context_.conditions.crowded() && now >= idle_since_ + kUnusedWhenCrowded)
-    return Ending::silent;
-  if (context_.conditions.closing() || now >= idle_since_ + context_.idle_timeout) return Ending::idle;
+  if (now >= idle_deadline()) return used_ ? Ending::idle : Ending::silent;
+  if (context_.conditions.closing()) return Ending::idle;
   return std::nullopt;
 }
 
@@ -65,9 +69,7 @@ Task<std::optional<Ending>> Connection::shake_hands() {
     const Io result = co_await client_.handshake(Clock::now() + 1s);
     if (result == Io::done) co_return std::nullopt;
     if (result != Io::blocked) co_return Ending::tls_failed;
-    const Instant now = Clock::now();
-    if (now >= idle_since_ + kClientPatience) co_return Ending::silent;
-    if (const auto ending = reason_to_leave(now)) co_return ending;
+    if (const auto ending = reason_to_leave(Clock::now())) co_return ending;
   }
 }
 
@@ -80,8 +82,7 @@ Task<std::optional<Ending>> Connection::await_request() {
     if (result == Io::done) continue;
     if (result != Io::blocked) co_return result == Io::closed ? Ending::client_closed : Ending::broken;
     if (const auto ending = reason_to_leave(Clock::now())) co_return ending;
-    const bool in_the_way = !used_ && context_.conditions.crowded();
-    co_await fiber_.wait(idle_since_ + (in_the_way ? kUnusedWhenCrowded : context_.idle_timeout));
+    co_await fiber_.wait(idle_deadline());
   }
   co_return Ending::banned;
 }

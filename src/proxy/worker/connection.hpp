@@ -28,6 +28,7 @@ class Connection {
   Task<std::optional<Ending>> await_request();
   Task<std::optional<Ending>> exchange(bool pipelined);
   Task<> close(Ending ending);
+  [[nodiscard]] Instant idle_deadline() const;
   /// Why a connection with no request in flight should end now, if it should.
   [[nodiscard]] std::optional<Ending> reason_to_leave(Instant now) const;
 

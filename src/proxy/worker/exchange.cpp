@@ -8,6 +8,7 @@ namespace {
 
 /// The longest body that is held whole, for the ledger or to be searched for addresses.
 constexpr size_t kHeldAnswerBytes = ledger::kMaxAnswerBytes - 2 * kMaxHeadBytes;
+constexpr Duration kPatienceWhenShort = 5s;
 
 }  // namespace
 
@@ -56,6 +57,7 @@ void Exchange::ask() {
   question.set_service(service_->name);
   question.set_client_address(sender_.address.bytes().data(), sender_.address.bytes().size());
   question.set_first_on_connection(history_.is_first);
+  question.set_long_body(request_.is_long());
   question.set_certified(sender_.certificate.has_value());
   question.set_manner(static_cast<std::uint32_t>(history_.manner));
   const auto key = retry_key(request_.head(), sender_, context_.account_header);
@@ -147,7 +149,9 @@ Task<Exchange::Next> Exchange::relay_in_parts(Call& call, Head head) {
     write_body(bytes, parser.body(), framing, parser.done());
     parser.body().clear();
     if (parser.done()) call.finish();
-    if (const Next broken = co_await send(bytes)) co_return broken;
+    // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.
+    const Duration patience = service_->pool.is_half_used() ? kPatienceWhenShort : kClientPatience;
+    if (const Next broken = co_await send(bytes, patience)) co_return broken;
     if (parser.done()) break;
     bytes.clear();
     if (!co_await call.read_more()) co_return Ending::answer_cut;
@@ -169,12 +173,12 @@ Task<Exchange::Next> Exchange::send_whole(Answer answer) {
   settle_connection(answer.head);
   std::string bytes;
   write_answer(bytes, std::exchange(answer, {}), request_.head().method);
-  const Next broken = co_await send(bytes);
+  const Next broken = co_await send(bytes, kClientPatience);
   co_return broken ? broken : next_;
 }
 
-Task<Exchange::Next> Exchange::send(std::string_view bytes) {
-  const Io result = co_await client_.send(bytes, kClientPatience);
+Task<Exchange::Next> Exchange::send(std::string_view bytes, Duration patience) {
+  const Io result = co_await client_.send(bytes, patience);
   if (result != Io::done) co_return result == Io::blocked ? Ending::stalled : Ending::broken;
   sent_bytes_ += bytes.size();
   co_return std::nullopt;

@@ -38,7 +38,7 @@ class Exchange {
   std::optional<std::string> for_ledger(const Answer& answer);
   /// Decides whether the connection stays open, and says so in the head.
   void settle_connection(Head& head);
-  Task<Next> send(std::string_view bytes);
+  Task<Next> send(std::string_view bytes, Duration patience);
 
   Context& context_;
   std::shared_ptr<Service> service_;

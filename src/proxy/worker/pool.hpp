@@ -48,6 +48,7 @@ class Pool {
 
   void set_sick(const std::vector<Endpoint>& sick);
   void close_stale(Instant now);
+  [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
 
  private:
   struct Resting {

@@ -130,6 +130,7 @@ void Worker::finish_turn() {
 void run_worker_process() {
   // A signal to the whole process group is for the main process, which drains its workers.
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
+  prctl(PR_SET_NAME, "seawall-worker");
   drop_capabilities();
   Worker(UniqueFd(STDIN_FILENO)).run();
 }

@@ -1,0 +1,40 @@
+# Workers that ask, and a main process that rules
+
+## The problem
+
+One origin must hold 1.3 million TLS connections, under 20 KB each, and a process may hold 20,000 descriptors. Threads
+share that limit, so it takes at least 65 processes. The cap and the ledger, though, need one identity for each
+gateway: a share of the cap split 80 ways goes stale at once, and each ledger voter is one party to a protocol.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Each process is a gateway of its own | 80 mesh sessions with every site, 80 cookie keys and 80 shares for each origin. The cookie has no bits for that |
+| Workers take permits from shared memory | Fast, but a worker killed while it holds a lock or a permit leaves state that nobody owns, and claims need the main process anyway |
+| Workers ask the main process about every request | Chosen. One round trip on a Unix socket, batched per turn of each loop. When a worker dies, the main process knows exactly which requests it had been allowed to send |
+
+Only the last was built. The first two were ruled out on paper.
+
+## Inside a worker
+
+Asio's TLS stream keeps two 17 KB buffers and a BIO pair for each connection, which is over the budget before OpenSSL's
+own state is counted. So the worker drives OpenSSL directly over edge-triggered epoll, with buffers that exist only
+while a request does. Deadlines are fields that a sweep compares four times a second, so nothing is set or cancelled
+for a request.
+
+An exchange has a dozen places where it waits and as many ways to fail. As coroutines it reads from top to bottom, and
+the `Ticket` and the pool's `Lease` report and close in their destructors, whichever way it ends.
+
+A request costs five system calls that are not shared with others. One of them, a read that should find nothing, is made on the application's
+connection just before it is reused. It narrows the race with an application that is closing that connection, whose
+outcome would be unknown and could not be resent.
+
+## Long keyed bodies
+
+The ledger wants a body's digest before the request is sent, and memory must stay bounded. Spooling to disk would put
+card numbers there. Instead the claim covers the first 256 KiB, and a digest of the rest is stored with the answer. A
+repeat is read to its end before it is replayed, and gets 422 if the rest differs.
+
+Reading the design back as an attacker showed that such an upload holds its permit at the client's pace, so 60 slow
+uploads could stop a gateway with a share of 60. They are now limited to a quarter of the share.
