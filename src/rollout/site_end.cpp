@@ -4,9 +4,12 @@ namespace seawall::rollout {
 namespace {
 
 constexpr Duration kAskPeriod = 200ms;
-/// With half of all packets lost each way, an exchange succeeds one time in four. Forty tries in the lease's
-/// last second make a witness's silence a one in 100,000 event.
-constexpr Duration kUrgentAskPeriod = 25ms;
+/// With half of all packets lost each way, an exchange succeeds one time in four, so twenty more tries leave
+/// a witness unheard one time in 300. Asking faster still would add to an overload, so that needs measured
+/// loss.
+constexpr Duration kUrgentAskPeriod = 50ms;
+constexpr Duration kLossyAskPeriod = 20ms;
+constexpr double kHeavyLoss = 0.15;
 constexpr Duration kUrgentWithin = 1100ms;
 constexpr Duration kStall = 600ms;
 
@@ -58,11 +61,11 @@ void SiteEnd::work(Instant now) {
   }
   if (now < next_ask_) return;
   choose_stand_in(now);
-  ask_everyone(now);
+  const double loss = ask_everyone(now);
   // A site whose lease is long gone is in no hurry.
   const Instant until = lease_.until().value_or(Instant{});
   const bool urgent = now + kUrgentWithin > until && now < until + kLease;
-  next_ask_ = now + (urgent ? kUrgentAskPeriod : kAskPeriod);
+  next_ask_ = now + (!urgent ? kAskPeriod : loss < kHeavyLoss ? kUrgentAskPeriod : kLossyAskPeriod);
 }
 
 void SiteEnd::choose_stand_in(Instant now) {
@@ -78,10 +81,15 @@ void SiteEnd::choose_stand_in(Instant now) {
   if (best != nullptr) stand_in_ = best->id;
 }
 
-void SiteEnd::ask_everyone(Instant now) {
+double SiteEnd::ask_everyone(Instant now) {
+  double loss = 0;
   for (const Role role : {Role::gateway, Role::controller}) {
-    for (const mesh::Peer& peer : mesh_.peers(role)) ask(peer, now);
+    for (const mesh::Peer& peer : mesh_.peers(role)) {
+      ask(peer, now);
+      if (peer.reachable) loss = std::max(loss, peer.loss);
+    }
   }
+  return loss;
 }
 
 void SiteEnd::ask(const mesh::Peer& peer, Instant now) {

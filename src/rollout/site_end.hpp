@@ -33,7 +33,8 @@ class SiteEnd {
 
  private:
   void ask(const mesh::Peer& peer, Instant now);
-  void ask_everyone(Instant now);
+  /// Returns the highest loss on the way to any of them.
+  double ask_everyone(Instant now);
   void choose_stand_in(Instant now);
   void publish_lease();
 

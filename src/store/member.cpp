@@ -219,8 +219,9 @@ void Member::start_etcd(const std::vector<std::string>& cluster, std::vector<std
        "--strict-reconfig-check=false", "--snapshot-count=500", "--max-txn-ops=1024",
        fmt::format("--max-request-bytes={}", kMaxWriteBytes + (1 << 20)),
        fmt::format("--quota-backend-bytes={}", std::uint64_t{8} << 30), "--logger=zap", "--log-level=error"});
+  // etcd keeps its last 5,000 writes in memory, and by default as much again in garbage.
   etcd_.emplace(Command{.arguments = std::move(flags),
-                        .environment = {"NOTIFY_SOCKET=", "GOMAXPROCS=4"},
+                        .environment = {"NOTIFY_SOCKET=", "GOMAXPROCS=4", "GOGC=30"},
                         .before_exec = [this] { std::ignore = ::chdir(sockets_.c_str()); }});
   own_.phase = Phase::running;
 }
