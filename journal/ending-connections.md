@@ -22,6 +22,16 @@ then cost all its connections, and a fence needs agreement, where a revocable ve
 testimony. Nothing unsafe follows from waking: a client that was reset retries with its key, and the ledger stops
 the second run.
 
+## What the lab found
+
+A scenario that cut the power of every node at once left two clients hanging. Both had their SYN-ACK and had not yet
+been heard by the gateway. The log on disk had the flows, but the cookie keys had travelled apart from them, in
+datagrams, and died with the sites. Keys are now part of a run's entry in the directory, so they are copied and
+logged as its flows are.
+
+Reading that code again showed a second gap: a site that was cut off while a gateway opened flows and then died
+took its own stale copy for complete. Copies now carry a position, and a site fetches any that is later than its own.
+
 ## A misleading run
 
 The first lab run with gateway faults reported 476 late resets. The history showed two causes, neither in the

@@ -40,7 +40,7 @@ class Gateway {
     });
     node.mesh().on_receive(mesh::Topic::tunnel, [this](const mesh::Peer&, ByteView payload) {
       const auto segment = packet::parse_tcp(parse_frame(payload)->ip);
-      ++(publisher.flows().contains(segment->inbound_flow()) ? own_packets : other_packets);
+      ++(publisher.run().flows.contains(segment->inbound_flow()) ? own_packets : other_packets);
     });
   }
 

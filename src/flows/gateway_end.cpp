@@ -52,7 +52,7 @@ void GatewayEnd::release(FlowId id) {
 
 void GatewayEnd::retire() {
   parts_->logic.switchboard().pump(Clock::now());
-  parts_->logic.retire();
+  parts_->logic.publisher().retire(Clock::now());
 }
 
 http::Json GatewayEnd::status() const {

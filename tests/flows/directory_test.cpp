@@ -48,7 +48,7 @@ TEST(Directory, MatchesItsGatewayAfterSessionsBreakInMidSnapshot) {
       if (truth.erase(flow) == 0) truth[flow] = random();
     }
     const bool breaks = session % 3 == 1;
-    make_snapshot(header_of(1), truth, [&](const Update& update) {
+    make_snapshot({1}, {.flows = truth}, kNow, [&](const Update& update) {
       if (!breaks || !update.ends_snapshot()) directory.apply(update, kNow);
     });
     if (!breaks) EXPECT_TRUE(directory.find_run({1})->flows == truth) << "session " << session;

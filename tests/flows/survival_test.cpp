@@ -99,7 +99,7 @@ TEST_F(Connections, OfARestartedGatewayAreResetWithoutSendingAnything) {
 
 TEST_F(Connections, OfARetiredGatewayAreResetAtOnce) {
   const Call made = call();
-  gateways[0]->logic.retire();
+  gateways[0]->logic.publisher().retire(now);
   advance(200ms);
   EXPECT_TRUE(was_reset(made.client));
   EXPECT_TRUE(converses(call(1)));
@@ -116,6 +116,52 @@ TEST_F(Connections, WhoseHandshakeStraddlesARestartAreReset) {
   say(client, "pay");
   EXPECT_TRUE(eventually([&] { return was_reset(client); }));
   EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
+}
+
+class HalfOpen : public Rig, public testing::WithParamInterface<bool> {};
+
+TEST_P(HalfOpen, IsResetThoughEverySiteRestartedToo) {
+  advance(KeyRing::kOverlap + KeyRing::kLead + 1s);
+  route = [](const auto& segment) {
+    return segment.flags == packet::kSyn ? std::optional<size_t>(0) : std::nullopt;
+  };
+  const UniqueFd client = dial();
+  for (size_t i = 0; i < kCount; ++i) kill_site(i);
+  kill_gateway(0);
+  if (GetParam()) {
+    for (size_t i = 0; i < kCount; ++i) kill_gateway(i);
+    for (size_t i = 0; i < kCount; ++i) start_gateway(i);
+  }
+  start_site(0);
+  advance(5s);
+  route = [](const auto&) { return 0; };
+  say(client, "pay");
+  EXPECT_TRUE(eventually([&] { return was_reset(client); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(AndEveryGateway, HalfOpen, testing::Bool());
+
+TEST_F(Connections, OfADeadGatewayAreResetByASiteThatMissedTheirOpening) {
+  const NodeId gateway = gateways[0]->mesh.self();
+  delays = [&](const auto& letter) {
+    return letter.from.id == gateway && letter.to == sites[2]->mesh.self();
+  };
+  const Call made = call();
+  kill_gateway(0);
+  kill_site(0);
+  kill_site(1);
+  route = [](const auto&) { return 2; };
+  advance(1min);
+  EXPECT_TRUE(was_reset(made.client));
+}
+
+TEST_F(Connections, CostNoMoreWhenAGatewayKeepsCrashing) {
+  for (int crash = 0; crash < 12; ++crash) {
+    start_gateway(0);
+    advance(2s);
+  }
+  EXPECT_LE(sites[0]->logic.directory().runs_of(gateways[0]->mesh.self()).size(), 9);
+  EXPECT_TRUE(converses(call()));
 }
 
 TEST_F(Connections, OfADeadGatewayAreResetOnTheWordOfEitherQuorum) {

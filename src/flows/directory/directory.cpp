@@ -10,6 +10,10 @@ void Directory::apply(const Update& update, Instant now) {
   run.gateway = NodeId{update.gateway()};
   if (update.has_ended_ms_ago() && !run.ended)
     run.ended = now - std::chrono::milliseconds(update.ended_ms_ago());
+  run.position = update.position();
+  if (const auto& halves = update.keys().halves(); halves.size() == 4) {
+    run.keys = {{{halves[0], halves[1]}, {halves[2], halves[3]}}, update.keys().signing() & 1};
+  }
   // Older flows stay in force until the snapshot is whole, so a new session costs no packet.
   if (update.begins_snapshot()) run.unconfirmed = run.flows;
   for (const Change& change : view_changes(update.changes())) {
@@ -23,6 +27,7 @@ void Directory::apply(const Update& update, Instant now) {
     for (const auto& [flow, cookie] : *run.unconfirmed) close(id, run, flow, cookie);
     run.unconfirmed.reset();
     run.complete = true;
+    run.awaited = false;
   }
 }
 
@@ -43,16 +48,16 @@ void Directory::close(RunId id, Run& run, const packet::Flow& flow, std::uint32_
   observer_(flow, {id, cookie}, false);
 }
 
-void Directory::begin_run(NodeId gateway, RunId run, Instant now) {
-  if (const Run* known = find_run(run); known != nullptr && known->ended) return;
-  end_runs(gateway, now);
+void Directory::begin_session(NodeId gateway, RunId run, Instant now) {
+  end_runs(gateway, now, run);
   runs_[run].gateway = gateway;
-  runs_[run].ended.reset();
+  runs_[run].awaited = true;
+  runs_[run].ended.reset();  // if it has retired, its snapshot will say so
 }
 
-void Directory::end_runs(NodeId gateway, Instant now) {
+void Directory::end_runs(NodeId gateway, Instant now, RunId but) {
   for (auto& [id, run] : runs_) {
-    if (run.gateway == gateway && !run.ended) run.ended = now;
+    if (run.gateway == gateway && id != but && !run.ended) run.ended = now;
   }
 }
 
@@ -89,18 +94,47 @@ const Directory::Run* Directory::find_run(RunId run) const {
   return found == runs_.end() ? nullptr : &found->second;
 }
 
+std::vector<RunId> Directory::runs_of(NodeId gateway, RunId but) const {
+  std::vector<RunId> found;
+  for (const auto& [id, run] : runs_) {
+    if (run.gateway == gateway && id != but) found.push_back(id);
+  }
+  std::ranges::sort(found, {}, [this](RunId id) { return runs_.at(id).ended.value_or(Instant::max()); });
+  return found;
+}
+
 size_t Directory::size() const {
   size_t count = 0;
   for (const auto& [id, run] : runs_) count += run.flows.size();
   return count;
 }
 
-void make_snapshot(const Update& header, const Directory::Flows& flows,
+Update describe_run(RunId id, const Directory::Run& run, Instant now) {
+  Update update;
+  update.set_run(id.value);
+  update.set_gateway(run.gateway.value);
+  update.set_position(run.position);
+  if (run.ended)
+    update.set_ended_ms_ago(static_cast<std::uint32_t>(std::max(0.0, to_milliseconds(now - *run.ended))));
+  return update;
+}
+
+void add_keys(Update& update, const filter::CookieKeys& keys) {
+  for (const filter::CookieKey& key : keys.keys) {
+    update.mutable_keys()->add_halves(key.low);
+    update.mutable_keys()->add_halves(key.high);
+  }
+  update.mutable_keys()->set_signing(keys.signing);
+}
+
+void make_snapshot(RunId id, const Directory::Run& run, Instant now,
                    const std::function<void(const Update&)>& emit) {
   constexpr size_t kChunkBytes = size_t{1} << 20;
+  const Update header = describe_run(id, run, now);
   Update update = header;
+  add_keys(update, run.keys);
   update.set_begins_snapshot(true);
-  for (const auto& [flow, cookie] : flows) {
+  for (const auto& [flow, cookie] : run.flows) {
     append_change(*update.mutable_changes(), true, flow, cookie);
     if (update.changes().size() < kChunkBytes) continue;
     emit(update);

@@ -1,4 +1,5 @@
-// Which run of which gateway holds each connection. Every site and every gateway has a copy.
+// Which run of which gateway holds each connection, and the cookie keys for those still to come. Every site
+// and every gateway has a copy.
 //
 // Each run's flows are kept apart and changed only by that run's own ordered stream, so gateways need no
 // order between them, and one's late "closed" cannot touch another's newer flow on the same ports.
@@ -10,6 +11,7 @@
 #include <map>
 #include <optional>
 
+#include "filter/cookie.hpp"
 #include "flows/flows.pb.h"
 #include "mesh/mesh.hpp"
 #include "packet/headers.hpp"
@@ -42,7 +44,10 @@ class Directory {
   struct Run {
     NodeId gateway;
     Flows flows;
+    filter::CookieKeys keys;
+    std::uint64_t position = 0;
     bool complete = false;  ///< A whole snapshot has arrived.
+    bool awaited = false;   ///< A new session has begun, and its snapshot is still to come.
     std::optional<Instant> ended;
     std::optional<Flows> unconfirmed;  ///< While a snapshot arrives: older flows that it has yet to repeat.
   };
@@ -52,14 +57,16 @@ class Directory {
   explicit Directory(Observer observer) : observer_(std::move(observer)) {}
 
   void apply(const Update& update, Instant now);
-  /// Notes a run that is in being, which ends the earlier runs of its gateway.
-  void begin_run(NodeId gateway, RunId run, Instant now);
-  void end_runs(NodeId gateway, Instant now);
+  /// Notes a new session with a run, which ends the other runs of its gateway.
+  void begin_session(NodeId gateway, RunId run, Instant now);
+  void end_runs(NodeId gateway, Instant now, RunId but = {});
   /// Forgets up to `most` flows of the chosen runs, and each such run once it has none.
   void forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most);
 
   [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;
   [[nodiscard]] const Run* find_run(RunId run) const;
+  /// A gateway's runs but one, from the oldest to the latest.
+  [[nodiscard]] std::vector<RunId> runs_of(NodeId gateway, RunId but = {}) const;
   [[nodiscard]] const std::map<RunId, Run>& runs() const { return runs_; }
   [[nodiscard]] size_t size() const;
 
@@ -71,8 +78,11 @@ class Directory {
   std::map<RunId, Run> runs_;
 };
 
-/// Cuts a run's flows into updates of about a megabyte. `header` says whose they are.
-void make_snapshot(const Update& header, const Directory::Flows& flows,
+/// An update that says whose it is, and has no changes.
+Update describe_run(RunId id, const Directory::Run& run, Instant now);
+void add_keys(Update& update, const filter::CookieKeys& keys);
+/// Cuts a run into updates of about a megabyte.
+void make_snapshot(RunId id, const Directory::Run& run, Instant now,
                    const std::function<void(const Update&)>& emit);
 
 }  // namespace seawall::flows

@@ -11,8 +11,8 @@ constexpr size_t kLeastRewriteBytes = size_t{1} << 20;
 
 }  // namespace
 
-Logbook::Logbook(Path file, Publisher& publisher, Directory& others, NodeId self, Instant now)
-    : file_(std::move(file)), publisher_(publisher), others_(others), self_(self) {
+Logbook::Logbook(Path file, Publisher& publisher, Directory& others, Instant now)
+    : file_(std::move(file)), publisher_(publisher), others_(others) {
   read(others, now);
   rewrite();
   publisher.on_update([this](const Update& update) {
@@ -26,34 +26,38 @@ void Logbook::read(Directory& others, Instant now) {
   std::ifstream in(file_, std::ios::binary);
   if (in.get() != kFormat) return;
   google::protobuf::io::IstreamInputStream stream(&in);
+  const NodeId self = publisher_.run().gateway;
+  // Runs are in order, and each is taken to have ended a moment after the one before.
+  Instant end = now - 1s;
   for (Update update; google::protobuf::util::ParseDelimitedFromZeroCopyStream(&update, &stream, nullptr);
        update.Clear()) {
-    if (update.gateway() == self_.value) others.apply(update, now);
+    if (update.gateway() != self.value) continue;
+    update.clear_ended_ms_ago();
+    if (others.find_run({update.run()}) == nullptr) others.end_runs(self, end += 10ms);
+    others.apply(update, now);
   }
-  others.end_runs(self_, now);
+  others.end_runs(self, now);
 }
 
 void Logbook::rewrite() {
   const Path fresh = Path(file_).concat(".new");
   out_ = std::ofstream(fresh, std::ios::binary);
+  std::error_code full_disk_is_no_reason_to_stop;
+  permissions(fresh, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write,
+              full_disk_is_no_reason_to_stop);
   out_.put(kFormat);
   written_bytes_ = 0;
   const auto write = [this](const Update& update) { append(update); };
-  for (const auto& [id, run] : others_.runs()) {
-    if (run.gateway != self_) continue;
-    Update header = publisher_.header();
-    header.set_run(id.value);
-    make_snapshot(header, run.flows, write);
-  }
-  make_snapshot(publisher_.header(), publisher_.flows(), write);
-  std::error_code full_disk_is_no_reason_to_stop;
+  for (const RunId id : others_.runs_of(publisher_.run().gateway))
+    make_snapshot(id, *others_.find_run(id), {}, write);
+  make_snapshot(publisher_.id(), publisher_.run(), {}, write);
   if (out_.flush()) std::filesystem::rename(fresh, file_, full_disk_is_no_reason_to_stop);
   rewrite_at_bytes_ = 4 * written_bytes_ + kLeastRewriteBytes;
 }
 
 void Logbook::append(const Update& update) {
   google::protobuf::util::SerializeDelimitedToOstream(update, &out_);
-  written_bytes_ += update.changes().size();
+  written_bytes_ += update.GetCachedSize();
 }
 
 }  // namespace seawall::flows

@@ -1,5 +1,5 @@
-// A gateway's own flows on its disk. If every node restarts at once, no copy of the directory is left in
-// memory, and this is how the next run learns whose clients must be reset.
+// A gateway's own flows and cookie keys on its disk. If every node restarts at once, no copy of the directory
+// is left in memory, and this is how the next run learns whose clients must be reset.
 //
 // Nothing depends on it for safety: it is never synced, and a missing, old or cut file only means that some
 // clients wait for their own timeout. The file is a format byte and then length-delimited updates.
@@ -15,7 +15,7 @@ namespace seawall::flows {
 class Logbook {
  public:
   /// Reads the runs that are on disk into `others`, as ended, and then records what `publisher` sends.
-  Logbook(Path file, Publisher& publisher, Directory& others, NodeId self, Instant now);
+  Logbook(Path file, Publisher& publisher, Directory& others, Instant now);
 
  private:
   void read(Directory& others, Instant now);
@@ -25,7 +25,6 @@ class Logbook {
   Path file_;
   Publisher& publisher_;
   const Directory& others_;
-  NodeId self_;
   std::ofstream out_;
   size_t written_bytes_ = 0;
   size_t rewrite_at_bytes_ = 0;

@@ -14,30 +14,37 @@ constexpr Duration kOfferPeriod = 1s;
 }  // namespace
 
 void Publisher::open(const packet::Flow& flow, std::uint32_t cookie) {
-  flows_.insert_or_assign(flow, cookie);
+  own_.flows.insert_or_assign(flow, cookie);
   append_change(pending_, true, flow, cookie);
 }
 
 void Publisher::close(const packet::Flow& flow, std::uint32_t cookie) {
-  flows_.erase(flow);
+  own_.flows.erase(flow);
   append_change(pending_, false, flow, cookie);
 }
 
 void Publisher::flush() {
-  if (pending_.empty()) return;
-  v1::DirectoryMessage message;
-  *message.mutable_update() = header();
-  message.mutable_update()->set_changes(std::exchange(pending_, {}));
-  broadcast(message);
-  if (on_update_) on_update_(message.update());
+  if (!pending_.empty()) publish(false);
 }
 
-void Publisher::retire() {
-  flush();
-  retired_ = true;
+void Publisher::retire(Instant now) {
+  own_.ended = now;
+  publish(false);
+}
+
+void Publisher::set_keys(const filter::CookieKeys& keys) {
+  own_.keys = keys;
+  publish(true);
+}
+
+void Publisher::publish(bool with_keys) {
+  ++own_.position;
   v1::DirectoryMessage message;
-  *message.mutable_update() = header();
+  Update& update = *message.mutable_update() = describe_run(id(), own_, own_.ended.value_or(Instant()));
+  update.set_changes(std::exchange(pending_, {}));
+  if (with_keys) add_keys(update, own_.keys);
   broadcast(message);
+  if (on_update_) on_update_(update);
 }
 
 void Publisher::handle_session(const mesh::Peer& peer) {
@@ -59,21 +66,13 @@ void Publisher::tick(Instant now) {
   if (now < next_offer_) return;
   next_offer_ = now + kOfferPeriod;
   v1::DirectoryMessage message;
-  for (const auto& [id, run] : others_.runs()) {
+  for (const auto& [other, run] : others_.runs()) {
     // A run near the end of its afterlife is not offered, lest it come back to those who have forgotten it.
     const bool gone =
         run.ended ? now - *run.ended < Directory::kAfterlife - 1min : !is_reachable(mesh_, run.gateway);
-    if (gone && run.complete && !run.flows.empty()) message.mutable_offer()->add_runs(id.value);
+    if (gone && run.complete) (*message.mutable_offer()->mutable_positions())[other.value] = run.position;
   }
   if (message.has_offer()) broadcast(message);
-}
-
-Update Publisher::header() const {
-  Update update;
-  update.set_run(mesh_.run().value);
-  update.set_gateway(mesh_.self().value);
-  if (retired_) update.set_ended_ms_ago(0);
-  return update;
 }
 
 void Publisher::serve_requests(Instant now) {
@@ -96,14 +95,10 @@ void Publisher::serve(const Request& request, Instant now) {
   };
   if (request.run == mesh_.run()) {
     flush();
-    make_snapshot(header(), flows_, send);
+    make_snapshot(id(), own_, now, send);
     subscribers_.insert(request.from);
   } else if (const Directory::Run* run = others_.find_run(request.run)) {
-    Update header;
-    header.set_run(request.run.value);
-    header.set_gateway(run->gateway.value);
-    if (run->ended) header.set_ended_ms_ago(static_cast<std::uint32_t>(to_milliseconds(now - *run->ended)));
-    make_snapshot(header, run->flows, send);
+    make_snapshot(request.run, *run, now, send);
   }
 }
 

@@ -13,7 +13,8 @@ namespace seawall::flows {
 class Publisher {
  public:
   /// `others` is this gateway's copy of the other runs.
-  Publisher(mesh::Mesh& mesh, const Directory& others) : mesh_(mesh), others_(others) {}
+  Publisher(mesh::Mesh& mesh, const Directory& others)
+      : mesh_(mesh), others_(others), own_{.gateway = mesh.self()} {}
 
   /// Changes wait for flush().
   void open(const packet::Flow& flow, std::uint32_t cookie);
@@ -24,7 +25,8 @@ class Publisher {
   /// second.
   [[nodiscard]] Duration gathering_time() const { return subscribers_.size() * 100us; }
   /// Announces the end of this run.
-  void retire();
+  void retire(Instant now);
+  void set_keys(const filter::CookieKeys& keys);
 
   void handle_session(const mesh::Peer& peer);
   void handle(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now);
@@ -33,8 +35,8 @@ class Publisher {
 
   /// Also given each update of this run's own, for the gateway's disk.
   void on_update(std::function<void(const Update&)> handler) { on_update_ = std::move(handler); }
-  [[nodiscard]] const Directory::Flows& flows() const { return flows_; }
-  [[nodiscard]] Update header() const;
+  [[nodiscard]] RunId id() const { return mesh_.run(); }
+  [[nodiscard]] const Directory::Run& run() const { return own_; }
 
  private:
   struct Request {
@@ -42,15 +44,15 @@ class Publisher {
     RunId run;
   };
 
+  void publish(bool with_keys);
   void serve_requests(Instant now);
   void serve(const Request& request, Instant now);
   void broadcast(const v1::DirectoryMessage& message);
 
   mesh::Mesh& mesh_;
   const Directory& others_;
-  Directory::Flows flows_;
+  Directory::Run own_;
   std::string pending_;
-  bool retired_ = false;
   std::set<NodeId> subscribers_;
   std::deque<Request> requests_;
   Instant next_offer_;

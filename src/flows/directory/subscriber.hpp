@@ -1,7 +1,7 @@
 // Keeps a node's copy of the directory in step with the gateways.
 //
-// A run's flows come from the run itself. If it is gone, they come from any gateway that offers a copy, so
-// that a site which starts afterwards can still reset the run's clients.
+// A run's flows come from the run itself. If it is gone, they come from any gateway that offers a later copy,
+// so that a site which started afterwards, or was cut off, can still reset the run's clients.
 #pragma once
 
 #include <map>
@@ -21,6 +21,7 @@ class Subscriber {
   void tick(Instant now);
 
  private:
+  void take_copy(NodeId holder, const Update& update, Instant now);
   void subscribe(NodeId holder, RunId run);
   [[nodiscard]] bool is_running(RunId run) const;
 

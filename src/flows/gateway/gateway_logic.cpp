@@ -26,7 +26,7 @@ GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, G
       switchboard_(mesh, config, keys_, publisher_, std::move(handlers)),
       witness_(mesh, config),
       last_awake_(now) {
-  if (!logbook.empty()) logbook_.emplace(logbook, publisher_, others_, mesh.self(), now);
+  if (!logbook.empty()) logbook_.emplace(logbook, publisher_, others_, now);
 }
 
 void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
@@ -47,9 +47,17 @@ void GatewayLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView pa
     if (frame && !just_woke(now)) switchboard_.handle_frame(from.id, *frame, now);
   } else if (const auto message = mesh::decode<v1::GatewayMessage>(payload);
              message && message->has_greeting()) {
-    if (!keys_.started()) keys_.start(message->greeting().free_key_index(), now);
+    if (!keys_.started()) start_keys(message->greeting(), now);
     mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));
   }
+}
+
+// Sites keep the previous run's signing key beside ours, to reset the clients whose handshakes it left open.
+void GatewayLogic::start_keys(const v1::GatewayMessage::Greeting& greeting, Instant now) {
+  const std::vector<RunId> earlier = others_.runs_of(mesh_.self());
+  const std::uint32_t own_guess = earlier.empty() ? 0 : others_.find_run(earlier.back())->keys.signing ^ 1;
+  keys_.start(greeting.has_free_key_index() ? greeting.free_key_index() : own_guess, now);
+  publisher_.set_keys(keys_.keys());
 }
 
 // After a pause long enough to be taken for death, the packets that waited are from clients who may since
@@ -61,7 +69,8 @@ bool GatewayLogic::just_woke(Instant now) {
 
 void GatewayLogic::tick(Instant now) {
   just_woke(now);
-  if (keys_.tick(now) || now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
+  if (keys_.tick(now)) publisher_.set_keys(keys_.keys());
+  if (now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
   switchboard_.tick(now);
   publisher_.flush();
   publisher_.tick(now);
@@ -77,26 +86,16 @@ void GatewayLogic::set_room(Room room, Instant now) {
   }
 }
 
-void GatewayLogic::retire() {
-  publisher_.retire();
-}
-
 std::string GatewayLogic::beacon() {
   v1::GatewayMessage message;
   auto& beacon = *message.mutable_beacon();
   beacon.set_number(++beacon_number_);
-  for (const filter::CookieKey& key : keys_.keys().keys) {
-    beacon.add_key_halves(key.low);
-    beacon.add_key_halves(key.high);
-  }
-  beacon.set_signing(keys_.keys().signing);
   beacon.set_wanted(static_cast<float>(room_.wanted));
   beacon.set_bearable(static_cast<float>(room_.bearable));
   return message.SerializeAsString();
 }
 
 void GatewayLogic::send_beacons(Instant now) {
-  if (!keys_.started()) return;
   last_beacon_ = now;
   published_room_ = room_;
   const std::string payload = beacon();

@@ -21,13 +21,13 @@ class GatewayLogic {
   void handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now);
   void tick(Instant now);
   void set_room(Room room, Instant now);
-  void retire();
 
   Switchboard& switchboard() { return switchboard_; }
   Publisher& publisher() { return publisher_; }
   [[nodiscard]] Room room() const { return room_; }
 
  private:
+  void start_keys(const v1::GatewayMessage::Greeting& greeting, Instant now);
   bool just_woke(Instant now);
   [[nodiscard]] std::string beacon();
   void send_beacons(Instant now);

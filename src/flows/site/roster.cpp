@@ -8,6 +8,10 @@ namespace {
 /// Ten testimonies, so that a verdict holds through heavy loss.
 constexpr Duration kTestimonyLife = 2s;
 
+bool can_sign(const filter::CookieKeys& keys) {
+  return keys.keys[keys.signing].is_set();
+}
+
 double as_share(float value) {
   return value > 0 ? std::min<double>(value, 1) : 0;
 }
@@ -22,13 +26,10 @@ const char* name_of(Fate fate) {
 void Roster::handle_session(const mesh::Peer& peer) {
   if (peer.role != config::Role::gateway) return;
   Entry& entry = entries_[peer.id];
-  if (entry.present.run != peer.run) {
-    const Signer previous = entry.beacon_number > 0 ? entry.present : entry.previous;
-    entry = {.present = {.run = peer.run}, .previous = previous};
-  }
-  entry.room.reset();
+  entry = {.run = peer.run};
   v1::GatewayMessage message;
-  message.mutable_greeting()->set_free_key_index(entry.previous.keys.signing ^ 1);
+  auto& greeting = *message.mutable_greeting();
+  if (const auto previous = previous_keys(peer.id)) greeting.set_free_key_index(previous->signing ^ 1);
   mesh_.send_message(peer.id, mesh::Topic::gateways, as_bytes(message.SerializeAsString()));
 }
 
@@ -42,12 +43,8 @@ void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, I
 
 void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon) {
   Entry& entry = entries_[from.id];
-  if (entry.present.run != from.run || beacon.number() <= entry.beacon_number ||
-      beacon.key_halves_size() != 4)
-    return;
+  if (entry.run != from.run || beacon.number() <= entry.beacon_number) return;
   entry.beacon_number = beacon.number();
-  const auto& halves = beacon.key_halves();
-  entry.present.keys = {{{halves[0], halves[1]}, {halves[2], halves[3]}}, beacon.signing() & 1};
   entry.room = Room{as_share(beacon.wanted()), as_share(beacon.bearable())};
 }
 
@@ -59,17 +56,31 @@ void Roster::refresh(Instant now) {
     Entry& entry = entries_[gateway->id];
     if (is_reachable(mesh_, gateway->id)) entry.accusers.clear();
     entry.declared_dead = quorum_accuses(entry, now);
-
-    filter::CookieKeys keys = entry.present.keys;
-    for (const int index : {0, 1}) {
-      if (!keys.keys[index].is_set()) keys.keys[index] = entry.previous.keys.keys[index];
-    }
-    edge_.set_keys(slots_.size(), keys);
+    edge_.set_keys(slots_.size(), keys_for_filter(gateway->id));
     slots_.push_back(gateway->id);
   }
   for (size_t slot = slots_.size(); slot < slots_before; ++slot) edge_.set_keys(slot, {});
   for (const config::Service& service : config_.services)
     edge_.set_doors(service.endpoint, doors_for(service));
+}
+
+std::optional<filter::CookieKeys> Roster::previous_keys(NodeId gateway) const {
+  std::optional<filter::CookieKeys> latest;
+  for (const RunId id : directory_.runs_of(gateway, entries_.at(gateway).run)) {
+    if (const auto& keys = directory_.find_run(id)->keys; can_sign(keys)) latest = keys;
+  }
+  return latest;
+}
+
+// The previous run's key fills the gap in the present one's, so that its last handshakes can be reset.
+filter::CookieKeys Roster::keys_for_filter(NodeId gateway) const {
+  const Directory::Run* present = directory_.find_run(entries_.at(gateway).run);
+  filter::CookieKeys keys = present != nullptr ? present->keys : filter::CookieKeys();
+  const filter::CookieKeys previous = previous_keys(gateway).value_or(filter::CookieKeys());
+  for (const int index : {0, 1}) {
+    if (!keys.keys[index].is_set()) keys.keys[index] = previous.keys[index];
+  }
+  return keys;
 }
 
 bool Roster::quorum_accuses(Entry& entry, Instant now) const {
@@ -111,9 +122,8 @@ std::optional<Doors> Roster::doors_for(const config::Service& service) const {
 std::optional<RunId> Roster::issuer(filter::Cookie cookie, const packet::Flow& flow,
                                     std::uint32_t client_isn) const {
   if (cookie.gateway() >= slots_.size()) return std::nullopt;
-  const Entry& entry = entries_.at(slots_[cookie.gateway()]);
-  for (const Signer* signer : {&entry.present, &entry.previous}) {
-    if (cookie.holds(signer->keys, flow, client_isn)) return signer->run;
+  for (const auto& [id, run] : directory_.runs()) {
+    if (run.gateway == slots_[cookie.gateway()] && cookie.holds(run.keys, flow, client_isn)) return id;
   }
   return std::nullopt;
 }
@@ -131,14 +141,15 @@ Fate Roster::fate(RunId run) const {
 Fate Roster::fate_of_gateway(NodeId gateway) const {
   const auto entry = entries_.find(gateway);
   if (entry == entries_.end()) return Fate::unknown;
-  if (entry->second.present.run != RunId{}) return fate(entry->second.present.run);
+  if (entry->second.run != RunId{}) return fate(entry->second.run);
   return entry->second.declared_dead ? Fate::dead : Fate::unknown;
 }
 
 bool Roster::is_usable(NodeId gateway) const {
   if (fate_of_gateway(gateway) != Fate::alive) return false;
   const Entry& entry = entries_.at(gateway);
-  return entry.room && directory_.find_run(entry.present.run)->complete;
+  const Directory::Run& run = *directory_.find_run(entry.run);
+  return entry.room && !run.awaited && can_sign(run.keys);
 }
 
 }  // namespace seawall::flows

@@ -40,20 +40,18 @@ class Roster {
   [[nodiscard]] bool is_usable(NodeId gateway) const;
 
  private:
-  struct Signer {
-    RunId run;
-    filter::CookieKeys keys;
-  };
   struct Entry {
-    Signer present;
-    Signer previous;  // its signing key fills the gap in the present run's, so that its clients can be reset
+    RunId run;  // of the latest session
     std::uint64_t beacon_number = 0;
-    std::optional<Room> room;  // as of this session, so that stale keys never sign
+    std::optional<Room> room;
     std::map<NodeId, Instant> accusers;
     bool declared_dead = false;
   };
 
   void take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon);
+  /// The keys of the gateway's latest run before the present one.
+  [[nodiscard]] std::optional<filter::CookieKeys> previous_keys(NodeId gateway) const;
+  [[nodiscard]] filter::CookieKeys keys_for_filter(NodeId gateway) const;
   [[nodiscard]] bool quorum_accuses(Entry& entry, Instant now) const;
   [[nodiscard]] std::optional<Doors> doors_for(const config::Service& service) const;
 

@@ -110,7 +110,9 @@ void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView paylo
     const auto message = mesh::decode<v1::DirectoryMessage>(payload);
     if (!message) return;
     subscriber_.handle(from, *message, now);
-    if (message->update().ends_snapshot() || message->update().has_ended_ms_ago()) refresh(now);
+    if (message->update().has_keys() || message->update().ends_snapshot() ||
+        message->update().has_ended_ms_ago())
+      refresh(now);
   } else if (const auto message = mesh::decode<v1::GatewayMessage>(payload)) {
     roster_.handle(from, *message, now);
     if (message->has_beacon()) refresh(now);

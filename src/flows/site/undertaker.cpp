@@ -7,9 +7,10 @@
 namespace seawall::flows {
 namespace {
 
-/// Each round, a flow falls to another site, so a dead site or a lost probe only delays it.
-constexpr size_t kRounds = 4;
-constexpr Duration kRoundGap = 3s;
+/// Each round, a flow falls to another site, and each gap is twice the last. So a dead site, a lost probe or
+/// a route that is still settling only delays the reset.
+constexpr size_t kRounds = 6;
+constexpr Duration kFirstGap = 2s;
 /// A gateway that was only paused gets this long to wake before its idle connections are ended.
 constexpr Duration kGraceForTheDead = 2s;
 /// Paces the reconnections too.
@@ -57,8 +58,7 @@ void Undertaker::begin_round(const Directory::Run& run, Case& open_case, Instant
     if ((cookie + open_case.rounds) % config_.sites.size() == position)
       open_case.to_probe.emplace_back(flow, cookie);
   }
-  ++open_case.rounds;
-  open_case.next_round = now + kRoundGap;
+  open_case.next_round = now + kFirstGap * (1 << open_case.rounds++);
 }
 
 }  // namespace seawall::flows
