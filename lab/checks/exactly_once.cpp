@@ -51,11 +51,16 @@ void check_answer(const RequestStory& story, const Attempt& attempt, Findings& f
   }
 }
 
-/// When the client never read the answer, it may have been a replay, or a refusal if the mesh was refusing.
-bool may_leave_hole(const Attempt& attempt, Instant overtaken, const Spans& refusing) {
+/// An answer that the client never read may have been a replay, if another attempt had been sent by then: a
+/// closed socket goes on delivering, and its retry can get there first. Or a refusal, if the mesh was
+/// refusing.
+bool may_leave_hole(const RequestStory& story, const Attempt& attempt, Instant overtaken,
+                    const Spans& refusing) {
   if (attempt.ending == Ending::answered)
     return attempt.nonce != 0 || attempt.status == 503 || attempt.status / 100 == 4;
-  return attempt.number > 0 || refusing.contains(overtaken);
+  return refusing.contains(overtaken) || std::ranges::any_of(story.attempts, [&](const Attempt* other) {
+           return other != &attempt && other->position >= 0 && other->sent < overtaken;
+         });
 }
 
 void check_order(const Run& run, const ConnectionStory& story, const Spans& refusing, Findings& findings) {
@@ -75,7 +80,8 @@ void check_order(const Run& run, const ConnectionStory& story, const Spans& refu
           run.story_of(earlier).evidence() + run.story_of(*attempt).evidence());
     };
     for (const Attempt* missing : std::exchange(skipped, {})) {
-      if (!may_leave_hole(*missing, receipt->at, refusing)) report("hole", *missing, "without");
+      if (!may_leave_hole(run.story_of(*missing), *missing, receipt->at, refusing))
+        report("hole", *missing, "without");
     }
     if (last_received != nullptr) {
       if (attempt->sent < last_received->at) findings.add_cases("pipelined behind another");

@@ -10,6 +10,20 @@ using history::NodeKind;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+TEST(Order, AnUnreadAnswerLeavesAHoleUnlessARetryMayHaveComeFirst) {
+  for (const double retry_s : {19.0, 21.0}) {
+    Story story;
+    story.add(history::Connection{.at = at(15), .id = 1, .ending = Ending::timeout});
+    for (const int position : {0, 1}) {
+      story.add(history::Request{.at = at(10), .id = 1U + position});
+      story.add(history::Attempt{at(15), at(10), 1U + position, 0, 1, position, false, Ending::timeout});
+    }
+    story.add(history::Attempt{at(30), at(retry_s), 1, 1, 2, 0, true, Ending::reset});
+    story.add(history::Receipt{at(20), 0, history::Sender::client, 2});
+    EXPECT_EQ(story.judge().promises->exactly_once.violations, retry_s < 20 ? 0 : 1);
+  }
+}
+
 /// 100 connections move in a shift, and 2,000 stay where they are.
 report::Report shift_that_loses(int lost) {
   Story story;
