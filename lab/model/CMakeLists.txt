@@ -1,1 +1,1 @@
-seawall_library(model internet steering lab_report)
+seawall_library(model internet steering lab_report lab_traffic)

@@ -21,8 +21,4 @@ Links::Links(const internet::Topology& topology, std::vector<Rate> offered_by_li
   }
 }
 
-double on_time_share(double loss) {
-  return std::max(0.0, 1 - loss * (0.03 + loss * (0.5 + loss * 0.6)));
-}
-
 }  // namespace seawall::model

@@ -1,4 +1,4 @@
-// What full links and filters do to packets, and what lost packets do to requests.
+// What full links and filters do to packets.
 #pragma once
 
 #include "lab/internet/topology.hpp"
@@ -14,8 +14,5 @@ struct Links {
   std::vector<double> pass;         ///< By link: the share of packets, clean or not, that get through.
   std::vector<double> utilisation;  ///< By site.
 };
-
-/// The share of requests answered within a second when this share of packets is lost.
-double on_time_share(double loss);
 
 }  // namespace seawall::model

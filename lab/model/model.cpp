@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "lab/model/clientele.hpp"
 #include "lab/model/mesh.hpp"
 #include "lab/model/oracle.hpp"
 #include "lab/model/peacetime.hpp"
@@ -13,6 +14,7 @@ namespace {
 
 using internet::kNoLink;
 using internet::LinkIndex;
+using Connection = Clientele::Connection;
 
 double thread_seconds() {
   timespec time{};
@@ -20,7 +22,7 @@ double thread_seconds() {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
-/// Steps a second at a time. Peacetime runs on negative times, and has clients of its own.
+/// Steps a second at a time. Peacetime runs on negative times.
 class Simulation {
  public:
   Simulation(const scenario::Scenario& scenario, const internet::Topology& topology, PolicyName policy,
@@ -46,7 +48,7 @@ class Simulation {
 
   void live_through_peacetime() {
     constexpr double kLongestS = 600;  // Shaping is long over by then.
-    clientele_.emplace(scenario_, topology_, "peacetime clients");
+    clientele_.emplace(scenario_, topology_, true);
     const int seconds = control_ ? static_cast<int>(std::min(kLongestS, scenario_.peacetime_s)) : 0;
     for (int second = -seconds; second < 0; ++second) step(second);
   }
@@ -54,7 +56,7 @@ class Simulation {
   [[nodiscard]] Peacetime peacetime() const { return {control_->export_plan(0), wanted_}; }
 
   Outcome run() {
-    clientele_.emplace(scenario_, topology_, "clients");
+    clientele_.emplace(scenario_, topology_, false);
     const RoundTrips round_trips = measure_round_trips();
     for (int second = 0; second < scenario_.duration_s; ++second) step(second);
     Outcome outcome{scribe_.finish(), round_trips, lost_ / std::max(1, flood_seconds_), longest_plan_s_};
@@ -71,9 +73,9 @@ class Simulation {
     rates_ = flood_.at(now_s + 0.5);
     double flood_pps = 0;
     for (const Rate& rate : rates_) flood_pps += rate.packets_per_s;
-    for (const Connection& connection : clientele_->connections()) {
-      rates_[connection.network] += clientele_->per_request() * (health.rps * connection.share);
-    }
+    const std::vector<double> shares = clientele_->request_shares();
+    for (size_t network = 0; network < rates_.size(); ++network)
+      rates_[network] += clientele_->per_request() * (health.rps * shares[network]);
     std::vector<Rate> offered(topology_.links.size());
     for (size_t network = 0; network < rates_.size(); ++network) {
       if (const LinkIndex link = routing_.route(network).link; link != kNoLink)
@@ -81,10 +83,9 @@ class Simulation {
     }
     const Links links(topology_, std::move(offered));
 
-    const double on_time = serve_clients(links, health, flood_pps > 0);
-    if (now_s >= 0) scribe_.note_second(health, links, on_time, flood_pps, moved);
+    const lab::report::Second second = serve_clients(links, health, flood_pps > 0);
+    if (now_s >= 0) scribe_.note_second(health, links, second, flood_pps, moved);
     steer(now_s + 1, links, health);
-    clientele_->age();
   }
 
   void announce(double now_s, const Health& health) {
@@ -109,12 +110,11 @@ class Simulation {
         moved[move.network] = site_of(move.from.link) != site_of(move.to.link);
     }
     const auto has_moved = [&](const Connection& connection) { return moved[connection.network]; };
-    return Clientele::kScale *
+    return clientele_->scale() *
            static_cast<double>(std::ranges::count_if(clientele_->connections(), has_moved));
   }
 
-  /// Returns the share of requests that are on time.
-  double serve_clients(const Links& links, const Health& health, bool flooded) {
+  lab::report::Second serve_clients(const Links& links, const Health& health, bool flooded) {
     const auto loss_on = [&](LinkIndex link) {
       if (link == kNoLink) return 1.0;
       const SiteHealth& site = health.sites[topology_.links[link].site];
@@ -122,20 +122,25 @@ class Simulation {
       const double replies_pass = scenario_.sites.backhaul_shared ? links.pass[link] : 1;
       return 1 - links.pass[link] * replies_pass * (1 - site.backhaul_loss) * (1 - site.backhaul_loss);
     };
-    double on_time = 0;
-    flood_seconds_ += flooded;
-    for (const Connection& connection : clientele_->connections()) {
+    const auto ways_of = [&](const Connection& connection) {
       const internet::Route route = routing_.route(connection.network);
-      const LinkIndex other = connection.flips ? route.alternate : route.link;
-      const double loss = (loss_on(route.link) + loss_on(other)) / 2;
-      on_time += connection.share * on_time_share(loss);
-      if (flooded) lost_ += connection.share * loss;
-      const double requests = connection.share * health.rps / Clientele::kScale;
-      if (control_ && route.link != kNoLink && random_.chance(requests * (1 - loss * loss))) {
-        control_->on_arrival(connection.network, random_.chance(0.5) ? route.link : other);
-      }
+      return std::pair(route.link, connection.flips ? route.alternate : route.link);
+    };
+    const auto loss_of = [&](const Connection& connection) {
+      const auto [link, other] = ways_of(connection);
+      return (loss_on(link) + loss_on(other)) / 2;
+    };
+    lab::report::Second second = clientele_->play(loss_of, [&](const Connection& connection) {
+      const auto [link, other] = ways_of(connection);
+      if (control_) control_->on_arrival(connection.network, random_.chance(0.5) ? link : other);
+    });
+    second.on_time *= health.served_share;
+    if (flooded) {
+      ++flood_seconds_;
+      const std::vector<Connection>& all = clientele_->connections();
+      for (const Connection& connection : all) lost_ += loss_of(connection) / static_cast<double>(all.size());
     }
-    return on_time * health.served_share;
+    return second;
   }
 
   void steer(double now_s, const Links& links, const Health& health) {
@@ -150,9 +155,10 @@ class Simulation {
     std::vector<SiteLoad> loads;
     loads.reserve(links.utilisation.size());
     for (const double utilisation : links.utilisation) loads.push_back({utilisation});
-    for (const Connection& connection : clientele_->connections()) {
-      const LinkIndex link = routing_.route(connection.network).link;
-      if (link != kNoLink) loads[topology_.links[link].site].client_share += connection.share;
+    const std::vector<double> shares = clientele_->request_shares();
+    for (size_t network = 0; network < shares.size(); ++network) {
+      const LinkIndex link = routing_.route(network).link;
+      if (link != kNoLink) loads[topology_.links[link].site].client_share += shares[network];
     }
     for (const SiteStep& step : baseline_->step(now_s, loads)) {
       for (const LinkIndex link : topology_.sites[step.site].links) wanted_[link] = step.announcement;
@@ -161,13 +167,10 @@ class Simulation {
 
   steering::Proposal plan(const steering::Situation& situation) {
     const double began_s = thread_seconds();
-    std::vector<double> client_shares(topology_.networks.size());
-    for (const Connection& connection : clientele_->connections())
-      client_shares[connection.network] += connection.share;
-    steering::Proposal proposal =
-        policy_ == PolicyName::oracle
-            ? propose_knowing_all(situation, topology_, routing_.policy(), rates_, client_shares)
-            : propose(situation);
+    steering::Proposal proposal = policy_ == PolicyName::oracle
+                                      ? propose_knowing_all(situation, topology_, routing_.policy(), rates_,
+                                                            clientele_->request_shares())
+                                      : propose(situation);
     longest_plan_s_ = std::max(longest_plan_s_, thread_seconds() - began_s);
     return proposal;
   }

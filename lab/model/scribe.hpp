@@ -15,7 +15,7 @@ class Scribe {
 
   /// Call it before the change takes effect.
   void note_change(double now_s, internet::LinkIndex link, internet::Announcement to);
-  void note_second(const Health& health, const Links& links, double on_time, double flood_pps,
+  void note_second(const Health& health, const Links& links, lab::report::Second second, double flood_pps,
                    double moved_connections);
 
   [[nodiscard]] lab::report::Report finish() const;

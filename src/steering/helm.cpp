@@ -74,6 +74,7 @@ void Helm::gather_evidence(Instant now) {
   overloaded_for_ = sample.overloads(*layout_) ? overloaded_for_ + 1 : 0;
   if (overloaded_for_ > 0) state_.overloaded_at = now;
   loads_.record(std::move(sample));
+  if (overloaded_for_ > 0) wear_on(now);
 
   for (Decision& decision : state_.decisions) {
     if (decision.cause != "relieve" || decision.advice || decision.outcome ||
@@ -84,12 +85,32 @@ void Helm::gather_evidence(Instant now) {
   }
 }
 
+/// The longer a flood lasts, the less there is left to try, and a change that still looks good is more likely
+/// an error of the map. So reluctance doubles every two minutes, until misses jump by no doing of ours.
+void Helm::wear_on(Instant now) {
+  constexpr double kMostReluctance = 10 / kLeastGain;
+  constexpr int kJumpTicks = 3;
+  if (mode() == Mode::automatic)
+    state_.reluctance = std::min(kMostReluctance, state_.reluctance * std::exp2(1.0 / 120));
+  const double misses = measured().missed_share;
+  const bool settled = now - state_.history.newest().began > settling_;
+  jumped_for_ = settled && usual_misses_ && misses > 1.5 * *usual_misses_ + 0.01 ? jumped_for_ + 1 : 0;
+  if (jumped_for_ == kJumpTicks) {
+    state_.reluctance = 1;
+    usual_misses_ = misses;
+  } else if (jumped_for_ == 0) {
+    const double usual = usual_misses_.value_or(misses);
+    usual_misses_ = std::lerp(usual, misses, misses > usual || !settled ? 0.3 : 0.02);
+  }
+}
+
 std::optional<Goal> Helm::goal_due(Instant now) const {
   if (now < rest_until_) return std::nullopt;
   if (lacks_routes(now)) return Goal::relieve;
   if (overloaded_for_ > 0) {
     const bool steady = overloaded_for_ >= 2 && (!loads_.ramping() || overloaded_for_ >= kLongestRampTicks);
-    return steady ? std::optional(Goal::relieve) : std::nullopt;
+    const bool could_gain = state_.reluctance < 4 || measured().missed_share > state_.reluctance * kLeastGain;
+    return steady && could_gain ? std::optional(Goal::relieve) : std::nullopt;
   }
   const bool calm = !state_.overloaded_at || now - *state_.overloaded_at > state_.hold_down;
   // The first round has nothing of its own to wait for. Later ones learn from how the last has settled.
@@ -141,7 +162,7 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
     state_.posture = state_.plan;
     return;
   }
-  state_.changes_in_attack += static_cast<int>(proposal.changes.size());
+  state_.reluctance *= 1 + KNOB(FATIGUE, 0.01) * static_cast<double>(proposal.changes.size());
   state_.overloaded_at = now;
   if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
     const bool relapse = now - *restored_at < kLongestHoldDown;
@@ -152,7 +173,7 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
 /// All at once, because half a posture may be worse than none, and so only when no link would be damped.
 void Helm::restore_posture(Instant now) {
   if (state_.overloaded_at && now - *state_.overloaded_at < state_.hold_down) return;
-  state_.changes_in_attack = 0;
+  state_.reluctance = 1;
   if (state_.plan == state_.posture) return;
   for (size_t link = 0; link < state_.plan.size(); ++link) {
     const double added = FlapPenalty::of_change(state_.plan[link], state_.posture[link]);
@@ -264,7 +285,11 @@ Situation Helm::situation(Goal goal, Instant now) const {
     situation.fixed.push_back(state_.pins[link] || state_.drained[layout_->links[link].site] ||
                               !is_usable(link, now));
   }
-  situation.fatigue = goal == Goal::relieve ? state_.changes_in_attack * KNOB(FATIGUE, 0.02) : 0;
+  // Later rounds of shaping are for mending what the first got wrong, not for starting again.
+  situation.reluctance = goal == Goal::shape
+                             ? 1 + KNOB(SFAT, 0.7) * (kShapingRounds - state_.shaping_rounds_left)
+                         : lacks_routes(now) ? 1
+                                             : state_.reluctance;
   situation.seed = state_.history.oldest + state_.history.epochs.size();
   return situation;
 }

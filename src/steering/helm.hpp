@@ -60,6 +60,7 @@ class Helm {
   /// What neighbours hold: the orders, but for links that are down.
   [[nodiscard]] Levers announced(Instant now) const;
   void gather_evidence(Instant now);
+  void wear_on(Instant now);
   [[nodiscard]] std::optional<Goal> goal_due(Instant now) const;
   [[nodiscard]] bool lacks_routes(Instant now) const;
   void restore_posture(Instant now);
@@ -78,7 +79,9 @@ class Helm {
   std::vector<Heard> heard_;  // By site.
   std::vector<Arrivals> arrivals_;
   LoadLog loads_;
-  int overloaded_for_ = 0;  // In ticks.
+  int overloaded_for_ = 0;  // In ticks, as is the next.
+  int jumped_for_ = 0;
+  std::optional<double> usual_misses_;
   Instant rest_until_;
   std::optional<Instant> restored_at_;
   bool planning_ = false;

@@ -175,7 +175,7 @@ json save_state(const State& state, const Layout& layout, Instant now) {
   for (size_t site = 0; site < state.drained.size(); ++site) {
     if (state.drained[site]) saved["drained"].push_back(layout.sites[site].name);
   }
-  saved["changes_in_attack"] = state.changes_in_attack;
+  saved["reluctance"] = state.reluctance;
   if (state.overloaded_at) saved["overload_age_s"] = age_of(*state.overloaded_at, now);
   saved["hold_down_s"] = to_seconds(state.hold_down);
   saved["decisions"] = json::array();
@@ -192,7 +192,7 @@ State load_state(const json& saved, const Layout& layout, Instant now) {
   for (const json& name : saved.at("drained")) {
     if (const auto site = layout.find_site(name.get<std::string>())) state.drained[*site] = true;
   }
-  state.changes_in_attack = saved.at("changes_in_attack");
+  state.reluctance = saved.at("reluctance");
   if (saved.contains("overload_age_s")) state.overloaded_at = read_age(saved.at("overload_age_s"), now);
   state.hold_down = from_seconds(saved.at("hold_down_s"));
   for (const json& decision : saved.at("decisions")) state.decisions.push_back(read_decision(decision, now));

@@ -53,7 +53,7 @@ struct State {
   std::vector<bool> drained;  ///< By site.
 
   int shaping_rounds_left = kShapingRounds;
-  int changes_in_attack = 0;
+  double reluctance = 1;  ///< Multiplies the price of a change. It grows for as long as one flood lasts.
   std::optional<Instant> overloaded_at;
   Duration hold_down = kShortestHoldDown;  ///< The calm that must pass before the posture is restored.
 

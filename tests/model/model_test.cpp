@@ -121,8 +121,8 @@ TEST(Events, ADeadSiteLosesItsClientsUntilRoutesSettleAndADrainedOneLosesNone) {
 
 TEST(Events, BearOnTheShareThatIsOnTime) {
   const auto during = [](const std::string& event) {
-    const Report report = play_text("duration_s = 20\n[[event]]\nat_s = 5\nfor_s = 10\n" + event);
-    EXPECT_NEAR(report.timeline.on_time[16], 1, 1e-9) << event;
+    const Report report = play_text("duration_s = 60\n[[event]]\nat_s = 5\nfor_s = 10\n" + event);
+    EXPECT_NEAR(report.timeline.on_time[59], 1, 1e-9) << event;
     return report.timeline.on_time[10];
   };
   EXPECT_NEAR(during("do = 'demand'\nrps = 720000"), 0.5, 1e-6);

@@ -1,11 +1,12 @@
 #include "steering/evidence/clients.hpp"
 
 #include <algorithm>
+#include "steering/planner/knob.hpp"
 
 namespace seawall::steering {
 namespace {
 
-constexpr double kActivityKeptEachSecond = 0.99;
+#define kActivityKeptEachSecond KNOB(KEEP, 0.997)
 constexpr Duration kSoonestEffect = 3s;
 constexpr Duration kReportingDelay = 2s;
 

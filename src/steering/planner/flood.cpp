@@ -142,7 +142,7 @@ void imagine_floods(Worlds& worlds, const Layout& layout) {
   }
   for (Sender& sender : worlds.senders) {
     for (size_t world = 0; world < kLanes; ++world) {
-      const double share = sender.network_share * (KNOB(S_LOW, 0.6) + KNOB(S_STEP, 0.2) * world);
+      const double share = sender.network_share * (KNOB(S_LOW, 0.5) + KNOB(S_STEP, 0.12) * world);
       sender.bits_per_s[world] = static_cast<float>(share * capacity_bps);
       sender.packets_per_s[world] = static_cast<float>(share * capacity_pps);
     }

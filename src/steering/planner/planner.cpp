@@ -25,16 +25,23 @@ class Annealer {
   }
 
   /// Leaves the trial at the best levers found, and returns their gain.
-  double anneal(int steps, double first_temperature) {
+  double anneal(double effort, double first_temperature, double trouble) {
     Levers best = start_;
     double cost = 0;
     double best_cost = 0;
-    for (int step = 0; step < steps; ++step) {
+    double temperature = first_temperature;
+    for (double spent = 0; spent < effort; spent += 2) {
       choose_pulls();
       if (pulls_.empty()) continue;
-      const double temperature =
-          first_temperature * std::pow(KNOB(COOL, 0.02), static_cast<double>(step) / steps);
+      // The moves that are far too costly are also the slowest to evaluate, and they seldom get better.
+      float& last_rise = last_rises_[key_of_pulls()];
+      if (last_rise > KNOB(HOPELESS, 12) * temperature &&
+          !random_.chance(KNOB(RETRY, 1) * temperature / last_rise + KNOB(RETRY0, 0.02)))
+        continue;
+      temperature = (trouble + cost) * first_temperature * std::pow(KNOB(COOL, 0.05), spent / effort);
       const double rise = trial_.pull(pulls_);
+      spent += 50 + static_cast<double>(trial_.routes_changed());
+      last_rise = static_cast<float>(rise);
       if (rise >= random_.exponential(temperature)) {
         trial_.undo();
         continue;
@@ -47,6 +54,14 @@ class Annealer {
     for (size_t link = 0; link < best.size(); ++link) add_pull(link, best[link]);
     trial_.pull(pulls_);
     trial_.keep();
+    for (int pass = 0; pass < 2; ++pass) {
+      for (LinkIndex link = 0; link < best.size(); ++link) {
+        if (trial_.levers()[link] == start_[link]) continue;
+        const double rise = trial_.pull(std::array{Pull(link, start_[link])});
+        rise < 0 ? trial_.keep() : trial_.undo();
+        best_cost += std::min(0.0, rise);
+      }
+    }
     return -best_cost;
   }
 
@@ -54,33 +69,57 @@ class Annealer {
   void choose_pulls() {
     pulls_.clear();
     const LinkIndex link = choose_link();
-    const bool back = trial_.levers()[link] != start_[link] && random_.chance(0.4);
-    const Lever lever = choose_lever();
-    const double kind = random_.uniform();
-    if (kind < KNOB(P_SITE, 0.05)) {
-      for (const LinkIndex other : layout_.sites[layout_.links[link].site].links)
-        add_pull(other, back ? start_[other] : lever);
-    } else if (kind < KNOB(P_GROUP, 0.2)) {
-      const bool everywhere = random_.chance(0.4);
-      const bool spare_this = random_.chance(0.5);
-      for (const LinkIndex other : links_by_neighbour_[layout_.links[link].asn]) {
-        if (!everywhere && layout_.zone_of(other) != layout_.zone_of(link)) continue;
-        const Lever raised =
-            spare_this && other == link ? Lever::announce : std::max(lever, trial_.levers()[other]);
-        add_pull(other, back ? start_[other] : raised);
+    const std::vector<LinkIndex>& siblings = links_by_neighbour_[layout_.links[link].asn];
+    const Levers& levers = trial_.levers();
+    const Lever level =
+        std::min(Lever::prepend_3,
+                 levers[std::ranges::min(siblings, {}, [&](LinkIndex other) { return levers[other]; })]);
+    const Lever behind = random_.chance(KNOB(P_OFF, 0.3)) ? Lever::withdraw : step(level, 1);
+    double pick = random_.uniform();
+    if ((pick -= KNOB(P_ALL, 0.01)) < 0) {
+      const int by = random_.chance(0.5) ? 1 : -1;
+      const size_t least = std::max<size_t>(2, siblings.size());
+      for (size_t other = 0; other < levers.size(); ++other) {
+        const bool stays = levers[other] == Lever::withdraw || (by < 0 && levers[other] == Lever::announce);
+        if (!stays && links_by_neighbour_[layout_.links[other].asn].size() >= least)
+          add_pull(other, step(levers[other], by));
       }
+    } else if ((pick -= KNOB(P_SHIFT, 0.05)) < 0) {
+      const int by = level == Lever::announce || random_.chance(0.4) ? 1 : -1;
+      const bool all = random_.chance(KNOB(P_WHOLE, 0.8));
+      for (const LinkIndex other : siblings) {
+        if (levers[other] != Lever::withdraw && (all || by < 0 || levers[other] == level))
+          add_pull(other, step(levers[other], by));
+      }
+    } else if ((pick -= KNOB(P_EXIT, 0.35)) < 0) {
+      const bool with_this = random_.chance(0.8);
+      for (const LinkIndex other : siblings) {
+        if (other == link && with_this) {
+          add_pull(other, level);
+        } else if (layout_.zone_of(other) == layout_.zone_of(link) && levers[other] == level) {
+          add_pull(other, behind);
+        }
+      }
+    } else if ((pick -= KNOB(P_SITE, 0.02)) < 0) {
+      for (const LinkIndex other : layout_.sites[layout_.links[link].site].links)
+        add_pull(other, std::max(behind, levers[other]));
+    } else if ((pick -= KNOB(P_ANY, 0.1)) < 0) {
+      add_pull(link, static_cast<Lever>(random_.below(kLeverCount)));
+    } else if (levers[link] != start_[link] && random_.chance(0.5)) {
+      add_pull(link, start_[link]);
     } else {
-      add_pull(link, back ? start_[link] : lever);
+      add_pull(link, levers[link] == level ? behind : level);
     }
   }
 
-  Lever choose_lever() {
-    const double pick = random_.uniform();
-    if (pick < KNOB(P_OFF, 0.3)) return Lever::withdraw;
-    if (pick < KNOB(P_ON, 0.6)) return Lever::announce;
-    if (pick < KNOB(P_ONE, 0.85)) return Lever::prepend_1;
-    return random_.chance(0.7) ? Lever::prepend_2 : Lever::prepend_3;
+  [[nodiscard]] std::uint64_t key_of_pulls() const {
+    std::uint64_t key = 0;
+    for (const auto& [link, lever] : pulls_)
+      key = (key + link * kLeverCount + static_cast<int>(lever) + 1) * 0x9e3779b97f4a7c15;
+    return key;
   }
+
+  static Lever step(Lever lever, int by) { return static_cast<Lever>(static_cast<int>(lever) + by); }
 
   /// Any link, but more often one of a site that is in trouble.
   LinkIndex choose_link() {
@@ -103,6 +142,7 @@ class Annealer {
   Random random_;
   absl::flat_hash_map<config::Asn, std::vector<LinkIndex>> links_by_neighbour_;
   std::vector<Pull> pulls_;
+  absl::flat_hash_map<std::uint64_t, float> last_rises_;
 };
 
 /// Says what would go wrong if this one change were left out.
@@ -157,15 +197,17 @@ Proposal search(const Worlds& worlds, const Situation& situation) {
   Trial trial(worlds, situation);
   Proposal proposal{.goal = situation.goal, .without_changes = trial.forecast()};
   proposal.with_changes = proposal.without_changes;
-  const double min_gain = KNOB(GAIN, 0.002) * (1 + situation.fatigue);
+  const double min_gain = kLeastGain * situation.reluctance;
   double trouble = trial.breach_cost();
   for (size_t site = 0; site < situation.layout->sites.size(); ++site) trouble += trial.site_cost(site);
   if (trouble < min_gain) return proposal;
 
-  const int steps = KNOB(STEPS, 80) * situation.start.size();
+  const double steps = KNOB(STEPS, 25000) * situation.start.size();
   if (Annealer(trial, situation)
-          .anneal(steps, situation.goal == Goal::shape ? KNOB(TEMP_SHAPE, 0.002) : KNOB(TEMP, 0.001)) <
-      min_gain)
+          .anneal(steps,
+                  situation.goal == Goal::shape ? KNOB(TEMP_SHAPE, 0.04) / situation.reluctance
+                                                : KNOB(TEMP, 0.02),
+                  trouble) < min_gain)
     return proposal;
   proposal.with_changes = trial.forecast();
   for (LinkIndex link = 0; link < situation.start.size(); ++link) {

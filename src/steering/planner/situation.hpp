@@ -15,6 +15,9 @@ enum class Goal : std::uint8_t {
   relieve,  ///< Lose the fewest clean requests under the load that is there now.
 };
 
+/// The least share of requests that a plan must save, at a reluctance of 1.
+constexpr double kLeastGain = 0.001;
+
 struct Situation {
   std::shared_ptr<const Layout> layout;
   std::shared_ptr<const Atlas> atlas;
@@ -27,7 +30,7 @@ struct Situation {
   Goal goal = Goal::relieve;
   Levers start;             ///< What will be announced if the plan changes nothing.
   std::vector<bool> fixed;  ///< By link: pinned, drained or down.
-  double fatigue = 0;  ///< Grows with the changes already made against this flood, and raises their price.
+  double reluctance = 1;    ///< Multiplies the price of a change, and the gain that a plan must promise.
   std::uint64_t seed = 0;
 };
 

@@ -16,7 +16,7 @@ enum Rank : std::uint8_t { from_customer, from_peer, from_provider, last_resort 
 constexpr double kKmPerKey = 100;
 constexpr double kHiddenMetricKm = 1000;
 constexpr double kIgnoresLengthShare = 0.1;
-constexpr double kUnseenClientShare = 0.05;
+#define kUnseenClientShare KNOB(UNSEEN, 0.05)
 constexpr int kGuessedProviders = 4;
 
 /// The atlas's networks, our neighbours, and every source that clients came from.

@@ -23,6 +23,19 @@ Trial::Trial(const Worlds& worlds, const Situation& situation)
       load_saved_in_(loads_.size()),
       cost_saved_in_(layout_.sites.size()) {
   price_levers();
+  Amounts totals{};
+  double capacity = 0;
+  for (const Sender& sender : worlds.senders)
+    for (size_t w = 0; w < kLanes; ++w) totals[w] += sender.bits_per_s[w];
+  for (const auto& site : layout_.sites) capacity += site.capacity_bps;
+  for (const auto& site : layout_.sites) {
+    double risk = 0;
+    for (int rank = 1; rank <= 40; ++rank)
+      risk += missed_share(
+          1 - 1 / std::max(1.0, 0.5 + capacity * 0.1 / std::max(2.5, 1.0 * rank) / site.capacity_bps));
+    Amounts& risks = risks_.emplace_back();
+    for (size_t w = 0; w < kLanes; ++w) risks[w] = KNOB(RISK, 1) * risk / totals[w];
+  }
   const double price_per_km = (situation.goal == Goal::shape ? KNOB(KM_SHAPE, 0.01) : KNOB(KM, 0.001)) / 1000;
   for (const Layout::Zone& zone : layout_.zones) {
     std::vector<float>& costs = distance_costs_.emplace_back(1, kNoRouteCost);
@@ -58,8 +71,8 @@ Trial::Trial(const Worlds& worlds, const Situation& situation)
 }
 
 void Trial::price_levers() {
-  const double base = (situation_.goal == Goal::shape ? KNOB(PRICE_SHAPE, 0.0003) : KNOB(PRICE, 0.0003)) *
-                      (1 + situation_.fatigue);
+  const double base = (situation_.goal == Goal::shape ? KNOB(PRICE_SHAPE, 0.0001) : KNOB(PRICE, 0.00015)) *
+                      situation_.reluctance;
   for (size_t link = 0; link < levers_.size(); ++link) {
     const double penalty = situation_.history.penalties[link].at(situation_.now);
     std::array<float, kLeverCount>& prices = prices_.emplace_back();
@@ -178,19 +191,31 @@ Trial::SiteOutcome Trial::outcome(SiteIndex site, float headroom) const {
     fullness[world] = std::max(sum.bits_per_s[world] / static_cast<float>(limits.capacity_bps),
                                sum.packets_per_s[world] / static_cast<float>(limits.capacity_pps));
   }
+  const float ca = KNOB(CA, 0.15), cb = KNOB(CB, 0.3), cc = KNOB(CC, 2), cap = KNOB(CAP, 0.3);
   Amounts missed{};
   Amounts lost{};
   for (const LinkIndex link : limits.links) {
     for (size_t world = 0; world < kLanes; ++world) {
       const float loss = 1 - passed_by(link, world) * headroom / std::max(headroom, fullness[world]);
       missed[world] += loads_[link + 1].client_share[world] * missed_share(loss);
-      lost[world] += loads_[link + 1].client_share[world] * loss;
+      lost[world] +=
+          loads_[link + 1].client_share[world] * std::min(loss * (ca + loss * (cb + loss * cc)), cap + loss);
     }
   }
   SiteOutcome mean;
+  if (situation_.goal == Goal::shape) {
+    float clients = 0, full = 0;
+    for (size_t world = 0; world < kLanes; ++world) {
+      clients = 0;
+      full = 0;
+      for (const LinkIndex link : limits.links)
+        clients += loads_[link + 1].client_share[world], full += loads_[link + 1].bits_per_s[world];
+      mean.cost += clients * full * risks_[site][world] / kLanes;
+    }
+  }
   for (size_t world = 0; world < kLanes; ++world) {
     mean.missed += missed[world] / kLanes;
-    mean.cost += (missed[world] + static_cast<float>(KNOB(ALPHA, 0.1)) * lost[world]) / kLanes;
+    mean.cost += lost[world] / kLanes;
   }
   return mean;
 }

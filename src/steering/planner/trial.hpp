@@ -9,9 +9,12 @@
 
 namespace seawall::steering {
 
-/// The share of requests that miss their second when a share of packets is lost. TCP hides light loss.
+/// The share of requests that miss their second when a share of packets is lost, as measured with the
+/// kernel's TCP. It hides light loss, and collapses at about a half.
 constexpr float missed_share(float loss) {
-  return loss * (0.05F + loss * (0.5F + loss * 0.45F));
+  const float passed_cubed = (1 - loss) * (1 - loss) * (1 - loss);
+  const float weight = 0.2F * loss * (1 - loss) * (1 - loss) + 0.75F * loss * loss * loss;
+  return weight / (weight + passed_cubed);
 }
 
 class Trial {
@@ -31,6 +34,7 @@ class Trial {
   void undo();
 
   [[nodiscard]] const Levers& levers() const { return levers_; }
+  [[nodiscard]] size_t routes_changed() const { return routes_.changes().size(); }
   [[nodiscard]] double site_cost(SiteIndex site) const { return site_costs_[site]; }
   /// The site whose cost rose most in the last pull, if any did.
   [[nodiscard]] std::optional<SiteIndex> worst_hit() const;
@@ -66,6 +70,7 @@ class Trial {
   std::vector<Lanes> first_links_;                      // By sender.
   std::vector<std::vector<float>> distance_costs_;      // By zone, then by link + 1, with "no route" first.
   std::vector<Load> loads_;                             // By link + 1, likewise.
+  std::vector<Amounts> risks_;
   std::vector<double> site_costs_;
   int dark_sites_ = 0;
   int transit_sites_ = 0;

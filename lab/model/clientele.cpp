@@ -1,0 +1,106 @@
+#include "lab/model/clientele.hpp"
+
+#include <numeric>
+
+namespace seawall::model {
+namespace {
+
+namespace traffic = lab::traffic;
+
+constexpr double kConnections = 4000;
+
+/// Fitted to the kernel's TCP in runs with real packets. An open connection has two or three tries in a
+/// second. A new one cannot afford to lose its SYN, nor much else.
+double late_share(double loss, bool is_new) {
+  return is_new ? 1 - std::pow(1 - loss, 2.3) : 1 - std::pow(1 - std::pow(loss, 2.6), 1.6);
+}
+
+traffic::Population populate(scenario::Scenario scenario, const internet::Topology& topology, double scale) {
+  std::vector<traffic::SourceNetwork> networks;
+  networks.reserve(topology.networks.size());
+  for (const internet::Network& network : topology.networks)
+    networks.push_back({network.prefix, network.client_share});
+  scenario.attacks.clear();
+  return {scenario, scale, networks};
+}
+
+scenario::Scenario uneventful(scenario::Scenario scenario) {
+  scenario.seed = ~scenario.seed;
+  scenario.events.clear();
+  return scenario;
+}
+
+}  // namespace
+
+Clientele::Clientele(const scenario::Scenario& scenario, const internet::Topology& topology, bool peacetime)
+    : scenario_(scenario),
+      scale_(std::max(1.0, static_cast<double>(scenario.clients.connections) / kConnections)),
+      random_(scenario.seed, "tcp"),
+      population_(populate(scenario, topology, scale_)),
+      schedule_(peacetime ? uneventful(scenario) : scenario, scale_),
+      recent_requests_(topology.networks.size()) {
+  for (size_t host = 0; host < traffic::initial_connections(scenario, scale_); ++host)
+    connections_.push_back(open(host));
+}
+
+lab::report::Second Clientele::play(const LossOf& loss_of, const OnArrival& on_arrival) {
+  lab::report::Second second;
+  for (double& requests : recent_requests_) requests *= 1 - 1.0 / 60;
+  now_s_ += 1;
+  for (const traffic::Arrival& arrival : schedule_.advance(now_s_)) {
+    if (arrival.requests == 0) {
+      connections_.resize(arrival.slot);
+      continue;
+    }
+    connections_.resize(std::max(connections_.size(), arrival.slot + 1));
+    Connection& connection = connections_[arrival.slot];
+    if (arrival.closes_last) connection = open(arrival.host);
+    recent_requests_[connection.network] += arrival.requests;
+    second.due += arrival.requests;
+
+    retransmit(connection, arrival.at_s + 0.5, loss_of);
+    if (connection.retry_at_s) continue;
+    const double late = late_share(loss_of(connection), arrival.closes_last);
+    second.on_time += arrival.requests * (1 - late);
+    if (random_.chance(late)) {
+      connection.stuck_since_s = arrival.at_s;
+      connection.retry_at_s = arrival.at_s + 1.2;
+    } else {
+      on_arrival(connection);
+    }
+  }
+  for (Connection& connection : connections_) retransmit(connection, now_s_, loss_of);
+  return second;
+}
+
+/// Each wait is as long as all before it, until the client gives up and connects afresh.
+void Clientele::retransmit(Connection& connection, double until_s, const LossOf& loss_of) {
+  while (connection.retry_at_s && *connection.retry_at_s <= until_s) {
+    const double waited_s = *connection.retry_at_s - connection.stuck_since_s;
+    const bool gave_up = waited_s >= scenario_.clients.timeout_s;
+    connection.retry_at_s = connection.stuck_since_s + std::min(2 * waited_s, scenario_.clients.timeout_s);
+    if (gave_up || random_.chance(std::pow(1 - loss_of(connection), 1.8))) connection.retry_at_s.reset();
+  }
+}
+
+Clientele::Connection Clientele::open(size_t host) {
+  return {static_cast<internet::NetworkIndex>(population_.clients()[host].network),
+          random_.chance(scenario_.internet.flip_share)};
+}
+
+std::vector<double> Clientele::request_shares() const {
+  std::vector<double> shares = recent_requests_;
+  const double total = std::accumulate(shares.begin(), shares.end(), 1e-9);
+  for (double& share : shares) share /= total;
+  return shares;
+}
+
+Rate Clientele::per_request() const {
+  constexpr double kHeaderBytes = 66;
+  constexpr double kMeanOverMedian = 1.6;
+  const scenario::Clients& clients = scenario_.clients;
+  const double packets = 2 + clients.request_bytes.median / 1400 + clients.response_bytes.median / 2800;
+  return {8 * (kMeanOverMedian * clients.request_bytes.median + packets * kHeaderBytes), packets};
+}
+
+}  // namespace seawall::model
