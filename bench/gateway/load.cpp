@@ -1,5 +1,6 @@
 #include "bench/gateway/load.hpp"
 
+#include <openssl/ssl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -135,7 +136,9 @@ class Crowd {
   Task<> live(Client& client, size_t number) {
     std::optional<proxy::Stream> stream;
     while (true) {
-      stream.emplace(poller_, dial(number), tls_.new_session());
+      proxy::TlsSession session = tls_.new_session();
+      SSL_set1_groups_list(session.get(), "X25519");  // as browsers and SDKs offer
+      stream.emplace(poller_, dial(number), std::move(session));
       stream->attach(&client.fiber);
       if (co_await stream->handshake(Clock::now() + 5s) == Io::done) break;
       stream.reset();

@@ -174,10 +174,7 @@ std::map<std::string, double> Testbed::cpu_seconds() const {
 double Testbed::gateway_memory_bytes() const {
   double bytes = 0;
   for (const auto& [kind, pid] : pids()) {
-    if (kind != "gateway" && kind != "worker") continue;
-    const std::string status = read_file(fmt::format("/proc/{}/status", pid));
-    constexpr std::string_view kKey = "RssAnon:";
-    bytes += 1024 * std::stod(status.substr(status.find(kKey) + kKey.size()));
+    if (kind == "gateway" || kind == "worker") bytes += test::resident_bytes(pid);
   }
   return bytes;
 }

@@ -47,13 +47,13 @@ void check_message(bool is_request, std::string_view bytes, size_t read_size) {
 }
 
 void check_hiding(std::string_view text) {
-  static const Hider hider({*IpAddress::parse("10.77.1.23"), *IpAddress::parse("fd00::17")}, {});
+  static const Hider hider({*IpAddress::parse("10.20.1.23"), *IpAddress::parse("fd00::17")}, {});
   const Head request{.method = "GET", .target = "/", .fields = {{"Host", "pay.example"}}};
   const size_t middle = text.size() / 2;
-  Head head{.fields = {{"X", std::string(text.substr(0, middle)) + " 10.77.1.23 " +
+  Head head{.fields = {{"X", std::string(text.substr(0, middle)) + " 10.20.1.23 " +
                                  std::string(text.substr(middle))}}};
   hider.clean_head(head, {.request = request});
-  expect(head.fields[0].value.find(" 10.77.1.23 ") == std::string::npos);
+  expect(head.fields[0].value.find(" 10.20.1.23 ") == std::string::npos);
 }
 
 }  // namespace

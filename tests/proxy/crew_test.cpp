@@ -176,6 +176,28 @@ TEST(Crew, AnIdleConnectionIsClosedInGoodOrderAndOneNeverUsedIsAnOffence) {
   EXPECT_TRUE(eventually([&] { return rig.heard().offences_size() == 1; }));
 }
 
+TEST(Crew, AnIdleTlsConnectionTakesUnder16KbInItsWorker) {
+#if __has_feature(address_sanitizer)
+  GTEST_SKIP() << "the sanitizer pads every allocation";
+#endif
+  Application application;
+  wire::Setup setup = plain_setup({application.endpoint()});
+  use_tls(setup, Identity("pay.example"));
+  Rig rig(setup);
+  const pid_t worker = rig.with_crew([](Crew& crew) { return crew.pids()[0]; });
+  std::vector<Peer> clients;
+  const auto bytes_with = [&](size_t count) {
+    while (clients.size() < count) {
+      Peer& client = clients.emplace_back(rig.connect());
+      EXPECT_TRUE(client.connect_tls());
+      if (clients.size() % 2 == 0) EXPECT_EQ(status_of(client.ask(kGet)), 200);
+    }
+    return resident_bytes(worker);
+  };
+  const double before = bytes_with(100);
+  EXPECT_LT((bytes_with(600) - before) / 500, 16'000);
+}
+
 TEST(Crew, TheAccessLogHoldsNoSecrets) {
   Application application;
   const TempDirectory folder;

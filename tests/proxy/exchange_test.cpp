@@ -313,8 +313,8 @@ TEST_P(Exchanges, AnAnswerTooLongToStoreStillReachesItsClient) {
 
 TEST_P(Exchanges, AnErrorPageCannotLeakAnAddressAcrossChunks) {
   application.handle([](Peer& peer, const Answer&) {
-    return peer.send("HTTP/1.1 500 Oops\r\nX-Backend: 10.77.1.23\r\nTransfer-Encoding: chunked\r\n\r\n" +
-                     chunked("failed at 10.77.1.23", 3));
+    return peer.send("HTTP/1.1 500 Oops\r\nX-Backend: 10.20.1.23\r\nTransfer-Encoding: chunked\r\n\r\n" +
+                     chunked("failed at 10.20.1.23", 3));
   });
   const auto answer = connect().ask(get("/"));
   EXPECT_EQ(answer.value().body, "500 Oops\n");

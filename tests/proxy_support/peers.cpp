@@ -44,6 +44,7 @@ bool Peer::connect_tls(const Identity* own) {
     SSL_CTX_use_PrivateKey_file(context.get(), file.c_str(), SSL_FILETYPE_PEM);
   }
   tls_.reset(SSL_new(context.get()));
+  SSL_set1_groups_list(tls_.get(), "X25519");  // as browsers and SDKs offer
   SSL_set_fd(tls_.get(), fd());
   return SSL_connect(tls_.get()) == 1;
 }
@@ -222,6 +223,12 @@ void Application::handle_raw(RawHandler handler) {
 std::vector<Answer> Application::receipts() const {
   const std::scoped_lock lock(mutex_);
   return receipts_;
+}
+
+double resident_bytes(pid_t pid) {
+  const std::string status = read_file(fmt::format("/proc/{}/status", pid));
+  constexpr std::string_view kKey = "RssAnon:";
+  return 1024 * std::stod(status.substr(status.find(kKey) + kKey.size()));
 }
 
 bool eventually(const std::function<bool()>& condition) {

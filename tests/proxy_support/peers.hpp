@@ -112,6 +112,9 @@ class Application {
   std::jthread acceptor_;
 };
 
+/// The anonymous memory that a process has in use.
+double resident_bytes(pid_t pid);
+
 /// Polls for up to 30 s.
 bool eventually(const std::function<bool()>& condition);
 

@@ -14,7 +14,7 @@
 
 namespace seawall::test {
 
-/// A service "pay" at 192.0.2.1:443 without TLS, whose origin is 10.77.1.23.
+/// A service "pay" at 192.0.2.1:443 without TLS, whose origin is 10.20.1.23.
 proxy::wire::Setup plain_setup(const std::vector<Endpoint>& applications);
 void use_tls(proxy::wire::Setup& setup, const Identity& identity);
 

@@ -120,7 +120,10 @@ Task<Io> Stream::handshake(Instant deadline) {
   if (failed_ || was_reset()) co_return Io::failed;
   while (tls_) {
     const int result = SSL_do_handshake(tls_.get());
-    if (result == 1) break;
+    if (result == 1) {
+      SSL_free_buffers(tls_.get());  // OpenSSL would keep them until the first request
+      break;
+    }
     if (tls_failure(result) != Io::blocked) co_return Io::failed;
     if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
   }
