@@ -115,7 +115,7 @@ void check_strangers(const Run& run, Findings& findings) {
 
 report::Promise check_exactly_once(const Run& run) {
   Findings findings(run);
-  Spans refusing;
+  Spans refusing = run.health.any_gateway_troubled;  // what waited through a fault is refused after it
   for (const RequestStory& story : run.requests) {
     check_receipts(story, findings);
     for (const Attempt* attempt : story.attempts) {

@@ -164,7 +164,23 @@ Duration Run::last_wait(const ConnectionStory& story, Instant since) const {
 
 bool Run::hung(const ConnectionStory& story) const {
   return story.connection->ending == Ending::timeout && story.was_established() &&
-         last_wait(story) > kResetDeadline;
+         last_wait(story) > kResetDeadline &&
+         story.connection->at - last_gateway_fault(story) > kResetDeadline;
+}
+
+Instant Run::last_gateway_fault(const ConnectionStory& story) const {
+  const std::optional<int> origin = origin_of(story);
+  Instant last = kAlways;
+  for (const Outage& outage : health.outages) {
+    if (outage.span.from >= story.connection->at || !(outage.stops_node() || outage.cuts_node_off()))
+      continue;
+    const history::Node target = outage.fault->target;
+    const bool at_gateway = target.kind == history::NodeKind::gateway;
+    if (!at_gateway && target.kind != history::NodeKind::origin) continue;
+    if (!origin || *origin == (at_gateway ? health.origin_of_gateway.at(target.index) : target.index))
+      last = outage.span.from;
+  }
+  return last;
 }
 
 std::optional<int> Run::origin_of(const ConnectionStory& story) const {

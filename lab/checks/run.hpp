@@ -63,6 +63,8 @@ struct Run {
   /// or of the application. Packets before `since` do not count.
   [[nodiscard]] Duration last_wait(const ConnectionStory& story, Instant since = kAlways) const;
   [[nodiscard]] bool hung(const ConnectionStory& story) const;
+  /// When a gateway that may be its own last failed, before it ended. Only the origin can be seen.
+  [[nodiscard]] Instant last_gateway_fault(const ConnectionStory& story) const;
   /// Known once one of its requests has arrived.
   [[nodiscard]] std::optional<int> origin_of(const ConnectionStory& story) const;
 

@@ -198,23 +198,11 @@ class SurvivalCheck {
     if (connection.ending != Ending::reset || (connection.bytes_acked == 0 && !story.last_answer())) return;
     ++figures_.reset;
     findings_.add_cases("reset");
-    if (const Duration wait = run_.last_wait(story, last_gateway_fault(story)); wait > kResetDeadline) {
+    // A packet that came before its gateway failed is not the next one.
+    if (const Duration wait = run_.last_wait(story, run_.last_gateway_fault(story)); wait > kResetDeadline) {
       report("late reset", fmt::format("was reset {:.1f} s after its next packet reached a working site",
                                        to_seconds(wait)));
     }
-  }
-
-  /// A packet that came before its gateway failed is not the next one. Which gateway it had cannot be seen.
-  [[nodiscard]] Instant last_gateway_fault(const ConnectionStory& story) const {
-    const std::optional<int> origin = run_.origin_of(story);
-    Instant last = kAlways;
-    for (size_t gateway = 0; gateway < run_.health.gateway_troubled.size(); ++gateway) {
-      if (origin && run_.health.origin_of_gateway[gateway] != *origin) continue;
-      for (const Span& trouble : run_.health.gateway_troubled[gateway]) {
-        if (trouble.from < story.connection->at) last = std::max(last, trouble.from);
-      }
-    }
-    return last;
   }
 
   void check_bytes(const Attempt& attempt) {

@@ -105,7 +105,8 @@ struct Application::Server {
 
   Response answer(const Request& request, history::Receipt& receipt) {
     const Answer answer{receipt.hash, receipt.nonce};
-    const size_t bytes = receipt.sender == history::Sender::other ? 0 : draw(response_bytes, random);
+    const bool brief = receipt.sender == history::Sender::other || receipt.leak == Leakiness::redirect;
+    const size_t bytes = brief ? 0 : draw(response_bytes, random);
     Response response(web::status::ok, request.version(),
                       answer.body(std::clamp(bytes, kLeastBodyBytes, kMaxBodyBytes)));
     response.set(kAnswerHeader, answer.header());
@@ -138,7 +139,7 @@ Application::Application(Loop& loop, const scenario::Scenario& scenario, int ori
     : server_(std::make_shared<Server>(Server{
           tcp::acceptor(loop, tcp::v4(), listen_on(stage.network_namespace, stage.application).release()),
           recorder, origin, stage.application, scenario.origins.service_ms, scenario.clients.response_bytes,
-          scenario.origins.leaky_share, Random(scenario.seed + origin, "application")})) {
+          scenario.origins.leaky_share, Random(scenario.seed, fmt::format("application {}", origin))})) {
   asio::co_spawn(loop, Server::accept(server_), asio::detached);
 }
 

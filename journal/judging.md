@@ -1,0 +1,67 @@
+# Judging a run from outside
+
+The lab has to be able to prove the product wrong, so no check may read the product's counters, and none may cry wolf.
+These are the decisions that took thought, and the mistakes that runs exposed.
+
+## Seeing a site's rule version with packets
+
+A probe that is dropped looks like a probe that was lost. Pairing it with a control probe helps, but silence stays weak
+evidence. So the markers are arranged to make an *answer* the evidence in both directions. Each write blocks a fresh
+address and frees older ones. An answer from the blocked one proves that the site is behind the write, and an answer from a
+freed one proves that it has it. A rollback is then two answers in the wrong order. One answered probe is a violation;
+silence must come twice running, between answered controls.
+
+For open connections I considered three ways, and built only the last:
+
+- A real connection pinned to each site. Its requests would eat the cap: 60 sites at five a second is the whole of it at 1:1000.
+- Keep-alive probes. Linux answers at most two a second on a socket, and the answers do not say which probe they belong to.
+- A byte of old data. It is exempt from that limit, and the kernel's duplicate SACK names the byte, so the probe's number can ride
+  in the sequence number. Two connections serve every site, and cost the application one request each.
+
+It passed its test against a real kernel socket at once, and then saw no case at all in the first real runs, which still
+said "kept". The connections had never opened: the wire sent their packets to the namespace with timestamps. Only the
+count of cases by kind showed it. That count is now the first thing to read in a report.
+
+The first real catch was the build's. The compiler cache served an old XDP object, which enforced no rule, and one run showed
+975 violations while the product acknowledged 3,000 changes a second.
+
+## A 5% miss that broke no promise
+
+The first whole run scored 94.7% on a quiet mesh with every promise kept. The lab was at fault: clients behind one NAT address
+were spread over both client namespaces, and the wire delivers by address. But the checks should have objected to SYNs that
+reach a working site and are never answered, since that is a silent refusal. "SYN ignored" was added for it.
+
+## Chance matches of a hidden address
+
+A mission run sends tens of millions of SYN-ACKs. With 20 hidden addresses and some 16 offsets of random bits in each, a few
+chance matches a run are to be expected. A tolerated count would hide a rare leak, so a match is judged by the field it lies
+in, and those set aside are counted in the report. The price is that an address leaked *as* a sequence number would show only
+in that count.
+
+## Violations that were the checker's
+
+Random fault schedules on small meshes gave these. Each was traced in the history before anything changed.
+
+| Reported | What had happened | Now |
+| --- | --- | --- |
+| hole | A client timed out and closed. Its retry was answered elsewhere. Then the route came back, the closed socket delivered its old pipeline, and the gateway rightly replayed the first request and passed on the second | An unread answer may be a replay if another attempt had been sent |
+| hole | A pipeline waited through an 8 s pause of its origin. Its client had gone, so a refusal could not have been read | An unread answer may be a refusal while a gateway is in trouble. This one is a doubt and no proof: under TLS the lab cannot see an answer that nobody read |
+| late reset | The clock ran from a packet that a healthy gateway had acknowledged, during another gateway's outage | It runs from the unanswered request, and from its own origin's last fault |
+| hang | A request timed out in the client's own queue, behind others that were being answered | It runs from the last answer |
+
+One kind was left strict. With a client timeout of 2 s, a site outage of 2.5 s loses connections whose last packet did reach a
+working site, and that counts against the 95%. No mesh could pass it, but the promise excuses only a client whose every packet
+went to a dead site.
+
+## Punctual clients
+
+One worker process held all 4,000 connections and the bots, which the descriptor limit allows. On a machine at load 80 it ran
+up to 4 s late. I suspected the shared memory file stalling on a busy disk. The late seconds, though, were those of the opening
+round and of the bots' bursts, so the likelier cost was TLS handshakes. Workers are now counted by handshakes a second, bots have
+their own, and the clients' run at a higher priority. The next runs at the same load were valid.
+
+## The history is text
+
+Fixed binary records would load faster. JSON lines were chosen because a developer who is told "connection 449 hung" can grep for
+it, and every false violation above was settled that way. The fields are listed once, with Boost.Describe, which also gives the
+shift of every time onto another machine's clock.
