@@ -76,7 +76,7 @@ int Launch::start(run::LabOptions options, const std::function<int(run::Lab&)>& 
   options.dashboard = run::DashboardDoor::open(dashboard_port);
   const world::LabDirectory directory(lab);
   options.out = out.empty() ? directory.path() : fs::absolute(out).lexically_normal();
-  clear_output(options.out);
+  if (!options.rejoins) clear_output(options.out);
   return world::run_sealed(directory.path(), [&] {
     spdlog::set_default_logger(spdlog::basic_logger_mt("lab", options.out / "logs/lab.log"));
     spdlog::flush_on(spdlog::level::info);

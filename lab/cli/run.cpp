@@ -60,6 +60,8 @@ struct Span {
   int machine = 0;
   double start_unix_s = 0;
   bool real_delay = false;
+  std::optional<int> witnesses;
+  Path disks;
 
   [[nodiscard]] std::vector<Endpoint> endpoints() const {
     std::vector<Endpoint> found;
@@ -84,14 +86,27 @@ int play_part(const Launch& launch, const Span& span) {
   if (options.policy == model::PolicyName::naive || options.policy == model::PolicyName::playbook) {
     throw InputError("on several machines the policy is planner or static");
   }
+  const int count = static_cast<int>(machines.size());
+  options.placement = {span.machine, count, span.witnesses.value_or(count), span.real_delay};
+  if (options.placement.witnesses < 1 || options.placement.witnesses > count) {
+    throw InputError("--witnesses must be from 1 to {}", count);
+  }
   const double lead_s = span.start_unix_s - to_seconds(std::chrono::system_clock::now().time_since_epoch());
-  if (std::isnan(lead_s) || lead_s <= 0 || lead_s > 3600) {
+  options.start_unix_s = span.start_unix_s;
+  options.rejoins = !options.placement.is_witness() && lead_s <= 0 && -lead_s < options.scenario.duration_s;
+  if (!options.rejoins && (std::isnan(lead_s) || lead_s <= 0 || lead_s > 3600)) {
     throw InputError(
         "--start must be within the next hour, in seconds since 1970: try $(($(date +%s) + 90))");
   }
-  options.placement = {span.machine, static_cast<int>(machines.size()), span.real_delay};
-  options.start_unix_s = span.start_unix_s;
-  options.trunk = run::TrunkSockets::open(machines, span.machine, Clock::now() + from_seconds(lead_s));
+  if (!span.disks.empty()) {
+    options.disks = std::filesystem::absolute(span.disks);
+    std::filesystem::create_directories(options.disks);
+    if (!options.rejoins && !std::filesystem::is_empty(options.disks)) {
+      throw InputError("--disks must name an empty directory at the start of a run");
+    }
+  }
+  options.trunk =
+      run::TrunkSockets::open(machines, span.machine, Clock::now() + from_seconds(std::max(lead_s, 10.0)));
   return launch.start(std::move(options), [&](run::Lab& lab) {
     play(lab);
     lab.say(fmt::format("Bring {} of each machine together, and give them all to `seawall-lab check`.",
@@ -113,6 +128,9 @@ void add_node(CLI::App& app) {
   command
       .add_option("--start", span->start_unix_s, "Time zero, in seconds since 1970; leave a minute or more")
       ->required();
+  command.add_option("--witnesses", span->witnesses,
+                     "Only the first so many machines run clients; the others may lose power and rejoin");
+  command.add_option("--disks", span->disks, "Keep the nodes' disks here, so that they outlast a power cut");
   command.add_flag("--real-delay", span->real_delay, "Add no delay to the backhaul between machines");
   on_command(command, [launch, span] { return play_part(*launch, *span); });
 }

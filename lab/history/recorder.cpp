@@ -1,15 +1,19 @@
 #include "lab/history/recorder.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 
 namespace seawall::lab::history {
 
-Recorder::Recorder(const Path& directory, std::string_view name) {
+Recorder::Recorder(const Path& directory, std::string_view name, Writing writing) : writing_(writing) {
   const Path path = directory / "history" / fmt::format("{}.jsonl", name);
   std::filesystem::create_directories(path.parent_path());
-  file_.open(path);
+  const bool resumes = writing == Writing::resumable && std::filesystem::exists(path);
+  if (resumes) written_ = std::ranges::count(read_file(path), '\n') - 1;
+  file_.open(path, resumes ? std::ios::app : std::ios::out);
   if (!file_) throw Error("cannot write {}", path.string());
-  file_ << fmt::format("{{\"format\":{}}}\n", kFormatVersion) << std::flush;
+  if (!resumes) file_ << fmt::format("{{\"format\":{}}}\n", kFormatVersion) << std::flush;
   writer_ = std::thread([this] { write_until_sealed(); });
 }
 
@@ -19,7 +23,9 @@ Recorder::~Recorder() {
 
 void Recorder::add(Record record) {
   const std::scoped_lock lock(mutex_);
-  if (!sealed_) queued_.push_back(std::move(record));
+  if (sealed_) return;
+  if (writing_ == Writing::resumable) return write({&record, 1});
+  queued_.push_back(std::move(record));
 }
 
 void Recorder::seal() {
@@ -31,8 +37,13 @@ void Recorder::seal() {
   writer_.join();
 }
 
+void Recorder::write(std::span<const Record> records) {
+  for (const Record& record : records) file_ << to_line(record) << '\n';
+  written_ += records.size();
+  file_.flush();
+}
+
 void Recorder::write_until_sealed() {
-  size_t written = 0;
   for (bool last = false; !last;) {
     std::vector<Record> batch;
     {
@@ -40,11 +51,9 @@ void Recorder::write_until_sealed() {
       last = sealing_.wait_for(lock, 200ms, [this] { return sealed_; });
       batch.swap(queued_);
     }
-    for (const Record& record : batch) file_ << to_line(record) << '\n';
-    written += batch.size();
-    file_.flush();
+    if (!batch.empty()) write(batch);
   }
-  file_ << fmt::format("{{\"sealed\":{}}}\n", written);
+  file_ << fmt::format("{{\"sealed\":{}}}\n", written_);
   file_.close();
 }
 

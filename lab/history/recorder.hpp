@@ -10,10 +10,13 @@
 
 namespace seawall::lab::history {
 
+/// `resumable` writes each record before add() returns, and goes on with a file that a killed process left.
+enum class Writing : std::uint8_t { batched, resumable };
+
 class Recorder {
  public:
   /// Writes `directory`/history/`name`.jsonl.
-  Recorder(const Path& directory, std::string_view name);
+  Recorder(const Path& directory, std::string_view name, Writing writing = Writing::batched);
   ~Recorder();
 
   /// Any thread may call it. It never waits for the disk.
@@ -22,8 +25,11 @@ class Recorder {
   void seal();
 
  private:
+  void write(std::span<const Record> records);
   void write_until_sealed();
 
+  Writing writing_;
+  size_t written_ = 0;
   std::ofstream file_;
   std::mutex mutex_;
   std::condition_variable sealing_;

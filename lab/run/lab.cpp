@@ -23,8 +23,9 @@ std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layo
                                   history::Recorder& recorder) {
   if (!options.trunk) return nullptr;
   const auto description =
-      fmt::format("{} {} {} {} {} {}", to_toml(options.scenario), options.scale, to_string(options.policy),
-                  options.placement.machines, options.placement.real_delay, options.start_unix_s);
+      fmt::format("{} {} {} {} {} {} {}", to_toml(options.scenario), options.scale, to_string(options.policy),
+                  options.placement.machines, options.placement.witnesses, options.placement.real_delay,
+                  options.start_unix_s);
   const Duration lead =
       from_seconds(options.start_unix_s) - std::chrono::system_clock::now().time_since_epoch();
   return std::make_unique<Trunk>(std::move(*options.trunk), layout, description, Clock::now() + lead,
@@ -55,8 +56,9 @@ Lab::Lab(LabOptions options)
     : options_(std::move(options)),
       layout_(options_.scenario, options_.scale, options_.placement),
       population_(options_.scenario, options_.scale, source_networks(layout_)),
-      recorder_(options_.out, "lab"),
-      steersman_(layout_, options_.policy),
+      recorder_(options_.out, "lab",
+                options_.placement.is_witness() ? history::Writing::batched : history::Writing::resumable),
+      steersman_(layout_, options_.rejoins ? model::PolicyName::fixed : options_.policy),
       trunk_(make_trunk(options_, layout_, recorder_)),
       world_(layout_, population_, recorder_, prepare_nodes(), taps(),
              [this](int machine, world::Port to, ByteView packet) { trunk_->ship(machine, to, packet); }),
@@ -70,7 +72,7 @@ Lab::Lab(LabOptions options)
                 }),
       control_(loop_, [this](const Json& question, auto respond) { answer(question, respond); }) {
   tapped_ = traffic_.get();
-  recorder_.add(setup_of(layout_, to_string(options_.policy)));
+  if (!options_.rejoins) recorder_.add(setup_of(layout_, to_string(options_.policy)));
   options_.dashboard.serve(loop_, [this] { return running_controller(world_); });
   if (trunk_) trunk_->connect(world_);
 }
@@ -88,6 +90,8 @@ world::NodeOptions Lab::prepare_nodes() {
   } else {
     trunk_->fetch_configuration();
   }
+  if (!options_.disks.empty())
+    std::filesystem::create_directory_symlink(options_.disks, world::inside("disks"));
   const bool clock_jumps = std::ranges::any_of(options_.scenario.events, [](const scenario::Event& event) {
     return event.action == scenario::Action::clock;
   });
@@ -147,7 +151,11 @@ void Lab::introduce() {
 }
 
 void Lab::start_mesh() {
-  const Instant started = Clock::now();
+  if (options_.rejoins) {
+    for (const Instant end = Clock::now() + 1s; Clock::now() < end;)
+      tick();  // to hear what the others announce
+    return world_.end_start_up();
+  }
   wait_for(
       [&] {
         const auto silent = silent_sites();
@@ -161,12 +169,13 @@ void Lab::start_mesh() {
       });
   wait_for([] { return "the peacetime plan"; }, kStartPatience, [&] { return steersman_.shape(world_); });
   world_.end_start_up();
-  say(fmt::format("The mesh is up after {:.1f} s. Its dashboard: {}", to_seconds(Clock::now() - started),
+  say(fmt::format("The mesh is up after {:.1f} s. Its dashboard: {}", to_seconds(Clock::now() - born_),
                   options_.dashboard.url));
 }
 
 void Lab::start_clients() {
   director_.prepare();
+  if (!options_.placement.is_witness()) return;
   traffic_->prepare();
   wait_for(
       [&] {
@@ -178,7 +187,7 @@ void Lab::start_clients() {
 }
 
 void Lab::begin() {
-  if (trunk_ && Clock::now() > trunk_->zero()) {
+  if (trunk_ && !options_.rejoins && Clock::now() > trunk_->zero()) {
     throw Error("this machine was ready {:.0f} s after the start time: choose a later one",
                 to_seconds(Clock::now() - trunk_->zero()));
   }
@@ -202,7 +211,7 @@ void Lab::wait_for_operator() {
 }
 
 void Lab::play_until(Instant end) {
-  for (Instant next_line = zero_ + 1s; Clock::now() < end; tick()) {
+  for (Instant next_line = Clock::now() + 1s; Clock::now() < end; tick()) {
     if (!awaiting_clients_.empty()) {
       start_clients();
       traffic_->start(Clock::now());
@@ -219,7 +228,7 @@ void Lab::play_until(Instant end) {
 }
 
 void Lab::finish() {
-  traffic_->end();
+  if (clients_ == Clients::playing) traffic_->end();
   world_.end_attacks();
   director_.end();
   std::future<void> modelling =
@@ -228,7 +237,8 @@ void Lab::finish() {
   // A request in the queue of a hung connection, and then the closing one, can each use up every retry.
   const Duration patience =
       kStartPatience + from_seconds(2 * (clients.timeout_s + 5) * (clients.retries + 1));
-  wait_for([] { return "the last requests"; }, patience, [&] { return traffic_->is_finished(); });
+  wait_for([] { return "the last requests"; }, patience,
+           [&] { return clients_ != Clients::playing || traffic_->is_finished(); });
   if (trunk_) {
     trunk_->finish();
     wait_for([] { return "the other machines"; }, patience,

@@ -28,6 +28,8 @@ struct LabOptions {
   world::Placement placement;
   std::optional<TrunkSockets> trunk;
   double start_unix_s = 0;
+  Path disks;            ///< If given, the nodes' disks are here, and outlive the lab.
+  bool rejoins = false;  ///< This machine lost power during the run, which has gone on.
 };
 
 class Lab {
@@ -70,6 +72,7 @@ class Lab {
   void improvise(const std::vector<std::string>& words, const ControlServer::Respond& respond);
   [[nodiscard]] world::NetworkIndex network_in(const Json& question) const;
 
+  const Instant born_ = Clock::now();
   LabOptions options_;
   const world::Layout layout_;
   const traffic::Population population_;

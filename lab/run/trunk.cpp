@@ -95,6 +95,7 @@ Trunk::Trunk(TrunkSockets sockets, const world::Layout& layout, std::string_view
       recorder_(recorder),
       fingerprint_(stable_hash(description)),
       peers_(layout.placement.machines),
+      absences_(layout, recorder),
       zero_(zero) {}
 
 void Trunk::offer_configuration() {
@@ -156,18 +157,10 @@ void Trunk::ship(int machine, world::Port to, ByteView packet) {
   send(machine, datagram);
 }
 
-std::vector<world::LinkIndex> Trunk::links_on(int machine) const {
-  std::vector<world::LinkIndex> links;
-  for (world::LinkIndex link = 0; link < layout_.topology.links.size(); ++link) {
-    if (layout_.stations()[layout_.topology.links[link].site].machine == machine) links.push_back(link);
-  }
-  return links;
-}
-
 void Trunk::tick(world::World& world, Instant now) {
   Bytes report = begin(Kind::report);
   report.push_back(finished_ ? 1 : 0);
-  const auto links = links_on(layout_.placement.machine);
+  const auto links = layout_.links_on(layout_.placement.machine);
   for (const auto link : links) report.push_back(world.routing().announcements()[link].value_or(kWithdrawn));
 
   for (int machine = 0; machine < std::ssize(peers_); ++machine) {
@@ -175,11 +168,8 @@ void Trunk::tick(world::World& world, Instant now) {
     Bytes stamped = report;
     append_number<uint64_t>(stamped, to_number(Clock::now()));
     send(machine, stamped);
-    // A machine that is off or cut off takes its sites' sessions with it.
-    const bool silent = now - peers_[machine].heard.load() > world::kBgpHoldTime;
-    if (std::exchange(peers_[machine].silent, silent) || !silent) continue;
-    spdlog::warn("machine {} has fallen silent", machine);
-    for (const auto link : links_on(machine)) world.hear(link, std::nullopt);
+    const Instant heard = peers_[machine].heard;
+    if (heard != Instant() && !peers_[machine].finished) absences_.observe(machine, heard, now, world);
   }
 
   const std::scoped_lock lock(clock_mutex_);
@@ -230,7 +220,7 @@ void Trunk::handle(int machine, ByteView datagram, world::World& world) {
 
 void Trunk::handle_report(int machine, ByteView report, world::World& world) {
   const Instant now = Clock::now();
-  const auto links = links_on(machine);
+  const auto links = layout_.links_on(machine);
   FieldReader fields(report);
   const bool finished = fields.number<uint8_t>() != 0;
   const ByteView announced = fields.take(links.size());
@@ -245,11 +235,11 @@ void Trunk::handle_report(int machine, ByteView report, world::World& world) {
   Peer& peer = peers_[machine];
   if (sent <= peer.newest_report) return;
   peer.newest_report = sent;
-  peer.heard = now;
   peer.finished = finished;
   for (size_t at = 0; at < links.size(); ++at) {
     world.hear(links[at], announced[at] == kWithdrawn ? internet::Announcement() : announced[at]);
   }
+  peer.heard = now;
 }
 
 /// The first machine read its clock at some moment of the round trip, so half of that bounds the error.

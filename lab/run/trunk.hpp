@@ -6,7 +6,7 @@
 // order.
 #pragma once
 
-#include "lab/world/world.hpp"
+#include "lab/run/absences.hpp"
 
 namespace seawall::lab::run {
 
@@ -49,7 +49,6 @@ class Trunk {
     std::atomic<Instant> heard{};
     std::atomic<bool> finished = false;
     std::atomic<std::uint64_t> newest_report = 0;
-    bool silent = true;
   };
 
   [[nodiscard]] Bytes begin(Kind kind) const;
@@ -58,13 +57,13 @@ class Trunk {
   void handle(int machine, ByteView datagram, world::World& world);
   void handle_report(int machine, ByteView fields, world::World& world);
   void handle_clock(ByteView fields);
-  [[nodiscard]] std::vector<world::LinkIndex> links_on(int machine) const;
 
   TrunkSockets sockets_;
   const world::Layout& layout_;
   history::Recorder& recorder_;
   std::uint64_t fingerprint_;
   std::vector<Peer> peers_;
+  Absences absences_;
   bool finished_ = false;
   Instant next_reading_;
 

@@ -32,13 +32,11 @@ Layout::Layout(const scenario::Scenario& scenario, double scale, Placement place
   }
 }
 
-// Origins, controllers and sites are dealt to the machines in turn, in that order.
-
 void Layout::add_sites() {
   const int first_turn = scenario.origins.count + scenario::kControllerCount;
   for (int index = 0; const internet::Site& site : topology.sites) {
     stations_.push_back({site.name, Role::site, index, -1, site.region, site.location,
-                         backhaul_address(1, 0, 1 + index), (first_turn + index) % placement.machines});
+                         backhaul_address(1, 0, 1 + index), placement.machine_of_turn(first_turn + index)});
     ++index;
   }
 }
@@ -50,7 +48,7 @@ void Layout::add_origins() {
     const scenario::Region region = scenario.origins.region_of(origin);
     const auto add = [&](std::string name, Role role, int index, std::uint32_t second) {
       stations_.push_back({std::move(name), role, index, origin, region, internet::region_centre(region),
-                           backhaul_address(second, block, 131 + index), origin % placement.machines});
+                           backhaul_address(second, block, 131 + index), placement.machine_of_turn(origin)});
     };
     for (int gateway = 0; gateway < scenario.origins.gateways; ++gateway) {
       const int index = origin * scenario.origins.gateways + gateway;
@@ -68,7 +66,8 @@ void Layout::add_controllers() {
                          backhaul_address(role == Role::controller ? 3 : 4, 0, 1 + index), machine});
   };
   for (int index = 0; index < scenario::kControllerCount; ++index) {
-    add("controller", Role::controller, index, (scenario.origins.count + index) % placement.machines, index);
+    add("controller", Role::controller, index, placement.machine_of_turn(scenario.origins.count + index),
+        index);
   }
   for (int machine = 0; machine < placement.machines; ++machine) {
     add("console", Role::console, machine, machine, 0);
@@ -86,6 +85,14 @@ std::vector<StationIndex> Layout::with_role(Role role) const {
 std::optional<StationIndex> Layout::station_at(std::uint32_t address) const {
   const auto found = by_address_.find(address);
   return found == by_address_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<LinkIndex> Layout::links_on(int machine) const {
+  std::vector<LinkIndex> links;
+  for (LinkIndex link = 0; link < topology.links.size(); ++link) {
+    if (stations_[topology.links[link].site].machine == machine) links.push_back(link);
+  }
+  return links;
 }
 
 Endpoint Layout::service() const {

@@ -47,7 +47,12 @@ struct Station {
 struct Placement {
   int machine = 0;
   int machines = 1;
+  int witnesses = 1;        ///< The first so many run the clients, the rule changes and the probes.
   bool real_delay = false;  ///< The backhaul between machines has only the delay of their own network.
+
+  [[nodiscard]] bool is_witness() const { return machine < witnesses; }
+  /// Origins, controllers and sites are dealt out in that order, beginning after the witnesses.
+  [[nodiscard]] int machine_of_turn(int turn) const { return (witnesses + turn) % machines; }
 };
 
 class Layout {
@@ -69,6 +74,8 @@ class Layout {
   [[nodiscard]] bool is_here(StationIndex station) const {
     return stations_[station].machine == placement.machine;
   }
+
+  [[nodiscard]] std::vector<LinkIndex> links_on(int machine) const;
 
   [[nodiscard]] Endpoint service() const;
   [[nodiscard]] std::string service_url() const;

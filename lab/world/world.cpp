@@ -28,6 +28,7 @@ World::World(const Layout& layout, const traffic::Population& population, histor
       recorder_(recorder),
       node_options_(std::move(node_options)),
       routing_(layout.topology, layout.scenario.seed),
+      heard_(layout.topology.links.size()),
       congestion_(layout, population),
       backhaul_(std::make_shared<Backhaul>(make_backhaul(layout, {}))),
       recorded_totals_(layout.topology.sites.size()),
@@ -38,10 +39,7 @@ World::World(const Layout& layout, const traffic::Population& population, histor
       fleet_(power_on_hosts()),
       console_(*fleet_.at(layout.console()).host(), node_options_.program),
       speakers_(layout, outside_.routers(), [this](LinkIndex link, internet::Announcement held, Instant at) {
-        const SiteIndex site = layout_.topology.links[link].site;
-        const LinkIndex neighbour = link - layout_.topology.sites[site].links.front();
-        recorder_.add(history::Announcement{when_sent(wire_.tally(link), at), static_cast<int>(site),
-                                            static_cast<int>(neighbour), held.has_value(), held.value_or(0)});
+        record_announcement(link, held, when_sent(wire_.tally(link), at));
         hear(link, held);
       }) {}
 
@@ -55,7 +53,19 @@ Fleet World::power_on_hosts() {
 
 void World::hear(LinkIndex link, internet::Announcement announcement) {
   const std::scoped_lock lock(hearing_);
-  heard_.emplace_back(link, announcement);
+  if (std::exchange(heard_[link], announcement) != announcement) news_.emplace_back(link, announcement);
+}
+
+internet::Announcement World::heard(LinkIndex link) {
+  const std::scoped_lock lock(hearing_);
+  return heard_[link];
+}
+
+void World::record_announcement(LinkIndex link, internet::Announcement announcement, Instant at) {
+  const SiteIndex site = layout_.topology.links[link].site;
+  const LinkIndex neighbour = link - layout_.topology.sites[site].links.front();
+  recorder_.add(history::Announcement{at, static_cast<int>(site), static_cast<int>(neighbour),
+                                      announcement.has_value(), announcement.value_or(0)});
 }
 
 void World::tick(Instant now) {
@@ -76,12 +86,12 @@ void World::tick(Instant now) {
 }
 
 void World::move_routes(Instant now) {
-  const auto heard = [&] {
+  const auto news = [&] {
     const std::scoped_lock lock(hearing_);
-    return std::exchange(heard_, {});
+    return std::exchange(news_, {});
   }();
-  for (const auto& [link, announcement] : heard) routing_.announce(link, announcement, seconds(now));
-  if (starting_up_ && !heard.empty()) routing_.settle_now();
+  for (const auto& [link, announcement] : news) routing_.announce(link, announcement, seconds(now));
+  if (starting_up_ && !news.empty()) routing_.settle_now();
   routing_.advance(seconds(now));
 }
 

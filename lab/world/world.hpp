@@ -27,6 +27,8 @@ class World {
 
   /// What a neighbour now holds. Any thread may call it.
   void hear(LinkIndex link, internet::Announcement announcement);
+  [[nodiscard]] internet::Announcement heard(LinkIndex link);
+  void record_announcement(LinkIndex link, internet::Announcement announcement, Instant at);
   /// Until this is called, every network follows a change at once and forgives flaps.
   void end_start_up() { starting_up_ = false; }
 
@@ -75,7 +77,8 @@ class World {
 
   internet::Routing routing_;
   std::mutex hearing_;
-  std::vector<std::pair<LinkIndex, internet::Announcement>> heard_;
+  std::vector<internet::Announcement> heard_;
+  std::vector<std::pair<LinkIndex, internet::Announcement>> news_;
   Congestion congestion_;
   Impairments impairments_;
   std::shared_ptr<const Backhaul> backhaul_;

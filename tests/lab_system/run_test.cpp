@@ -1,19 +1,23 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/network_namespace.hpp"
 #include "tests/lab_system/lab_fixture.hpp"
 
 namespace seawall::lab {
 namespace {
 
-constexpr std::string_view kFloodAndFault = R"(
+constexpr std::string_view kFlood = R"(
 [[attack]]
 start_s = 1
 ramp_s = 1
-gbps = 40
-mpps = 20
+gbps = 80
+mpps = 40
 networks = 100
+)";
 
+constexpr std::string_view kFault = R"(
 [[event]]
 at_s = 3
 do = "kill"
@@ -33,39 +37,60 @@ void expect_every_promise_kept(const Path& out) {
 }
 
 TEST_F(LabTest, RunsAScenarioAndJudgesIt) {
-  const Finished finished = attempt({"run", scenario(kFloodAndFault), "--out", file("out")});
+  const Finished finished =
+      attempt({"run", scenario(std::string(kFlood).append(kFault)), "--out", file("out")});
   ASSERT_EQ(finished.exit_code, 0) << finished.output;
   expect_every_promise_kept(file("out"));
   EXPECT_TRUE(std::filesystem::is_empty(home()));
 }
 
-//   machine 0, 192.0.2.1 ── veth, MTU 1500 ── 192.0.2.2, machine 1
-TEST_F(LabTest, SpansTwoMachinesAndNoFloodCrosses) {
-  const std::array machines{NetworkNamespace::create(), NetworkNamespace::create()};
-  machines[0].configure({fmt::format("link add trunk type veth peer name trunk netns /proc/{}/fd/{}",
-                                     ::getpid(), machines[1].fd())});
-  const Path file_name = scenario(kFloodAndFault);
-  const std::string start = std::to_string(std::time(nullptr) + 25);
-  std::vector<Process> parts;
-  for (const int machine : {0, 1}) {
-    machines[machine].configure(bring_up("trunk", fmt::format("192.0.2.{}/24", machine + 1)));
-    Command part = command({"node", file_name, "--out", file(std::to_string(machine)), "--machine",
-                            std::to_string(machine), "--machines", "192.0.2.1:7000,192.0.2.2:7000", "--start",
-                            start, "--set", "attack.mpps=40"});
-    part.output = file("output");
-    machines[machine].visit([&] { parts.emplace_back(part); });
+//   machine 1 ── veth ── a bridge on machine 0 ── veth ── machine 2
+// Each has an origin, a controller and a site. The clients are on machine 0, and the MTU is 1,500.
+TEST_F(LabTest, SpansThreeMachinesOfWhichOneIsKilledAndRejoinsAndNoFloodCrosses) {
+  const std::array machines{NetworkNamespace::create(), NetworkNamespace::create(),
+                            NetworkNamespace::create()};
+  machines[0].configure({"link add trunk type bridge"});
+  for (const int machine : {1, 2}) {
+    machines[0].configure(
+        {fmt::format("link add port{} master trunk up type veth peer name trunk netns /proc/{}/fd/{}",
+                     machine, ::getpid(), machines[machine].fd())});
   }
-  for (Process& part : parts) ASSERT_EQ(part.wait(), 0) << read_file(file("output"));
+  const Path file_name = scenario(kFlood);
+  const auto zero = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now() + 30s);
+  const auto start = [&](int machine) {
+    const std::string number = std::to_string(machine);
+    Command part =
+        command({"node", file_name, "--out", file(number), "--disks", file("disks-" + number), "--machine",
+                 number, "--machines", "192.0.2.1:7000,192.0.2.2:7000,192.0.2.3:7000", "--witnesses", "1",
+                 "--start", std::to_string(zero.time_since_epoch().count()), "--set", "duration_s=20"});
+    part.output = file("output");
+    std::optional<Process> process;
+    machines[machine].visit([&] { process.emplace(part); });
+    return std::move(*process);
+  };
+  for (const int machine : {0, 1, 2})
+    machines[machine].configure(bring_up("trunk", fmt::format("192.0.2.{}/24", machine + 1)));
 
-  const Finished checked = attempt({"check", file("0"), file("1")});
+  Process first = start(0);
+  Process last = start(2);
+  {
+    const Process killed = start(1);
+    std::this_thread::sleep_until(zero + 4s);
+  }
+  std::this_thread::sleep_until(zero + 8s);
+  ASSERT_EQ(start(1).wait(), 0) << read_file(file("output"));
+  for (Process* part : {&first, &last}) ASSERT_EQ(part->wait(), 0) << read_file(file("output"));
+
+  const Finished checked = attempt({"check", file("0"), file("1"), file("2")});
   ASSERT_EQ(checked.exit_code, 0) << checked.output;
   expect_every_promise_kept(file("0"));
+  EXPECT_THAT(read_file(file("0/report.html")), testing::HasSubstr("machine 1 was silent"));
   machines[0].visit([&] {
     const auto trunk =
         nlohmann::json::parse(run_checked({.arguments = {"ip", "-j", "-s", "link", "show", "trunk"}}))[0];
     const double crossed = trunk["stats64"]["tx"]["packets"];
     EXPECT_GT(crossed, 1000);
-    EXPECT_LT(crossed, 100'000) << "the flood had 340,000 packets";
+    EXPECT_LT(crossed, 100'000) << "the flood had 740,000 packets";
   });
 }
 

@@ -48,7 +48,7 @@ std::string detail_of(const scenario::Event& event) {
 }
 
 Path copies_of(int incident) {
-  return inside(fmt::format("old-disks-{}", incident));
+  return inside("disks") / fmt::format("before-event-{}", incident);
 }
 
 /// A gateway holds a descriptor for each connection.
@@ -83,6 +83,7 @@ void Director::play(Instant zero) {
   for (Incident& incident : incidents_) {
     if (incident.done) continue;
     const Instant at = zero + from_seconds(incident.event.at_s);
+    if (at + 1s < Clock::now()) continue;  // This machine has rejoined a run.
     if (at - kOldDiskAge >= zero)
       agenda_.emplace(at - kOldDiskAge, [this, &incident] { copy_disks(incident); });
     schedule(incident, at);

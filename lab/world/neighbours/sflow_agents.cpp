@@ -39,8 +39,7 @@ SflowAgents::SflowAgents(const Layout& layout, Send send)
 void SflowAgents::poll(Duration uptime, const std::vector<LinkTotals>& totals) {
   const auto noise = [&](double size) { return std::max(0.0, 1 + size * random_.normal()); };
   ++sequence_;
-  for (LinkIndex link = 0; link < agents_.size(); ++link) {
-    if (!layout_.is_here(layout_.topology.links[link].site)) continue;
+  for (const LinkIndex link : layout_.links_on(layout_.placement.machine)) {
     Agent& agent = agents_[link];
     const Volume passed = totals[link].passed - agent.truth.passed;
     const double dropped = (totals[link].offered - agent.truth.offered - passed).packets;

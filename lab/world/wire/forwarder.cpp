@@ -55,7 +55,7 @@ packet::EthernetHeader frame_header(LinkIndex link, std::uint16_t ether_type) {
 Forwarder::Forwarder(const Layout& layout, const traffic::Population& population, Taps taps)
     : layout_(layout), taps_(std::move(taps)), tallies_(layout.topology.links.size()) {
   const auto add_all = [&](const std::vector<traffic::Host>& hosts) {
-    for (const auto& host : hosts) add_outsider(host, host.address.v4() % layout.placement.machines);
+    for (const auto& host : hosts) add_outsider(host, host.address.v4() % layout.placement.witnesses);
   };
   add_all(population.clients());
   for (size_t attack = 0; attack < layout.scenario.attacks.size(); ++attack) add_all(population.bots(attack));

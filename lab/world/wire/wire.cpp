@@ -52,9 +52,8 @@ Wire::Wire(const Layout& layout, const traffic::Population& population, Taps tap
   Random seeds(layout.scenario.seed + layout.placement.machine, "lanes");
   for (size_t lane = 0; lane < lanes_.size(); ++lane) {
     Lane::Setup setup{devices_, forwarder_, layout.placement.machine, ship, {}, seeds()};
-    for (LinkIndex link = 0; link < layout.topology.links.size(); ++link) {
-      const SiteIndex site = layout.topology.links[link].site;
-      if (layout.is_here(site) && lane_of_site_[site] == lane) setup.flooded_links.push_back(link);
+    for (const LinkIndex link : layout.links_on(layout.placement.machine)) {
+      if (lane_of_site_[layout.topology.links[link].site] == lane) setup.flooded_links.push_back(link);
     }
     lanes_[lane] = std::make_unique<Lane>(std::move(setup), conditions);
   }

@@ -1,0 +1,56 @@
+#include "lab/run/absences.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace seawall::lab::run {
+namespace {
+
+/// Ten reports in a row.
+constexpr Duration kAbsentAfter = 1s;
+
+}  // namespace
+
+Absences::Absences(const world::Layout& layout, history::Recorder& recorder)
+    : layout_(layout), recorder_(recorder), machines_(layout.placement.machines) {}
+
+void Absences::observe(int machine, Instant last_heard, Instant now, world::World& world) {
+  const Duration silence = now - last_heard;
+  const Presence presence = silence < kAbsentAfter          ? Presence::present
+                            : silence < world::kBgpHoldTime ? Presence::absent
+                                                            : Presence::routes_dropped;
+  const Presence before = std::exchange(machines_[machine], presence);
+  if (presence == before) return;
+  if (presence == Presence::routes_dropped) {
+    for (const auto link : layout_.links_on(machine)) world.hear(link, std::nullopt);
+  }
+  if (before == Presence::present || presence == Presence::present) {
+    spdlog::warn("machine {} {}", machine, before == Presence::present ? "has fallen silent" : "is back");
+    record_faults(machine, last_heard, presence == Presence::present);
+  }
+  if (before == Presence::routes_dropped || presence == Presence::routes_dropped)
+    record_announcements(machine, now, world);
+}
+
+void Absences::record_faults(int machine, Instant at, bool undone) {
+  using history::NodeKind;
+  using world::Role;
+  for (const world::Station& station : layout_.stations()) {
+    const NodeKind kind = station.role == Role::site          ? NodeKind::site
+                          : station.role == Role::application ? NodeKind::origin
+                          : station.role == Role::controller  ? NodeKind::controller
+                                                              : NodeKind::none;
+    if (layout_.placement.machine != 0 || station.machine != machine || kind == NodeKind::none) continue;
+    recorder_.add(history::Fault{.at = at,
+                                 .action = history::Action::power_off,
+                                 .undone = undone,
+                                 .target = {kind, station.index},
+                                 .detail = fmt::format("machine {} was silent", machine)});
+  }
+}
+
+void Absences::record_announcements(int machine, Instant at, world::World& world) {
+  if (layout_.placement.machine != 0) return;
+  for (const auto link : layout_.links_on(machine)) world.record_announcement(link, world.heard(link), at);
+}
+
+}  // namespace seawall::lab::run
