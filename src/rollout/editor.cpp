@@ -107,7 +107,7 @@ void Editor::finish(Job& job, Submission submission, const Done& done) {
   }
   last_ = last_.next();
   receipt.set_version(last_.value);
-  receipt.set_undo_bytes(edited.applied.inverse.bytes());
+  receipt.set_undo_bytes(edited.applied.undo.bytes());
   const double cut_off_share = edited.cut_off_share;
   hooks_.on_version(receipt, std::move(edited), history_.add(receipt), std::move(submission.roster));
   done({.receipt = receipt, .cut_off_share = cut_off_share});

@@ -14,9 +14,12 @@ constexpr std::string_view kLog = "rules/log/";
 constexpr std::string_view kReceipts = "rules/receipt/";
 constexpr std::string_view kUndos = "rules-undo/";
 
-constexpr size_t kWriteBytes = size_t{2} << 20;
+constexpr size_t kWriteBytes = size_t{1} << 20;
+/// Less than this rides with the state, which saves a round trip.
+constexpr size_t kLeastUploadBytes = size_t{192} << 10;
+constexpr int kMaxUploads = 4;
 constexpr size_t kWriteOperations = 700;
-constexpr size_t kSnapshotPagesPerWrite = 8;
+constexpr size_t kSnapshotPagesPerWrite = 10;
 /// The clock stands still between leaders. This bounds what an idle one's death takes off it.
 constexpr rules::LogTime kClockStep = 5;
 
@@ -70,9 +73,18 @@ size_t operations(const store::Write& write) {
   return write.puts.size() + write.erases.size() + write.range_erases.size();
 }
 
+/// The store refuses such a write.
+bool erases_what_is_put(const store::Write& erasing, const store::Write& putting) {
+  return std::ranges::any_of(erasing.range_erases, [&](const auto& range) {
+    return std::ranges::any_of(
+        putting.puts, [&](const auto& put) { return range.first <= put.key && put.key < range.second; });
+  });
+}
+
 template <class Item>
 void move_to(std::vector<Item>& to, std::vector<Item>& from) {
   std::ranges::move(from, std::back_inserter(to));
+  from.clear();
 }
 
 }  // namespace
@@ -154,14 +166,14 @@ LogWriter::LogWriter(store::Store& store, store::Term term, stored::State state,
 void LogWriter::add_version(const stored::Receipt& receipt, const rules::Edited& edited,
                             const History::Evicted& evicted, std::optional<Roster> roster) {
   const Version version{receipt.version()};
-  // A write may not put a key and erase it. These are far older than anything in the same write.
   for (const Version old : evicted.undos)
     steps_.push_back({{.range_erases = {versions(kUndos, old.value, old.value + 1)}}});
   for (const Version old : evicted.receipts) steps_.push_back({{.erases = {key(kReceipts, old.value)}}});
   for (const auto& [folder, pages] :
-       {std::pair(kLog, &edited.applied.stored), {kUndos, &edited.applied.inverse}}) {
+       {std::pair(kLog, &edited.applied.stored), {kUndos, &edited.applied.undo}}) {
     for (size_t i = 0; i < pages->pages.size(); ++i) {
       steps_.push_back({{.puts = {{page_key(folder, version, i), pages->pages[i]}}}});
+      queued_page_bytes_ += steps_.back().page_bytes = pages->pages[i].size();
     }
   }
   Step last{
@@ -191,19 +203,32 @@ void LogWriter::resume() {
 }
 
 void LogWriter::write_next() {
-  const bool state_is_due = next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
-                            next_.clock_s() >= stored_.clock_s() + kClockStep;
-  if (writing_ || (steps_.empty() && !snapshot_ && !state_is_due)) return;
+  if (!has_erased_leftovers_) return;
+  while (uploads_ < kMaxUploads && queued_page_bytes_ >= (writing_ ? kLeastUploadBytes : kWriteBytes))
+    upload_pages();
+  const bool has_snapshot_pages = snapshot_ && next_snapshot_page_ < snapshot_->pages.pages.size();
+  if (has_snapshot_pages && !uploading_snapshot_) upload_snapshot();
+  if (writing_) return;
+
   store::Write write;
   take_steps(write);
-  if (snapshot_) take_snapshot_pages(write);
-  send(std::move(write));
+  if (snapshot_ && !has_snapshot_pages && !uploading_snapshot_) {
+    const std::uint64_t version = std::exchange(snapshot_, nullptr)->version.value;
+    write.range_erases.push_back(versions(kSnapshots, 0, version));
+    write.range_erases.push_back(versions(kLog, 0, version + 1));
+    next_.set_snapshot(version);
+  }
+  const bool state_is_due = next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
+                            next_.clock_s() >= stored_.clock_s() + kClockStep;
+  if (operations(write) > 0 || state_is_due) send(std::move(write));
 }
 
 void LogWriter::take_steps(store::Write& write) {
   for (size_t bytes = 0; !steps_.empty() && bytes < kWriteBytes && operations(write) < kWriteOperations;) {
     Step& step = steps_.front();
-    for (const store::Entry& put : step.write.puts) bytes += put.value.size();
+    if (step.uploading || erases_what_is_put(step.write, write)) return;
+    bytes += step.page_bytes;
+    queued_page_bytes_ -= step.page_bytes;
     move_to(write.puts, step.write.puts);
     move_to(write.erases, step.write.erases);
     move_to(write.range_erases, step.write.range_erases);
@@ -217,21 +242,42 @@ void LogWriter::take_steps(store::Write& write) {
   }
 }
 
-void LogWriter::take_snapshot_pages(store::Write& write) {
-  const auto& pages = snapshot_->pages.pages;
-  const Version version = snapshot_->version;
-  // It keeps pace with the versions in the write, or the log would outgrow it.
-  const size_t end =
-      std::min(pages.size(),
-               next_snapshot_page_ + std::clamp<size_t>(write.puts.size() / 2, kSnapshotPagesPerWrite, 24));
-  for (; next_snapshot_page_ < end; ++next_snapshot_page_) {
-    write.puts.push_back({page_key(kSnapshots, version, next_snapshot_page_), pages[next_snapshot_page_]});
+void LogWriter::upload_pages() {
+  store::Write write;
+  std::vector<Step*> taken;  // They stay where they are in the deque until they are done.
+  size_t bytes = 0;
+  for (Step& step : steps_) {
+    if (bytes >= kWriteBytes || operations(write) >= kWriteOperations) break;
+    if (step.page_bytes == 0) continue;
+    bytes += std::exchange(step.page_bytes, 0);
+    move_to(write.puts, step.write.puts);
+    step.uploading = true;
+    taken.push_back(&step);
   }
-  if (end < pages.size()) return;
-  write.range_erases.push_back(versions(kSnapshots, 0, version.value));
-  write.range_erases.push_back(versions(kLog, 0, version.value + 1));
-  next_.set_snapshot(version.value);
-  snapshot_ = nullptr;
+  queued_page_bytes_ -= bytes;
+  upload(std::move(write), [taken] {
+    for (Step* step : taken) step->uploading = false;
+  });
+}
+
+void LogWriter::upload_snapshot() {
+  const auto& pages = snapshot_->pages.pages;
+  store::Write write;
+  for (size_t& i = next_snapshot_page_; i < pages.size() && write.puts.size() < kSnapshotPagesPerWrite; ++i) {
+    write.puts.push_back({page_key(kSnapshots, snapshot_->version, i), pages[i]});
+  }
+  uploading_snapshot_ = true;
+  upload(std::move(write), [this] { uploading_snapshot_ = false; });
+}
+
+void LogWriter::upload(store::Write write, std::function<void()> done) {
+  ++uploads_;
+  store_.write(term_, std::move(write), lifetime_.guard([this, done = std::move(done)](bool committed) {
+    if (!committed) return;
+    --uploads_;
+    done();
+    write_next();
+  }));
 }
 
 void LogWriter::send(store::Write write) {
@@ -241,6 +287,7 @@ void LogWriter::send(store::Write write) {
   store_.write(term_, std::move(write), lifetime_.guard([this, state = next_](bool committed) {
     if (!committed) return;
     stored_ = state;
+    has_erased_leftovers_ = true;
     on_stored_();
     writing_ = false;
     write_next();

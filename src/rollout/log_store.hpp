@@ -7,8 +7,9 @@
 //   rules/receipt/VERSION        stored::Receipt
 //   rules-undo/VERSION/PAGE      what it replaced; read only for an undo
 //
-// One write is in flight at a time, and it takes all that has queued meanwhile. A large version spans several
-// writes, and counts only once the state names it.
+// One write of the state is in flight at a time, and it takes along all that has queued meanwhile. Pages
+// count only once the state names their version, so when there are many they are uploaded ahead, in writes of
+// their own.
 #pragma once
 
 #include <deque>
@@ -51,7 +52,7 @@ class LogWriter {
   /// Queues the next version. With `roster`, that version brings in a new one.
   void add_version(const stored::Receipt& receipt, const rules::Edited& edited,
                    const History::Evicted& evicted, std::optional<Roster> roster);
-  /// Goes out a little with each write, so that it delays no version. Then the log that it covers is erased.
+  /// Goes out a little at a time, so that it delays no version. Then the log that it covers is erased.
   void add_snapshot(DeltaPtr snapshot);
   /// A new release is written at once, and the others with the next write.
   void advance(Version released, Version acknowledged, rules::LogTime clock);
@@ -59,7 +60,7 @@ class LogWriter {
   /// Ends a hold.
   void resume();
 
-  [[nodiscard]] bool is_idle() const { return !writing_; }
+  [[nodiscard]] bool is_idle() const { return !writing_ && uploads_ == 0; }
   [[nodiscard]] const stored::State& stored() const { return stored_; }
   [[nodiscard]] bool is_writing_snapshot() const { return snapshot_ != nullptr; }
 
@@ -69,11 +70,15 @@ class LogWriter {
     store::Write write;
     std::optional<Version> head;
     std::optional<Roster> roster;
+    size_t page_bytes = 0;   ///< Of a page that is still here.
+    bool uploading = false;  ///< Later steps wait for it.
   };
 
   void write_next();
   void take_steps(store::Write& write);
-  void take_snapshot_pages(store::Write& write);
+  void upload_pages();
+  void upload_snapshot();
+  void upload(store::Write write, std::function<void()> done);
   void send(store::Write write);
 
   store::Store& store_;
@@ -83,7 +88,11 @@ class LogWriter {
   stored::State next_;
   std::deque<Step> steps_;
   DeltaPtr snapshot_;
+  size_t queued_page_bytes_ = 0;
   size_t next_snapshot_page_ = 0;
+  bool uploading_snapshot_ = false;
+  int uploads_ = 0;
+  bool has_erased_leftovers_ = false;
   bool writing_ = false;
   Lifetime lifetime_;
 };

@@ -19,6 +19,7 @@ Record removal(const Match& match, ListId list = {}) {
 struct Table::Writers {
   PageWriter stored;
   PageWriter inverse;
+  PageWriter undo;
   PageWriter served;
   Tally tally;
 };
@@ -45,8 +46,12 @@ Applied Table::apply(std::span<const Record> changes) {
     if (source_is_done && is_crowded(slots)) crowded = match.source;
     if (slots.empty()) by_source_.erase(entry);
   }
-  return {std::move(out.stored).finish(), std::move(out.inverse).finish(), std::move(out.served).finish(),
-          out.tally, crowded};
+  return {std::move(out.stored).finish(),
+          std::move(out.inverse).finish(),
+          std::move(out.undo).finish(),
+          std::move(out.served).finish(),
+          out.tally,
+          crowded};
 }
 
 void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
@@ -60,8 +65,11 @@ void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
     return;
   }
   ++(change.remove ? out.tally.removed : old ? out.tally.replaced : out.tally.added);
-  out.stored.add(change.remove ? removal(rule.match, change.list) : change);
-  out.inverse.add(old.value_or(removal(rule.match, change.list)));
+  out.stored.add(change);
+  Record before = old.value_or(removal(rule.match, change.list));
+  out.inverse.add(before);
+  before.since = {};
+  out.undo.add(before);
   if (old) {
     index(*old, -1);
     slots.erase(slot);

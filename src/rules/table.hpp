@@ -23,6 +23,7 @@ struct Tally {
 struct Applied {
   Pages stored;   ///< The changes that did something.
   Pages inverse;  ///< Applying these takes them back.
+  Pages undo;     ///< The same without `since`, which an undo sets anew and which would double their size.
   Pages served;   ///< What changes for a site: the strongest rule of each Match, without list or expiry.
   Tally tally;
   std::optional<Prefix> crowded;  ///< One that now has more than kMaxRulesOnOnePrefix.

@@ -137,6 +137,20 @@ TEST_F(RolloutTest, AnImportThatSpansManyWritesIsOneVersionEvenIfItsLeaderDies) 
   EXPECT_EQ(mesh.withdrawals(), 0);
 }
 
+TEST_F(RolloutTest, PagesThatAreUploadedAheadAreAllThereForTheNextLeader) {
+  mesh.quorum.round_trip = 400ms;
+  mesh.churned_addresses = 20'000;
+  for (int round = 0; round < 3; ++round) {
+    mesh.churn = 8000;
+    mesh.run_for(2s);
+    mesh.churn = 0;
+    mesh.start("controller");
+    mesh.start("site-0");
+    mesh.run_for(5s);
+  }
+  mesh.expect_convergence();
+}
+
 TEST_F(RolloutTest, WritersWaitForAStuckSiteAndThenLeaveItBehind) {
   mesh.sites["site-0"].filter_is_stuck = true;
   const Version head = mesh.leader()->head();
@@ -200,7 +214,7 @@ TEST_F(RolloutTest, MemoryAndTheStoreStayLevelUnderChurn) {
 TEST_F(RolloutTest, AfterALossOfTheStoreSitesKeepTheirRulesUntilTheOperatorResumes) {
   mesh.churn = 0;
   const auto old_disk = mesh.quorum.entries;
-  mesh.write(100);
+  mesh.write(100, 2000);
   mesh.run_for(2s);
   mesh.kill("controller");
   mesh.run_for(1s);
@@ -208,7 +222,7 @@ TEST_F(RolloutTest, AfterALossOfTheStoreSitesKeepTheirRulesUntilTheOperatorResum
   const Version before = mesh.sites["site-0"].enforced;
   mesh.start("controller");
   mesh.start("site-1");
-  mesh.write(10);
+  mesh.write(10, 2000);
   mesh.run_for(6s);
   ASSERT_TRUE(mesh.leader()->is_on_hold());
   EXPECT_GT(mesh.leader()->head(), before);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/loop.hpp"
+#include "base/random.hpp"
 #include "store/store.hpp"
 #include "tests/support/virtual_time.hpp"
 
@@ -19,6 +20,7 @@ struct Quorum {
   store::Term term;
   bool is_up = true;
   Duration round_trip = 60ms;
+  Random random{1};
 
   [[nodiscard]] size_t bytes() const {
     size_t sum = 0;
@@ -74,7 +76,10 @@ class PaperStore : public store::Store {
       if (!committed && term_ == term) set_term(std::nullopt);
       done(committed);
     });
-    quorum_.time.after(quorum_.round_trip / 2, [&quorum = quorum_, term, write, finish] {
+    // Writes that are in flight together take effect in any order.
+    const Duration way_there =
+        from_seconds(to_seconds(quorum_.round_trip) * quorum_.random.uniform(0.1, 0.9));
+    quorum_.time.after(way_there, [&quorum = quorum_, term, write, finish] {
       const bool commits = quorum.is_up && term == quorum.term;
       if (commits) quorum.apply(write);
       quorum.time.after(quorum.round_trip / 2, [finish = finish, commits]() mutable { finish(commits); });

@@ -184,7 +184,8 @@ void Simulation::step() {
     for (auto& [name, gateway] : gateways_) gateway->tick(now());
     for (auto& [name, controller] : controllers_) controller.end->tick(now());
     hold_election();
-    if (churn > 0 && open_writes_.size() < 40 && now().time_since_epoch() % 50ms == 0ms) write(churn);
+    if (churn > 0 && open_writes_.size() < 40 && now().time_since_epoch() % 50ms == 0ms)
+      write(churn, churned_addresses);
     send_writes();
   }
   time_.run_for(1ms);

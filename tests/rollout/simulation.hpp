@@ -48,9 +48,10 @@ class Simulation {
   void set_roster(const std::vector<std::string>& gateways);
 
   /// Random changes, as one write that is retried until it is stored. No packet may see a part of it.
-  void write(size_t changes, std::uint32_t address_count = 2000);
+  void write(size_t changes, std::uint32_t address_count);
   /// Keeps writing so many changes every 50 ms, with up to 40 writes open.
   size_t churn = 0;
+  std::uint32_t churned_addresses = 2000;
 
   [[nodiscard]] Leader* leader() const;
   [[nodiscard]] Version acknowledged() const { return acknowledgements_.back().second; }

@@ -88,7 +88,7 @@ TEST_F(BookTest, NothingBlocksAProtectedPrefix) {
       Optional(HasSubstr("inside 10.1.2.0/24")));
   EXPECT_THROW(change("protected", "drop 10.9.9.9"), InputError);
 
-  const Edited undone = write({Edit::Kind::restore, "", read_all(protecting.applied.inverse.pages)});
+  const Edited undone = write({Edit::Kind::restore, "", read_all(protecting.applied.undo.pages)});
   EXPECT_THAT(lines(undone.applied.served), ElementsAre("remove 10.1.2.0/24", "drop 10.1.2.3/32"));
 }
 
