@@ -1,10 +1,10 @@
-// One origin's keyed requests through the whole ledger: three origins of two gateways, each a node with its
-// own loop and voter thread, over loopback UDP. The two gateways under test keep their ledgers on this
-// machine's disk. The other four stand for machines with disks of their own, so theirs are in memory.
+// One origin's keyed requests through the whole ledger: three origins, each gateway a node with its own loop
+// and voter thread, over loopback UDP. The gateways under test keep their ledgers on this machine's disk.
+// Those of the other origins stand for machines with disks of their own, so theirs are in memory.
 //
 // Afterwards a sample of the keys is retried at another origin, and each must get the answer that was stored.
 //
-//   bench-ledger [REQUESTS_PER_S [SECONDS]]
+//   bench-ledger [REQUESTS_PER_S [SECONDS [GATEWAYS_AT_EACH_ORIGIN]]]
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -19,8 +19,7 @@ using namespace seawall;
 
 namespace {
 
-constexpr int kGateways = 6;
-constexpr int kLoaded = 2;
+constexpr int kOrigins = 3;
 constexpr double kTargetRps = 120'000;
 constexpr std::uint64_t kSampleEvery = 97;
 
@@ -40,6 +39,7 @@ struct Result {
   std::vector<double> waits_ms;
   double seconds = 0;
   double loop_cpu_s = 0;
+  double all_cpu_s = 0;
   std::uint64_t refused = 0;
 };
 
@@ -105,31 +105,29 @@ class Gateway {
   std::jthread thread_;
 };
 
-void check_sample(Gateway& elsewhere, std::uint64_t count) {
+void check_sample(Gateway& elsewhere, int width, std::uint64_t count) {
   for (std::uint64_t number = 0; number < count; number += kSampleEvery) {
-    const std::string key = fmt::format("{}-{}", number % kLoaded, number);
+    const std::string key = fmt::format("{}-{}", number % width, number);
     const ledger::Decision decision = elsewhere.retry(key).get();
     if (decision.answer != answer_for(key))
       throw Error("a retry of {} got {}", key, to_string(decision.verdict));
   }
 }
 
-Result measure(double rps, double seconds) {
-  const test::LoopbackMesh files(
-      {.sites = 1, .origins = kGateways / kLoaded, .gateways_per_origin = kLoaded});
+Result measure(double rps, double seconds, int width) {
+  const test::LoopbackMesh files({.sites = 1, .origins = kOrigins, .gateways_per_origin = width});
   const TempDirectory memory("/dev/shm");
   std::vector<std::unique_ptr<Gateway>> gateways;
-  for (int i = 0; i < kGateways; ++i) {
+  for (int i = 0; i < kOrigins * width; ++i) {
     node::Directories directories = files.directories(fmt::format("gateway-{}", i));
-    if (i >= kLoaded) directories.state = memory.path() / std::to_string(i);
+    if (i >= width) directories.state = memory.path() / std::to_string(i);
     gateways.push_back(std::make_unique<Gateway>(directories));
   }
   while (!std::ranges::all_of(gateways, &Gateway::is_ready)) std::this_thread::sleep_for(100ms);
 
-  const auto count = static_cast<std::uint64_t>(rps / kLoaded * seconds);
-  std::array<std::future<Result>, kLoaded> running;
-  for (int i = 0; i < kLoaded; ++i)
-    running[i] = gateways[i]->offer(fmt::format("{}-", i), rps / kLoaded, count);
+  const auto count = static_cast<std::uint64_t>(rps / width * seconds);
+  std::vector<std::future<Result>> running(width);
+  for (int i = 0; i < width; ++i) running[i] = gateways[i]->offer(fmt::format("{}-", i), rps / width, count);
   Result total;
   for (auto& future : running) {
     const Result part = future.get();
@@ -138,9 +136,10 @@ Result measure(double rps, double seconds) {
     total.loop_cpu_s += part.loop_cpu_s;
     total.refused += part.refused;
   }
+  total.all_cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   std::ranges::sort(total.waits_ms);
   std::this_thread::sleep_for(1s);
-  if (total.refused == 0) check_sample(*gateways.back(), count);
+  if (total.refused == 0) check_sample(*gateways.back(), width, count);
   return total;
 }
 
@@ -149,14 +148,17 @@ Result measure(double rps, double seconds) {
 int main(int argc, char** argv) {
   spdlog::set_level(spdlog::level::off);
   const double rps = argc > 1 ? std::stod(argv[1]) : kTargetRps * 1.02;
-  const Result result = measure(rps, argc > 2 ? std::stod(argv[2]) : 10);
+  const Result result = measure(rps, argc > 2 ? std::stod(argv[2]) : 10, argc > 3 ? std::stoi(argv[3]) : 4);
   const auto count = static_cast<double>(result.waits_ms.size());
   const auto wait_ms = [&](double share) {
     return result.waits_ms[static_cast<size_t>(share * (count - 1))];
   };
-  fmt::print(stderr,
-             "ledger: waits of {:.2f} ms median, {:.2f} p90, {:.2f} at most; {:.1f} us of a loop for each\n",
-             wait_ms(0.5), wait_ms(0.9), wait_ms(1), result.loop_cpu_s * 1e6 / count);
+  fmt::print(stderr, "ledger: waits of {:.2f} ms median, {:.2f} p90, {:.2f} at most\n", wait_ms(0.5),
+             wait_ms(0.9), wait_ms(1));
+  fmt::print(
+      stderr,
+      "ledger: CPU for each request: {:.1f} us on its gateway's loop, {:.1f} us over all three origins\n",
+      result.loop_cpu_s * 1e6 / count, result.all_cpu_s * 1e6 / count);
   bench::Figures figures;
   figures.at_least("ledger_keyed_requests_per_s_at_one_origin", (count - result.refused) / result.seconds,
                    kTargetRps);

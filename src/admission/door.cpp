@@ -14,11 +14,12 @@ constexpr double kMoveAboveLoad = 0.92;
 constexpr double kMaxMovingShare = 0.2;
 constexpr double kReportSpanS = 0.5;
 
-/// A connection stays where it began, so it must be placed well before its requests show. New ones are taken
-/// to be just busy enough to load the whole mesh comfortably.
+/// A connection should be placed well before its requests show. So as far as the mesh's connections are new,
+/// they are taken to be all alike, and just busy enough to load it comfortably.
 double expected_load(const Load& part, const Load& mesh) {
-  const double demand_each = kComfortableLoad * mesh.home / std::max(mesh.connections, 100.0);
-  return (part.steady_demand + part.new_connections * demand_each) / part.home;
+  const double connections = std::max(mesh.connections, 100.0);
+  const double unseen_demand = kComfortableLoad * mesh.home * mesh.new_connections / connections;
+  return (part.steady_demand + unseen_demand * part.connections / connections) / part.home;
 }
 
 /// Falls from 1 to 0 as this gateway rises above both a comfortable load and the mesh's mean. Some gateway is
@@ -92,6 +93,7 @@ void Door::update(const Surroundings& loads, Duration elapsed) {
   const double excess = std::min(lasting_load_.value, loads.origin.steady_demand / loads.origin.home) -
                         std::max(kMoveAboveLoad, mesh_load + kBalancingBand);
   moving_share_ = mesh_load < kFullLoad ? std::clamp(2 * excess, 0.0, kMaxMovingShare) : 0;
+  if (moving_share_ > 0) room_.wanted = 0;
 }
 
 }  // namespace seawall::admission

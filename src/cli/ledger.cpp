@@ -33,6 +33,13 @@ std::map<std::string, Json> node_sections(const Json& mesh, bool gateways_only) 
   return sections;
 }
 
+std::string note_on(const Json& voter) {
+  const auto awaited = voter.value("waits_for", std::vector<std::string>());
+  if (voter.contains("error")) return voter["error"];
+  if (!awaited.empty()) return fmt::format("waits for {}", fmt::join(awaited, ", "));
+  return voter.value("has_all_answers", true) ? "" : "still copying answers";
+}
+
 void print_ledger(const Json& ledger) {
   fmt::print("A claim needs {} of {} seats. Keys are kept for {:g} s.\n", ledger.at("majority").get<int>(),
              ledger.at("seats").get<int>(), ledger.at("retention_s").get<double>());
@@ -40,11 +47,10 @@ void print_ledger(const Json& ledger) {
   if (!retired.empty()) fmt::print("Retired: {}\n", fmt::join(retired, ", "));
   std::vector<std::vector<std::string>> rows{{"VOTER", "STATE", "SIZE", "NOTE"}};
   for (const Json& voter : ledger.at("voters")) {
-    const auto awaited = voter.value("waits_for", std::vector<std::string>());
     rows.push_back(
         {voter.at("name"), voter.value("voter", "DOWN"),
          voter.contains("bytes") ? fmt::format("{:.1f} MB", voter["bytes"].get<double>() / 1e6) : "",
-         voter.value("error", awaited.empty() ? "" : fmt::format("waits for {}", fmt::join(awaited, ", ")))});
+         note_on(voter)});
   }
   fmt::print("\n");
   print_table(rows);
@@ -91,8 +97,9 @@ void resolve(Context& context, const Options& options) {
 void add_key_commands(CLI::App& group, Context& context, const std::shared_ptr<Options>& options) {
   const auto add = [&](const std::string& name, const std::string& help) {
     CLI::App* command = group.add_subcommand(name, help);
-    command->add_option("key", options->key["key"], "The Idempotency-Key")->required();
-    command->add_option("--service", options->key["service"], "Needed if the mesh has several");
+    command->add_option("key", options->key["key"], "The Idempotency-Key")->type_name("KEY")->required();
+    command->add_option("--service", options->key["service"], "Needed if the mesh has several")
+        ->type_name("NAME");
     command->add_option("--account", options->key["account"],
                         "The client certificate's subject, or the account header's value");
     return command;
@@ -131,7 +138,7 @@ void add_ledger_commands(CLI::App& app, Context& context) {
 
   const auto add_change = [&](const std::string& name, const std::string& help) {
     CLI::App* command = group.add_subcommand(name, help);
-    command->add_option("origin", options->origin, "Its name in mesh.toml")->required();
+    command->add_option("origin", options->origin, "Its name in mesh.toml")->type_name("NAME")->required();
     return command->callback([&context, options, name] {
       const Json body{{"origin", options->origin}, {"force", options->force}};
       show_ledger(context, context.call("POST", "/v1/ledger/" + name, {}, body));

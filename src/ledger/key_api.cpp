@@ -85,7 +85,8 @@ std::optional<std::string> objection(const Finding& finding, const Resolution& r
 void resolve(FrontDesk& desk, const Key& key, const Resolution& resolution, const Finding& finding,
              const http::Respond& respond) {
   const Attempt* leading = leading_attempt(finding.record);
-  const bool answered = leading != nullptr && leading->state() == ANSWERED;
+  const bool answered = leading != nullptr && leading->state() > DONE;
+  if (answered && resolution.state >= DONE) return respond(describe(finding, desk));
   if (!finding.majority_heard && !answered) return respond(Response::error(503, kNoMajority));
   if (const auto reason = objection(finding, resolution, desk)) return respond(Response::error(409, *reason));
   for (const Attempt& attempt : finding.record.attempts()) {

@@ -83,7 +83,7 @@ void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
     Update& update = outboxes_[voter].add_update();
     update.set_key(ticket.key.data(), ticket.key.size());
     *update.mutable_attempt() = ticket.attempt;
-    update.mutable_attempt()->set_state(stores_answer ? ANSWERED : std::min(state, DONE));
+    update.mutable_attempt()->set_state(stores_answer ? ANSWERED : std::min(state, ANSWERED_ELSEWHERE));
     if (stores_answer) update.set_answer(answer.data(), answer.size());
   }
 }
@@ -123,6 +123,10 @@ bool Owner::awaits_votes(const Poll& poll) const {
       poll.ballots, [&](const Ballot& ballot) { return ballot.awaited && links_.reachable(ballot.voter); });
 }
 
+bool Owner::is_slow(const Poll& poll, Instant now) {
+  return now >= poll.deadline - kClaimWindow * 3 / 4;
+}
+
 void Owner::review(std::uint64_t number, Instant now) {
   Poll& poll = pending_.at(number);
   const auto is_majority = [&](auto matches) {
@@ -139,7 +143,9 @@ void Owner::review(std::uint64_t number, Instant now) {
   if (!won && !late && !(rival != nullptr && rival->state() == ANSWERED)) {
     if (awaits_votes(poll)) return;
     const bool worth_asking_again = heard ? rival == nullptr && !poll.only_look : !failing_[shard];
-    if (worth_asking_again) return;
+    const bool answer_may_follow =
+        rival != nullptr && rival->state() == ANSWERED_ELSEWHERE && !is_slow(poll, now);
+    if (worth_asking_again || answer_may_follow) return;
   }
   if (heard || late) failing_[shard] = !heard;
 
@@ -164,7 +170,7 @@ void Owner::finish(Poll poll, bool won) {
 // Voters that are given more than they can do answer everything after its window, and then no claim wins at
 // all.
 void Owner::adapt_limit(const Poll& poll, Instant now) {
-  if (now < poll.deadline - kClaimWindow * 3 / 4) {
+  if (!is_slow(poll, now)) {
     pending_limit_ = std::min(pending_limit_ + 1, kMaxPending);
   } else if (poll.ticket.attempt.number() > limit_cut_at_) {
     pending_limit_ = std::max(pending_.size() / 2, kMinPendingLimit);

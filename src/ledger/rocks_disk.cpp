@@ -4,6 +4,8 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/memtablerep.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -50,6 +52,7 @@ rocksdb::DBOptions database_options(size_t buffer_bytes) {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
+  options.allow_concurrent_memtable_write = false;
   options.allow_fallocate = false;
   options.track_and_verify_wals_in_manifest = true;
   options.max_total_wal_size = 8 * buffer_bytes;
@@ -74,10 +77,13 @@ rocksdb::ColumnFamilyOptions family_options(size_t buffer_bytes) {
 rocksdb::ColumnFamilyOptions index_options(size_t buffer_bytes, const Expiry& expiry) {
   rocksdb::ColumnFamilyOptions options = family_options(buffer_bytes / 2);
   rocksdb::BlockBasedTableOptions table;
+  table.whole_key_filtering = false;  // the prefix is the whole key
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.memtable_whole_key_filtering = true;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
+  // Keys are random and never scanned, and the default skip list spends most of a commit on cache misses.
+  options.prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(sizeof(Key)));
+  options.memtable_factory.reset(
+      rocksdb::NewHashLinkListRepFactory(options.write_buffer_size / 128, 0, 0, false));
   options.compaction_filter = &expiry;
   return options;
 }

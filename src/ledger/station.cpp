@@ -109,6 +109,7 @@ http::Json Station::status() const {
   if (!voter_) return {{"voter", "no seat"}};
   const VoterThread::Status voter = voter_->status();
   http::Json status{{"voter", voter.voting ? "voting" : "merging"}, {"bytes", voter.size_bytes}};
+  status["has_all_answers"] = voter.has_all_answers;
   if (voter.full) status["voter"] = "full";
   if (!voter.disk_error.empty()) status.update({{"voter", "disk failed"}, {"error", voter.disk_error}});
   for (const NodeId id : voter.awaited) {

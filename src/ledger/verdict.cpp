@@ -15,6 +15,7 @@ Verdict judge(Finding& finding, const Key& key, std::string_view binding, const 
   if (rival == nullptr) return Verdict::unavailable;
   if (!Keyring::same_content(rival->binding(), binding)) return Verdict::mismatch;
   if (rival->state() < DONE) return is_running(*rival, is_alive) ? Verdict::running : Verdict::outcome_lost;
+  if (rival->state() == ANSWERED_ELSEWHERE) return Verdict::running;  // a later retry will get it
   auto answer = keyring.open(key, binding, finding.answer);
   if (!answer) return Verdict::answer_withheld;
   finding.answer = std::move(*answer);

@@ -3,8 +3,10 @@
 namespace seawall::ledger {
 namespace {
 
-constexpr size_t kPageBytes = 2 << 20;
-constexpr int kPageEntries = 2048;
+constexpr size_t kMaxPageBytes = 8 << 20;  // of log read; claims wait meanwhile
+constexpr int kMaxPageEntries = 4096;
+constexpr size_t kGentlePageBytes = 128 << 10;
+constexpr int kGentlePages = 64;  // a long way behind, a gentle page is this part of what is left
 constexpr Duration kAnnouncementPeriod = 1s;
 constexpr Duration kReopenPause = 1s;
 
@@ -50,6 +52,7 @@ void Voter::open_book(Instant now) {
   book_.emplace(disk_, run_, retention_, now);
   if (book_->head().settled_layout() != layout_.id()) book_->set_settled_layout(0);
   recovery_.emplace(self_, layout_, book_->head(), run_);
+  answer_recovery_.emplace(self_, layout_, book_->head(), ~run_);
 }
 
 // Gossip is handled after the commit. So a vote is either in the log that a recovering voter is given, or it
@@ -69,14 +72,11 @@ void Voter::work(std::vector<Input>& inputs, Output& output, Instant now) {
   for (const auto& [from, message] : inputs) {
     if (message.has_gossip()) handle_gossip(from, message.gossip(), output, now);
     if (message.body_case() == ToVoter::BODY_NOT_SET && layout_.members().contains(from)) {
-      recovery_->pull_again(from);
+      pull_again(from);
       add_gossip(from, output);
     }
   }
-  if (!full_) {
-    for (auto& [source, pull] : recovery_->poll(now))
-      *add_gossip(source, output).mutable_pull() = std::move(pull);
-  }
+  if (!full_) send_pulls(output, now);
   if (now < next_announcement_) return;
   next_announcement_ = now + kAnnouncementPeriod;
   for (const NodeId member : layout_.members()) {
@@ -145,14 +145,28 @@ void Voter::handle_gossip(NodeId from, const Gossip& gossip, Output& output, Ins
   const bool restarted = std::exchange(view_[from], gossip.end().run()) != gossip.end().run();
   // Until it shares our layout, it may still be voting under another.
   if (gossip.layout() != layout_.id()) return;
-  if (restarted) recovery_->pull_again(from);
+  if (restarted) pull_again(from);
   if (gossip.has_pull()) {
     fill_page(from, gossip.pull(), *add_gossip(from, output).mutable_page());
   } else if (gossip.has_page()) {
     recovery_->handle_page(from, gossip, now);
-  } else if (recovery_->done()) {
+    answer_recovery_->handle_page(from, gossip, now);
+  } else if (recovery_->done() && answer_recovery_->done()) {
     heard_marks_.push_back({now, from, gossip.end()});
   }
+}
+
+void Voter::send_pulls(Output& output, Instant now) {
+  const bool answers = recovery_->done();
+  for (auto& [source, pull] : (answers ? answer_recovery_ : recovery_)->poll(now)) {
+    pull.set_answers(answers);
+    *add_gossip(source, output).mutable_pull() = std::move(pull);
+  }
+}
+
+void Voter::pull_again(NodeId source) {
+  recovery_->pull_again(source);
+  answer_recovery_->pull_again(source);
 }
 
 void Voter::fill_page(NodeId reader, const Pull& pull, Page& page) {
@@ -160,12 +174,20 @@ void Voter::fill_page(NodeId reader, const Pull& pull, Page& page) {
   page.set_pull(pull.id());
   page.set_footing(recovery_->done() ? VOTING : head.settled_layout() == layout_.id() ? SETTLED : UNSETTLED);
   std::uint64_t next = book_->entry_after(pull.from());
-  const std::uint64_t end = std::min(head.next_entry(), next + kPageEntries);
-  for (size_t bytes_read = 0; next < end && bytes_read < kPageBytes; ++next) {
+  const std::uint64_t gentle_end = next + (head.next_entry() - next) / kGentlePages;
+  const std::uint64_t end = std::min(head.next_entry(), next + kMaxPageEntries);
+  for (size_t bytes_read = 0; next < end && bytes_read < kMaxPageBytes; ++next) {
+    if (pull.answers() && next >= gentle_end && bytes_read >= kGentlePageBytes) break;
     Entry entry = book_->read_entry(next);
     bytes_read += entry.ByteSizeLong();
     for (Update& update : *entry.mutable_updates()) {
-      if (layout_.votes_on(reader, update.key().front())) *page.add_updates() = std::move(update);
+      const bool is_answer = update.attempt().state() == ANSWERED;
+      if (!layout_.votes_on(reader, update.key().front()) || (pull.answers() && !is_answer)) continue;
+      if (is_answer && !pull.answers()) {
+        update.clear_answer();
+        update.mutable_attempt()->set_state(ANSWERED_ELSEWHERE);
+      }
+      *page.add_updates() = std::move(update);
     }
   }
   page.set_next_entry(next);
@@ -181,6 +203,7 @@ void Voter::save_marks(Instant now) {
 
 Voter::Status Voter::status() const {
   Status status{.full = full_, .disk_error = disk_error_, .merged_updates = merged_updates_};
+  status.has_all_answers = book_ && answer_recovery_->done();
   status.voting = book_ && recovery_->done() && !full_;
   if (recovery_ && !recovery_->done()) status.awaited = recovery_->awaited();
   return status;

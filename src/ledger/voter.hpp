@@ -28,6 +28,7 @@ class Voter {
 
   struct Status {
     bool voting = false;
+    bool has_all_answers = false;
     bool full = false;
     std::string disk_error;
     std::vector<NodeId> awaited;  ///< Whose logs it has yet to read.
@@ -52,6 +53,8 @@ class Voter {
 
   void handle_gossip(NodeId from, const Gossip& gossip, Output& output, Instant now);
   Gossip& add_gossip(NodeId to, Output& output) const;
+  void send_pulls(Output& output, Instant now);
+  void pull_again(NodeId source);
   void fill_page(NodeId reader, const Pull& pull, Page& page);
   void save_marks(Instant now);
 
@@ -68,7 +71,10 @@ class Voter {
   Duration retention_;
 
   std::optional<Book> book_;  ///< Absent while the disk is failing.
+  /// The logs are read twice: in a hurry for the claims, which voting waits for, and then gently for the
+  /// answers.
   std::optional<Recovery> recovery_;
+  std::optional<Recovery> answer_recovery_;
   Instant next_open_;
   std::string disk_error_;
   bool full_ = false;

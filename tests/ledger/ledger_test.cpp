@@ -57,8 +57,10 @@ class Mesh {
   void await_voters() {
     await([&] {
       return std::ranges::all_of(gateways_, [](const auto& gateway) {
-        return !gateway ||
-               (gateway->node.status()["ledger"]["voter"] == "voting" && gateway->ledger.available());
+        if (!gateway) return true;
+        http::Json status = gateway->node.status()["ledger"];
+        return status["voter"] == "voting" && status["has_all_answers"] == true &&
+               gateway->ledger.available();
       });
     });
   }
