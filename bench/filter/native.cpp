@@ -23,7 +23,12 @@ void run_flood(const Flood& flood, uint32_t first, Run run) {
   for (uint32_t done = 0; done < kFrames; done += buffers.size()) {
     const uint32_t start = (first + done) % kFrames;
     std::copy_n(&flood.frames[start], buffers.size(), buffers.begin());
-    for (size_t i = 0; i < frames.size(); ++i) frames[i] = {buffers[i].bytes, buffers[i].size};
+    for (size_t i = 0; i < frames.size(); ++i) {
+      const Slot& next = flood.frames[(start + buffers.size() + i) % kFrames];
+      __builtin_prefetch(&next);
+      __builtin_prefetch(&next.size);
+      frames[i] = {buffers[i].bytes, buffers[i].size};
+    }
     const std::span<const Judgement> results = run(frames, Clock::now());
     for (size_t i = 0; i < frames.size(); ++i) {
       wrong += is_answered(results[i].verdict) != flood.is_answered[start + i] ? 1 : 0;

@@ -29,7 +29,8 @@ std::span<const Judgement> BatchFilter::run(std::span<const std::span<uint8_t>> 
     frames_[i] = frame_of(frames[i]);
     Inspection& seen = seen_[i] = {};
     inspect(memory, frames_[i], seen);
-    results_[i] = {.verdict = seen.verdict, .flow = seen.flow};
+    results_[i].verdict = seen.verdict;
+    results_[i].output = {};
     syns.add_if(seen.verdict == Verdict::syn_answered, i);
     segments.add_if(is_forwarded(seen.verdict), i);
     others.add_if(seen.verdict == Verdict::host || (counts_all && is_dropped(seen.verdict)), i);
@@ -76,6 +77,7 @@ void BatchFilter::judge(const Memory& memory, const Queue& queue) {
   for (const size_t i : queue) {
     const Decision decision = Judge(memory, frames_[i], seen_[i]).decide();
     results_[i].verdict = decision.verdict;
+    results_[i].flow = seen_[i].flow;
     gateways_[i] = decision.gateway;
     if (is_forwarded(decision.verdict))
       results_[i].output = {frames_[i].begin + seen_[i].ip_offset, seen_[i].ip_bytes};

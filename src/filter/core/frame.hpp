@@ -14,11 +14,16 @@ struct Frame {
   /// Null unless the whole header is there.
   template <class Header>
   [[nodiscard]] Header* at(uint64_t offset) const {
+#ifdef __bpf__
+    // The verifier follows only a comparison of pointers, which C++ forbids past the end.
     uint8_t* start = opaque(begin + offset);
     if (opaque(start + sizeof(Header)) > end) return nullptr;
     start = opaque(start);
     __builtin_assume(start != nullptr);
     return reinterpret_cast<Header*>(start);
+#else
+    return offset + sizeof(Header) > first_bytes() ? nullptr : reinterpret_cast<Header*>(begin + offset);
+#endif
   }
 };
 
