@@ -64,12 +64,8 @@ Lab::Lab(LabOptions options)
              [this](int machine, world::Port to, ByteView packet) { trunk_->ship(machine, to, packet); }),
       traffic_(std::make_unique<traffic::Traffic>(options_.scenario, options_.scale, population_,
                                                   stage_of(world_, options_.out), recorder_)),
-      director_(world_, *traffic_, recorder_,
-                [this](const std::string& text) {
-                  say(zero_ == Instant()
-                          ? text
-                          : fmt::format("{:4.0f} s  {}", to_seconds(Clock::now() - zero_), text));
-                }),
+      director_(world_, *traffic_, recorder_, narrator()),
+      watchdog_(world_, *traffic_, recorder_, narrator()),
       control_(loop_, [this](const Json& question, auto respond) { answer(question, respond); }) {
   tapped_ = traffic_.get();
   if (!options_.rejoins) recorder_.add(setup_of(layout_, to_string(options_.policy)));
@@ -109,11 +105,18 @@ world::Taps Lab::taps() {
               }};
 }
 
+world::Say Lab::narrator() {
+  return [this](const std::string& text) {
+    say(zero_ == Instant() ? text : fmt::format("{:4.0f} s  {}", to_seconds(Clock::now() - zero_), text));
+  };
+}
+
 void Lab::tick() {
   loop_.run_until(next_tick_);
   const Instant now = Clock::now();
   next_tick_ = std::max(next_tick_ + world::kTickPeriod, now + world::kTickPeriod / 2);
   director_.tick(now);
+  watchdog_.tick(Clock::now());
   world_.tick(Clock::now());
   steersman_.tick(world_, now);
   if (trunk_) trunk_->tick(world_, now);
@@ -164,7 +167,7 @@ void Lab::start_mesh() {
       },
       kStartPatience,
       [&] {
-        director_.throw_if_crashing();
+        watchdog_.throw_if_crashing();
         return silent_sites().empty();
       });
   wait_for([] { return "the peacetime plan"; }, kStartPatience, [&] { return steersman_.shape(world_); });

@@ -11,6 +11,7 @@
 #include "lab/run/steersman.hpp"
 #include "lab/run/trunk.hpp"
 #include "lab/world/events/director.hpp"
+#include "lab/world/events/watchdog.hpp"
 
 namespace seawall::lab::run {
 
@@ -61,6 +62,7 @@ class Lab {
 
   [[nodiscard]] world::NodeOptions prepare_nodes();
   [[nodiscard]] world::Taps taps();
+  [[nodiscard]] world::Say narrator();
   void tick();
   /// Throws, saying what was awaited, if it takes longer than `patience`.
   void wait_for(const std::function<std::string()>& what, Duration patience,
@@ -84,6 +86,7 @@ class Lab {
   world::World world_;
   std::unique_ptr<traffic::Traffic> traffic_;
   world::Director director_;
+  world::Watchdog watchdog_;
   Loop loop_;
   ControlServer control_;
 

@@ -6,6 +6,7 @@
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -43,12 +44,23 @@ void seal(const Path& directory) {
               "mount the lab's directory");
 }
 
+/// A login shell's soft limit of 1,024 is too few for the devices and BGP sessions of 60 sites.
+void allow_descriptors() {
+  constexpr rlim_t kEnough = 16384;
+  rlimit limit{};
+  check_errno(::getrlimit(RLIMIT_NOFILE, &limit), "read the limit on descriptors");
+  if (limit.rlim_cur >= kEnough) return;
+  limit.rlim_cur = std::min(limit.rlim_max, kEnough);
+  check_errno(::setrlimit(RLIMIT_NOFILE, &limit), "use the descriptors that are allowed");
+}
+
 void become_lab(int supervisor, const Path& directory) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   pollfd died{.fd = supervisor, .events = POLLIN};
   if (::poll(&died, 1, 0) != 0) ::_exit(1);
   (void)::signal(SIGPIPE, SIG_IGN);
   seal(directory);
+  allow_descriptors();
   // Where Linux shares the cores out by session, each node is one. The wire and the clients stand for the
   // whole rest of the world, and must not starve beside 70 of them.
   ::setsid();
@@ -66,7 +78,7 @@ void check_requirements() {
   require(libbpf_probe_bpf_prog_type(BPF_PROG_TYPE_XDP, nullptr) == 1,
           "a kernel that loads XDP programs (CONFIG_BPF_SYSCALL and CAP_BPF)");
   for (const auto& [program, package] :
-       {std::pair{"ip", "iproute2"}, {"bird", "bird2"}, {"etcd", "etcd-server"}}) {
+       {std::pair{"ip", "iproute2"}, {"bird", "bird2"}, {"etcd", "etcd-server"}, {"openssl", "openssl"}}) {
     try {
       run({.arguments = {program, "--version"}});
     } catch (const Error&) {

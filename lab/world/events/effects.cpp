@@ -1,0 +1,182 @@
+#include "lab/world/events/effects.hpp"
+
+#include <fmt/format.h>
+
+namespace seawall::lab::world {
+namespace {
+
+using scenario::Action;
+using scenario::Disk;
+using scenario::NodeKind;
+
+history::Node recorded(Victim victim) {
+  return {static_cast<history::NodeKind>(1 + static_cast<int>(victim.kind)), victim.index};
+}
+
+bool takes_down(Action action) {
+  return action == Action::kill || action == Action::power_off;
+}
+
+std::string detail_of(const scenario::Event& event) {
+  if (takes_down(event.action)) return fmt::format("disk = {}", to_string(event.disk));
+  if (event.action == Action::degrade)
+    return fmt::format("loss = {}, delay_ms = {}", event.loss, event.delay_ms);
+  if (event.action == Action::shift) return fmt::format("share = {}", event.share);
+  if (event.action == Action::clock) return fmt::format("offset_s = {}", event.offset_s);
+  if (event.action == Action::slow)
+    return fmt::format("service_ms = [{}, {}]", event.service_ms.median, event.service_ms.p99);
+  if (event.action == Action::demand && event.rps) return fmt::format("rps = {}", *event.rps);
+  return "";
+}
+
+}  // namespace
+
+Effects::Effects(World& world, traffic::Traffic& traffic, history::Recorder& recorder, Say say)
+    : world_(world), layout_(world.layout()), traffic_(traffic), recorder_(recorder), say_(std::move(say)) {}
+
+std::string Effects::impose(Incident& incident) {
+  in_force_.push_back(&incident);
+  return change(incident);
+}
+
+std::string Effects::undo(Incident& incident) {
+  std::erase(in_force_, &incident);
+  incident.undone = true;
+  return "undo " + change(incident);
+}
+
+std::vector<const Incident*> Effects::in_force(Action action) const {
+  std::vector<const Incident*> found = in_force_;
+  std::erase_if(found, [&](const Incident* incident) { return incident->event.action != action; });
+  return found;
+}
+
+std::string Effects::change(Incident& incident) {
+  record(incident);
+  const Action action = incident.event.action;
+  if (action == Action::partition || action == Action::degrade) {
+    change_backhaul(incident);
+  } else if (action == Action::shift && !incident.undone) {
+    incident.shifted = world_.routing().shift(incident.event.share, world_.connections());
+  } else if (action == Action::shift) {
+    world_.routing().unshift(incident.shifted);
+  } else if (action == Action::demand) {
+    change_demand(incident);
+  } else if (action == Action::slow) {
+    change_service_times();
+  } else {
+    change_nodes(incident);
+    if (takes_down(action)) change_applications();
+    if (action == Action::drain) drain_sites(incident);
+  }
+
+  std::string text(to_string(action));
+  for (const Victim victim : incident.victims) text += " " + name_of(victim, layout_);
+  const std::string detail = detail_of(incident.event);
+  return detail.empty() ? text : fmt::format("{} ({})", text, detail);
+}
+
+void Effects::record(const Incident& incident) {
+  const scenario::Event& event = incident.event;
+  history::Fault fault{.at = Clock::now(),
+                       .action = static_cast<history::Action>(event.action),
+                       .undone = incident.undone,
+                       .one_way = event.one_way,
+                       .loss = event.loss,
+                       .detail = detail_of(event)};
+  for (const Victim other : incident.others) fault.from.push_back(recorded(other));
+  if (event.targets.empty() && layout_.placement.machine == 0) recorder_.add(fault);
+  for (const Victim victim : incident.victims) {
+    if (!layout_.is_here(*stations_of({victim}, layout_).begin())) continue;
+    if (victim.kind == NodeKind::site) traffic_.probe_hard(victim.index);
+    fault.target = recorded(victim);
+    recorder_.add(fault);
+  }
+}
+
+void Effects::change_nodes(const Incident& incident) {
+  const scenario::Event& event = incident.event;
+  for (const StationIndex index : incident.stations) {
+    const Station& station = layout_.stations()[index];
+    if (!layout_.is_here(index) || !station.is_node()) continue;
+    if (event.action == Action::drain && station.role == Role::site) continue;
+    Node& node = world_.fleet().at(index);
+    if (event.action == Action::clock) {
+      node.shift_clock(incident.undone ? -event.offset_s : event.offset_s);
+    } else if (!incident.undone) {
+      node.impose(event.action);
+    } else {
+      if (event.disk != Disk::kept) node.replace_disk(incident.old_disks() / station.name);
+      node.lift(event.action);
+    }
+  }
+}
+
+void Effects::change_backhaul(const Incident& incident) {
+  const scenario::Event& event = incident.event;
+  if (incident.undone) return world_.repair(incident.number);
+  Impairment impairment{.from = incident.stations,
+                        .to = stations_of(incident.others, layout_),
+                        .both_ways = !event.one_way,
+                        .loss = event.action == Action::partition ? 1 : event.loss,
+                        .delay = from_seconds(event.delay_ms / 1000)};
+  for (StationIndex station = 0; event.from.empty() && station < layout_.stations().size(); ++station) {
+    // Nodes that are cut off together still reach each other. Degraded ones each have a backhaul of their
+    // own.
+    const bool spared = event.action == Action::partition && incident.stations.contains(station);
+    if (layout_.stations()[station].is_node() && !spared) impairment.to.insert(station);
+  }
+  impairment.spares_origins = event.action == Action::degrade;
+  world_.impair(incident.number, std::move(impairment));
+}
+
+/// The scenario's own demand is part of the clients' schedule already.
+void Effects::change_demand(const Incident& incident) {
+  if (!incident.done) return;
+  double rps = layout_.scenario.clients.rps;
+  auto connections = layout_.scenario.clients.connections;
+  for (const Incident* demand : in_force(Action::demand)) {
+    rps = demand->event.rps.value_or(rps);
+    connections = demand->event.connections.value_or(connections);
+  }
+  traffic_.change_demand(rps, connections, from_seconds(incident.event.ramp_s));
+}
+
+void Effects::drain_sites(const Incident& incident) {
+  std::vector<std::string> names;
+  for (const Victim victim : incident.victims) {
+    const auto still_drains = [&](const Incident* other) { return other->victims.contains(victim); };
+    if (incident.undone && std::ranges::any_of(in_force(Action::drain), still_drains)) continue;
+    if (victim.kind == NodeKind::site) names.push_back(name_of(victim, layout_));
+  }
+  if (names.empty() || layout_.placement.machine != 0) return;
+  names.insert(names.begin(), incident.undone ? "undrain" : "drain");
+  if (!incident.undone) names.emplace_back("--force");
+  world_.console().run(names, [this, command = names.front()](const Finished& finished) {
+    if (finished.exit_code != 0) say_(fmt::format("`seawall {}` failed: {}", command, finished.output));
+  });
+}
+
+void Effects::change_service_times() {
+  std::vector<scenario::Spread> service_ms(layout_.scenario.origins.count,
+                                           layout_.scenario.origins.service_ms);
+  for (const Incident* slow : in_force(Action::slow)) {
+    for (const StationIndex station : slow->stations) {
+      if (const int origin = layout_.stations()[station].origin; origin >= 0)
+        service_ms[origin] = slow->event.service_ms;
+    }
+  }
+  for (int origin = 0; const scenario::Spread& spread : service_ms)
+    traffic_.set_service_time(origin++, spread.median, spread.p99);
+}
+
+void Effects::change_applications() {
+  for (const StationIndex application : layout_.with_role(Role::application)) {
+    const bool down = std::ranges::any_of(in_force_, [&](const Incident* incident) {
+      return takes_down(incident->event.action) && incident->stations.contains(application);
+    });
+    traffic_.set_application_running(layout_.stations()[application].origin, !down);
+  }
+}
+
+}  // namespace seawall::lab::world

@@ -1,0 +1,53 @@
+#include "lab/world/events/watchdog.hpp"
+
+#include "base/error.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+history::Node recorded(const Station& node) {
+  using Kind = history::NodeKind;
+  return {node.role == Role::site      ? Kind::site
+          : node.role == Role::gateway ? Kind::gateway
+                                       : Kind::controller,
+          node.index};
+}
+
+}  // namespace
+
+Watchdog::Watchdog(World& world, traffic::Traffic& traffic, history::Recorder& recorder, Say say)
+    : world_(world), traffic_(traffic), recorder_(recorder), say_(std::move(say)) {}
+
+void Watchdog::throw_if_crashing() const {
+  for (const auto& [station, crashes] : crashes_) {
+    if (crashes < 3) continue;
+    const std::string log = read_file(world_.fleet().at(station).log());
+    throw Error("{} cannot start. Its log ends:\n{}", world_.layout().stations()[station].name,
+                log.substr(log.size() - std::min<size_t>(log.size(), 1000)));
+  }
+}
+
+void Watchdog::tick(Instant now) {
+  for (auto& [index, node] : world_.fleet()) {
+    const Station& station = world_.layout().stations()[index];
+    const auto record_crash = [&](bool undone, std::string detail) {
+      if (station.role == Role::site) traffic_.probe_hard(station.index);
+      recorder_.add(history::Fault{.at = now,
+                                   .action = history::Action::crash,
+                                   .undone = undone,
+                                   .target = recorded(station),
+                                   .detail = std::move(detail)});
+    };
+    if (const auto exit_code = node.supervise(now)) {
+      record_crash(false, fmt::format("exit code {}", *exit_code));
+      say_(fmt::format("{} ended by itself with exit code {}; see {}", station.name, *exit_code,
+                       node.log().string()));
+      crashed_.insert(index);
+      ++crashes_[index];
+    } else if (node.is_running() && crashed_.erase(index) > 0) {
+      record_crash(true, "");
+    }
+  }
+}
+
+}  // namespace seawall::lab::world
