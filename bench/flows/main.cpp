@@ -107,6 +107,7 @@ void run() {
   const test::LoopbackMesh mesh({.sites = 1, .origins = 3, .gateways_per_origin = 2});
   std::deque<Gateway> gateways;
   std::vector<node::Node*> nodes;
+  nodes.reserve(kGateways + 1);
   for (std::uint32_t index = 0; index < kGateways; ++index)
     nodes.push_back(&gateways.emplace_back(mesh, index).node);
 

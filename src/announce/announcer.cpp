@@ -6,6 +6,7 @@
 #include <array>
 
 #include "announce/bird_config.hpp"
+#include "announce/farewells.hpp"
 #include "announce/keeper.hpp"
 #include "announce/keeper.pb.h"
 #include "base/error.hpp"
@@ -23,7 +24,9 @@ class Announcer::Parts {
         inherited_(legacy.keeper),
         channel_(std::move(legacy.keeper)),
         retry_(loop, [this](Instant) { send_order(); }) {
-    reconfigure();
+    passwords_ = read_passwords(site());
+    list_sessions();
+    send_configs();
   }
 
   ~Parts() {
@@ -33,9 +36,12 @@ class Announcer::Parts {
   }
 
   void reconfigure() {
-    passwords_ = read_passwords(site());
-    sessions.clear();
-    for (const auto& neighbour : site().neighbours) sessions.push_back({.neighbour = neighbour.name});
+    list_sessions();
+    try {
+      passwords_ = read_passwords(site());
+    } catch (const InputError& error) {
+      spdlog::error("keeping the old BGP passwords: {}", error.what());
+    }
     send_configs();
   }
 
@@ -66,11 +72,23 @@ class Announcer::Parts {
   }
 
   Announcements wanted;
+  bool leaving = false;
   std::vector<Session> sessions;
   std::vector<std::function<void()>> handlers;
 
  private:
   [[nodiscard]] const config::Site& site() const { return *config_.find_site(options_.site); }
+
+  [[nodiscard]] Announcements silence() const {
+    Announcements silent;
+    for (const auto& neighbour : site().neighbours) silent[neighbour.name].announced = false;
+    return silent;
+  }
+
+  void list_sessions() {
+    sessions.clear();
+    for (const auto& neighbour : site().neighbours) sessions.push_back({.neighbour = neighbour.name});
+  }
 
   void start_keeper() {
     std::array<int, 2> ends{};
@@ -90,16 +108,19 @@ class Announcer::Parts {
     if (inherited_) return;
     wire::Order order;
     order.set_hold_until_ns(deadline_.time_since_epoch().count());
+    const Instant now = Clock::now();
+    const Announcements softened =
+        farewells_.soften(site(), leaving ? silence() : wanted, now < deadline_, now);
+    configs_due_ |= std::exchange(announced_, softened) != softened;
     if (configs_due_) {
-      Announcements silent;
-      for (const auto& neighbour : site().neighbours) silent[neighbour.name].announced = false;
-      order.set_announcing_config(bird_config(config_, site(), passwords_, wanted));
-      order.set_silent_config(bird_config(config_, site(), passwords_, silent));
+      order.set_announcing_config(bird_config(config_, site(), passwords_, announced_));
+      order.set_silent_config(bird_config(config_, site(), passwords_, silence()));
     }
+    if (const auto end = farewells_.next_end()) retry_.set_no_later_than(*end);
     if (send_on(channel_.get(), order)) {
       configs_due_ = false;
     } else {
-      retry_.set(Clock::now() + 50ms);
+      retry_.set_no_later_than(now + 50ms);
     }
   }
 
@@ -130,7 +151,8 @@ class Announcer::Parts {
         spdlog::info("the BGP session with {} is {}", session.neighbour,
                      protocol.established() ? "up" : "down");
       }
-      session = {session.neighbour, protocol.established(), protocol.exporting(), protocol.detail()};
+      session = {session.neighbour, protocol.established(), protocol.exporting(),
+                 protocol.detail() + report.error()};
     }
     for (const auto& handler : handlers) handler();
   }
@@ -139,6 +161,8 @@ class Announcer::Parts {
   const config::MeshConfig& config_;
   Options options_;
   Passwords passwords_;
+  Farewells farewells_;
+  Announcements announced_;
   bool inherited_;
   bool configs_due_ = false;
   Instant deadline_;
@@ -157,6 +181,11 @@ Announcer::~Announcer() = default;
 void Announcer::set(Announcements wanted) {
   if (wanted == parts_->wanted) return;
   parts_->wanted = std::move(wanted);
+  parts_->send_configs();
+}
+
+void Announcer::leave() {
+  parts_->leaving = true;
   parts_->send_configs();
 }
 

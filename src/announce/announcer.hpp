@@ -35,6 +35,8 @@ class Announcer {
   /// What to announce while the hold lasts. Neighbours hear of a change within tens of milliseconds.
   void set(Announcements wanted);
   [[nodiscard]] const Announcements& wanted() const;
+  /// Withdraws from every neighbour for good, whatever is set.
+  void leave();
 
   /// Announcements stand until `deadline`, and are then withdrawn unless it has been moved.
   void hold_until(Instant deadline);

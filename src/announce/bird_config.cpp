@@ -52,6 +52,8 @@ std::string session_options(const config::Neighbour& neighbour, const Passwords&
   std::string text = fmt::format("  hold time {};\n", settings.hold_time_s);
   if (const auto password = passwords.find(neighbour.name); password != passwords.end()) {
     text += fmt::format("  password \"{}\";\n", password->second);
+  } else if (settings.password_file) {
+    text += "  disabled;\n";
   }
   if (settings.ttl_security) text += "  ttl security on;\n";
   if (settings.bfd)
@@ -64,6 +66,7 @@ constexpr std::string_view kSession = R"(
 protocol bgp {name} {{
   local {local} as {asn};
   neighbor {remote} as {remote_asn};
+  strict bind;
   graceful restart off;
   long lived graceful restart off;
   connect delay time 1;

@@ -48,7 +48,8 @@ class Keeper {
 
   void step(Instant now) {
     const bool holding = now < deadline_;
-    if (std::exchange(changed_, false) || holding != std::exchange(holding_, holding)) {
+    if (changed_ || holding != holding_) {
+      changed_ = false;
       holding_ = holding;
       busy_until_ = now + kBusySpell;
       silent_polls_ = 0;
@@ -61,6 +62,7 @@ class Keeper {
     if (silent_polls_ == 2) report.set_withdrawn_after_ns(deadline_.time_since_epoch().count());
     if (auto text = report.SerializeAsString(); text != last_report_ && send_on(channel_, report)) {
       last_report_ = std::move(text);
+      if (!report.error().empty()) spdlog::error("{}; trying again", report.error());
     }
     const bool busy = now < busy_until_ || (!holding && silent_polls_ < 2);
     next_poll_ = Clock::now() + (busy && bird_ ? kBusyPoll : kIdlePoll);
@@ -72,9 +74,10 @@ class Keeper {
       bird_->configure(Clock::now() < deadline_ ? announcing_config_ : silent_config_);
       return bird_->describe();
     } catch (const Error& error) {
-      spdlog::error("restarting BIRD: {}", error.what());
       bird_.reset();
-      return {};
+      wire::Report report;
+      report.set_error(error.what());
+      return report;
     }
   }
 

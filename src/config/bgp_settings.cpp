@@ -37,6 +37,7 @@ BgpSettings read_bgp_settings(TomlTable& neighbour) {
   neighbour.read("hold_time_s", settings.hold_time_s, 3, 600);
   neighbour.read("bfd", settings.bfd);
   neighbour.read("bfd_interval_ms", settings.bfd_interval_ms, 10, 10'000);
+  neighbour.read("graceful_shutdown_s", settings.graceful_shutdown_s, 0, 30);
   settings.communities = read_communities(neighbour, "communities");
   settings.prepend_communities = read_communities(neighbour, "prepend_communities");
   return settings;

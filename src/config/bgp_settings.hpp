@@ -22,6 +22,7 @@ struct BgpSettings {
   std::uint32_t hold_time_s = 9;
   bool bfd = false;
   std::uint32_t bfd_interval_ms = 300;
+  std::uint32_t graceful_shutdown_s = 0;
   std::vector<Community> communities;  ///< On every announcement.
   /// If given, a prepend of N sends the Nth of these (or the last) and leaves the path alone.
   std::vector<Community> prepend_communities;

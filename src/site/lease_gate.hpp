@@ -19,13 +19,11 @@ class LeaseGate {
   void set_lease(Instant until) { lease_ = until; }
   /// The site has its copy of the flow directory.
   void set_caught_up() { caught_up_ = true; }
-  /// The site is stopping, and will not announce again.
-  void leave(Instant now) { left_ = std::min(left_, now); }
 
   [[nodiscard]] bool is_ready() const { return lease_ && caught_up_; }
 
   [[nodiscard]] Instant announce_until(Instant now) const {
-    return is_ready() ? std::min({*lease_, now + kLongestHold, left_}) : Instant();
+    return is_ready() ? std::min(*lease_, now + kLongestHold) : Instant();
   }
 
   /// `withdrawn`: the announcer has sent the withdrawal that follows announce_until().
@@ -37,7 +35,6 @@ class LeaseGate {
  private:
   std::optional<Instant> lease_;
   bool caught_up_ = false;
-  Instant left_ = Instant::max();
 };
 
 }  // namespace seawall::site

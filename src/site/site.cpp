@@ -115,8 +115,12 @@ class Site {
     const bool had_clients =
         std::exchange(forwarded_, tunnels_.forwarded_packets()) != tunnels_.forwarded_packets();
     if (!farewell_) return;
+    const bool announcing = std::ranges::any_of(announcer_.sessions(), &announce::Session::exporting);
+    if (announcing) farewell_->limit = now + kLongestFarewell;
     if (had_clients) farewell_->last_client = now;
-    if (forwarded_ > 0 && now < std::min(farewell_->limit, farewell_->last_client + kQuietSpell)) return;
+    if (announcing ||
+        (forwarded_ > 0 && now < std::min(farewell_->limit, farewell_->last_client + kQuietSpell)))
+      return;
     std::exchange(farewell_, std::nullopt)->done();
   }
 
@@ -128,8 +132,7 @@ class Site {
     });
     node_.on_shutdown([this](std::function<void()> done) {
       const Instant now = Clock::now();
-      gate_.leave(now);
-      apply_gate(now);
+      announcer_.leave();
       farewell_ = {std::move(done), now + kLongestFarewell, now};
     });
     node_.api().add_json("POST", "/v1/restart", [this](const http::Request&) {

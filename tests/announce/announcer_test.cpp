@@ -81,8 +81,7 @@ TEST_F(Announcing, FollowsThePlanWhileTheHoldLasts) {
   EXPECT_TRUE(sees("as_path: 64512 64512 64512\n"));
   announcer->set({{kOddName, {.announced = false}}});
   EXPECT_TRUE(sees_no_route());
-  announcer->set({{kOddName, {.leaving = true}}});
-  EXPECT_TRUE(sees("community: (65535,0)"));
+  announcer->set({});
   EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].exporting; }));
 }
 
@@ -121,6 +120,7 @@ TEST_F(Announcing, KeepsToTheNeighboursProfile) {
   settings() = {.password_file = folder.path() / "password",
                 .ttl_security = true,
                 .bfd = true,
+                .graceful_shutdown_s = 30,
                 .communities = {{64600, 80}, {64600, 1, 70000}},
                 .prepend_communities = {{64600, 101}, {64600, 102}}};
   start(R"(password "s3cret; {word}"; ttl security on; bfd on;)");
@@ -131,6 +131,11 @@ TEST_F(Announcing, KeepsToTheNeighboursProfile) {
               testing::AllOf(HasSubstr("as_path: 64512\n"), HasSubstr("(64600, 1, 70000)")));
   EXPECT_TRUE(
       eventually([&] { return neighbour.ask("show bfd sessions").find(" Up ") != std::string::npos; }));
+
+  announcer->leave();
+  EXPECT_TRUE(sees("(65535,0)"));
+  announcer->hold_until(Clock::now());
+  EXPECT_TRUE(sees_no_route());
 }
 
 TEST_F(Announcing, RefusesAPasswordThatWouldBeReadAsSyntax) {

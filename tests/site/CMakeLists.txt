@@ -1,1 +1,1 @@
-seawall_tests(site_tests base)
+seawall_tests(site_tests announce)

@@ -39,12 +39,5 @@ TEST(LeaseGate, NeverLetsAFrozenDaemonAnnounceForLong) {
   EXPECT_LT(ready_until(Instant::max()).announce_until(kNow), kNow + 2s);
 }
 
-TEST(LeaseGate, ServesOnWhileTheSiteLeaves) {
-  LeaseGate gate = ready_until(kNow + 1s);
-  gate.leave(kNow);
-  EXPECT_EQ(gate.announce_until(kNow), kNow);
-  EXPECT_GT(gate.serve_until(kNow, false), kNow);
-}
-
 }  // namespace
 }  // namespace seawall::site

@@ -1,0 +1,25 @@
+// Puts a spell of GRACEFUL_SHUTDOWN before each planned withdrawal, for the neighbours that ask for one.
+#pragma once
+
+#include "announce/announcement.hpp"
+#include "base/time.hpp"
+#include "config/mesh_config.hpp"
+
+namespace seawall::announce {
+
+class Farewells {
+ public:
+  /// What to announce now, given what is wanted. `holding` says whether neighbours hear any of it.
+  Announcements soften(const config::Site& site, Announcements wanted, bool holding, Instant now);
+  /// When the answer will next change by itself.
+  [[nodiscard]] std::optional<Instant> next_end() const;
+
+ private:
+  struct Heard {
+    Announcement announcement;
+    std::optional<Instant> leaving_until;
+  };
+  std::map<std::string, Heard> heard_;
+};
+
+}  // namespace seawall::announce
