@@ -151,16 +151,16 @@ void Lane::flood_some_links(const Conditions& conditions) {
     next_flood_ = now_ + kIdleWait;
     return;
   }
-  bool paid = true;
   for (size_t count = 0; count <= links.size() / kStepsPerRound; ++count) {
     next_debt_ = (next_debt_ + 1) % links.size();
-    paid &= flood(links[next_debt_], conditions.links[links[next_debt_]], debts_[next_debt_]);
+    flood(links[next_debt_], conditions.links[links[next_debt_]], debts_[next_debt_]);
   }
-  next_flood_ = paid ? now_ + kFloodStep : now_;
+  // One link that is behind hurries the whole round, or it could never get more than a burst each time round.
+  const bool behind = std::ranges::any_of(debts_, [](const Debt& debt) { return debt.packets >= 1; });
+  next_flood_ = behind ? now_ : now_ + kFloodStep;
 }
 
-/// Returns whether all that was due has been made.
-bool Lane::flood(LinkIndex link, const LinkCondition& condition, Debt& debt) {
+void Lane::flood(LinkIndex link, const LinkCondition& condition, Debt& debt) {
   double pps = 0;
   for (const FloodStream& stream : condition.flood) pps += stream.pps;
   debt.packets += pps * to_seconds(now_ - std::exchange(debt.as_of, now_));
@@ -178,7 +178,6 @@ bool Lane::flood(LinkIndex link, const LinkCondition& condition, Debt& debt) {
   }
   debt.packets -= count;
   setup_.forwarder.tally(link).flood_packets.fetch_add(written, std::memory_order_relaxed);
-  return debt.packets < 1;
 }
 
 }  // namespace seawall::lab::world

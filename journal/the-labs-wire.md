@@ -1,0 +1,58 @@
+# The lab's wire
+
+The lab must give 60 real sites 900,000 flood packets a second, delay by distance, full links and partitions, on one
+machine and from user space. The kernel has no netem, and nothing may be left behind or reach the host.
+
+## TAP and not veth
+
+The plan was a veth for each BGP neighbour. A probe had already found two traps there: XDP sees bad TCP checksums until
+offload is off, and frames vanish unless the peer has XDP or GRO. Every packet has to pass through user space for its
+delay anyway, so a veth would only have added a packet socket at its far end.
+
+A TAP has no far end in the kernel. A `write` runs the site's XDP program in the driver, before any socket buffer exists,
+and `XDP_TX` comes back by `read`. That also makes the seal easy to state and to test: every device in every namespace
+is TUN, TAP or loopback. We did not build the veth version, so there is no figure for it.
+
+The price is a system call for each packet. In the profile of a 60-site run, the largest entry of the wire's threads was
+the product's XDP program at 10%, then waking readers at 9% and task switches at 8%. Nothing else passed 4%, so we did
+not try io_uring or AF_XDP. TAP has one trap of its own: `bpf_xdp_adjust_tail` can grow a frame only to the next multiple
+of 64 bytes, so the filter never makes a reply longer at the tail.
+
+## Loss from rates, not from a token bucket
+
+At 1:1000 a median site has 44 Mbit/s, and the generator writes in bursts. A bucket would pass whichever of flood and
+clients came first after it refilled, which says more about our threads than about a link. So the loss of each link is
+worked out ten times a second from the rates offered to it, by the same code as in `model`, and each clean packet draws
+against that. The flood that a link would drop is never made: with no steering that was 47% of the mission's.
+
+## What went wrong
+
+| Symptom | Our guess | Cause | Remedy |
+| --- | --- | --- | --- |
+| `down` took 28 s for 60 sites, and a power cut 0.45 s a site | | Closing a TUN descriptor removes its device and waits for the kernel, one device after another | The devices are persistent, and go with their namespace in one batch: 1.1 s, and 0.05 s |
+| The BGP thread took 15% of a core | | It woke for each keepalive, and polled 300 sockets each time | It polls every 20 ms, for 2%. An announcement's time comes from the TCP timestamp of its segment, so it lost no precision |
+| 3% of clients never connected | The product dropped their SYNs | Clients with and without timestamps live in two network stacks, and replies to a NAT address that had both went to one | Clients behind one address share a stack |
+| Only 81% of the flood was delivered, at a load of 83 on 32 cores | The wire was too slow, and `nice` would help | With `sched_autogroup`, cores are shared out by session and `nice` counts only within one. Each node was a session, so the whole wire weighed as much as one site | The lab weights its own session. The next run, at a load of 100, delivered its flood |
+| 96.3% of a regional flood was delivered on a quiet machine | Too few cores | No packet was ever late, so no thread was full. A link got at most 512 packets each time round, and a round took 8 ms or more: 64,000 a second | A link that is behind hurries the round |
+| After a clock jump, restarted gateways never ran a timer again | | Under libfaketime their timers on the monotonic clock were left unarmed | A preloaded library of 80 lines that shifts only the wall clock |
+
+## Nothing left behind
+
+Named namespaces and a cleanup handler leave everything behind after SIGKILL. So the lab is the first process of a PID
+namespace, its network namespaces have no names, and its mounts are private: the kernel does the cleaning up. Each node
+has a PID namespace too, which makes a power cut exact, whatever its daemon has forked. What remains is one directory
+of disks, and a lock tells the next command whether its owner lives.
+
+## Flood at the gateways
+
+The product's counters prove nothing, and the tunnels are sealed. The forge makes each segment's sequence number a
+function of its source and IP id, and a packet socket in each gateway's private stack counts the segments that fit. A
+clean one fits once in 2^32.
+
+## Several machines
+
+Each machine runs the same routing on the same announcements, which they tell each other ten times a second. With one
+machine in charge of routes, cutting that one off would have stopped the internet.
+
+At first every machine ran clients, so killing one always left a gap in the history and an invalid run. Now only
+witnesses do. The others write each record through, so a kill loses none, and they rejoin.
