@@ -16,7 +16,7 @@ struct Editor::Job {
   std::function<rules::Edit()> make_edit;
   std::optional<std::string> bad_input;
   bool dry_run = false;
-  bool forced = false;
+
   rules::Edited edited;
   size_t rule_count = 0;
   rules::LogTime next_expiry = 0;
@@ -76,7 +76,7 @@ void Editor::run(Job& job, rules::Book& book, const rules::Circumstances& circum
   try {
     rules::Edit edit = std::exchange(job.make_edit, nullptr)();
     job.dry_run = edit.dry_run;
-    job.forced = edit.force;
+
     job.edited = book.edit(std::move(edit), circumstances);
   } catch (const Error& error) {
     job.bad_input = error.what();
@@ -94,7 +94,7 @@ void Editor::finish(Job& job, Submission submission, const Done& done) {
 
   stored::Receipt& receipt = submission.receipt;
   const rules::Tally& tally = edited.applied.tally;
-  receipt.set_forced(job.forced);
+
   receipt.set_added(tally.added);
   receipt.set_replaced(tally.replaced);
   receipt.set_removed(tally.removed);

@@ -7,7 +7,7 @@
 namespace seawall::rollout {
 namespace {
 
-constexpr std::string_view kState = "rules/state";
+constexpr std::string_view kStates = "rules/state/";
 constexpr std::string_view kLists = "rules/list/";
 constexpr std::string_view kSnapshots = "rules/snapshot/";
 constexpr std::string_view kLog = "rules/log/";
@@ -15,11 +15,9 @@ constexpr std::string_view kReceipts = "rules/receipt/";
 constexpr std::string_view kUndos = "rules-undo/";
 
 constexpr size_t kWriteBytes = size_t{1} << 20;
-/// Less than this rides with the state, which saves a round trip.
-constexpr size_t kLeastUploadBytes = size_t{192} << 10;
-constexpr int kMaxUploads = 4;
+constexpr size_t kMaxFlights = 5;
 constexpr size_t kWriteOperations = 700;
-constexpr size_t kSnapshotPagesPerWrite = 10;
+constexpr size_t kSnapshotPagesPerWrite = 8;
 /// The clock stands still between leaders. This bounds what an idle one's death takes off it.
 constexpr rules::LogTime kClockStep = 5;
 
@@ -54,43 +52,45 @@ void count_records(rules::Pages& pages) {
       (pages.pages.size() - 1) * rules::kPageRecords + rules::read_all({&pages.pages.back(), 1}).size();
 }
 
+/// Only states older than one that counted are ever erased, so the oldest counts.
 std::optional<stored::State> find_state(const std::vector<store::Entry>& entries) {
   stored::State state;
-  const auto entry = std::ranges::find(entries, kState, &store::Entry::key);
-  if (entry == entries.end()) return state;
-  if (!state.ParseFromString(entry->value) || state.format() != kStoredFormat) return std::nullopt;
+  for (const auto& [name, value] : entries) {
+    const auto sequence = number_in(name, kStates);
+    if (!sequence || (state.sequence() != 0 && *sequence != state.sequence() + 1)) continue;
+    if (!state.ParseFromString(value) || state.format() != kStoredFormat) return std::nullopt;
+  }
   return state;
+}
+
+/// Makes `state` that of the next write, and adds it to that write.
+void put_next_state(stored::State& state, store::Write& write) {
+  state.set_format(kStoredFormat);
+  state.set_sequence(state.sequence() + 1);
+  write.puts.push_back({key(kStates, state.sequence()), state.SerializeAsString()});
 }
 
 /// Pages that a dead leader left would otherwise mix with later ones of the same number.
 store::Write erase_leftovers(const stored::State& state) {
   const std::uint64_t unused = state.head() + 1;
   return {.range_erases = {versions(kLog, unused), versions(kUndos, unused), versions(kReceipts, unused),
-                           versions(kSnapshots, state.snapshot() + 1)}};
+                           versions(kSnapshots, state.snapshot() + 1),
+                           versions(kStates, state.sequence() + 2)}};
 }
 
 size_t operations(const store::Write& write) {
   return write.puts.size() + write.erases.size() + write.range_erases.size();
 }
 
-/// The store refuses such a write.
-bool erases_what_is_put(const store::Write& erasing, const store::Write& putting) {
-  return std::ranges::any_of(erasing.range_erases, [&](const auto& range) {
-    return std::ranges::any_of(
-        putting.puts, [&](const auto& put) { return range.first <= put.key && put.key < range.second; });
-  });
-}
-
 template <class Item>
 void move_to(std::vector<Item>& to, std::vector<Item>& from) {
   std::ranges::move(from, std::back_inserter(to));
-  from.clear();
 }
 
 }  // namespace
 
 void read_state(store::Store& store, std::function<void(std::optional<stored::State>)> done) {
-  store.read(std::string(kState), [done = std::move(done)](const auto& entries) {
+  store.read(std::string(kStates), [done = std::move(done)](const auto& entries) {
     done(entries ? find_state(*entries) : std::nullopt);
   });
 }
@@ -143,11 +143,10 @@ StoredLog parse_log(std::vector<store::Entry> entries) {
 void skip_ahead(store::Store& store, store::Term term, stored::State state, Version seen,
                 std::function<void()> done) {
   store::Write write = erase_leftovers(state);
-  state.set_format(kStoredFormat);
   state.set_head(seen.value + kSkip);
   state.set_skipped_to(state.head());
   state.set_on_hold(true);
-  write.puts.push_back({std::string(kState), state.SerializeAsString()});
+  put_next_state(state, write);
   store.write(term, std::move(write), [done = std::move(done)](bool committed) {
     if (committed) done();
   });
@@ -167,13 +166,13 @@ void LogWriter::add_version(const stored::Receipt& receipt, const rules::Edited&
                             const History::Evicted& evicted, std::optional<Roster> roster) {
   const Version version{receipt.version()};
   for (const Version old : evicted.undos)
-    steps_.push_back({{.range_erases = {versions(kUndos, old.value, old.value + 1)}}});
-  for (const Version old : evicted.receipts) steps_.push_back({{.erases = {key(kReceipts, old.value)}}});
+    steps_.push_back({.write = {.range_erases = {versions(kUndos, old.value, old.value + 1)}}, .after = old});
+  for (const Version old : evicted.receipts)
+    steps_.push_back({.write = {.erases = {key(kReceipts, old.value)}}, .after = old});
   for (const auto& [folder, pages] :
        {std::pair(kLog, &edited.applied.stored), {kUndos, &edited.applied.undo}}) {
     for (size_t i = 0; i < pages->pages.size(); ++i) {
       steps_.push_back({{.puts = {{page_key(folder, version, i), pages->pages[i]}}}});
-      queued_page_bytes_ += steps_.back().page_bytes = pages->pages[i].size();
     }
   }
   Step last{
@@ -203,32 +202,24 @@ void LogWriter::resume() {
 }
 
 void LogWriter::write_next() {
-  if (!has_erased_leftovers_) return;
-  while (uploads_ < kMaxUploads && queued_page_bytes_ >= (writing_ ? kLeastUploadBytes : kWriteBytes))
-    upload_pages();
-  const bool has_snapshot_pages = snapshot_ && next_snapshot_page_ < snapshot_->pages.pages.size();
-  if (has_snapshot_pages && !uploading_snapshot_) upload_snapshot();
-  if (writing_) return;
-
-  store::Write write;
-  take_steps(write);
-  if (snapshot_ && !has_snapshot_pages && !uploading_snapshot_) {
-    const std::uint64_t version = std::exchange(snapshot_, nullptr)->version.value;
-    write.range_erases.push_back(versions(kSnapshots, 0, version));
-    write.range_erases.push_back(versions(kLog, 0, version + 1));
-    next_.set_snapshot(version);
+  while (has_erased_leftovers_ && flights_.size() < kMaxFlights) {
+    store::Write write;
+    take_steps(write);
+    if (snapshot_ && stored_.sequence() >= last_snapshot_write_) take_snapshot_pages(write);
+    // While writes are in flight, more are likely to follow, and a release can ride with one.
+    const bool state_is_due =
+        next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
+        next_.snapshot() != stored_.snapshot() || next_.clock_s() >= stored_.clock_s() + kClockStep;
+    if (operations(write) == 0 && !(state_is_due && flights_.empty())) return;
+    send(std::move(write));
   }
-  const bool state_is_due = next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
-                            next_.clock_s() >= stored_.clock_s() + kClockStep;
-  if (operations(write) > 0 || state_is_due) send(std::move(write));
 }
 
 void LogWriter::take_steps(store::Write& write) {
   for (size_t bytes = 0; !steps_.empty() && bytes < kWriteBytes && operations(write) < kWriteOperations;) {
     Step& step = steps_.front();
-    if (step.uploading || erases_what_is_put(step.write, write)) return;
-    bytes += step.page_bytes;
-    queued_page_bytes_ -= step.page_bytes;
+    if (step.after.value > stored_.head()) return;
+    for (const store::Entry& put : step.write.puts) bytes += put.value.size();
     move_to(write.puts, step.write.puts);
     move_to(write.erases, step.write.erases);
     move_to(write.range_erases, step.write.range_erases);
@@ -242,56 +233,37 @@ void LogWriter::take_steps(store::Write& write) {
   }
 }
 
-void LogWriter::upload_pages() {
-  store::Write write;
-  std::vector<Step*> taken;  // They stay where they are in the deque until they are done.
-  size_t bytes = 0;
-  for (Step& step : steps_) {
-    if (bytes >= kWriteBytes || operations(write) >= kWriteOperations) break;
-    if (step.page_bytes == 0) continue;
-    bytes += std::exchange(step.page_bytes, 0);
-    move_to(write.puts, step.write.puts);
-    step.uploading = true;
-    taken.push_back(&step);
-  }
-  queued_page_bytes_ -= bytes;
-  upload(std::move(write), [taken] {
-    for (Step* step : taken) step->uploading = false;
-  });
-}
-
-void LogWriter::upload_snapshot() {
+void LogWriter::take_snapshot_pages(store::Write& write) {
   const auto& pages = snapshot_->pages.pages;
-  store::Write write;
-  for (size_t& i = next_snapshot_page_; i < pages.size() && write.puts.size() < kSnapshotPagesPerWrite; ++i) {
+  const size_t end = std::min(pages.size(), next_snapshot_page_ + kSnapshotPagesPerWrite);
+  for (size_t& i = next_snapshot_page_; i < end; ++i)
     write.puts.push_back({page_key(kSnapshots, snapshot_->version, i), pages[i]});
-  }
-  uploading_snapshot_ = true;
-  upload(std::move(write), [this] { uploading_snapshot_ = false; });
-}
-
-void LogWriter::upload(store::Write write, std::function<void()> done) {
-  ++uploads_;
-  store_.write(term_, std::move(write), lifetime_.guard([this, done = std::move(done)](bool committed) {
-    if (!committed) return;
-    --uploads_;
-    done();
-    write_next();
-  }));
+  last_snapshot_write_ = next_.sequence() + 1;
+  if (end == pages.size()) next_.set_snapshot(std::exchange(snapshot_, nullptr)->version.value);
 }
 
 void LogWriter::send(store::Write write) {
-  writing_ = true;
-  next_.set_format(kStoredFormat);
-  write.puts.push_back({std::string(kState), next_.SerializeAsString()});
-  store_.write(term_, std::move(write), lifetime_.guard([this, state = next_](bool committed) {
-    if (!committed) return;
-    stored_ = state;
-    has_erased_leftovers_ = true;
-    on_stored_();
-    writing_ = false;
-    write_next();
+  // This write may take effect and never count, so it erases only what an earlier one has replaced for good.
+  if (stored_.sequence() > 0) write.range_erases.push_back(versions(kStates, 0, stored_.sequence()));
+  if (std::exchange(erased_before_snapshot_, stored_.snapshot()) != stored_.snapshot()) {
+    write.range_erases.push_back(versions(kSnapshots, 0, stored_.snapshot()));
+    write.range_erases.push_back(versions(kLog, 0, stored_.snapshot() + 1));
+  }
+  put_next_state(next_, write);
+  flights_.push_back({next_});
+  store_.write(term_, std::move(write), lifetime_.guard([this, sequence = next_.sequence()](bool committed) {
+    if (committed) land(sequence);
   }));
+}
+
+void LogWriter::land(std::uint64_t sequence) {
+  flights_[sequence - stored_.sequence() - 1].committed = true;
+  if (!flights_.front().committed) return;
+  for (; !flights_.empty() && flights_.front().committed; flights_.pop_front())
+    stored_ = flights_.front().state;
+  has_erased_leftovers_ = true;
+  on_stored_();
+  write_next();
 }
 
 }  // namespace seawall::rollout

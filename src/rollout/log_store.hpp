@@ -1,15 +1,15 @@
 // The rule log's layout in the controllers' store, and the queue through which one leader writes it.
 //
-//   rules/state                  stored::State
+//   rules/state/SEQUENCE         stored::State, as of that write
 //   rules/list/ID                a list's name
 //   rules/snapshot/VERSION/PAGE  every record as of that version
 //   rules/log/VERSION/PAGE       what each later version changed
 //   rules/receipt/VERSION        stored::Receipt
 //   rules-undo/VERSION/PAGE      what it replaced; read only for an undo
 //
-// One write of the state is in flight at a time, and it takes along all that has queued meanwhile. Pages
-// count only once the state names their version, so when there are many they are uploaded ahead, in writes of
-// their own.
+// Several writes are in flight together, so that a version never waits for the round trip of the one before.
+// They may take effect in any order, and so a write counts only once all before it have: the state is the
+// last of an unbroken run. A large version spans several writes, and the last of them moves the head.
 #pragma once
 
 #include <deque>
@@ -60,26 +60,28 @@ class LogWriter {
   /// Ends a hold.
   void resume();
 
-  [[nodiscard]] bool is_idle() const { return !writing_ && uploads_ == 0; }
+  [[nodiscard]] bool is_idle() const { return flights_.empty(); }
   [[nodiscard]] const stored::State& stored() const { return stored_; }
   [[nodiscard]] bool is_writing_snapshot() const { return snapshot_ != nullptr; }
 
  private:
-  /// Part of a version. The last part moves the head.
+  /// Part of a version.
   struct Step {
     store::Write write;
     std::optional<Version> head;
     std::optional<Roster> roster;
-    size_t page_bytes = 0;   ///< Of a page that is still here.
-    bool uploading = false;  ///< Later steps wait for it.
+    Version after;  ///< It erases some of this version, and must not overtake it.
+  };
+  struct Flight {
+    stored::State state;
+    bool committed = false;
   };
 
   void write_next();
   void take_steps(store::Write& write);
-  void upload_pages();
-  void upload_snapshot();
-  void upload(store::Write write, std::function<void()> done);
+  void take_snapshot_pages(store::Write& write);
   void send(store::Write write);
+  void land(std::uint64_t sequence);
 
   store::Store& store_;
   store::Term term_;
@@ -87,13 +89,12 @@ class LogWriter {
   stored::State stored_;
   stored::State next_;
   std::deque<Step> steps_;
-  DeltaPtr snapshot_;
-  size_t queued_page_bytes_ = 0;
-  size_t next_snapshot_page_ = 0;
-  bool uploading_snapshot_ = false;
-  int uploads_ = 0;
+  std::deque<Flight> flights_;
   bool has_erased_leftovers_ = false;
-  bool writing_ = false;
+  DeltaPtr snapshot_;
+  size_t next_snapshot_page_ = 0;
+  std::uint64_t last_snapshot_write_ = 0;
+  std::uint64_t erased_before_snapshot_ = 0;
   Lifetime lifetime_;
 };
 

@@ -137,13 +137,14 @@ TEST_F(RolloutTest, AnImportThatSpansManyWritesIsOneVersionEvenIfItsLeaderDies) 
   EXPECT_EQ(mesh.withdrawals(), 0);
 }
 
-TEST_F(RolloutTest, PagesThatAreUploadedAheadAreAllThereForTheNextLeader) {
+TEST_F(RolloutTest, ANewLeaderIgnoresWritesThatOvertookOneThatFailed) {
   mesh.quorum.round_trip = 400ms;
   mesh.churned_addresses = 20'000;
-  for (int round = 0; round < 3; ++round) {
-    mesh.churn = 8000;
-    mesh.run_for(2s);
+  for (int round = 0; round < 8; ++round) {
+    mesh.churn = 3000;
+    mesh.run_for(2s + round * 35ms);
     mesh.churn = 0;
+    mesh.quorum.term = mesh.quorum.term.next();
     mesh.start("controller");
     mesh.start("site-0");
     mesh.run_for(5s);

@@ -88,6 +88,7 @@ Submission make_submission(const Call& call, const std::string& summary, const s
   receipt.set_user(call.request.user);
   if (!call.parameters.flag("dry_run")) receipt.set_id(id);
   receipt.set_digest(stable_hash(call.request.body) ^ stable_hash(meaning.empty() ? summary : meaning));
+  receipt.set_forced(call.parameters.flag("force"));
   receipt.set_summary(valid_utf8(summary));
   receipt.set_note(valid_utf8(call.parameters.text("note")));
   return submission;
