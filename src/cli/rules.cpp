@@ -188,11 +188,11 @@ void add_backup_commands(CLI::App& rules, Context& context) {
         write_file(options->file, context.call_raw({"GET", "/v1/rules/backup"}).body);
         context.print({{"file", options->file}}, [] {});
       });
-  backup->add_option("file", options->file, "The file to write")->required();
+  backup->add_option("file", options->file, "The file to write")->type_name("FILE")->required();
   CLI::App* restoring =
       rules.add_subcommand("restore", "Make every list hold what a backup holds, as new versions");
   restoring->callback([&context, options] { restore(context, *options); });
-  restoring->add_option("file", options->file, "A file that backup wrote")->required();
+  restoring->add_option("file", options->file, "A file that backup wrote")->type_name("FILE")->required();
   restoring->add_flag("--force", options->force, "Even if it cuts off many live clients");
   rules
       .add_subcommand("resume",
@@ -208,12 +208,15 @@ std::pair<CLI::App*, WriteOptions*> add_write(CLI::App& rules, const std::string
   auto options = std::make_shared<WriteOptions>(WriteOptions{.dry_run = only_tries});
   CLI::App* command = rules.add_subcommand(name, help)->callback([options, run] { run(*options); });
   command->add_flag("--force", options->force, "Even if it cuts off many live clients, or the file is empty");
-  command->add_option("--limit", options->limit, "How many changes a dry run shows")->capture_default_str();
+  command->add_option("--limit", options->limit, "How many changes a dry run shows")
+      ->type_name("COUNT")
+      ->capture_default_str();
   if (!only_tries) {
     command->add_flag("--dry-run", options->dry_run, "Show what would change, and change nothing");
     command->add_flag("--no-wait", options->no_wait, "Return once it is stored, before it is acknowledged");
     command->add_option("--note", options->note, "The reason, for the audit trail");
-    command->add_option("--id", options->id, "Names the write, so that running it again applies it once");
+    command->add_option("--id", options->id, "Names the write, so that running it again applies it once")
+        ->type_name("NAME");
   }
   return {command, options.get()};
 }
@@ -228,9 +231,12 @@ void add_rules_commands(CLI::App& app, Context& context) {
         add_write(rules, remove ? "remove" : "add",
                   remove ? "Remove a rule" : "Add a rule, or replace the one with its prefix and conditions",
                   [&context, remove](const WriteOptions& given) { change(context, given, remove); });
-    command->add_option("rule", options->words, "The rule");
-    command->add_option("--file", options->file, "A file with one rule a line, or - for standard input");
-    command->add_option("--list", options->list, "The list that holds it")->capture_default_str();
+    command->add_option("rule", options->words, "The rule")->type_name("WORD");
+    command->add_option("--file", options->file, "A file with one rule a line, or - for standard input")
+        ->type_name("FILE");
+    command->add_option("--list", options->list, "The list that holds it")
+        ->type_name("NAME")
+        ->capture_default_str();
     command->footer(kRuleHelp);
   }
   for (const bool diff : {false, true}) {
@@ -238,24 +244,30 @@ void add_rules_commands(CLI::App& app, Context& context) {
         add_write(rules, diff ? "diff" : "sync",
                   diff ? "Show what sync would change" : "Make a list hold what a file holds",
                   std::bind_front(sync, std::ref(context)), diff);
-    command->add_option("list", options->list, "The list's name")->required();
+    command->add_option("list", options->list, "The list's name")->type_name("NAME")->required();
     command
         ->add_option("file", options->file,
                      "Addresses, prefixes or ranges; FireHOL, Spamhaus or CSV; - for standard input")
+        ->type_name("FILE")
         ->required();
-    command->add_option("rule", options->words,
-                        "What to do with them, such as: limit 100 for 1h (default: drop)");
-    command->add_option("--column", options->column,
-                        "A CSV column's heading or number, if several hold addresses");
+    command
+        ->add_option("rule", options->words,
+                     "What to do with them, such as: limit 100 for 1h (default: drop)")
+        ->type_name("WORD");
+    command
+        ->add_option("--column", options->column,
+                     "A CSV column's heading or number, if several hold addresses")
+        ->type_name("NAME");
   }
   const auto [clear, clearing] = add_write(
       rules, "clear", "Remove every rule of a list",
       [&context](const WriteOptions& given) { write(context, given, {"DELETE", list_path(given)}); });
-  clear->add_option("list", clearing->list, "The list's name")->required();
+  clear->add_option("list", clearing->list, "The list's name")->type_name("NAME")->required();
   const auto [revert, reverting] =
       add_write(rules, "undo", "Put back what a write replaced, as a new version",
                 std::bind_front(undo, std::ref(context)));
   revert->add_option("version", reverting->version, "The write's version (default: your latest)")
+      ->type_name("VERSION")
       ->check(CLI::PositiveNumber);
 
   add_backup_commands(rules, context);

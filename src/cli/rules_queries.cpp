@@ -124,8 +124,9 @@ void add_wait(CLI::App& rules, Context& context) {
   auto version = std::make_shared<std::uint64_t>();
   auto options = std::make_shared<http::Query>();
   CLI::App* command = rules.add_subcommand("wait", "Wait until a version is acknowledged");
-  command->add_option("version", *version, "The version")->required();
+  command->add_option("version", *version, "The version")->type_name("VERSION")->required();
   command->add_option("--timeout", (*options)["timeout_s"] = "20", "In seconds, up to 60")
+      ->type_name("SECONDS")
       ->capture_default_str();
   command->callback([&context, version, options] {
     (*options)["acknowledged"] = fmt::to_string(*version);
@@ -139,7 +140,7 @@ void add_override(CLI::App& rules, Context& context) {
   auto span = std::make_shared<std::string>();
   CLI::App* command = rules.add_subcommand(
       "override", "On a site's machine: let it announce without a lease, on rules that may be stale");
-  command->add_option("time", *span, "How long, such as 30m; or off")->required();
+  command->add_option("time", *span, "How long, such as 30m; or off")->type_name("TIME")->required();
   command->callback([&context, span] {
     const Json result = *span == "off" ? context.call_local("DELETE", "/v1/lease/override")
                                        : context.call_local("PUT", "/v1/lease/override", {{"for", *span}});
@@ -173,7 +174,9 @@ void add_rules_queries(CLI::App& app, CLI::App& rules, Context& context) {
   const auto [explain, explaining] =
       add_query(app, context, "explain", "Say what the rules do to a client's packets, and why",
                 "/v1/explain", print_explanation);
-  explain->add_option("address", (*explaining)["address"], "The client's address")->required();
+  explain->add_option("address", (*explaining)["address"], "The client's address")
+      ->type_name("ADDRESS")
+      ->required();
   explain->add_option_function<std::vector<std::string>>(
       "packet",
       [options = explaining](const auto& words) {

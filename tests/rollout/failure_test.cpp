@@ -137,7 +137,7 @@ TEST_F(RolloutTest, AnImportThatSpansManyWritesIsOneVersionEvenIfItsLeaderDies) 
   EXPECT_EQ(mesh.withdrawals(), 0);
 }
 
-TEST_F(RolloutTest, ANewLeaderIgnoresWritesThatOvertookOneThatFailed) {
+TEST_F(RolloutTest, NothingIsLostWhenLeadersDieWithSeveralWritesInFlight) {
   mesh.quorum.round_trip = 400ms;
   mesh.churned_addresses = 20'000;
   for (int round = 0; round < 8; ++round) {

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "rollout/recovery.hpp"
@@ -43,6 +44,29 @@ TEST(History, UndoDataThatIsEvictedAtOnceIsNotPutAndErasedInOneWrite) {
   time.run_for(1s);
   EXPECT_EQ(writer.stored().head(), 2);
   EXPECT_EQ(std::ranges::count(quorum.entries, "page", [](const auto& entry) { return entry.second; }), 1);
+}
+
+TEST(LogStore, AVersionWhoseLastWriteOvertookAFailedOneDoesNotCount) {
+  test::VirtualTime time;
+  Quorum quorum{time};
+  PaperStore store(quorum);
+  LogWriter writer(store, quorum.term, {}, [] {});
+  const std::string large_page(size_t{1} << 20, 'x');
+  writer.add_version(make_receipt(1, "feed", 0), {.applied = {.stored = {{large_page, "\x01"}}}}, {},
+                     std::nullopt);
+  const auto state_key = [](int sequence) { return fmt::format("rules/state/{:020}", sequence); };
+  time.run_for(1s);
+  ASSERT_EQ(writer.stored().head(), 1);
+  ASSERT_EQ(writer.stored().sequence(), 3);
+
+  const auto stored_head = [&] {
+    std::vector<store::Entry> entries;
+    for (const auto& [key, value] : quorum.entries) entries.push_back({key, value});
+    return parse_log(entries).state.head();
+  };
+  EXPECT_EQ(stored_head(), 1);
+  quorum.entries.erase(state_key(2));
+  EXPECT_EQ(stored_head(), 0);
 }
 
 }  // namespace
