@@ -112,7 +112,7 @@ class Crowd {
   }
 
  private:
-  static constexpr int kConnectingAtOnce = 24;
+  static constexpr int kConnectingAtOnce = 64;
 
   struct Client {
     Fiber fiber;
@@ -144,15 +144,13 @@ class Crowd {
       stream.reset();
       co_await client.fiber.wait(Clock::now());
     }
+    if (!co_await ask(*stream, false)) co_return;  // a gateway drops connections that are never used
     --connecting_;
     ++board_.connected;
     do {
-      while (client.owed == 0) {
-        stream->try_receive();  // the session ticket
-        co_await client.fiber.wait(Fiber::kNever);
-      }
+      while (client.owed == 0) co_await client.fiber.wait(Fiber::kNever);
       if (demand_.rate > 0) --client.owed;
-    } while (co_await ask(*stream));
+    } while (co_await ask(*stream, demand_.keyed));
   }
 
   bool complain(std::string_view what) {
@@ -160,13 +158,13 @@ class Crowd {
     return false;
   }
 
-  Task<bool> ask(proxy::Stream& stream) {
+  Task<bool> ask(proxy::Stream& stream, bool keyed) {
     const std::string number = fmt::format("{:016x}", random_());
     const std::string request = fmt::format(
         "POST /{} HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer sk_bench\r\nContent-Type: "
         "application/json\r\n{}"
         "Content-Length: {}\r\n\r\n{}",
-        demand_.answer_bytes, kServiceName, demand_.keyed ? "Idempotency-Key: " + number + "\r\n" : "",
+        demand_.answer_bytes, kServiceName, keyed ? "Idempotency-Key: " + number + "\r\n" : "",
         demand_.request_bytes, padded(number, demand_.request_bytes));
     const Instant began = Clock::now();
     Parser answer = Parser::for_answer("POST");

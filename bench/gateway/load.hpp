@@ -52,7 +52,7 @@ class Clients {
     double wait_p99_ms = 0;
   };
 
-  /// Returns once all are connected and have finished TLS.
+  /// Returns once all are connected and have had one answer.
   Clients(const NetworkNamespace& network, const Demand& demand, const std::string& authority);
   ~Clients();
 

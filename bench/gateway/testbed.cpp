@@ -3,7 +3,6 @@
 #include <sstream>
 
 #include "base/error.hpp"
-#include "tests/support/paths.hpp"
 
 namespace seawall::bench {
 namespace {
@@ -88,7 +87,7 @@ std::string Testbed::describe_mesh(MeshSize size) const {
 
 void Testbed::start_seawall(MeshSize size) {
   const Path& folder = folder_.path();
-  const Path program = test::program_path("seawall");
+  const Path program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("seawall");
   write_file(folder / "mesh.toml", describe_mesh(size));
   run_checked({{program, "init", folder / "mesh.toml", "--out", folder / "profiles"}});
   const auto node = [&](const std::string& name, const std::string& role) {

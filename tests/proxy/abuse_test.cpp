@@ -48,15 +48,18 @@ class Abuse : public testing::Test {
       client.pace = Pace(now);  // it reconnects
       return;
     }
-    const bool slowed = sources.on_request(now, client.source, manner, false) == Treatment::slow_down;
+    const Treatment treatment = sources.on_request(now, client.source, manner, false);
+    const bool slowed = treatment == Treatment::slow_down;
+    const Duration wait = treatment == Treatment::spare_only ? wait_for_spare : Duration();
     ++(slowed ? client.slowed : client.served);
-    client.pace.on_answer(now, slowed);
-    if (slowed && client.heeds_retry_after) client.due = now + 1s;
+    client.pace.on_answer(now + wait, slowed);
+    client.due = slowed && client.heeds_retry_after ? now + 1s : client.due + wait;
   }
 
   bool banned(int source) { return sources.is_banned(now, address(source)); }
 
   Instant now = Instant() + 1h;
+  Duration wait_for_spare{};
   Sources sources;
   std::vector<Client> clients;
 };
@@ -70,6 +73,13 @@ TEST_F(Abuse, ACrowdOfFloodersIsBannedAfterAFewRequestsEachAndTheBanExpires) {
   }
   now += 5min;
   EXPECT_FALSE(banned(100));
+}
+
+TEST_F(Abuse, WaitingForSparePermitsDoesNotDisguiseABot) {
+  wait_for_spare = 2s;
+  add_crowd();
+  run(6s, true);
+  for (const Client& bot : clients) EXPECT_TRUE(sources.is_banned(now, bot.source));
 }
 
 TEST_F(Abuse, StragglersOfASiegeGetTwoRequestsEachAndItEndsAfterThem) {

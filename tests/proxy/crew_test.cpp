@@ -101,6 +101,7 @@ TEST(Crew, ADrainFinishesWhatIsInFlightAndThenClosesIdleConnections) {
   Peer idle = rig.connect();
   Peer busy = rig.connect();
   busy.send(kGet);
+  busy.send(kGet);
   ASSERT_TRUE(eventually([&] { return !application.receipts().empty(); }));
   wire::Conditions conditions;
   conditions.set_draining(true);
@@ -108,6 +109,7 @@ TEST(Crew, ADrainFinishesWhatIsInFlightAndThenClosesIdleConnections) {
   rig.with_crew([&](Crew& crew) { crew.set_conditions(conditions); });
   EXPECT_EQ(idle.read_to_end(), Io::closed);
   draining.count_down();
+  EXPECT_EQ(busy.read_answer().value().head.find("Connection"), nullptr);
   const Answer answer = busy.read_answer().value();
   EXPECT_EQ(answer.body, "done");
   EXPECT_EQ(*answer.head.find("Connection"), "close");

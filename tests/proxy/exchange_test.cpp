@@ -311,6 +311,17 @@ TEST_P(Exchanges, AnAnswerTooLongToStoreStillReachesItsClient) {
   EXPECT_FALSE(report.has_answer());
 }
 
+TEST_P(Exchanges, APageTooLongToHoldIsMaskedAsItPasses) {
+  std::string page;
+  std::string masked;
+  for (int line = 0; line < 80'000; ++line) {
+    page += fmt::format("line {} at 10.20.1.23\n", line);
+    masked += fmt::format("line {} at 0.0.0.0\n", line);
+  }
+  application.handle([&](Peer& peer, const Answer&) { return peer.send(answer_text(404, page)); });
+  EXPECT_TRUE(connect().ask(get("/")).value().body == masked);
+}
+
 TEST_P(Exchanges, AnErrorPageCannotLeakAnAddressAcrossChunks) {
   application.handle([](Peer& peer, const Answer&) {
     return peer.send("HTTP/1.1 500 Oops\r\nX-Backend: 10.20.1.23\r\nTransfer-Encoding: chunked\r\n\r\n" +

@@ -78,6 +78,14 @@ TEST(Request, NoPartGrowsWithoutBound) {
   EXPECT_FALSE(accepted(many + "\r\n"));
 }
 
+TEST(Request, AnEmptyChunkedBodyMayEndByteByByte) {
+  Parser parser = Parser::for_request();
+  parser.feed("POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n");
+  for (const char* start : {"0", "0\r", "0\r\n", "0\r\n\r"}) EXPECT_EQ(parser.feed(start), 0);
+  EXPECT_EQ(parser.feed("0\r\n\r\nGET"), 5);
+  EXPECT_TRUE(parser.done());
+}
+
 TEST(Request, TrailersNeverBecomeFields) {
   const auto head =
       accepted("POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nAdmin: yes\r\n\r\n");

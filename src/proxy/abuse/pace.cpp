@@ -32,9 +32,8 @@ Manner Pace::on_request(Instant now, bool pipelined) {
   if (burst_ > 0) return manner_ == Manner::patient ? Manner::ordinary : manner_;
   unpaused_ = paused ? 1 : std::min(unpaused_ + 1, kBriskRun);
   if (credit_ < 1) return manner_ = Manner::hasty;
-  const bool brisk = unpaused_ == kBriskRun && credit_ < kFirstCredit;
   credit_ -= 1;
-  if (brisk) return manner_ = Manner::brisk;
+  if (unpaused_ == kBriskRun) return manner_ = Manner::brisk;
   return manner_ = paused ? Manner::patient : Manner::ordinary;
 }
 

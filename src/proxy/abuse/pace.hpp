@@ -11,7 +11,7 @@ namespace seawall::proxy {
 enum class Manner : std::uint8_t {
   ordinary,
   patient,  ///< It paused after its last answer, which a flooding bot never does.
-  brisk,    ///< This is at least its third request in a row without a pause, faster than it earns credit.
+  brisk,    ///< This is at least its third request in a row without a pause, however long each took.
   hasty,    ///< It has kept sending more than about one request a second.
   defiant,  ///< It was told to slow down, and keeps coming back before Retry-After.
 };
@@ -25,12 +25,9 @@ class Pace {
   void on_answer(Instant now, bool told_to_slow_down);
 
  private:
-  static constexpr float kFirstCredit = 5;
-
   Instant last_request_;
   Instant last_answer_ = Instant::max();
-  float credit_ =
-      kFirstCredit;  // requests; it grows while a path is down, so the backlog afterwards is not haste
+  float credit_ = 5;  // requests; it grows while a path is down, so the backlog afterwards is not haste
   std::uint8_t burst_ = 0;
   std::uint8_t defiances_ = 0;
   std::uint8_t unpaused_ = 0;

@@ -48,21 +48,23 @@ Sources::Source* Sources::touch(Instant now, const IpAddress& address) {
 }
 
 Treatment Sources::on_request(Instant now, const IpAddress& address, Manner manner, bool vouched) {
-  Source* source = touch(now, address);
-  if (source != nullptr) {
-    source->first_request = std::min(source->first_request, now);
-    if (manner == Manner::patient) source->patience += 1;
-    const bool has_history = now - source->first_request >= kRegularAfter && source->bans == 0;
-    if (vouched || (has_history && !under_siege(now))) source->regular = true;
-    if (source->regular && manner == Manner::hasty && !source->listed) add_busy_regular(now, address);
-    if (source->regular) return Treatment::normal;
+  Source untracked;
+  Source* found = touch(now, address);
+  Source& source = found != nullptr ? *found : untracked;
+  source.first_request = std::min(source.first_request, now);
+  if (manner == Manner::patient) source.patience += 1;
+  const bool has_paused = source.patience >= 0.5;
+  const bool tight = now < pressure_until_;
+  const bool has_history = now - source.first_request >= kRegularAfter && source.bans == 0;
+  if (vouched || (has_history && !under_siege(now) && (has_paused || !tight))) source.regular = true;
+  if (source.regular) {
+    if (manner == Manner::hasty && !source.listed) add_busy_regular(now, address);
+    return Treatment::normal;
   }
-  if (vouched) return Treatment::normal;
-  if (manner == Manner::hasty && source != nullptr) on_hasty_stranger(now, *source);
-  // Each bot's first requests look like a client's, and many bots' add up, so a tight cap allows fewer.
-  const bool unproven = manner == Manner::brisk && (source == nullptr || source->patience < 0.5);
-  const bool suspect = manner == Manner::hasty || (unproven && (now < pressure_until_ || under_siege(now)));
-  if (!suspect) return Treatment::normal;
+  // Under a tight cap the wait for a permit slows a bot until it is never hasty. It still never pauses.
+  const bool relentless = manner == Manner::brisk && !has_paused && (tight || under_siege(now));
+  if (manner != Manner::hasty && !relentless) return Treatment::normal;
+  on_hasty_stranger(now, source);
   return under_siege(now) ? Treatment::slow_down : Treatment::spare_only;
 }
 

@@ -135,9 +135,7 @@ bool Hider::clean_head(Head& head, const Viewer& viewer) const {
 
 bool Hider::clean_page(Answer& answer, const Viewer& viewer) const {
   if (answer.body.empty()) return false;
-  const std::string* coding = answer.head.find("Content-Encoding");
-  const bool packed = coding != nullptr && !same_ignoring_case(*coding, "identity");
-  std::optional<std::string> page = packed ? inflated(answer.body) : answer.body;
+  std::optional<std::string> page = is_compressed(answer.head) ? inflated(answer.body) : answer.body;
   if (page && !clean_text(*page, viewer)) return false;
   const std::string* type = answer.head.find("Content-Type");
   if (page && type != nullptr && contains_ignoring_case(*type, "json")) {
@@ -149,10 +147,32 @@ bool Hider::clean_page(Answer& answer, const Viewer& viewer) const {
   return true;
 }
 
+std::string Hider::clean_part(std::string& pending, bool is_last, const Viewer& viewer) const {
+  constexpr size_t kLongestMention = 128;
+  size_t cut = pending.size();
+  if (!is_last) {
+    cut -= std::min(cut, kLongestMention);
+    const std::vector<Mention> mentions = find_mentions(pending, with_ipv6_);
+    const auto across =
+        std::ranges::find_if(mentions, [&](const Mention& one) { return one.offset + one.length > cut; });
+    if (across != mentions.end()) cut = std::min(cut, across->offset);
+  }
+  std::string part = pending.substr(0, cut);
+  pending.erase(0, cut);
+  clean_text(part, viewer);
+  return part;
+}
+
+bool is_compressed(const Head& head) {
+  const std::string* coding = head.find("Content-Encoding");
+  return coding != nullptr && !same_ignoring_case(*coding, "identity");
+}
+
 void replace_page(Answer& answer) {
   answer.body = fmt::format("{} {}\n", answer.head.status, answer.head.reason);
   forget_old_body(answer.head);
   answer.head.set("Content-Type", "text/plain");
+  answer.head.set("Seawall-Replaced", "true");
 }
 
 }  // namespace seawall::proxy

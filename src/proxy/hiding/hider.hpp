@@ -32,6 +32,8 @@ class Hider {
   bool clean_head(Head& head, const Viewer& viewer) const;
   /// For the whole body of a redirect or an error. JSON is masked, and any other page is replaced.
   bool clean_page(Answer& answer, const Viewer& viewer) const;
+  /// For a page too long to hold. Takes from `pending` what can be judged by now, and returns it masked.
+  std::string clean_part(std::string& pending, bool is_last, const Viewer& viewer) const;
 
  private:
   bool clean_text(std::string& text, const Viewer& viewer) const;
@@ -43,6 +45,7 @@ class Hider {
   bool with_ipv6_ = false;
 };
 
+bool is_compressed(const Head& head);
 /// Puts a plain page in place of one that names an address or cannot be searched.
 void replace_page(Answer& answer);
 

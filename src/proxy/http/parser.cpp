@@ -23,6 +23,8 @@ class Parser::Core {
   Framing framing;
   bool keeps_alive = false;
   std::string body;
+  std::uint64_t chunk_left = 0;
+  bool after_chunk = false;
 
  protected:
   /// Returns the bytes used, and sets `state` if the message is over or broken.
@@ -66,10 +68,31 @@ class Parser::Core {
   }
 
   size_t feed_body(std::string_view bytes) {
-    const size_t used = put(bytes);
-    // What Beast leaves is an unfinished chunk header or trailer.
-    if (state == State::in_body && bytes.size() - used > kMaxHeadBytes) state = State::malformed;
+    size_t used = 0;
+    while (state == State::in_body && used < bytes.size()) {
+      std::string_view next = bytes.substr(used);
+      if (framing.kind == Framing::Kind::chunked && chunk_left == 0) {
+        const size_t size = chunk_header_size(next.substr(0, kMaxHeadBytes));
+        if (size == 0 && next.size() >= kMaxHeadBytes) state = State::malformed;
+        if (size == 0) break;
+        next = next.substr(0, size);
+      }
+      used += put(next);
+    }
     return used;
+  }
+
+  /// Of the line before a chunk, or of the last one with its trailers; 0 until all of it is there. Beast 1.81
+  /// fails an assertion if it is offered the end of an empty body in parts.
+  [[nodiscard]] size_t chunk_header_size(std::string_view bytes) const {
+    const size_t start = after_chunk ? 2 : 0;
+    const size_t line_end = bytes.find("\r\n", start);
+    if (line_end == std::string_view::npos) return 0;
+    const bool is_last =
+        bytes[start] == '0' && !absl::ascii_isxdigit(bytes[bytes.find_first_not_of('0', start)]);
+    if (!is_last) return line_end + 2;
+    const size_t end = bytes.find("\r\n\r\n", line_end);
+    return end == std::string_view::npos ? 0 : end + 4;
   }
 
   size_t scanned_ = 0;
@@ -82,7 +105,6 @@ class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<I
   explicit BeastCore(bool skip_body) {
     this->header_limit(kMaxHeadBytes);
     this->body_limit(std::numeric_limits<std::uint64_t>::max());
-    this->eager(true);
     this->skip(skip_body);
   }
 
@@ -94,7 +116,7 @@ class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<I
     ErrorCode error;
     const size_t used = beast::http::basic_parser<IsRequest>::put({bytes.data(), bytes.size()}, error);
     if (state > State::done) return used;
-    if (error && error != beast::http::error::need_more) {
+    if (error) {
       state = State::malformed;
     } else if (this->is_done()) {
       state = State::done;
@@ -142,11 +164,16 @@ class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<I
   }
 
   size_t on_chunk_body_impl(std::uint64_t, Text part, ErrorCode& error) override {
+    chunk_left -= part.size();
     return on_body_impl(part, error);
   }
 
+  void on_chunk_header_impl(std::uint64_t size, Text, ErrorCode&) override {
+    chunk_left = size;
+    after_chunk = true;
+  }
+
   void on_body_init_impl(const boost::optional<std::uint64_t>&, ErrorCode&) override {}
-  void on_chunk_header_impl(std::uint64_t, Text, ErrorCode&) override {}
   void on_finish_impl(ErrorCode&) override {}
 };
 

@@ -113,7 +113,7 @@ Task<Exchange::Next> Exchange::relay(Call& call) {
   ++context_.counters.answers(answer.head.status / 100);
   outcome_ = "answered";
   bool masked = service_->hider.clean_head(answer.head, viewer());
-  if (!parser.done() && !is_page) {
+  if (!parser.done() && !(is_page && is_compressed(answer.head))) {
     context_.counters.masked() += masked;
     ticket_.report_answered(std::nullopt);
     co_return co_await relay_in_parts(call, std::move(answer.head));
@@ -123,7 +123,7 @@ Task<Exchange::Next> Exchange::relay(Call& call) {
     call.finish();
     if (is_page) masked |= service_->hider.clean_page(answer, viewer());
   } else {
-    replace_page(answer);  // too long to search
+    replace_page(answer);  // too long to inflate and search
   }
   context_.counters.masked() += masked;
   ticket_.report_answered(for_ledger(answer));
@@ -133,7 +133,8 @@ Task<Exchange::Next> Exchange::relay(Call& call) {
 Task<Exchange::Next> Exchange::relay_in_parts(Call& call, Head head) {
   Parser& parser = call.answer();
   Framing framing = parser.framing();
-  if (framing.kind != Framing::Kind::length) {
+  const bool is_page = head.status >= 300;  // masking may change its length
+  if (framing.kind != Framing::Kind::length || is_page) {
     framing.kind = request_.head().version >= 11 ? Framing::Kind::chunked : Framing::Kind::until_close;
   }
   // Only a reset can tell an HTTP/1.0 client that such an answer was cut.
@@ -146,8 +147,9 @@ Task<Exchange::Next> Exchange::relay_in_parts(Call& call, Head head) {
   std::string bytes;
   write_head(bytes, head, framing);
   while (true) {
-    write_body(bytes, parser.body(), framing, parser.done());
-    parser.body().clear();
+    const std::string part = is_page ? service_->hider.clean_part(parser.body(), parser.done(), viewer())
+                                     : std::exchange(parser.body(), {});
+    write_body(bytes, part, framing, parser.done());
     if (parser.done()) call.finish();
     // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.
     const Duration patience = service_->pool.is_half_used() ? kPatienceWhenShort : kClientPatience;
@@ -199,9 +201,9 @@ std::optional<std::string> Exchange::for_ledger(const Answer& answer) {
 void Exchange::settle_connection(Head& head) {
   status_ = head.status;
   const bool reusable = request_.parser().done() && request_.parser().keeps_alive();
-  if (!next_ && (!reusable || context_.conditions.draining())) next_ = Ending::finished;
-  // Moving a client is optional, and not worth cutting off a request that it has already sent.
-  if (!next_ && move_on_ && client_.input.empty() && client_.try_receive() == Io::blocked)
+  // Closing can wait for a request that the client has already sent behind this one.
+  const bool should_move = move_on_ || context_.conditions.draining();
+  if (!next_ && (!reusable || (should_move && client_.input.empty() && client_.is_quiet())))
     next_ = Ending::finished;
   if (next_) {
     head.fields.push_back({"Connection", "close"});
