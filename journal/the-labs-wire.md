@@ -49,6 +49,10 @@ The product's counters prove nothing, and the tunnels are sealed. The forge make
 function of its source and IP id, and a packet socket in each gateway's private stack counts the segments that fit. A
 clean one fits once in 2^32.
 
+That alone gave 0 for `moves.toml`, where forged segments must hit an open connection's ports several times a second. The
+sites did pass them, and the gateway dropped them by sequence number before its stack. So the lab now also counts each
+segment that it sends on an open connection, which errs against the product.
+
 ## Several machines
 
 Each machine runs the same routing on the same announcements, which they tell each other ten times a second. With one

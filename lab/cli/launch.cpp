@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "config/toml_table.hpp"
 #include "lab/world/host/lab_directory.hpp"
 #include "lab/world/host/sandbox.hpp"
 
@@ -44,7 +45,9 @@ void Launch::add_options(CLI::App& command) {
       ->type_name("KEY=VALUE");
   command.add_option("--program", program, "The seawall to test; by default the one beside this program")
       ->check(CLI::ExistingFile);
-  command.add_option("--settings", settings, "A TOML file that is added to the mesh's mesh.toml")
+  command
+      .add_option("--settings", settings,
+                  "A TOML file whose keys are laid over those of the mesh's mesh.toml")
       ->check(CLI::ExistingFile);
   command.add_option("--dashboard", dashboard_port,
                      "The dashboard's port on loopback; by default any free one");
@@ -61,6 +64,7 @@ run::LabOptions Launch::load() const {
                                          ? fs::read_symlink("/proc/self/exe").replace_filename("seawall")
                                          : fs::absolute(program),
                           .settings = settings.empty() ? "" : read_file(settings)};
+  config::parse_toml(options.settings, settings);
   if (std::isnan(scale) || scale < 1 || scale > kMostScale)
     throw InputError("--scale must be from 1 to {:.0f}", kMostScale);
   if (options.policy == model::PolicyName::oracle)

@@ -81,7 +81,7 @@ Lab::~Lab() {
 world::NodeOptions Lab::prepare_nodes() {
   if (options_.placement.machine == 0) {
     initialise_mesh(layout_, options_.program,
-                    Steersman::settings() + table_sizes(population_) + "\n" + options_.settings);
+                    {Steersman::settings(), table_sizes(population_), options_.settings});
     if (trunk_) trunk_->offer_configuration();
   } else {
     trunk_->fetch_configuration();
@@ -128,8 +128,9 @@ void Lab::wait_for(const std::function<std::string()>& what, Duration patience,
   for (tick(); !done(); tick()) {
     const Instant now = Clock::now();
     if (now > deadline) {
-      throw Error("gave up after {:.0f} s of waiting for {}; see the logs in {}", to_seconds(patience),
-                  what(), (options_.out / "logs").string());
+      throw Error("gave up after {:.0f} s of waiting for {}; see the logs in {}{}", to_seconds(patience),
+                  what(), (options_.out / "logs").string(),
+                  options_.interactive ? ", which only --out keeps" : "");
     }
     progress_.show("waiting for " + what(), now);
   }

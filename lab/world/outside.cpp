@@ -12,17 +12,22 @@ namespace {
 
 constexpr size_t kMostVisitors = 1000;
 
-/// The local address of each established TCP connection in a namespace.
-std::vector<std::uint32_t> established_in(const NetworkNamespace& network) {
-  std::vector<std::uint32_t> addresses;
+/// The established TCP connections of a client's namespace.
+Flows established_in(const NetworkNamespace& network) {
+  // The table has "ADDRESS:PORT" in hex, with the address as it lies in memory.
+  const auto address = [](const std::string& end) { return ntohl(std::stoul(end, nullptr, 16)); };
+  const auto port = [](const std::string& end) -> std::uint16_t {
+    return std::stoul(end.substr(9), nullptr, 16);
+  };
+  Flows flows;
   network.visit([&] {
     std::ifstream table("/proc/thread-self/net/tcp");
     for (std::string slot, local, remote, state, rest;
          table >> slot >> local >> remote >> state && std::getline(table, rest);) {
-      if (state == "01") addresses.push_back(ntohl(std::stoul(local, nullptr, 16)));
+      if (state == "01") flows.insert({address(local), address(remote), port(local), port(remote)});
     }
   });
-  return addresses;
+  return flows;
 }
 
 }  // namespace
@@ -83,13 +88,17 @@ const Host& Outside::visitor(NetworkIndex network) {
   return host;
 }
 
+Flows Outside::open_flows() const {
+  Flows flows;
+  for (const NetworkNamespace& network : clients_) flows.merge(established_in(network));
+  absl::erase_if(flows,
+                 [&](const packet::Flow& flow) { return population_.find_client(flow.client) == nullptr; });
+  return flows;
+}
+
 std::vector<double> Outside::open_connections() const {
   std::vector<double> counts(layout_.topology.networks.size());
-  for (const NetworkNamespace& network : clients_) {
-    for (const std::uint32_t address : established_in(network)) {
-      if (const traffic::Host* client = population_.find_client(address)) ++counts[client->network];
-    }
-  }
+  for (const packet::Flow& flow : open_flows()) ++counts[population_.find_client(flow.client)->network];
   for (const auto& [network, host] : visitors_) counts[network] += established_in(host.network()).size();
   return counts;
 }

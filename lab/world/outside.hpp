@@ -21,7 +21,9 @@ class Outside {
   /// A host in that network, for any program. It is made on first use.
   const Host& visitor(NetworkIndex network);
 
-  /// By network: the clean connections to the service that are open now, as the clients' kernels see it.
+  /// The clean clients' connections, as their kernels see them.
+  [[nodiscard]] Flows open_flows() const;
+  /// By network: how many of those there are, and of visitors'.
   [[nodiscard]] std::vector<double> open_connections() const;
 
  private:

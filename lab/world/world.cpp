@@ -80,6 +80,7 @@ void World::tick(Instant now) {
     record_load(now);
     record_internet(now);
     sflow_.poll(now - born_, congestion_.totals());
+    if (flood_pps_ > 0) open_flows_ = std::make_shared<Flows>(outside_.open_flows());
     recorded_ = now;
   }
   console_.poll();
@@ -102,6 +103,7 @@ std::shared_ptr<const Conditions> World::conditions_at(Instant now, const std::v
   }
   conditions->links = congestion_.update(seconds(now), conditions->routes, clean);
   conditions->backhaul = backhaul_;
+  conditions->open_flows = open_flows_;
   return conditions;
 }
 
@@ -134,6 +136,11 @@ void World::record_internet(Instant now) {
   }
   for (const StationIndex gateway : layout_.with_role(Role::gateway)) {
     if (layout_.is_here(gateway)) flood_at_gateways_ += gateway_taps_[gateway].poll(fleet_.at(gateway).pid());
+  }
+  // A gateway may drop a segment between the tunnel and its stack, where the lab cannot see. So whatever a
+  // site had no way to refuse counts as well.
+  for (const LinkIndex link : layout_.links_on(layout_.placement.machine)) {
+    flood_at_gateways_ += wire_.tally(link).flood_on_open_flows.exchange(0);
   }
   const Duration lateness = wire_.take_worst_lateness();
   if (starting_up_) return;

@@ -82,6 +82,7 @@ class World {
   Congestion congestion_;
   Impairments impairments_;
   std::shared_ptr<const Backhaul> backhaul_;
+  std::shared_ptr<const Flows> open_flows_ = std::make_shared<Flows>();
 
   Instant recorded_ = born_;
   std::vector<SiteTotals> recorded_totals_;

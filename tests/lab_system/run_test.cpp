@@ -38,9 +38,11 @@ void expect_every_promise_kept(const Path& out) {
 
 TEST_F(LabTest, RunsAScenarioAndJudgesIt) {
   const Finished finished =
-      attempt({"run", scenario(std::string(kFlood).append(kFault)), "--out", file("out")});
+      attempt({"run", scenario(std::string(kFlood).append(kFault)), "--out", file("out"), "--set",
+               "attack.spoof_clean_share=1", "attack.vectors={ack=1}"});
   ASSERT_EQ(finished.exit_code, 0) << finished.output;
   expect_every_promise_kept(file("out"));
+  EXPECT_GT(nlohmann::json::parse(read_file(file("out/report.json")))["flood"]["reached_gateway_packets"], 0);
   EXPECT_TRUE(std::filesystem::is_empty(home()));
 }
 

@@ -34,6 +34,18 @@ TEST(Description, LeavesTlsOutIfClientsUseNone) {
   EXPECT_EQ(world.layout.service_url(), "http://203.0.113.10/");
 }
 
+TEST(Description, TakesSettingsForATableThatTheLabSetsToo) {
+  const SmallWorld world;
+  const std::string text =
+      with_settings(describe_mesh(world.layout),
+                    {"[filter]\nflows = 70000", "name = \"other\"\n[filter]\ncount_only = true"});
+  const config::MeshConfig mesh = config::parse_mesh_config(text, "mesh.toml");
+  EXPECT_EQ(mesh.name, "other");
+  EXPECT_EQ(mesh.filter.flows, 70000);
+  EXPECT_TRUE(mesh.filter.count_only);
+  EXPECT_EQ(mesh.sites.at(3).name, world.layout.topology.sites[3].name);
+}
+
 TEST(Layout, UsesOnlyReservedAddresses) {
   const SmallWorld world("", {"sites.count=300", "internet.networks=5000"});
   const auto lies_in = [](const char* prefix, const auto& what) {

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "base/process.hpp"
+#include "config/toml_table.hpp"
 #include "lab/internet/public_map.hpp"
 
 namespace seawall::lab::world {
@@ -60,6 +63,16 @@ std::string describe_origin(const Layout& layout, const Station& application) {
   return text;
 }
 
+void overlay(toml::table& base, const toml::table& top) {
+  for (const auto& [key, value] : top) {
+    if (toml::table* below = base[key].as_table(); below != nullptr && value.is_table()) {
+      overlay(*below, *value.as_table());
+    } else {
+      base.insert_or_assign(key, value);
+    }
+  }
+}
+
 void make_certificate(const std::string& name, const std::string& subject, std::vector<std::string> options) {
   options.insert(
       options.begin(),
@@ -82,7 +95,13 @@ std::string describe_mesh(const Layout& layout) {
   return text;
 }
 
-void initialise_mesh(const Layout& layout, const Path& program, std::string_view settings) {
+std::string with_settings(const std::string& description, const std::vector<std::string>& settings) {
+  toml::table mesh = config::parse_toml(description, "the lab's description");
+  for (const std::string& text : settings) overlay(mesh, config::parse_toml(text, "the settings"));
+  return (std::ostringstream() << mesh << '\n').str();
+}
+
+void initialise_mesh(const Layout& layout, const Path& program, const std::vector<std::string>& settings) {
   const scenario::Scenario& scenario = layout.scenario;
   std::filesystem::create_directories(mesh_directory());
   make_certificate("service-ca", "Seawall lab CA", {"-addext", "keyUsage=critical,keyCertSign"});
@@ -94,7 +113,7 @@ void initialise_mesh(const Layout& layout, const Path& program, std::string_view
   write_file(public_links_file(), asmap::format_relationships(internet::public_links(
                                       layout.topology, scenario.internet.map_error, scenario.seed)));
   write_file(public_prefixes_file(), internet::public_prefixes(layout.topology));
-  write_file(file("mesh.toml"), describe_mesh(layout) + std::string(settings));
+  write_file(file("mesh.toml"), with_settings(describe_mesh(layout), settings));
   run_checked({.arguments = {program, "init", file("mesh.toml"), "--out", config_of("admin").parent_path()}});
 }
 

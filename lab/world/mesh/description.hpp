@@ -31,7 +31,9 @@ inline Path config_of(const std::string& name) {
 
 std::string describe_mesh(const Layout& layout);
 
-/// `settings` is TOML that is added to the description.
-void initialise_mesh(const Layout& layout, const Path& program, std::string_view settings);
+/// The description with each of `settings`, which are TOML, laid over it in turn.
+std::string with_settings(const std::string& description, const std::vector<std::string>& settings);
+
+void initialise_mesh(const Layout& layout, const Path& program, const std::vector<std::string>& settings);
 
 }  // namespace seawall::lab::world

@@ -2,6 +2,8 @@
 // wire's threads read it without locks.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 
 #include "lab/internet/policy.hpp"
@@ -30,10 +32,13 @@ struct BackhaulPath {
 /// By sender, then by receiver.
 using Backhaul = std::vector<std::vector<BackhaulPath>>;
 
+using Flows = absl::flat_hash_set<packet::Flow>;
+
 struct Conditions {
   std::vector<internet::Route> routes;  ///< By network.
   std::vector<LinkCondition> links;
   std::shared_ptr<const Backhaul> backhaul;
+  std::shared_ptr<const Flows> open_flows;  ///< Of clean clients, lately.
 };
 
 }  // namespace seawall::lab::world

@@ -42,6 +42,9 @@ struct alignas(64) LinkTally {
   std::atomic<std::uint64_t> clean_packets;  ///< Offered, so before any loss.
   std::atomic<std::uint64_t> clean_bytes;
   std::atomic<std::uint64_t> flood_packets;  ///< Written to the device.
+  /// Of those, segments with the addresses and ports of an open connection, which no site can tell from its
+  /// own.
+  std::atomic<std::uint64_t> flood_on_open_flows;
   /// The TCP timestamp of the last news that the site sent on BGP: milliseconds of the monotonic clock.
   std::atomic<std::uint32_t> bgp_sent_ms;
 };

@@ -26,6 +26,11 @@ constexpr int kMostReadsPerTurn = 256;
 constexpr size_t kMostReceived = 100'000;
 constexpr Port kBell{PortKind::routers, 1};
 
+bool is_on_open_flow(ByteView packet, const Flows& flows) {
+  const auto tcp = packet::parse_tcp(packet);
+  return tcp && (tcp->flags & packet::kSyn) == 0 && flows.contains(tcp->inbound_flow());
+}
+
 }  // namespace
 
 Lane::Lane(Setup setup, std::shared_ptr<const Conditions> conditions)
@@ -153,14 +158,16 @@ void Lane::flood_some_links(const Conditions& conditions) {
   }
   for (size_t count = 0; count <= links.size() / kStepsPerRound; ++count) {
     next_debt_ = (next_debt_ + 1) % links.size();
-    flood(links[next_debt_], conditions.links[links[next_debt_]], debts_[next_debt_]);
+    flood(links[next_debt_], conditions, debts_[next_debt_]);
   }
   // One link that is behind hurries the whole round, or it could never get more than a burst each time round.
   const bool behind = std::ranges::any_of(debts_, [](const Debt& debt) { return debt.packets >= 1; });
   next_flood_ = behind ? now_ : now_ + kFloodStep;
 }
 
-void Lane::flood(LinkIndex link, const LinkCondition& condition, Debt& debt) {
+void Lane::flood(LinkIndex link, const Conditions& conditions, Debt& debt) {
+  const LinkCondition& condition = conditions.links[link];
+  LinkTally& tally = setup_.forwarder.tally(link);
   double pps = 0;
   for (const FloodStream& stream : condition.flood) pps += stream.pps;
   debt.packets += pps * to_seconds(now_ - std::exchange(debt.as_of, now_));
@@ -175,9 +182,10 @@ void Lane::flood(LinkIndex link, const LinkCondition& condition, Debt& debt) {
     }
     const Bytes packet = stream->forge->make(stream->sources[stream->picks.draw(random_)], random_);
     written += setup_.devices.write({PortKind::link, link}, packet, packet::kEtherIpv4) ? 1 : 0;
+    if (is_on_open_flow(packet, *conditions.open_flows)) ++tally.flood_on_open_flows;
   }
   debt.packets -= count;
-  setup_.forwarder.tally(link).flood_packets.fetch_add(written, std::memory_order_relaxed);
+  tally.flood_packets.fetch_add(written, std::memory_order_relaxed);
 }
 
 }  // namespace seawall::lab::world

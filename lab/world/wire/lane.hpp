@@ -66,7 +66,7 @@ class Lane final : Outlet {
   void land_received(const Turn& turn);
   void land_due_flights(const Turn& turn);
   void flood_some_links(const Conditions& conditions);
-  void flood(LinkIndex link, const LinkCondition& condition, Debt& debt);
+  void flood(LinkIndex link, const Conditions& conditions, Debt& debt);
 
   Setup setup_;
   UniqueFd poller_;
