@@ -77,7 +77,8 @@ double Door::share_that_fits(const Load& origin, Duration elapsed) {
 void Door::update(const Surroundings& loads, Duration elapsed) {
   earlier_connections_.add(loads.mesh.connections, elapsed);
   if (loads.gateway.home == 0) {
-    room_ = {};
+    // While every gateway is starting, a short wait is better than a refusal.
+    room_ = {.bearable = loads.mesh.home == 0 ? 1.0 : 0.0};
     return;
   }
   const double fits = share_that_fits(loads.origin, elapsed);

@@ -4,6 +4,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/memtablerep.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
@@ -48,6 +49,30 @@ class Expiry final : public rocksdb::CompactionFilter {
   }
 };
 
+/// RocksDB's own log file would lie on the disk whose failure it reports, and Debian's build aborts when a
+/// write to it fails.
+class Warnings final : public rocksdb::Logger {
+ public:
+  Warnings() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 512> line{};
+    std::vsnprintf(line.data(), line.size(), format, arguments);
+    spdlog::debug("rocksdb: {}", line.data());
+  }
+};
+
+/// After an error the voter opens the database afresh, so RocksDB must not be mending it at the same time.
+class NoRecovery final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* recover) override {
+    *recover = false;
+  }
+};
+
 rocksdb::DBOptions database_options(size_t buffer_bytes) {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
@@ -59,8 +84,8 @@ rocksdb::DBOptions database_options(size_t buffer_bytes) {
   options.max_background_jobs = 4;
   options.max_open_files = 2000;
   options.bytes_per_sync = 1 << 20;  // a flush must not queue megabytes ahead of a commit's sync
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<Warnings>();
+  options.listeners.push_back(std::make_shared<NoRecovery>());
   return options;
 }
 

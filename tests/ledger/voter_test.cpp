@@ -2,6 +2,10 @@
 #include "ledger/voter.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/mount.h>
+
+#include <fstream>
+#include <thread>
 
 #include "ledger/rocks_disk.hpp"
 #include "tests/ledger/fake_disk.hpp"
@@ -79,6 +83,41 @@ TEST(Voter, SaysNothingThatIsNotOnItsDiskAndResumesByItself) {
   voter.run_for(1min);
   EXPECT_EQ(voter.claim('a'), Vote::NO);
   EXPECT_EQ(voter.claim('b'), Vote::YES);
+}
+
+/// Fills a small file system under a voter, then frees it. Returns the votes on new and old keys along the
+/// way.
+std::string votes_as_a_disk_fills(const Path& folder) {
+  check_errno(unshare(CLONE_NEWNS), "make a mount namespace");
+  check_errno(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make mounts private");
+  check_errno(mount("tmpfs", folder.c_str(), "tmpfs", 0, "size=16m"), "mount a small file system");
+  RocksDisk disk(folder / "ledger", false);
+  LoneVoter voter(disk);
+  std::string votes;
+  const auto vote_on = [&](char key) {
+    std::this_thread::sleep_for(150ms);  // free space is read ten times a second
+    votes += Vote::Kind_Name(voter.claim(key)) + ' ';
+  };
+  vote_on('a');
+  std::ofstream(folder / "filler") << std::string(20 << 20, 'x');
+  vote_on('b');
+  voter.run_for(40min);  // the age is saved until that fails too
+  vote_on('b');
+  std::filesystem::remove(folder / "filler");
+  voter.run_for(1min);
+  vote_on('a');
+  vote_on('b');
+  return votes;
+}
+
+TEST(VoterDeathTest, RocksDbResumesAfterItsFileSystemWasFull) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // a fresh process, all of whose threads see the mount
+  const auto run = [] {
+    const TempDirectory folder;
+    fmt::print(stderr, "{}", votes_as_a_disk_fills(folder.path()));
+    return umount(folder.path().c_str());
+  };
+  EXPECT_EXIT(_exit(run()), testing::ExitedWithCode(0), "^YES ABSTAIN ABSTAIN NO YES $");
 }
 
 TEST(Voter, WithoutCopiesItNeverDiscardsADamagedDisk) {

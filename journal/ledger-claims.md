@@ -1,0 +1,68 @@
+# The ledger: votes without ballots, and disks that may be old
+
+## The problem
+
+A keyed request may be sent only if no other attempt with its key ever was or will be, at any origin. The budget is
+one round trip to the nearest other origin, at 120,000 requests a second. A minority of disks may come back old or
+empty, and nothing on such a disk shows it.
+
+## The claim
+
+| Option | Why not, or what it did |
+| --- | --- |
+| The key's hash picks one home origin | Not built. Two thirds of claims go far away, and a dead origin's keys either stop or fail over blind |
+| A replicated log, such as etcd | Not built. Every claim goes through one leader, and keys need no order among themselves |
+| Paxos for each key | Not built. Ballots exist so that a rival can take over from a silent proposer. Here it must not: the silent one may have sent the request |
+| One vote for each key, released only by its owner | Chosen. A record is a set of attempts whose states only rise, so copies merge in any order |
+
+The cost is that a gateway which dies leaves its open claims at 409, sent or not. Telling those apart would take a
+second durable round before each send.
+
+## Merging after a restart is not enough
+
+The starting design had a restarted voter merge from both others, and then vote. That has a hole. A says yes to X, loses
+its disk, and merges from B and C before X's message has reached either. Then B says yes to X, and A and C say yes
+to Y. Each vote therefore names the runs that its voter knows of the others, and the owner counts only votes that
+agree. Spin finds the hole without that (`FLAW_NO_VIEWS`), and so does the simulation, at seed 566.
+
+An hour of keys is hundreds of gigabytes at full size, so a merge cannot start from the beginning. Version vectors over
+the owners' streams were the first idea, but any broken session leaves a gap that holds the vector back. What we use is
+time: a claim wins within 3 s or never, so a voter saves the others' log positions 4 s after hearing them, and merges from
+there. An old disk simply holds old positions.
+
+The first version merged answers along with claims. In the lab, while two gateways each merged 43,000 updates, the two
+healthy origins fell to 73% of their caps for 5 s. The machine was overloaded, so we cannot say that the merge alone did
+it, but answers are nearly all of its bytes and voting needs none. They now follow in a second, gentle pass.
+
+## What the checks found
+
+The first Spin model included releases and did not finish in a minute. A released attempt never sends, so it cannot be
+part of a violation. Without them it has 365,814 states for two restarts, and 6.4 million for three (`-DRESTARTS=3`).
+
+The simulation passed its first 150 seeds, and then found two real faults that the model was too abstract to have.
+
+- **Retiring one of two origins** (seed 267 and seven others). The old seats were the two origins and the controllers. With one
+  gateway left, the new layout was that gateway alone, which voted at once. The retired origin and the controllers were a
+  majority of the old layout, and held claims that it never read. Now they stay members until it has.
+- **A vote for the previous run** (seed 6226, the only one in 10,000). A paused voter answered a gateway that had
+  restarted meanwhile. Attempts were numbered from 1 in each run, so a yes for one key was counted for another. We had
+  relied on sessions to keep runs apart, but the question had already left the session for the voter's queue.
+
+To see how sharp the simulation is, we broke the product in six ways and ran seeds from 0 until one failed.
+
+| Broken on purpose | First failing seed |
+| --- | --- |
+| Merge from one other voter | 16 |
+| A lender takes its permits back without waiting a second | 36 |
+| A gateway starts after 0.3 s | 40 |
+| Votes' views are ignored | 566 |
+| Log positions are saved at once | 889, as a key used up, not as a duplicate |
+| Releases are not repeated on a new session | 1025 |
+
+So the 60 seeds of `make test` catch only coarse faults. The rare races are also scripted in `tests/ledger/owner_test.cpp`.
+
+## Small meshes
+
+With one seat for each origin, two origins need both, so either one's failure stops all keyed requests. One origin with
+two gateways would lose half its keys at every restart. Voters need no secret, since they see only hashes and ciphertext,
+so the controllers take the third seat.
