@@ -55,6 +55,7 @@ Dialer::Dialer(Loop& loop, Destination destination) : loop_(loop), destination_(
     throw Error("cannot read the certificate authority {}", destination_.ca_file);
   }
   SSL_CTX_set_verify(tls_.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set1_groups_list(tls_.get(), "X25519:P-256");  // as browsers and SDKs offer
   SSL_CTX_set_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE |
                                    SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   // A FIN without close_notify is a hang-up. HTTP's framing shows whether it cut an answer.
