@@ -86,7 +86,8 @@ PROGRAM(replay) {
   return XDP_ABORTED;
 }
 
-extern "C" [[gnu::section("xdp.frags")]] int empty(xdp_md* /*context*/) {
+PROGRAM(empty) {
+  static_cast<void>(context);
   return XDP_DROP;
 }
 

@@ -1,4 +1,6 @@
 // The XDP program and the native filter are one source. This checks that they are also one behaviour.
+#include <bpf/bpf.h>
+
 #include "base/random.hpp"
 #include "tests/filter/rig.hpp"
 
@@ -14,6 +16,16 @@ Bytes mutated(Bytes frame, Random& random) {
   }
   if (random.chance(0.1)) frame.resize(sizeof(packet::EthernetHeader) + random.below(frame.size()));
   return frame;
+}
+
+// libbpf carries on if the kernel rejects the type information, but older verifiers then give up on the
+// program.
+TEST(Engines, TheKernelAcceptsTheProgramsTypes) {
+  Rig rig(Engine::xdp);
+  bpf_prog_info info{};
+  uint32_t size = sizeof(info);
+  ASSERT_EQ(bpf_obj_get_info_by_fd(rig.xdp().program(), &info, &size), 0);
+  EXPECT_NE(info.btf_id, 0U);
 }
 
 TEST(Engines, AgreeOnMutatedFrames) {
