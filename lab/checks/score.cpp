@@ -60,6 +60,18 @@ report::Group score_group(const std::vector<Outcome>& outcomes, const Belongs& b
   return group;
 }
 
+/// Beyond what the same request would have taken on an open connection straight to the nearest origin.
+std::optional<report::Waits> added_waits(const std::vector<Outcome>& outcomes) {
+  std::vector<double> added_ms;
+  for (const Outcome& outcome : outcomes) {
+    if (!outcome.wait_ms || outcome.was_on_new_connection() || outcome.story->receipts.empty()) continue;
+    const Duration direct = outcome.story->request->direct + outcome.story->receipts.front()->service;
+    added_ms.push_back(*outcome.wait_ms - to_milliseconds(direct));
+  }
+  if (added_ms.empty()) return std::nullopt;
+  return report::Waits{percentile(added_ms, 0.5), percentile(added_ms, 0.99), percentile(added_ms, 0.999)};
+}
+
 report::Figure share_of_poor_networks(const std::vector<Outcome>& outcomes) {
   std::map<int, report::Second> networks;
   for (const Outcome& outcome : outcomes) {
@@ -107,6 +119,7 @@ void add_score(const Run& run, report::Report& report) {
   report.requests = everyone.requests;
   report.answered = everyone.answered;
   report.wait_ms = everyone.wait_ms;
+  report.added_wait_ms = added_waits(outcomes);
   report.new_connections =
       score_group(outcomes, [](const Outcome& outcome) { return outcome.was_on_new_connection(); });
   report.established_connections =

@@ -197,8 +197,10 @@ struct Request {
   int network = 0;
   bool timestamps = true;
   bool small_mtu = false;
+  Duration direct{};  ///< The round trip from its network to the nearest origin, were there no mesh.
 };
-BOOST_DESCRIBE_STRUCT(Request, (), (at, late, id, purpose, hash, keyed, network, timestamps, small_mtu))
+BOOST_DESCRIBE_STRUCT(Request, (),
+                      (at, late, id, purpose, hash, keyed, network, timestamps, small_mtu, direct))
 
 /// How an attempt or a connection ended. `answered` is any whole response. `closed` is the client's own
 /// choice, `hung_up` the server's FIN, and `garbled` bytes that were not HTTP.

@@ -187,6 +187,7 @@ struct Report {
   Figure answered;
   Figure recovery_s;
   std::optional<Waits> wait_ms;
+  std::optional<Waits> added_wait_ms;
   std::optional<std::uint64_t> requests;
   Figure networks_under_90;
   std::optional<Group> new_connections;
@@ -206,9 +207,9 @@ struct Report {
 BOOST_DESCRIBE_STRUCT(Report, (),
                       (format, scenario, modelled, valid, invalid_because, scale, seed, policy, scored_from_s,
                        scored_until_s, clock_error_ms, zero_ns, on_time, on_time_worst_5s, on_time_last_60s,
-                       answered, recovery_s, wait_ms, requests, networks_under_90, new_connections,
-                       established_connections, without_timestamps, small_mtu, comparisons, promises,
-                       connections, refusals, steering, rules, flood, timeline))
+                       answered, recovery_s, wait_ms, added_wait_ms, requests, networks_under_90,
+                       new_connections, established_connections, without_timestamps, small_mtu, comparisons,
+                       promises, connections, refusals, steering, rules, flood, timeline))
 
 /// Writes report.json, timeline.json and report.html into the directory.
 void write_report(const Report& report, const Path& directory);

@@ -53,7 +53,13 @@ std::vector<traffic::SourceNetwork> source_networks(const world::Layout& layout)
   std::vector<traffic::SourceNetwork> networks;
   networks.reserve(layout.topology.networks.size());
   for (const internet::Network& network : layout.topology.networks) {
-    networks.push_back({network.prefix, network.client_share, std::vector<double>(attacks.size())});
+    Duration nearest = Duration::max();
+    for (const world::Station& station : layout.stations()) {
+      if (station.role != world::Role::gateway) continue;
+      nearest = std::min(nearest, internet::one_way_delay(network.location(), station.location));
+    }
+    networks.push_back(
+        {network.prefix, network.client_share, std::vector<double>(attacks.size()), 2 * nearest});
   }
   for (size_t attack = 0; attack < attacks.size(); ++attack) {
     for (const auto& source :

@@ -71,7 +71,8 @@ void Clients::send(const Order& order) {
     const PaymentRequest request{id, order.host.address, keyed,
                                  static_cast<size_t>(draw(settings_.request_bytes, random))};
     recorder_.add(history::Request{order.due, Clock::now() - order.due, id, order.purpose, request.hash(),
-                                   keyed, order.host.network, order.host.timestamps, order.host.small_mtu});
+                                   keyed, order.host.network, order.host.timestamps, order.host.small_mtu,
+                                   order.host.direct_round_trip});
     const auto payment = std::make_shared<Payment>(Payment{order, request, random});
     if (order.purpose == Purpose::scheduled) last_second_.push_back(payment);
     ++unfinished_;

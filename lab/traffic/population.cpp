@@ -61,6 +61,7 @@ Population::Population(const scenario::Scenario& scenario, double scale,
       host.small_mtu = random.chance(scenario.clients.small_mtu_share);
       host.timestamps = !random.chance(scenario.clients.no_timestamps_share);
     }
+    host.direct_round_trip = networks[host.network].direct_round_trip;
     if (shared) nat = host;
     by_address_.emplace(host.address.v4(), index);
     clients_.push_back(host);

@@ -16,6 +16,7 @@ struct Host {
   int network = 0;
   bool timestamps = true;
   bool small_mtu = false;  ///< The world gives this address a 1,280-byte path.
+  Duration direct_round_trip{};
 };
 
 class Population {

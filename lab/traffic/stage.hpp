@@ -7,6 +7,7 @@
 
 #include "base/address.hpp"
 #include "base/files.hpp"
+#include "base/time.hpp"
 
 namespace seawall::lab::traffic {
 
@@ -15,6 +16,7 @@ struct SourceNetwork {
   double client_weight = 0;  ///< Already skewed by `network_skew`.
   /// By [[attack]]: the weight of this network among that attack's bots.
   std::vector<double> bot_weights;
+  Duration direct_round_trip{};  ///< To the nearest origin, were there no mesh.
 };
 
 struct OriginStage {
