@@ -61,5 +61,14 @@ one `sendmmsg`. Batching system calls was expected to be most of the gain; it wa
 because the kernel's cost is for each packet. A payment's packets are small, so the tunnel now packs those of one
 turn of the loop into one sealed packet: 2.8 to 3.3 µs, with nothing added to a lone packet's wait. All on a busy, shared machine.
 
-Two thirds of what remains is in the kernel. Segmentation offload would cut it, but needs packets of equal size. That means
-padding each bundle, or splitting packets across bundles so that one loss takes two. Neither was built.
+Two thirds of what remained was in the kernel. Segmentation offload was first passed over, because it needs packets
+of equal size and bundles are not. That was a wrong call: the gateway's benchmark with 16 KB answers then showed the
+tunnel's two ends taking four fifths of the CPU, and there the packets *are* of equal size. Three runs each, in turn, on the same busy machine:
+
+| µs a packet, bursts of 64 | Bundles alone | With trains of equal packets |
+| --- | --- | --- |
+| A payment's mix | 2.2 to 3.0 | 1.7 to 1.9 |
+| Large bodies | 5.5 to 6.6 | 2.6 to 2.9 |
+| One packet at a time | 8.8 to 9.5 | 8.7 to 9.6 |
+
+Padding bundles to one size would extend this to small packets, at the price of bandwidth. It was not built.

@@ -11,16 +11,16 @@ using namespace seawall;
 namespace {
 
 /// A payment's packets: acknowledgements, a request and an answer, and now and then a full segment.
-std::vector<Bytes> draw_packets(size_t count, Random& random) {
+std::vector<Bytes> draw_packets(size_t count, double bulk_share, Random& random) {
   std::vector<Bytes> packets;
   for (size_t i = 0; i < count; ++i) {
     const size_t size = random.chance(0.45) ? 54 : random.chance(0.85) ? 300 + random.below(600) : 1400;
-    packets.emplace_back(size, static_cast<std::uint8_t>(random()));
+    packets.emplace_back(random.chance(bulk_share) ? 1400 : size, static_cast<std::uint8_t>(random()));
   }
   return packets;
 }
 
-double nanoseconds_per_packet(size_t burst) {
+double nanoseconds_per_packet(size_t burst, double bulk_share = 0) {
   const test::LoopbackMesh files;
   node::Node site(config::Role::site, files.directories("site-0"));
   node::Node gateway(config::Role::gateway, files.directories("gateway-0"));
@@ -28,7 +28,7 @@ double nanoseconds_per_packet(size_t burst) {
   test::run_until({&site, &gateway}, [&] { return site.mesh().find_peer(gateway_id) != nullptr; });
 
   Random random(burst);
-  const auto packets = draw_packets(4096, random);
+  const auto packets = draw_packets(4096, bulk_share, random);
   size_t sent = 0;
   size_t echoed = 0;
   gateway.mesh().on_receive(mesh::Topic::tunnel, [&](const mesh::Peer& from, ByteView packet) {
@@ -55,6 +55,7 @@ int main() {
   bench::Figures figures;
   fmt::print(stderr, "tunnel, one packet at a time: {:.0f} ns\n", nanoseconds_per_packet(1));
   fmt::print(stderr, "tunnel, bursts of 8: {:.0f} ns\n", nanoseconds_per_packet(8));
+  fmt::print(stderr, "tunnel, bursts of 64 from large bodies: {:.0f} ns\n", nanoseconds_per_packet(64, 0.9));
   // An origin at its cap carries about 500,000 packets a second. At this cost, that is one core for both
   // ends.
   figures.at_most("tunnel_ns_per_packet_in_bursts_of_64", nanoseconds_per_packet(64), 2000);

@@ -1,30 +1,53 @@
 #include "mesh/udp_socket.hpp"
 
+#include <netinet/udp.h>
 #include <sys/socket.h>
 
 #include <boost/asio/ip/udp.hpp>
 
 #include "base/asio_address.hpp"
 #include "base/error.hpp"
-#include "mesh/wire.hpp"
 
 namespace seawall::mesh {
 namespace {
 
 using SocketAddress = boost::asio::ip::udp::endpoint;
 
-constexpr size_t kBatch = 64;
-constexpr size_t kSlotBytes = wire::kMaxPacketBytes + 1;  // one more, so that an oversized packet shows
+constexpr size_t kSendBatch = 64;
+constexpr size_t kReceiveBatch = 32;
+constexpr size_t kSlotBytes = 1 << 16;
+constexpr size_t kMaxTrainBytes = 65'000;
 constexpr int kKernelBufferBytes = 16 << 20;
 
-mmsghdr describe(SocketAddress& address, socklen_t address_size, iovec& data) {
-  return {.msg_hdr = {
-              .msg_name = address.data(), .msg_namelen = address_size, .msg_iov = &data, .msg_iovlen = 1}};
-}
+/// The control message that gives the size of the packets in a train.
+template <class Size>
+struct SegmentSize {
+  size_t length = CMSG_LEN(sizeof(Size));
+  int level = SOL_UDP;
+  int type = UDP_SEGMENT;
+  Size bytes = 0;
+};
+static_assert(offsetof(SegmentSize<int>, bytes) == CMSG_LEN(0));
+
+template <class Size>
+struct Envelope {
+  SocketAddress address;
+  SegmentSize<Size> segment;
+
+  mmsghdr describe(size_t address_size, std::span<iovec> data, bool with_segment_size) {
+    return {.msg_hdr = {.msg_name = address.data(),
+                        .msg_namelen = static_cast<socklen_t>(address_size),
+                        .msg_iov = data.data(),
+                        .msg_iovlen = data.size(),
+                        .msg_control = &segment,
+                        .msg_controllen = with_segment_size ? sizeof segment : 0}};
+  }
+};
 
 }  // namespace
 
-UdpSocket::UdpSocket(const Endpoint& local) : incoming_(kBatch * kSlotBytes) {
+UdpSocket::UdpSocket(const Endpoint& local)
+    : incoming_(std::make_unique_for_overwrite<std::uint8_t[]>(kReceiveBatch * kSlotBytes)) {
   const auto address = to_asio<SocketAddress>(local);
   fd_.reset(check_errno(::socket(address.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                         "open a UDP socket"));
@@ -32,43 +55,75 @@ UdpSocket::UdpSocket(const Endpoint& local) : incoming_(kBatch * kSlotBytes) {
   for (const int option : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
     ::setsockopt(fd(), SOL_SOCKET, option, &kKernelBufferBytes, sizeof kKernelBufferBytes);
   }
-  check_errno(::bind(fd(), address.data(), address.size()), "bind the mesh's socket to " + local.to_string());
+  const int on = 1;
+  ::setsockopt(fd(), SOL_UDP, UDP_GRO, &on, sizeof on);
+  check_errno(::bind(fd(), address.data(), address.size()), "bind a UDP socket to " + local.to_string());
 }
 
 void UdpSocket::queue(const Endpoint& to, ByteView packet) {
   queued_.push_back({to, outgoing_.size(), packet.size()});
   outgoing_.insert(outgoing_.end(), packet.begin(), packet.end());
-  if (queued_.size() == kBatch) flush();
+  if (queued_.size() == kSendBatch) flush();
+}
+
+/// A train is packets of one size for one peer. Only its last may be shorter.
+size_t UdpSocket::train_length(size_t first) const {
+  const Queued& head = queued_[first];
+  size_t end = first + 1;
+  while (can_segment_ && end < queued_.size() && (end - first + 1) * head.size <= kMaxTrainBytes &&
+         queued_[end].to == head.to && queued_[end - 1].size == head.size && queued_[end].size <= head.size) {
+    ++end;
+  }
+  return end - first;
 }
 
 void UdpSocket::flush() {
-  std::array<SocketAddress, kBatch> addresses;
-  std::array<iovec, kBatch> data;
-  std::array<mmsghdr, kBatch> messages;
-  for (size_t i = 0; i < queued_.size(); ++i) {
-    addresses[i] = to_asio<SocketAddress>(queued_[i].to);
-    data[i] = {outgoing_.data() + queued_[i].offset, queued_[i].size};
-    messages[i] = describe(addresses[i], addresses[i].size(), data[i]);
-  }
-  // An error belongs to the first packet alone, such as one for an unreachable peer.
-  for (size_t sent = 0; sent < queued_.size();) {
-    sent += std::max(1, ::sendmmsg(fd(), &messages[sent], queued_.size() - sent, 0));
+  std::ranges::sort(queued_, {}, [](const Queued& packet) { return std::tie(packet.to, packet.offset); });
+  std::array<iovec, kSendBatch> data;
+  for (size_t i = 0; i < queued_.size(); ++i) data[i] = {&outgoing_[queued_[i].offset], queued_[i].size};
+
+  for (size_t first = 0; first < queued_.size();) {
+    std::array<Envelope<std::uint16_t>, kSendBatch> envelopes;
+    std::array<mmsghdr, kSendBatch> messages;
+    size_t count = 0;
+    for (size_t next = first; next < queued_.size(); ++count) {
+      const size_t length = train_length(next);
+      auto& envelope = envelopes[count];
+      envelope = {to_asio<SocketAddress>(queued_[next].to),
+                  {.bytes = static_cast<std::uint16_t>(queued_[next].size)}};
+      messages[count] = envelope.describe(envelope.address.size(), {&data[next], length}, length > 1);
+      next += length;
+    }
+    const int sent = ::sendmmsg(fd(), messages.data(), count, 0);
+    // The kernel segments nothing that it would have to fragment, nor, before 6.11, without checksum offload.
+    if (sent < 0 && messages[0].msg_hdr.msg_iovlen > 1 &&
+        (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
+      can_segment_ = false;
+      continue;
+    }
+    // Any other error belongs to the first message alone, such as one for an unreachable peer.
+    for (int i = 0; i < std::max(1, sent); ++i) first += messages[i].msg_hdr.msg_iovlen;
   }
   queued_.clear();
   outgoing_.clear();
 }
 
 void UdpSocket::receive(const std::function<void(const Endpoint&, ByteView)>& handle) {
-  std::array<SocketAddress, kBatch> addresses;
-  std::array<iovec, kBatch> data;
-  std::array<mmsghdr, kBatch> messages;
-  for (size_t i = 0; i < kBatch; ++i) {
+  std::array<Envelope<int>, kReceiveBatch> envelopes;
+  std::array<iovec, kReceiveBatch> data;
+  std::array<mmsghdr, kReceiveBatch> messages;
+  for (size_t i = 0; i < kReceiveBatch; ++i) {
     data[i] = {&incoming_[i * kSlotBytes], kSlotBytes};
-    messages[i] = describe(addresses[i], addresses[i].capacity(), data[i]);
+    messages[i] = envelopes[i].describe(envelopes[i].address.capacity(), {&data[i], 1}, true);
   }
-  const int count = ::recvmmsg(fd(), messages.data(), kBatch, 0, nullptr);
-  for (int i = 0; i < count; ++i)
-    handle(from_asio(addresses[i]), {&incoming_[i * kSlotBytes], messages[i].msg_len});
+  const int count = ::recvmmsg(fd(), messages.data(), kReceiveBatch, 0, nullptr);
+  for (int i = 0; i < count; ++i) {
+    const Endpoint from = from_asio(envelopes[i].address);
+    ByteView train(&incoming_[i * kSlotBytes], messages[i].msg_len);
+    const size_t step = messages[i].msg_hdr.msg_controllen > 0 ? envelopes[i].segment.bytes : train.size();
+    for (; train.size() > step; train = train.subspan(step)) handle(from, train.first(step));
+    handle(from, train);
+  }
 }
 
 }  // namespace seawall::mesh

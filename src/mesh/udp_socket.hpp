@@ -1,9 +1,9 @@
-// A UDP socket that moves many packets with each system call.
+// A UDP socket that moves many packets with each system call. Packets of one size for one peer also cross the
+// kernel's stack as one, by segmentation and receive offload.
 #pragma once
 
-#include <netinet/in.h>
-
 #include <functional>
+#include <memory>
 
 #include "base/address.hpp"
 #include "base/unique_fd.hpp"
@@ -31,10 +31,13 @@ class UdpSocket {
     size_t size;
   };
 
+  [[nodiscard]] size_t train_length(size_t first) const;
+
   UniqueFd fd_;
   std::vector<Queued> queued_;
   Bytes outgoing_;
-  Bytes incoming_;
+  std::unique_ptr<std::uint8_t[]> incoming_;
+  bool can_segment_ = true;
 };
 
 }  // namespace seawall::mesh
