@@ -49,6 +49,12 @@ Random fault schedules on small meshes gave these. Each was traced in the histor
 | late reset | The clock ran from a packet that a healthy gateway had acknowledged, during another gateway's outage | It runs from the unanswered request, and from its own origin's last fault |
 | hang | A request timed out in the client's own queue, behind others that were being answered | It runs from the last answer |
 
+More came from full runs with no steering, where links lose 80% of their packets. A client's last packet arrived, and it
+then timed out in silence. I guessed that this packet had been acknowledged while later bytes were lost, and recorded sequence
+numbers to prove it. They showed the reverse: the packet was a tail loss probe, and the bytes *before* it were waiting for a
+retransmission timer of 25 s. So a timeout is excused if the first unacknowledged byte never reached a working site. The history also
+holds lost ACKs and ICMP errors, without which an answer can stall for no fault of the mesh.
+
 One kind was left strict. With a client timeout of 2 s, a site outage of 2.5 s loses connections whose last packet did reach a
 working site, and that counts against the 95%. No mesh could pass it, but the promise excuses only a client whose every packet
 went to a dead site.
@@ -59,6 +65,10 @@ One worker process held all 4,000 connections and the bots, which the descriptor
 up to 4 s late. I suspected the shared memory file stalling on a busy disk. The late seconds, though, were those of the opening
 round and of the bots' bursts, so the likelier cost was TLS handshakes. Workers are now counted by handshakes a second, bots have
 their own, and the clients' run at a higher priority. The next runs at the same load were valid.
+
+Part of the cause came to light later: that machine's OpenSSL offered P-384 first, so the clients now ask for X25519. At 1:100
+the opening round, open-loop at 2,880 handshakes a second, left 33,754 of 40,000 clients without an answer on 8 cores. That round
+is not scored, so it now waits for answers.
 
 ## The history is text
 

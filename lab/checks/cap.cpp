@@ -99,7 +99,7 @@ class CapCheck {
     const bool gateway_failed = run_.health.any_gateway_troubled.touches(connection.dialled, connection.at);
     const bool cut_short = connection.ending == Ending::reset || connection.ending == Ending::hung_up;
     if (connection.ending == Ending::reset && connection.bytes_acked == 0) {
-      if (!gateway_failed)
+      if (!gateway_failed && path_was_flawless(story))
         add_refusal({&story, story.attempts.front(), "after the handshake"}, figures_.after_handshake);
     } else if (run_.hung(story) || (cut_short && !gateway_failed && path_was_flawless(story))) {
       findings_.add_violation(

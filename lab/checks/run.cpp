@@ -162,9 +162,25 @@ Duration Run::last_wait(const ConnectionStory& story, Instant since) const {
   return story.connection->at - from - history.clock_error;
 }
 
+bool Run::reached_working_site(const ClientPacket& packet) const {
+  return packet.fate == history::Fate::delivered && health.sites.at(packet.site).working.contains(packet.at);
+}
+
+bool Run::next_byte_never_arrived(const ConnectionStory& story) const {
+  if (story.packets.empty() || !story.packets.front()->syn) return false;
+  const std::uint32_t next = story.packets.front()->sequence + 1 + story.connection->bytes_acked;
+  bool sent = false;
+  for (const ClientPacket* packet : story.packets) {
+    if (next - packet->sequence >= packet->bytes) continue;
+    if (reached_working_site(*packet)) return false;
+    sent = true;
+  }
+  return sent;
+}
+
 bool Run::hung(const ConnectionStory& story) const {
   return story.connection->ending == Ending::timeout && story.was_established() &&
-         last_wait(story) > kResetDeadline &&
+         !next_byte_never_arrived(story) && last_wait(story) > kResetDeadline &&
          story.connection->at - last_gateway_fault(story) > kResetDeadline;
 }
 

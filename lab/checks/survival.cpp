@@ -148,8 +148,7 @@ class SurvivalCheck {
   [[nodiscard]] bool could_not_arrive(const ConnectionStory& story, Instant since) const {
     return story.connection->ending == Ending::timeout &&
            std::ranges::none_of(story.packets, [&](const ClientPacket* packet) {
-             return packet->at >= since && packet->fate == history::Fate::delivered &&
-                    run_.health.sites.at(packet->site).working.contains(packet->at);
+             return packet->at >= since && run_.reached_working_site(*packet);
            });
   }
 

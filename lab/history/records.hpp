@@ -145,15 +145,17 @@ BOOST_DESCRIBE_STRUCT(InternetState, (), (at, damped_networks, unrouted_networks
 /// `lost`: a full link or a small MTU dropped it. `delivered`: it reached the site's device, dead or alive.
 BOOST_DEFINE_ENUM_CLASS(Fate, delivered, lost, no_route)
 
-/// A clean client's SYN, or a segment with data.
+/// A clean client's SYN or segment with data. Its bare ACKs, and ICMP errors about its path, only if lost.
 struct ClientPacket {
   Instant at;
   Endpoint client;
   int site = kNoSite;
   Fate fate = Fate::delivered;
   bool syn = false;
+  std::uint32_t sequence = 0;
+  std::uint32_t bytes = 0;  ///< Of data.
 };
-BOOST_DESCRIBE_STRUCT(ClientPacket, (), (at, client, site, fate, syn))
+BOOST_DESCRIBE_STRUCT(ClientPacket, (), (at, client, site, fate, syn, sequence, bytes))
 
 struct Leak {
   Instant at;

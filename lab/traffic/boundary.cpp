@@ -27,12 +27,21 @@ void Boundary::on_leaving(int site, ByteView packet) {
 }
 
 void Boundary::on_client(int site, history::Fate fate, ByteView packet) {
-  const std::optional<packet::TcpPacket> tcp = packet::parse_tcp(packet);
-  if (!tcp || population_.find_client(tcp->ip.source) == nullptr) return;
-  const bool syn = (tcp->flags & packet::kSyn) != 0;
-  if (!syn && tcp->payload.empty()) return;
-  recorder_.add(history::ClientPacket{
-      Clock::now(), {IpAddress::from_v4(tcp->ip.source), tcp->source_port}, site, fate, syn});
+  history::ClientPacket record{.at = Clock::now(), .site = site, .fate = fate};
+  packet::Flow flow;
+  if (const std::optional<packet::TcpPacket> tcp = packet::parse_tcp(packet)) {
+    flow = tcp->inbound_flow();
+    record.syn = (tcp->flags & packet::kSyn) != 0;
+    record.sequence = tcp->sequence;
+    record.bytes = tcp->payload.size();
+  } else if (const std::optional<packet::TooBig> error = packet::parse_too_big(packet)) {
+    flow = error->flow;
+  }
+  if ((!record.syn && record.bytes == 0 && fate == history::Fate::delivered) ||
+      population_.find_client(flow.client) == nullptr)
+    return;
+  record.client = {IpAddress::from_v4(flow.client), flow.client_port};
+  recorder_.add(record);
 }
 
 void Boundary::record_count(Instant now) {

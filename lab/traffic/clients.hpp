@@ -41,8 +41,8 @@ class Clients {
   void send_closing(size_t slot, Instant due);
   /// Starts the retries that are due, and gives up on what has timed out.
   void tick(Instant now);
-  /// Whether every request has its outcome.
-  [[nodiscard]] bool is_idle() const { return unfinished_ == 0; }
+  /// The requests that have no outcome yet.
+  [[nodiscard]] size_t unfinished() const { return unfinished_; }
 
  private:
   struct Payment;

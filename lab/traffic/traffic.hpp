@@ -29,8 +29,8 @@ class Traffic {
   /// Stops everything at once.
   ~Traffic();
 
-  /// Once the controllers have started: writes the initial rules, and has the clients connect, which takes
-  /// connections / rps seconds. Call it when routes have settled.
+  /// Once the controllers have started: writes the initial rules, and has the clients connect, at 80% of
+  /// the caps. Call it when routes have settled.
   void prepare();
   /// Whether both are done. Throws if they cannot be.
   [[nodiscard]] bool is_ready() const;

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kTickPeriod = 1ms;
 constexpr int kClientNiceness = -10;
+constexpr double kOpeningWindowSeconds = 1.5;
 constexpr std::uint64_t kConnectionsOfOneWorker = 1'000'000'000;
 
 /// Takes its part of the three rounds of a run: the opening requests, the schedule and the closing requests.
@@ -68,13 +69,19 @@ class Worker {
     return start + from_seconds(slot / round_rps_);
   }
 
+  // This round alone waits for answers. It is not scored, and a storm of handshakes would only feed itself.
   void open_connections(Instant now) {
+    const double most_unfinished =
+        1 + kOpeningWindowSeconds * round_rps_ / plan_.client_workers / plan_.machines;
     for (; opened_ < initial_connections(scenario_, plan_.scale) && turn_of(opened_, started_) <= now;
          ++opened_) {
       const Host& host = plan_.clients[opened_];
       if (!owns(opened_) || !plan_.is_local(host)) continue;
-      clients_.send({turn_of(opened_, started_), opened_, host, kOpeningRequests + opened_, 1,
-                     history::Purpose::opening});
+      if (clients_.unfinished() >= most_unfinished) {
+        started_ += now - turn_of(opened_, started_);
+        return;
+      }
+      clients_.send({now, opened_, host, kOpeningRequests + opened_, 1, history::Purpose::opening});
     }
   }
 
@@ -97,7 +104,7 @@ class Worker {
     const size_t slots = std::max(slots_used_, opened_);
     for (; closed_ < slots && turn_of(closed_, end) <= now; ++closed_)
       clients_.send_closing(closed_, turn_of(closed_, end));
-    if (closed_ == slots && clients_.is_idle()) loop_.stop();
+    if (closed_ == slots && clients_.unfinished() == 0) loop_.stop();
   }
 
   Loop& loop_;

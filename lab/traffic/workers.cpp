@@ -8,7 +8,7 @@
 namespace seawall::lab::traffic {
 namespace {
 
-/// After the last opening request was due. Stragglers then count against the product, in the score.
+/// After the last client connected. Stragglers then count against the product, in the score.
 constexpr Duration kPatience = 30s;
 /// TLS handshakes are a worker's main cost, and the opening round makes one with every request.
 constexpr double kHandshakesPerWorker = 100;
@@ -53,8 +53,8 @@ Workers::Workers(const scenario::Scenario& scenario, double scale, const Populat
   const size_t slots = initial_connections(scenario, scale);
   openings_ = std::ranges::count_if(std::span(plan.clients).first(slots),
                                     [&](const Host& host) { return plan.is_local(host); });
-  board_->openings_left = openings_;
-  patience_until_ = Clock::now() + from_seconds(slots / round_rps(scenario, scale)) + kPatience;
+  board_->openings_left = last_left_ = openings_;
+  patience_until_ = Clock::now() + kPatience;
 
   for (; plan.worker < plan.client_workers + plan.bot_workers; ++plan.worker) {
     const Path file = directory_.path() / fmt::format("plan-{}.json", plan.worker);
@@ -70,6 +70,7 @@ bool Workers::are_connected() {
     if (process.poll()) throw Error("a client worker ended early: {}", read_file(log_));
   }
   const std::uint64_t left = board_->openings_left;
+  if (std::exchange(last_left_, left) != left) patience_until_ = Clock::now() + kPatience;
   if (Clock::now() < patience_until_) return left == 0;
   if (2 * left > openings_)
     throw Error("{} of {} clients got no answer to their first request", left, openings_);

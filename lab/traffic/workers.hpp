@@ -23,6 +23,7 @@ class Workers {
   Path log_;
   std::vector<Process> processes_;
   std::uint64_t openings_ = 0;
+  std::uint64_t last_left_ = 0;
   Instant patience_until_;
 };
 

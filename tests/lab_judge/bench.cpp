@@ -97,8 +97,10 @@ Bench::Bench(Flaw flaw, const scenario::Overrides& settings)
 }
 
 Bench::~Bench() {
+  capture_watch_.reset();
   clients_.reset();
   application.reset();
+  loop.poll();  // lets go of a connection that was just being accepted, on which the gateway would wait
 }
 
 void Bench::read_packets() {
@@ -120,7 +122,7 @@ void Bench::send(size_t slot, int requests) {
 }
 
 void Bench::settle() {
-  run_until([this] { return clients_->is_idle(); });
+  run_until([this] { return clients_->unfinished() == 0; });
 }
 
 void Bench::run_until(const std::function<bool()>& done) {
