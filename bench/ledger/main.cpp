@@ -150,6 +150,7 @@ int main(int argc, char** argv) {
   const double rps = argc > 1 ? std::stod(argv[1]) : kTargetRps * 1.02;
   const Result result = measure(rps, argc > 2 ? std::stod(argv[2]) : 10, argc > 3 ? std::stoi(argv[3]) : 4);
   const auto count = static_cast<double>(result.waits_ms.size());
+  const double won = count - result.refused;
   const auto wait_ms = [&](double share) {
     return result.waits_ms[static_cast<size_t>(share * (count - 1))];
   };
@@ -158,10 +159,9 @@ int main(int argc, char** argv) {
   fmt::print(
       stderr,
       "ledger: CPU for each request: {:.1f} us on its gateway's loop, {:.1f} us over all three origins\n",
-      result.loop_cpu_s * 1e6 / count, result.all_cpu_s * 1e6 / count);
+      result.loop_cpu_s * 1e6 / won, result.all_cpu_s * 1e6 / won);
   bench::Figures figures;
-  figures.at_least("ledger_keyed_requests_per_s_at_one_origin", (count - result.refused) / result.seconds,
-                   kTargetRps);
+  figures.at_least("ledger_keyed_requests_per_s_at_one_origin", won / result.seconds, kTargetRps);
   figures.at_most("ledger_refused_requests", result.refused, 0);
   figures.at_most("ledger_wait_ms_p99", wait_ms(0.99), 10);
   figures.print();

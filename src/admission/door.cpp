@@ -70,7 +70,7 @@ double Door::share_that_fits(const Load& origin, Duration elapsed) {
   // A small cap is left unused in lulls unless its mean demand is a little higher.
   const double target = kFullLoad + 0.3 / std::sqrt(origin.home);
   established_load_.add((origin.demand - origin.fresh_demand) / origin.home, elapsed);
-  established_load_.value = std::min(established_load_.value, target + 2 * kMaxOvershoot);
+  established_load_.value = std::min(established_load_.value, target + 0.01);
   return std::clamp((target - established_load_.value) * origin.home / knocking, 0.0, 1.0);
 }
 

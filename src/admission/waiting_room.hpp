@@ -22,7 +22,7 @@ using OnPermit = std::function<void(bool granted)>;
 
 /// A passing burst is waited out. Under lasting overload, a long queue would only make every answer late.
 constexpr Duration kLongWait = 2s;
-constexpr Duration kShortWait = 300ms;
+constexpr Duration kShortWait = 400ms;
 
 class WaitingRoom {
  public:

@@ -15,8 +15,10 @@ FrontDesk::FrontDesk(node::Node& node)
                 .on_layout = [this](const Layout& layout) { owner_.set_layout(layout); }}),
       owner_(node.mesh().run().value, station_.layout(),
              {.reachable = [this](NodeId id) { return station_.reachable(id); },
-              .send = [this](NodeId to,
-                             const ToVoter& message) { station_.send(to, wrap(Kind::to_voter, message)); }}),
+              .send =
+                  [this](NodeId to, std::string_view message) {
+                    station_.send(to, header_for(Kind::to_voter).append(message));
+                  }}),
       ticker_(node.loop(), kOwnerTick, [this](Instant now) {
         owner_.tick(now);
         flush_soon();
@@ -53,9 +55,10 @@ void FrontDesk::settle(const Ticket& ticket, State state, std::string_view answe
 }
 
 void FrontDesk::receive(NodeId from, const Envelope& envelope) {
-  auto reply = envelope.kind == Kind::reply ? mesh::decode<Reply>(envelope.body) : std::nullopt;
-  if (!reply) return;
-  owner_.handle_reply(from, std::move(*reply), Clock::now());
+  if (envelope.kind != Kind::reply ||
+      !reply_.ParseFromArray(envelope.body.data(), static_cast<int>(envelope.body.size())))
+    return;
+  owner_.handle_reply(from, reply_, Clock::now());
   flush_soon();
 }
 

@@ -33,6 +33,7 @@ class FrontDesk {
   Station station_;
   Owner owner_;
   Ticker ticker_;
+  Reply reply_;  ///< Kept so that its memory is used again.
   bool flush_posted_ = false;
   Lifetime lifetime_;
 

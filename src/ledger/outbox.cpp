@@ -3,42 +3,33 @@
 namespace seawall::ledger {
 namespace {
 
-constexpr size_t kBatchBytes = 4 << 20;
-constexpr size_t kUpdateOverheadBytes = 80;
+constexpr size_t kBatchBytes = 1 << 20;
 
 }  // namespace
 
-void Outbox::flush(std::uint64_t owner_run, std::uint64_t layout,
-                   const std::function<void(const ToVoter&)>& send) {
-  const auto send_batch = [&](ToVoter& message) {
-    Batch& batch = *message.mutable_batch();
-    batch.set_id(++batches_);
-    batch.set_layout(layout);
-    batch.set_owner_run(owner_run);
-    send(message);
-    Sent& sent = unconfirmed_[batches_];
-    sent.bytes = message.ByteSizeLong();
-    sent.updates.Swap(batch.mutable_updates());
-    unconfirmed_bytes_ += sent.bytes;
-    message.Clear();
-  };
-  if (!next_.has_batch()) return;
+void Outbox::add_update(std::string_view item) {
+  if (updates_.empty() || updates_.back().size() > kBatchBytes) updates_.emplace_back();
+  updates_.back().append(item);
+}
 
-  google::protobuf::RepeatedPtrField<Update> updates;
-  updates.Swap(next_.mutable_batch()->mutable_updates());
-  ToVoter message;
-  size_t bytes = 0;
-  for (Update& update : updates) {
-    if (bytes > kBatchBytes) {
-      send_batch(message);
-      bytes = 0;
+void Outbox::flush(std::uint64_t owner_run, std::uint64_t layout,
+                   const std::function<void(std::string_view)>& send) {
+  if (updates_.empty() && !asks_.empty()) updates_.emplace_back();
+  for (; !updates_.empty(); updates_.pop_front()) {
+    Sent& sent = unconfirmed_[++batches_] = {std::move(updates_.front())};
+    sent.update_bytes = sent.message.size();
+    if (updates_.size() == 1) {
+      sent.message.append(asks_);
+      asks_.clear();
     }
-    bytes += update.answer().size() + kUpdateOverheadBytes;
-    *message.mutable_batch()->add_updates() = std::move(update);
+    ToVoter head;
+    head.mutable_batch()->set_id(batches_);
+    head.mutable_batch()->set_layout(layout);
+    head.mutable_batch()->set_owner_run(owner_run);
+    head.AppendToString(&sent.message);
+    unconfirmed_bytes_ += sent.message.size();
+    send(sent.message);
   }
-  message.mutable_batch()->mutable_asks()->Swap(next_.mutable_batch()->mutable_asks());
-  next_.Clear();
-  send_batch(message);
 }
 
 void Outbox::handle_reply(const Reply& reply) {
@@ -46,20 +37,18 @@ void Outbox::handle_reply(const Reply& reply) {
   if (sent == unconfirmed_.end()) return;
   sent->second.failed = !reply.stored();
   if (!reply.stored()) return;
-  unconfirmed_bytes_ -= sent->second.bytes;
+  unconfirmed_bytes_ -= sent->second.message.size();
   unconfirmed_.erase(sent);
 }
 
 void Outbox::repeat_failed() {
-  for (auto sent = unconfirmed_.begin(); sent != unconfirmed_.end();) {
-    if (!sent->second.failed) {
-      ++sent;
-      continue;
-    }
-    for (Update& update : sent->second.updates) add_update() = std::move(update);
-    unconfirmed_bytes_ -= sent->second.bytes;
-    sent = unconfirmed_.erase(sent);
-  }
+  std::erase_if(unconfirmed_, [this](const auto& batch) {
+    const Sent& sent = batch.second;
+    if (!sent.failed) return false;
+    if (sent.update_bytes > 0) add_update(std::string_view(sent.message).substr(0, sent.update_bytes));
+    unconfirmed_bytes_ -= sent.message.size();
+    return true;
+  });
 }
 
 void Outbox::repeat_all() {

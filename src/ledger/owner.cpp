@@ -8,22 +8,21 @@ namespace seawall::ledger {
 namespace {
 
 constexpr Duration kRepeatPeriod = 1s;
-constexpr size_t kMaxPending = 65'536;
-constexpr size_t kMinPendingLimit = 2048;
+constexpr Duration kMaxQueueing = 1s;
 
-void learn(Finding& finding, Vote& vote) {
+void learn(Finding& finding, const Vote& vote) {
   for (const Attempt& attempt : vote.record().attempts()) merge_attempt(finding.record, attempt);
   const Attempt* theirs = leading_attempt(vote.record());
   if (theirs != nullptr && theirs->state() == ANSWERED &&
       same_attempt(*theirs, *leading_attempt(finding.record))) {
-    finding.answer = std::move(*vote.mutable_answer());
+    finding.answer = vote.answer();
   }
 }
 
 }  // namespace
 
 Owner::Owner(std::uint64_t run, Layout layout, Links links)
-    : run_(run), layout_(std::move(layout)), links_(std::move(links)), pending_limit_(kMaxPending) {}
+    : run_(run), layout_(std::move(layout)), links_(std::move(links)) {}
 
 void Owner::set_layout(Layout layout) {
   for (auto& [number, poll] : pending_) {
@@ -35,8 +34,11 @@ void Owner::set_layout(Layout layout) {
 }
 
 void Owner::claim(const Key& key, std::string binding, OnFinding on_finding, Instant now) {
-  if (pending_.size() >= pending_limit_) return turned_away_.push_back(std::move(on_finding));
-  start(key, std::move(binding), false, std::move(on_finding), now);
+  if (queue_.empty() && throttle_.allows_another(pending_.size())) {
+    start(key, std::move(binding), false, std::move(on_finding), now);
+  } else {
+    queue_.push_back({key, std::move(binding), std::move(on_finding), now});
+  }
 }
 
 void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
@@ -62,39 +64,61 @@ bool Owner::usable(NodeId voter) {
   return links_.reachable(voter) && !outboxes_[voter].congested();
 }
 
+Batch& Owner::begin_item() {
+  item_.mutable_batch()->Clear();
+  return *item_.mutable_batch();
+}
+
+std::string_view Owner::item_bytes() {
+  item_.SerializeToString(&item_bytes_);
+  return item_bytes_;
+}
+
 void Owner::ask_voters(Poll& poll) {
+  Ask& ask = *begin_item().add_asks();
+  ask.mutable_key()->assign(as_text(poll.ticket.key));
+  *ask.mutable_attempt() = poll.ticket.attempt;
+  ask.set_only_look(poll.only_look);
+  const std::string_view item = item_bytes();
+
   for (size_t seat = 0; seat < poll.ballots.size(); ++seat) {
     Ballot& ballot = poll.ballots[seat];
     if (ballot.awaited || !usable(ballot.voter)) continue;
     ballot.awaited = true;
     poll.ticket.asked_seats |= std::uint64_t{1} << seat;
-    Ask& ask = outboxes_[ballot.voter].add_ask();
-    ask.set_key(poll.ticket.key.data(), poll.ticket.key.size());
-    *ask.mutable_attempt() = poll.ticket.attempt;
-    ask.set_only_look(poll.only_look);
+    outboxes_[ballot.voter].add_ask(item);
   }
 }
 
 void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
+  if (state != ANSWERED) return send_update(ticket, kAllSeats, state, {});
+  send_update(ticket, ticket.winning_seats, ANSWERED, answer);
+  send_update(ticket, ~ticket.winning_seats, ANSWERED_ELSEWHERE, {});
+}
+
+void Owner::send_update(const Ticket& ticket, std::uint64_t seats, State state, std::string_view answer) {
+  Update& update = *begin_item().add_updates();
+  update.mutable_key()->assign(as_text(ticket.key));
+  *update.mutable_attempt() = ticket.attempt;
+  update.mutable_attempt()->set_state(state);
+  update.mutable_answer()->assign(answer);
+  const std::string_view item = item_bytes();
+
   for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
     const NodeId voter = layout_.voter(seat, ticket.key.front());
-    if ((ticket.asked_seats >> seat & 1) == 0 && !usable(voter)) continue;
-    const bool stores_answer = state == ANSWERED && (ticket.winning_seats >> seat & 1) != 0;
-    Update& update = outboxes_[voter].add_update();
-    update.set_key(ticket.key.data(), ticket.key.size());
-    *update.mutable_attempt() = ticket.attempt;
-    update.mutable_attempt()->set_state(stores_answer ? ANSWERED : std::min(state, ANSWERED_ELSEWHERE));
-    if (stores_answer) update.set_answer(answer.data(), answer.size());
+    const bool must_hear = (ticket.asked_seats >> seat & 1) != 0;
+    if ((seats >> seat & 1) != 0 && (must_hear || usable(voter))) outboxes_[voter].add_update(item);
   }
 }
 
-void Owner::handle_reply(NodeId from, Reply reply, Instant now) {
+void Owner::handle_reply(NodeId from, const Reply& reply, Instant now) {
   if (reply.owner_run() != run_) return;
   outboxes_[from].handle_reply(reply);
   const auto view = std::make_shared<View>();
+  view->reserve(reply.view_size());
   for (const VoterRun& known : reply.view()) view->emplace(NodeId{known.node()}, known.run());
 
-  for (Vote& vote : *reply.mutable_votes()) {
+  for (const Vote& vote : reply.votes()) {
     const auto found = pending_.find(vote.number());
     if (found == pending_.end()) continue;
     Poll& poll = found->second;
@@ -104,17 +128,20 @@ void Owner::handle_reply(NodeId from, Reply reply, Instant now) {
     learn(poll.finding, vote);
     review(vote.number(), now);
   }
+  start_queued(now);
 }
 
 // A voter may say yes, lose its disk, and merge from the others before they have heard of the attempt. Their
 // votes then name its new run, which shows that its yes can no longer be relied on.
 bool Owner::counts(const Ballot& ballot, const Poll& poll) {
   if (ballot.vote != Vote::YES) return false;
-  const auto run = ballot.view->find(ballot.voter);
-  return run != ballot.view->end() && std::ranges::all_of(poll.ballots, [&](const Ballot& other) {
-           if (other.vote != Vote::YES) return true;
-           const auto known = other.view->find(ballot.voter);
-           return known != other.view->end() && known->second == run->second;
+  const auto run_known_to = [&](const Ballot& witness) {
+    const auto known = witness.view->find(ballot.voter);
+    return known == witness.view->end() ? std::nullopt : std::optional(known->second);
+  };
+  const auto run = run_known_to(ballot);
+  return run && std::ranges::all_of(poll.ballots, [&](const Ballot& other) {
+           return other.vote != Vote::YES || run_known_to(other) == run;
          });
 }
 
@@ -150,7 +177,11 @@ void Owner::review(std::uint64_t number, Instant now) {
   if (heard || late) failing_[shard] = !heard;
 
   poll.finding.majority_heard = heard;
-  adapt_limit(poll, now);
+  if (is_slow(poll, now)) {
+    throttle_.on_slow(number, attempts_);
+  } else {
+    throttle_.on_quick(pending_.size());
+  }
   finish(std::move(pending_.extract(number).mapped()), won);
 }
 
@@ -167,14 +198,17 @@ void Owner::finish(Poll poll, bool won) {
   poll.on_finding(std::move(poll.finding));
 }
 
-// Voters that are given more than they can do answer everything after its window, and then no claim wins at
-// all.
-void Owner::adapt_limit(const Poll& poll, Instant now) {
-  if (!is_slow(poll, now)) {
-    pending_limit_ = std::min(pending_limit_ + 1, kMaxPending);
-  } else if (poll.ticket.attempt.number() > limit_cut_at_) {
-    pending_limit_ = std::max(pending_.size() / 2, kMinPendingLimit);
-    limit_cut_at_ = attempts_;
+void Owner::start_queued(Instant now) {
+  while (!queue_.empty()) {
+    const bool overdue = now - queue_.front().since >= kMaxQueueing;
+    if (!overdue && !throttle_.allows_another(pending_.size())) return;
+    Queued claim = std::move(queue_.front());
+    queue_.pop_front();
+    if (overdue) {
+      claim.on_finding({});
+    } else {
+      start(claim.key, std::move(claim.binding), false, std::move(claim.on_finding), now);
+    }
   }
 }
 
@@ -203,15 +237,15 @@ void Owner::tick(Instant now) {
     repair(poll->second);
     ask_voters(poll->second);
   }
+  start_queued(now);
   if (now < next_repeat_) return;
   next_repeat_ = now + kRepeatPeriod;
   for (auto& [voter, outbox] : outboxes_) outbox.repeat_failed();
 }
 
 void Owner::flush() {
-  for (const OnFinding& on_finding : std::exchange(turned_away_, {})) on_finding({});
   for (auto& [voter, outbox] : outboxes_) {
-    outbox.flush(run_, layout_.id(), [&](const ToVoter& message) { links_.send(voter, message); });
+    outbox.flush(run_, layout_.id(), [&](std::string_view message) { links_.send(voter, message); });
   }
 }
 

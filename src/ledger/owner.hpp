@@ -8,24 +8,27 @@
 #include <absl/container/inlined_vector.h>
 
 #include <bitset>
+#include <boost/container/flat_map.hpp>
+#include <deque>
 #include <memory>
 
 #include "base/time.hpp"
 #include "ledger/layout.hpp"
 #include "ledger/outbox.hpp"
 #include "ledger/record.hpp"
+#include "ledger/throttle.hpp"
 
 namespace seawall::ledger {
 
 constexpr Duration kOwnerTick = 100ms;
+constexpr std::uint64_t kAllSeats = ~std::uint64_t{0};
 
 /// An attempt, and who knows of it. The sets have a bit for each seat.
 struct Ticket {
   Key key{};
   Attempt attempt;
   std::uint64_t asked_seats = 0;
-  std::uint64_t winning_seats =
-      ~std::uint64_t{0};  ///< The first majority to say yes. Only they store the answer.
+  std::uint64_t winning_seats = kAllSeats;  ///< The first majority to say yes. Only they store the answer.
 };
 
 /// How asking ended. If the attempt did not win it has been released.
@@ -42,7 +45,8 @@ class Owner {
 
   struct Links {
     std::function<bool(NodeId)> reachable;
-    std::function<void(NodeId, const ToVoter&)> send;  ///< In order, and without loss within a session.
+    /// Takes a serialised ToVoter. In order, and without loss within a session.
+    std::function<void(NodeId, std::string_view)> send;
   };
 
   Owner(std::uint64_t run, Layout layout, Links links);
@@ -55,18 +59,18 @@ class Owner {
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
 
   /// `now` is read after the reply arrived.
-  void handle_reply(NodeId from, Reply reply, Instant now);
+  void handle_reply(NodeId from, const Reply& reply, Instant now);
   void handle_session(NodeId voter);
   void tick(Instant now);
   void flush();
 
   [[nodiscard]] const Layout& layout() const { return layout_; }
-  [[nodiscard]] size_t pending() const { return pending_.size(); }
+  [[nodiscard]] size_t pending() const { return pending_.size() + queue_.size(); }
   /// Whether every key has a majority of voters within reach.
   [[nodiscard]] bool available() const;
 
  private:
-  using View = std::map<NodeId, std::uint64_t>;
+  using View = boost::container::flat_map<NodeId, std::uint64_t>;
 
   struct Ballot {
     NodeId voter;
@@ -84,8 +88,18 @@ class Owner {
     OnFinding on_finding;
   };
 
+  struct Queued {
+    Key key;
+    std::string binding;
+    OnFinding on_finding;
+    Instant since;
+  };
+
   void start(const Key& key, std::string binding, bool only_look, OnFinding on_finding, Instant now);
+  Batch& begin_item();
+  std::string_view item_bytes();
   void ask_voters(Poll& poll);
+  void send_update(const Ticket& ticket, std::uint64_t seats, State state, std::string_view answer);
   [[nodiscard]] bool usable(NodeId voter);
   [[nodiscard]] static bool counts(const Ballot& ballot, const Poll& poll);
   [[nodiscard]] bool awaits_votes(const Poll& poll) const;
@@ -93,7 +107,7 @@ class Owner {
   void review(std::uint64_t number, Instant now);
   void finish(Poll poll, bool won);
   void repair(const Poll& poll);
-  void adapt_limit(const Poll& poll, Instant now);
+  void start_queued(Instant now);
 
   std::uint64_t run_;
   Layout layout_;
@@ -105,9 +119,11 @@ class Owner {
       failing_;  ///< Their last claim found no majority, so the next does not wait for one.
   Instant next_repeat_;
 
-  size_t pending_limit_;
-  std::uint64_t limit_cut_at_ = 0;  ///< The newest attempt at that moment.
-  std::vector<OnFinding> turned_away_;
+  ToVoter item_;  ///< Kept, with its bytes, so that their memory is used again.
+  std::string item_bytes_;
+
+  Throttle throttle_;
+  std::deque<Queued> queue_;  ///< Claims that the throttle is holding back.
 };
 
 }  // namespace seawall::ledger

@@ -18,8 +18,12 @@ struct Envelope {
   ByteView body;
 };
 
+inline std::string header_for(Kind kind) {
+  return {static_cast<char>(kWireFormat), static_cast<char>(kind)};
+}
+
 std::string wrap(Kind kind, const auto& message) {
-  std::string bytes{static_cast<char>(kWireFormat), static_cast<char>(kind)};
+  std::string bytes = header_for(kind);
   message.AppendToString(&bytes);
   return bytes;
 }

@@ -20,7 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
 
   FakeDisk disk;
   Voter voter({0}, 1, layout, disk, 10s);
-  Owner owner(1, layout, {[](NodeId) { return true; }, [](NodeId, const ToVoter&) {}});
+  Owner owner(1, layout, {[](NodeId) { return true; }, [](NodeId, std::string_view) {}});
   owner.claim(
       {}, "", [](Finding finding) { judge(finding, {}, "", keyring, [](auto) { return true; }); }, now);
   admission::Governor governor({0}, config, now);
@@ -35,7 +35,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
       voter.step({{from, *message}}, now);
       if (!voter.status().disk_error.empty()) std::abort();  // no message may spoil the disk
     }
-    if (const auto reply = mesh::decode<Reply>(as_bytes(bytes))) owner.handle_reply(from, *reply, now);
+    if (auto reply = mesh::decode<Reply>(as_bytes(bytes))) {
+      reply->set_owner_run(1);
+      owner.handle_reply(from, *reply, now);
+    }
     if (const auto report = mesh::decode<admission::Report>(as_bytes(bytes)))
       governor.handle_report(from, *report, now);
     owner.tick(now);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/recovery.hpp"
+#include "mesh/mesh.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {
@@ -32,7 +33,8 @@ class OneClaim : public testing::Test {
   }
 
   Instant now{1h};
-  Owner owner{kRun, Layout(mesh_of(3, 1), {}), {[](NodeId) { return true; }, [](NodeId, const ToVoter&) {}}};
+  Owner owner{
+      kRun, Layout(mesh_of(3, 1), {}), {[](NodeId) { return true; }, [](NodeId, std::string_view) {}}};
   std::optional<bool> won;
 };
 
@@ -63,6 +65,22 @@ TEST_F(OneClaim, DoesNotWinAfterItsWindow) {
   now += kClaimWindow;
   say_yes(1, {1, 1, 1});
   EXPECT_EQ(won, false);
+}
+
+TEST(Owner, HoldsClaimsBackFromSilentVotersAndStillEndsThemAll) {
+  constexpr int kClaims = 10'000;
+  int asked = 0;
+  int ended = 0;
+  const auto count_asks = [&](NodeId, std::string_view bytes) {
+    asked += mesh::decode<ToVoter>(as_bytes(bytes))->batch().asks_size();
+  };
+  Owner owner(1, Layout(mesh_of(1, 1), {}), {[](NodeId) { return true; }, count_asks});
+  const Instant now{1h};
+  for (int i = 0; i < kClaims; ++i) owner.claim({}, "", [&](const Finding&) { ++ended; }, now);
+  owner.tick(now + kClaimWindow);
+  owner.flush();
+  EXPECT_LT(asked, kClaims / 4);
+  EXPECT_EQ(ended, kClaims);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "tests/ledger/simulation/cluster.hpp"
 
+#include "mesh/mesh.hpp"
+
 namespace seawall::simulation {
 namespace {
 
@@ -31,9 +33,10 @@ void Cluster::start(size_t node) {
   network.start(node);
   if (node < gateway_count) {
     process.governor.emplace(id_of(node), config, time.now());
-    const Owner::Links links{
-        [=, this](NodeId to) { return network.reachable(node, to.value); },
-        [=, this](NodeId to, const ToVoter& message) { send_to_voter(node, to.value, message); }};
+    const Owner::Links links{[=, this](NodeId to) { return network.reachable(node, to.value); },
+                             [=, this](NodeId to, std::string_view bytes) {
+                               send_to_voter(node, to.value, *mesh::decode<ToVoter>(as_bytes(bytes)));
+                             }};
     process.owner.emplace(process.run, Layout(config, retired), links);
   }
   follow_retirements(node);
