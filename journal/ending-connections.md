@@ -32,6 +32,11 @@ logged as its flows are.
 Reading that code again showed a second gap: a site that was cut off while a gateway opened flows and then died
 took its own stale copy for complete. Copies now carry a position, and a site fetches any that is later than its own.
 
+A test of reused ports then failed once, after many passes. The gateway took a segment for the old connection's if
+its acknowledgement was within 64 KiB, which looked like one chance in 65,000. But one gateway's cookies share their top
+11 bits, so it was one in 32, and the new connection was swallowed. A segment with a valid cookie now has to match
+exactly. After the fix that test passed 200 times in a row.
+
 ## A misleading run
 
 The first lab run with gateway faults reported 476 late resets. The history showed two causes, neither in the

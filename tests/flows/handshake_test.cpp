@@ -100,7 +100,7 @@ TEST_F(Handshakes, ThatAreForgedGetNoSocketAndAreForgotten) {
   delivers = [](ByteView ip) { return (packet::parse_tcp(ip)->flags & packet::kSyn) != 0; };
   const UniqueFd mute = dial();
   EXPECT_EQ(gateways[0]->logic.switchboard().silent_count(), 1);
-  advance(65s);
+  advance(KeyRing::kOverlap);
   EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
   EXPECT_EQ(gateways[0]->logic.switchboard().silent_count(), 0);
   for (const auto& site : sites) EXPECT_THAT(site->edge.flows, testing::IsEmpty());
@@ -161,10 +161,26 @@ TEST_P(ReusedPorts, OpenANewConnectionThatTheOldOneCannotHarm) {
 
 INSTANTIATE_TEST_SUITE_P(AtGateway, ReusedPorts, testing::Values(0, 1));
 
+TEST(Tracker, TellsANewCookieThatLiesCloseToItsOwnFromALateSegment) {
+  constexpr std::uint32_t kCookie = 500'000;
+  Tracker tracker(kCookie, 7000, {});
+  const Bytes answer(3000);
+  tracker.note_outbound(
+      {.sequence = kCookie + 1, .acknowledgement = 7401, .flags = packet::kAck, .payload = answer}, {});
+  tracker.note_inbound({.sequence = 7401, .acknowledgement = kCookie + 3001, .flags = packet::kAck});
+
+  EXPECT_TRUE(tracker.surely_fits({.sequence = 7001, .acknowledgement = kCookie + 1, .flags = packet::kAck}));
+  EXPECT_TRUE(
+      tracker.surely_fits({.sequence = 8741, .acknowledgement = kCookie + 3001, .flags = packet::kAck}));
+  EXPECT_FALSE(
+      tracker.surely_fits({.sequence = 30'000, .acknowledgement = kCookie - 900, .flags = packet::kAck}));
+}
+
 TEST_F(Handshakes, GoToTheNearestOriginWithRoomAndAreThenRefused) {
+  sites[0]->mesh.sessions[gateways[1]->mesh.self()].round_trip = 80ms;
   gateways[0]->logic.set_room({.wanted = 0, .bearable = 1}, now);
   settle();
-  const Call elsewhere = call(1);
+  const Call elsewhere = call(2);
   for (const auto& gateway : gateways) gateway->logic.set_room({}, now);
   settle();
   EXPECT_TRUE(was_reset(dial()));

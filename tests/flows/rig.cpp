@@ -43,8 +43,7 @@ Rig::Rig() {
     const auto step = static_cast<double>(i);
     config.sites.push_back({member(config::Role::site, fmt::format("site{}", i), -step)});
     config.controllers.push_back({member(config::Role::controller, fmt::format("controller{}", i), 0)});
-    config.origins.push_back({.location = {0, 10 * step},
-                              .applications = {{"pay", {}}},
+    config.origins.push_back({.applications = {{"pay", {}}},
                               .gateways = {{member(config::Role::gateway, fmt::format("gateway{}", i), 0)}}});
   }
   outside.configure({"link set uplink addrgenmode none", "address add 198.51.100.7/32 dev uplink",

@@ -3,7 +3,7 @@
 //   clients ── TUN ──▶ site 0, 1 or 2 ══ paper mesh ══ gateway 0, 1 or 2 ── TUN ── accepted sockets
 //                                                      three controllers, as witnesses
 //
-// Gateway 0 is the nearest to every site, and each gateway is an origin of its own.
+// Each gateway is an origin of its own. All round trips are equal, so gateway 0 comes first.
 #pragma once
 
 #include <gtest/gtest.h>

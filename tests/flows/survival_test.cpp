@@ -60,6 +60,27 @@ TEST_F(Connections, AreKnownToARestartedSiteBeforeItIsCaughtUp) {
   EXPECT_TRUE(converses(made));
 }
 
+class FloodedWayIn : public Rig, public testing::WithParamInterface<const char*> {};
+
+// A flood loses a client's acknowledgements, but nothing on the way to it.
+TEST_P(FloodedWayIn, DoesNotSlowTheAnswersThatGoTheOtherWay) {
+  outside.set("ipv4/tcp_timestamps", GetParam());
+  const Call made = call();
+  bool passes_requests = false;
+  route = [&](const packet::TcpPacket& segment) {
+    return passes_requests && !segment.payload.empty() ? std::optional<size_t>(0) : std::nullopt;
+  };
+  to_clients.clear();
+  ASSERT_TRUE(carries(made.server.socket, made.client, "answer"));
+  ASSERT_TRUE(eventually([&] { return to_clients.size() >= 4; })) << "the gateway's timer has run out";
+
+  passes_requests = true;
+  ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
+  EXPECT_TRUE(carries(made.server.socket, made.client, std::string(30'000, 'x')));
+}
+
+INSTANTIATE_TEST_SUITE_P(Timestamps, FloodedWayIn, testing::Values("0", "1"));
+
 TEST_F(Connections, FindTheMtuOfASmallPathThroughAnySite) {
   constexpr size_t kPathMtu = 1280;
   const Call made = call();

@@ -23,8 +23,8 @@ struct Handshake {
 
 class KeyRing {
  public:
-  /// A key is checked for this long after it last signed: a route move, and a client's backoff on top.
-  static constexpr Duration kOverlap = 70s;
+  /// A key is checked for this long after it last signed: longer than payment clients wait, 80 s.
+  static constexpr Duration kOverlap = 100s;
   /// A key is published this long before it signs, so that every site can check what any site signs.
   static constexpr Duration kLead = 5s;
 

@@ -6,9 +6,10 @@ namespace seawall::flows {
 namespace {
 
 constexpr Duration kFirstWait = 1s;
-/// Silent handshakes are probed after 1, 3, 7, 15 and 31 s, and given up after 63, while their key still
-/// holds.
 constexpr Duration kLongestWait = 32s;
+/// A silent handshake is probed after 1, 3, 7, 15, 31 and 63 s, and given up after 95, while its key still
+/// holds.
+constexpr int kMostProbes = 6;
 constexpr size_t kMostSilent = size_t{1} << 18;
 constexpr int kMostPacketsInATurn = 256;
 
@@ -38,11 +39,13 @@ void Switchboard::handle_frame(NodeId site, const Frame& frame, Instant now) {
   if (!segment) return;
   const WayIn way{site, frame.link};
   const auto known = flows_.find(segment->inbound_flow());
-  if (known != flows_.end() && known->second.tracker.fits(*segment)) {
+  const bool has_cookie = frame.kind == Frame::Kind::handshake;
+  if (known != flows_.end() &&
+      (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.way = way;
     known->second.tracker.note_inbound(*segment);
     stack_.write(frame.ip);
-  } else if (frame.kind == Frame::Kind::handshake && (segment->flags & packet::kRst) == 0) {
+  } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
     handle_handshake(way, frame.ip, *segment, now);
   } else {
     // Kept from the kernel, which would answer with a reset that the packet's real connection accepts.
@@ -71,7 +74,7 @@ void Switchboard::handle_handshake(WayIn way, ByteView ip, const packet::TcpPack
 bool Switchboard::keep_waiting(const Handshake& handshake, WayIn way, Instant now) {
   const auto found = silent_.find(handshake.flow);
   if (found != silent_.end() && found->second.handshake.cookie.value() == handshake.cookie.value()) {
-    return !found->second.probed;
+    return found->second.probes == 0;
   }
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
   if (silent_reminders_.size() < kMostSilent) {
@@ -166,9 +169,8 @@ void Switchboard::tick(Instant now) {
 bool Switchboard::revisit_silent(const Reminder& reminder) {
   const auto found = silent_.find(reminder.flow);
   if (found == silent_.end() || found->second.handshake.cookie.value() != reminder.cookie) return false;
-  auto& [handshake, way, probed] = found->second;
-  if (reminder.wait < kLongestWait) {
-    probed = true;
+  auto& [handshake, way, probes] = found->second;
+  if (++probes <= kMostProbes) {
     router_.reply(way, probe_to_client(reminder.flow, reminder.cookie, handshake.client_isn + 1));
     return true;
   }

@@ -58,7 +58,7 @@ class Switchboard {
   struct Silent {
     Handshake handshake;
     WayIn way;
-    bool probed = false;
+    int probes = 0;
   };
   /// A time to look at a silent or lingering flow again. Each wait is twice the last.
   struct Reminder {

@@ -4,6 +4,8 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <filesystem>
+
 #include "base/address.hpp"
 #include "base/error.hpp"
 #include "flows/tunnel.hpp"
@@ -52,13 +54,22 @@ TcpStack::TcpStack()
     : network_(NetworkNamespace::create()),
       device_(network_.add_device("tunnel", Framing::ip)),
       buffer_(kMaxPacketBytes) {
-  network_.set("ipv4/tcp_mtu_probing", "1");  // for paths whose "too big" errors never arrive
+  // MTU probing is for paths whose "too big" errors never arrive. The kernel takes lost acknowledgements for
+  // such a path too, and without a floor would shrink the segments to 48 bytes.
+  network_.set("ipv4/tcp_mtu_probing", "1");
+  network_.set("ipv4/tcp_mtu_probe_floor", "1024");
   network_.set("ipv4/tcp_slow_start_after_idle", "0");
   network_.set("ipv4/tcp_no_metrics_save", "1");
+  // A flood fills the way in and not the way out, so an answer should neither wait for acknowledgements nor
+  // back off for long when they are lost. The counts keep the usual patience, of minutes, at the shorter gap.
+  if (std::filesystem::exists("/proc/sys/net/ipv4/tcp_rto_max_ms")) {  // from Linux 6.15
+    network_.set("ipv4/tcp_rto_max_ms", "2000");
+    network_.set("ipv4/tcp_retries2", "120");
+    network_.set("ipv4/tcp_orphan_retries", "50");
+  }
   network_.configure({"link set tunnel addrgenmode none",
                       fmt::format("link set tunnel mtu {} txqueuelen 16384 up", kMaxPacketBytes),
-                      // A flood fills the way in, so an answer should not have to wait for acknowledgements.
-                      "route add default dev tunnel initcwnd 32"});
+                      "route add default dev tunnel initcwnd 32 congctl bbr"});
 }
 
 void TcpStack::serve(std::uint32_t address) {

@@ -32,6 +32,11 @@ bool Tracker::fits(const packet::TcpPacket& segment) const {
          is_between(segment.acknowledgement, acknowledged_ - kAcknowledgementSlack, sent_);
 }
 
+bool Tracker::surely_fits(const packet::TcpPacket& segment) const {
+  const bool is_overtaken = is_between(segment.sequence, received_ - kAcknowledgementSlack, received_);
+  return fits(segment) && (is_overtaken || is_between(segment.acknowledgement, acknowledged_, sent_));
+}
+
 void Tracker::note_inbound(const packet::TcpPacket& segment) {
   if ((segment.flags & packet::kRst) != 0) {
     client_reset_ |= is_between(segment.sequence, received_ - 1, received_ + kAcknowledgementSlack);

@@ -14,6 +14,9 @@ class Tracker {
 
   /// Whether a segment from the client can belong to this connection.
   [[nodiscard]] bool fits(const packet::TcpPacket& segment) const;
+  /// A stricter test, for a segment that also bears a valid cookie. One gateway's cookies lie within 2^21 of
+  /// each other, so a new connection on the same ports would often pass fits().
+  [[nodiscard]] bool surely_fits(const packet::TcpPacket& segment) const;
   /// Takes a segment that fits.
   void note_inbound(const packet::TcpPacket& segment);
   void note_outbound(const packet::TcpPacket& segment, Instant now);

@@ -93,29 +93,27 @@ bool Roster::quorum_accuses(Entry& entry, Instant now) const {
 }
 
 std::optional<Doors> Roster::doors_for(const config::Service& service) const {
-  std::vector<const config::Origin*> by_distance;
-  for (const config::Origin& origin : config_.origins) {
-    if (origin.applications.contains(service.name)) by_distance.push_back(&origin);
-  }
-  const Location here = config_.find_site(mesh_.self())->location;
-  std::ranges::sort(by_distance, {}, [&](const auto* origin) { return distance_km(here, origin->location); });
-
-  std::vector<std::vector<OpenGateway>> origins;
-  bool any_usable = false;
+  std::multimap<Duration, std::vector<OpenGateway>> by_round_trip;
   bool all_gone = true;
-  for (const config::Origin* origin : by_distance) {
-    auto& open = origins.emplace_back();
-    for (const config::Gateway& gateway : origin->gateways) {
+  for (const config::Origin& origin : config_.origins) {
+    if (!origin.applications.contains(service.name)) continue;
+    std::vector<OpenGateway> open;
+    Duration round_trip = Duration::max();
+    for (const config::Gateway& gateway : origin.gateways) {
       all_gone &= is_gone(fate_of_gateway(gateway.id));
       const auto slot = std::ranges::find(slots_, gateway.id);
       if (slot == slots_.end() || !is_usable(gateway.id)) continue;
-      any_usable = true;
       open.push_back(
           {static_cast<filter::GatewaySlot>(slot - slots_.begin()), *entries_.at(gateway.id).room});
+      round_trip = std::min(round_trip, mesh_.find_peer(gateway.id)->round_trip);
     }
+    if (!open.empty()) by_round_trip.emplace(round_trip, std::move(open));
   }
   // A site that is cut off refuses nobody: the client's next SYN may reach a better one.
-  if (!any_usable && !all_gone) return std::nullopt;
+  if (by_round_trip.empty() && !all_gone) return std::nullopt;
+  std::vector<std::vector<OpenGateway>> origins;
+  origins.reserve(by_round_trip.size());
+  for (auto& [round_trip, open] : by_round_trip) origins.push_back(std::move(open));
   return share_out(origins);
 }
 

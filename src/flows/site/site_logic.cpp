@@ -10,8 +10,6 @@ constexpr Duration kProvisionalLife = 10s;
 constexpr size_t kMostProvisional = size_t{1} << 20;
 /// How long a starting site waits for gateways that do not answer.
 constexpr Duration kRollCall = 3s;
-/// When a flow's gateway cannot be asked, a cookie within this many bytes of its start is taken for chance.
-constexpr std::uint32_t kPlausibleBytes = 1U << 20;
 constexpr std::uint8_t kReplyTtl = 64;
 
 }  // namespace
@@ -62,7 +60,7 @@ std::optional<Claim> SiteLogic::find(const packet::Flow& flow, std::uint32_t ack
 // A valid cookie on known ports is a client using them again or, once in millions of packets, chance. Only
 // the known flow's gateway can tell, so it gets the packet first and hands back what is not its own.
 bool SiteLogic::may_own(const Claim& claim, std::uint32_t acknowledgement) const {
-  return claim.distance_to(acknowledgement) < kPlausibleBytes || roster_.fate(claim.run) == Fate::alive;
+  return claim.distance_to(acknowledgement) == 0 || roster_.fate(claim.run) == Fate::alive;
 }
 
 std::optional<Claim> SiteLogic::begin_flow(const packet::TcpPacket& segment, Instant now) {
