@@ -30,6 +30,23 @@ A request costs five system calls that are not shared with others. One of them, 
 connection just before it is reused. It narrows the race with an application that is closing that connection, whose
 outcome would be unknown and could not be resent.
 
+## Where the memory and the time go
+
+An idle connection first measured 18.5 KB in the worker. Counting OpenSSL's allocations by source line showed 7.6 KB for
+the session object itself, and 3.7 KB of elliptic-curve numbers that it keeps after the handshake. The test's clients
+had offered P-384, because the machine's OpenSSL configuration lists it first. With X25519, which real clients offer, it is
+14.8 KB.
+
+Under load, half of a worker's time is in the kernel, a fifth in our code and an eighth each in OpenSSL and libc. Our
+hottest lines are the first to touch a coroutine after it wakes, so they are cache misses. A larger malloc cache moved
+libc's share from 13% to 11%, and the total not measurably, so it was left out.
+
+## Beast
+
+The fuzzer found that Beast 1.81 fails an assertion when `0\r\n\r\n` is a body's only chunk and arrives in two reads.
+Assertions are on in release builds, so any client could have ended a worker. The parser now hands Beast only whole chunk
+headers, as it already did with heads.
+
 ## Long keyed bodies
 
 The ledger wants a body's digest before the request is sent, and memory must stay bounded. Spooling to disk would put
