@@ -9,13 +9,18 @@ namespace {
 
 /// A third of what a lane can make, since a flood is never spread evenly.
 constexpr double kFloodPpsPerLane = 100'000;
+/// Likewise. A request crosses the wire dozens of times, with its tunnel, its ledger and its application.
+constexpr double kRequestsPerSecondPerLane = 1000;
 constexpr double kSitesPerLane = 15;
 
 size_t lanes_for(const Layout& layout) {
   double mpps = 0;
   for (const auto& attack : layout.scenario.attacks) mpps += attack.mpps;
   const double flood_pps = std::min(mpps, layout.scenario.sites.capacity_mpps) * 1e6 / layout.scale;
-  const double wanted = std::max(flood_pps / kFloodPpsPerLane, layout.scenario.sites.count / kSitesPerLane);
+  double rps = layout.scenario.clients.rps;
+  for (const auto& event : layout.scenario.events) rps = std::max(rps, event.rps.value_or(0));
+  const double wanted = std::max(flood_pps / kFloodPpsPerLane, layout.scenario.sites.count / kSitesPerLane) +
+                        rps / layout.scale / kRequestsPerSecondPerLane;
   return std::clamp<size_t>(std::ceil(wanted / layout.placement.machines), 1,
                             std::max(usable_cores() * 3 / 4, 1));
 }
