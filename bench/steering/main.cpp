@@ -19,7 +19,7 @@ struct Options {
   int seeds = 24;
   int first_seed = 101;
   unsigned threads = std::thread::hardware_concurrency();
-  std::string only;
+  std::set<std::string> only;
 };
 
 struct Case {
@@ -79,7 +79,7 @@ class Bench {
                                      {"hardships", &Bench::hardships},
                                      {"rest", &Bench::rest},
                                      {"size", &Bench::size}}) {
-      if (options_.only.empty() || options_.only == name) (this->*part)();
+      if (options_.only.empty() || options_.only.contains(name)) (this->*part)();
     }
     figures_.print();
   }
@@ -256,7 +256,7 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds)->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--first-seed", options.first_seed)->capture_default_str();
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
-  app.add_option("--only", options.only, "One part, such as mission, hardships or size");
+  app.add_option("--only", options.only, "Some parts, such as mission, hardships or size");
   CLI11_PARSE(app, argc, argv);
   seawall::bench::Bench(options).run();
 }

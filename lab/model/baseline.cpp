@@ -6,7 +6,7 @@
 
 #include "base/error.hpp"
 #include "lab/model/mesh.hpp"
-#include "steering/planner/trial.hpp"
+#include "steering/planner/prices.hpp"
 
 namespace seawall::model {
 namespace {
@@ -112,7 +112,7 @@ class Playbook : public Baseline {
     if (all_gained == 0 || now[site] == 0) return 0;
     const double leaving = 1 - then[site] / now[site];
     const auto misses = [](double utilisation, double clients) {
-      return clients * steering::missed_share(static_cast<float>(1 - 1 / std::max(1.0, utilisation)));
+      return clients * steering::missed_share_at(utilisation);
     };
     double change = 0;
     for (SiteIndex other = 0; other < loads.size(); ++other) {

@@ -3,8 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "steering/planner/knob.hpp"
-#include "steering/planner/trial.hpp"
+#include "steering/planner/prices.hpp"
 
 namespace seawall::steering {
 namespace {
@@ -12,7 +11,11 @@ namespace {
 constexpr Duration kSilenceMeansDown = 3500ms;
 constexpr Duration kLongestHoldDown = 1h;
 constexpr Duration kWatchBeforeShaping = 10s;
+constexpr Duration kWatchAfterSettling = 6s;
 constexpr double kArrivalsBeforeShaping = 100;
+constexpr Duration kRestAfterChanges = 15s;
+constexpr Duration kRestAfterNone = 10s;
+constexpr double kReluctancePerChange = 0.01;
 constexpr int kLongestRampTicks = 8;
 constexpr size_t kDecisionsKept = 20;
 
@@ -56,6 +59,7 @@ std::optional<Situation> Helm::tick(Instant now) {
   const std::optional<Goal> goal = goal_due(now);
   if (!goal) return std::nullopt;
   planning_ = true;
+  ++situations_made_;
   proposal_is_stale_ = false;
   return situation(*goal, now);
 }
@@ -114,12 +118,11 @@ std::optional<Goal> Helm::goal_due(Instant now) const {
   }
   const bool calm = !state_.overloaded_at || now - *state_.overloaded_at > state_.hold_down;
   // The first round has nothing of its own to wait for. Later ones learn from how the last has settled.
-  const Duration wait = state_.shaping_rounds_left == kShapingRounds
-                            ? kWatchBeforeShaping
-                            : settling_ + from_seconds(KNOB(WATCH, 6));
+  const Duration wait =
+      state_.shaping_tries_left == kShapingTries ? kWatchBeforeShaping : settling_ + kWatchAfterSettling;
   const bool informed = state_.clients.total_activity() >= kArrivalsBeforeShaping &&
                         now - state_.history.newest().began >= wait;
-  if (state_.shaping_rounds_left > 0 && calm && informed && state_.plan == state_.posture) return Goal::shape;
+  if (state_.shaping_tries_left > 0 && calm && informed && state_.plan == state_.posture) return Goal::shape;
   return std::nullopt;
 }
 
@@ -139,12 +142,10 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
   if (proposal_is_stale_) return;
   const bool shaping = proposal.goal == Goal::shape;
   const bool advice = mode() == Mode::advise;
-  rest_until_ =
-      now + (advice    ? settling_
-             : shaping ? 0s
-                       : from_seconds(proposal.changes.empty() ? KNOB(IDLE, 10) : KNOB(PERIOD, 15)));
+  if (!shaping) rest_until_ = now + (proposal.changes.empty() ? kRestAfterNone : kRestAfterChanges);
+  if (advice) rest_until_ = now + settling_;
   if (shaping && !advice) {
-    state_.shaping_rounds_left = proposal.changes.empty() ? 0 : state_.shaping_rounds_left - 1;
+    state_.shaping_tries_left = std::max(0, state_.shaping_tries_left - (proposal.changes.empty() ? 1 : 2));
     ++revision_;
   }
   if (proposal.changes.empty()) return;
@@ -162,7 +163,7 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
     state_.posture = state_.plan;
     return;
   }
-  state_.reluctance *= 1 + KNOB(FATIGUE, 0.01) * static_cast<double>(proposal.changes.size());
+  state_.reluctance *= 1 + kReluctancePerChange * static_cast<double>(proposal.changes.size());
   state_.overloaded_at = now;
   if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
     const bool relapse = now - *restored_at < kLongestHoldDown;
@@ -217,7 +218,7 @@ void Helm::import(State imported, Instant now) {
   State next = state_;
   next.plan = imported.plan;
   next.posture = imported.posture;
-  next.shaping_rounds_left = imported.shaping_rounds_left;
+  next.shaping_tries_left = imported.shaping_tries_left;
   if (imported.plan != imported.posture) next.overloaded_at = now;
   if (imported.clients.total_activity() > state_.clients.total_activity()) {
     // What was learnt elsewhere goes before what is announced here now. Our own flaps are the ones that
@@ -231,7 +232,7 @@ void Helm::import(State imported, Instant now) {
 }
 
 void Helm::reshape() {
-  state_.shaping_rounds_left = kShapingRounds;
+  state_.shaping_tries_left = kShapingTries;
   ++revision_;
 }
 
@@ -285,12 +286,13 @@ Situation Helm::situation(Goal goal, Instant now) const {
     situation.fixed.push_back(state_.pins[link] || state_.drained[layout_->links[link].site] ||
                               !is_usable(link, now));
   }
-  // Later rounds of shaping are for mending what the first got wrong, not for starting again.
-  situation.reluctance = goal == Goal::shape
-                             ? 1 + KNOB(SFAT, 0.7) * (kShapingRounds - state_.shaping_rounds_left)
-                         : lacks_routes(now) ? 1
-                                             : state_.reluctance;
-  situation.seed = state_.history.oldest + state_.history.epochs.size();
+  if (goal == Goal::shape) {
+    // Later rounds are for mending what the first got wrong, not for starting again.
+    situation.reluctance += 0.25 * (kShapingTries - state_.shaping_tries_left);
+  } else if (!lacks_routes(now)) {
+    situation.reluctance = state_.reluctance;
+  }
+  situation.seed = situations_made_;
   return situation;
 }
 
@@ -303,8 +305,7 @@ Forecast Helm::measured() const {
   for (const auto& [source, network] : state_.clients.networks) {
     if (network.sightings.empty() || total_activity <= 0) continue;
     const double utilisation = now.utilisation[layout_->links[network.sightings.back().link].site];
-    now.missed_share += network.activity / total_activity *
-                        missed_share(static_cast<float>(1 - 1 / std::max(1.0, utilisation)));
+    now.missed_share += network.activity / total_activity * missed_share_at(utilisation);
   }
   return now;
 }

@@ -84,6 +84,7 @@ class Helm {
   std::optional<double> usual_misses_;
   Instant rest_until_;
   std::optional<Instant> restored_at_;
+  std::uint64_t situations_made_ = 0;
   bool planning_ = false;
   bool proposal_is_stale_ = false;
 };

@@ -110,7 +110,7 @@ State read_plan(const json& document, const Layout& layout, Instant now) {
   State state(layout, now);
   state.plan = read_levers(document.at("plan"), layout);
   state.posture = read_levers(document.value("posture", document.at("plan")), layout);
-  state.shaping_rounds_left = std::clamp(document.value("shaping_rounds_left", 0), 0, kShapingRounds);
+  state.shaping_tries_left = std::clamp(document.value("shaping_tries_left", 0), 0, kShapingTries);
   if (document.contains("learnt")) read_learnt(document.at("learnt"), state, layout, now);
   return state;
 }
@@ -145,7 +145,7 @@ json export_plan(const State& state, const Layout& layout, Instant now) {
   return {{"format", kFormat},
           {"plan", write_levers(state.plan, layout)},
           {"posture", write_levers(state.posture, layout)},
-          {"shaping_rounds_left", state.shaping_rounds_left},
+          {"shaping_tries_left", state.shaping_tries_left},
           {"learnt", write_learnt(state, layout, now)}};
 }
 

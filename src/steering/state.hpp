@@ -13,7 +13,8 @@ namespace seawall::steering {
 
 using Mode = config::SteeringMode;
 
-constexpr int kShapingRounds = 4;
+/// A round that changes something uses two, and one that finds nothing uses one.
+constexpr int kShapingTries = 8;
 constexpr Duration kShortestHoldDown = 5min;
 
 /// A Forecast, by site name.
@@ -52,7 +53,7 @@ struct State {
   std::vector<std::optional<Lever>> pins;
   std::vector<bool> drained;  ///< By site.
 
-  int shaping_rounds_left = kShapingRounds;
+  int shaping_tries_left = kShapingTries;
   double reluctance = 1;  ///< Multiplies the price of a change. It grows for as long as one flood lasts.
   std::optional<Instant> overloaded_at;
   Duration hold_down = kShortestHoldDown;  ///< The calm that must pass before the posture is restored.

@@ -18,7 +18,7 @@ class HelmTest : public testing::Test {
  protected:
   HelmTest() {
     State state(*layout, now);
-    state.shaping_rounds_left = 0;
+    state.shaping_tries_left = 0;
     take_over(std::move(state));
     run_for(60s);
   }

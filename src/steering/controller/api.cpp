@@ -36,9 +36,9 @@ Json describe(const Helm& helm, Instant now) {
   const Levers orders = state.orders(helm.layout());
   const bool attacked = state.overloaded_at && now - *state.overloaded_at < state.hold_down;
   Json described{{"mode", to_string(helm.mode())},
-                 {"phase", attacked                        ? "attack"
-                           : state.shaping_rounds_left > 0 ? "shaping"
-                                                           : "calm"},
+                 {"phase", attacked                       ? "attack"
+                           : state.shaping_tries_left > 0 ? "shaping"
+                                                          : "calm"},
                  {"missed_share", measured.missed_share},
                  {"client_networks", state.clients.networks.size()},
                  {"decisions", Json::array()}};

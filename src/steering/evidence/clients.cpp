@@ -1,12 +1,11 @@
 #include "steering/evidence/clients.hpp"
 
 #include <algorithm>
-#include "steering/planner/knob.hpp"
 
 namespace seawall::steering {
 namespace {
 
-#define kActivityKeptEachSecond KNOB(KEEP, 0.997)
+constexpr double kActivityKeptEachSecond = 0.997;
 constexpr Duration kSoonestEffect = 3s;
 constexpr Duration kReportingDelay = 2s;
 

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "steering/planner/knob.hpp"
 #include "steering/planner/worlds.hpp"
 
 namespace seawall::steering {
@@ -15,8 +14,12 @@ namespace {
 static_assert(kMaxEpochs <= kLanes);
 
 // Costs are roughly the log-odds against an explanation.
-#define kWrongSightingCost KNOB(F_WRONG, 3)
-#define kMissingLinkCost KNOB(F_LINK, 4)
+constexpr double kWrongSightingCost = 3;
+constexpr double kMissingLinkCost = 4;
+constexpr double kMostCostToTry = 4;
+constexpr double kMostCostToLookHigher = 2;
+
+constexpr int kTriesForEachFact = 3;
 constexpr size_t kMaxPathLength = 4;
 constexpr int kLowestBias = -2 * kKeyPerRank;
 
@@ -29,7 +32,6 @@ double promotion_cost(int gap) {
 struct Fact {
   Lanes epochs{};  ///< All ones in the lanes where the link may have been used.
   LinkIndex link = 0;
-  double weight = 1;
 };
 
 /// A chain of offers, from the sighted node up to one that already has the wanted link.
@@ -59,11 +61,9 @@ class Fitter {
   }
 
   void fit() {
-    for (int pass = 0; pass < KNOB(F_PASSES, 2); ++pass)
-      mend_each([&](NodeIndex node) { return try_preferences(node); });
+    mend_each([&](NodeIndex node) { return try_preferences(node); });
     index_carriers();
-    if (KNOB(F_UP, 1))
-      mend_each([&](NodeIndex node) { return try_preferences(node) || try_link_upstream(node); });
+    mend_each([&](NodeIndex node) { return try_preferences(node) || try_link_upstream(node); });
     index_carriers();
     for (const NodeIndex node : sighted_) {
       for (const Fact& fact : facts_[node]) {
@@ -86,8 +86,8 @@ class Fitter {
 
   [[nodiscard]] double wrongness(NodeIndex node, const Route& route) const {
     double sum = 0;
-    for (const Fact& fact : facts_[node]) sum += holds(fact, route) ? 0 : fact.weight;
-    return sum * kWrongSightingCost;
+    for (const Fact& fact : facts_[node]) sum += holds(fact, route) ? 0 : kWrongSightingCost;
+    return sum;
   }
 
   template <class Mend>
@@ -132,12 +132,12 @@ class Fitter {
       if (!arrives && (so_far.steps.size() + 1 == kMaxPathLength || from < graph_.link_count)) continue;
       const int key = key_of(node, offer);
       so_far.cost = cost + promotion_cost(key - best);
-      if (key >= kUnusableKey || so_far.cost > KNOB(F_MAX, 4)) continue;
+      if (key >= kUnusableKey || so_far.cost > kMostCostToTry) continue;
       so_far.steps.push_back({node, offer});
       if (arrives) {
         found.push_back(so_far);
         found.back().cost += random_.uniform(0, 0.5);
-      } else if (so_far.cost <= KNOB(F_DEEP, 2)) {
+      } else if (so_far.cost <= kMostCostToLookHigher) {
         explain(from, so_far, found);
       }
       so_far.steps.pop_back();
@@ -149,7 +149,7 @@ class Fitter {
     std::vector<Explanation> found;
     explain(node, so_far, found);
     std::ranges::sort(found, {}, &Explanation::cost);
-    int tries = KNOB(F_TRIES, 3);
+    int tries = kTriesForEachFact;
     for (const Explanation& explanation : found) {
       const Explanation::Step top = explanation.steps.back();
       if (failed_.contains(std::tuple(top.node, top.offer, lane_))) continue;

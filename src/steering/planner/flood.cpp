@@ -2,21 +2,23 @@
 // starts from its own random flood and scales it until it would have given those loads.
 #include <algorithm>
 
-#include "steering/planner/knob.hpp"
 #include "steering/planner/worlds.hpp"
 
 namespace seawall::steering {
 namespace {
 
 constexpr int kPaces = 5;  // A network follows a change early, late, or in between.
+constexpr size_t kMaxSamples = 12;
+constexpr Duration kSampleSpacing = 4s;
+constexpr double kPriorSigma = 1.5;  // Of a network's log-normal rate.
+constexpr int kRounds = 20;
 
 /// Evenly spaced samples, the newest first.
 std::vector<const LoadSample*> choose_samples(const LoadLog& loads) {
   std::vector<const LoadSample*> chosen;
   for (const LoadSample* sample : loads.at_full_strength()) {
-    if (chosen.size() >= KNOB(SAMPLES, 12)) break;
-    if (chosen.size() < 2 || chosen.back()->at - sample->at >= from_seconds(KNOB(SPACING, 4)))
-      chosen.push_back(sample);
+    if (chosen.size() >= kMaxSamples) break;
+    if (chosen.size() < 2 || chosen.back()->at - sample->at >= kSampleSpacing) chosen.push_back(sample);
   }
   return chosen;
 }
@@ -39,7 +41,7 @@ class Attribution {
     }
     // Behind a full link we see only its capacity, so each world guesses how much more there is.
     std::vector<double> excess(situation.layout->sites.size());
-    for (double& factor : excess) factor = 1.1 + random_.exponential(KNOB(CLIP, 0.5));
+    for (double& factor : excess) factor = 1.1 + random_.exponential(0.5);
     for (const LoadSample* sample : samples) {
       const double scale = samples.front()->total_bits_per_s() / sample->total_bits_per_s();
       for (size_t link = 0; link < sample->links.size(); ++link) {
@@ -55,10 +57,11 @@ class Attribution {
     const double total_bits = samples_.front()->total_bits_per_s();
     for (std::uint32_t index = 0; index < senders.size(); ++index) {
       add_tracks(index, senders[index].node,
-                 total_bits * senders[index].network_share * std::exp(KNOB(TAIL, 1) * random_.normal()));
+                 total_bits * senders[index].network_share * std::exp(kPriorSigma * random_.normal()));
     }
-    for (int round = 0; round < KNOB(EM, 20); ++round) rescale(samples_.size());
-    for (int round = 0; round < KNOB(EM_LAST, 2); ++round) rescale(std::min<size_t>(2, samples_.size()));
+    for (int round = 0; round < kRounds; ++round) rescale(samples_.size());
+    // Whatever the past suggests, the present must add up: the flood may have moved.
+    for (int round = 0; round < 2; ++round) rescale(std::min<size_t>(2, samples_.size()));
 
     const std::vector<LinkLoad>& newest = samples_.front()->links;
     for (size_t track = 0; track < rates_.size(); ++track) {
@@ -134,6 +137,8 @@ void attribute_load(Worlds& worlds, const Situation& situation) {
 }
 
 void imagine_floods(Worlds& worlds, const Layout& layout) {
+  constexpr double kWeakest = 0.5;  // Of all capacity.
+  constexpr double kStep = 0.12;
   double capacity_bps = 0;
   double capacity_pps = 0;
   for (const Layout::Site& site : layout.sites) {
@@ -142,7 +147,7 @@ void imagine_floods(Worlds& worlds, const Layout& layout) {
   }
   for (Sender& sender : worlds.senders) {
     for (size_t world = 0; world < kLanes; ++world) {
-      const double share = sender.network_share * (KNOB(S_LOW, 0.5) + KNOB(S_STEP, 0.12) * world);
+      const double share = sender.network_share * (kWeakest + kStep * world);
       sender.bits_per_s[world] = static_cast<float>(share * capacity_bps);
       sender.packets_per_s[world] = static_cast<float>(share * capacity_pps);
     }

@@ -5,7 +5,7 @@
 
 namespace seawall::steering {
 
-/// Guesses the worlds from the evidence, and searches them.
+/// Guesses the worlds from the evidence, searches them, and checks the result against fresh guesses.
 Proposal propose(const Situation& situation);
 
 /// Searches every free lever for the set that does best across the worlds, and proposes it if the gain is

@@ -15,9 +15,6 @@ enum class Goal : std::uint8_t {
   relieve,  ///< Lose the fewest clean requests under the load that is there now.
 };
 
-/// The least share of requests that a plan must save, at a reluctance of 1.
-constexpr double kLeastGain = 0.001;
-
 struct Situation {
   std::shared_ptr<const Layout> layout;
   std::shared_ptr<const Atlas> atlas;

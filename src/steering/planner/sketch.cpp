@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "steering/planner/knob.hpp"
 #include "steering/planner/whereabouts.hpp"
 #include "steering/planner/worlds.hpp"
 
@@ -16,7 +15,7 @@ enum Rank : std::uint8_t { from_customer, from_peer, from_provider, last_resort 
 constexpr double kKmPerKey = 100;
 constexpr double kHiddenMetricKm = 1000;
 constexpr double kIgnoresLengthShare = 0.1;
-#define kUnseenClientShare KNOB(UNSEEN, 0.05)
+constexpr double kUnseenClientShare = 0.05;
 constexpr int kGuessedProviders = 4;
 
 /// The atlas's networks, our neighbours, and every source that clients came from.
@@ -40,8 +39,8 @@ struct Census {
 /// internet.
 absl::flat_hash_map<std::uint32_t, Sender> choose_senders(const Census& census, double total_activity,
                                                           Random& random) {
-  const double kQuietSenders = KNOB(QUIET, 2000);
-  const double kBusyShare = KNOB(BUSY, 1.0 / 8000);
+  constexpr double kQuietSenders = 2000;
+  constexpr double kBusyShare = 1.0 / 8000;
   const auto count = static_cast<double>(census.graph.size());
   const double unseen_share = total_activity > 0 ? kUnseenClientShare : 1;
   absl::flat_hash_map<std::uint32_t, Sender> senders;

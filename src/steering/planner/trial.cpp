@@ -1,14 +1,13 @@
 #include "steering/planner/trial.hpp"
 
-#include <algorithm>
+#include <numeric>
 
-#include "steering/planner/knob.hpp"
+#include "steering/planner/prices.hpp"
 
 namespace seawall::steering {
 namespace {
 
 constexpr std::uint32_t kNoSender = UINT32_MAX;
-constexpr float kNoRouteCost = 2;
 
 }  // namespace
 
@@ -23,66 +22,83 @@ Trial::Trial(const Worlds& worlds, const Situation& situation)
       load_saved_in_(loads_.size()),
       cost_saved_in_(layout_.sites.size()) {
   price_levers();
-  Amounts totals{};
-  double capacity = 0;
-  for (const Sender& sender : worlds.senders)
-    for (size_t w = 0; w < kLanes; ++w) totals[w] += sender.bits_per_s[w];
-  for (const auto& site : layout_.sites) capacity += site.capacity_bps;
-  for (const auto& site : layout_.sites) {
-    double risk = 0;
-    for (int rank = 1; rank <= 40; ++rank)
-      risk += missed_share(
-          1 - 1 / std::max(1.0, 0.5 + capacity * 0.1 / std::max(2.5, 1.0 * rank) / site.capacity_bps));
-    Amounts& risks = risks_.emplace_back();
-    for (size_t w = 0; w < kLanes; ++w) risks[w] = KNOB(RISK, 1) * risk / totals[w];
-  }
-  const double price_per_km = (situation.goal == Goal::shape ? KNOB(KM_SHAPE, 0.01) : KNOB(KM, 0.001)) / 1000;
-  for (const Layout::Zone& zone : layout_.zones) {
-    std::vector<float>& costs = distance_costs_.emplace_back(1, kNoRouteCost);
-    for (const Layout::Link& link : layout_.links) {
-      costs.push_back(
-          static_cast<float>(price_per_km * distance_km(zone.centre, layout_.sites[link.site].location)));
-    }
-  }
+  price_distances();
+  if (situation.goal == Goal::shape) price_large_sources();
+  set_limits();
   for (std::uint32_t index = 0; index < worlds.senders.size(); ++index) {
     const NodeIndex node = worlds.senders[index].node;
     sender_at_[node] = index;
     first_links_.push_back(routes_[node].link);
     move(index, every_lane(kNoRoute), routes_[node].link);
   }
+  for (size_t site = 0; site < layout_.sites.size(); ++site) site_costs_.push_back(cost_at(site));
+}
 
-  Levers most = situation.start;
+/// One site in twenty may go dark under attack. Half must keep a transit, and two at least, so that every
+/// network has a route even after another failure.
+void Trial::set_limits() {
+  Levers most = levers_;
   for (size_t link = 0; link < most.size(); ++link) {
-    if (!situation.fixed[link]) most[link] = Lever::announce;
+    if (!situation_.fixed[link]) most[link] = Lever::announce;
   }
   int live_sites = 0;
   for (size_t site = 0; site < layout_.sites.size(); ++site) {
-    site_costs_.push_back(outcome(site, KNOB(MARGIN, 0.95)).cost);
     live_sites += !layout_.is_dark(site, most);
     dark_sites_ += layout_.is_dark(site, levers_);
   }
-  // One site in twenty may go dark under attack. Half must keep a transit, and two at least, so that every
-  // network has a route even after another failure.
-  max_dark_sites_ = static_cast<int>(layout_.sites.size()) - live_sites +
-                    (situation.goal == Goal::relieve ? live_sites / 20 : 0);
+  const int may_darken = situation_.goal == Goal::relieve ? live_sites / 20 : 0;
+  max_dark_sites_ = static_cast<int>(layout_.sites.size()) - live_sites + may_darken;
   const auto could_have_transit = static_cast<int>(layout_.sites_with_transit(most));
   min_transit_sites_ = std::min(could_have_transit, std::max(2, could_have_transit / 2));
   transit_sites_ = static_cast<int>(layout_.sites_with_transit(levers_));
 }
 
+/// A link costs more to change the more it has flapped, and stops short of being damped.
 void Trial::price_levers() {
-  const double base = (situation_.goal == Goal::shape ? KNOB(PRICE_SHAPE, 0.0001) : KNOB(PRICE, 0.00015)) *
-                      situation_.reluctance;
+  constexpr double kMostPenalty = FlapPenalty::kSuppressAbove - 10;
+  const double base = cost_of_change(situation_.goal) * situation_.reluctance;
   for (size_t link = 0; link < levers_.size(); ++link) {
     const double penalty = situation_.history.penalties[link].at(situation_.now);
     std::array<float, kLeverCount>& prices = prices_.emplace_back();
     for (size_t lever = 0; lever < prices.size(); ++lever) {
-      const double added = FlapPenalty::of_change(levers_[link], static_cast<Lever>(lever));
       if (levers_[link] == static_cast<Lever>(lever)) continue;
-      const bool barred = situation_.fixed[link] ||
-                          (added > 0 && penalty + added > FlapPenalty::kSuppressAbove - KNOB(RESERVE, 10));
-      prices[lever] = barred ? -1 : static_cast<float>(base * (1 + KNOB(RECENT, 1) * penalty / 1000));
+      const double added = FlapPenalty::of_change(levers_[link], static_cast<Lever>(lever));
+      const bool barred = situation_.fixed[link] || (added > 0 && penalty + added > kMostPenalty);
+      prices[lever] = barred ? -1 : static_cast<float>(base * (1 + std::min(penalty, kMostPenalty) / 1000));
     }
+  }
+}
+
+void Trial::price_distances() {
+  for (const Layout::Zone& zone : layout_.zones) {
+    std::vector<float>& costs = distance_costs_.emplace_back(1, kNoRouteCost);
+    for (const Layout::Link& link : layout_.links) {
+      const double km = distance_km(zone.centre, layout_.sites[link.site].location);
+      costs.push_back(static_cast<float>(cost_of_distance(situation_.goal, km)));
+    }
+  }
+}
+
+/// Real floods are not even: a few networks each send more than a small site can take. The chance of getting
+/// one grows with a site's catchment, so busy clients are best kept at large sites with small catchments.
+void Trial::price_large_sources() {
+  constexpr int kLargeSources = 40;
+  constexpr double kLargestOfCapacity = 0.04;
+  constexpr double kOtherLoad = 0.5;
+  constexpr double kWeight = 1.5;
+  double capacity_bps = 0;
+  Amounts floods_bps{};
+  for (const Layout::Site& site : layout_.sites) capacity_bps += site.capacity_bps;
+  for (const Sender& sender : worlds_.senders)
+    std::ranges::transform(floods_bps, sender.bits_per_s, floods_bps.begin(), std::plus<>());
+  for (const Layout::Site& site : layout_.sites) {
+    double misses = 0;
+    for (int rank = 1; rank <= kLargeSources; ++rank) {
+      const double source_bps = capacity_bps * kLargestOfCapacity * std::min(1.0, 2.5 / rank);
+      misses += missed_share_at(kOtherLoad + source_bps / site.capacity_bps);
+    }
+    std::ranges::transform(floods_bps, risks_.emplace_back().begin(),
+                           [&](float flood_bps) { return kWeight * misses / flood_bps; });
   }
 }
 
@@ -108,7 +124,7 @@ double Trial::pull(std::span<const Pull> pulls) {
     const SiteIndex site = layout_.links[slot - 1].site;
     if (std::exchange(cost_saved_in_[site], pulls_) == pulls_) continue;
     old_costs_.emplace_back(site, site_costs_[site]);
-    site_costs_[site] = outcome(site, KNOB(MARGIN, 0.95)).cost;
+    site_costs_[site] = cost_at(site);
     rise += site_costs_[site] - old_costs_.back().second;
   }
   return rise;
@@ -156,7 +172,7 @@ double Trial::move(std::uint32_t index, Lanes from, Lanes to) {
   const Sender& sender = worlds_.senders[index];
   const std::vector<float>& distance_costs = distance_costs_[sender.zone];
   const Lanes more_moved = (to == first_links_[index]) - (from == first_links_[index]);
-  float cost = KNOB(MOVE, 0.005) * __builtin_reduce_add(more_moved);
+  float cost = cost_of_moving(situation_.goal) * static_cast<float>(__builtin_reduce_add(more_moved));
   for (size_t world = 0; world < kLanes; ++world) {
     if (from[world] == to[world]) continue;
     Load& left = load_to_change(from[world]);
@@ -173,7 +189,8 @@ double Trial::move(std::uint32_t index, Lanes from, Lanes to) {
 }
 
 /// Packets are dropped first at a full link, and then at a full site.
-Trial::SiteOutcome Trial::outcome(SiteIndex site, float headroom) const {
+template <class Harm>
+float Trial::weigh_losses(SiteIndex site, float headroom, Harm harm) const {
   const Layout::Site& limits = layout_.sites[site];
   const auto passed_by = [&](LinkIndex link, size_t world) {
     const auto capacity = static_cast<float>(layout_.links[link].capacity_bps) * headroom;
@@ -191,33 +208,33 @@ Trial::SiteOutcome Trial::outcome(SiteIndex site, float headroom) const {
     fullness[world] = std::max(sum.bits_per_s[world] / static_cast<float>(limits.capacity_bps),
                                sum.packets_per_s[world] / static_cast<float>(limits.capacity_pps));
   }
-  const float ca = KNOB(CA, 0.15), cb = KNOB(CB, 0.3), cc = KNOB(CC, 2), cap = KNOB(CAP, 0.3);
-  Amounts missed{};
-  Amounts lost{};
+  Amounts harms{};
   for (const LinkIndex link : limits.links) {
     for (size_t world = 0; world < kLanes; ++world) {
       const float loss = 1 - passed_by(link, world) * headroom / std::max(headroom, fullness[world]);
-      missed[world] += loads_[link + 1].client_share[world] * missed_share(loss);
-      lost[world] +=
-          loads_[link + 1].client_share[world] * std::min(loss * (ca + loss * (cb + loss * cc)), cap + loss);
+      harms[world] += loads_[link + 1].client_share[world] * harm(loss);
     }
   }
-  SiteOutcome mean;
-  if (situation_.goal == Goal::shape) {
-    float clients = 0, full = 0;
-    for (size_t world = 0; world < kLanes; ++world) {
-      clients = 0;
-      full = 0;
-      for (const LinkIndex link : limits.links)
-        clients += loads_[link + 1].client_share[world], full += loads_[link + 1].bits_per_s[world];
-      mean.cost += clients * full * risks_[site][world] / kLanes;
-    }
-  }
+  return std::accumulate(harms.begin(), harms.end(), 0.0F) / kLanes;
+}
+
+float Trial::cost_at(SiteIndex site) const {
+  float cost = weigh_losses(site, kHeadroom, [](float loss) { return cost_of_loss(loss); });
+  if (risks_.empty()) return cost;
   for (size_t world = 0; world < kLanes; ++world) {
-    mean.missed += missed[world] / kLanes;
-    mean.cost += lost[world] / kLanes;
+    float clients = 0;
+    float bits_per_s = 0;
+    for (const LinkIndex link : layout_.sites[site].links) {
+      clients += loads_[link + 1].client_share[world];
+      bits_per_s += loads_[link + 1].bits_per_s[world];
+    }
+    cost += clients * bits_per_s * risks_[site][world] / kLanes;
   }
-  return mean;
+  return cost;
+}
+
+double Trial::trouble() const {
+  return std::accumulate(site_costs_.begin(), site_costs_.end(), breach_cost());
 }
 
 std::optional<SiteIndex> Trial::worst_hit() const {
@@ -241,7 +258,7 @@ Forecast Trial::forecast() const {
   }
   Forecast forecast;
   for (size_t site = 0; site < layout_.sites.size(); ++site) {
-    forecast.missed_share += std::max(0.0F, outcome(site, 1).missed);
+    forecast.missed_share += std::max(0.0F, weigh_losses(site, 1, missed_share));
     forecast.utilisation.push_back(mean.utilisation(layout_, site));
   }
   return forecast;

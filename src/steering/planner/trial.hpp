@@ -1,6 +1,5 @@
 // The cost of a set of levers once routes have settled, kept up to date as levers are tried and taken back.
-// The unit is the share of clean requests that miss their deadline, averaged over the worlds. Changes, moved
-// connections and distance have prices in the same unit.
+// It is the mean over the worlds, at the prices in prices.hpp.
 #pragma once
 
 #include <span>
@@ -8,14 +7,6 @@
 #include "steering/planner/worlds.hpp"
 
 namespace seawall::steering {
-
-/// The share of requests that miss their second when a share of packets is lost, as measured with the
-/// kernel's TCP. It hides light loss, and collapses at about a half.
-constexpr float missed_share(float loss) {
-  const float passed_cubed = (1 - loss) * (1 - loss) * (1 - loss);
-  const float weight = 0.2F * loss * (1 - loss) * (1 - loss) + 0.75F * loss * loss * loss;
-  return weight / (weight + passed_cubed);
-}
 
 class Trial {
  public:
@@ -40,6 +31,8 @@ class Trial {
   [[nodiscard]] std::optional<SiteIndex> worst_hit() const;
   /// What the rules that keep the mesh reachable add to the cost. Zero while they are kept.
   [[nodiscard]] double breach_cost() const;
+  /// The cost of overload and of broken rules: all that a plan could save.
+  [[nodiscard]] double trouble() const;
   [[nodiscard]] Forecast forecast() const;
 
  private:
@@ -49,16 +42,17 @@ class Trial {
     Amounts client_share{};
   };
 
-  struct SiteOutcome {
-    float missed = 0;
-    float cost = 0;
-  };
-
   void price_levers();
+  void price_distances();
+  void price_large_sources();
+  void set_limits();
   void set_lever(LinkIndex link, Lever lever);
   double move(std::uint32_t sender, Lanes from, Lanes to);
   Load& load_to_change(std::int16_t link);
-  [[nodiscard]] SiteOutcome outcome(SiteIndex site, float headroom) const;
+  /// The site's clients, each weighed by `harm` of the loss on its link.
+  template <class Harm>
+  [[nodiscard]] float weigh_losses(SiteIndex site, float headroom, Harm harm) const;
+  [[nodiscard]] float cost_at(SiteIndex site) const;
 
   const Worlds& worlds_;
   const Situation& situation_;
@@ -70,7 +64,7 @@ class Trial {
   std::vector<Lanes> first_links_;                      // By sender.
   std::vector<std::vector<float>> distance_costs_;      // By zone, then by link + 1, with "no route" first.
   std::vector<Load> loads_;                             // By link + 1, likewise.
-  std::vector<Amounts> risks_;
+  std::vector<Amounts> risks_;  // By site, when shaping: the cost for each client and bit/s.
   std::vector<double> site_costs_;
   int dark_sites_ = 0;
   int transit_sites_ = 0;

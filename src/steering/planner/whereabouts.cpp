@@ -4,10 +4,22 @@
 #include <numeric>
 #include <span>
 
-#include "steering/planner/knob.hpp"
-
 namespace seawall::steering {
 namespace {
+
+// Weights of evidence about a home, beside a prior that sums to 1.
+constexpr float kOurLinkAtHome = 20;
+constexpr float kArrivals =
+    0.2F;  // Slight, because whole groups of networks are routed to a far site together.
+constexpr float kProviderExponent = 1.5F;
+
+// Weights of evidence about business, in customers.
+constexpr float kOurLink = 5;
+constexpr float kPeer = 0.5F;
+constexpr float kLeastBusiness = 3;
+constexpr float kLeastOfEvenShare = 0.4F;
+
+constexpr int kRounds = 12;
 
 /// A row of numbers for each network, with a column for each zone.
 class Table {
@@ -68,7 +80,7 @@ class Locator {
       found.home = std::ranges::max_element(business) - business.begin();
     for (size_t zone = 0; zone < zones_; ++zone) {
       const bool trades_there =
-          business[zone] >= std::max<float>(KNOB(Z_MIN, 3), KNOB(Z_SHARE, 0.4) * total * prior_[zone]);
+          business[zone] >= std::max<float>(kLeastBusiness, kLeastOfEvenShare * total * prior_[zone]);
       if (zone == found.home || trades_there || our_links_[network][zone] > 0) found.zones.push_back(zone);
     }
     return found;
@@ -80,8 +92,8 @@ class Locator {
     const std::vector<float> before(home.begin(), home.end());
     const float seen = std::accumulate(arrivals_[network].begin(), arrivals_[network].end(), 0.0F);
     for (size_t zone = 0; zone < zones_; ++zone) {
-      home[zone] = prior_[zone] + KNOB(Z_LINK, 20) * our_links_[network][zone];
-      if (seen > 0) home[zone] += KNOB(Z_SEEN, 0.2) * arrivals_[network][zone] / seen;
+      home[zone] = prior_[zone] + kOurLinkAtHome * our_links_[network][zone];
+      if (seen > 0) home[zone] += kArrivals * arrivals_[network][zone] / seen;
     }
     std::vector<float> others(zones_);
     for (const std::uint32_t provider : graph_[network].providers) {
@@ -91,7 +103,7 @@ class Locator {
       }
       normalise(others);
       for (size_t zone = 0; zone < zones_; ++zone)
-        home[zone] *= std::pow(0.02F + others[zone] / shares_[zone], KNOB(Z_POW, 1.5));
+        home[zone] *= std::pow(0.02F + others[zone] / shares_[zone], kProviderExponent);
       normalise(home);
     }
     normalise(home);
@@ -100,12 +112,12 @@ class Locator {
   void estimate_business(std::uint32_t network) {
     const std::span<float> business = business_[network];
     for (size_t zone = 0; zone < zones_; ++zone)
-      business[zone] = home_[network][zone] + KNOB(Z_OURS, 5) * our_links_[network][zone];
+      business[zone] = home_[network][zone] + kOurLink * our_links_[network][zone];
     for (const std::uint32_t customer : graph_[network].customers) {
       for (size_t zone = 0; zone < zones_; ++zone) business[zone] += home_[customer][zone];
     }
     for (const std::uint32_t peer : graph_[network].peers) {
-      const float weight = KNOB(Z_PEER, 0.5) * std::min(1.0F, 20.0F / graph_[network].peers.size());
+      const float weight = kPeer * std::min(1.0F, 20.0F / graph_[network].peers.size());
       for (size_t zone = 0; zone < zones_; ++zone) business[zone] += weight * home_[peer][zone];
     }
   }
@@ -125,7 +137,7 @@ class Locator {
 std::vector<Whereabouts> locate_networks(const asmap::Graph& graph, const Layout& layout,
                                          const std::vector<ArrivalHint>& hints, Random& random) {
   Locator locator(graph, layout, hints);
-  for (int round = 0; round < KNOB(Z_ROUNDS, 12); ++round) locator.refine();
+  for (int round = 0; round < kRounds; ++round) locator.refine();
   std::vector<Whereabouts> found;
   found.reserve(graph.size());
   for (std::uint32_t network = 0; network < graph.size(); ++network)
