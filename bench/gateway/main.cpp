@@ -23,7 +23,8 @@ Measured measure(const std::string& name, const Testbed& testbed, Clients& clien
   const auto before = testbed.cpu_seconds();
   const Clients::Tally tally = clients.measure(length);
   if (tally.wrong > 0 || tally.right == 0)
-    throw Error("{}: {} right and {} wrong answers", name, tally.right, tally.wrong);
+    throw Error("{}: {} right answers, {} refusals and {} wrong", name, tally.right, tally.refused,
+                tally.wrong);
   double total = 0;
   std::string parts;
   for (const auto& [kind, seconds] : testbed.cpu_seconds()) {

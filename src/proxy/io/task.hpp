@@ -78,6 +78,12 @@ class Fiber {
  public:
   static constexpr Instant kNever = Instant::max();
 
+  Fiber() = default;
+  /// Keeps its deadline there, for an owner of many fibers that scans their deadlines side by side.
+  explicit Fiber(Instant& deadline) : deadline_(deadline) {}
+  Fiber(const Fiber&) = delete;
+  Fiber& operator=(const Fiber&) = delete;
+
   /// `co_await fiber.wait(deadline)` is false if the deadline ended the wait.
   auto wait(Instant deadline) {
     struct Sleep : std::suspend_always {
@@ -103,7 +109,8 @@ class Fiber {
 
  private:
   std::coroutine_handle<> sleeper_;
-  Instant deadline_ = kNever;
+  Instant own_deadline_ = kNever;
+  Instant& deadline_ = own_deadline_;
   bool expired_ = false;
 };
 

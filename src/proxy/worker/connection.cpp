@@ -14,13 +14,15 @@ bool is_offence(Ending ending) {
 
 }  // namespace
 
-Connection::Connection(Context& context, const std::shared_ptr<Service>& service, std::uint64_t number,
-                       const IpAddress& client_address, UniqueFd socket, std::vector<std::uint64_t>& ended)
+Connection::Connection(Context& context, const std::shared_ptr<Service>& service,
+                       const IpAddress& client_address, UniqueFd socket, Seat& seat,
+                       std::vector<Seat*>& ended)
     : context_(context),
       service_(service),
       client_address_(client_address),
+      fiber_(seat.deadline),
       client_(context.poller, std::move(socket), service->tls ? service->tls->new_session() : nullptr),
-      task_(run(number, ended)) {
+      task_(run(seat, ended)) {
   client_.attach(&fiber_);
   task_.start();
 }
@@ -30,7 +32,7 @@ void Connection::ban() {
   fiber_.wake();
 }
 
-Task<> Connection::run(std::uint64_t number, std::vector<std::uint64_t>& ended) {
+Task<> Connection::run(Seat& seat, std::vector<Seat*>& ended) {
   const Ending ending = co_await serve();
   ++context_.counters.endings(ending);
   if (is_offence(ending)) {
@@ -39,7 +41,7 @@ Task<> Connection::run(std::uint64_t number, std::vector<std::uint64_t>& ended) 
     offence.set_ending(static_cast<std::uint32_t>(ending));
   }
   co_await close(ending);
-  ended.push_back(number);
+  ended.push_back(&seat);
 }
 
 Task<Ending> Connection::serve() {

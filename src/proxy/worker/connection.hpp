@@ -9,12 +9,22 @@
 
 namespace seawall::proxy {
 
+class Connection;
+
+/// Where a worker keeps one connection. Seats lie side by side, so a sweep touches no idle connection's
+/// memory.
+struct Seat {
+  Instant deadline = Fiber::kNever;
+  std::uint64_t number = 0;
+  std::unique_ptr<Connection> connection;
+};
+
 class Connection {
  public:
-  /// `service` is the place where the current version is kept. When the connection is over it adds its number
+  /// `service` is the place where the current version is kept. When the connection is over it adds its seat
   /// to `ended`, and can be destroyed.
-  Connection(Context& context, const std::shared_ptr<Service>& service, std::uint64_t number,
-             const IpAddress& client_address, UniqueFd socket, std::vector<std::uint64_t>& ended);
+  Connection(Context& context, const std::shared_ptr<Service>& service, const IpAddress& client_address,
+             UniqueFd socket, Seat& seat, std::vector<Seat*>& ended);
 
   Fiber& fiber() { return fiber_; }
   [[nodiscard]] const IpAddress& client_address() const { return client_address_; }
@@ -22,7 +32,7 @@ class Connection {
   void ban();
 
  private:
-  Task<> run(std::uint64_t number, std::vector<std::uint64_t>& ended);
+  Task<> run(Seat& seat, std::vector<Seat*>& ended);
   Task<Ending> serve();
   Task<std::optional<Ending>> shake_hands();
   Task<std::optional<Ending>> await_request();

@@ -98,19 +98,27 @@ void Worker::apply_conditions() {
     }
     service->pool.set_sick(sick);
   }
-  for (const auto& [number, connection] : connections_) connection->fiber().wake();
+  for (const Seat& seat : seats_) {
+    if (seat.connection) seat.connection->fiber().wake();
+  }
 }
 
 void Worker::adopt(const wire::Adoption& adoption) {
-  connections_[adoption.connection()] = std::make_unique<Connection>(
-      context_, services_.at(adoption.service()), adoption.connection(),
-      IpAddress::from_bytes(as_bytes(adoption.client_address())), channel_.take_socket(), ended_);
+  if (free_seats_.empty()) free_seats_.push_back(&seats_.emplace_back());
+  Seat& seat = *free_seats_.back();
+  free_seats_.pop_back();
+  seat.number = adoption.connection();
+  seat.connection = std::make_unique<Connection>(context_, services_.at(adoption.service()),
+                                                 IpAddress::from_bytes(as_bytes(adoption.client_address())),
+                                                 channel_.take_socket(), seat, ended_);
 }
 
 void Worker::sweep(Instant now) {
-  for (const auto& [number, connection] : connections_) {
-    if (!newly_banned_.empty() && newly_banned_.contains(connection->client_address())) connection->ban();
-    connection->fiber().wake_if_due(now);
+  for (const Seat& seat : seats_) {
+    if (!seat.connection) continue;
+    if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
+      seat.connection->ban();
+    if (now >= seat.deadline) seat.connection->fiber().wake_if_due(now);
   }
   newly_banned_.clear();
   for (const auto& [name, service] : services_) service->pool.close_stale(now);
@@ -120,9 +128,10 @@ void Worker::sweep(Instant now) {
 }
 
 void Worker::finish_turn() {
-  for (const std::uint64_t number : std::exchange(ended_, {})) {
-    connections_.erase(number);
-    context_.uplink.outbox().add_closed_connections(number);
+  for (Seat* seat : std::exchange(ended_, {})) {
+    seat->connection.reset();
+    free_seats_.push_back(seat);
+    context_.uplink.outbox().add_closed_connections(seat->number);
   }
   if (const auto message = context_.uplink.take_message()) channel_.send(*message);
 }

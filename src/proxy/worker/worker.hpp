@@ -3,9 +3,9 @@
 // connections.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <map>
 
 #include "proxy/io/channel.hpp"
@@ -41,8 +41,9 @@ class Worker {
   Channel channel_;
   wire::ToWorker inbox_;
   std::map<std::string, std::shared_ptr<Service>> services_;  // connections point here, so none is erased
-  std::vector<std::uint64_t> ended_;
-  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+  std::vector<Seat*> ended_;
+  std::deque<Seat> seats_;
+  std::vector<Seat*> free_seats_;
   absl::flat_hash_set<IpAddress> newly_banned_;
 };
 
