@@ -236,6 +236,26 @@ TEST(Ledger, AnOperatorResolvesLostOutcomes) {
   EXPECT_EQ(resolve({{"key", "done"}, {"outcome", "maybe"}}), 400);
 }
 
+TEST(Ledger, ASiteCannotRetireAnOrigin) {
+  const test::LoopbackMesh files({.sites = 1, .origins = 3});
+  node::Node site(config::Role::site, files.directories("site-0"));
+  node::Node gateway(config::Role::gateway, files.directories("gateway-0"));
+  const Station station(gateway, {});
+  bool delivered = false;
+  gateway.mesh().on_receive(mesh::Topic::load, [&](const mesh::Peer&, ByteView) { delivered = true; });
+  ASSERT_TRUE(test::run_until({&site, &gateway},
+                              [&] { return site.mesh().find_peer(gateway.self().id) != nullptr; }));
+
+  Retirements retirements;
+  retirements.set_version(1);
+  retirements.add_origins("origin-1");
+  site.mesh().send_datagram(gateway.self().id, mesh::Topic::ledger,
+                            as_bytes(wrap(Kind::retirements, retirements)));
+  site.mesh().send_message(gateway.self().id, mesh::Topic::load, as_bytes("after"));
+  ASSERT_TRUE(test::run_until({&site, &gateway}, [&] { return delivered; }));
+  EXPECT_EQ(station.retirements().version(), 0);
+}
+
 TEST(Ledger, RetiringADeadOriginLetsARestartedVoterResume) {
   Mesh mesh(3, 1);
   carry_out(mesh, 0, "k", "receipt");
