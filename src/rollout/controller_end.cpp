@@ -75,14 +75,15 @@ void ControllerEnd::take_up(store::Term term, std::vector<store::Entry> entries)
 
 void ControllerEnd::lead(Recovered recovered) {
   if (recovered.state.head() < seen_.value) {
-    spdlog::error(
-        "the store has lost rules: it ends at version {}, and sites have {}. They keep theirs until "
-        "`seawall rules restore` or `seawall rules resume`",
-        recovered.state.head(), seen_.value);
-    return skip_ahead(surroundings_.store, *term_, recovered.state, seen_,
-                      lifetime_.guard([this, term = term_] {
-                        if (term == term_) next_load_ = {};
-                      }));
+    // A deposed leader sees the same, but its write fails.
+    const auto on_skipped = [this, term = term_, head = recovered.state.head(), seen = seen_.value] {
+      spdlog::error(
+          "the store has lost rules: it ends at version {}, and sites have {}. They keep theirs until "
+          "`seawall rules restore` or `seawall rules resume`",
+          head, seen);
+      if (term == term_) next_load_ = {};
+    };
+    return skip_ahead(surroundings_.store, *term_, recovered.state, seen_, lifetime_.guard(on_skipped));
   }
   leader_ = std::make_unique<Leader>(surroundings_, *term_, std::move(recovered), setup_, now_);
   publish_clients();

@@ -61,6 +61,7 @@ TEST(LogStore, AVersionWhoseLastWriteOvertookAFailedOneDoesNotCount) {
 
   const auto stored_head = [&] {
     std::vector<store::Entry> entries;
+    entries.reserve(quorum.entries.size());
     for (const auto& [key, value] : quorum.entries) entries.push_back({key, value});
     return parse_log(entries).state.head();
   };
