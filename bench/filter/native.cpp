@@ -1,4 +1,6 @@
 // The native filter on frames in memory, and the cost of writing rules.
+#include <sched.h>
+
 #include <future>
 
 #include "bench/filter/parts.hpp"
@@ -74,7 +76,9 @@ double rate_of(double count, const std::function<void()>& work) {
 
 double rate_on_all_cores(NativeFilter& filter, const Flood& flood) {
   constexpr int kPasses = 8;
-  const uint32_t cores = std::thread::hardware_concurrency();
+  cpu_set_t allowed;
+  check_errno(::sched_getaffinity(0, sizeof(allowed), &allowed), "count the cores");
+  const uint32_t cores = CPU_COUNT(&allowed);
   const Instant start = Clock::now();
   std::vector<std::future<void>> threads;
   threads.reserve(cores);
