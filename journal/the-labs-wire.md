@@ -34,7 +34,7 @@ against that. The flood that a link would drop is never made: with no steering t
 | 3% of clients never connected | The product dropped their SYNs | Clients with and without timestamps live in two network stacks, and replies to a NAT address that had both went to one | Clients behind one address share a stack |
 | Only 81% of the flood was delivered, at a load of 83 on 32 cores | The wire was too slow, and `nice` would help | With `sched_autogroup`, cores are shared out by session and `nice` counts only within one. Each node was a session, so the whole wire weighed as much as one site | The lab weights its own session. The next run, at a load of 100, delivered its flood |
 | 96.3% of a regional flood was delivered on a quiet machine | Too few cores | No packet was ever late, so no thread was full. A link got at most 512 packets each time round, and a round took 8 ms or more: 64,000 a second | A link that is behind hurries the round |
-| At 1:100 with 12 sites, packets came up to 63 ms late with no flood at all | | Threads were counted from the flood and the sites, so one carried 3,000 requests a second, at about 90% of a core | Clean demand counts too |
+| At 1:100 with 12 sites, packets came 63 ms late with no flood at all | | Threads were counted from the flood and the sites, so one carried 3,000 requests a second, at about 90% of a core | Clean demand counts too |
 | After a clock jump, restarted gateways never ran a timer again | | Under libfaketime their timers on the monotonic clock were left unarmed | A preloaded library of 80 lines that shifts only the wall clock |
 
 ## Nothing left behind

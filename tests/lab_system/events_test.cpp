@@ -20,6 +20,18 @@ struct Events : LabTest {
     return run(script(test, node)).exit_code == 0;
   }
 
+  /// Whether datagrams from one node's host reach a closed port of another's.
+  [[nodiscard]] bool reaches(const std::string& from, const std::string& to,
+                             const std::string& address) const {
+    const auto unwanted = [&] {
+      return std::stoi(run_checked(script("grep ^Udp: /proc/net/snmp | tail -1 | cut -d' ' -f3", to)));
+    };
+    const int before = unwanted();
+    run_checked(
+        script(fmt::format("for _ in {{1..500}}; do echo >/dev/udp/{}/9; done; sleep 1", address), from));
+    return unwanted() - before >= 500;
+  }
+
   /// From a client, in seconds.
   [[nodiscard]] double wait_for_answer() const {
     return std::stod(
@@ -83,6 +95,10 @@ TEST_F(Events, BefallProcessesClocksAndTheBackhaul) {
   EXPECT_EQ(connect_s(name(1)), std::nullopt);
   EXPECT_NE(connect_s(name(2)), std::nullopt);
   EXPECT_TRUE(eventually([&] { return connect_s(name(1)).has_value(); }));
+
+  lab({"do", "partition", "site:0", "from=controller:0", "one_way=true"});
+  EXPECT_FALSE(reaches(name(0), "controller-0", "10.3.0.1"));
+  EXPECT_TRUE(reaches("controller-0", name(0), site(0)["address"]));
 
   lab({"do", "power_off", "site:2"});
   EXPECT_TRUE(announces(2)) << "its neighbours notice only when the hold time runs out";

@@ -16,7 +16,8 @@ struct InstantWire : Outlet {
     Duration delay;
   };
 
-  explicit InstantWire(scenario::Overrides overrides = {}) : world("", std::move(overrides)) {}
+  explicit InstantWire(scenario::Overrides overrides = {}, std::string_view text = "")
+      : world(text, std::move(overrides)) {}
 
   void send(int /*machine*/, Port to, ByteView packet, Duration more) override {
     delay += more;
@@ -89,6 +90,15 @@ TEST(Forwarder, AClientsPacketFollowsItsRouteAndTakesTheDistance) {
   wire.conditions.routes[wire.client.network] = {};
   EXPECT_FALSE(wire.from_client(wire.client));
   EXPECT_EQ(wire.fates[history::Fate::no_route], 1);
+}
+
+TEST(Forwarder, CarriesAsManyBotsAsAnAttackHasAddresses) {
+  InstantWire wire({}, "[[attack]]\nconnections_per_s = 1000\nbot_addresses = 70000");
+  std::set<IpAddress> carried;
+  for (const traffic::Host& bot : wire.world.population.bots(0)) {
+    if (wire.from_client(bot) && wire.to_client(bot, 100)) carried.insert(bot.address);
+  }
+  EXPECT_EQ(carried.size(), 70);
 }
 
 TEST(Forwarder, AFullLinkDropsCleanPacketsButNotBgp) {
