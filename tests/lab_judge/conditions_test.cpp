@@ -102,8 +102,9 @@ TEST(Survival, OnlyItsOwnOriginsFailureRestartsTheTimeForAReset) {
   }
 }
 
-TEST(Survival, AClientThatHadYetToSendLostBytesAgainDidNotHang) {
-  for (const std::uint64_t acked : {80, 0}) {
+TEST(Survival, WaitingForBytesThatNeverArrivedIsNeitherAHangNorALateReset) {
+  for (const auto& [acked, ending] : std::initializer_list<std::pair<std::uint64_t, Ending>>{
+           {80, Ending::timeout}, {1, Ending::timeout}, {80, Ending::reset}, {1, Ending::reset}}) {
     Story story;
     const Endpoint client{address("240.0.0.1"), 5000};
     story.add(history::Request{.at = at(10), .id = 1});
@@ -111,9 +112,9 @@ TEST(Survival, AClientThatHadYetToSendLostBytesAgainDidNotHang) {
     story.add(history::ClientPacket{at(11), client, 0, history::Fate::lost, false, 1000, 80});
     story.add(history::ClientPacket{at(11.1), client, 0, history::Fate::lost, false, 1080, 420});
     story.add(history::ClientPacket{at(12), client, 0, history::Fate::delivered, false, 1000, 80});
-    story.add(history::Attempt{at(30), at(11), 1, 0, 1, 0, true, Ending::timeout});
-    story.add(history::Connection{at(30), at(10), at(10.1), 1, client, Ending::timeout, acked});
-    EXPECT_EQ(story.judge().connections->hung, acked == 0 ? 1 : 0);
+    story.add(history::Attempt{at(30), at(11), 1, 0, 1, 0, true, ending});
+    story.add(history::Connection{at(30), at(10), at(10.1), 1, client, ending, acked});
+    EXPECT_EQ(story.judge().promises->survival.violations, acked == 1 ? 1 : 0);
   }
 }
 
