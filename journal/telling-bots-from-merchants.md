@@ -35,6 +35,14 @@ its predecessor's permits, so requests waited, which counted as a tight cap; and
 merchants would have met the same after each restart. Now the cap is tight only if demand is at least three quarters of the share, and
 busy regulars are kept on disk.
 
+## Clean clients were banned
+
+When a flood ended after 100 s of heavy loss, nine clean addresses were banned in a run with no bots. Their requests had
+queued, so they sent them back to back, on new connections that landed at gateways which had never seen them. For its first
+hundred requests a backlog is a bot. Two things differ: it has a past somewhere, and it ends. So a gateway now asks the
+others about each hasty stranger before it counts it, and a ban takes 60 ignored refusals instead of 3. The wait is nearly
+free, because a refused request takes no permit.
+
 ## What still gets through
 
 Bots that behave for 30 s, pause now and then, or use a connection for each request. They get a fair share and no more.

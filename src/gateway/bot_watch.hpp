@@ -1,5 +1,5 @@
-// The shell round proxy::Sources: it says when the cap is tight, keeps the busy regulars on disk, and exempts
-// whom the operator has protected.
+// The shell round proxy::Sources: it says when the cap is tight, asks the other gateways about strangers,
+// keeps the busy regulars on disk, and exempts whom the operator has protected.
 #pragma once
 
 #include "admission/admission.hpp"
@@ -28,6 +28,8 @@ class BotWatch {
 
  private:
   void measure_demand(Instant now);
+  void inquire();
+  void on_message(const mesh::Peer& from, ByteView payload);
   void load_regulars();
   void save_regulars();
   [[nodiscard]] bool only_counts() const { return node_.config().filter.count_only; }
@@ -37,6 +39,7 @@ class BotWatch {
   Handlers handlers_;
   proxy::Sources sources_;
   std::uint64_t bans_ = 0;
+  Instant next_ban_told_;
   std::uint64_t questions_ = 0;
   Instant counted_since_ = Clock::now();
   bool nearly_used_up_ = false;
@@ -44,6 +47,7 @@ class BotWatch {
   std::set<IpAddress> saved_;
   Workers disk_;
   Ticker measuring_;
+  Ticker inquiring_;
   Ticker saving_;
   Ticker forgetting_;
 };

@@ -21,6 +21,7 @@ enum class Topic : std::uint8_t {
   api = 19,       ///< API calls passed on to a node.
   store = 20,     ///< etcd's own traffic, and how each controller's member stands.
   clients = 21,   ///< Where live clients are, for the guard on rule changes.
+  suspects = 22,  ///< Gateways asking each other whether a hasty stranger has a past.
 };
 
 }  // namespace seawall::mesh

@@ -66,10 +66,10 @@ class Abuse : public testing::Test {
 
 TEST_F(Abuse, ACrowdOfFloodersIsBannedAfterAFewRequestsEachAndTheBanExpires) {
   add_crowd();
-  run(3s, true);
+  run(10s, true);
   for (const Client& bot : clients) {
     EXPECT_TRUE(sources.is_banned(now, bot.source));
-    EXPECT_LE(bot.served, 8);
+    EXPECT_LE(bot.served, 10);
   }
   now += 5min;
   EXPECT_FALSE(banned(100));
@@ -78,7 +78,7 @@ TEST_F(Abuse, ACrowdOfFloodersIsBannedAfterAFewRequestsEachAndTheBanExpires) {
 TEST_F(Abuse, WaitingForSparePermitsDoesNotDisguiseABot) {
   wait_for_spare = 2s;
   add_crowd();
-  run(6s, true);
+  run(15s, true);
   for (const Client& bot : clients) EXPECT_TRUE(sources.is_banned(now, bot.source));
 }
 
@@ -93,6 +93,34 @@ TEST_F(Abuse, StragglersOfASiegeGetTwoRequestsEachAndItEndsAfterThem) {
   }
   run(60s, false);
   EXPECT_FALSE(sources.under_siege(now));
+}
+
+TEST_F(Abuse, BacklogsOfClientsWithAPastHereOrElsewhereAreNoSiege) {
+  for (int source = 1; source <= 10; ++source)
+    sources.on_request(now, address(source), Manner::ordinary, false);
+  now += 100s;
+  EXPECT_TRUE(sources.can_vouch_for(now, address(1)));
+  for (int source = 1; source <= 20; ++source) add(source, 100ms);
+  run(500ms, true);
+  const std::vector<IpAddress> asked = sources.take_inquiries();
+  EXPECT_EQ(asked.size(), 10);
+  for (const IpAddress& stranger : asked) {
+    EXPECT_FALSE(sources.can_vouch_for(now + 1min, stranger));
+    sources.on_vouched_for(now, stranger);
+  }
+  run(20s, true);
+  for (const Client& client : clients) EXPECT_EQ(client.slowed, 0);
+}
+
+TEST_F(Abuse, AStrangersBacklogInASiegeIsRefusedButEarnsNoBan) {
+  add_crowd();
+  run(10s, true);
+  const size_t client = add(1, 100ms);
+  run(5s, true);
+  clients[client].gap = 1s;
+  run(20s, true);
+  EXPECT_FALSE(banned(1));
+  EXPECT_GT(clients[client].served, 20);
 }
 
 TEST_F(Abuse, NobodyIsSlowedWhileTheCapHasRoom) {

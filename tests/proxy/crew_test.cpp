@@ -164,13 +164,16 @@ TEST(Crew, AClientThatKeepsIgnoringSlowDownIsDroppedAndReported) {
   EXPECT_EQ(rig.heard().offences(0).ending(), static_cast<int>(proxy::Ending::flooding));
 }
 
-TEST(Crew, AnIdleConnectionIsClosedInGoodOrderAndOneNeverUsedIsAnOffence) {
+TEST(Crew, AnIdleConnectionIsClosedInGoodOrderAndOneNeverUsedIsAnOffenceInACrowd) {
   Application application;
   wire::Setup setup = plain_setup({application.endpoint()});
   Rig rig(setup);
   Peer used = rig.connect();
   Peer unused = rig.connect();
   ASSERT_EQ(status_of(used.ask(kGet)), 200);
+  wire::Conditions conditions;
+  conditions.set_crowded(true);
+  rig.with_crew([&](Crew& crew) { crew.set_conditions(conditions); });
   setup.set_idle_timeout_s(0.1);
   rig.with_crew([&](Crew& crew) { crew.reconfigure({1, 1000}, setup); });
   EXPECT_EQ(used.read_to_end(), Io::closed);

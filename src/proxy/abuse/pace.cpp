@@ -9,7 +9,7 @@ constexpr double kCreditPerSecond = 1.25;
 constexpr double kMaxCredit = 200;
 constexpr int kFreeBurst = 4;  // pipelined requests that count as one
 constexpr int kBriskRun = 3;
-constexpr int kMaxDefiances = 3;
+constexpr int kMaxDefiances = 60;  // a backlog ends before that, and refusing costs the origin nothing
 constexpr Duration kPause = 700ms;
 
 constexpr Duration kTrickleGrace = 10s;

@@ -9,6 +9,8 @@ constexpr Duration kMemory = 10min;
 constexpr double kHalfLifeS = 60;
 constexpr Duration kRegularAfter = 30s;  // of being a client, outside a siege
 constexpr size_t kMaxBusyRegulars = 50'000;
+constexpr Duration kTimeToVouch = 600ms;
+constexpr size_t kMaxInquiries = 10'000;
 constexpr size_t kCrowd = 4;
 constexpr Duration kCrowdWindow = 30s;
 constexpr Duration kSiege = 60s;  // after the last sign of it
@@ -52,7 +54,9 @@ Treatment Sources::on_request(Instant now, const IpAddress& address, Manner mann
   Source* found = touch(now, address);
   Source& source = found != nullptr ? *found : untracked;
   source.first_request = std::min(source.first_request, now);
-  if (manner == Manner::patient) source.patience += 1;
+  if (manner == Manner::patient)
+    source.patience += source.counted ? 0.2 : 1;  // a lost packet pauses a bot too
+  source.has_past = has_past(now, source);
   const bool has_paused = source.patience >= 0.5;
   const bool tight = now < pressure_until_;
   const bool has_history = now - source.first_request >= kRegularAfter && source.bans == 0;
@@ -64,7 +68,8 @@ Treatment Sources::on_request(Instant now, const IpAddress& address, Manner mann
   // Under a tight cap the wait for a permit slows a bot until it is never hasty. It still never pauses.
   const bool relentless = manner == Manner::brisk && !has_paused && (tight || under_siege(now));
   if (manner != Manner::hasty && !relentless) return Treatment::normal;
-  on_hasty_stranger(now, source);
+  if (source.has_past) return under_siege(now) ? Treatment::spare_only : Treatment::normal;
+  on_hasty_stranger(now, address, source);
   return under_siege(now) ? Treatment::slow_down : Treatment::spare_only;
 }
 
@@ -75,8 +80,26 @@ void Sources::add_busy_regular(Instant now, const IpAddress& address) {
   if (busy_regulars_.size() < kMaxBusyRegulars) busy_regulars_.insert(address);
 }
 
-void Sources::on_hasty_stranger(Instant now, Source& source) {
-  if (!std::exchange(source.counted, true)) {
+bool Sources::has_past(Instant now, const Source& source) {
+  return source.has_past ||
+         (source.suspected == Instant::max() && now - source.first_request >= kRegularAfter);
+}
+
+bool Sources::can_vouch_for(Instant now, const IpAddress& address) const {
+  const auto found = sources_.find(address);
+  return found != sources_.end() && (found->second.regular || has_past(now, found->second));
+}
+
+void Sources::on_vouched_for(Instant now, const IpAddress& address) {
+  if (Source* source = touch(now, address)) source->has_past = true;
+}
+
+void Sources::on_hasty_stranger(Instant now, const IpAddress& address, Source& source) {
+  if (source.suspected == Instant::max()) {
+    source.suspected = now;
+    if (inquiries_.size() < kMaxInquiries) inquiries_.push_back(address);
+  }
+  if (now - source.suspected >= kTimeToVouch && !std::exchange(source.counted, true)) {
     crowd_.push_back(now);
     if (crowd_.size() > kCrowd) crowd_.pop_front();
   }
@@ -88,7 +111,9 @@ std::optional<Duration> Sources::on_offence(Instant now, const IpAddress& addres
   Source* source = touch(now, address);
   if (source == nullptr || now < source->banned_until) return std::nullopt;
   source->offences += weight(ending);
-  if (source->regular || source->patience >= kPatienceThatProtects || source->offences < kOffencesThatBan) {
+  const bool excused =
+      source->regular || has_past(now, *source) || (ending == Ending::flooding && !source->counted);
+  if (excused || source->patience >= kPatienceThatProtects || source->offences < kOffencesThatBan) {
     return std::nullopt;
   }
   const Duration ban = kFirstBan * (1 << std::min<int>(source->bans, kMaxDoublings));

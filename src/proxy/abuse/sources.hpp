@@ -2,7 +2,8 @@
 //
 // One hasty stranger may be a new merchant, so it may use whatever capacity is spare. A crowd of hasty
 // strangers while the cap is tight is a siege. Then each is told to slow down, and is banned only for
-// ignoring that. Regulars, and addresses that also carry patient clients, are never banned.
+// ignoring that. A client that works off a backlog looks the same for a while, so an address with a past,
+// here or at another gateway, is no stranger. Nor is one banned while it also carries patient clients.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,6 +11,7 @@
 #include <deque>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/address.hpp"
 #include "proxy/abuse/pace.hpp"
@@ -34,6 +36,12 @@ class Sources {
   /// Returns for how long the source is banned, if this is one offence too many.
   std::optional<Duration> on_offence(Instant now, const IpAddress& address, Ending ending);
 
+  /// Strangers that have turned hasty since the last call. Ask the other gateways about them.
+  std::vector<IpAddress> take_inquiries() { return std::exchange(inquiries_, {}); }
+  /// Whether it was a client here 30 s ago, and has done nothing suspicious.
+  [[nodiscard]] bool can_vouch_for(Instant now, const IpAddress& address) const;
+  void on_vouched_for(Instant now, const IpAddress& address);
+
   [[nodiscard]] bool is_banned(Instant now, const IpAddress& address) const;
   [[nodiscard]] bool under_siege(Instant now) const { return now < siege_until_; }
   [[nodiscard]] size_t size() const { return sources_.size(); }
@@ -50,21 +58,25 @@ class Sources {
   struct Source {
     Instant last_seen;
     Instant first_request = Instant::max();
+    Instant suspected = Instant::max();
     Instant banned_until;
     float patience = 0;  // recent patient requests; this and the next fade
     float offences = 0;
     std::uint8_t bans = 0;
     bool regular = false;
-    bool listed = false;   // among the busy regulars
+    bool listed = false;  // among the busy regulars
+    bool has_past = false;
     bool counted = false;  // towards a crowd
   };
 
   /// Null if the table is full.
   Source* touch(Instant now, const IpAddress& address);
-  void on_hasty_stranger(Instant now, Source& source);
+  void on_hasty_stranger(Instant now, const IpAddress& address, Source& source);
+  static bool has_past(Instant now, const Source& source);
 
   absl::flat_hash_map<IpAddress, Source> sources_;
   std::set<IpAddress> busy_regulars_;
+  std::vector<IpAddress> inquiries_;
   std::deque<Instant> crowd_;  // when the last few strangers turned hasty
   Instant pressure_until_;
   Instant siege_until_;

@@ -8,8 +8,9 @@ namespace {
 constexpr Duration kUnusedWhenCrowded = 10s;
 constexpr Duration kLinger = 10s;
 
-bool is_offence(Ending ending) {
-  return ending == Ending::silent || ending == Ending::trickling || ending == Ending::flooding;
+/// A flooded path also keeps clients silent, so silence counts only when it does harm.
+bool is_offence(Ending ending, bool crowded) {
+  return (ending == Ending::silent && crowded) || ending == Ending::trickling || ending == Ending::flooding;
 }
 
 }  // namespace
@@ -35,7 +36,7 @@ void Connection::ban() {
 Task<> Connection::run(Seat& seat, std::vector<Seat*>& ended) {
   const Ending ending = co_await serve();
   ++context_.counters.endings(ending);
-  if (is_offence(ending)) {
+  if (is_offence(ending, context_.conditions.crowded())) {
     wire::Offence& offence = *context_.uplink.outbox().add_offences();
     offence.set_client_address(client_address_.bytes().data(), client_address_.bytes().size());
     offence.set_ending(static_cast<std::uint32_t>(ending));
