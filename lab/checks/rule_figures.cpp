@@ -71,7 +71,7 @@ void add_rule_figures(const Run& run, report::Report& report) {
   for (const Chase& chase : follow_timed_writes(run)) {
     const std::optional<Duration> lag = lag_of(run, chase);
     const std::optional<size_t> second = run.second_of(chase.write->submitted);
-    if (!lag || !second) continue;
+    if (!lag || !second || chase.write->at > run.end) continue;  // the probing stopped at the end
     lags_ms.push_back(to_milliseconds(*lag));
     report.timeline.rule_lag_ms[*second] = std::fmax(report.timeline.rule_lag_ms[*second], lags_ms.back());
   }
