@@ -42,3 +42,11 @@ whatever the gateway does. They shorten the tail.
 The same runs showed the gateway resetting clients whose handshake had arrived but whose every data packet was lost
 for 63 s. The reset was right, since their cookie was about to expire, but it came before the clients' own 80 s.
 Keys now last 100 s, and the gateway waits 95.
+
+## BBR's pacing, suspected and not convicted
+
+Before the cap, one answer stalled for 15 s after a short partition, with no loss at all. An adopted socket has no
+round-trip sample from its handshake, so its first one can span an outage, which would inflate the retransmission timer and
+starve BBR's pacing. With the cap in place, ten partitions in a row with 80% of clients on small paths
+hung nothing under either algorithm, on two seeds. The p99.9 wait was 7.5 s for BBR against 5.4 s for CUBIC on one seed, and
+4.3 against 4.2 on the other. Under a flood of 110 Gbit/s BBR had 34.8% on time against 33.1%, so it stays.
