@@ -1,6 +1,6 @@
 // One origin's keyed requests through the whole ledger: three origins, each gateway a node with its own loop
-// and voter thread, over loopback UDP. The gateways under test keep their ledgers on this machine's disk.
-// Those of the other origins stand for machines with disks of their own, so theirs are in memory.
+// and voter thread, over loopback UDP. Two origins keep their ledgers on this machine's disk, so every
+// majority waits for a real sync. The third, to spare that disk, keeps its own in memory.
 //
 // Afterwards a sample of the keys is retried at another origin, and each must get the answer that was stored.
 //
@@ -120,7 +120,7 @@ Result measure(double rps, double seconds, int width) {
   std::vector<std::unique_ptr<Gateway>> gateways;
   for (int i = 0; i < kOrigins * width; ++i) {
     node::Directories directories = files.directories(fmt::format("gateway-{}", i));
-    if (i >= width) directories.state = memory.path() / std::to_string(i);
+    if (i >= 2 * width) directories.state = memory.path() / std::to_string(i);
     gateways.push_back(std::make_unique<Gateway>(directories));
   }
   while (!std::ranges::all_of(gateways, &Gateway::is_ready)) std::this_thread::sleep_for(100ms);
