@@ -179,7 +179,7 @@ TEST_P(Exchanges, NothingBehindAnAmbiguousRequestReachesTheApplication) {
 TEST_P(Exchanges, ARefusalLeavesNoReceiptAndTheConnectionGoesOn) {
   rig.judge_with([](const Question& question, Ruling& ruling) {
     ruling.set_proceed(true);
-    if (question.first_on_connection()) ruling.set_refusal(static_cast<int>(Refusal::over_cap));
+    if (question.first_on_connection()) ruling.set_refusal(static_cast<int>(Refusal::slow_down));
   });
   Peer client = connect();
   const auto refusal = client.ask(post("first") + post("second"));
@@ -187,6 +187,20 @@ TEST_P(Exchanges, ARefusalLeavesNoReceiptAndTheConnectionGoesOn) {
   EXPECT_EQ(field(refusal, "Retry-After"), "1");
   EXPECT_EQ(client.read_answer().value().body, "/second");
   EXPECT_EQ(application.receipts().size(), 1);
+}
+
+TEST_P(Exchanges, RequestsBehindOneThatWaitedInVainDoNotWaitAgain) {
+  rig.judge_with([](const Question& question, Ruling& ruling) {
+    ruling.set_proceed(true);
+    if (!question.first_on_connection()) return;
+    std::this_thread::sleep_for(1100ms);
+    ruling.set_refusal(static_cast<int>(Refusal::over_cap));
+  });
+  Peer client = connect();
+  client.send(post("1") + post("2") + post("3"));
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(field(client.read_answer(), "Seawall-Status"), "over_cap");
+  EXPECT_EQ(rig.heard().questions_size(), 1);
+  EXPECT_TRUE(eventually([&] { return client.ask(post("4")).value().head.status == 200; }));
 }
 
 TEST_P(Exchanges, AfterAnUnknownOutcomeNothingIsResentAndNothingOvertakes) {

@@ -93,9 +93,11 @@ Task<std::optional<Ending>> Connection::await_request() {
 Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   const Manner manner = pace_.on_request(Clock::now(), pipelined);
   if (manner == Manner::defiant) co_return Ending::flooding;
-  Exchange exchange(context_, service_, fiber_, client_, client_address_, {!used_, manner});
+  Exchange exchange(context_, service_, fiber_, client_, client_address_,
+                    {!used_, manner, pipelined ? waited_in_vain_ : std::nullopt});
   const Exchange::Next next = co_await exchange.run();
   used_ = true;
+  waited_in_vain_ = exchange.waited_in_vain();
   idle_since_ = Clock::now();
   pace_.on_answer(idle_since_, exchange.told_to_slow_down());
   co_return next;

@@ -47,6 +47,7 @@ class Connection {
   IpAddress client_address_;
   bool used_ = false;
   bool banned_ = false;
+  std::optional<Refusal> waited_in_vain_;
   Instant idle_since_ = Clock::now();
   Pace pace_{idle_since_};
   Fiber fiber_;

@@ -8,6 +8,7 @@ namespace {
 
 /// The longest body that is held whole, for the ledger or to be searched for addresses.
 constexpr size_t kHeldAnswerBytes = ledger::kMaxAnswerBytes - 2 * kMaxHeadBytes;
+constexpr Duration kLongWait = 1s;
 constexpr Duration kPatienceWhenShort = 5s;
 
 }  // namespace
@@ -38,10 +39,18 @@ Task<Exchange::Next> Exchange::run() {
 Task<Exchange::Next> Exchange::serve() {
   if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
   if (!has_valid_key_or_none(request_.head())) co_return co_await refuse({Refusal::bad_key});
+  // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
+  if ((waited_in_vain_ = history_.waited_behind)) co_return co_await refuse({waited_in_vain_});
+  const Instant asked = Clock::now();
   ask();
   const wire::Ruling& ruling = *co_await ticket_.ruling();
   if (ruling.has_replay()) co_return co_await replay(ruling.replay());
-  if (ruling.has_refusal()) co_return co_await refuse({static_cast<Refusal>(ruling.refusal())});
+  if (ruling.has_refusal()) {
+    const auto refusal = static_cast<Refusal>(ruling.refusal());
+    const bool for_shortage = refusal == Refusal::over_cap || refusal == Refusal::ledger_unavailable;
+    if (for_shortage && Clock::now() - asked >= kLongWait) waited_in_vain_ = refusal;
+    co_return co_await refuse({refusal});
+  }
   move_on_ = ruling.move_on();
   co_return co_await forward();
 }

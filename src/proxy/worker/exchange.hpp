@@ -15,6 +15,8 @@ class Exchange {
   struct History {
     bool is_first = false;
     Manner manner = Manner::ordinary;
+    /// It has already waited, behind a request that waited in vain and got this.
+    std::optional<Refusal> waited_behind;
   };
 
   Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
@@ -22,6 +24,8 @@ class Exchange {
 
   Task<Next> run();
   [[nodiscard]] bool told_to_slow_down() const { return outcome_ == to_string(Refusal::slow_down); }
+  /// The refusal, if this request waited for the cap or the ledger in vain.
+  [[nodiscard]] std::optional<Refusal> waited_in_vain() const { return waited_in_vain_; }
 
  private:
   Task<Next> serve();
@@ -52,6 +56,7 @@ class Exchange {
   HeldBytes held_answer_;
   bool keyed_ = false;
   bool move_on_ = false;
+  std::optional<Refusal> waited_in_vain_;
   Next next_;
 
   std::string_view outcome_;
