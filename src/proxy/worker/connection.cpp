@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kUnusedWhenCrowded = 10s;
 constexpr Duration kLinger = 10s;
+constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
 
 /// A flooded path also keeps clients silent, so silence counts only when it does harm.
 bool is_offence(Ending ending, bool crowded) {
@@ -93,8 +94,9 @@ Task<std::optional<Ending>> Connection::await_request() {
 Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   const Manner manner = pace_.on_request(Clock::now(), pipelined);
   if (manner == Manner::defiant) co_return Ending::flooding;
-  Exchange exchange(context_, service_, fiber_, client_, client_address_,
-                    {!used_, manner, pipelined ? waited_in_vain_ : std::nullopt});
+  if (!pipelined || refused_behind_ == kMaxRefusedBehind) waited_in_vain_.reset();
+  refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
+  Exchange exchange(context_, service_, fiber_, client_, client_address_, {!used_, manner, waited_in_vain_});
   const Exchange::Next next = co_await exchange.run();
   used_ = true;
   waited_in_vain_ = exchange.waited_in_vain();

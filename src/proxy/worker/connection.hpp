@@ -48,6 +48,7 @@ class Connection {
   bool used_ = false;
   bool banned_ = false;
   std::optional<Refusal> waited_in_vain_;
+  std::uint8_t refused_behind_ = 0;
   Instant idle_since_ = Clock::now();
   Pace pace_{idle_since_};
   Fiber fiber_;
