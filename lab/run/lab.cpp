@@ -241,11 +241,14 @@ void Lab::finish() {
   // A request in the queue of a hung connection, and then the closing one, can each use up every retry.
   const Duration patience =
       kStartPatience + from_seconds(2 * (clients.timeout_s + 5) * (clients.retries + 1));
-  wait_for([] { return "the last requests"; }, patience,
-           [&] { return clients_ != Clients::playing || traffic_->is_finished(); });
+  const auto last_requests = [&] {
+    return fmt::format("the last requests, on {} connections; each try may take {:g} s",
+                       traffic_->progress().connections, clients.timeout_s);
+  };
+  wait_for(last_requests, patience, [&] { return clients_ != Clients::playing || traffic_->is_finished(); });
   if (trunk_) {
     trunk_->finish();
-    wait_for([] { return "the other machines"; }, patience,
+    wait_for([] { return "the other machines' last requests"; }, patience + kStartPatience,
              [&] { return trunk_->others_are_finished(Clock::now()); });
   }
   wait_for([] { return "the model of other policies"; }, patience,
