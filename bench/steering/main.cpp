@@ -28,6 +28,7 @@ struct Case {
   std::vector<scenario::Event> events;
   model::Aids aids;
   int max_seeds = 1000;
+  bool alone = false;  ///< One seed at a time, for timing.
 };
 
 template <class Measure>
@@ -90,7 +91,7 @@ class Bench {
   [[nodiscard]] Outcomes play(const Case& played, PolicyName policy = PolicyName::planner) const {
     Outcomes outcomes(std::min(options_.seeds, played.max_seeds));
     std::atomic<size_t> next = 0;
-    std::vector<std::jthread> threads(options_.threads);
+    std::vector<std::jthread> threads(played.alone ? 1 : options_.threads);
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
         for (size_t index = next++; index < outcomes.size(); index = next++) {
@@ -146,12 +147,6 @@ class Bench {
                      std::ranges::max(steering(outcomes, &Steering::damped_networks)), 0);
     figures_.at_most("steering.mission.unrouted_networks_most",
                      std::ranges::max(steering(outcomes, &Steering::unrouted_networks)), 0);
-    figures_.at_most("steering.plan_s_60_sites",
-                     std::ranges::max(each(outcomes, std::mem_fn(&Outcome::longest_plan_s))), 1);
-    const double began_s = thread_cpu_seconds();
-    const scenario::Scenario scenario = scenario::load_scenario(test::source_path("scenarios/mission.toml"));
-    run_model(scenario, internet::generate_topology(scenario), PolicyName::planner);
-    figures_.at_most("internet.model_mission_s", thread_cpu_seconds() - began_s, 15);
   }
 
   void cold_start() {
@@ -235,10 +230,17 @@ class Bench {
   }
 
   void size() {
+    const std::clock_t began = std::clock();
+    const Outcomes missions = play({.file = "mission", .max_seeds = 3, .alone = true});
+    const double cpu_s = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
+    figures_.at_most("internet.model_mission_cpu_s", cpu_s / static_cast<double>(missions.size()), 15);
+    figures_.at_most("steering.plan_s_60_sites",
+                     std::ranges::max(each(missions, std::mem_fn(&Outcome::longest_plan_s))), 1);
     const Outcomes outcomes =
         play({.file = "mission",
               .overrides = {"sites.count=300", "internet.networks=75000", "duration_s=70"},
-              .max_seeds = 2});
+              .max_seeds = 2,
+              .alone = true});
     figures_.at_most("steering.plan_s_300_sites",
                      std::ranges::max(each(outcomes, std::mem_fn(&Outcome::longest_plan_s))), 5);
   }

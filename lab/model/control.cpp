@@ -50,9 +50,10 @@ void Control::tick(double now_s, const Links& links, const Health& health) {
   if (!helm_) return;
 
   if (const auto proposal = std::exchange(proposal_, std::nullopt)) helm_->adopt(*proposal, now);
-  for (steering::SiteIndex site = 0; site < topology_.sites.size(); ++site) {
+  for (size_t site = 0; site < topology_.sites.size(); ++site) {
     const bool drained = health.sites[site].drained;
-    if (drained != helm_->state().drained[site]) helm_->drain({site}, drained, true, now);
+    if (drained != helm_->state().drained[site])
+      helm_->drain({static_cast<steering::SiteIndex>(site)}, drained, true, now);
   }
   if (const auto situation = helm_->tick(now)) proposal_ = planner_(*situation);
 

@@ -1,7 +1,5 @@
 #include "lab/model/model.hpp"
 
-#include <ctime>
-
 #include "lab/model/clientele.hpp"
 #include "lab/model/mesh.hpp"
 #include "lab/model/oracle.hpp"
@@ -15,12 +13,6 @@ namespace {
 using internet::kNoLink;
 using internet::LinkIndex;
 using Connection = Clientele::Connection;
-
-double thread_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
-}
 
 /// Steps a second at a time. Peacetime runs on negative times.
 class Simulation {
@@ -166,12 +158,12 @@ class Simulation {
   }
 
   steering::Proposal plan(const steering::Situation& situation) {
-    const double began_s = thread_seconds();
+    const Instant began = Clock::now();
     steering::Proposal proposal = policy_ == PolicyName::oracle
                                       ? propose_knowing_all(situation, topology_, routing_.policy(), rates_,
                                                             clientele_->request_shares())
                                       : propose(situation);
-    longest_plan_s_ = std::max(longest_plan_s_, thread_seconds() - began_s);
+    longest_plan_s_ = std::max(longest_plan_s_, to_seconds(Clock::now() - began));
     return proposal;
   }
 

@@ -16,7 +16,7 @@ struct Outcome {
   lab::report::Report report;
   RoundTrips round_trips;     ///< Between clients and their sites, at time zero.
   double raw_loss = 0;        ///< The share of clean packets lost while there was a flood.
-  double longest_plan_s = 0;  ///< Of this thread's processor time.
+  double longest_plan_s = 0;  ///< By the real clock.
 };
 
 Outcome run_model(const scenario::Scenario& scenario, const internet::Topology& topology, PolicyName policy,

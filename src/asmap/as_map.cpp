@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/iostreams/device/array.hpp>
 #include <boost/iostreams/filter/bzip2.hpp>
@@ -19,6 +20,12 @@ constexpr size_t kMaxTextBytes = size_t{1} << 30;
 constexpr int kMaxHeadingLines = 2;  // A title and a row of column names.
 
 using Fields = std::vector<absl::string_view>;
+
+/// A heading may hold a date or a count, but a line with two numbers is damaged data.
+bool has_numbers(const Fields& fields) {
+  const auto is_number = [](absl::string_view field) { return absl::ascii_isdigit(field.back()); };
+  return is_number(fields[0]) || std::ranges::count_if(fields, is_number) > 1;
+}
 
 /// Calls `take` with the fields of each line. It returns false for a line that it cannot read.
 template <class Take>
@@ -38,7 +45,7 @@ void for_each_row(std::string_view text, const std::string& origin, std::string_
     if (fields.empty()) continue;
     if (take(fields)) {
       ++rows;
-    } else if (rows > 0 || absl::ascii_isdigit(fields[0][0]) || ++headings > kMaxHeadingLines) {
+    } else if (rows > 0 || has_numbers(fields) || ++headings > kMaxHeadingLines) {
       throw InputError("{}:{}: expected {}", origin, number, expected);
     }
   }

@@ -241,10 +241,11 @@ void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
   const Levers after = next.orders(*layout_);
   Levers heard = after;
   Decision decision{now, cause};
-  for (LinkIndex link = 0; link < after.size(); ++link) {
+  for (size_t link = 0; link < after.size(); ++link) {
     if (!is_usable(link, now)) heard[link] = Lever::withdraw;
     if (before[link] != after[link])
-      decision.changes.push_back(by_name({link, before[link], after[link], cause}, *layout_));
+      decision.changes.push_back(
+          by_name({static_cast<LinkIndex>(link), before[link], after[link], cause}, *layout_));
   }
   if (!force && layout_->sites_with_transit(heard) == 0 && layout_->sites_with_transit(announced(now)) > 0) {
     throw InputError(

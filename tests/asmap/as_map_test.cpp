@@ -46,6 +46,7 @@ TEST(Relationships, ABadLineIsNamed) {
   EXPECT_THAT([] { parse_relationships("1|2|-1\n2|3", "map"); },
               ThrowsMessage<InputError>(HasSubstr("map:2")));
   EXPECT_THROW(parse_relationships("<html>Not found</html>", "map"), InputError);
+  EXPECT_THROW(parse_relationships("n/a|2|-1\n2|3|0\n", "map"), InputError);
   EXPECT_THROW(parse_relationships("", "map"), InputError);
 }
 

@@ -1,6 +1,7 @@
 #include "steering/evidence/loads.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace seawall::steering {
 
@@ -49,8 +50,8 @@ std::vector<const LoadSample*> LoadLog::at_full_strength() const {
     peak = std::max(peak, samples_[samples_.size() - back].total_bits_per_s());
   }
   std::vector<const LoadSample*> strong;
-  for (auto sample = samples_.rbegin(); sample != samples_.rend(); ++sample) {
-    if (sample->total_bits_per_s() >= 0.8 * peak) strong.push_back(&*sample);
+  for (const LoadSample& sample : std::views::reverse(samples_)) {
+    if (sample.total_bits_per_s() >= 0.8 * peak) strong.push_back(&sample);
   }
   return strong;
 }

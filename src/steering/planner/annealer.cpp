@@ -11,6 +11,7 @@ namespace seawall::steering {
 namespace {
 
 constexpr double kEffortPerLink = 25'000;  // In routes that change.
+constexpr double kMostEffort = 20e6;
 constexpr double kEffortPerTrial = 50;
 constexpr double kEffortPerDraw = 2;
 
@@ -37,7 +38,7 @@ class Annealer {
   }
 
   double run() {
-    const double effort = kEffortPerLink * static_cast<double>(start_.size());
+    const double effort = std::min(kMostEffort, kEffortPerLink * static_cast<double>(start_.size()));
     const double trouble = trial_.trouble();
     std::pair<double, Levers> best{0, start_};
     double temperature = trouble * first_heat_;
@@ -48,7 +49,7 @@ class Annealer {
       if (is_hopeless(last_rise, temperature)) continue;
       temperature = std::max(kLeastGain, trouble + cost_) * first_heat_ * std::pow(kCooling, spent / effort);
       last_rise = static_cast<float>(trial_.pull(pulls_));
-      spent += kEffortPerTrial + static_cast<double>(trial_.routes_changed());
+      spent += kEffortPerTrial + static_cast<double>(trial_.work());
       keep_if_below(last_rise, random_.exponential(temperature));
       if (cost_ < best.first) best = {cost_, levers_};
     }
@@ -60,7 +61,7 @@ class Annealer {
     for (size_t link = 0; link < start_.size(); ++link) add_pull(link, levers[link]);
     keep_if_below(trial_.pull(pulls_), INFINITY);
     for (int pass = 0; pass < 2; ++pass) {
-      for (LinkIndex link = 0; link < start_.size(); ++link) {
+      for (size_t link = 0; link < start_.size(); ++link) {
         take_back(link, [](LinkIndex) { return true; });
         take_back(link, [&](LinkIndex sibling) { return layout_.zone_of(sibling) == layout_.zone_of(link); });
         take_back(link, [&](LinkIndex sibling) { return sibling == link; });

@@ -20,6 +20,9 @@ constexpr double kMostCostToTry = 4;
 constexpr double kMostCostToLookHigher = 2;
 
 constexpr int kTriesForEachFact = 3;
+/// For one pass over one world. The mends that explain the most come early, since any of their facts finds
+/// them.
+constexpr size_t kMostOffersWeighed = 4'000'000;
 constexpr size_t kMaxPathLength = 4;
 constexpr int kLowestBias = -2 * kKeyPerRank;
 
@@ -95,7 +98,9 @@ class Fitter {
     std::vector<NodeIndex> order = sighted_;
     for (size_t left = order.size(); left > 1; --left) std::swap(order[left - 1], order[random_.below(left)]);
     failed_.clear();
+    offers_weighed_ = 0;
     for (const NodeIndex node : order) {
+      if (offers_weighed_ > kMostOffersWeighed) return;
       for (const Fact& fact : facts_[node]) {
         if (!holds(fact, routes_[node]) && aim_at(fact)) mend(node);
       }
@@ -125,6 +130,7 @@ class Fitter {
   void explain(NodeIndex node, Explanation& so_far, std::vector<Explanation>& found) {
     const std::vector<RouteGraph::Offer>& offers = graph_.nodes[node].offers;
     const int best = best_key(node);
+    offers_weighed_ += offers.size();
     const double cost = so_far.cost;
     for (size_t offer = 0; offer < offers.size(); ++offer) {
       const NodeIndex from = offers[offer].from;
@@ -233,6 +239,7 @@ class Fitter {
     offer.bias[world_] = static_cast<std::int16_t>(std::max(kLowestBias, bias - gap));
     routes_.reconsider(step.node);
     routes_.propagate();
+    offers_weighed_ += routes_.offers_weighed();
     return promotion_cost(gap);
   }
 
@@ -272,6 +279,8 @@ class Fitter {
   std::vector<NodeIndex> sighted_;
   std::vector<std::vector<NodeIndex>> carriers_;  // By link: the nodes that pass it on in some epoch.
   absl::flat_hash_set<std::tuple<NodeIndex, size_t, size_t>> failed_;
+
+  size_t offers_weighed_ = 0;
 
   std::int16_t link_ = 0;  // The fact being mended.
   size_t lane_ = 0;

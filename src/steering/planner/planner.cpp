@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "steering/planner/annealer.hpp"
 #include "steering/planner/prices.hpp"
 
@@ -37,11 +39,11 @@ Proposal propose_in(const Worlds& worlds, const Situation& situation, Improve im
   const double least_gain = kLeastGain * situation.reluctance;
   if (trial.trouble() < least_gain || improve(trial) < least_gain) return proposal;
   proposal.with_changes = trial.forecast();
-  for (LinkIndex link = 0; link < situation.start.size(); ++link) {
+  for (size_t link = 0; link < situation.start.size(); ++link) {
     const Lever lever = trial.levers()[link];
     if (lever == situation.start[link]) continue;
-    proposal.changes.push_back(
-        {link, situation.start[link], lever, reason_for(link, trial, situation, proposal.with_changes)});
+    proposal.changes.push_back({static_cast<LinkIndex>(link), situation.start[link], lever,
+                                reason_for(link, trial, situation, proposal.with_changes)});
   }
   return proposal;
 }
@@ -60,14 +62,15 @@ Worlds guess_worlds(const Situation& situation) {
 }  // namespace
 
 Proposal propose(const Situation& situation) {
-  Proposal found = search(guess_worlds(situation), situation);
-  if (found.changes.empty()) return found;
   // A search finds the changes that happen to look good in its own worlds. Fresh ones show which really are.
-  Levers levers = situation.start;
-  for (const LeverChange& change : found.changes) levers[change.link] = change.to;
   Situation afresh = situation;
   afresh.seed = ~situation.seed;
-  return propose_in(guess_worlds(afresh), situation,
+  std::future<Worlds> fresh_worlds = std::async(std::launch::async, guess_worlds, std::cref(afresh));
+  Proposal found = search(guess_worlds(situation), situation);
+  if (found.changes.empty()) return found;
+  Levers levers = situation.start;
+  for (const LeverChange& change : found.changes) levers[change.link] = change.to;
+  return propose_in(fresh_worlds.get(), situation,
                     [&](Trial& trial) { return prune(trial, situation, levers); });
 }
 

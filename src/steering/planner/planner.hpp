@@ -1,4 +1,5 @@
-// One round of planning: a pure function of the situation, which takes a good part of a second.
+// One round of planning: a pure function of the situation, which takes a good part of a second on two
+// threads.
 #pragma once
 
 #include "steering/planner/worlds.hpp"

@@ -1,6 +1,7 @@
 #include "steering/planner/route_graph.hpp"
 
 #include <bit>
+#include <ranges>
 
 namespace seawall::steering {
 namespace {
@@ -46,18 +47,19 @@ void Routes::set(LinkIndex link, Lever lever) {
 }
 
 void Routes::propagate() {
+  offers_weighed_ = 0;
   for (size_t word = 0; word < stale_.size(); ++word) {
     while (stale_[word] != 0) {
       const NodeIndex node = word * 64 + std::countr_zero(stale_[word]);
       stale_[word] &= stale_[word] - 1;
+      offers_weighed_ += graph_.nodes[node].offers.size();
       put(node, choose(graph_.nodes[node]));
     }
   }
 }
 
 void Routes::undo() {
-  for (auto change = changes_.rbegin(); change != changes_.rend(); ++change)
-    routes_[change->node] = change->before;
+  for (const Change& change : std::views::reverse(changes_)) routes_[change.node] = change.before;
   changes_.clear();
 }
 

@@ -93,6 +93,8 @@ class Routes {
   void propagate();
 
   [[nodiscard]] const std::vector<Change>& changes() const { return changes_; }
+  /// By the last propagate().
+  [[nodiscard]] size_t offers_weighed() const { return offers_weighed_; }
   void keep() { changes_.clear(); }
   void undo();
 
@@ -108,6 +110,7 @@ class Routes {
   std::vector<Route> routes_;
   std::vector<std::uint64_t> stale_;
   std::vector<Change> changes_;
+  size_t offers_weighed_ = 0;
 };
 
 }  // namespace seawall::steering

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "steering/planner/whereabouts.hpp"
 #include "steering/planner/worlds.hpp"
@@ -17,6 +18,8 @@ constexpr double kHiddenMetricKm = 1000;
 constexpr double kIgnoresLengthShare = 0.1;
 constexpr double kUnseenClientShare = 0.05;
 constexpr int kGuessedProviders = 4;
+constexpr size_t kMaxCustomerOffers = 48;
+constexpr size_t kMaxPeerOffers = 24;
 
 /// The atlas's networks, our neighbours, and every source that clients came from.
 struct Census {
@@ -79,11 +82,11 @@ class Sketcher {
   Worlds sketch() {
     const std::vector<std::uint32_t>& order = graph_.providers_first();
     std::vector<bool> needed(graph_.size());
-    for (auto network = order.rbegin(); network != order.rend(); ++network) {
-      add_upward_nodes(*network);
-      if (!needed[*network] && !senders_.contains(*network) && !our_links_.contains(*network)) continue;
-      needed[*network] = true;
-      for (const std::uint32_t provider : graph_[*network].providers) needed[provider] = true;
+    for (const std::uint32_t network : std::views::reverse(order)) {
+      add_upward_nodes(network);
+      if (!needed[network] && !senders_.contains(network) && !our_links_.contains(network)) continue;
+      needed[network] = true;
+      for (const std::uint32_t provider : graph_[network].providers) needed[provider] = true;
     }
     const auto is_unmapped = [&](std::uint32_t network) {
       const asmap::Graph::Node& node = graph_[network];
@@ -111,19 +114,35 @@ class Sketcher {
     return *graph_.find(layout_.links[link].asn);
   }
 
+  /// Those of the networks that carry a route of ours upward. At an exchange there may be hundreds, and then
+  /// only the ones nearest to us are kept. Fitting adds any other that turns out to matter.
+  std::vector<std::uint32_t> closest_carriers(const std::vector<std::uint32_t>& networks, size_t most) {
+    std::vector<std::uint32_t> carriers;
+    std::ranges::copy_if(networks, std::back_inserter(carriers),
+                         [&](std::uint32_t network) { return upward_.contains(network); });
+    if (carriers.size() <= most) return carriers;
+    std::ranges::sort(carriers, {},
+                      [&](std::uint32_t network) { return std::pair(hops_to_us_[network], network); });
+    carriers.resize(most);
+    return carriers;
+  }
+
   void add_upward_nodes(std::uint32_t network) {
     const auto links = our_links_.find(network);
     const bool is_our_transit =
         links != our_links_.end() &&
         std::ranges::any_of(links->second, [&](LinkIndex link) { return layout_.links[link].transit; });
-    const auto carries = [&](std::uint32_t customer) { return upward_.contains(customer); };
-    if (!is_our_transit && std::ranges::none_of(graph_[network].customers, carries)) return;
+    const std::vector<std::uint32_t> customers =
+        closest_carriers(graph_[network].customers, kMaxCustomerOffers);
+    if (!is_our_transit && customers.empty()) return;
+    const auto hops_of = [&](std::uint32_t customer) { return hops_to_us_[customer]; };
+    const int hops = is_our_transit ? 1 : 1 + hops_of(std::ranges::min(customers, {}, hops_of));
+    hops_to_us_[network] = hops;
     const Lanes key_per_hop = draw_key_per_hop();
     for (const ZoneIndex zone : places_[network].zones) {
       const NodeIndex node = add_node(zone, key_per_hop);
       hear_our_links(node, network, true);
-      for (const std::uint32_t customer : graph_[network].customers)
-        hear(node, upward_, customer, from_customer);
+      for (const std::uint32_t customer : customers) hear(node, upward_, customer, from_customer);
       upward_[network].push_back(node);
     }
   }
@@ -132,16 +151,15 @@ class Sketcher {
     const asmap::Graph::Node& known = graph_[network];
     const auto upward = upward_.find(network);
     const Lanes key_per_hop = draw_key_per_hop();
-    const bool cut_off =
-        known.providers.empty() &&
-        std::ranges::none_of(known.peers, [&](std::uint32_t peer) { return upward_.contains(peer); });
+    const std::vector<std::uint32_t> peers = closest_carriers(known.peers, kMaxPeerOffers);
+    const bool cut_off = known.providers.empty() && peers.empty();
     for (size_t index = 0; const ZoneIndex zone : places_[network].zones) {
       const std::optional<NodeIndex> fallback = cut_off ? std::optional(nearest_transit(zone)) : std::nullopt;
       const NodeIndex node = add_node(zone, key_per_hop);
       if (upward != upward_.end())
         worlds_.graph.add_offer(node, {.from = upward->second[index++], .hops = 0});
       hear_our_links(node, network, false);
-      for (const std::uint32_t peer : known.peers) hear(node, upward_, peer, from_peer);
+      for (const std::uint32_t peer : peers) hear(node, upward_, peer, from_peer);
       for (const std::uint32_t provider : known.providers) hear(node, downward_, provider, from_provider);
       if (fallback) offer(node, *fallback, last_resort);
       downward_[network].push_back(node);
@@ -251,6 +269,7 @@ class Sketcher {
   std::vector<Whereabouts> places_;
   absl::flat_hash_map<std::uint32_t, Sender> senders_;
   absl::flat_hash_map<std::uint32_t, std::vector<LinkIndex>> our_links_;
+  absl::flat_hash_map<std::uint32_t, int> hops_to_us_;
   NodesByZone upward_;
   NodesByZone downward_;
   absl::flat_hash_map<ZoneIndex, NodeIndex> nearest_transits_;

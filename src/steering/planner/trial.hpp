@@ -25,7 +25,11 @@ class Trial {
   void undo();
 
   [[nodiscard]] const Levers& levers() const { return levers_; }
-  [[nodiscard]] size_t routes_changed() const { return routes_.changes().size(); }
+  /// What the last pull took, in changed routes. Weighing sixteen offers counts as one, if that comes to
+  /// more.
+  [[nodiscard]] size_t work() const {
+    return std::max(routes_.changes().size(), routes_.offers_weighed() / 16);
+  }
   [[nodiscard]] double site_cost(SiteIndex site) const { return site_costs_[site]; }
   /// The site whose cost rose most in the last pull, if any did.
   [[nodiscard]] std::optional<SiteIndex> worst_hit() const;
