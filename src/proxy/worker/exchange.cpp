@@ -40,7 +40,8 @@ Task<Exchange::Next> Exchange::serve() {
   if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
   if (!has_valid_key_or_none(request_.head())) co_return co_await refuse({Refusal::bad_key});
   // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
-  if ((waited_in_vain_ = history_.waited_behind)) co_return co_await refuse({waited_in_vain_});
+  waited_in_vain_ = history_.waited_behind;
+  if (waited_in_vain_) co_return co_await refuse({waited_in_vain_});
   const Instant asked = Clock::now();
   ask();
   const wire::Ruling& ruling = *co_await ticket_.ruling();
