@@ -59,6 +59,18 @@ One kind was left strict. With a client timeout of 2 s, a site outage of 2.5 s l
 working site, and that counts against the 95%. No mesh could pass it, but the promise excuses only a client whose every packet
 went to a dead site.
 
+## Violations that were the product's
+
+Of 47 random fault schedules (1 to 5 sites, 1 to 4 origins, 75 s each) and the shipped scenarios, these held up:
+
+| Reported | Cause |
+| --- | --- |
+| SYN ignored, over 1,000 in one run | A sharper rule against bots banned clean clients who were working off a backlog after a flood or a fault. The bots' own scenario could not show it, and neither could any check but the one that the lab's NAT mistake had prompted |
+| needless refusal | New connections filled the nearest origin to 87% of its cap while another stood nearly idle, so its established clients got 503s |
+| hang | Half an answer, then silence for 15 s, while a path to the origin was cut. It did not recur once the gateway's retransmission timer was capped |
+| damaged answer | A redirect's body of 1.4 MB was too long to inspect, and was replaced without a sign |
+| cap left unused | 93% to 94.9% of the caps in single 5 s windows of excess demand |
+
 ## Punctual clients
 
 One worker process held all 4,000 connections and the bots, which the descriptor limit allows. On a machine at load 80 it ran
