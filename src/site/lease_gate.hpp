@@ -16,7 +16,12 @@ class LeaseGate {
   /// However long the lease, a frozen daemon's announcements lapse after this.
   static constexpr Duration kLongestHold = 1700ms;
 
-  void set_lease(Instant until) { lease_ = until; }
+  /// A lease that waited through a pause arrives nearly spent. Announcing on it would flap the route.
+  static constexpr Duration kLeastToBegin = 600ms;
+
+  void set_lease(Instant until, Instant now) {
+    if ((lease_ && *lease_ > now) || until >= now + kLeastToBegin) lease_ = until;
+  }
   /// The site has its copy of the flow directory.
   void set_caught_up() { caught_up_ = true; }
 

@@ -77,7 +77,7 @@ class Site {
             .commit = [this](rules::Version version) { dataplane_.commit(version); },
             .lease =
                 [this](Instant until) {
-                  gate_.set_lease(until);
+                  gate_.set_lease(until, Clock::now());
                   apply_gate(Clock::now());
                 }};
   }
