@@ -101,6 +101,16 @@ TEST_F(Hiding, ReplacesPagesButKeepsJsonUsable) {
       R"({"host":"0.0.0.0","n":0})");
 }
 
+TEST_F(Hiding, ReadsUtf16) {
+  const auto wide = [](std::string_view text) {
+    std::string bytes;
+    for (const char c : text) bytes += {c, '\0'};
+    return bytes;
+  };
+  EXPECT_EQ(page({{"Content-Type", "application/json"}}, wide("at 10.20.1.23")).body, "500 Oops\n");
+  EXPECT_EQ(page({}, wide("harmless")).body, wide("harmless"));
+}
+
 TEST_F(Hiding, LooksInsideCompressedPages) {
   const auto packed = [](std::string_view text) {
     Bytes bytes(200);

@@ -111,6 +111,11 @@ TEST(RetryKey, MustBeSingleAndOfASensibleLength) {
   EXPECT_FALSE(has_valid_key_or_none(with_fields("Idempotency-Key: a\r\nIdempotency-Key: b\r\n")));
 }
 
+TEST(RetryKey, CannotBeShedAsAHopByHopField) {
+  EXPECT_FALSE(
+      accepted("GET / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: k\r\nConnection: idempotency-key\r\n\r\n"));
+}
+
 TEST(RetryKey, ANewTokenChangesTheCredentialButNotTheAccount) {
   const auto key = [](const std::string& fields) {
     return retry_key(with_fields("Idempotency-Key: k\r\nMerchant: m1\r\n" + fields), kSender, "merchant")

@@ -136,9 +136,10 @@ bool Hider::clean_head(Head& head, const Viewer& viewer) const {
 bool Hider::clean_page(Answer& answer, const Viewer& viewer) const {
   if (answer.body.empty()) return false;
   std::optional<std::string> page = is_compressed(answer.head) ? inflated(answer.body) : answer.body;
+  const bool is_wide = page && std::erase(*page, '\0') > 0;  // UTF-16 and UTF-32 then read as ASCII
   if (page && !clean_text(*page, viewer)) return false;
   const std::string* type = answer.head.find("Content-Type");
-  if (page && type != nullptr && contains_ignoring_case(*type, "json")) {
+  if (page && !is_wide && type != nullptr && contains_ignoring_case(*type, "json")) {
     answer.body = std::move(*page);
     forget_old_body(answer.head);
   } else {

@@ -77,7 +77,9 @@ std::optional<Refusal> prepare_request(Head& head, const Sender& sender) {
   if (head.method == "CONNECT") return Refusal::unsupported;
   const size_t hosts = head.count("Host");
   if (hosts > 1 || (hosts == 0 && head.version >= 11)) return Refusal::malformed;
+  const size_t keys = head.count(kKeyField);
   head.remove_hop_by_hop();
+  if (head.count(kKeyField) != keys) return Refusal::bad_key;  // Connection named it
   if (!make_target_relative(head)) return Refusal::malformed;
   // Without a Host, an application would name itself in redirects.
   if (head.find("Host") == nullptr) head.set("Host", sender.service.to_string());

@@ -123,7 +123,9 @@ Task<Exchange::Next> Exchange::relay(Call& call) {
   ++context_.counters.answers(answer.head.status / 100);
   outcome_ = "answered";
   bool masked = service_->hider.clean_head(answer.head, viewer());
-  if (!parser.done() && !(is_page && is_compressed(answer.head))) {
+  const bool is_opaque =
+      is_page && (is_compressed(answer.head) || parser.body().find('\0') != std::string::npos);
+  if (!parser.done() && !is_opaque) {
     context_.counters.masked() += masked;
     ticket_.report_answered(std::nullopt);
     co_return co_await relay_in_parts(call, std::move(answer.head));
@@ -133,7 +135,7 @@ Task<Exchange::Next> Exchange::relay(Call& call) {
     call.finish();
     if (is_page) masked |= service_->hider.clean_page(answer, viewer());
   } else {
-    replace_page(answer);  // too long to inflate and search
+    replace_page(answer);  // too long to decode and search
   }
   context_.counters.masked() += masked;
   ticket_.report_answered(for_ledger(answer));
