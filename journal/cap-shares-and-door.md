@@ -45,3 +45,19 @@ The first door was either open or shut. In `over-cap.toml` on six sites it showe
 Moving clients did little at first: they came straight back. To spread a rush of connections that have sent nothing yet,
 the door counted each recent connection as extra demand, and so took the origin that had just returned for the fullest.
 The allowance now goes by each origin's part of all connections.
+
+## Lulls
+
+At full size two of three seeds still had a span of 5 s at 94% of the cap, where 95% is promised. We tried the candidates on a
+closed-loop model of two origins with 190 clients a second knocking, over 60 seeds.
+
+| Change | Cap used | Established requests refused, for each granted | Seeds under 95% just after demand fell |
+| --- | --- | --- | --- |
+| None | 98.4% | 4.9% | 17% |
+| Aim 2% higher | 98.9% | 6.8% | 8% |
+| A faster average | 99.0% | 7.2% | 2% |
+| Lend more readily | 98.4% | 5.0% | 20% |
+| Wait 0.4 s instead of 0.3, and let the average overshoot less | 99.0% | 4.7% | 0 |
+
+We took the last. Letting more clients in fills a lull by refusing others later; a slightly longer queue fills it for nothing but
+a tenth of a second.

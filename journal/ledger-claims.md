@@ -66,3 +66,26 @@ So the 60 seeds of `make test` catch only coarse faults. The rare races are also
 With one seat for each origin, two origins need both, so either one's failure stops all keyed requests. One origin with
 two gateways would lose half its keys at every restart. Voters need no secret, since they see only hashes and ciphertext,
 so the controllers take the third seat.
+
+## Speed
+
+The first benchmark run, on a busy machine, did not slow down but collapsed: of 122,000 claims a second, 600 won. Every claim went to the voters at
+once, all were answered after their 3 s, and each then cost three releases. Refusing claims past a limit that started high was
+not enough (26,000 of 60,000 on 8 cores). The limit now starts low and grows like TCP's window, and the excess waits its turn.
+
+Profiles, taken on a busy machine, gave three more changes.
+
+- RocksDB's skip list was the largest item on the voter's thread. The index is never scanned, so it now sits in a hash table
+  until it is flushed.
+- A third of the owner's time was in `malloc`, for protocol buffers kept until a voter had stored them. Keeping their bytes took
+  the loop from 63 to 37 µs a claim.
+- Answers went to all three voters. Any majority contains one of the two that won the claim, so two are enough.
+
+The benchmark flattered us at first: two origins kept their ledgers in memory, and were a majority without any disk. With one of
+them on disk too, the median wait at 40,000 a second went from 1.4 to 2.9 ms.
+
+## A full disk
+
+The simulation's disk failed politely, and the voter resumed. On a real full file system the process aborted: Debian builds RocksDB
+with assertions, and one fires when its own log file cannot be written. It now logs through ours. Filling and freeing a 32 MB file
+system 240 times after that gave 6,800 errors, no abort and no lost commit.

@@ -170,14 +170,15 @@ void Owner::review(std::uint64_t number, Instant now) {
   if (!won && !late && !(rival != nullptr && rival->state() == ANSWERED)) {
     if (awaits_votes(poll)) return;
     const bool worth_asking_again = heard ? rival == nullptr && !poll.only_look : !failing_[shard];
-    const bool answer_may_follow =
-        rival != nullptr && rival->state() == ANSWERED_ELSEWHERE && !is_slow(poll, now);
-    if (worth_asking_again || answer_may_follow) return;
+    // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
+    const bool news_may_follow = rival != nullptr && !is_slow(poll, now) &&
+                                 (rival->state() == CLAIMED || rival->state() == ANSWERED_ELSEWHERE);
+    if (worth_asking_again || news_may_follow) return;
   }
   if (heard || late) failing_[shard] = !heard;
 
   poll.finding.majority_heard = heard;
-  if (is_slow(poll, now)) {
+  if (is_slow(poll, now) && rival == nullptr) {
     throttle_.on_slow(number, attempts_);
   } else {
     throttle_.on_quick(pending_.size());

@@ -60,6 +60,21 @@ TEST_F(OneClaim, DoesNotCountAVoteMeantForItsPreviousRun) {
   EXPECT_FALSE(won.has_value());
 }
 
+TEST_F(OneClaim, WaitsForAReleaseThatItHasOvertaken) {
+  Reply no;
+  no.set_owner_run(kRun);
+  Vote& vote = *no.add_votes();
+  vote.set_number(1);
+  vote.set_kind(Vote::NO);
+  vote.mutable_record()->add_attempts()->set_state(CLAIMED);
+  for (const std::uint32_t voter : {0, 1, 2}) owner.handle_reply({voter}, no, now);
+  owner.tick(now += kOwnerTick);
+  EXPECT_FALSE(won.has_value());
+  say_yes(0, {1, 1, 1});
+  say_yes(1, {1, 1, 1});
+  EXPECT_EQ(won, true);
+}
+
 TEST_F(OneClaim, DoesNotWinAfterItsWindow) {
   say_yes(0, {1, 1, 1});
   now += kClaimWindow;
