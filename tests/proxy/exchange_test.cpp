@@ -203,6 +203,22 @@ TEST_P(Exchanges, RequestsBehindOneThatWaitedInVainDoNotWaitAgain) {
   EXPECT_TRUE(eventually([&] { return client.ask(post("4")).value().head.status == 200; }));
 }
 
+TEST_P(Exchanges, NothingIsCarriedOutBehindARefusalThatTheClientMayNotRead) {
+  std::latch closed(1);
+  rig.judge_with([&](const Question& question, Ruling& ruling) {
+    closed.wait();
+    ruling.set_proceed(true);
+    if (question.first_on_connection()) ruling.set_refusal(static_cast<int>(Refusal::slow_down));
+  });
+  Peer client = connect();
+  client.send(post("refused") + post("behind"));
+  client.finish_sending();
+  closed.count_down();
+  EXPECT_EQ(field(client.read_answer(), "Connection"), "close");
+  EXPECT_EQ(client.read_to_end(), Io::closed);
+  EXPECT_EQ(application.connections(), 0);
+}
+
 TEST_P(Exchanges, AfterAnUnknownOutcomeNothingIsResentAndNothingOvertakes) {
   application.handle([](Peer& peer, const Answer& request) {
     return request.body == "warm" && peer.send(answer_text(200, ""));

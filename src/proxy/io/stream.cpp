@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -194,6 +195,11 @@ bool Stream::was_reset() const {
   tcp_info info{};
   socklen_t size = sizeof info;
   return getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_state == TCP_CLOSE;
+}
+
+bool Stream::is_closing() const {
+  pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
+  return ::poll(&state, 1, 0) > 0;
 }
 
 void Stream::finish_sending() {

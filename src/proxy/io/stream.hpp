@@ -61,6 +61,8 @@ class Stream final : Poller::Listener {
   /// Asks the kernel, not the last events, whether the peer has neither closed nor sent anything.
   bool is_quiet();
   [[nodiscard]] bool was_reset() const;
+  /// Whether the peer has closed or half-closed, though what it sent before may still be unread.
+  [[nodiscard]] bool is_closing() const;
   /// Tells the peer that what it has been sent is complete.
   void finish_sending();
   /// While this is on, closing resets the connection, even if the cause is the death of this process.

@@ -179,7 +179,8 @@ Task<Exchange::Next> Exchange::refuse(Trouble trouble) {
   if (!trouble.refusal) co_return trouble.ending;
   ++context_.counters.refusals(*trouble.refusal);
   outcome_ = to_string(*trouble.refusal);
-  if (closes_connection(*trouble.refusal)) next_ = trouble.ending;
+  // A client that has closed may never read this, so nothing behind it may be carried out.
+  if (closes_connection(*trouble.refusal) || client_.is_closing()) next_ = trouble.ending;
   co_return co_await send_whole(answer_for(*trouble.refusal));
 }
 
