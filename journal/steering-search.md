@@ -78,9 +78,11 @@ so did fitting with fewer passes. We expected both to matter. Only about half of
 
 Our generated internet gives a transit about six peers. In CAIDA's graph of 78,000 networks many have hundreds, and the mission
 took five minutes of processor time, some 20 s a plan, for 66% on time against 49% without steering. We had counted effort in routes changed,
-and not in offers weighed. Offers, fitting and annealing now all have limits. The planner is still slower and far weaker there than on the generated graph.
+and not in offers weighed. Offers, fitting and annealing now all have limits. That took 66 s and scored 59%, so the
+limits cost seven points there. The oracle, under the same limit, scores 63%. We have not found out why that graph is so much harder.
 
 ## Left undone
 
-A flood from one region scores about 95, a point short of its target. Shaping imagines only floods from everywhere. Flood
+A flood from one region scores about 95, a point short of its target, and the longest plans take 6 to 18% more
+time than theirs. Shaping imagines only floods from everywhere. Flood
 packets with honest sources would show where some of the largest senders are, and nothing uses them.
