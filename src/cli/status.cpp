@@ -13,7 +13,7 @@ using Row = std::vector<std::string>;
 
 /// A node that has not reported yet lacks its sections.
 template <class Value>
-Value field(const Json& node, const char* pointer, Value fallback) {
+Value field(const Json& node, const char* pointer, const Value& fallback) {
   return node.value(Json::json_pointer(pointer), fallback);
 }
 
