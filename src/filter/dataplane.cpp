@@ -55,6 +55,7 @@ Dataplane::~Dataplane() = default;
 void Dataplane::attach() {
   parts_->vouch(Clock::now());
   parts_->uplinks.attach();
+  parts_->vouch(Clock::now());  // attaching can take a driver longer than the filter's patience
 }
 
 void Dataplane::detach() {
@@ -64,6 +65,7 @@ void Dataplane::detach() {
 void Dataplane::reconfigure(const config::MeshConfig& mesh, const config::Site& site) {
   parts_->tables.configure(mesh, site, parts_->max_packet_bytes);
   parts_->uplinks.configure(site.neighbours);
+  parts_->vouch(Clock::now());
 }
 
 void Dataplane::serve_until(Instant deadline) {
