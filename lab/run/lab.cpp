@@ -34,7 +34,10 @@ std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layo
 
 /// The same scenario and seed with no steering, and with an all-knowing planner.
 void record_modelled_scores(const world::Layout& layout, history::Recorder& recorder) {
+  constexpr double kLongestModelledS =
+      600;  // beyond it, the oracle would hold up the verdict for many minutes
   if (layout.placement.machine != 0 || layout.scenario.attacks.empty()) return;
+  if (layout.scenario.duration_s > kLongestModelledS) return;
   for (const auto policy : {model::PolicyName::fixed, model::PolicyName::oracle}) {
     const auto on_time = model::run_model(layout.scenario, layout.topology, policy).report.on_time;
     if (on_time) recorder.add(history::ModelledScore{std::string(to_string(policy)), *on_time});
