@@ -87,3 +87,16 @@ is not scored, so it now waits for answers.
 Fixed binary records would load faster. JSON lines were chosen because a developer who is told "connection 449 hung" can grep for
 it, and every false violation above was settled that way. The fields are listed once, with Boost.Describe, which also gives the
 shift of every time onto another machine's clock.
+
+## The excuses were reviewed, and most were taken back
+
+A second reader held each excuse above against the promises' own words, and found five weaker than them. Each had a true
+story behind it, but each would also have hidden a real fault.
+
+| Excuse | Outcome |
+| --- | --- |
+| An unread answer may have been a refusal, or a replay of a retry that was merely sent | Removed. Only an earlier receipt excuses a hole |
+| A timeout or late reset whose next byte never arrived | Removed |
+| No refusal is needless while answers are slow | Removed. The promise puts that condition only on the use of the cap |
+| Every fault at the connection's origin restarts the 5 s | Narrowed to one restart. Exactness needs the connection's gateway, which the history lacks |
+| A binary match inside a TCP header is chance | Kept, and counted in the report. A full run sends tens of millions of cookies, so flagging these would fail runs at random. An address written into sequence numbers would show only in that count |

@@ -187,7 +187,7 @@ class CapCheck {
   void check_need(const Refusal& refusal) {
     const Instant at = refusal.attempt->at;
     const Instant from = std::max(refusal.attempt->sent, at - kDemandMemory) - kDemandMemory;
-    if (!run_.health.ledger_majority.covers(from, at) || !answers_were_fast(from, at)) return;
+    if (!run_.health.ledger_majority.covers(from, at)) return;
     const double cap = live_cap(from, at);
     const size_t demand = std::max(sent_.peak(from, at), arrived_.peak(from, at));
     if (demand >= kNoRefusalBelow * cap) return;

@@ -51,19 +51,15 @@ void check_answer(const RequestStory& story, const Attempt& attempt, Findings& f
   }
 }
 
-/// An answer that the client never read may have been a replay, if another attempt had been sent by then: a
-/// closed socket goes on delivering, and its retry can get there first. Or a refusal, if the mesh was
-/// refusing.
-bool may_leave_hole(const RequestStory& story, const Attempt& attempt, Instant overtaken,
-                    const Spans& refusing) {
+/// An answer that the client never read may have been a replay, if another attempt had arrived by then: a
+/// closed socket goes on delivering, and its retry can get there first.
+bool may_leave_hole(const RequestStory& story, const Attempt& attempt, Instant overtaken) {
   if (attempt.ending == Ending::answered)
     return attempt.nonce != 0 || attempt.status == 503 || attempt.status / 100 == 4;
-  return refusing.contains(overtaken) || std::ranges::any_of(story.attempts, [&](const Attempt* other) {
-           return other != &attempt && other->position >= 0 && other->sent < overtaken;
-         });
+  return std::ranges::any_of(story.receipts, [&](const Receipt* receipt) { return receipt->at < overtaken; });
 }
 
-void check_order(const Run& run, const ConnectionStory& story, const Spans& refusing, Findings& findings) {
+void check_order(const Run& run, const ConnectionStory& story, Findings& findings) {
   const Attempt* last_received = nullptr;
   std::vector<const Attempt*> skipped;
   for (const Attempt* attempt : story.attempts) {
@@ -80,8 +76,7 @@ void check_order(const Run& run, const ConnectionStory& story, const Spans& refu
           run.story_of(earlier).evidence() + run.story_of(*attempt).evidence());
     };
     for (const Attempt* missing : std::exchange(skipped, {})) {
-      if (!may_leave_hole(run.story_of(*missing), *missing, receipt->at, refusing))
-        report("hole", *missing, "without");
+      if (!may_leave_hole(run.story_of(*missing), *missing, receipt->at)) report("hole", *missing, "without");
     }
     if (last_received != nullptr) {
       if (attempt->sent < last_received->at) findings.add_cases("pipelined behind another");
@@ -115,15 +110,13 @@ void check_strangers(const Run& run, Findings& findings) {
 
 report::Promise check_exactly_once(const Run& run) {
   Findings findings(run);
-  Spans refusing = run.health.any_gateway_troubled;  // what waited through a fault is refused after it
   for (const RequestStory& story : run.requests) {
     check_receipts(story, findings);
     for (const Attempt* attempt : story.attempts) {
       if (is_acknowledgement(*attempt)) check_answer(story, *attempt, findings);
-      if (is_refusal(*attempt)) refusing.add({attempt->at - 2s, attempt->at + 2s});
     }
   }
-  for (const ConnectionStory& story : run.connections) check_order(run, story, refusing, findings);
+  for (const ConnectionStory& story : run.connections) check_order(run, story, findings);
   check_strangers(run, findings);
   return findings.promise();
 }

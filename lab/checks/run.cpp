@@ -166,26 +166,15 @@ bool Run::reached_working_site(const ClientPacket& packet) const {
   return packet.fate == history::Fate::delivered && health.sites.at(packet.site).working.contains(packet.at);
 }
 
-bool Run::next_byte_never_arrived(const ConnectionStory& story) const {
-  if (story.packets.empty() || !story.packets.front()->syn) return false;
-  const std::uint32_t next = story.packets.front()->sequence + 1 + story.connection->bytes_acked;
-  bool sent = false;
-  for (const ClientPacket* packet : story.packets) {
-    if (next - packet->sequence >= packet->bytes) continue;
-    if (reached_working_site(*packet)) return false;
-    sent = true;
-  }
-  return sent;
-}
-
 bool Run::hung(const ConnectionStory& story) const {
   return story.connection->ending == Ending::timeout && story.was_established() &&
-         !next_byte_never_arrived(story) && last_wait(story) > kResetDeadline &&
+         last_wait(story) > kResetDeadline &&
          story.connection->at - last_gateway_fault(story) > kResetDeadline;
 }
 
 Instant Run::last_gateway_fault(const ConnectionStory& story) const {
   const std::optional<int> origin = origin_of(story);
+  const Instant last_sign_of_life = story.last_answer().value_or(story.connection->dialled);
   Instant last = kAlways;
   for (const Outage& outage : health.outages) {
     if (outage.span.from >= story.connection->at || !(outage.stops_node() || outage.cuts_node_off()))
@@ -193,8 +182,8 @@ Instant Run::last_gateway_fault(const ConnectionStory& story) const {
     const history::Node target = outage.fault->target;
     const bool at_gateway = target.kind == history::NodeKind::gateway;
     if (!at_gateway && target.kind != history::NodeKind::origin) continue;
-    if (!origin || *origin == (at_gateway ? health.origin_of_gateway.at(target.index) : target.index))
-      last = outage.span.from;
+    const int hit = at_gateway ? health.origin_of_gateway.at(target.index) : target.index;
+    if (origin.value_or(hit) == hit && last < last_sign_of_life) last = outage.span.from;
   }
   return last;
 }

@@ -62,11 +62,9 @@ struct Run {
   /// How long its first unanswered request had waited when the connection ended, for no fault of the path
   /// or of the application. Packets before `since` do not count.
   [[nodiscard]] Duration last_wait(const ConnectionStory& story, Instant since = kAlways) const;
-  /// Whether the first byte that it had no acknowledgement for was sent, but never reached a working site.
-  [[nodiscard]] bool next_byte_never_arrived(const ConnectionStory& story) const;
   [[nodiscard]] bool reached_working_site(const history::ClientPacket& packet) const;
   [[nodiscard]] bool hung(const ConnectionStory& story) const;
-  /// When a gateway that may be its own last failed, before it ended. Only the origin can be seen.
+  /// When a gateway that may be its own failed: the first such fault after its last answer, if there is one.
   [[nodiscard]] Instant last_gateway_fault(const ConnectionStory& story) const;
   /// Known once one of its requests has arrived.
   [[nodiscard]] std::optional<int> origin_of(const ConnectionStory& story) const;

@@ -197,9 +197,7 @@ class SurvivalCheck {
     if (connection.ending != Ending::reset || (connection.bytes_acked == 0 && !story.last_answer())) return;
     ++figures_.reset;
     findings_.add_cases("reset");
-    // A live gateway that is missing bytes waits for them before it gives up.
     const Instant gateway_failed = run_.last_gateway_fault(story);
-    if (gateway_failed < connection.dialled && run_.next_byte_never_arrived(story)) return;
     // A packet that came before its gateway failed is not the next one.
     if (const Duration wait = run_.last_wait(story, gateway_failed); wait > kResetDeadline) {
       report("late reset", fmt::format("was reset {:.1f} s after its next packet reached a working site",

@@ -10,7 +10,7 @@ using history::NodeKind;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-TEST(Order, AnUnreadAnswerLeavesAHoleUnlessARetryMayHaveComeFirst) {
+TEST(Order, AnUnreadAnswerLeavesAHoleUnlessARetryCameFirst) {
   for (const double retry_s : {19.0, 21.0}) {
     Story story;
     story.add(history::Connection{.at = at(15), .id = 1, .ending = Ending::timeout});
@@ -19,6 +19,7 @@ TEST(Order, AnUnreadAnswerLeavesAHoleUnlessARetryMayHaveComeFirst) {
       story.add(history::Attempt{at(15), at(10), 1U + position, 0, 1, position, false, Ending::timeout});
     }
     story.add(history::Attempt{at(30), at(retry_s), 1, 1, 2, 0, true, Ending::reset});
+    story.add(history::Receipt{at(retry_s + 0.1), 0, history::Sender::client, 1, 1});
     story.add(history::Receipt{at(20), 0, history::Sender::client, 2});
     EXPECT_EQ(story.judge().promises->exactly_once.violations, retry_s < 20 ? 0 : 1);
   }
@@ -102,7 +103,7 @@ TEST(Survival, OnlyItsOwnOriginsFailureRestartsTheTimeForAReset) {
   }
 }
 
-TEST(Survival, WaitingForBytesThatNeverArrivedIsNeitherAHangNorALateReset) {
+TEST(Survival, LostBytesExcuseNeitherAHangNorALateResetOnceAPacketHasArrived) {
   for (const auto& [acked, ending] : std::initializer_list<std::pair<std::uint64_t, Ending>>{
            {80, Ending::timeout}, {1, Ending::timeout}, {80, Ending::reset}, {1, Ending::reset}}) {
     Story story;
@@ -114,7 +115,7 @@ TEST(Survival, WaitingForBytesThatNeverArrivedIsNeitherAHangNorALateReset) {
     story.add(history::ClientPacket{at(12), client, 0, history::Fate::delivered, false, 1000, 80});
     story.add(history::Attempt{at(30), at(11), 1, 0, 1, 0, true, ending});
     story.add(history::Connection{at(30), at(10), at(10.1), 1, client, ending, acked});
-    EXPECT_EQ(story.judge().promises->survival.violations, acked == 1 ? 1 : 0);
+    EXPECT_EQ(story.judge().promises->survival.violations, 1);
   }
 }
 
