@@ -1,0 +1,53 @@
+"""An application that logs every receipt, removes no duplicates, and names its own address when asked to."""
+import asyncio
+import gzip
+import os
+import sys
+
+from common import APPLICATIONS, Log, digest, fields_of, filler
+
+ORIGIN = int(sys.argv[2])
+log = Log(sys.argv[1], f"application-{ORIGIN}")
+
+
+def leak(form: str, peer: str) -> tuple[int, str, bytes]:
+    own = APPLICATIONS[ORIGIN]
+    page = f"cannot reach {own}:9090 for {peer}".encode()
+    return {
+        "redirect": (302, f"Location: http://{own}:9090/next\r\n", b""),
+        "header": (200, f"X-Backend: {own}\r\nVia: 1.1 {peer}\r\n", b"ok"),
+        "cookie": (200, f"Set-Cookie: node=ip-{own.replace('.', '-')}; Domain={own}\r\n", b"ok"),
+        "page": (500, "Content-Type: text/html\r\n", page),
+        "json": (400, "Content-Type: application/json\r\n", b'{"error":"' + page + b'"}'),
+        "gzip": (502, "Content-Encoding: gzip\r\n", gzip.compress(page)),
+        "wide": (500, "Content-Type: text/plain; charset=utf-16\r\n", page.decode().encode("utf-16")),
+        "long": (500, "Content-Type: text/plain\r\n", b"x " * 32765 + page),
+    }[form]
+
+
+async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    try:
+        while True:
+            fields = fields_of(await reader.readuntil(b"\r\n\r\n"))
+            log("arrival", origin=ORIGIN)
+            body = await reader.readexactly(int(fields.get("content-length", 0)))
+            nonce = os.urandom(8).hex()
+            status, extra, answer = 200, "", filler(nonce, int(fields["x-size"]))
+            if "x-leak" in fields:
+                status, extra, answer = leak(fields["x-leak"], writer.get_extra_info("peername")[0])
+            log("receipt", origin=ORIGIN, id=fields["x-id"], attempt=fields["x-attempt"], body=digest(body),
+                nonce=nonce, answer=digest(answer), client=fields.get("x-forwarded-for"))
+            await asyncio.sleep(float(fields["x-delay"]))
+            writer.write(f"HTTP/1.1 {status} X\r\nX-Nonce: {nonce}\r\n{extra}"
+                         f"Content-Length: {len(answer)}\r\n\r\n".encode() + answer)
+            await writer.drain()
+    except (OSError, asyncio.IncompleteReadError):
+        writer.close()
+
+
+async def main() -> None:
+    await asyncio.start_server(serve, APPLICATIONS[ORIGIN], 9090, backlog=1024)
+    await asyncio.sleep(log.plan["end"] + 100 - log.now())
+
+
+asyncio.run(main())

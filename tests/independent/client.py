@@ -1,0 +1,238 @@
+"""The clients of one source network. They record what they send and read, and judge nothing."""
+import asyncio
+import gzip
+import itertools
+import os
+import random
+import re
+import socket
+import ssl
+import struct
+import sys
+from typing import Any, Coroutine
+
+from common import (CONTROL, DOOMED, HIDDEN, PROBED, SERVICE, STEPS_PER_S, WINDOW, Log, Record, digest, fields_of,
+                    filler)
+
+NETWORK = int(sys.argv[2])
+ADDRESS = f"240.{NETWORK}.255.255"
+LEAKS = ["redirect", "header", "cookie", "page", "json", "gzip", "wide", "long"]
+BROKEN = (OSError, asyncio.IncompleteReadError, asyncio.TimeoutError)
+log = Log(sys.argv[1], f"client-{NETWORK}")
+END = log.plan["end"]
+tls = ssl.create_default_context(cafile=os.environ["SEAWALL_CA"])
+dice = random.Random(NETWORK)
+serial = itertools.count()
+tasks: set[asyncio.Task] = set()
+
+
+def spawn(work: Coroutine[Any, Any, None]) -> None:
+    task = asyncio.create_task(work)
+    tasks.add(task)
+    task.add_done_callback(tasks.discard)
+
+
+async def until(moment: float) -> None:
+    await asyncio.sleep(max(0, moment - log.now()))
+
+
+def new_request(**changes: Any) -> Record:
+    large = dice.random() < 0.01
+    return {"id": f"r{NETWORK}-{next(serial)}", "keyed": dice.random() < 0.85, "delay": 0.002,
+            "up": 300000 if large else dice.choice([200, 600, 4000]),
+            "down": 200000 if dice.random() < 0.01 else dice.choice([100, 600, 16000]),
+            "leak": dice.choice(LEAKS) if dice.random() < 0.05 else None, **changes}
+
+
+class Connection:
+    def __init__(self, role: str) -> None:
+        self.name, self.role, self.alive = f"c{NETWORK}-{next(serial)}", role, False
+
+    async def open(self, port: int = 0) -> bool:
+        stage, began = "tcp", log.now()
+        raw = socket.socket()
+        raw.setblocking(False)
+        try:
+            if port:
+                raw.bind((ADDRESS, port))
+            await asyncio.wait_for(asyncio.get_running_loop().sock_connect(raw, (SERVICE, 443)), 3 if port else 20)
+            stage = "tls"
+            self.reader, self.writer = await asyncio.open_connection(sock=raw, ssl=tls, server_hostname=SERVICE)
+        except BROKEN as error:
+            raw.close()
+            log("unopened", conn=self.name, network=NETWORK, role=self.role, stage=stage, began=began,
+                why=type(error).__name__)
+            return False
+        log("open", conn=self.name, network=NETWORK, role=self.role, port=raw.getsockname()[1], began=began)
+        self.alive = True
+        return True
+
+    def close(self, why: str) -> None:
+        if self.alive:
+            log("close", conn=self.name, why=why)
+            self.writer.transport.abort()
+        self.alive = False
+
+    def send(self, request: Record) -> str:
+        attempt, body = f"a{NETWORK}-{next(serial)}", filler(request["id"], request["up"])
+        head = (f"POST /pay HTTP/1.1\r\nHost: {SERVICE}\r\nX-Id: {request['id']}\r\nX-Attempt: {attempt}\r\n"
+                f"X-Size: {request['down']}\r\nX-Delay: {request['delay']}\r\nAccept-Encoding: gzip\r\n"
+                f"Content-Length: {len(body)}\r\n")
+        head += f"Idempotency-Key: {request['id']}\r\n" if request["keyed"] else ""
+        head += f"X-Leak: {request['leak']}\r\n" if request["leak"] else ""
+        log("send", conn=self.name, attempt=attempt, id=request["id"], body=digest(body), leak=request["leak"],
+            keyed=request["keyed"])
+        self.writer.write(head.encode() + b"\r\n" + body)
+        return attempt
+
+    async def read(self, attempt: str, request: Record) -> bool:
+        head = await self.reader.readuntil(b"\r\n\r\n")
+        fields, body = fields_of(head), b""
+        if "content-length" in fields:
+            body = await self.reader.readexactly(int(fields["content-length"]))
+        else:
+            while size := int(await self.reader.readuntil(b"\r\n"), 16):
+                body += (await self.reader.readexactly(size + 2))[:-2]
+            await self.reader.readuntil(b"\r\n")
+        plain = gzip.decompress(body) if fields.get("content-encoding") == "gzip" else body
+        text = (head + plain).replace(b"\0", b"").decode("latin-1")
+        log("answer", conn=self.name, attempt=attempt, id=request["id"], status=int(head.split()[1]),
+            nonce=fields.get("x-nonce"), answer=digest(body), own=fields.get("seawall-status"),
+            replaced="seawall-replaced" in fields, replayed="idempotent-replayed" in fields,
+            retry_after=fields.get("retry-after"), addresses=re.findall(r"\b10(?:[.-]\d{1,3}){3}", text))
+        if fields.get("connection") == "close":
+            self.close("asked")
+        return fields.get("seawall-status") in (None, "key_answer_withheld")
+
+    async def exchange(self, requests: list[Record], timeout: float = 80) -> list[Record]:
+        """Pipelines the requests, and returns those without a final answer."""
+        left = []
+        for attempt, request in [(self.send(request), request) for request in requests]:
+            try:
+                if self.alive and await asyncio.wait_for(self.read(attempt, request), timeout):
+                    continue
+            except BROKEN as error:
+                self.close(type(error).__name__)
+            left.append(request)
+        return left
+
+
+async def once(request: Record, role: str, timeout: float = 80) -> bool:
+    connection = Connection(role)
+    done = await connection.open() and not await connection.exchange([request], timeout)
+    connection.close("done")
+    return done
+
+
+async def retry(request: Record) -> None:
+    for _ in range(3 if request["keyed"] else 0):
+        await asyncio.sleep(dice.uniform(1, 4))
+        if log.now() > END or await once(request, "retry"):
+            return
+
+
+async def steady(role: str, gap: tuple[float, float], start: float, end: float) -> None:
+    await until(start)
+    while log.now() < end:
+        connection = Connection(role)
+        await connection.open()
+        while connection.alive:
+            last = log.now() > end
+            batch = [new_request() for _ in range(dice.randint(2, 4) if dice.random() < 0.1 else 1)]
+            for request in await connection.exchange(batch):
+                if role != "burst":
+                    spawn(retry(request))
+            if last:
+                connection.close("done")
+            await asyncio.sleep(min(dice.uniform(*gap), max(0, end - log.now())))
+        await asyncio.sleep(1)
+
+
+async def shared(second: int) -> None:
+    """Several networks race with one key, some giving up early; others repeat it 8, 25 and 60 s later."""
+    request = {"id": f"shared-{second}", "keyed": True, "delay": second % 3 * 0.1, "up": 500, "down": 900, "leak": None}
+    turn = (second + log.plan["networks"].index(NETWORK)) % 10
+    moment = second / 2 + [0, 0, 0, 8, 25, 60, END, END, END, END][turn]
+    if moment < END:
+        await until(moment)
+        if not await once(request, "impatient" if turn == 0 else "shared", dice.uniform(0.01, 0.3) if turn == 0 else 80):
+            await retry(request)
+
+
+async def doomed(step: int) -> None:
+    """An open connection whose source port a rule is about to cover."""
+    await until(step / STEPS_PER_S - 4)
+    connection = Connection("doomed")
+    await connection.open(DOOMED + step)
+    while connection.alive and log.now() < min(END, step / STEPS_PER_S + 30):
+        await connection.exchange([new_request(up=200, down=100, leak=None)], 5)
+        await asyncio.sleep(1)
+    connection.close("done")
+
+
+def syn(port: int, number: int) -> bytes:
+    segment = struct.pack("!HHIIBBHHH", port, 443, number, 0, 0x50, 2, 64240, 0, 0)
+    pseudo = socket.inet_aton(ADDRESS) + socket.inet_aton(SERVICE) + struct.pack("!HH", 6, 20)
+    checksum = 0xFFFF - (sum(struct.unpack("!16H", pseudo + segment)) % 0xFFFF or 0xFFFF)
+    return segment[:16] + struct.pack("!H", checksum) + segment[18:]
+
+
+async def probe() -> None:
+    """Sends rounds of SYNs between two that no rule covers, and scans every packet that arrives."""
+    sender = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
+    tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
+    tap.setblocking(False)
+    tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+    needles = [form for a in HIDDEN for form in (socket.inet_aton(a), socket.inet_aton(a)[::-1], a.encode())]
+    scanned = itertools.count()
+
+    def arrive() -> None:
+        try:
+            while packet := tap.recv(65536):
+                next(scanned)
+                if packet[12:16] != socket.inet_aton(SERVICE) and packet[9] != 6:
+                    log("stranger", packet=packet[:64].hex())
+                for needle in needles:
+                    if needle in packet:
+                        log("match", offset=packet.index(needle), length=len(needle), packet=packet[:80].hex())
+                port, _, ack = struct.unpack("!HII", packet[22:32])
+                if packet[9] == 6 and CONTROL <= port < 32768:
+                    log("passed", network=NETWORK, round=(ack - 1) >> 8, port=port, reset=bool(packet[33] & 4))
+        except BlockingIOError:
+            pass
+
+    asyncio.get_running_loop().add_reader(tap, arrive)
+    await until(0)
+    for number in itertools.count(1):
+        if log.now() > END:
+            break
+        newest = PROBED + int(log.now() * STEPS_PER_S)
+        ports = [CONTROL, *(newest - age for age in (0, 1, 2, 5, 6, 12, 40, WINDOW + 12)), CONTROL + 1]
+        log("round", network=NETWORK, round=number, ports=ports)
+        for port in ports:
+            sender.sendto(syn(port, number << 8), (SERVICE, 0))
+        await asyncio.sleep(0.2)
+    await asyncio.sleep(2)
+    log("scanned", packets=next(scanned))
+
+
+async def main() -> None:
+    spawn(probe())
+    for _ in range(12):
+        spawn(steady("steady", (1, 3), dice.uniform(0, 5), END))
+    for _ in range(8):
+        spawn(steady("idle", (20, 40), dice.uniform(0, 5), END))
+    for start, end in log.plan["bursts"]:
+        for _ in range(80):
+            spawn(steady("burst", (0.9, 1.3), start + dice.uniform(0, 3), end))
+    for second in range(int(END * 2)):
+        spawn(shared(second))
+    for step in range(10 + NETWORK % 10, int(END * STEPS_PER_S) - 20, 10):
+        spawn(doomed(step))
+    while tasks and log.now() < END + 85:
+        await asyncio.sleep(0.5)
+    log("finished")
+    os._exit(0)
+
+
+asyncio.run(main())

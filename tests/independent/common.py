@@ -1,0 +1,44 @@
+"""What the programs of this check agree on: the record, the answers, and the ports that rules cover."""
+import hashlib
+import json
+import time
+from pathlib import Path
+from typing import Any
+
+SERVICE = "203.0.113.10"
+CAP = 120
+APPLICATIONS = [f"10.229.102.{131 + i}" for i in range(3)]
+GATEWAYS = [f"10.213.102.{131 + i}" for i in range(6)]
+HIDDEN = APPLICATIONS + GATEWAYS
+# The write of step S drops the source ports PROBED + S - WINDOW to PROBED + S, and DOOMED to DOOMED + S.
+STEPS_PER_S = 2
+PROBED, DOOMED, WINDOW, CONTROL = 20000, 10000, 100, 19000
+
+Record = dict[str, Any]
+
+
+class Log:
+    """One JSON line a record, timed in seconds from the run's zero."""
+
+    def __init__(self, out: str, name: str) -> None:
+        self.plan = json.loads(Path(out, "plan.json").read_text())
+        self.file = open(Path(out, name + ".jsonl"), "a", buffering=1)
+
+    def now(self) -> float:
+        return time.monotonic() - self.plan["zero"]
+
+    def __call__(self, kind: str, **fields: Any) -> None:
+        self.file.write(json.dumps({"kind": kind, "t": self.now(), **fields}) + "\n")
+
+
+def digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:16]
+
+
+def filler(seed: str, size: int) -> bytes:
+    return hashlib.shake_128(seed.encode()).hexdigest(size // 2).encode()
+
+
+def fields_of(head: bytes) -> dict[str, str]:
+    pairs = (line.partition(":") for line in head.decode("latin-1").split("\r\n")[1:] if line)
+    return {name.lower(): value.strip() for name, _, value in pairs}
