@@ -61,3 +61,14 @@ closed-loop model of two origins with 190 clients a second knocking, over 60 see
 
 We took the last. Letting more clients in fills a lull by refusing others later; a slightly longer queue fills it for nothing but
 a tenth of a second.
+
+That was not the end of it. Of four later full-size runs, three had one span under 95%. Two more turns of the same knobs
+each failed a test of another promise, and were dropped.
+
+| Change | What broke |
+| --- | --- |
+| Aim 2.7% higher at a cap of 120 | 1,247 new connections got a 503 instead of a reset at the SYN, where the test allows 242 |
+| Wait 0.55 s | Far more than a twentieth of the granted requests were late |
+
+Two of the three spans begin as the dead origin returns. The check leaves its cap out for 10 s, while it is already taking
+clients from the others, so those two may be the check's fault. That has not been confirmed.
