@@ -25,7 +25,7 @@ side on a shared 32-core machine. Nothing here shows 60 sites or 50,000 rule cha
 
 ## What it found
 
-The schedules found no violation, on that commit or on three earlier ones. Single `curl` requests to an application with
+The schedules found no violation on that commit. Single `curl` requests to an application with
 22 odd answers found these on 44a8a91:
 
 | Finding | Now |
@@ -40,6 +40,18 @@ Two more things were seen, which break no promise of the brief:
   [ledger.md](../docs/ledger.md#limits) allows that, and each needs an operator.
 - On 44a8a91, the slowest of 5,540 `ledger_unavailable` answers took 5.1 s from the client's sending, where ledger.md says 4 s.
   That includes the path and any upload, which the record cannot separate.
+
+## A repeat on 250fef1
+
+The same seven schedules gave 98,719 acknowledged requests, 161,856 SYNs owed a drop, a busiest second of 120 and 1,420,156
+scanned packets, with no violation of the first four promises. Survival was 3,104 of 3,115 cases, and at least 95% in each event.
+
+The judge did report two hangs, in `sites.txt`: two clients waited 80 s and got neither an answer nor a reset. Each had sent
+just after its site lost power. Probes show that their networks then had no service three times, for 6 to 17 s: that outage,
+the kill of every site, and a spell with no route. TCP's doubling waits fit those gaps. The lab saw one retransmission find
+no route at 49 s, and the other client's request arrived, once, at 81 s. The remaining retransmissions were not recorded, so
+the cause is inferred. If it is right, [promises.md](../docs/promises.md#5-connections-survive) counts these as lost but not
+as hangs. This judge is stricter and was left so, which means that `sites.txt` can fail in this way.
 
 ## Where the judge was wrong
 
