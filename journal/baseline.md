@@ -19,6 +19,8 @@ Seed 1, each run alone on an 8-core AMD EPYC virtual machine. Both runs were val
 | From a rule's submission to every site, p99 | 1,040 ms | 1,412 ms |
 | Promises | all five kept | 3 and 5 broken, 5 cases each |
 
+On an idle 32-core machine, three runs cut to 90 s were valid too, at 97.1 to 97.5%.
+
 ## What surprised us
 
 - **Doing nothing is much worse with real TCP than in the flow model,** which gave `static` 81.5% on this seed. Backed-off
