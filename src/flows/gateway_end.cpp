@@ -11,7 +11,7 @@ class GatewayEnd::Parts {
               Clock::now()),
         publish_(loop, [this](Instant) { logic.publisher().flush(); }),
         ticker_(loop, GatewayLogic::kTickPeriod, [this](Instant now) { logic.tick(now); }),
-        kernel_(loop, logic.switchboard().kernel_fd(), [this] { logic.switchboard().pump(Clock::now()); }) {
+        kernel_(loop, logic.connections().kernel_fd(), [this] { logic.connections().pump(Clock::now()); }) {
     mesh.on_session([this](const mesh::Peer& peer) { logic.handle_session(peer, Clock::now()); });
     for (const auto topic : {mesh::Topic::tunnel, mesh::Topic::directory, mesh::Topic::gateways}) {
       mesh.on_receive(topic, [this, topic](const mesh::Peer& from, ByteView payload) {
@@ -47,29 +47,29 @@ void GatewayEnd::set_room(Room room) {
 }
 
 void GatewayEnd::release(FlowId id) {
-  parts_->logic.switchboard().release(id, Clock::now());
+  parts_->logic.connections().release(id, Clock::now());
 }
 
 void GatewayEnd::retire() {
-  parts_->logic.switchboard().pump(Clock::now());
+  parts_->logic.connections().pump(Clock::now());
   parts_->logic.publisher().retire(Clock::now());
 }
 
 http::Json GatewayEnd::status() const {
-  const Switchboard& switchboard = parts_->logic.switchboard();
-  return {{"open", switchboard.open_count()},
-          {"silent", switchboard.silent_count()},
-          {"lingering", switchboard.lingering_count()},
+  const ConnectionTable& connections = parts_->logic.connections();
+  return {{"open", connections.open_count()},
+          {"silent", connections.silent_count()},
+          {"lingering", connections.lingering_count()},
           {"wanted", parts_->logic.room().wanted},
           {"bearable", parts_->logic.room().bearable}};
 }
 
 void GatewayEnd::collect(node::Metrics& metrics) const {
-  const Switchboard& switchboard = parts_->logic.switchboard();
-  const Switchboard::Counts& counts = switchboard.counts();
-  for (const auto& [state, count] : {std::pair{"open", switchboard.open_count()},
-                                     {"silent", switchboard.silent_count()},
-                                     {"lingering", switchboard.lingering_count()}}) {
+  const ConnectionTable& connections = parts_->logic.connections();
+  const ConnectionTable::Counts& counts = connections.counts();
+  for (const auto& [state, count] : {std::pair{"open", connections.open_count()},
+                                     {"silent", connections.silent_count()},
+                                     {"lingering", connections.lingering_count()}}) {
     metrics.gauge("gateway_flows", "Connections that the gateway knows.", count, {{"state", state}});
   }
   for (const auto& [outcome, count] : {std::pair{"adopted", counts.adopted},

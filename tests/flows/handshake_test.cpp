@@ -99,10 +99,10 @@ TEST_F(Handshakes, ThatLoseTheRaceAreResetWithNothingAcknowledged) {
 TEST_F(Handshakes, ThatAreForgedGetNoSocketAndAreForgotten) {
   delivers = [](ByteView ip) { return (packet::parse_tcp(ip)->flags & packet::kSyn) != 0; };
   const UniqueFd mute = dial();
-  EXPECT_EQ(gateways[0]->logic.switchboard().silent_count(), 1);
+  EXPECT_EQ(gateways[0]->logic.connections().silent_count(), 1);
   advance(KeyRing::kOverlap);
   EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
-  EXPECT_EQ(gateways[0]->logic.switchboard().silent_count(), 0);
+  EXPECT_EQ(gateways[0]->logic.connections().silent_count(), 0);
   for (const auto& site : sites) EXPECT_THAT(site->edge.flows, testing::IsEmpty());
 }
 
@@ -119,7 +119,7 @@ TEST_F(Handshakes, ReplayedNeverOpenAgain) {
   const Bytes first = first_with_payload(from_clients);
   made = {.server = {.id = made.server.id}};
   settle();
-  gateways[0]->logic.switchboard().release(made.server.id, now);
+  gateways[0]->logic.connections().release(made.server.id, now);
   advance(2s);
   ASSERT_THAT(sites[1]->edge.flows, testing::IsEmpty());
 
@@ -149,7 +149,7 @@ TEST_P(ReusedPorts, OpenANewConnectionThatTheOldOneCannotHarm) {
   EXPECT_TRUE(converses(fresh));
 
   abort_socket(old.server.socket);
-  gateways[0]->logic.switchboard().release(old.server.id, now);
+  gateways[0]->logic.connections().release(old.server.id, now);
   inject(0, old_first);
   for (size_t site = 0; site < kCount; ++site) {
     route = [site](const auto&) { return site; };
@@ -191,7 +191,7 @@ TEST_F(Handshakes, WhoseResetWasLostAreResetAgain) {
   Call made = call();
   delivers = [](ByteView) { return false; };
   abort_socket(made.server.socket);
-  gateways[0]->logic.switchboard().release(made.server.id, now);
+  gateways[0]->logic.connections().release(made.server.id, now);
   settle();
   delivers = [](ByteView) { return true; };
   advance(10s);

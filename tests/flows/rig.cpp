@@ -154,7 +154,7 @@ bool Rig::carry_packets() {
   }
   for (size_t i = 0; i < kCount; ++i) {
     if (gateways[i] && !paused_.contains(gateways[i]->mesh.self())) {
-      gateways[i]->logic.switchboard().pump(now);
+      gateways[i]->logic.connections().pump(now);
       gateways[i]->logic.publisher().flush();
     }
     if (!sites[i]) continue;

@@ -55,7 +55,7 @@ class World {
         gateway_.tick(now_);
       }
     }
-    for (const FlowId id : std::exchange(open_, {})) gateway_.switchboard().release(id, now_);
+    for (const FlowId id : std::exchange(open_, {})) gateway_.connections().release(id, now_);
     now_ += 1s;
     gateway_.tick(now_);
   }
@@ -78,7 +78,7 @@ class World {
   }
 
   void deliver(SiteLogic& site) {
-    gateway_.switchboard().pump(now_);
+    gateway_.connections().pump(now_);
     for (; !post_.letters.empty(); post_.letters.pop_front()) {
       const PaperMesh::Letter& letter = post_.letters.front();
       if (letter.to == site_mesh_.self()) site.handle(letter.topic, letter.from, letter.payload, now_);

@@ -23,7 +23,7 @@ GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, G
       others_([](const packet::Flow&, const Claim&, bool) {}),
       subscriber_(mesh, config, others_),
       publisher_(mesh, others_),
-      switchboard_(mesh, config, keys_, publisher_, std::move(handlers)),
+      connections_(mesh, config, keys_, publisher_, std::move(handlers)),
       witness_(mesh, config),
       last_awake_(now) {
   if (!logbook.empty()) logbook_.emplace(logbook, publisher_, others_, now);
@@ -44,7 +44,7 @@ void GatewayLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView pa
     return;
   } else if (topic == mesh::Topic::tunnel) {
     const auto frame = parse_frame(payload);
-    if (frame && !just_woke(now)) switchboard_.handle_frame(from.id, *frame, now);
+    if (frame && !just_woke(now)) connections_.handle_frame(from.id, *frame, now);
   } else if (const auto message = mesh::decode<v1::GatewayMessage>(payload);
              message && message->has_greeting()) {
     if (!keys_.started()) start_keys(message->greeting(), now);
@@ -71,7 +71,7 @@ void GatewayLogic::tick(Instant now) {
   just_woke(now);
   if (keys_.tick(now)) publisher_.set_keys(keys_.keys());
   if (now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
-  switchboard_.tick(now);
+  connections_.tick(now);
   publisher_.flush();
   publisher_.tick(now);
   subscriber_.tick(now);

@@ -4,7 +4,7 @@
 
 #include "flows/directory/logbook.hpp"
 #include "flows/directory/subscriber.hpp"
-#include "flows/gateway/switchboard.hpp"
+#include "flows/gateway/connection_table.hpp"
 #include "flows/witness.hpp"
 
 namespace seawall::flows {
@@ -22,7 +22,7 @@ class GatewayLogic {
   void tick(Instant now);
   void set_room(Room room, Instant now);
 
-  Switchboard& switchboard() { return switchboard_; }
+  ConnectionTable& connections() { return connections_; }
   Publisher& publisher() { return publisher_; }
   [[nodiscard]] Room room() const { return room_; }
 
@@ -38,7 +38,7 @@ class GatewayLogic {
   Publisher publisher_;
   std::optional<Logbook> logbook_;
   KeyRing keys_;
-  Switchboard switchboard_;
+  ConnectionTable connections_;
   Witness witness_;
   Room room_;
   Room published_room_;

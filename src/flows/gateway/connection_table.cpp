@@ -1,4 +1,4 @@
-#include "flows/gateway/switchboard.hpp"
+#include "flows/gateway/connection_table.hpp"
 
 #include "flows/segments.hpp"
 
@@ -15,8 +15,8 @@ constexpr int kMostPacketsInATurn = 256;
 
 }  // namespace
 
-Switchboard::Switchboard(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys,
-                         Publisher& publisher, GatewayEnd::Handlers handlers)
+ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys,
+                                 Publisher& publisher, GatewayEnd::Handlers handlers)
     : config_(config),
       keys_(keys),
       publisher_(publisher),
@@ -27,7 +27,7 @@ Switchboard::Switchboard(mesh::Mesh& mesh, const config::MeshConfig& config, Key
   }
 }
 
-void Switchboard::handle_frame(NodeId site, const Frame& frame, Instant now) {
+void ConnectionTable::handle_frame(NodeId site, const Frame& frame, Instant now) {
   ++counts_.packets_in;
   if (frame.kind == Frame::Kind::too_big) {
     // The kernel checks the quoted sequence number, and puts a floor under the MTU.
@@ -53,7 +53,8 @@ void Switchboard::handle_frame(NodeId site, const Frame& frame, Instant now) {
   }
 }
 
-void Switchboard::handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now) {
+void ConnectionTable::handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment,
+                                       Instant now) {
   const Handshake handshake{segment.inbound_flow(), filter::Cookie(segment.acknowledgement - 1),
                             segment.sequence - 1};
   if (!keys_.signed_here(handshake)) return router_.disown(way, ip);
@@ -71,7 +72,7 @@ void Switchboard::handle_handshake(WayIn way, ByteView ip, const packet::TcpPack
   adopt(handshake, way, ip, segment, now);
 }
 
-bool Switchboard::keep_waiting(const Handshake& handshake, WayIn way, Instant now) {
+bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instant now) {
   const auto found = silent_.find(handshake.flow);
   if (found != silent_.end() && found->second.handshake.cookie.value() == handshake.cookie.value()) {
     return found->second.probes == 0;
@@ -85,8 +86,8 @@ bool Switchboard::keep_waiting(const Handshake& handshake, WayIn way, Instant no
   return true;
 }
 
-void Switchboard::adopt(const Handshake& handshake, WayIn way, ByteView ip, const packet::TcpPacket& first,
-                        Instant now) {
+void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
+                            const packet::TcpPacket& first, Instant now) {
   const packet::Flow& flow = handshake.flow;
   if (flows_.contains(flow)) evict(flow, now);
   const auto service = std::ranges::find(config_.services, service_of(flow), &config::Service::endpoint);
@@ -108,14 +109,14 @@ void Switchboard::adopt(const Handshake& handshake, WayIn way, ByteView ip, cons
   handlers_.accept({id, caller, std::move(socket)});
 }
 
-void Switchboard::refuse(const Handshake& handshake, WayIn way) {
+void ConnectionTable::refuse(const Handshake& handshake, WayIn way) {
   ++counts_.refused;
   keys_.spend(handshake);
   router_.reply(way, reset_to_client(handshake.flow, handshake.cookie.value() + 1));
 }
 
 // The client has finished a new handshake on these ports, so it has forgotten the old connection.
-void Switchboard::evict(const packet::Flow& flow, Instant now) {
+void ConnectionTable::evict(const packet::Flow& flow, Instant now) {
   // If the first reset is a little behind, the kernel answers it with the exact number.
   for (int attempt = 0; attempt < 2; ++attempt) {
     stack_.write(reset_from_client(flow, flows_.at(flow).tracker.received()));
@@ -124,13 +125,13 @@ void Switchboard::evict(const packet::Flow& flow, Instant now) {
   forget(flow);
 }
 
-void Switchboard::forget(const packet::Flow& flow) {
+void ConnectionTable::forget(const packet::Flow& flow) {
   const auto node = flows_.extract(flow);
   open_.erase(node.mapped().id);
   publisher_.close(flow, node.mapped().cookie);
 }
 
-void Switchboard::pump(Instant now) {
+void ConnectionTable::pump(Instant now) {
   for (int count = 0; count < kMostPacketsInATurn; ++count) {
     const ByteView ip = stack_.read();
     if (ip.empty()) return;
@@ -143,14 +144,14 @@ void Switchboard::pump(Instant now) {
   }
 }
 
-void Switchboard::release(FlowId id, Instant now) {
+void ConnectionTable::release(FlowId id, Instant now) {
   const auto node = open_.extract(id);
   if (node.empty()) return;
   const packet::Flow& flow = node.mapped();
   lingering_reminders_.emplace(now + kFirstWait, Reminder{flow, flows_.at(flow).cookie, kFirstWait});
 }
 
-void Switchboard::tick(Instant now) {
+void ConnectionTable::tick(Instant now) {
   router_.reconsider();
   const auto revisit_due = [now](auto& reminders, const auto& revisit) {
     while (!reminders.empty() && reminders.begin()->first <= now) {
@@ -166,7 +167,7 @@ void Switchboard::tick(Instant now) {
               [&](const Reminder& reminder) { return revisit_lingering(reminder, now); });
 }
 
-bool Switchboard::revisit_silent(const Reminder& reminder) {
+bool ConnectionTable::revisit_silent(const Reminder& reminder) {
   const auto found = silent_.find(reminder.flow);
   if (found == silent_.end() || found->second.handshake.cookie.value() != reminder.cookie) return false;
   auto& [handshake, way, probes] = found->second;
@@ -181,7 +182,7 @@ bool Switchboard::revisit_silent(const Reminder& reminder) {
   return false;
 }
 
-bool Switchboard::revisit_lingering(const Reminder& reminder, Instant now) {
+bool ConnectionTable::revisit_lingering(const Reminder& reminder, Instant now) {
   const auto found = flows_.find(reminder.flow);
   if (found == flows_.end() || found->second.cookie != reminder.cookie) return false;
   const FlowState& state = found->second;

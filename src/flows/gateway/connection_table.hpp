@@ -20,7 +20,7 @@
 
 namespace seawall::flows {
 
-class Switchboard {
+class ConnectionTable {
  public:
   struct Counts {
     std::uint64_t adopted = 0;
@@ -32,8 +32,8 @@ class Switchboard {
     std::uint64_t strays = 0;
   };
 
-  Switchboard(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys, Publisher& publisher,
-              GatewayEnd::Handlers handlers);
+  ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys, Publisher& publisher,
+                  GatewayEnd::Handlers handlers);
 
   void handle_frame(NodeId site, const Frame& frame, Instant now);
   /// Sends on what the kernel has to say. Call it when kernel_fd() is readable.
