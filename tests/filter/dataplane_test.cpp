@@ -40,8 +40,16 @@ class OnInterfaces : public testing::Test {
   }
 
   /// The TAP device runs the filter before the write returns.
-  static void send(const UniqueFd& device, const Bytes& frame) {
+  static void inject(const UniqueFd& device, const Bytes& frame) {
     check_errno(::write(device.get(), frame.data(), frame.size()), "send a frame");
+  }
+
+  /// As to a running daemon, which beats first: any call about an interface may have waited long enough for
+  /// the kernel's routing lock that the filter takes the daemon for frozen.
+  void send(const UniqueFd& device, const Bytes& frame) {
+    loop.restart();
+    loop.poll();
+    inject(device, frame);
   }
 
   /// The flags of the next TCP packet that comes out of up0.
@@ -115,7 +123,7 @@ TEST_F(OnInterfaces, AFrozenDaemonAnswersNothingAndDropsWhatWaited) {
   const auto dataplane = start();
   send(wire, framed(segment(kFlow)));
   std::this_thread::sleep_for(700ms);
-  send(wire, framed(syn()));
+  inject(wire, framed(syn()));
   EXPECT_EQ(dataplane->counters()[0][Verdict::daemon_silent].packets, 1U);
   turn_loop();
   EXPECT_THAT(links_of_clean, testing::IsEmpty());
