@@ -69,10 +69,10 @@ proxy::Treatment BotWatch::on_question(Instant now, const proxy::wire::Question&
   ++questions_;
   if (nearly_used_up_ && admission_.under_pressure()) sources_.on_pressure(now);
   const IpAddress source = IpAddress::from_bytes(as_bytes(question.client_address()));
+  if (handlers_.is_protected(source)) return proxy::Treatment::normal;
   const auto manner = static_cast<proxy::Manner>(question.manner());
   const proxy::Treatment treatment = sources_.on_request(now, source, manner, question.certified());
-  if (treatment != proxy::Treatment::slow_down) return treatment;
-  return only_counts() || handlers_.is_protected(source) ? proxy::Treatment::spare_only : treatment;
+  return treatment == proxy::Treatment::slow_down && only_counts() ? proxy::Treatment::spare_only : treatment;
 }
 
 void BotWatch::on_offence(Instant now, const proxy::wire::Offence& offence) {

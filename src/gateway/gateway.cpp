@@ -58,7 +58,8 @@ class Gateway {
             .on_ban = [this](const IpAddress& source, Duration lifetime) { relay_.block(source, lifetime); },
             .is_protected =
                 [this](const IpAddress& source) {
-                  return std::ranges::any_of(node_.config().gateway.partners,
+                  return relay_.protects(source) ||
+                         std::ranges::any_of(node_.config().gateway.partners,
                                              [&](const Prefix& prefix) { return prefix.contains(source); });
                 }};
   }

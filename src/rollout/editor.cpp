@@ -20,6 +20,7 @@ struct Editor::Job {
   rules::Edited edited;
   size_t rule_count = 0;
   rules::LogTime next_expiry = 0;
+  std::optional<Partners> partners;  ///< If they may have changed.
 };
 
 Editor::Editor(std::shared_ptr<rules::Book> book, History history, Version last, Background background,
@@ -30,7 +31,8 @@ Editor::Editor(std::shared_ptr<rules::Book> book, History history, Version last,
       background_(std::move(background)),
       hooks_(std::move(hooks)),
       rule_count_(book_->table().size()),
-      next_expiry_(book_->table().next_expiry()) {}
+      next_expiry_(book_->table().next_expiry()),
+      partners_(book_->partners()) {}
 
 void Editor::submit(Submission submission, Done done) {
   if (queue_.size() >= kMaxWaiting || queued_bytes_ + submission.bytes > kMaxWaitingBytes) {
@@ -83,11 +85,13 @@ void Editor::run(Job& job, rules::Book& book, const rules::Circumstances& circum
   }
   job.rule_count = book.table().size();
   job.next_expiry = book.table().next_expiry();
+  if (job.edited.touches_protection) job.partners.emplace(book.partners());
 }
 
 void Editor::finish(Job& job, Submission submission, const Done& done) {
   rule_count_ = job.rule_count;
   next_expiry_ = job.next_expiry;
+  if (job.partners) partners_ = std::move(*job.partners);
   if (job.bad_input) return done({Verdict::Kind::bad_input, *job.bad_input});
   rules::Edited& edited = job.edited;
   if (edited.refusal && !job.dry_run) return done({Verdict::Kind::refused, *edited.refusal});

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "rollout/history.hpp"
+#include "rollout/partners.hpp"
 #include "rules/book.hpp"
 
 namespace seawall::rollout {
@@ -60,6 +61,7 @@ class Editor {
   [[nodiscard]] size_t rule_count() const { return rule_count_; }
   /// Zero if nothing expires.
   [[nodiscard]] rules::LogTime next_expiry() const { return next_expiry_; }
+  [[nodiscard]] const Partners& partners() const { return partners_; }
   [[nodiscard]] size_t waiting() const { return queue_.size(); }
 
  private:
@@ -79,6 +81,7 @@ class Editor {
   bool working_ = false;
   size_t rule_count_;
   rules::LogTime next_expiry_;
+  Partners partners_;
   Lifetime lifetime_;
 };
 

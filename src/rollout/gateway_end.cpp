@@ -41,6 +41,13 @@ void GatewayEnd::handle_page(const mesh::Peer& from, ByteView payload, Instant n
   next_ask_ = now;
 }
 
+bool GatewayEnd::handle_partners(const mesh::Peer& from, ByteView payload) {
+  auto partners = from.role == Role::controller ? Partners::from_message(payload) : std::nullopt;
+  if (!partners || partners->digest() == partners_.digest()) return false;
+  partners_ = std::move(*partners);
+  return true;
+}
+
 void GatewayEnd::handle_session(const mesh::Peer& peer, Instant now) {
   feed_.handle_session(peer.id);
   if (peer.role == Role::controller) ask(peer.id, now);
@@ -61,6 +68,7 @@ void GatewayEnd::ask(NodeId controller, Instant now) {
   ask.set_holds(archive_.newest().value);
   ask.set_released(released_.value);
   ask.set_in_service(vouches_);
+  ask.set_partners_digest(partners_.digest());
   send_lease_datagram(mesh_, controller, std::move(ask));
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "rollout/feed.hpp"
+#include "rollout/partners.hpp"
 #include "rollout/subscriber.hpp"
 
 namespace seawall::rollout {
@@ -15,10 +16,15 @@ class GatewayEnd {
   /// A site's Ask, or a controller's Answer.
   void handle_datagram(const mesh::Peer& from, ByteView payload, Instant now);
   void handle_page(const mesh::Peer& from, ByteView payload, Instant now);
+  /// Returns whether partners() changed.
+  bool handle_partners(const mesh::Peer& from, ByteView payload);
+  /// Those that an earlier run knew.
+  void restore(Partners partners) { partners_ = std::move(partners); }
   void handle_session(const mesh::Peer& peer, Instant now);
   void tick(Instant now);
 
   [[nodiscard]] const Archive& archive() const { return archive_; }
+  [[nodiscard]] const Partners& partners() const { return partners_; }
   [[nodiscard]] Version released() const { return released_; }
   /// An earlier run may have been counted towards an acknowledgement. This one vouches only once the
   /// controller quorum has told it of every release so far.
@@ -35,6 +41,7 @@ class GatewayEnd {
   Subscriber subscriber_;
   Archive archive_;
   Feed feed_{mesh_, archive_};
+  Partners partners_;
   Version released_;
   bool vouches_ = false;
   NodeId leader_;

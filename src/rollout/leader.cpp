@@ -13,6 +13,13 @@ constexpr Duration kMaxLag = 2s;
 constexpr size_t kMaxUnstagedRecords = 600'000;
 
 constexpr Duration kRestAfterFailedChore = 10s;
+/// Time for a gateway to say that it has them.
+constexpr Duration kRestAfterPartners = 500ms;
+
+rules::Capacity known_capacity(const stored::State& state, rules::Capacity configured) {
+  if (state.room_for_rules() == 0) return configured;
+  return {state.room_for_rules(), state.room_for_detailed_rules()};
+}
 
 }  // namespace
 
@@ -38,6 +45,7 @@ Leader::Leader(Surroundings surroundings, store::Term term, Recovered recovered,
       stored_(surroundings_.compacting),
       served_(surroundings_.compacting),
       feed_(surroundings_.mesh, served_),
+      capacity_(known_capacity(recovered.state, setup.settings.capacity)),
       staged_{recovered.state.released()},
       acknowledged_{recovered.state.acknowledged()} {
   for (DeltaPtr& delta : recovered.stored) stored_.append(std::move(delta));
@@ -49,6 +57,7 @@ void Leader::configure(Setup setup) {
   setup_ = std::move(setup);
   std::ranges::sort(setup_.gateways);
   progress_.set_members(setup_.sites, setup_.gateways, now_);
+  capacity_ = progress_.capacity(capacity_, setup_.settings.capacity, now_);
   next_protection_ = now_;
   do_chores();
 }
@@ -121,12 +130,24 @@ void Leader::on_stored() {
 void Leader::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
   if (Version{ask.received()} > head()) return;  // Then it is not from this log.
   progress_.handle_ask(from, ask, now);
-  if (!is_on_hold()) feed_.handle_ask(from, ask);
+  if (is_on_hold()) return;
+  feed_.handle_ask(from, ask);
+  if (ask.partners_digest() != editor_.partners().digest() &&
+      std::ranges::binary_search(setup_.gateways, from))
+    send_partners(from, now);
+}
+
+void Leader::send_partners(NodeId gateway, Instant now) {
+  mesh::Mesh& mesh = surroundings_.mesh;
+  if (now < next_partners_[gateway] || mesh.backlog_bytes(gateway, mesh::Topic::abuse) != 0) return;
+  next_partners_[gateway] = now + kRestAfterPartners;
+  mesh.send_message(gateway, mesh::Topic::abuse, as_bytes(editor_.partners().message()));
 }
 
 void Leader::tick(Instant now) {
   now_ = now;
   progress_.tick(surroundings_.mesh, staged_, head(), now);
+  capacity_ = progress_.capacity(capacity_, setup_.settings.capacity, now);
   feed_.pump();
   advance();
   served_.compact(released());
@@ -146,7 +167,7 @@ void Leader::advance() {
   const Electorate electorate{
       to_roster(state.roster()), {state.roster_since()}, to_roster(state.previous_roster())};
   acknowledged_ = progress_.acknowledgeable(electorate, released(), acknowledged_);
-  writer_.advance(staged_, acknowledged_, clock());
+  writer_.advance(staged_, acknowledged_, clock(), capacity_);
   answer_waiters();
   editor_.resume();
 }

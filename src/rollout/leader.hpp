@@ -55,9 +55,7 @@ class Leader {
   [[nodiscard]] rules::LogTime clock() const;
   [[nodiscard]] const Editor& editor() const { return editor_; }
   [[nodiscard]] const Progress& progress() const { return progress_; }
-  [[nodiscard]] rules::Capacity capacity() const {
-    return progress_.smallest_capacity(setup_.settings.capacity);
-  }
+  [[nodiscard]] rules::Capacity capacity() const { return capacity_; }
   [[nodiscard]] size_t log_bytes() const { return stored_.bytes() + served_.bytes(); }
   /// How long the oldest version has waited for the sites.
   [[nodiscard]] Duration lag() const {
@@ -81,6 +79,7 @@ class Leader {
   void on_stored();
   void when_stored(Version version, std::function<void()> done);
   void advance();
+  void send_partners(NodeId gateway, Instant now);
   void answer_waiters();
   void do_chores();
 
@@ -101,6 +100,8 @@ class Leader {
   Feed feed_;
 
   Progress progress_;
+  rules::Capacity capacity_;
+  std::map<NodeId, Instant> next_partners_;
   std::deque<Unstaged> unstaged_;
   size_t unstaged_records_ = 0;
   Version staged_;

@@ -189,10 +189,13 @@ void LogWriter::add_snapshot(DeltaPtr snapshot) {
   write_next();
 }
 
-void LogWriter::advance(Version released, Version acknowledged, rules::LogTime clock) {
+void LogWriter::advance(Version released, Version acknowledged, rules::LogTime clock,
+                        rules::Capacity capacity) {
   next_.set_released(std::max(next_.released(), released.value));
   next_.set_acknowledged(acknowledged.value);
   next_.set_clock_s(clock);
+  next_.set_room_for_rules(capacity.rules);
+  next_.set_room_for_detailed_rules(capacity.detailed_rules);
   write_next();
 }
 

@@ -55,7 +55,7 @@ class LogWriter {
   /// Goes out a little at a time, so that it delays no version. Then the log that it covers is erased.
   void add_snapshot(DeltaPtr snapshot);
   /// A new release is written at once, and the others with the next write.
-  void advance(Version released, Version acknowledged, rules::LogTime clock);
+  void advance(Version released, Version acknowledged, rules::LogTime clock, rules::Capacity capacity);
 
   /// Ends a hold.
   void resume();

@@ -10,6 +10,8 @@ constexpr Duration kSilence = 300ms;
 constexpr Duration kTimeToCatchUp = 5s;
 /// A node that answers but takes nothing for this long is stuck, and is left behind for a while.
 constexpr Duration kPatience = 10s;
+/// So is one that takes this long over what it lacks, however often it starts anew or takes a little.
+constexpr Duration kLongestDebt = 30s;
 constexpr Duration kStuckExcuse = 60s;
 
 }  // namespace
@@ -25,7 +27,8 @@ void Progress::set_members(const std::vector<NodeId>& sites, const std::vector<N
     for (const NodeId id : *ids) {
       const auto known = nodes_.find(id);
       const bool keeps = known != nodes_.end() && known->second.role == role;
-      nodes[id] = keeps ? known->second : Node{.role = role, .reachable_at = now, .advanced_at = now};
+      nodes[id] = keeps ? known->second
+                        : Node{.role = role, .reachable_at = now, .advanced_at = now, .goal_set_at = now};
     }
   }
   nodes_ = std::move(nodes);
@@ -39,7 +42,7 @@ void Progress::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
     node.run = ask.run();
     node.holds = {};
     node.advanced_at = now;
-    if (!ask.in_service()) node.excused_until = now + kTimeToCatchUp;
+    if (!ask.in_service()) node.excused_until = std::max(node.excused_until, now + kTimeToCatchUp);
   }
   if (Version{ask.holds()} > node.holds) {
     node.holds = {ask.holds()};
@@ -53,12 +56,16 @@ void Progress::tick(const mesh::Mesh& mesh, Version staged, Version head, Instan
   for (auto& [id, node] : nodes_) {
     const mesh::Peer* peer = mesh.find_peer(id);
     if (peer != nullptr && peer->reachable) {
-      if (now > node.reachable_at + kLease) node.excused_until = now + kTimeToCatchUp;
+      if (now > node.reachable_at + kLease)
+        node.excused_until = std::max(node.excused_until, now + kTimeToCatchUp);
       node.reachable_at = now;
     }
     if (node.holds >= head || !node.is_awaited(now)) node.advanced_at = now;
+    if (node.holds >= node.goal || staged >= node.goal)
+      std::tie(node.goal, node.goal_set_at) = std::pair(head, now);
     if (node.holds >= staged) node.excused_until = {};
-    if (now > node.advanced_at + kPatience) node.excused_until = now + kStuckExcuse;
+    if (now > node.advanced_at + kPatience || now > node.goal_set_at + kLongestDebt)
+      node.excused_until = now + kStuckExcuse;
   }
 }
 
@@ -91,13 +98,16 @@ Version Progress::acknowledgeable(const Electorate& electorate, Version released
   return std::max(safe, known_to(electorate.roster));
 }
 
-rules::Capacity Progress::smallest_capacity(rules::Capacity configured) const {
-  for (const auto& [id, node] : nodes_) {
-    if (!node.capacity) continue;
-    configured.rules = std::min(configured.rules, node.capacity->rules);
-    configured.detailed_rules = std::min(configured.detailed_rules, node.capacity->detailed_rules);
-  }
-  return configured;
+rules::Capacity Progress::capacity(rules::Capacity known, rules::Capacity configured, Instant now) const {
+  const auto settle = [&](std::uint32_t rules::Capacity::* field) {
+    std::optional<std::uint32_t> reported;
+    for (const auto& [id, node] : nodes_) {
+      if (node.role != Role::site || (node.run == 0 && !node.is_awaited(now))) continue;
+      reported = std::min(node.capacity.*field, reported.value_or(configured.*field));
+    }
+    return std::min(configured.*field, std::max(known.*field, reported.value_or(0)));
+  };
+  return {settle(&rules::Capacity::rules), settle(&rules::Capacity::detailed_rules)};
 }
 
 }  // namespace seawall::rollout

@@ -25,9 +25,11 @@ class Progress {
     std::uint64_t run = 0;
     Version holds;
     Version knows_released;
-    std::optional<rules::Capacity> capacity;
+    rules::Capacity capacity{0, 0};
     Instant reachable_at;
     Instant advanced_at;  ///< When it last lacked nothing, or took another version.
+    Version goal;         ///< What was newest at `goal_set_at`.
+    Instant goal_set_at;
     Instant excused_until;
 
     /// Whether releases wait for it.
@@ -44,8 +46,10 @@ class Progress {
   /// The newest version that may be acknowledged, given that `already` is.
   [[nodiscard]] Version acknowledgeable(const Electorate& electorate, Version released,
                                         Version already) const;
-  /// A site's tables keep their size until it restarts, whatever the configuration now says.
-  [[nodiscard]] rules::Capacity smallest_capacity(rules::Capacity configured) const;
+  /// A site's tables keep their size until it restarts, so a higher setting counts once the sites that answer
+  /// report it. No report lowers what is `known`: only the configuration can.
+  [[nodiscard]] rules::Capacity capacity(rules::Capacity known, rules::Capacity configured,
+                                         Instant now) const;
 
   [[nodiscard]] const std::map<NodeId, Node>& nodes() const { return nodes_; }
 

@@ -1,5 +1,8 @@
 #include "rollout/relay.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "base/files.hpp"
 #include "node/node.hpp"
 #include "rollout/gateway_end.hpp"
 #include "rollout/thread.hpp"
@@ -16,6 +19,7 @@ class Relay::Shell {
  public:
   Shell(node::Node& node, std::function<ClientSample()> sample_clients)
       : mesh_(node.mesh()),
+        partners_file_(node.directories().state / "partners"),
         thread_(node.loop(), 1),
         end_(mesh_, on_thread(thread_)),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) { tick(now); }),
@@ -27,6 +31,10 @@ class Relay::Shell {
     mesh_.on_receive(mesh::Topic::rules, [this](const mesh::Peer& from, ByteView payload) {
       end_.handle_page(from, payload, Clock::now());
     });
+    mesh_.on_receive(mesh::Topic::abuse, [this](const mesh::Peer& from, ByteView payload) {
+      if (end_.handle_partners(from, payload)) save_partners();
+    });
+    load_partners();
     mesh_.on_session([this](const mesh::Peer& peer) { end_.handle_session(peer, Clock::now()); });
 
     node.add_status("rules", [this] {
@@ -51,7 +59,28 @@ class Relay::Shell {
     abuser->set_lifetime_s(std::chrono::ceil<std::chrono::seconds>(lifetime).count());
   }
 
+  [[nodiscard]] const Partners& partners() const { return end_.partners(); }
+
  private:
+  void load_partners() {
+    if (!std::filesystem::exists(partners_file_)) return;
+    auto partners = Partners::from_message(as_bytes(read_file(partners_file_)));
+    if (partners) return end_.restore(std::move(*partners));
+    spdlog::warn("{} is damaged, so partners are unknown until a controller is heard",
+                 partners_file_.string());
+  }
+
+  void save_partners() {
+    thread_.run(
+        [file = partners_file_, message = partners().message()] {
+          write_file(file, message);
+          return true;
+        },
+        [](const Outcome<bool>& outcome) {
+          if (!outcome.value) spdlog::warn("{}", outcome.error);
+        });
+  }
+
   void tick(Instant now) {
     end_.tick(now);
     if (abusers_.abusers().empty() || !is_ready(mesh_.find_peer(end_.leader()), mesh::Topic::abuse)) return;
@@ -77,6 +106,7 @@ class Relay::Shell {
   }
 
   mesh::Mesh& mesh_;
+  Path partners_file_;
   Workers thread_;
   GatewayEnd end_;
   wire::Abusers abusers_;
@@ -91,6 +121,10 @@ Relay::~Relay() = default;
 
 void Relay::block(const IpAddress& source, Duration lifetime) {
   shell_->block(source, lifetime);
+}
+
+bool Relay::protects(const IpAddress& source) const {
+  return shell_->partners().contains(source);
 }
 
 }  // namespace seawall::rollout

@@ -35,6 +35,8 @@ class Relay {
   /// Asks for a rule in the list "abusers" that drops `source` for `lifetime`. A repeat renews it. Protected
   /// addresses are left out, and a request may be lost when the controllers change leader.
   void block(const IpAddress& source, Duration lifetime);
+  /// Whether the list "protected" holds it. The list is kept on disk, for a start without controllers.
+  [[nodiscard]] bool protects(const IpAddress& source) const;
 
  private:
   class Shell;

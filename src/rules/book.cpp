@@ -50,19 +50,10 @@ void add_removals(std::vector<Record>& changes, const Table& table, const auto& 
   if (!removals.empty()) std::ranges::sort(changes, key_is_less);
 }
 
-/// Two prefixes are either apart or nested, so a sorted set needs only its outermost ones.
-std::vector<Prefix> outermost(const std::set<std::pair<Prefix, ListId>>& prefixes) {
-  std::vector<Prefix> kept;
-  for (const auto& [prefix, list] : prefixes) {
-    if (kept.empty() || !kept.back().contains(prefix)) kept.push_back(prefix);
-  }
-  return kept;
-}
-
-std::optional<Prefix> find_container(const std::vector<Prefix>& outermost, const Prefix& prefix) {
-  const auto after = std::ranges::upper_bound(outermost, prefix);
-  if (after == outermost.begin() || !std::prev(after)->contains(prefix)) return std::nullopt;
-  return *std::prev(after);
+PrefixSet addresses_of(const std::set<std::pair<Prefix, ListId>>& prefixes) {
+  PrefixSet addresses;
+  for (const auto& [prefix, list] : prefixes) addresses.append(prefix);
+  return addresses;
 }
 
 /// Whether the set changed.
@@ -123,7 +114,15 @@ std::optional<ListId> Book::find_list(std::string_view name) const {
 }
 
 std::optional<Prefix> Book::protector_of(const Prefix& prefix) const {
-  return find_container(outermost_protected_, prefix);
+  return protected_addresses_.container_of(prefix);
+}
+
+PrefixSet Book::partners() const {
+  PrefixSet partners;
+  for (const auto& [prefix, list] : protected_) {
+    if (list == kProtectedListId) partners.append(prefix);
+  }
+  return partners;
 }
 
 Pages Book::replay(const Pages& stored) {
@@ -131,7 +130,7 @@ Pages Book::replay(const Pages& stored) {
 }
 
 Applied Book::apply(std::span<const Record> changes) {
-  if (track_protection(protected_, changes)) outermost_protected_ = outermost(protected_);
+  if (track_protection(protected_, changes)) protected_addresses_ = addresses_of(protected_);
   return table_.apply(changes);
 }
 
@@ -186,14 +185,15 @@ void Book::complete(Edit& edit, ListId list, const Circumstances& circumstances)
 /// A broader rule gives way to the protected prefix's own allow rule, which is longer. A rule inside it would
 /// win, so none is let in, and protecting a prefix removes those that are there.
 void Book::honour_protection(Edit& edit, Edited& result) const {
-  std::optional<std::vector<Prefix>> changed;
+  std::optional<PrefixSet> changed;
   if (std::ranges::any_of(edit.records, protects, &Record::list)) {
     auto prefixes = protected_;
-    if (track_protection(prefixes, edit.records)) changed = outermost(prefixes);
+    if (track_protection(prefixes, edit.records)) changed = addresses_of(prefixes);
   }
+  result.touches_protection = changed.has_value();
   const auto protector = [&](const Record& record) {
     if (!blocks(record)) return std::optional<Prefix>();
-    return find_container(changed ? *changed : outermost_protected_, record.rule.match.source);
+    return (changed ? *changed : protected_addresses_).container_of(record.rule.match.source);
   };
   result.left_out = std::erase_if(edit.records, [&](const Record& record) {
     const auto found = protector(record);

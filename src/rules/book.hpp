@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "rules/live_clients.hpp"
+#include "rules/prefix_set.hpp"
 #include "rules/table.hpp"
 
 namespace seawall::rules {
@@ -53,6 +54,7 @@ struct Edited {
   std::optional<std::string> refusal;  ///< If set, nothing changed.
   Applied applied;
   size_t left_out = 0;  ///< Rules that would have blocked a protected address.
+  bool touches_protection = false;
   double cut_off_share = 0;
   std::optional<std::pair<ListId, std::string>> new_list;
 };
@@ -73,6 +75,8 @@ class Book {
   [[nodiscard]] std::optional<ListId> find_list(std::string_view name) const;
   /// A protected prefix that holds this one.
   [[nodiscard]] std::optional<Prefix> protector_of(const Prefix& prefix) const;
+  /// What the operator's list protects.
+  [[nodiscard]] PrefixSet partners() const;
 
  private:
   void complete(Edit& edit, ListId list, const Circumstances& circumstances) const;
@@ -83,7 +87,7 @@ class Book {
   Table table_;
   std::vector<std::string> names_;  // by ListId
   std::set<std::pair<Prefix, ListId>> protected_;
-  std::vector<Prefix> outermost_protected_;  // in order, none inside another
+  PrefixSet protected_addresses_;
 };
 
 }  // namespace seawall::rules

@@ -162,6 +162,66 @@ TEST_F(RolloutTest, WritersWaitForAStuckSiteAndThenLeaveItBehind) {
   EXPECT_EQ(mesh.announcing(), 3);
 }
 
+TEST_F(RolloutTest, ASiteThatKeepsStartingAnewHoldsWritersOnlyForAWhile) {
+  mesh.sites["site-0"].filter_is_stuck = true;
+  wire::Ask lie;
+  lie.set_in_service(true);
+  for (int run = 1; run <= 32; ++run) {
+    lie.set_run(run);
+    mesh.leader()->handle_ask(config::node_id("site-0"), lie, mesh.now());
+    mesh.run_for(1s);
+  }
+  EXPECT_GE(acknowledged_in(1s), 15);
+}
+
+TEST_F(RolloutTest, SitesThatClaimNoRoomStopNoWrite) {
+  mesh.site_capacity = {0, 0};
+  mesh.start("site-0");
+  EXPECT_GE(acknowledged_in(3s), 50);
+  mesh.start("controller");
+  mesh.run_for(3s);
+  EXPECT_EQ(mesh.leader()->capacity().rules, rules::Capacity{}.rules);
+  mesh.expect_convergence();
+}
+
+TEST_F(RolloutTest, AHigherCapacityCountsOnceEverySiteHasIt) {
+  mesh.site_capacity.rules = 2'000'000;
+  mesh.set_capacity(mesh.site_capacity);
+  for (const char* node : {"site-0", "controller", "site-1", "site-2"}) {
+    mesh.start(node);
+    mesh.run_for(3s);
+    EXPECT_EQ(mesh.leader()->capacity().rules, rules::Capacity{}.rules) << "after " << node;
+  }
+  mesh.start("site-3");
+  mesh.run_for(1s);
+  EXPECT_EQ(mesh.leader()->capacity().rules, 2'000'000);
+  mesh.set_capacity({.rules = 9000});
+  EXPECT_EQ(mesh.leader()->capacity().rules, 9000);
+}
+
+TEST_F(RolloutTest, GatewaysLearnWhoIsProtected) {
+  const auto protect = [&](std::string_view prefix, bool remove) {
+    const rules::Record record{{{{*Prefix::parse(prefix)}, rules::Action::allow}, remove}};
+    mesh.leader()->submit(automatic_write("test", "", {.list = "protected", .records = {record}}),
+                          [](auto) {});
+    mesh.run_for(1s);
+  };
+  const auto spares = [&](std::string_view address) {
+    return mesh.gateway("gateway-1").partners().contains(*IpAddress::parse(address));
+  };
+  protect("198.51.100.0/24", false);
+  protect("198.51.100.7", false);
+  EXPECT_TRUE(spares("198.51.100.200"));
+  EXPECT_FALSE(spares("198.51.101.0"));
+  mesh.start("controller");
+  mesh.start("gateway-1");
+  mesh.run_for(4s);
+  EXPECT_TRUE(spares("198.51.100.200"));
+  protect("198.51.100.0/24", true);
+  EXPECT_FALSE(spares("198.51.100.200"));
+  EXPECT_TRUE(spares("198.51.100.7"));
+}
+
 TEST_F(RolloutTest, ASiteWhoseFilterRefusedAVersionBuildsNoOtherOnTopOfIt) {
   Simulation::Site& site = mesh.sites["site-0"];
   site.filter_is_stuck = true;

@@ -79,8 +79,7 @@ void Simulation::start_site(const std::string& name, mesh::Mesh& mesh) {
     ++site.snapshots;
   };
   site.end = std::make_unique<SiteEnd>(
-      mesh, SiteHooks{reset, stage, commit, [&site](Instant until) { site.lease = until; }},
-      rules::Capacity{});
+      mesh, SiteHooks{reset, stage, commit, [&site](Instant until) { site.lease = until; }}, site_capacity);
   SiteEnd& end = *site.end;
   mesh.on_receive(Topic::lease,
                   [&](const Peer& from, ByteView bytes) { end.handle_answer(from, bytes, now()); });
@@ -94,6 +93,7 @@ void Simulation::start_gateway(const std::string& name, mesh::Mesh& mesh) {
                   [&](const Peer& from, ByteView bytes) { end.handle_datagram(from, bytes, now()); });
   mesh.on_receive(Topic::rules,
                   [&](const Peer& from, ByteView bytes) { end.handle_page(from, bytes, now()); });
+  mesh.on_receive(Topic::abuse, [&](const Peer& from, ByteView bytes) { end.handle_partners(from, bytes); });
   mesh.on_session([&](const Peer& peer) { end.handle_session(peer, now()); });
 }
 
@@ -163,6 +163,11 @@ void Simulation::elect(const std::string& controller) {
 void Simulation::set_roster(const std::vector<std::string>& gateways) {
   setup_.gateways.clear();
   for (const std::string& name : gateways) setup_.gateways.push_back(config::node_id(name));
+  for (auto& [name, controller] : controllers_) controller.end->configure(setup_);
+}
+
+void Simulation::set_capacity(rules::Capacity capacity) {
+  setup_.settings.capacity = capacity;
   for (auto& [name, controller] : controllers_) controller.end->configure(setup_);
 }
 

@@ -46,6 +46,8 @@ class Simulation {
   /// The former leader is not told.
   void elect(const std::string& controller);
   void set_roster(const std::vector<std::string>& gateways);
+  /// At the controllers.
+  void set_capacity(rules::Capacity capacity);
 
   /// Random changes, as one write that is retried until it is stored. No packet may see a part of it.
   void write(size_t changes, std::uint32_t address_count);
@@ -54,6 +56,7 @@ class Simulation {
   std::uint32_t churned_addresses = 2000;
 
   [[nodiscard]] Leader* leader() const;
+  [[nodiscard]] const GatewayEnd& gateway(const std::string& name) const { return *gateways_.at(name); }
   [[nodiscard]] Version acknowledged() const { return acknowledgements_.back().second; }
   [[nodiscard]] int announcing() const;
   [[nodiscard]] int withdrawals() const;
@@ -63,6 +66,7 @@ class Simulation {
   mesh::SimulatedNetwork network;
   Quorum quorum{time_};
   std::map<std::string, Site> sites;
+  rules::Capacity site_capacity;  ///< Of those that start from now on.
   bool elects_by_itself = true;
   bool checks_content = true;
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/asio/io_context.hpp>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -60,6 +61,12 @@ class OperatorTest : public testing::Test {
   }
   void report_abuser(std::string_view address, Duration lifetime) {
     post(gateway_.loop(), [=, this, source = *IpAddress::parse(address)] { relay_.block(source, lifetime); });
+  }
+  bool gateway_spares(std::string_view address) {
+    std::promise<bool> answer;
+    auto future = answer.get_future();
+    post(gateway_.loop(), [&] { answer.set_value(relay_.protects(*IpAddress::parse(address))); });
+    return future.get();
   }
   void restart_controller() {
     controller_.reset();
@@ -168,6 +175,8 @@ TEST_F(OperatorTest, GuardsPartnersAndLiveClients) {
   succeeds({"rules", "add", "--list", "protected", "allow", "100.64.0.1"});
   succeeds({"rules", "add", "100.64.0.0/24", "--force"});
   EXPECT_TRUE(site_drops("100.64.0.2"));
+  EXPECT_TRUE(eventually([&] { return gateway_spares("100.64.0.1"); }));
+  EXPECT_FALSE(gateway_spares("100.64.0.2"));
 
   report_abuser("100.64.0.1", 1h);
   report_abuser("192.0.2.66", 3s);

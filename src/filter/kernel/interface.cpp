@@ -5,10 +5,11 @@
 #include <linux/if_link.h>
 #include <net/if.h>
 #include <net/if_arp.h>
-#include <netinet/in.h>
-#include <sys/ioctl.h>
+#include <netinet/ether.h>
 
-#include <cstring>
+#include <bit>
+#include <fstream>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "filter/kernel/xdp_filter.hpp"
@@ -19,10 +20,7 @@ const char* name_of(XdpMode mode) {
   return mode == XdpMode::native ? "native" : "generic";
 }
 
-Interface::Interface(std::string name)
-    : name_(std::move(name)),
-      index_(::if_nametoindex(name_.c_str())),
-      socket_(check_errno(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket")) {
+Interface::Interface(std::string name) : name_(std::move(name)), index_(::if_nametoindex(name_.c_str())) {
   if (index_ == 0) throw Error("this host has no interface {}: `ip link` lists those that it has", name_);
 }
 
@@ -71,16 +69,17 @@ void Interface::detach(int program, XdpMode mode) const {
 }
 
 std::optional<packet::Mac> Interface::mac_of(const IpAddress& neighbour) const {
-  if (!neighbour.is_v4()) return std::nullopt;
-  arpreq request{};
-  const sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(neighbour.v4())}};
-  std::memcpy(&request.arp_pa, &address, sizeof(address));
-  name_.copy(request.arp_dev, sizeof(request.arp_dev) - 1);
-  if (::ioctl(socket_.get(), SIOCGARP, &request) != 0 || (request.arp_flags & ATF_COM) == 0)
-    return std::nullopt;
-  packet::Mac mac{};
-  std::memcpy(mac.bytes, request.arp_ha.sa_data, sizeof(mac.bytes));
-  return mac;
+  // Not SIOCGARP, which may wait for the kernel's routing lock for so long that the daemon counts as frozen.
+  std::ifstream table("/proc/thread-self/net/arp");
+  for (std::string row; std::getline(table, row);) {
+    std::string address, type, hardware, mask, device;
+    unsigned flags = 0;
+    std::istringstream(row) >> address >> type >> std::hex >> flags >> hardware >> mask >> device;
+    if (device != name_ || (flags & ATF_COM) == 0 || IpAddress::parse(address) != neighbour) continue;
+    ether_addr parsed{};
+    if (::ether_aton_r(hardware.c_str(), &parsed) != nullptr) return std::bit_cast<packet::Mac>(parsed);
+  }
+  return std::nullopt;
 }
 
 }  // namespace seawall::filter

@@ -43,7 +43,6 @@ class Interface {
 
   std::string name_;
   uint32_t index_;
-  UniqueFd socket_;
 };
 
 }  // namespace seawall::filter
