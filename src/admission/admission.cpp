@@ -19,6 +19,7 @@ class Gate {
       schedule();
     });
     node.on_reload([this] { governor.reconfigure(node_.config(), Clock::now()); });
+    node.add_need("a share of its origin's cap", [this] { return governor.share().total() > 0; });
     node.add_status("cap", [this] { return status(); });
     node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
   }

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include "announce/keeper.hpp"
@@ -24,6 +25,14 @@ void add_daemon_commands(CLI::App& app, Context& context) {
   app.add_subcommand("site", "Run a scrubbing site")->callback([&context] {
     site::run(context.directories);
   });
+  app.add_subcommand("reload", "Have this machine's daemon read its profile again, and say if it could not")
+      ->callback([&context] {
+        const http::Json result = context.call_local("POST", "/v1/reload");
+        context.print(result, [&] {
+          fmt::print("{} has config {}\n", result.at("node").get<std::string>(),
+                     result.at("config").get<std::string>());
+        });
+      });
   app.add_subcommand("keep-bgp", "Run BIRD for the site that started this")->group("")->callback([&context] {
     announce::run_keeper(STDIN_FILENO, context.directories.runtime);
   });

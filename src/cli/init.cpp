@@ -24,8 +24,13 @@ void add_init_command(CLI::App& app, Context& context) {
     const auto result = identity::provision(options->description, options->out,
                                             {options->renew.begin(), options->renew.end()});
     context.print(
-        {{"profiles", result.profile_count}, {"issued", result.issued}, {"revoked", result.revoked}}, [&] {
-          fmt::print("Wrote {} profiles to {}.\n", result.profile_count, options->out.string());
+        {{"profiles", result.profile_count},
+         {"config", result.fingerprint},
+         {"issued", result.issued},
+         {"revoked", result.revoked}},
+        [&] {
+          fmt::print("Wrote {} profiles to {}, with config {}.\n", result.profile_count,
+                     options->out.string(), result.fingerprint);
           if (!result.issued.empty()) fmt::print("New certificates: {}\n", fmt::join(result.issued, ", "));
           if (!result.revoked.empty()) fmt::print("Revoked: {}\n", fmt::join(result.revoked, ", "));
           fmt::print("Copy each node's profile to its /etc/seawall, then start or reload the node.\n");

@@ -59,6 +59,43 @@ Row describe_gateway(const Json& gateway, const Json& origin) {
                   field(gateway, "/ledger/available", false) ? "ready" : "unavailable"});
 }
 
+std::vector<Json> nodes_of(const Json& mesh) {
+  std::vector<Json> nodes = mesh.at("sites");
+  for (const Json& origin : mesh.at("origins"))
+    std::ranges::copy(origin.at("gateways"), back_inserter(nodes));
+  std::ranges::copy(mesh.at("controllers"), back_inserter(nodes));
+  return nodes;
+}
+
+/// A sentence for each node that cannot do its job, judged only by what it has said within `max_age`.
+std::vector<std::string> obstacles_in(const Json& mesh, Duration max_age) {
+  std::vector<std::string> obstacles;
+  for (const Json& node : nodes_of(mesh)) {
+    const std::string name = node.at("name");
+    if (!node.at("up").get<bool>()) {
+      obstacles.push_back(name + " is down");
+    } else if (!node.contains("lacks") || node.value("report_age_s", 0.0) > to_seconds(max_age)) {
+      obstacles.push_back(name + " has not reported lately");
+    } else if (const std::vector<std::string> lacks = node.at("lacks"); !lacks.empty()) {
+      obstacles.push_back(fmt::format("{} lacks {}", name, fmt::join(lacks, "; ")));
+    }
+  }
+  return obstacles;
+}
+
+/// A change of the mesh, a revocation included, is over only when every node has reloaded.
+std::vector<Row> describe_configs(const Json& mesh) {
+  std::map<std::string, std::vector<std::string>> holders;
+  for (const Json& node : nodes_of(mesh)) {
+    if (node.at("up").get<bool>() && node.contains("config"))
+      holders[node.at("config")].push_back(node.at("name"));
+  }
+  if (holders.size() < 2) return {};
+  std::vector<Row> rows{{"CONFIG", "NODES, WHICH DO NOT ALL HAVE THE SAME"}};
+  for (const auto& [config, names] : holders) rows.push_back({config, fmt::to_string(fmt::join(names, " "))});
+  return rows;
+}
+
 void print_mesh(const Json& mesh) {
   std::vector<Row> sites{
       {"SITE", "STATE", "BGP UP", "ANNOUNCED", "GBIT/S", "MPPS", "FULL", "RULES", "VERSION"}};
@@ -83,38 +120,13 @@ void print_mesh(const Json& mesh) {
   }
 
   fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), headline);
-  for (const auto& table : {sites, gateways, controllers}) {
+  std::vector<Row> obstacles;
+  for (const std::string& obstacle : obstacles_in(mesh, 5s)) obstacles.push_back({obstacle});
+  for (const auto& table : {sites, gateways, controllers, describe_configs(mesh), obstacles}) {
+    if (table.empty()) continue;
     fmt::print("\n");
     print_table(table);
   }
-}
-
-/// The nodes that could not yet do their job, judged only by what they have said within `max_age`.
-std::vector<std::string> unready_nodes(const Json& mesh, Duration max_age) {
-  std::vector<std::string> names;
-  const auto require = [&](const Json& node, bool is_ready) {
-    const bool is_fresh = node.at("up").get<bool>() && node.value("report_age_s", 0.0) <= to_seconds(max_age);
-    if (!is_fresh || !is_ready) names.push_back(node.at("name"));
-  };
-  for (const Json& site : mesh.at("sites")) {
-    const auto is_up = [](const Json& session) { return session.value("established", false); };
-    require(site, field(site, "/bgp/may_announce", false) &&
-                      std::ranges::any_of(field(site, "/bgp/sessions", Json::array()), is_up));
-  }
-  for (const Json& origin : mesh.at("origins")) {
-    for (const Json& gateway : origin.at("gateways")) {
-      require(gateway, field(gateway, "/cap/share_rps", 0) > 0 && field(gateway, "/rules/vouches", false) &&
-                           field(gateway, "/ledger/available", false) &&
-                           field<std::string>(gateway, "/ledger/voter", "") != "merging" &&
-                           !field(gateway, "/proxy/draining", false));
-    }
-  }
-  for (const Json& controller : mesh.at("controllers")) {
-    require(controller, field<std::string>(controller, "/store/state", "") == "serving" &&
-                            field<std::string>(controller, "/ledger/voter", "") != "merging" &&
-                            !mesh.at("leader").is_null());
-  }
-  return names;
 }
 
 Json wait_until_ready(Context& context, Duration limit) {
@@ -125,9 +137,9 @@ Json wait_until_ready(Context& context, Duration limit) {
     std::string obstacle;
     try {
       Json mesh = context.call("GET", "/v1/status");
-      const auto unready = unready_nodes(mesh, kSettling);
+      const auto unready = obstacles_in(mesh, kSettling);
       if (unready.empty()) return mesh;
-      obstacle = fmt::format("not ready: {}", fmt::join(unready, ", "));
+      obstacle = fmt::format("the mesh is not ready:\n  {}", fmt::join(unready, "\n  "));
     } catch (const InputError&) {
       throw;
     } catch (const Error& error) {

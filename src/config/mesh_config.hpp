@@ -100,6 +100,8 @@ struct Ports {
   std::uint16_t controller_http = 7480;
   std::uint16_t gateway_http = 7481;
   std::uint16_t site_http = 7482;
+
+  bool operator==(const Ports&) const = default;
 };
 
 struct MeshConfig {

@@ -39,10 +39,19 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
              .on_closed = handlers_.on_closed}),
       desk_(admission, ledger, [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
       ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
-      ticket_rotation_(node.loop(), [this](Instant) { reload(); }) {
+      ticket_rotation_(node.loop(), [this](Instant) {
+        try {
+          reload();
+        } catch (const Error& error) {
+          spdlog::error("{}", error.what());
+        }
+      }) {
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.on_reload([this] { reload(); });
+  node.add_need("a healthy application", [this] {
+    return std::ranges::any_of(health_->findings(), &proxy::HealthChecks::Finding::healthy);
+  });
   node.add_status("proxy", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
@@ -56,8 +65,7 @@ void Front::reload() {
   try {
     crew_.reconfigure(crew_size(), make_setup(node_));
   } catch (const Error& error) {
-    spdlog::error("keeping the present certificates and applications: {}", error.what());
-    return;
+    throw Error("keeping the present certificates and applications: {}", error.what());
   }
   service_names_ = names_of_services(node_.config());
   check_health(crew_.setup());

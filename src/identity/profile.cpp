@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/random.hpp"
+
 namespace seawall::identity {
 namespace {
 
@@ -24,6 +26,11 @@ TlsContext make_context(const KeyPair& own, const Certificate& authority, const 
 
 }  // namespace
 
+std::string fingerprint_of(const Path& folder) {
+  return fmt::format(
+      "{:08x}", stable_hash(read_file(folder / files::kMesh) + read_file(folder / files::kRevoked)) >> 32);
+}
+
 Profile Profile::load(const Path& folder) {
   const Path description = folder / files::kMesh;
   if (std::error_code ignored; !exists(description, ignored)) {
@@ -32,6 +39,7 @@ Profile Profile::load(const Path& folder) {
   }
   Profile profile{.folder = absolute(folder)};
   profile.mesh = config::parse_mesh_config(read_file(description), absolute(description));
+  profile.fingerprint = fingerprint_of(folder);
   profile.revoked_serials =
       absl::StrSplit(read_file(folder / files::kRevoked), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
 

@@ -21,11 +21,15 @@ constexpr const char* kKnockKey = "knock.key";
 constexpr const char* kLedgerKey = "ledger.key";
 }  // namespace files
 
+/// The same for every profile of one `seawall init`, and another once the mesh or the revocations change.
+std::string fingerprint_of(const Path& folder);
+
 struct Profile {
   Path folder;
   config::MeshConfig mesh;
   Identity self;
   std::set<std::string> revoked_serials;
+  std::string fingerprint;
   std::string knock_key;
   /// For both ends of TLS 1.3. It shows our certificate and demands one from the mesh's authority.
   std::shared_ptr<SSL_CTX> tls;

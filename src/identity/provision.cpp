@@ -116,6 +116,7 @@ Provisioned provision(const Path& description, const Path& out, const std::set<s
     if (holder.role <= Role::controller) authority.share(files::kKnockKey, out / name, 0600);
     if (holder.role == Role::gateway) authority.share(files::kLedgerKey, out / name, 0600);
   }
+  result.fingerprint = fingerprint_of(out / holders.begin()->first);
   return result;
 }
 

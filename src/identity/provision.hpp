@@ -13,6 +13,7 @@ struct Provisioned {
   std::vector<std::string> issued;   ///< Names that got a new certificate.
   std::vector<std::string> revoked;  ///< Names whose old certificate no longer counts.
   size_t profile_count = 0;
+  std::string fingerprint;
 };
 
 /// Writes OUT/NAME for each node and user, and keeps the authority's keys in OUT/.authority.

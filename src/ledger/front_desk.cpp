@@ -23,6 +23,7 @@ FrontDesk::FrontDesk(node::Node& node)
         owner_.tick(now);
         flush_soon();
       }) {
+  node.add_need("a majority of the ledger", [this] { return available(); });
   node.add_status("ledger", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }

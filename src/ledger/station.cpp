@@ -33,6 +33,7 @@ Station::Station(node::Node& node, Handlers handlers)
     if (voter_) voter_->deliver(peer.id, {});
     if (handlers_.on_session) handlers_.on_session(peer.id);
   });
+  node.add_need("its vote in the ledger", [this] { return !voter_ || voter_->status().voting; });
   node.on_reload([this] { update_layout(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
   seat_voter();

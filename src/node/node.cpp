@@ -1,5 +1,6 @@
 #include "node/node.hpp"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
@@ -45,12 +46,18 @@ class Node::Parts {
       if (create_directories(*folder)) permissions(*folder, std::filesystem::perms::owner_all);
     }
     router.add_json("GET", "/v1/node", [this](const http::Request&) { return status(); });
+    router.add_json("POST", "/v1/reload", [this](const http::Request&) {
+      reload();
+      return http::Json{{"node", profile.self.name}, {"config", profile.fingerprint}};
+    });
     router.add("GET", "/metrics", [this](const http::Request&, const http::Respond& respond) {
       respond({.content_type = "text/plain; version=0.0.4", .body = scrape().to_text()});
     });
     server.listen_on_socket(directories.runtime / kApiSocket);
     if (const auto port = loopback_port(profile.mesh.ports, role)) server.listen_on_loopback(port);
     if (role == Role::controller) server.listen_with_tls({self().address, profile.mesh.ports.api}, profile);
+    needs.emplace_back("a restart, since it is stopping", [this] { return !stopping_; });
+    needs.emplace_back("a reload that succeeds", [this] { return !is_half_reloaded_; });
     std::signal(SIGPIPE, SIG_IGN);
     wait_for_signal();
   }
@@ -60,7 +67,10 @@ class Node::Parts {
   }
 
   [[nodiscard]] http::Json status() const {
-    http::Json status{{"version", version()}, {"uptime_s", to_seconds(Clock::now() - started_)}};
+    http::Json status{{"version", version()},
+                      {"config", profile.fingerprint},
+                      {"uptime_s", to_seconds(Clock::now() - started_)},
+                      {"lacks", unmet_needs()}};
     for (const auto& [section, describe] : status_sections) status[section] = describe();
     return status;
   }
@@ -77,10 +87,19 @@ class Node::Parts {
                       }};
   std::map<std::string, std::function<http::Json()>> status_sections;
   std::vector<std::function<void(Metrics&)>> collectors;
+  std::vector<std::pair<std::string, std::function<bool()>>> needs;
   std::vector<std::function<void()>> reload_handlers;
   std::vector<std::function<void(std::function<void()>)>> shutdown_handlers;
 
  private:
+  [[nodiscard]] std::vector<std::string> unmet_needs() const {
+    std::vector<std::string> unmet;
+    for (const auto& [what, is_met] : needs) {
+      if (!is_met()) unmet.push_back(what);
+    }
+    return unmet;
+  }
+
   Metrics scrape() {
     Metrics metrics;
     const mesh::Switchboard& mesh = udp.switchboard();
@@ -88,6 +107,8 @@ class Node::Parts {
                   {{"version", std::string(version())},
                    {"node", profile.self.name},
                    {"role", std::string(to_string(profile.self.role))}});
+    metrics.gauge("ready", "Whether the node has all that it needs to do its job.",
+                  unmet_needs().empty() ? 1 : 0);
     for (const Role role : {Role::site, Role::gateway, Role::controller}) {
       const auto peers = mesh.peers(role);
       const Metrics::Labels labels{{"role", std::string(to_string(role))}};
@@ -106,7 +127,9 @@ class Node::Parts {
   }
 
   void report() {
-    sd_notify(0, "WATCHDOG=1");
+    const std::vector<std::string> unmet = unmet_needs();
+    const std::string state = unmet.empty() ? "Ready" : fmt::format("Lacks {}", fmt::join(unmet, ", "));
+    sd_notifyf(0, "WATCHDOG=1\nSTATUS=%s", state.c_str());
     mesh::Mesh& mesh = udp.switchboard();
     const std::string text = http::to_text(status());
     for (const mesh::Peer& controller : mesh.peers(Role::controller)) {
@@ -120,24 +143,37 @@ class Node::Parts {
     signals_.async_wait([this](const boost::system::error_code& error, int number) {
       if (error) return;
       wait_for_signal();
-      number == SIGHUP ? reload() : shut_down();
+      if (number != SIGHUP) return shut_down();
+      try {
+        reload();
+      } catch (const Error& failure) {
+        spdlog::error("reload failed: {}", failure.what());
+      }
     });
   }
 
   void reload() {
-    try {
-      identity::Profile fresh = load_profile(profile.self.role, directories.config);
-      const config::Member* member = fresh.mesh.find_member(self().id);
-      if (fresh.self.name != profile.self.name || member->address != self().address) {
-        throw InputError("a new name or address for this node needs a restart");
-      }
-      profile = fresh;
-      udp.switchboard().reconfigure(std::move(fresh));
-      for (const auto& handler : reload_handlers) handler();
-      spdlog::info("reloaded {}", directories.config.string());
-    } catch (const Error& error) {
-      spdlog::error("reload failed: {}", error.what());
+    identity::Profile fresh = load_profile(profile.self.role, directories.config);
+    const config::Member* member = fresh.mesh.find_member(self().id);
+    if (fresh.self.name != profile.self.name || member->address != self().address ||
+        fresh.mesh.ports != profile.mesh.ports) {
+      throw InputError("a new name, address or port for this node needs a restart");
     }
+    profile = fresh;
+    udp.switchboard().reconfigure(std::move(fresh));
+
+    // One component's refusal must not keep a revocation or a new cap from the others.
+    std::vector<std::string> refusals;
+    for (const auto& handler : reload_handlers) {
+      try {
+        handler();
+      } catch (const Error& refusal) {
+        refusals.emplace_back(refusal.what());
+      }
+    }
+    is_half_reloaded_ = !refusals.empty();
+    if (is_half_reloaded_) throw Error("the config applies only in part: {}", fmt::join(refusals, "; "));
+    spdlog::info("reloaded {}", directories.config.string());
   }
 
   /// A second signal does not wait.
@@ -157,6 +193,7 @@ class Node::Parts {
   asio::signal_set signals_{loop, SIGHUP, SIGINT, SIGTERM};
   Ticker reporter_{loop, 1s, [this](Instant) { report(); }};
   bool stopping_ = false;
+  bool is_half_reloaded_ = false;
 };
 
 Node::Node(Role role, Directories directories)
@@ -205,6 +242,10 @@ void Node::add_status(const std::string& section, std::function<http::Json()> de
 
 void Node::add_metrics(std::function<void(Metrics&)> collect) {
   parts_->collectors.push_back(std::move(collect));
+}
+
+void Node::add_need(std::string what, std::function<bool()> is_met) {
+  parts_->needs.emplace_back(std::move(what), std::move(is_met));
 }
 
 void Node::on_reload(std::function<void()> handler) {

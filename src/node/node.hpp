@@ -47,13 +47,15 @@ class Node {
   [[nodiscard]] const config::MeshConfig& config() const;
   [[nodiscard]] const config::Member& self() const;
 
-  /// {"version", "uptime_s", and each section}
+  /// {"version", "config", "uptime_s", "lacks", and each section}
   [[nodiscard]] http::Json status() const;
   /// Adds a small section to the status that goes to the controllers every second.
   void add_status(const std::string& section, std::function<http::Json()> describe);
   void add_metrics(std::function<void(Metrics&)> collect);
+  /// The node is ready once every need is met. `what` completes "ams lacks ...".
+  void add_need(std::string what, std::function<bool()> is_met);
 
-  /// Called after SIGHUP, if the new config is good.
+  /// Called on `seawall reload` or SIGHUP, if the new config is good. An Error from it reaches the operator.
   void on_reload(std::function<void()> handler);
   /// Called on SIGTERM or SIGINT. The loop stops once every handler has called `done`.
   void on_shutdown(std::function<void(std::function<void()> done)> handler);

@@ -37,6 +37,7 @@ class Relay::Shell {
     load_partners();
     mesh_.on_session([this](const mesh::Peer& peer) { end_.handle_session(peer, Clock::now()); });
 
+    node.add_need("the controllers' word on the rules", [this] { return end_.vouches(); });
     node.add_status("rules", [this] {
       return http::Json{{"holds", end_.archive().newest().value},
                         {"released", end_.released().value},

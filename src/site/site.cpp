@@ -164,6 +164,10 @@ class Site {
   }
 
   void publish() {
+    node_.add_need("a lease on the rules, or the flow directory", [this] { return holding_; });
+    node_.add_need("a BGP session", [this] {
+      return std::ranges::any_of(announcer_.sessions(), &announce::Session::established);
+    });
     node_.add_status("flows", [this] { return tunnels_.status(); });
     node_.add_status("bgp", [this] {
       http::Json sessions = http::Json::array();

@@ -35,6 +35,7 @@ EtcdStore::EtcdStore(node::Node& node, Force force)
       writers_(node.loop(), 8),
       member_(node, force),
       ticker_(node.loop(), 50ms, [this](Instant now) { follow_member(now); }) {
+  node.add_need("a quorum", [this] { return member_.serving_status() && member_.leader(); });
   node.add_status("store",
                   [this] { return http::Json{{"state", member_.describe()}, {"leads", term_.has_value()}}; });
   node.add_metrics([this](node::Metrics& metrics) {

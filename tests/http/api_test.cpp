@@ -4,6 +4,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/error.hpp"
 #include "http/client.hpp"
 #include "identity/provision.hpp"
 #include "tests/support/loopback_mesh.hpp"
@@ -76,6 +77,43 @@ TEST_F(ApiTest, AReloadShutsOutARevokedUser) {
   ASSERT_TRUE(test::run_until({&controller}, [&] { return reloaded; }));
   EXPECT_EQ(send_as("stolen", read).status, 403);
   EXPECT_EQ(send_as("admin", read).status, 200);
+}
+
+TEST_F(ApiTest, ANodeNamesWhatItLacks) {
+  bool has_session = false;
+  controller.add_need("a session", [&] { return has_session; });
+  EXPECT_EQ(Json::parse(send_as("viewer", read).body).at("lacks"), Json::array({"a session"}));
+  has_session = true;
+  EXPECT_EQ(Json::parse(send_as("viewer", read).body).at("lacks"), Json::array());
+}
+
+TEST_F(ApiTest, AReloadOfBadFilesSaysWhyAndChangesNothing) {
+  const Json before = controller.status().at("config");
+  const Path description = controller.directories().config / "mesh.toml";
+  write_file(description, "nmae = 1\n" + read_file(description));
+  const Response refusal = send_as("admin", {.method = "POST", .path = "/v1/reload"});
+  EXPECT_EQ(refusal.status, 400);
+  EXPECT_NE(refusal.body.find("mesh.toml:1: nmae"), std::string::npos);
+  EXPECT_EQ(controller.status().at("config"), before);
+}
+
+TEST_F(ApiTest, OneComponentsRefusalOfAReloadStopsNoOtherAndShows) {
+  bool refuses = true;
+  int reloads = 0;
+  controller.on_reload([&] {
+    if (refuses) throw Error("a cut certificate");
+  });
+  controller.on_reload([&] { ++reloads; });
+  const Request reload{.method = "POST", .path = "/v1/reload"};
+  EXPECT_NE(send_as("admin", reload).body.find("a cut certificate"), std::string::npos);
+  EXPECT_EQ(reloads, 1);
+  EXPECT_EQ(controller.status().at("lacks").size(), 1);
+
+  refuses = false;
+  const std::string config = identity::provision(mesh.description(), mesh.profiles(), {"viewer"}).fingerprint;
+  EXPECT_NE(controller.status().at("config"), config);
+  EXPECT_EQ(Json::parse(send_as("admin", reload).body).at("config"), config);
+  EXPECT_TRUE(controller.status().at("lacks").empty());
 }
 
 TEST_F(ApiTest, ControllersReachSitesButSitesCannotCallControllers) {

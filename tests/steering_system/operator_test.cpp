@@ -12,22 +12,6 @@ namespace {
 
 using testing::HasSubstr;
 
-/// Beside two sites of 10 Gbps. All three share one transit.
-constexpr const char* kLargeSite = R"(
-[[site]]
-name = 'site-2'
-address = '127.0.0.2'
-capacity_gbps = 40
-[[site.neighbour]]
-name = 'transit'
-asn = 64600
-address = '198.18.0.1'
-local_address = '198.18.0.2'
-interface = 'uplink'
-[steering]
-mode = 'frozen'
-)";
-
 class OperatorTest : public testing::Test {
  protected:
   OperatorTest() {
@@ -65,7 +49,10 @@ class OperatorTest : public testing::Test {
     FAIL() << "the leader never saw that load";
   }
 
-  test::LoopbackMesh files{{.sites = 2, .controllers = 3, .extra_toml = kLargeSite}};
+  test::LoopbackMesh files{{.sites = 3,
+                            .capacity_gbps = {{2, 40}},
+                            .controllers = 3,
+                            .extra_toml = "[steering]\nmode = 'frozen'"}};
   std::map<std::string, Process> controllers;
   std::array<std::optional<StandInSite>, 3> sites;
 };

@@ -24,7 +24,8 @@ service = [{ name = 'api', address = '203.0.113.1', port = 80 }]
 user = [{ name = 'admin', role = 'writer' }, { name = 'viewer', role = 'reader' }]
 )";
   for (int site = 0; site < shape.sites; ++site) {
-    text += member("site", "site", site) + R"(capacity_gbps = 10
+    const int gbps = shape.capacity_gbps.contains(site) ? shape.capacity_gbps.at(site) : 10;
+    text += member("site", "site", site) + fmt::format("capacity_gbps = {}", gbps) + R"(
 [[site.neighbour]]
 name = 'transit'
 asn = 64600

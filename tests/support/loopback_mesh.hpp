@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@ namespace seawall::test {
 
 struct MeshShape {
   int sites = 2;
+  std::map<int, int> capacity_gbps;  ///< By site, where it is not 10.
   int origins = 1;
   int gateways_per_origin = 1;
   int controllers = 1;
