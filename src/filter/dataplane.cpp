@@ -104,6 +104,10 @@ void Dataplane::set_keys(GatewaySlot gateway, const CookieKeys& keys) {
   parts_->tables.set_keys(gateway, keys);
 }
 
+void Dataplane::set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> runs) {
+  parts_->tables.set_former_keys(gateway, runs);
+}
+
 void Dataplane::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share) {
   parts_->tables.set_doors(service, doors, refused_share);
 }

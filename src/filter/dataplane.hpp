@@ -74,6 +74,8 @@ class Dataplane {
 
   /// Cookies of this gateway are made and checked with these keys from now on. `{}` retires it.
   void set_keys(GatewaySlot gateway, const CookieKeys& keys);
+  /// Cookies of the gateway's ended runs pass too, so that their clients can be reset. Give the latest first.
+  void set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> runs);
   /// SYNs to a service go to the doors by weight, but for `refused_share` of them, which get a reset. With
   /// no weight above zero, all get a reset.
   void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share = 0);

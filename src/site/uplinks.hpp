@@ -17,7 +17,9 @@ class Uplinks : public flows::Edge {
 
   bool add_flow(const packet::Flow& flow) override { return dataplane_.add_flow(flow); }
   void remove_flow(const packet::Flow& flow) override { dataplane_.remove_flow(flow); }
-  void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys) override {
+  void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys,
+                std::span<const filter::CookieKeys> former) override {
+    dataplane_.set_former_keys(slot, former);
     dataplane_.set_keys(slot, keys);
   }
   void set_doors(const Endpoint& service, const std::optional<flows::Doors>& doors) override;

@@ -156,6 +156,18 @@ TEST_P(Verdicts, TheSecondSegmentPassesOnlyBehindItsHandshake) {
   EXPECT_EQ(rig.verdict(second), Verdict::unknown_flow);
 }
 
+TEST_P(Verdicts, ACookieOfAnEndedRunPassesWhileItsKeysAreKept) {
+  const CookieKeys later = {.keys = {{1, 2}, {3, 4}}};
+  rig.tables().set_keys(kSlot, {});
+  rig.tables().set_former_keys(kSlot, std::array{later, CookieKeys(), later, kKeys});
+  EXPECT_EQ(rig.verdict(final_ack()), Verdict::handshake);
+  TcpPacket forged = final_ack();
+  ++forged.source_port;
+  EXPECT_EQ(rig.verdict(forged), Verdict::unknown_flow);
+  rig.tables().set_former_keys(kSlot, std::array{later});
+  EXPECT_NE(rig.verdict(final_ack()), Verdict::handshake);
+}
+
 TEST_P(Verdicts, ACookieDiesWithItsGatewaysRun) {
   rig.tables().set_keys(kSlot, {.keys = {{1, 2}, {3, 4}}});
   EXPECT_EQ(rig.verdict(final_ack()), Verdict::unknown_flow);

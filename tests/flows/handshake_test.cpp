@@ -55,7 +55,7 @@ TEST_F(Handshakes, FinishAtAnotherSiteAfterAKeyRotation) {
   };
   const UniqueFd client = dial();
   const auto signing = sites[1]->edge.keys[0].signing;
-  advance(65s);
+  advance(15min);
   ASSERT_NE(sites[1]->edge.keys[0].signing, signing);
 
   route = [](const auto&) { return 1; };
@@ -100,7 +100,7 @@ TEST_F(Handshakes, ThatAreForgedGetNoSocketAndAreForgotten) {
   delivers = [](ByteView ip) { return (packet::parse_tcp(ip)->flags & packet::kSyn) != 0; };
   const UniqueFd mute = dial();
   EXPECT_EQ(gateways[0]->logic.connections().silent_count(), 1);
-  advance(KeyRing::kOverlap);
+  advance(KeyRing::kLeastOverlap);
   EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
   EXPECT_EQ(gateways[0]->logic.connections().silent_count(), 0);
   for (const auto& site : sites) EXPECT_THAT(site->edge.flows, testing::IsEmpty());
@@ -108,7 +108,7 @@ TEST_F(Handshakes, ThatAreForgedGetNoSocketAndAreForgotten) {
 
 TEST_F(Handshakes, OfAQuietClientOutliveTheirKey) {
   const UniqueFd client = dial();
-  advance(5min);
+  advance(2 * KeyRing::kOverlap + 1min);
   ASSERT_EQ(gateways[0]->accepted.size(), 1);
   route = [](const auto&) { return 2; };
   EXPECT_TRUE(carries(client, gateways[0]->accepted[0].socket, "at last"));

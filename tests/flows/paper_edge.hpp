@@ -18,13 +18,18 @@ class PaperEdge : public Edge {
     return flows.contains(flow);
   }
   void remove_flow(const packet::Flow& flow) override { flows.erase(flow); }
-  void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& fresh) override { keys[slot] = fresh; }
+  void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& fresh,
+                std::span<const filter::CookieKeys> former) override {
+    keys[slot] = fresh;
+    former_keys[slot].assign(former.begin(), former.end());
+  }
   void set_doors(const Endpoint&, const std::optional<Doors>& fresh) override { doors = fresh; }
   void send(ByteView ip, Link) override { sent.emplace_back(ip.begin(), ip.end()); }
 
   size_t capacity = SIZE_MAX;
   absl::flat_hash_set<packet::Flow> flows;
   std::array<filter::CookieKeys, filter::kGatewaySlots> keys;
+  std::array<std::vector<filter::CookieKeys>, filter::kGatewaySlots> former_keys;
   std::optional<Doors> doors;
   std::vector<Bytes> sent;
 
@@ -44,7 +49,9 @@ inline std::optional<filter::CleanPacket> PaperEdge::filter(ByteView ip) {
   }
   const packet::Flow flow = segment->inbound_flow();
   const filter::Cookie cookie(segment->acknowledgement - 1);
-  if (cookie.holds(keys[cookie.gateway()], flow, segment->sequence - 1)) {
+  const auto signed_it = [&](const auto& run) { return cookie.holds(run, flow, segment->sequence - 1); };
+  if (signed_it(keys[cookie.gateway()]) ||
+      (!flows.contains(flow) && std::ranges::any_of(former_keys[cookie.gateway()], signed_it))) {
     return filter::CleanPacket{ip, flow, 0, filter::Verdict::handshake};
   }
   if (flows.contains(flow)) return filter::CleanPacket{ip, flow, 0, filter::Verdict::established};

@@ -139,6 +139,27 @@ TEST_F(Connections, WhoseHandshakeStraddlesARestartAreReset) {
   EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
 }
 
+class SignedBeforeARotation : public Rig, public testing::WithParamInterface<int> {};
+
+// The way in loses all but the SYN, so the cookie is the only trace of this connection.
+TEST_P(SignedBeforeARotation, IsResetAfterAnyNumberOfRestarts) {
+  advance(KeyRing::kOverlap);
+  route = [](const auto& segment) {
+    return segment.flags == packet::kSyn ? std::optional<size_t>(0) : std::nullopt;
+  };
+  const UniqueFd client = dial();
+  advance(2 * KeyRing::kLead);
+  for (int restart = 0; restart < GetParam(); ++restart) {
+    start_gateway(0);
+    advance(2s);
+  }
+  route = [](const auto&) { return 1; };
+  say(client, "pay");
+  EXPECT_TRUE(eventually([&] { return was_reset(client); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, SignedBeforeARotation, testing::Values(1, 2, 7));
+
 class HalfOpen : public Rig, public testing::WithParamInterface<bool> {};
 
 TEST_P(HalfOpen, IsResetThoughEverySiteRestartedToo) {

@@ -69,10 +69,21 @@ class Judge {
     if ((seen_.tcp_flags & (packet::kAck | packet::kRst)) != packet::kAck) return otherwise;
     const Cookie cookie(seen_.acknowledgement - 1);
     const CookieKeys& keys = state().gateways[cookie.gateway()];
+    if (!is_known && holds_under_former_key(cookie)) return Verdict::handshake;
     if (!keys.keys[cookie.key_index()].is_set()) return otherwise;
     if (cookie.holds(keys, seen_.flow, seen_.sequence - 1)) return Verdict::handshake;
     // The second segment of a first flight arrives before the daemon has added its flow.
     return !is_known && load(recent_handshake()) == handshake_tag() ? Verdict::established : otherwise;
+  }
+
+  /// Such a client is owed a reset, and may have nothing else to show for its connection.
+  [[nodiscard]] bool holds_under_former_key(Cookie cookie) const {
+    const FormerKeys& keys = state().former_keys[cookie.gateway()][cookie.key_index()];
+#pragma nounroll
+    for (uint32_t i = 0; i < kMaxFormerKeys && keys[i].is_set(); ++i) {
+      if (cookie.sign(keys[i], seen_.flow, seen_.sequence - 1).value() == cookie.value()) return true;
+    }
+    return false;
   }
 
   Verdict for_syn() {

@@ -197,6 +197,10 @@ struct RulesWord {
   [[nodiscard]] uint32_t side() const { return commits() & 1; }
 };
 
+/// The keys that a gateway's ended runs had at one index, up to the first that is not set.
+constexpr uint32_t kMaxFormerKeys = 8;
+using FormerKeys = CookieKey[kMaxFormerKeys];
+
 /// All zeroes is a filter that serves nothing. Times are on CLOCK_MONOTONIC.
 struct State {
   uint64_t alive_until_ns;
@@ -208,6 +212,7 @@ struct State {
   Links links;
   Policy policy;
   CookieKeys gateways[kGatewaySlots];
+  FormerKeys former_keys[kGatewaySlots][2];
   uint8_t doors[kMaxServices][kDoorCells];
   Scratch scratch;
 };

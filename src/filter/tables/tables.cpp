@@ -92,6 +92,21 @@ void Tables::set_keys(GatewaySlot gateway, const CookieKeys& keys) {
   store(shared.signing, keys.signing & 1);
 }
 
+void Tables::set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> runs) {
+  for (const int index : {0, 1}) {
+    std::vector<CookieKey> keys;
+    for (const CookieKeys& run : runs) {
+      if (run.keys[index].is_set()) keys.push_back(run.keys[index]);
+    }
+    keys.resize(kMaxFormerKeys);
+    FormerKeys& shared = state().former_keys[gateway % kGatewaySlots][index];
+    for (size_t i = 0; i < kMaxFormerKeys; ++i) {
+      store(shared[i].low, keys[i].low);
+      store(shared[i].high, keys[i].high);
+    }
+  }
+}
+
 void Tables::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share) {
   if (const auto index = service_index(service)) {
     std::ranges::copy(spread(doors, refused_share), state().doors[*index]);

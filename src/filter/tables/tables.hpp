@@ -33,6 +33,7 @@ class Tables {
   [[nodiscard]] uint32_t flow_capacity() const { return flow_capacity_; }
 
   void set_keys(GatewaySlot gateway, const CookieKeys& keys);
+  void set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> runs);
   void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share);
   void fall_silent(const Endpoint& service);
 

@@ -23,10 +23,12 @@ GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, G
       others_([](const packet::Flow&, const Claim&, bool) {}),
       subscriber_(mesh, config, others_),
       publisher_(mesh, others_),
+      keys_(now),
       connections_(mesh, config, keys_, publisher_, std::move(handlers)),
       witness_(mesh, config),
       last_awake_(now) {
   if (!logbook.empty()) logbook_.emplace(logbook, publisher_, others_, now);
+  publisher_.set_keys(keys_.keys());
 }
 
 void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
@@ -40,24 +42,13 @@ void GatewayLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView pa
     if (!message) return;
     publisher_.handle(from, *message, now);
     subscriber_.handle(from, *message, now);
-  } else if (from.role != config::Role::site) {
-    return;
-  } else if (topic == mesh::Topic::tunnel) {
+    // A site subscribes at the start of a session, and need not wait for the next round of beacons.
+    if (message->has_subscribe() && from.role == config::Role::site)
+      mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));
+  } else if (topic == mesh::Topic::tunnel && from.role == config::Role::site) {
     const auto frame = parse_frame(payload);
     if (frame && !just_woke(now)) connections_.handle_frame(from.id, *frame, now);
-  } else if (const auto message = mesh::decode<v1::GatewayMessage>(payload);
-             message && message->has_greeting()) {
-    if (!keys_.started()) start_keys(message->greeting(), now);
-    mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));
   }
-}
-
-// Sites keep the previous run's signing key beside ours, to reset the clients whose handshakes it left open.
-void GatewayLogic::start_keys(const v1::GatewayMessage::Greeting& greeting, Instant now) {
-  const std::vector<RunId> earlier = others_.runs_of(mesh_.self());
-  const std::uint32_t own_guess = earlier.empty() ? 0 : others_.find_run(earlier.back())->keys.signing ^ 1;
-  keys_.start(greeting.has_free_key_index() ? greeting.free_key_index() : own_guess, now);
-  publisher_.set_keys(keys_.keys());
 }
 
 // After a pause long enough to be taken for death, the packets that waited are from clients who may since

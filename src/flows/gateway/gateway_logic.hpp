@@ -27,7 +27,6 @@ class GatewayLogic {
   [[nodiscard]] Room room() const { return room_; }
 
  private:
-  void start_keys(const v1::GatewayMessage::Greeting& greeting, Instant now);
   bool just_woke(Instant now);
   [[nodiscard]] std::string beacon();
   void send_beacons(Instant now);

@@ -13,21 +13,20 @@ std::uint64_t fingerprint(const Handshake& handshake) {
 
 }  // namespace
 
-void KeyRing::start(std::uint32_t index, Instant now) {
-  keys_.signing = index & 1;
+KeyRing::KeyRing(Instant now) : last_step_(now) {
   make_key(keys_.signing);
-  next_step_ = now + kOverlap;
 }
 
 bool KeyRing::tick(Instant now) {
-  if (now < next_step_) return false;
+  const Duration overlap = spent_[keys_.signing].size() < kMostSpent ? kOverlap : kLeastOverlap;
+  if (now - last_step_ < (next_key_is_out_ ? kLead : overlap)) return false;
   if (next_key_is_out_) {
     keys_.signing ^= 1;
   } else {
     make_key(keys_.signing ^ 1);
   }
   next_key_is_out_ = !next_key_is_out_;
-  next_step_ = now + (next_key_is_out_ ? kLead : kOverlap);
+  last_step_ = now;
   return true;
 }
 

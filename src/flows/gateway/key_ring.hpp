@@ -23,15 +23,17 @@ struct Handshake {
 
 class KeyRing {
  public:
-  /// A key is checked for this long after it last signed: longer than payment clients wait, 80 s.
-  static constexpr Duration kOverlap = 100s;
+  /// A key is checked for this long after it last signed: longer than Linux retransmits a segment, 925 s.
+  static constexpr Duration kOverlap = 16min;
+  /// Once a key has this many spent cookies to remember, it gives way after kLeastOverlap, which is longer
+  /// than payment clients wait, 80 s.
+  static constexpr size_t kMostSpent = 3'000'000;
+  static constexpr Duration kLeastOverlap = 100s;
   /// A key is published this long before it signs, so that every site can check what any site signs.
   static constexpr Duration kLead = 5s;
 
-  /// Makes the first key. The other index is left empty for a while, and sites keep the previous run's key
-  /// there.
-  void start(std::uint32_t index, Instant now);
-  [[nodiscard]] bool started() const { return keys_.keys[keys_.signing].is_set(); }
+  explicit KeyRing(Instant now);
+
   /// True if keys() has changed.
   bool tick(Instant now);
 
@@ -46,7 +48,7 @@ class KeyRing {
   filter::CookieKeys keys_;
   std::array<absl::flat_hash_set<std::uint64_t>, 2> spent_;
   bool next_key_is_out_ = false;
-  Instant next_step_ = Instant::max();
+  Instant last_step_;
 };
 
 }  // namespace seawall::flows

@@ -13,7 +13,9 @@ class Edge {
   /// False if the filter has no room.
   virtual bool add_flow(const packet::Flow& flow) = 0;
   virtual void remove_flow(const packet::Flow& flow) = 0;
-  virtual void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys) = 0;
+  /// `former` are those of the gateway's earlier runs, the latest first.
+  virtual void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys,
+                        std::span<const filter::CookieKeys> former) = 0;
   /// Without doors, SYNs get no answer at all.
   virtual void set_doors(const Endpoint& service, const std::optional<Doors>& doors) = 0;
   virtual void send(ByteView ip, Link link) = 0;

@@ -25,12 +25,7 @@ const char* name_of(Fate fate) {
 
 void Roster::handle_session(const mesh::Peer& peer) {
   if (peer.role != config::Role::gateway) return;
-  Entry& entry = entries_[peer.id];
-  entry = {.run = peer.run};
-  v1::GatewayMessage message;
-  auto& greeting = *message.mutable_greeting();
-  if (const auto previous = previous_keys(peer.id)) greeting.set_free_key_index(previous->signing ^ 1);
-  mesh_.send_message(peer.id, mesh::Topic::gateways, as_bytes(message.SerializeAsString()));
+  entries_[peer.id] = {.run = peer.run};
 }
 
 void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now) {
@@ -56,31 +51,21 @@ void Roster::refresh(Instant now) {
     Entry& entry = entries_[gateway->id];
     if (is_reachable(mesh_, gateway->id)) entry.accusers.clear();
     entry.declared_dead = quorum_accuses(entry, now);
-    edge_.set_keys(slots_.size(), keys_for_filter(gateway->id));
+    give_keys(slots_.size(), gateway->id);
     slots_.push_back(gateway->id);
   }
-  for (size_t slot = slots_.size(); slot < slots_before; ++slot) edge_.set_keys(slot, {});
+  for (size_t slot = slots_.size(); slot < slots_before; ++slot) edge_.set_keys(slot, {}, {});
   for (const config::Service& service : config_.services)
     edge_.set_doors(service.endpoint, doors_for(service));
 }
 
-std::optional<filter::CookieKeys> Roster::previous_keys(NodeId gateway) const {
-  std::optional<filter::CookieKeys> latest;
-  for (const RunId id : directory_.runs_of(gateway, entries_.at(gateway).run)) {
-    if (const auto& keys = directory_.find_run(id)->keys; can_sign(keys)) latest = keys;
-  }
-  return latest;
-}
-
-// The previous run's key fills the gap in the present one's, so that its last handshakes can be reset.
-filter::CookieKeys Roster::keys_for_filter(NodeId gateway) const {
-  const Directory::Run* present = directory_.find_run(entries_.at(gateway).run);
-  filter::CookieKeys keys = present != nullptr ? present->keys : filter::CookieKeys();
-  const filter::CookieKeys previous = previous_keys(gateway).value_or(filter::CookieKeys());
-  for (const int index : {0, 1}) {
-    if (!keys.keys[index].is_set()) keys.keys[index] = previous.keys[index];
-  }
-  return keys;
+void Roster::give_keys(filter::GatewaySlot slot, NodeId gateway) {
+  const RunId latest = entries_.at(gateway).run;
+  std::vector<filter::CookieKeys> former;
+  for (const RunId id : directory_.runs_of(gateway, latest)) former.push_back(directory_.find_run(id)->keys);
+  std::ranges::reverse(former);
+  const Directory::Run* present = directory_.find_run(latest);
+  edge_.set_keys(slot, present != nullptr ? present->keys : filter::CookieKeys(), former);
 }
 
 bool Roster::quorum_accuses(Entry& entry, Instant now) const {

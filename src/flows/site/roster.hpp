@@ -49,9 +49,7 @@ class Roster {
   };
 
   void take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon);
-  /// The keys of the gateway's latest run before the present one.
-  [[nodiscard]] std::optional<filter::CookieKeys> previous_keys(NodeId gateway) const;
-  [[nodiscard]] filter::CookieKeys keys_for_filter(NodeId gateway) const;
+  void give_keys(filter::GatewaySlot slot, NodeId gateway);
   [[nodiscard]] bool quorum_accuses(Entry& entry, Instant now) const;
   [[nodiscard]] std::optional<Doors> doors_for(const config::Service& service) const;
 
