@@ -21,6 +21,7 @@ Control::Control(const scenario::Scenario& scenario, const internet::Topology& t
       aids_(aids),
       planner_(std::move(planner)),
       random_(scenario.seed, "counters"),
+      report_losses_(scenario.seed, "reports"),
       layout_(std::make_shared<steering::Layout>(configured_sites(topology))),
       atlas_(std::make_shared<steering::Atlas>(aids.public_map ? public_atlas(topology, scenario)
                                                                : steering::Atlas{})),
@@ -45,7 +46,12 @@ void Control::tick(double now_s, const Links& links, const Health& health) {
   if (health.leader != leader_) change_leader(health.leader, now);
   for (internet::SiteIndex site = 0; site < topology_.sites.size(); ++site) {
     steering::SiteReport report = measure(site, links, now);
-    if (helm_ && health.sites[site].reports) helm_->on_report(site, std::move(report), now);
+    if (!helm_) continue;
+    // A report is one datagram. The mesh's ten pings a second get through any loss that a lease survives.
+    const SiteHealth& state = health.sites[site];
+    if (state.reports && !report_losses_.chance(state.backhaul_loss))
+      helm_->on_report(site, std::move(report), now);
+    if (state.reports || !health.leader_reaches_gateways) helm_->presume_alive(site, now);
   }
   if (!helm_) return;
 

@@ -48,6 +48,7 @@ class Control {
   Aids aids_;
   Planner planner_;
   Random random_;
+  Random report_losses_;
   std::shared_ptr<const steering::Layout> layout_;
   std::shared_ptr<const steering::Atlas> atlas_;
   std::vector<steering::SourceId> sources_;  // By network.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "lab/internet/picks.hpp"
 
@@ -50,8 +51,9 @@ Health Faults::advance(double now_s, const Standings& standings) {
 
   Health health{.rps = demand(now_s)};
   health.served_share = served_share(now_s, health.rps);
-  for (int site = 0; site < scenario_.sites.count; ++site) health.sites.push_back(site_health(site, now_s));
   elect(now_s);
+  health.leader_reaches_gateways = !controllers_lack_gateways();
+  for (int site = 0; site < scenario_.sites.count; ++site) health.sites.push_back(site_health(site, now_s));
   if (now_s >= leads_from_s_) health.leader = leader_;
   return health;
 }
@@ -96,7 +98,13 @@ bool Faults::cut_from_all(Node node, NodeKind kind) const {
   return true;
 }
 
-/// The mesh relays round a partition unless it cuts a site off from every gateway and controller.
+bool Faults::controllers_lack_gateways() const {
+  return std::ranges::all_of(std::views::iota(0, scenario::kControllerCount), [&](int index) {
+    return cut_from_all({NodeKind::controller, index}, NodeKind::gateway);
+  });
+}
+
+/// The mesh relays round a partition, through any gateway or controller that both ends reach.
 SiteHealth Faults::site_health(int site, double now_s) const {
   const Node node{NodeKind::site, site};
   SiteHealth health{.backhaul_loss = scenario_.sites.backhaul_loss};
@@ -104,6 +112,8 @@ SiteHealth Faults::site_health(int site, double now_s) const {
     health = {.serves = false, .announces = *down_s < kWithdrawnAfterS, .reports = false};
   } else if (cut_from_all(node, NodeKind::gateway) && cut_from_all(node, NodeKind::controller)) {
     health = {.serves = false, .announces = false, .reports = false};
+  } else if (cut_from_all(node, NodeKind::controller) && controllers_lack_gateways()) {
+    health.reports = false;
   }
   for (const Incident& incident : incidents_) {
     if (!incident.targets.contains(node)) continue;

@@ -22,6 +22,7 @@ struct SiteHealth {
 struct Health {
   std::vector<SiteHealth> sites;
   std::optional<int> leader;  ///< None during an election, or without a quorum.
+  bool leader_reaches_gateways = true;
   double rps = 0;
   double served_share = 1;  ///< Of the requests that reach the origins, those answered in time.
 };
@@ -56,6 +57,7 @@ class Faults {
   /// For how long the node has been stopped or wholly cut off.
   [[nodiscard]] std::optional<double> down_for(Node node, double now_s) const;
   [[nodiscard]] bool cut_from_all(Node node, scenario::NodeKind kind) const;
+  [[nodiscard]] bool controllers_lack_gateways() const;
   [[nodiscard]] SiteHealth site_health(int site, double now_s) const;
   [[nodiscard]] double demand(double now_s) const;
   [[nodiscard]] double served_share(double now_s, double rps) const;

@@ -1,6 +1,7 @@
 #include "steering/helm.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.hpp"
 #include "steering/planner/prices.hpp"
@@ -9,6 +10,7 @@ namespace seawall::steering {
 namespace {
 
 constexpr Duration kSilenceMeansDown = 3500ms;
+constexpr Duration kOutOfTouchAfter = 8s;
 constexpr Duration kLongestHoldDown = 1h;
 constexpr Duration kWatchBeforeShaping = 10s;
 constexpr Duration kWatchAfterSettling = 6s;
@@ -42,12 +44,21 @@ Helm::Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> at
       settling_(from_seconds(settings.settle_s)),
       state_(std::move(state)),
       started_(now),
-      heard_(layout_->sites.size()),
-      rest_until_(now) {}
+      rest_until_(now) {
+  for (const Layout::Site& site : layout_->sites) {
+    heard_.push_back(
+        {.report = {std::vector<LinkLoad>(site.links.size()), std::vector(site.links.size(), true)},
+         .alive_at = now});
+  }
+}
 
 void Helm::on_report(SiteIndex site, SiteReport report, Instant now) {
   arrivals_.insert(arrivals_.end(), report.arrivals.begin(), report.arrivals.end());
-  heard_[site] = {std::move(report), now};
+  heard_[site] = {std::move(report), now, now};
+}
+
+void Helm::presume_alive(SiteIndex site, Instant at) {
+  if (is_alive(site, at)) heard_[site].alive_at = std::max(heard_[site].alive_at, at);
 }
 
 std::optional<Situation> Helm::tick(Instant now) {
@@ -55,9 +66,12 @@ std::optional<Situation> Helm::tick(Instant now) {
   if (!all_heard && now - started_ < kSilenceMeansDown) return std::nullopt;
   gather_evidence(now);
   if (planning_ || mode() == Mode::frozen) return std::nullopt;
-  if (mode() == Mode::automatic) restore_posture(now);
+  // Silence is not calm, and a posture is for all sites.
+  const bool in_touch = std::ranges::none_of(std::views::iota(size_t{0}, heard_.size()),
+                                             [&](SiteIndex site) { return is_out_of_touch(site, now); });
+  if (mode() == Mode::automatic && in_touch) restore_posture(now);
   const std::optional<Goal> goal = goal_due(now);
-  if (!goal) return std::nullopt;
+  if (!goal || (goal == Goal::shape && !in_touch)) return std::nullopt;
   planning_ = true;
   ++situations_made_;
   proposal_is_stale_ = false;
@@ -70,10 +84,8 @@ void Helm::gather_evidence(Instant now) {
 
   LoadSample sample{now};
   for (size_t site = 0; site < heard_.size(); ++site) {
-    const bool fresh = heard_[site].at && now - *heard_[site].at < kSilenceMeansDown;
-    for (size_t index = 0; index < layout_->sites[site].links.size(); ++index) {
-      sample.links.push_back(fresh ? heard_[site].report.loads[index] : LinkLoad{});
-    }
+    for (const LinkLoad& load : heard_[site].report.loads)
+      sample.links.push_back(is_alive(site, now) ? load : LinkLoad{});
   }
   overloaded_for_ = sample.overloads(*layout_) ? overloaded_for_ + 1 : 0;
   if (overloaded_for_ > 0) state_.overloaded_at = now;
@@ -128,13 +140,12 @@ std::optional<Goal> Helm::goal_due(Instant now) const {
 
 /// Failures or drains have left too few transits announced, and the plan holds back others.
 bool Helm::lacks_routes(Instant now) const {
-  Levers most = announced(now);
-  const size_t have = layout_->sites_with_transit(most);
+  Levers most = state_.orders(*layout_);
+  const size_t have = sure_transits(most, now);
   for (size_t link = 0; link < most.size(); ++link) {
-    if (is_usable(link, now) && !state_.pins[link] && !state_.drained[layout_->links[link].site])
-      most[link] = Lever::announce;
+    if (!state_.pins[link] && !state_.drained[layout_->links[link].site]) most[link] = Lever::announce;
   }
-  return have < std::min<size_t>(2, layout_->sites_with_transit(most));
+  return have < std::min<size_t>(2, sure_transits(most, now));
 }
 
 void Helm::adopt(const Proposal& proposal, Instant now) {
@@ -247,7 +258,7 @@ void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
       decision.changes.push_back(
           by_name({static_cast<LinkIndex>(link), before[link], after[link], cause}, *layout_));
   }
-  if (!force && layout_->sites_with_transit(heard) == 0 && layout_->sites_with_transit(announced(now)) > 0) {
+  if (!force && sure_transits(after, now) == 0 && sure_transits(before, now) > 0) {
     throw InputError(
         "no transit would be left with an announcement, so most of the internet would have no route");
   }
@@ -267,9 +278,23 @@ void Helm::log(Decision decision) {
 
 bool Helm::is_usable(LinkIndex link, Instant now) const {
   const SiteIndex site = layout_->links[link].site;
-  const Heard& heard = heard_[site];
-  return heard.at && now - *heard.at < kSilenceMeansDown &&
-         heard.report.usable[link - layout_->sites[site].links.front()];
+  return is_alive(site, now) && heard_[site].report.usable[link - layout_->sites[site].links.front()];
+}
+
+bool Helm::is_alive(SiteIndex site, Instant now) const {
+  return now - heard_[site].alive_at < kSilenceMeansDown;
+}
+
+bool Helm::is_out_of_touch(SiteIndex site, Instant now) const {
+  return is_alive(site, now) && (!heard_[site].at || now - *heard_[site].at >= kOutOfTouchAfter);
+}
+
+size_t Helm::sure_transits(Levers orders, Instant now) const {
+  for (size_t link = 0; link < orders.size(); ++link) {
+    if (!is_usable(link, now) || is_out_of_touch(layout_->links[link].site, now))
+      orders[link] = Lever::withdraw;
+  }
+  return layout_->sites_with_transit(orders);
 }
 
 Levers Helm::announced(Instant now) const {
@@ -284,8 +309,9 @@ Situation Helm::situation(Goal goal, Instant now) const {
   Situation situation{layout_,        atlas_, now,  settling_,     state_.history,
                       state_.clients, loads_, goal, announced(now)};
   for (size_t link = 0; link < layout_->links.size(); ++link) {
-    situation.fixed.push_back(state_.pins[link] || state_.drained[layout_->links[link].site] ||
-                              !is_usable(link, now));
+    const SiteIndex site = layout_->links[link].site;
+    situation.fixed.push_back(state_.pins[link] || state_.drained[site] || !is_usable(link, now) ||
+                              is_out_of_touch(site, now));
   }
   if (goal == Goal::shape) {
     // Later rounds are for mending what the first got wrong, not for starting again.

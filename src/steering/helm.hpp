@@ -24,6 +24,9 @@ class Helm {
        const config::SteeringSettings& settings, State state, Instant now);
 
   void on_report(SiteIndex site, SiteReport report, Instant now);
+  /// The site may still have been announcing at that time, though no report says so: it was heard in another
+  /// way, or we are the ones cut off. Its last report then stands. This does not revive one that is down.
+  void presume_alive(SiteIndex site, Instant at);
 
   /// Returns a situation if it is time to plan. It returns no other until adopt() has been called.
   std::optional<Situation> tick(Instant now);
@@ -55,7 +58,14 @@ class Helm {
   struct Heard {
     SiteReport report;
     std::optional<Instant> at;
+    Instant alive_at;
   };
+
+  [[nodiscard]] bool is_alive(SiteIndex site, Instant now) const;
+  /// Presumed alive for so long without a report that orders may not reach it either.
+  [[nodiscard]] bool is_out_of_touch(SiteIndex site, Instant now) const;
+  /// How many sites would surely announce to a transit under those orders.
+  [[nodiscard]] size_t sure_transits(Levers orders, Instant now) const;
 
   /// What neighbours hold: the orders, but for links that are down.
   [[nodiscard]] Levers announced(Instant now) const;

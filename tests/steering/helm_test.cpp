@@ -35,6 +35,7 @@ class HelmTest : public testing::Test {
       for (SourceId source = 100; site == 0 && source < 120; ++source)
         report.arrivals.push_back({source, static_cast<LinkIndex>(source % 2), 1});
       if (site != silent_site) helm->on_report(site, report, now);
+      if (cut_off) helm->presume_alive(site, now);
     }
     return helm->tick(now);
   }
@@ -59,6 +60,7 @@ class HelmTest : public testing::Test {
   std::optional<Helm> helm;
   double gbps_at_s0 = 1;
   int silent_site = -1;
+  bool cut_off = false;
 };
 
 TEST_F(HelmTest, AbsorbsASpikeAndShedsASustainedOverloadWithReasonsAndAnOutcome) {
@@ -146,6 +148,32 @@ TEST_F(HelmTest, AnnouncesWhatThePlanHeldBackWhenOtherSitesFail) {
   silent_site = 2;
   run_for(6s);
   EXPECT_TRUE(layout->has_transit(1, orders()));
+}
+
+TEST_F(HelmTest, ASiteThatIsOnlyOutOfTouchStillAnnouncesAndItsFloodIsNotOver) {
+  gbps_at_s0 = 18;
+  run_for(5s);
+  silent_site = 0;
+  cut_off = true;
+  run_for(10s);
+  const Levers before = orders();
+  const double penalty = helm->state().history.penalties[0].at(now);
+  run_for(10min);
+  const Situation situation = helm->situation(Goal::relieve, now);
+  EXPECT_EQ(situation.start, orders());
+  EXPECT_THAT(situation.fixed, ElementsAre(true, true, false, false, false, false));
+  EXPECT_LE(helm->state().history.penalties[0].at(now), penalty);
+  EXPECT_EQ(std::pair(orders()[0], orders()[1]), std::pair(before[0], before[1]));
+  EXPECT_FALSE(is_plain());
+  EXPECT_THROW(helm->drain({1, 2}, true, false, now), InputError);
+}
+
+TEST_F(HelmTest, BeingCutOffDoesNotReviveASiteThatWasDown) {
+  silent_site = 2;
+  run_for(5s);
+  cut_off = true;
+  run_for(5s);
+  EXPECT_FALSE(helm->is_usable(4, now));
 }
 
 TEST_F(HelmTest, ASuccessorInheritsThePlanAndWhatIsInFlight) {

@@ -77,7 +77,24 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   }
 }
 
+/// A site announces only while it reaches the controllers or most gateways, and either would relay for it. So
+/// silence means that it has withdrawn, but only while we ourselves reach half of the gateways.
+void Leader::note_signs_of_life(Instant now) {
+  const mesh::Mesh& mesh = services_.node.mesh();
+  const auto is_near = [](const mesh::Peer& peer) { return peer.reachable && !peer.relayed; };
+  const size_t near_gateways = std::ranges::count_if(mesh.peers(config::Role::gateway), is_near);
+  const bool cut_off = 2 * near_gateways < services_.node.config().gateways().size();
+  for (size_t site = 0; site < layout_->sites.size(); ++site) {
+    if (cut_off) {
+      helm_->presume_alive(site, now);
+    } else if (const mesh::Peer* peer = mesh.find_peer(config::node_id(layout_->sites[site].name))) {
+      helm_->presume_alive(site, peer->last_heard);
+    }
+  }
+}
+
 void Leader::tick(Instant now) {
+  note_signs_of_life(now);
   if (auto situation = helm_->tick(now)) {
     services_.planners.run(
         [situation = std::move(*situation)] { return propose(situation); },

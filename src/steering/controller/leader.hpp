@@ -38,6 +38,7 @@ class Leader {
   void commit(std::function<void(bool)> done = {});
 
  private:
+  void note_signs_of_life(Instant now);
   void write();
   void send_orders(SiteIndex site);
   [[nodiscard]] wire::Orders orders_for(SiteIndex site) const;
