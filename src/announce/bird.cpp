@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <array>
 #include <fstream>
 #include <thread>
@@ -17,6 +18,7 @@ namespace seawall::announce {
 namespace {
 
 constexpr const char* kConfigFile = "bird.conf";
+constexpr Duration kRetryPause = 2s;
 constexpr timeval kReplyTimeout = {.tv_sec = 2};
 constexpr sockaddr_un kControlSocket = {.sun_family = AF_UNIX, .sun_path = "bird.ctl"};
 
@@ -85,14 +87,21 @@ void Bird::connect() {
 }
 
 void Bird::configure(const std::string& config) {
-  if (config == config_) return;
+  // BIRD disables a session whose socket it cannot set up, and tries again only when it rereads its config.
+  const bool retry_is_due = has_given_up_ && Clock::now() >= next_retry_;
+  if (config == config_ && !retry_is_due) return;
+  next_retry_ = Clock::now() + kRetryPause;
   write_config(config);
   ask("configure\n");
   config_ = config;
 }
 
 wire::Report Bird::describe() {
-  return parse_protocols(ask("show protocols all\n"));
+  wire::Report report = parse_protocols(ask("show protocols all\n"));
+  // While BIRD is still trying, the detail opens with the session's state.
+  has_given_up_ = std::ranges::any_of(report.protocols(),
+                                      [](const auto& one) { return one.detail().starts_with("Error"); });
+  return report;
 }
 
 std::string Bird::ask(std::string_view command) {

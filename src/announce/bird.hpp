@@ -33,6 +33,8 @@ class Bird {
   std::string config_;
   Process process_;
   UniqueFd control_;
+  bool has_given_up_ = false;
+  Instant next_retry_;
 };
 
 }  // namespace seawall::announce

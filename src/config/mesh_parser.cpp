@@ -31,6 +31,16 @@ std::string read_name(const TomlValue& value, std::string_view punctuation = "-_
   return name;
 }
 
+/// BIRD would refuse its whole config over one of these, and so end the site's other sessions too.
+IpAddress read_session_address(const TomlValue& value) {
+  const IpAddress address = value.address();
+  for (const char* unusable : {"::/128", "fe80::/10"}) {
+    if (Prefix::parse(unusable).value().contains(address))
+      value.fail(fmt::format("must not lie in {}", unusable));
+  }
+  return address;
+}
+
 Location read_location(TomlTable& table) {
   const auto value = table.find("location");
   if (!value) return {};
@@ -159,11 +169,15 @@ class MeshParser {
     return site;
   }
 
-  static Neighbour read_neighbour(TomlTable& table, const Site& site) {
+  Neighbour read_neighbour(TomlTable& table, const Site& site) const {
     Neighbour neighbour{.name = read_name(table.require("name"))};
     neighbour.asn = table.require("asn").integer(1, kMaxAsn);
-    neighbour.address = table.require("address").address();
-    neighbour.local_address = table.require("local_address").address();
+    if (neighbour.asn == mesh_.asn)
+      table.require("asn").fail("must not be the mesh's own: sessions are eBGP");
+    neighbour.address = read_session_address(table.require("address"));
+    neighbour.local_address = read_session_address(table.require("local_address"));
+    if (neighbour.local_address.is_v4() != neighbour.address.is_v4())
+      table.require("local_address").fail("must be of the same family as address");
     neighbour.interface = read_name(table.require("interface"), "-_.");
     if (const auto relation = table.find("relation")) {
       neighbour.relation = static_cast<Relation>(relation->one_of({"transit", "peer"}));

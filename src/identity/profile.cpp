@@ -18,6 +18,8 @@ TlsContext make_context(const KeyPair& own, const Certificate& authority, const 
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   // Without a chain, tickets or compatibility records, each flight of a handshake fits one datagram.
+  // The group is fixed for that reason too: from 3.5, OpenSSL's own choice has a key share of 1,216 bytes.
+  check_openssl(SSL_CTX_set1_groups_list(context.get(), "X25519:P-256") == 1, "set up TLS");
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT);

@@ -1,5 +1,6 @@
 #include "ledger/rocks_disk.hpp"
 
+#include <fcntl.h>
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
@@ -14,6 +15,7 @@
 #include <bit>
 
 #include "base/time.hpp"
+#include "base/unique_fd.hpp"
 #include "ledger/ledger.pb.h"
 
 namespace seawall::ledger {
@@ -27,9 +29,27 @@ std::string entry_key(std::uint64_t number) {
   return std::string(as_text(std::bit_cast<std::array<std::uint8_t, 8>>(htobe64(number))));
 }
 
-void check(const rocksdb::Status& status) {
-  if (!status.ok()) throw DiskError("{}", status.ToString());
-}
+/// RocksDB takes damage in its write-ahead log for a torn last write, and silently drops all commits from
+/// there on. Where no other voter can make those good, this file shows that they are missing. It is written
+/// after each commit's sync, so it may lag and never leads.
+class LastCommit {
+ public:
+  explicit LastCommit(const Path& directory)
+      : path_(directory / "last-commit"), file_(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
+
+  void require_at_most(rocksdb::SequenceNumber recovered) const {
+    rocksdb::SequenceNumber noted = 0;
+    if (::pread(file_.get(), &noted, sizeof noted, 0) != sizeof noted || noted <= recovered) return;
+    throw DiskError("the ledger's newest keys are damaged; to go on without them, delete {}", path_.string());
+  }
+  void note(rocksdb::SequenceNumber synced) const {
+    std::ignore = ::pwrite(file_.get(), &synced, sizeof synced, 0);
+  }
+
+ private:
+  Path path_;
+  UniqueFd file_;
+};
 
 /// Drops expired records as compaction passes them, which costs no extra writes.
 class Expiry final : public rocksdb::CompactionFilter {
@@ -121,8 +141,16 @@ struct RocksDisk::Database {
   std::unique_ptr<rocksdb::DB> db;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> index;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> log;
+  std::optional<LastCommit> last_commit;
   bool has_room = true;
   Instant next_space_check;
+  /// Opening reads little of a table, so most damage shows only in a later read or compaction.
+  rocksdb::Status damage;
+
+  void check(const rocksdb::Status& status) {
+    if (status.IsCorruption()) damage = status;
+    if (!status.ok()) throw DiskError("{}", status.ToString());
+  }
 
   rocksdb::Status open(const Path& directory) {
     const std::vector<rocksdb::ColumnFamilyDescriptor> families{
@@ -139,7 +167,7 @@ struct RocksDisk::Database {
     return status;
   }
 
-  std::optional<std::string> get(rocksdb::ColumnFamilyHandle& family, std::string_view key) const {
+  std::optional<std::string> get(rocksdb::ColumnFamilyHandle& family, std::string_view key) {
     std::string value;
     const rocksdb::Status status = db->Get({}, &family, key, &value);
     if (status.IsNotFound()) return std::nullopt;
@@ -153,13 +181,14 @@ RocksDisk::RocksDisk(Path directory, bool has_copies)
 RocksDisk::~RocksDisk() = default;
 
 std::optional<std::string> RocksDisk::open() {
+  rocksdb::Status status = has_copies_ && database_ ? database_->damage : rocksdb::Status::OK();
   database_ = std::make_unique<Database>();
   std::error_code ignored;  // opening reports whatever matters
   std::filesystem::create_directories(directory_, ignored);
   const std::uint64_t capacity = std::filesystem::space(directory_, ignored).capacity;
   database_->buffer_bytes = std::clamp<std::uint64_t>(capacity / 128, 256 << 10, 64 << 20);
 
-  rocksdb::Status status = database_->open(directory_);
+  if (status.ok()) status = database_->open(directory_);
   if (has_copies_ && (status.IsCorruption() || status.IsPathNotFound())) {
     const Path aside = directory_.string() + ".damaged";
     spdlog::error("the ledger is damaged ({}); moving it to {} and starting afresh", status.ToString(),
@@ -168,7 +197,9 @@ std::optional<std::string> RocksDisk::open() {
     std::filesystem::rename(directory_, aside, ignored);
     status = database_->open(directory_);
   }
-  check(status);
+  database_->check(status);
+  if (!has_copies_)
+    database_->last_commit.emplace(directory_).require_at_most(database_->db->GetLatestSequenceNumber());
   return database_->get(*database_->index, kHeadKey);
 }
 
@@ -187,22 +218,24 @@ void RocksDisk::commit(const Commit& commit) {
   const std::string log_kept = entry_key(commit.first_entry);
 
   rocksdb::WriteBatch batch;
-  check(batch.Put(database.index.get(), kHeadKey, commit.head));
+  database.check(batch.Put(database.index.get(), kHeadKey, commit.head));
   for (const auto& [key, record] : commit.records)
-    check(batch.Put(database.index.get(), as_text(key), record));
+    database.check(batch.Put(database.index.get(), as_text(key), record));
   for (const auto& [number, entry] : commit.entries)
-    check(batch.Put(database.log.get(), entry_key(number), entry));
-  if (expires) check(batch.DeleteRange(database.log.get(), entry_key(database.expiry.first_entry), log_kept));
+    database.check(batch.Put(database.log.get(), entry_key(number), entry));
+  if (expires)
+    database.check(batch.DeleteRange(database.log.get(), entry_key(database.expiry.first_entry), log_kept));
   rocksdb::WriteOptions options;
   options.sync = true;
-  check(database.db->Write(options, &batch));
+  database.check(database.db->Write(options, &batch));
+  if (database.last_commit) database.last_commit->note(database.db->GetLatestSequenceNumber());
 
   if (!expires) return;
   database.expiry.first_entry = commit.first_entry;
   const rocksdb::Slice begin(log_start);
   const rocksdb::Slice end(log_kept);
-  check(rocksdb::DeleteFilesInRange(database.db.get(), database.log.get(), &begin, &end,
-                                    /*include_end=*/false));
+  database.check(rocksdb::DeleteFilesInRange(database.db.get(), database.log.get(), &begin, &end,
+                                             /*include_end=*/false));
 }
 
 std::uint64_t RocksDisk::size_bytes() const {

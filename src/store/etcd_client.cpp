@@ -44,7 +44,9 @@ std::vector<EtcdMember> to_members(const Json& answer) {
   for (const Json& member : answer.at("members")) {
     const std::string url = member.at("peerURLs").at(0);
     const size_t start = url.rfind('/') + 1;
-    members.push_back({{number(member, "ID")}, url.substr(start, url.rfind(':') - start)});
+    members.push_back({{number(member, "ID")},
+                       url.substr(start, url.rfind(':') - start),
+                       member.value("isLearner", false)});
   }
   return members;
 }

@@ -20,6 +20,7 @@ struct MemberStatus {
 struct EtcdMember {
   MemberId id;
   std::string controller;
+  bool is_learner = false;
 };
 
 /// Every call throws Error if etcd refuses it or does not answer.

@@ -43,6 +43,7 @@ Member::Member(node::Node& node, Force force)
   node.mesh().on_receive(mesh::Topic::store, std::bind_front(&Member::receive, this));
   if (force == Force::yes) {
     spdlog::warn("taking this disk as the whole store; changes that only other controllers held are lost");
+    commit_whole_log(data_);
     start_etcd({node.self().name}, {"--force-new-cluster"});
   }
 }
@@ -143,9 +144,12 @@ void Member::enter(Instant now) {
 
 void Member::rejoin(const EtcdClient& peer) {
   is_busy_ = true;
-  const auto replace_old_self = [peer, self = node_.self().name] {
+  // etcd has room for one learner, so one that died half way must give up its place.
+  const auto replace_old_self = [peer, self = node_.self().name, all = standings(Clock::now())] {
     for (const EtcdMember& member : peer.members()) {
-      if (member.controller == self) peer.remove(member.id);
+      const auto standing = std::ranges::find(all, config::node_id(member.controller), &Standing::controller);
+      const bool is_absent = standing != all.end() && standing->phase == Phase::absent;
+      if (member.controller == self || (member.is_learner && is_absent)) peer.remove(member.id);
     }
     return peer.add_learner(self);
   };
@@ -219,9 +223,10 @@ void Member::start_etcd(const std::vector<std::string>& cluster, std::vector<std
        "--strict-reconfig-check=false", "--snapshot-count=500", "--max-txn-ops=1024",
        fmt::format("--max-request-bytes={}", kMaxWriteBytes + (1 << 20)),
        fmt::format("--quota-backend-bytes={}", std::uint64_t{8} << 30), "--logger=zap", "--log-level=error"});
-  // etcd keeps its last 5,000 writes in memory, and by default as much again in garbage.
+  // etcd keeps its last 5,000 writes in memory, and by default as much again in garbage. It would take
+  // a web proxy's address from the environment, even for a Unix socket.
   etcd_.emplace(Command{.arguments = std::move(flags),
-                        .environment = {"NOTIFY_SOCKET=", "GOMAXPROCS=4", "GOGC=30"},
+                        .environment = {"NOTIFY_SOCKET=", "GOMAXPROCS=4", "GOGC=30", "NO_PROXY=*"},
                         .before_exec = [this] { std::ignore = ::chdir(sockets_.c_str()); }});
   own_.phase = Phase::running;
 }

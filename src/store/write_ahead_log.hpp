@@ -1,3 +1,4 @@
+// Two things that etcd cannot be asked to do while it has no quorum, done on its files.
 #pragma once
 
 #include "base/files.hpp"
@@ -5,7 +6,13 @@
 
 namespace seawall::store {
 
-/// Reads where the log in an etcd data directory ends. etcd itself tells nothing until it has a quorum.
+/// Where the log in an etcd data directory ends.
 LogPosition read_log_position(const Path& data_directory);
+
+/// Marks the whole log as committed. etcd must not be running.
+///
+/// `--force-new-cluster` discards what lies beyond the commit mark, and etcd saves that mark only along with
+/// the next entry. So it would discard writes that it had acknowledged, and perhaps already applied.
+void commit_whole_log(const Path& data_directory);
 
 }  // namespace seawall::store

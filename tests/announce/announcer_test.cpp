@@ -2,6 +2,7 @@
 #include "announce/announcer.hpp"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 
 #include <boost/asio/io_context.hpp>
 #include <thread>
@@ -136,6 +137,17 @@ TEST_F(Announcing, KeepsToTheNeighboursProfile) {
   EXPECT_TRUE(sees("(65535,0)"));
   announcer->hold_until(Clock::now());
   EXPECT_TRUE(sees_no_route());
+}
+
+TEST_F(Announcing, TriesAgainIfItsPortWasTaken) {
+  UniqueFd squatter = neighbour.site.open_socket(SOCK_STREAM);
+  const sockaddr_in bgp_port = {.sin_family = AF_INET, .sin_port = htons(179)};
+  ASSERT_EQ(::bind(squatter.get(), reinterpret_cast<const sockaddr*>(&bgp_port), sizeof bgp_port), 0);
+  start();
+  hold();
+  ASSERT_TRUE(eventually([&] { return announcer->sessions()[0].detail.starts_with("Error"); }));
+  squatter.reset();
+  EXPECT_TRUE(sees("203.0.113.0/24"));
 }
 
 TEST_F(Announcing, RefusesAPasswordThatWouldBeReadAsSyntax) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <openssl/conf.h>
 
 #include "identity/profile.hpp"
 #include "tests/support/loopback_mesh.hpp"
@@ -33,6 +34,20 @@ TEST_F(ProvisionTest, EachProfileHoldsOnlyTheSecretsOfItsRole) {
   EXPECT_FALSE(holds("controller-0", "ca.key"));
   EXPECT_EQ(status(mesh.profiles() / "site-0/node.key").permissions(), std::filesystem::perms(0600));
   EXPECT_EQ(load("viewer").self.role, config::Role::reader);
+}
+
+TEST_F(ProvisionTest, TheHandshakeDoesNotFollowTheHostsTlsDefaults) {
+  const Path settings = mesh.profiles() / "openssl.cnf";
+  write_file(settings, "openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\nGroups=ffdhe8192\n");
+  OPENSSL_init_ssl(OPENSSL_INIT_LOAD_CONFIG, nullptr);
+  ASSERT_EQ(CONF_modules_load_file(settings.c_str(), nullptr, 0), 1);
+  const Owned<SSL, SSL_free> tls(SSL_new(load("site-0").tls.get()));
+  CONF_modules_finish();
+
+  SSL_set_bio(tls.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_connect(tls.get());
+  const size_t hello_bytes = BIO_ctrl_pending(SSL_get_wbio(tls.get()));
+  EXPECT_THAT(hello_bytes, testing::AllOf(testing::Gt(100), testing::Lt(600)));
 }
 
 TEST_F(ProvisionTest, RunningItAgainChangesNoSecret) {

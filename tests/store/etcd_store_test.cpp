@@ -1,8 +1,10 @@
 // Three controllers in this process, each with a real etcd that talks to the others through the mesh.
 #include "store/etcd_store.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include "store/sockets.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
 namespace seawall::store {
@@ -24,7 +26,8 @@ class EtcdStoreTest : public testing::Test {
     ASSERT_TRUE(all_serve());
   }
 
-  node::Directories folders(int index) { return mesh.directories("controller-" + std::to_string(index)); }
+  static std::string name_of(int index) { return "controller-" + std::to_string(index); }
+  node::Directories folders(int index) { return mesh.directories(name_of(index)); }
   void start(int index, Force force = Force::no) {
     running[index] = std::make_unique<Controller>(folders(index), force);
   }
@@ -134,15 +137,37 @@ TEST_F(EtcdStoreTest, AnOldDiskAndALaggardCannotOutvoteTheOnlyCopyOfAWrite) {
 
 TEST_F(EtcdStoreTest, AnOperatorCanForceOneDiskAndTheOthersFollow) {
   put("/k", "kept");
-  put("/later", "so that every member knows the first is committed");
   const int survivor = leader();
   running.clear();
   start(survivor, Force::yes);
   ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(survivor, "/k"), "kept");
   const int other = (survivor + 1) % 3;
   start(other);
   ASSERT_TRUE(all_serve());
   EXPECT_EQ(get(other, "/k"), "kept");
+}
+
+TEST_F(EtcdStoreTest, ALearnerThatDiedDoesNotKeepOthersOut) {
+  put("/k", "kept");
+  const int survivor = leader();
+  running.clear();
+  start(survivor, Force::yes);
+  ASSERT_TRUE(all_serve());
+  const EtcdClient etcd(folders(survivor).runtime / "etcd" / socket_name(name_of(survivor), Door::client));
+  ASSERT_EQ(etcd.add_learner(name_of((survivor + 1) % 3)).size(), 2);
+
+  start((survivor + 2) % 3);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get((survivor + 2) % 3, "/k"), "kept");
+}
+
+TEST_F(EtcdStoreTest, AWebProxyInTheEnvironmentIsIgnored) {
+  running.clear();
+  ::setenv("http_proxy", "http://127.0.0.1:1", 1);
+  const absl::Cleanup unset = [] { ::unsetenv("http_proxy"); };
+  for (const int index : {0, 1, 2}) start(index);
+  ASSERT_TRUE(all_serve());
 }
 
 }  // namespace
