@@ -107,6 +107,12 @@ Io Stream::write_socket(const char* bytes, size_t size, size_t& count) {
   return Io::failed;
 }
 
+// SSL_get_error takes whatever is in the thread's queue for this connection's failure.
+SSL* Stream::tls_for_io() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  return tls_.get();
+}
+
 Io Stream::tls_failure(int result) {
   const int error = SSL_get_error(tls_.get(), result);
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return Io::blocked;
@@ -120,7 +126,7 @@ Task<Io> Stream::handshake(Instant deadline) {
   }
   if (failed_ || was_reset()) co_return Io::failed;
   while (tls_) {
-    const int result = SSL_do_handshake(tls_.get());
+    const int result = SSL_do_handshake(tls_for_io());
     if (result == 1) {
       SSL_free_buffers(tls_.get());  // OpenSSL would keep them until the first request
       break;
@@ -139,7 +145,7 @@ Io Stream::try_receive() {
     result = read_socket(bytes.data(), bytes.size(), count);
   } else if (!readable_ && !failed_ && SSL_has_pending(tls_.get()) == 0) {
     result = Io::blocked;
-  } else if (SSL_read_ex(tls_.get(), bytes.data(), bytes.size(), &count) != 1) {
+  } else if (SSL_read_ex(tls_for_io(), bytes.data(), bytes.size(), &count) != 1) {
     result = tls_failure(0);
   }
   if (result == Io::done) input.append({bytes.data(), count});
@@ -166,7 +172,7 @@ Io Stream::try_send(std::string_view& bytes) {
     Io result = Io::done;
     if (!tls_) {
       result = write_socket(bytes.data(), bytes.size(), count);
-    } else if (SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &count) != 1) {
+    } else if (SSL_write_ex(tls_for_io(), bytes.data(), bytes.size(), &count) != 1) {
       result = tls_failure(0) == Io::blocked ? Io::blocked : Io::failed;
     }
     if (result != Io::done) return result;

@@ -78,6 +78,7 @@ class Stream final : Poller::Listener {
   void on_ready(std::uint32_t events) override;
   Io read_socket(char* into, size_t room, size_t& count);
   Io write_socket(const char* bytes, size_t size, size_t& count);
+  SSL* tls_for_io();
   Io tls_failure(int result);
 
   Poller& poller_;
