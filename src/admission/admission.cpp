@@ -26,7 +26,7 @@ class Gate {
 
   void schedule() {
     if (governor.waiting() == 0) return;
-    if (const auto due = governor.next_wake(Clock::now())) wake_.set_no_later_than(*due);
+    if (const auto due = governor.next_wake()) wake_.set_no_later_than(*due);
   }
 
   Governor governor;

@@ -13,6 +13,9 @@ constexpr double kMaxOvershoot = 0.025;  // bounds how long the door stays shut 
 constexpr double kMoveAboveLoad = 0.92;
 constexpr double kMaxMovingShare = 0.2;
 constexpr double kReportSpanS = 0.5;
+constexpr double kMostDemand = 1.1;  // like kMaxOvershoot
+/// Longer than a newcomer takes from the door's opening to its first request, or the backlog would swing.
+constexpr double kRefillS = 1.5;
 
 /// A connection should be placed well before its requests show. So as far as the mesh's connections are new,
 /// they are taken to be all alike, and just busy enough to load it comfortably.
@@ -35,7 +38,8 @@ double wanted_share(const Surroundings& loads, double growth) {
 void Load::add(const Report& report) {
   home += report.home();
   demand += report.demand();
-  fresh_demand += report.fresh_demand();
+  established_demand += report.established_demand();
+  decided += report.decided();
   steady_demand += report.steady_demand();
   connections += report.connections();
   new_connections += report.new_connections();
@@ -58,42 +62,55 @@ bool Door::is_full(const Surroundings& loads, Duration elapsed) {
   return full;
 }
 
+// A permit that nobody is waiting for is lost for good. So the door aims not at a rate, which chance
+// undercuts half of the time, but at a backlog: one deep enough to last until the next newcomers arrive.
+//
 // Refused clients keep knocking, so a door that was either open or shut would let in a crowd each time it
 // opened. How many are knocking follows from how many came in, and how far the door was open when they did.
-double Door::share_that_fits(const Load& origin, Duration elapsed) {
-  constexpr double kAjar = 0.01;  // behind a door long shut, assume a whole cap's worth
-  past_opening_[0].add(room_.bearable, elapsed);
-  past_opening_[1].add(past_opening_[0].value, elapsed);
-  fresh_demand_.add(origin.fresh_demand, elapsed);
-  const double knocking = (fresh_demand_.value + kAjar * origin.home) / (past_opening_[1].value + kAjar);
+double Door::share_that_fits(const Load& origin, const Tick& tick) {
+  constexpr double kAjar = 0.01;  // behind a door long shut, assume a whole share's worth
+  past_opening_[0].add(room_.bearable, tick.elapsed);
+  past_opening_[1].add(past_opening_[0].value, tick.elapsed);
+  fresh_demand_.add(tick.fresh_demand, tick.elapsed);
+  const double knocking = (fresh_demand_.value + kAjar * (tick.share + 1)) / (past_opening_[1].value + kAjar);
 
-  // A small cap is left unused in lulls unless its mean demand is a little higher.
-  const double target = kFullLoad + 0.3 / std::sqrt(origin.home);
-  established_load_.add((origin.demand - origin.fresh_demand) / origin.home, elapsed);
-  established_load_.value = std::min(established_load_.value, target + 0.01);
-  return std::clamp((target - established_load_.value) * origin.home / knocking, 0.0, 1.0);
+  established_demand_.add(tick.established_demand, tick.elapsed);
+  established_demand_.value = std::min(established_demand_.value, kMostDemand * tick.share);
+  // Two deviations of a second's arrivals, and a little for demand that is falling.
+  const double reserve = 2 * std::sqrt(tick.share) + tick.share / 10;
+  const double fits_here = tick.share - established_demand_.value + (reserve - tick.backlog) / kRefillS;
+  // What a sibling's established clients need is lent to it, and not given to newcomers.
+  const double fits_at_origin = origin.home - origin.established_demand + reserve / kRefillS;
+  // Few come in while the door is nearly shut, so the count of those outside is then a poor guess.
+  const double widest = std::min(1.0, 2 * past_opening_[0].value + 0.2);
+  return std::clamp(std::min(fits_here, fits_at_origin) / knocking, 0.0, widest);
 }
 
-void Door::update(const Surroundings& loads, Duration elapsed) {
-  earlier_connections_.add(loads.mesh.connections, elapsed);
+// Connections last for minutes, so an origin that filled up while another was away would stay full that long.
+double Door::share_to_move(const Surroundings& loads, const Tick& tick) {
+  const double mesh_load = loads.mesh.steady_demand / loads.mesh.home;
+  lasting_load_.add(loads.origin.demand / loads.origin.home, tick.elapsed);
+  if (!mesh_is_busy_ && loads.live_origins > 1 && tick.backlog > tick.share) return 1;
+  const double excess = std::min(lasting_load_.value, loads.origin.steady_demand / loads.origin.home) -
+                        std::max(kMoveAboveLoad, mesh_load + kBalancingBand);
+  return mesh_load < kFullLoad ? std::clamp(2 * excess, 0.0, kMaxMovingShare) : 0;
+}
+
+void Door::update(const Surroundings& loads, const Tick& tick) {
+  earlier_connections_.add(loads.mesh.connections, tick.elapsed);
   if (loads.gateway.home == 0) {
     // While every gateway is starting, a short wait is better than a refusal.
     room_ = {.bearable = loads.mesh.home == 0 ? 1.0 : 0.0};
     return;
   }
-  const double fits = share_that_fits(loads.origin, elapsed);
-  rationing_ = (is_full(loads, elapsed) || rationing_) && fits < 1;
+  const double fits = share_that_fits(loads.origin, tick);
+  const bool still_busy = loads.origin.decided > kNeverRefuseLoad * loads.origin.home;
+  rationing_ = (is_full(loads, tick.elapsed) || (rationing_ && still_busy)) && fits < 1;
   const double growth = std::max(1.0, loads.mesh.connections / (earlier_connections_.value + 1));
   room_ = rationing_ ? flows::Room{0, fits} : flows::Room{wanted_share(loads, growth), 1};
 
-  // Connections last for minutes, so an origin that filled up while another was away would stay full that
-  // long.
-  const double mesh_load = loads.mesh.steady_demand / loads.mesh.home;
-  mesh_is_busy_ = mesh_load > kNeverRefuseLoad;
-  lasting_load_.add(loads.origin.demand / loads.origin.home, elapsed);
-  const double excess = std::min(lasting_load_.value, loads.origin.steady_demand / loads.origin.home) -
-                        std::max(kMoveAboveLoad, mesh_load + kBalancingBand);
-  moving_share_ = mesh_load < kFullLoad ? std::clamp(2 * excess, 0.0, kMaxMovingShare) : 0;
+  mesh_is_busy_ = loads.mesh.decided > kNeverRefuseLoad * loads.mesh.home;
+  moving_share_ = share_to_move(loads, tick);
   if (moving_share_ > 0) room_.wanted = 0;
 }
 

@@ -14,12 +14,22 @@ namespace seawall::admission {
 struct Load {
   double home = 0;
   double demand = 0;
-  double fresh_demand = 0;
+  double decided = 0;
+  double established_demand = 0;
   double steady_demand = 0;
   double connections = 0;
   double new_connections = 0;
 
   void add(const Report& report);
+};
+
+/// What one gateway saw since its last tick. Rates are in permits a second, as in a Report.
+struct Tick {
+  Duration elapsed{};
+  double share = 0;
+  double established_demand = 0;
+  double fresh_demand = 0;
+  double backlog = 0;  ///< Requests that are waiting now, without suspects.
 };
 
 struct Surroundings {
@@ -31,12 +41,12 @@ struct Surroundings {
 
 class Door {
  public:
-  void update(const Surroundings& loads, Duration elapsed);
+  void update(const Surroundings& loads, const Tick& tick);
 
   [[nodiscard]] flows::Room room() const { return room_; }
   /// Some or all new connections are turned away.
   [[nodiscard]] bool closed() const { return room_.bearable < 1; }
-  /// This origin is full, and so is the mesh: waiting will not help a request.
+  /// This origin is full, and so is the mesh: waiting will not help every request.
   [[nodiscard]] bool overloaded() const { return closed() && mesh_is_busy_; }
   /// The share of answers after which the connection should close, so that its client lands at another
   /// origin.
@@ -44,12 +54,13 @@ class Door {
 
  private:
   bool is_full(const Surroundings& loads, Duration elapsed);
-  double share_that_fits(const Load& origin, Duration elapsed);
+  double share_that_fits(const Load& origin, const Tick& tick);
+  double share_to_move(const Surroundings& loads, const Tick& tick);
 
   std::array<Average, 3> origin_load_{{{0.1}, {1.5}, {7.5}}};
-  Average established_load_{1};
-  Average fresh_demand_{0.7};
-  std::array<Average, 2> past_opening_{{{0.9}, {0.7}}};
+  Average established_demand_{1.5};
+  Average fresh_demand_{1.5};
+  std::array<Average, 2> past_opening_{{{0.7}, {1.5}}};
   Average earlier_connections_{0.2};
   Average lasting_load_{3};
 

@@ -7,14 +7,13 @@ namespace seawall::admission {
 namespace {
 
 constexpr std::uint32_t kFormat = 1;
-constexpr Duration kStandingQueue = 1500ms;
 constexpr double kHeadroom = 1.15;
 constexpr double kBorrowAboveLoad = 0.75;
 
 }  // namespace
 
 Governor::Governor(NodeId self, const config::MeshConfig& config, Instant now)
-    : self_(self), last_without_queue_(now), last_tick_(now) {
+    : self_(self), last_tick_(now) {
   reconfigure(config, now);
 }
 
@@ -38,11 +37,11 @@ void Governor::reconfigure(const config::MeshConfig& config, Instant now) {
 void Governor::advance(Instant now) {
   pool_.advance(now);
   share_.advance(now);
-  if (waiting_.count() == 0) last_without_queue_ = now;
 }
 
 void Governor::decide(const OnPermit& on_permit, bool granted) {
   if (granted) pool_.take();
+  ++decisions_;
   ++(granted ? counters_.granted : counters_.refused);
   on_permit(granted);
 }
@@ -50,8 +49,7 @@ void Governor::decide(const OnPermit& on_permit, bool granted) {
 void Governor::request(const IpAddress& source, Standing standing, OnPermit on_permit, Instant now) {
   advance(now);
   const bool suspect = standing == Standing::suspect;
-  ++(suspect ? suspect_arrivals_ : arrivals_);
-  fresh_arrivals_ += standing == Standing::fresh ? 1 : 0;
+  ++arrivals_of(standing);
   if (!suspect && waiting_.count() == 0 && share_.allows_another(pool_)) return decide(on_permit, true);
   if (!waiting_.enter(source, standing, on_permit, share_.total(), now)) return decide(on_permit, false);
   ++counters_.waited;
@@ -65,10 +63,6 @@ bool Governor::should_move_client() {
   return true;
 }
 
-Duration Governor::patience(Instant now) const {
-  return door_.overloaded() && now - last_without_queue_ > kStandingQueue ? kShortWait : kLongWait;
-}
-
 // Permits taken in a bunch come free in a bunch a second later, for as long as there is a queue. In between,
 // even the first in line would find none. So the queue is served at an even pace, a little above the share.
 OnPermit Governor::pop_next(Instant now) {
@@ -77,7 +71,7 @@ OnPermit Governor::pop_next(Instant now) {
   if (waiting_.count() > 0) {
     if (now < queue_pace_.next) return {};
     queue_pace_.step(kHeadroom * share, now);
-    return waiting_.pop_next();
+    return waiting_.pop_next(now);
   }
   if (waiting_.suspect_count() == 0 || now < suspect_pace_.next) return {};
   const double spare = share - kHeadroom * std::max(demand_.value, steady_demand_.value);
@@ -89,35 +83,46 @@ bool Governor::serve_one(Instant now) {
   advance(now);
   OnPermit next = pop_next(now);
   const bool granted = static_cast<bool>(next);
-  if (!granted) next = waiting_.pop_overdue(patience(now), now);
+  if (!granted) next = waiting_.pop_overdue(now);
   if (!next) return false;
   decide(next, granted);
   return true;
 }
 
-std::optional<Instant> Governor::next_wake(Instant now) const {
-  const auto overdue = waiting_.next_overdue(patience(now));
+std::optional<Instant> Governor::next_wake() const {
+  const auto overdue = waiting_.next_overdue();
   if (!overdue) return std::nullopt;
   if (share_.allows_another(pool_))
     return std::min(*overdue, (waiting_.count() > 0 ? queue_pace_ : suspect_pace_).next);
   return std::min(*overdue, pool_.next_free().value_or(*overdue));
 }
 
-Report Governor::measure(Duration elapsed, Instant now) {
-  const double seconds = std::max(to_seconds(elapsed), 1e-3);
-  const double demand = std::exchange(arrivals_, 0) / seconds + pool_.in_flight();
-  demand_.add(demand, elapsed);
-  fresh_demand_.add(std::exchange(fresh_arrivals_, 0) / seconds, elapsed);
-  steady_demand_.add(demand, elapsed);
-  suspect_demand_.add(std::exchange(suspect_arrivals_, 0) / seconds, elapsed);
+Tick Governor::measure(Duration elapsed) {
+  const auto take_rate = [seconds = std::max(to_seconds(elapsed), 1e-3)](std::uint32_t& count) {
+    return std::exchange(count, 0) / seconds;
+  };
+  const Tick tick{.elapsed = elapsed,
+                  .share = static_cast<double>(share_.total()),
+                  .established_demand = take_rate(arrivals_of(Standing::established)) + pool_.in_flight(),
+                  .fresh_demand = take_rate(arrivals_of(Standing::fresh)),
+                  .backlog = static_cast<double>(waiting_.count())};
+  demand_.add(tick.established_demand + tick.fresh_demand, elapsed);
+  steady_demand_.add(tick.established_demand + tick.fresh_demand, elapsed);
+  established_demand_.add(tick.established_demand, elapsed);
+  suspect_demand_.add(take_rate(arrivals_of(Standing::suspect)), elapsed);
+  decided_.add(take_rate(decisions_) + pool_.in_flight(), elapsed);
   settled_connections_.add(connections_, elapsed);
+  return tick;
+}
 
+Report Governor::own_report(Instant now) const {
   Report report;
   report.set_format(kFormat);
   report.set_sent_at_ns(now.time_since_epoch().count());
   report.set_home(share_.home());
   report.set_demand(demand_.value);
-  report.set_fresh_demand(fresh_demand_.value);
+  report.set_established_demand(established_demand_.value);
+  report.set_decided(decided_.value);
   report.set_steady_demand(steady_demand_.value);
   report.set_connections(connections_);
   report.set_new_connections(std::max(0.0, connections_ - settled_connections_.value));
@@ -166,10 +171,11 @@ void Governor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, const 
 
 std::vector<std::pair<NodeId, Report>> Governor::tick(Instant now) {
   advance(now);
-  const Duration elapsed = now - std::exchange(last_tick_, now);
-  const Report own = measure(elapsed, now);
+  const Tick tick = measure(now - std::exchange(last_tick_, now));
+  const Report own = own_report(now);
   const Surroundings loads = survey(own, now);
-  door_.update(loads, elapsed);
+  door_.update(loads, tick);
+  waiting_.set_overloaded(door_.overloaded());
 
   std::vector<std::pair<NodeId, Report>> reports;
   reports.reserve(peers_.size());
@@ -180,8 +186,8 @@ std::vector<std::pair<NodeId, Report>> Governor::tick(Instant now) {
 
 void Governor::handle_report(NodeId from, const Report& report, Instant now) {
   const auto peer = peers_.find(from);
-  const bool sane = std::isfinite(report.demand() + report.fresh_demand() + report.steady_demand() +
-                                  report.new_connections());
+  const bool sane = std::isfinite(report.demand() + report.decided() + report.established_demand() +
+                                  report.steady_demand() + report.new_connections());
   if (peer == peers_.end() || report.format() != kFormat || !sane) return;
   peer->second.report = report;
   peer->second.heard = now;

@@ -36,7 +36,7 @@ class Governor {
 
   /// Grants or refuses one waiting request. False if none is ready for either.
   bool serve_one(Instant now);
-  [[nodiscard]] std::optional<Instant> next_wake(Instant now) const;
+  [[nodiscard]] std::optional<Instant> next_wake() const;
 
   /// Returns a report for each other gateway, to be sent as a datagram.
   std::vector<std::pair<NodeId, Report>> tick(Instant now);
@@ -68,10 +68,11 @@ class Governor {
 
   void advance(Instant now);
   void decide(const OnPermit& on_permit, bool granted);
-  [[nodiscard]] Duration patience(Instant now) const;
   OnPermit pop_next(Instant now);
 
-  Report measure(Duration elapsed, Instant now);
+  std::uint32_t& arrivals_of(Standing standing) { return arrivals_.at(static_cast<size_t>(standing)); }
+  Tick measure(Duration elapsed);
+  [[nodiscard]] Report own_report(Instant now) const;
   [[nodiscard]] Surroundings survey(const Report& own, Instant now) const;
   void add_loans(std::vector<std::pair<NodeId, Report>>& reports, const Load& origin, Instant now);
 
@@ -83,17 +84,16 @@ class Governor {
   Share share_;
   WaitingRoom waiting_;
   Door door_;
-  Instant last_without_queue_;
   Pace queue_pace_;
   Pace suspect_pace_;
 
   Instant last_tick_;
-  std::uint32_t arrivals_ = 0;
-  std::uint32_t fresh_arrivals_ = 0;
-  std::uint32_t suspect_arrivals_ = 0;
+  std::array<std::uint32_t, 3> arrivals_{};
+  std::uint32_t decisions_ = 0;
   std::uint32_t connections_ = 0;
   Average demand_{0.5};
-  Average fresh_demand_{0.5};
+  Average established_demand_{2};
+  Average decided_{1};
   Average steady_demand_{2};
   Average suspect_demand_{2};
   Average settled_connections_{60};

@@ -3,11 +3,20 @@
 #include <algorithm>
 
 namespace seawall::admission {
+namespace {
+
+constexpr Duration kPromptWait = 450ms;
+constexpr Duration kYielding = 1500ms;
+constexpr Duration kBriefWait = 2s;
+constexpr Duration kLongestWait = 5s;
+
+}  // namespace
 
 bool WaitingRoom::enter(const IpAddress& source, Standing standing, OnPermit& on_permit, std::uint32_t share,
                         Instant now) {
   const std::uint32_t quota = std::max(4U, share / 20);
-  const size_t lane_limit = size_t{share} * 2 + 256;
+  const size_t lane_limit =
+      size_t{share} * ((standing == Standing::suspect ? kBriefWait : kLongestWait) / 1s) + 256;
 
   Lane lane = standing == Standing::established ? established : fresh;
   const auto waiting = in_front_lanes_.find(source);
@@ -28,35 +37,42 @@ OnPermit WaitingRoom::pop(Lane lane) {
   return std::move(waiter.on_permit);
 }
 
-// Of sixteen turns, two go to first requests and one to the surplus, and a turn that is not needed goes to
-// the earliest lane. So a client that the door has let in gets its answer, and the rest is for established
-// ones.
-OnPermit WaitingRoom::pop_next() {
+bool WaitingRoom::has_waited(Lane lane, Duration span, Instant now) const {
+  return !lanes_[lane].empty() && now - lanes_[lane].front().since >= span;
+}
+
+// First requests yield to established ones, then take every other turn, and then all: a client that the door
+// has let in gets its answer. The surplus has one turn in sixteen.
+OnPermit WaitingRoom::pop_next(Instant now) {
+  for (; has_waited(established, kPromptWait, now); lanes_[established].pop_front())
+    lanes_[standby].push_back(std::move(lanes_[established].front()));
   ++turn_;
-  const Lane favoured = turn_ % 8 == 0 ? fresh : turn_ % 16 == 4 ? surplus : established;
-  for (const Lane lane : {favoured, established, fresh}) {
+  const Lane first = overloaded_ ? established : standby;
+  const bool for_fresh = has_waited(fresh, turn_ % 2 == 1 ? kYielding : 2 * kYielding, now);
+  const Lane favoured = for_fresh ? fresh : turn_ % 16 == 0 ? surplus : first;
+  for (const Lane lane : {favoured, first, standby, established, fresh}) {
     if (!lanes_[lane].empty()) return pop(lane);
   }
   return pop(surplus);
 }
 
-Instant WaitingRoom::deadline(Lane lane, Duration patience) const {
+Instant WaitingRoom::deadline(Lane lane) const {
   if (lanes_[lane].empty()) return Instant::max();
-  // Refusing a bot or a newcomer sooner would only bring it back sooner.
-  return lanes_[lane].front().since + (lane == suspects || lane == fresh ? kLongWait : patience);
+  const bool brief = lane == suspects || (overloaded_ && lane != fresh);
+  return lanes_[lane].front().since + (brief ? kBriefWait : kLongestWait);
 }
 
-OnPermit WaitingRoom::pop_overdue(Duration patience, Instant now) {
-  for (const Lane lane : {established, fresh, surplus, suspects}) {
-    if (deadline(lane, patience) <= now) return pop(lane);
+OnPermit WaitingRoom::pop_overdue(Instant now) {
+  for (const Lane lane : {standby, established, fresh, surplus, suspects}) {
+    if (deadline(lane) <= now) return pop(lane);
   }
   return {};
 }
 
-std::optional<Instant> WaitingRoom::next_overdue(Duration patience) const {
+std::optional<Instant> WaitingRoom::next_overdue() const {
   Instant first = Instant::max();
-  for (const Lane lane : {established, fresh, surplus, suspects})
-    first = std::min(first, deadline(lane, patience));
+  for (const Lane lane : {standby, established, fresh, surplus, suspects})
+    first = std::min(first, deadline(lane));
   return first == Instant::max() ? std::nullopt : std::optional(first);
 }
 

@@ -20,30 +20,31 @@ namespace seawall::admission {
 
 using OnPermit = std::function<void(bool granted)>;
 
-/// A passing burst is waited out. Under lasting overload, a long queue would only make every answer late.
-constexpr Duration kLongWait = 2s;
-constexpr Duration kShortWait = 400ms;
-
 class WaitingRoom {
  public:
   /// False if the request's lane is full; `on_permit` is then left alone.
   bool enter(const IpAddress& source, Standing standing, OnPermit& on_permit, std::uint32_t share,
              Instant now);
 
-  /// Each returns an empty function if there is no such request.
-  OnPermit pop_next();
-  OnPermit pop_suspect() { return pop(suspects); }
-  OnPermit pop_overdue(Duration patience, Instant now);
+  /// A passing burst is waited out, in order. Under lasting overload a long queue would make every answer
+  /// late, so requests that are late already stand by for a lull, and are refused sooner.
+  void set_overloaded(bool overloaded) { overloaded_ = overloaded; }
 
-  [[nodiscard]] std::optional<Instant> next_overdue(Duration patience) const;
+  /// Each returns an empty function if there is no such request.
+  OnPermit pop_next(Instant now);
+  OnPermit pop_suspect() { return pop(suspects); }
+  OnPermit pop_overdue(Instant now);
+
+  [[nodiscard]] std::optional<Instant> next_overdue() const;
   [[nodiscard]] size_t suspect_count() const { return lanes_[suspects].size(); }
   /// Without suspects.
   [[nodiscard]] size_t count() const {
-    return lanes_[established].size() + lanes_[fresh].size() + lanes_[surplus].size();
+    return lanes_[standby].size() + lanes_[established].size() + lanes_[fresh].size() +
+           lanes_[surplus].size();
   }
 
  private:
-  enum Lane : std::uint8_t { established, fresh, surplus, suspects };
+  enum Lane : std::uint8_t { standby, established, fresh, surplus, suspects };
 
   struct Waiter {
     IpAddress source;
@@ -52,9 +53,11 @@ class WaitingRoom {
   };
 
   OnPermit pop(Lane lane);
-  [[nodiscard]] Instant deadline(Lane lane, Duration patience) const;
+  [[nodiscard]] Instant deadline(Lane lane) const;
+  [[nodiscard]] bool has_waited(Lane lane, Duration span, Instant now) const;
 
-  std::array<std::deque<Waiter>, 4> lanes_;
+  std::array<std::deque<Waiter>, 5> lanes_;
+  bool overloaded_ = false;
   unsigned turn_ = 0;
   absl::flat_hash_map<IpAddress, std::uint32_t> in_front_lanes_;
 };

@@ -1,1 +1,1 @@
-seawall_tests(admission_tests admission)
+seawall_tests(admission_tests admission flows lab_traffic)

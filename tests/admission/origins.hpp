@@ -42,10 +42,11 @@ class Origins {
   }
 
   void request(size_t gateway, const IpAddress& source, Standing standing,
-               const std::shared_ptr<Tally>& tally) {
+               const std::shared_ptr<Tally>& tally, const OnPermit& then = {}) {
     Governor& governor = gateways[gateway]->governor;
     const auto on_permit = [=, this, &governor, asked = time.now()](bool granted) {
       ++(granted ? tally->granted : tally->refused);
+      if (then) then(granted);
       if (!granted) return;
       tally->late += time.now() - asked > 500ms ? 1 : 0;
       time.after(from_seconds(random.exponential(service_s)), [=, this, &governor] {
@@ -61,6 +62,7 @@ class Origins {
     Gateway(NodeId id, const config::MeshConfig& config, Instant now) : governor(id, config, now) {}
     Governor governor;
     Instant wake = Instant::max();
+    bool dead = false;
   };
 
   test::VirtualTime time;
@@ -99,7 +101,7 @@ class Origins {
 
   void schedule(size_t index) {
     Gateway& gateway = *gateways[index];
-    const auto due = gateway.governor.next_wake(time.now());
+    const auto due = gateway.governor.next_wake();
     if (!due || *due >= gateway.wake) return;
     gateway.wake = *due;
     time.at(*due, [this, &gateway, index, due] {
@@ -112,6 +114,7 @@ class Origins {
   }
 
   void tick(size_t index) {
+    if (gateways[index]->dead) return;
     for (const auto& [to, report] : gateways[index]->governor.tick(time.now())) {
       time.after(1ms, [=, this] {
         gateways[to.value]->governor.handle_report({static_cast<std::uint32_t>(index)}, report, time.now());
