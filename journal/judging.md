@@ -100,3 +100,35 @@ story behind it, but each would also have hidden a real fault.
 | No refusal is needless while answers are slow | Removed. The promise puts that condition only on the use of the cap |
 | Every fault at the connection's origin restarts the 5 s | Narrowed to one restart. Exactness needs the connection's gateway, which the history lacks |
 | A binary match inside a TCP header is chance | Kept, and counted in the report. A full run sends tens of millions of cookies, so flagging these would fail runs at random. An address written into sequence numbers would show only in that count |
+
+## A second review, against the text line by line
+
+The two excuses that were left went once the lab could see more.
+
+- **Whose gateway.** The application sees the address that a request came from, which names the gateway. A sibling's fault no longer
+  restarts the 5 s, nor takes a lost connection out of the 95%. Nor does the 10 s of rejoining, during which a fault at any origin had
+  excused every half-accepted connection.
+- **Lost packets.** Any loss used to restart the 5 s, so a site that swallowed a packet was excused by the loss of its repeat. I considered no
+  restart at all. Then a live gateway would have to reset every request that a full link delays by 5 s, which is the opposite of
+  surviving. So a loss now counts only if the gateway lives and has acknowledged all that arrived in order. That needs the packets' sequence
+  numbers, which had been about to be removed as unused.
+- **Addresses in a TCP header.** A sender is free to choose only two fields, and only in its SYN. A mission run makes tens of millions
+  of cookies but only thousands for clean clients, and a site cannot tell the two kinds of SYN apart. So a match in one of those thousands is a
+  violation. A decoy address as a control was considered and dropped, since comparing two counts is a tolerated count.
+
+One line is a judgement. Behind a link that lost 80%, two clients answered a gateway's keep-alive and then timed out, while every copy of
+their request had been lost. A packet did arrive, so the letter of the promise calls that a hang. But the gateway cannot know when a client
+will give up, and resetting all such connections would lose those that recover. Bare ACKs had never counted, and still do not while bytes are
+missing. The report counts these timeouts under their own name.
+
+| Also found | Direction |
+| --- | --- |
+| A reset before any byte was acknowledged could be any time late | Too weak |
+| Demand counted as excess only from 105% of the caps; refusals in the closing round were not judged | Too weak |
+| A connection whose packets were all lost on a live site's link was left out of the 95%, as if the site were dead | Too weak |
+| A first request whose bytes never arrived could be called half-accepted | False accusation |
+| Frames that are not IPv4, such as ARP, were not scanned | Too weak |
+| A gateway cut from one site counted as out of order if the event named the gateway first | Too weak |
+| For 10 s after an origin returned, its receipts counted as demand while its cap did not count as live. This made 300 requests a second an excess over 240, with the real caps at 360 | False accusation |
+| A drained gateway, and one that no site can reach, counted towards the live caps | False accusation |
+| Two partitions of one node could be paired with each other's ends | Either |

@@ -3,6 +3,7 @@
 
 #include "lab/checks/checks.hpp"
 #include "lab/checks/findings.hpp"
+#include "lab/checks/waits.hpp"
 
 namespace seawall::lab::checks {
 namespace {
@@ -13,8 +14,6 @@ using history::Receipt;
 
 constexpr double kNoRefusalBelow = 0.9;
 constexpr double kLeastUse = 0.95;
-/// Demand counts as excess from here, so that a chance lull is not held against the gateways.
-constexpr double kExcessAbove = 1.05;
 constexpr Duration kFastAnswer = 50ms;
 /// A refusal may answer demand this old: a request waits briefly, and word of a closing door takes time.
 constexpr Duration kDemandMemory = 3s;
@@ -96,31 +95,36 @@ class CapCheck {
     findings_.add_cases("handshakes");
     if (story.last_answer()) return;
 
-    const bool gateway_failed = run_.health.any_gateway_troubled.touches(connection.dialled, connection.at);
-    const bool cut_short = connection.ending == Ending::reset || connection.ending == Ending::hung_up;
+    const bool cut_short = (connection.ending == Ending::reset || connection.ending == Ending::hung_up) &&
+                           path_was_flawless(story) && !gateway_failed(story);
     if (connection.ending == Ending::reset && connection.bytes_acked == 0) {
-      if (!gateway_failed && path_was_flawless(story))
+      if (cut_short)
         add_refusal({&story, story.attempts.front(), "after the handshake"}, figures_.after_handshake);
-    } else if (run_.hung(story) || (cut_short && !gateway_failed && path_was_flawless(story))) {
+    } else if (cut_short || (hung(run_, story) && !lacked_bytes(run_, story))) {
       findings_.add_violation(
           "half-accepted", connection.at,
-          fmt::format("connection {} finished its handshake, had {} bytes acknowledged, and {} with neither "
-                      "answer nor refusal",
-                      connection.id, connection.bytes_acked, cut_short ? "was closed" : "timed out"),
-          story.evidence());
+          fmt::format("{} finished its handshake, had {} bytes acknowledged, and {} with neither answer nor "
+                      "refusal",
+                      run_.describe(story), connection.bytes_acked, cut_short ? "was closed" : "timed out"),
+          run_.evidence(story));
     }
   }
 
   void check_unopened(const ConnectionStory& story) {
-    const history::Connection& connection = *story.connection;
-    const std::optional<Instant> worked = run_.path_worked_from(story, connection.dialled);
-    if (connection.ending != Ending::timeout || !worked || connection.at - *worked <= kResetDeadline) return;
+    if (!syns_were_ignored(run_, story)) return;
     findings_.add_violation(
-        "SYN ignored", connection.at,
-        fmt::format(
-            "the SYNs of connection {} from {} reached a working site, and got neither handshake nor reset",
-            connection.id, connection.client.to_string()),
-        story.evidence());
+        "SYN ignored", story.connection->at,
+        fmt::format("the SYNs of {} reached a working site, and got neither handshake nor reset",
+                    run_.describe(story)),
+        run_.evidence(story));
+  }
+
+  /// A gateway that is drained has the time to answer what it accepted.
+  [[nodiscard]] bool gateway_failed(const ConnectionStory& story) const {
+    return std::ranges::any_of(run_.possible_gateways(story), [&](const GatewayHealth& gateway) {
+      return (gateway.failing & (gateway.killed | ~gateway.draining))
+          .touches(story.connection->dialled, story.connection->at);
+    });
   }
 
   [[nodiscard]] bool path_was_flawless(const ConnectionStory& story) const {
@@ -133,9 +137,8 @@ class CapCheck {
 
   void add_refusal(const Refusal& refusal, std::uint64_t& figure) {
     findings_.add_cases("refusals");
-    if (!run_.second_of(refusal.attempt->at)) return;
-    refusals_.push_back(refusal);
-    ++figure;
+    if (refusal.attempt->at >= run_.zero) refusals_.push_back(refusal);
+    if (run_.second_of(refusal.attempt->at)) ++figure;
   }
 
   void check_refused_request(const RequestStory& story) {
@@ -174,13 +177,20 @@ class CapCheck {
     return slow_.between(from, until + 1s) <= 1 + arrived_.between(from, until) / 50;
   }
 
+  [[nodiscard]] double live_cap(size_t origin, Instant from, Instant until) const {
+    const history::OriginSetup& setup = run_.setup.origins[origin];
+    double cap = 0;
+    for (size_t gateway = 0; gateway < run_.health.gateways.size(); ++gateway) {
+      if (std::cmp_equal(run_.health.origin_of_gateway[gateway], origin) &&
+          run_.health.gateways[gateway].serving.covers(from, until))
+        cap += setup.cap_rps / setup.gateways;
+    }
+    return cap;
+  }
+
   [[nodiscard]] double live_cap(Instant from, Instant until) const {
     double cap = 0;
-    for (size_t gateway = 0; gateway < run_.health.gateway_troubled.size(); ++gateway) {
-      const history::OriginSetup& origin = run_.setup.origins[run_.health.origin_of_gateway[gateway]];
-      if (!run_.health.gateway_troubled[gateway].touches(from, until))
-        cap += origin.cap_rps / origin.gateways;
-    }
+    for (size_t origin = 0; origin < received_.size(); ++origin) cap += live_cap(origin, from, until);
     return cap;
   }
 
@@ -193,9 +203,11 @@ class CapCheck {
     if (demand >= kNoRefusalBelow * cap) return;
     findings_.add_violation(
         "needless refusal", at,
-        fmt::format("request {} was refused {}, while demand was at most {} a second against live caps of {}",
-                    refusal.attempt->request, refusal.how, demand, cap),
-        refusal.story->evidence());
+        fmt::format("request {} on {} was refused {}, while demand was at most {} a second against live caps "
+                    "of {}. {}",
+                    refusal.attempt->request, run_.describe(*refusal.story), refusal.how, demand, cap,
+                    describe_load(at - kDemandMemory, at)),
+        run_.evidence(*refusal.story));
   }
 
   /// Only whole origins are judged, since a frozen gateway keeps a share that cannot be seen from outside.
@@ -209,9 +221,10 @@ class CapCheck {
       double received = 0;
       double allowed = 0;
       for (size_t origin = 0; origin < received_.size(); ++origin) {
-        if (run_.health.origin_troubled[origin].touches(from, until)) continue;
+        const double cap = run_.setup.origins[origin].cap_rps;
+        if (std::round(live_cap(origin, from, until)) < cap) continue;
         received += received_[origin].between(from, until);
-        allowed += run_.setup.origins[origin].cap_rps * kUseWindowSeconds;
+        allowed += cap * kUseWindowSeconds;
       }
       findings_.add_cases("5 s of excess demand");
       all_received += received;
@@ -219,18 +232,41 @@ class CapCheck {
       if (received >= kLeastUse * allowed) continue;
       findings_.add_violation(
           "cap left unused", from,
-          fmt::format("in 5 s of excess demand the origins received {} requests, {:.1f}% of their live caps",
-                      received, 100 * received / allowed),
+          fmt::format(
+              "in 5 s of excess demand the origins received {} requests, {:.1f}% of their live caps. {}",
+              received, 100 * received / allowed, describe_load(from, until)),
           {});
     }
     if (all_allowed > 0) figures_.cap_use = all_received / all_allowed;
   }
 
+  /// What an origin takes is no demand on the others, even while it is not yet in order.
+  [[nodiscard]] double room(Instant from, Instant until) const {
+    double total = 0;
+    for (size_t origin = 0; origin < received_.size(); ++origin)
+      total += std::max<double>(live_cap(origin, from, until), received_[origin].between(from, until));
+    return total;
+  }
+
+  [[nodiscard]] std::string describe_load(Instant from, Instant until) const {
+    const auto by_second = [&](const Moments& moments) {
+      std::vector<size_t> counts;
+      for (Instant at = from; at < until; at += 1s) counts.push_back(moments.between(at, at + 1s));
+      return fmt::to_string(fmt::join(counts, " "));
+    };
+    std::string text = fmt::format("Each second from {:.1f} s: received or refused {}", run_.seconds(from),
+                                   by_second(arrived_));
+    for (size_t origin = 0; origin < received_.size(); ++origin) {
+      text += fmt::format("; {} got {} of a live cap of {}", run_.setup.origins[origin].name,
+                          by_second(received_[origin]), live_cap(origin, from, until));
+    }
+    return text;
+  }
+
   [[nodiscard]] bool demand_was_excess(Instant from, Instant until) const {
     if (!run_.health.ledger_majority.covers(from, until) || !answers_were_fast(from, until)) return false;
     for (Instant at = from; at < until; at += 1s) {
-      const double cap = live_cap(at, at + 1s);
-      if (cap == 0 || arrived_.between(at, at + 1s) < kExcessAbove * cap) return false;
+      if (live_cap(at, at + 1s) == 0 || arrived_.between(at, at + 1s) <= room(at, at + 1s)) return false;
     }
     return true;
   }

@@ -19,6 +19,7 @@ void add_score(const Run& run, report::Report& report);
 void add_rule_figures(const Run& run, report::Report& report);
 void add_steering_figures(const Run& run, report::Report& report);
 void add_load_figures(const Run& run, report::Report& report);
+void add_resource_figures(const Run& run, report::Report& report);
 
 /// The least value that at least this share of the values do not exceed. It reorders them.
 double percentile(std::vector<double>& values, double share);

@@ -3,6 +3,7 @@
 
 #include "lab/checks/checks.hpp"
 #include "lab/checks/findings.hpp"
+#include "lab/history/described.hpp"
 
 namespace seawall::lab::checks {
 namespace {
@@ -71,9 +72,10 @@ void check_order(const Run& run, const ConnectionStory& story, Findings& finding
     const auto report = [&](std::string_view kind, const Attempt& earlier, std::string_view what) {
       findings.add_violation(
           kind, receipt->at,
-          fmt::format("on connection {}, request {} arrived {} request {}, which was sent first",
-                      attempt->connection, attempt->request, what, earlier.request),
-          run.story_of(earlier).evidence() + run.story_of(*attempt).evidence());
+          fmt::format("on {}, request {} arrived {} request {}, which was sent first and ended as {}",
+                      run.describe(story), attempt->request, what, earlier.request,
+                      history::name_of(earlier.ending)),
+          run.story_of(earlier).evidence() + run.story_of(*attempt).evidence() + run.evidence(story));
     };
     for (const Attempt* missing : std::exchange(skipped, {})) {
       if (!may_leave_hole(run.story_of(*missing), *missing, receipt->at)) report("hole", *missing, "without");

@@ -19,8 +19,10 @@ std::vector<Outage> pair_faults(const std::vector<history::Fault>& faults) {
       continue;
     }
     const auto done = std::ranges::find_if(outages, [&](const Outage& outage) {
-      return outage.span.until == kNever && outage.fault->action == fault.action &&
-             outage.fault->target == fault.target;
+      const auto terms = [](const history::Fault& of) {
+        return std::tie(of.action, of.target, of.from, of.one_way, of.loss);
+      };
+      return outage.span.until == kNever && terms(*outage.fault) == terms(fault);
     });
     if (done != outages.end()) done->span.until = fault.at;
   }
@@ -41,13 +43,48 @@ class Nodes {
     return during([&](const Outage& outage) { return separates(outage, a, b) || separates(outage, b, a); });
   }
 
-  /// A site's own trouble is no trouble for the nodes that it cannot reach.
+  /// A cut between it and a site is the site's trouble, whichever of them the event names first.
   [[nodiscard]] Spans isolated(Node node) const {
     return during([&](const Outage& outage) {
       const history::Fault& fault = *outage.fault;
-      const bool opposite = fault.target.kind != NodeKind::site &&
-                            std::ranges::any_of(fault.from, [&](Node other) { return names(other, node); });
-      return outage.cuts_node_off() && (names(fault.target, node) || opposite);
+      const auto is_site = [](Node other) { return other.kind == NodeKind::site; };
+      if (!outage.cuts_node_off() || is_site(fault.target)) return false;
+      if (names(fault.target, node)) return fault.from.empty() || !std::ranges::all_of(fault.from, is_site);
+      return std::ranges::any_of(fault.from, [&](Node other) { return names(other, node); });
+    });
+  }
+
+  [[nodiscard]] Spans cut_from_all_sites(Node node, int sites) const {
+    Spans cut_from_some;
+    Spans reached;
+    for (int index = 0; index < sites; ++index) {
+      const Node site{NodeKind::site, index};
+      cut_from_some |= cut(site, node);
+      reached |= ~(cut(site, node) | stopped(site));
+    }
+    return cut_from_some & ~reached;
+  }
+
+  /// When connections may be lost with it: while it is cut off, and until word of its stopping has spread.
+  [[nodiscard]] Spans failing(Node gateway, Spans cut_off) const {
+    for (const Outage& outage : health_.outages) {
+      if (outage.stops_node() && names(outage.fault->target, gateway))
+        cut_off.add({outage.span.from, outage.span.from + kResetDeadline});
+    }
+    return cut_off;
+  }
+
+  [[nodiscard]] Spans killed(Node node) const {
+    return during([&](const Outage& outage) {
+      const Action action = outage.fault->action;
+      return outage.stops_node() && action != Action::pause && action != Action::drain &&
+             names(outage.fault->target, node);
+    });
+  }
+
+  [[nodiscard]] Spans draining(Node node) const {
+    return during([&](const Outage& outage) {
+      return outage.fault->action == Action::drain && names(outage.fault->target, node);
     });
   }
 
@@ -130,15 +167,14 @@ SiteHealth site_health(const history::History& history, const Health& health,
   // A site that announces has said for itself that it is back.
   result.working =
       result.live & quorum & (~rejoining | (result.announcing & ~nodes.stopped(site).extended(3s)));
-  result.drained = nodes.during([&](const Outage& outage) {
-    return outage.fault->action == Action::drain && outage.fault->target == site;
-  });
+  result.drained = nodes.draining(site);
   return result;
 }
 
 }  // namespace
 
 bool Outage::stops_node() const {
+  if (fault->action == Action::drain) return fault->target.kind != NodeKind::site;  // which goes on serving
   return fault->action == Action::kill || fault->action == Action::power_off ||
          fault->action == Action::pause || fault->action == Action::crash;
 }
@@ -163,17 +199,20 @@ Health::Health(const history::History& history) : outages(pair_faults(history.al
     controllers.push_back(troubled({NodeKind::controller, index}));
   controller_quorum = majority_of(controllers);
 
-  origin_troubled.resize(setup.origins.size());
+  std::vector<Spans> not_voting(setup.origins.size());
   for (int index = 0; std::cmp_less(index, origin_of_gateway.size()); ++index) {
     const Node gateway{NodeKind::gateway, index};
     gateway_troubled.push_back(troubled(gateway) | nodes.catching_up(gateway, ~controller_quorum));
-    origin_troubled[origin_of_gateway[index]] |= gateway_troubled.back();
-    any_gateway_troubled |= gateway_troubled.back();
+    not_voting[origin_of_gateway[index]] |= gateway_troubled.back();
+    const Spans cut_off =
+        nodes.isolated(gateway) | nodes.cut_from_all_sites(gateway, std::ssize(setup.sites));
+    gateways.push_back({~(gateway_troubled.back() | cut_off.extended(kRejoin)),
+                        nodes.stopped(gateway) | cut_off, nodes.failing(gateway, cut_off),
+                        nodes.draining(gateway), nodes.killed(gateway)});
   }
   gateway_majority = majority_of(gateway_troubled);
 
   // A restarted voter merges from the other origins before it votes again.
-  std::vector<Spans> not_voting = origin_troubled;
   for (int index = 0; std::cmp_less(index, origin_of_gateway.size()); ++index) {
     Spans others_down;
     for (int other = 0; std::cmp_less(other, origin_of_gateway.size()); ++other) {

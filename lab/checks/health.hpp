@@ -10,6 +10,9 @@
 
 namespace seawall::lab::checks {
 
+/// From its next packet reaching a working site, a connection that cannot go on has this long to be told.
+constexpr Duration kResetDeadline = 5s;
+
 /// A fault from when it was done until it was undone.
 struct Outage {
   const history::Fault* fault = nullptr;
@@ -28,6 +31,14 @@ struct SiteHealth {
   Spans drained;
 };
 
+struct GatewayHealth {
+  Spans serving;  ///< Untroubled and within reach of some site, so that its share of the cap is live.
+  Spans out;      ///< Stopped or cut off.
+  Spans failing;  ///< Cut off, or only just stopped. A connection that is open then may be lost with it.
+  Spans draining;
+  Spans killed;  ///< Its process has ended, and its connections with it.
+};
+
 struct Health {
   explicit Health(const history::History& history);
 
@@ -36,11 +47,10 @@ struct Health {
 
   std::vector<Outage> outages;
   std::vector<SiteHealth> sites;
+  std::vector<GatewayHealth> gateways;
   std::vector<int> origin_of_gateway;
   std::vector<Spans> gateway_troubled;  ///< Stopped, cut off from anyone, or rejoining.
-  std::vector<Spans> origin_troubled;   ///< Any of its gateways is.
-  Spans any_gateway_troubled;
-  Spans controller_quorum;  ///< A majority is untroubled, and has had the time to elect a leader.
+  Spans controller_quorum;              ///< A majority is untroubled, and has had the time to elect a leader.
   Spans gateway_majority;
   Spans ledger_majority;
 };

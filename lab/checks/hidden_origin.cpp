@@ -1,5 +1,7 @@
 // Promise 4: nothing that leaves for the outside holds an origin's address, and a gateway answers no
 // stranger.
+#include <set>
+
 #include "lab/checks/checks.hpp"
 #include "lab/checks/findings.hpp"
 
@@ -11,10 +13,16 @@ report::Promise check_hidden_origin(const Run& run) {
     findings.add_cases("packets scanned", scanned.packets);
     findings.add_cases("responses scanned", scanned.responses);
   }
+  // A cookie is ciphertext, and a flood draws millions. The same code makes the few for clean clients, which
+  // it cannot tell from the flood, so in those any match counts.
+  std::set<Endpoint> clients;
+  for (const ConnectionStory& story : run.connections) clients.insert(story.connection->client);
   for (const history::Leak& leak : run.all<history::Leak>()) {
     const std::string address = leak.address.to_string();
-    if (leak.by_chance) {
-      findings.add_cases("matches in fields of random bits");
+    if (leak.position == history::Position::dictated) {
+      findings.add_cases("matches in bits that the sender cannot choose");
+    } else if (leak.position == history::Position::cookie && !clients.contains(leak.peer)) {
+      findings.add_cases("matches in cookies for the flood");
     } else if (leak.site == history::kNoSite) {
       findings.add_violation("address in a response", leak.at,
                              fmt::format("a client read {} in {}", address, leak.where), {leak});

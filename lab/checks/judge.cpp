@@ -20,6 +20,7 @@ report::Report judge(const history::History& history) {
   add_rule_figures(run, report);
   add_steering_figures(run, report);
   add_load_figures(run, report);
+  add_resource_figures(run, report);
   for (const history::ModelledScore& score : run.all<history::ModelledScore>()) {
     report.comparisons.push_back({score.policy, score.on_time, true});
   }

@@ -1,8 +1,11 @@
 #include "lab/checks/run.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 namespace seawall::lab::checks {
 
@@ -109,13 +112,6 @@ std::optional<Instant> ConnectionStory::last_answer() const {
   return last;
 }
 
-std::vector<history::Record> ConnectionStory::evidence() const {
-  std::vector<history::Record> records{*connection};
-  append_last(records, attempts);
-  append_last(records, packets);
-  return records;
-}
-
 Run::Run(const history::History& recorded)
     : history(recorded), setup(recorded.all<history::Setup>().front()), health(recorded) {
   const auto& due = all<history::Request>();
@@ -131,68 +127,49 @@ std::optional<size_t> Run::second_of(Instant at) const {
   return second >= 0 && second < length_s ? std::optional<size_t>(second) : std::nullopt;
 }
 
-std::optional<Instant> Run::path_worked_from(const ConnectionStory& story, Instant since) const {
-  std::optional<Instant> from;
-  for (const ClientPacket* packet : story.packets) {
-    if (packet->at < since || packet->syn == story.was_established()) continue;
-    const Instant until = std::min(packet->at + kResetDeadline, story.connection->at);
-    if (packet->fate != history::Fate::delivered ||
-        !health.sites.at(packet->site).working.covers(packet->at, until)) {
-      from.reset();
-    } else if (!from) {
-      from = packet->at;
-    }
-  }
-  return from;
-}
-
-Duration Run::last_wait(const ConnectionStory& story, Instant since) const {
-  const auto waiting = std::ranges::find_if(
-      story.attempts, [](const Attempt* attempt) { return attempt->ending != Ending::answered; });
-  if (waiting == story.attempts.end()) return {};
-  const Attempt& attempt = **waiting;
-  const Instant first_packet =
-      attempt.position < 0 ? story.last_answer().value_or(story.connection->dialled) : attempt.sent;
-  const std::optional<Instant> worked =
-      path_worked_from(story, std::max(since, first_packet - history.clock_error));
-  if (!worked) return {};
-  Instant from = std::max(*worked, story.last_answer().value_or(kAlways));
-  if (const Receipt* receipt = story_of(attempt).receipt_of(attempt))
-    from = std::max(from, receipt->at + receipt->service);
-  return story.connection->at - from - history.clock_error;
-}
-
-bool Run::reached_working_site(const ClientPacket& packet) const {
-  return packet.fate == history::Fate::delivered && health.sites.at(packet.site).working.contains(packet.at);
-}
-
-bool Run::hung(const ConnectionStory& story) const {
-  return story.connection->ending == Ending::timeout && story.was_established() &&
-         last_wait(story) > kResetDeadline &&
-         story.connection->at - last_gateway_fault(story) > kResetDeadline;
-}
-
-Instant Run::last_gateway_fault(const ConnectionStory& story) const {
-  const std::optional<int> origin = origin_of(story);
-  const Instant last_sign_of_life = story.last_answer().value_or(story.connection->dialled);
-  Instant last = kAlways;
-  for (const Outage& outage : health.outages) {
-    if (outage.span.from >= story.connection->at || !(outage.stops_node() || outage.cuts_node_off()))
-      continue;
-    const history::Node target = outage.fault->target;
-    const bool at_gateway = target.kind == history::NodeKind::gateway;
-    if (!at_gateway && target.kind != history::NodeKind::origin) continue;
-    const int hit = at_gateway ? health.origin_of_gateway.at(target.index) : target.index;
-    if (origin.value_or(hit) == hit && last < last_sign_of_life) last = outage.span.from;
-  }
-  return last;
-}
-
-std::optional<int> Run::origin_of(const ConnectionStory& story) const {
+std::optional<int> Run::gateway_of(const ConnectionStory& story) const {
   for (const Attempt* attempt : story.attempts) {
-    if (const Receipt* receipt = story_of(*attempt).receipt_of(*attempt)) return receipt->origin;
+    const Receipt* receipt = story_of(*attempt).receipt_of(*attempt);
+    if (receipt != nullptr && receipt->gateway != history::kNoGateway) return receipt->gateway;
   }
   return std::nullopt;
+}
+
+std::span<const GatewayHealth> Run::possible_gateways(const ConnectionStory& story) const {
+  const std::optional<int> gateway = gateway_of(story);
+  return gateway ? std::span(&health.gateways.at(*gateway), 1) : std::span(health.gateways);
+}
+
+bool Run::may_have_lost_gateway(const ConnectionStory& story) const {
+  const Instant last_sign_of_life = story.last_answer().value_or(story.connection->dialled);
+  return std::ranges::any_of(possible_gateways(story), [&](const GatewayHealth& gateway) {
+    return (gateway.failing | gateway.draining).touches(last_sign_of_life, story.connection->at);
+  });
+}
+
+std::string Run::describe(const ConnectionStory& story) const {
+  const std::optional<int> gateway = gateway_of(story);
+  const int site = story.packets.empty() ? history::kNoSite : story.packets.back()->site;
+  return fmt::format(
+      "connection {} from {} (gateway {}, last through {})", story.connection->id,
+      story.connection->client.to_string(), gateway ? std::to_string(*gateway) : "unknown",
+      site == history::kNoSite ? "no site" : fmt::format("site {}, {}", site, site_name(site)));
+}
+
+std::vector<history::Record> Run::evidence(const ConnectionStory& story) const {
+  std::vector<history::Record> records{*story.connection};
+  for (const Attempt* attempt : std::span(story.attempts).last(std::min<size_t>(story.attempts.size(), 6))) {
+    records.emplace_back(*attempt);
+    append_last(records, story_of(*attempt).receipts);
+  }
+  const auto unanswered = std::ranges::lower_bound(story.packets, story.last_answer().value_or(kAlways), {},
+                                                   [](const ClientPacket* packet) { return packet->at; });
+  const std::vector<const ClientPacket*> before(story.packets.begin(), unanswered);
+  if (before.size() > kMostRecordsOfAKind) records.emplace_back(*before.front());
+  append_last(records, before);
+  for (const ClientPacket* packet : std::span(unanswered, story.packets.end()) | std::views::take(60))
+    records.emplace_back(*packet);
+  return records;
 }
 
 }  // namespace seawall::lab::checks

@@ -32,8 +32,6 @@ struct ConnectionStory {
   [[nodiscard]] bool was_established() const { return connection->established != Instant(); }
   /// When it last read a whole response, if it ever did.
   [[nodiscard]] std::optional<Instant> last_answer() const;
-  /// Its record, and its last attempts and packets.
-  [[nodiscard]] std::vector<history::Record> evidence() const;
 };
 
 /// A whole response that the mesh made itself, to say that the request was not passed on.
@@ -57,17 +55,16 @@ struct Run {
     return requests[request_index.at(attempt.request)];
   }
 
-  /// The first packet from `since` on, after which every one reached a working site.
-  [[nodiscard]] std::optional<Instant> path_worked_from(const ConnectionStory& story, Instant since) const;
-  /// How long its first unanswered request had waited when the connection ended, for no fault of the path
-  /// or of the application. Packets before `since` do not count.
-  [[nodiscard]] Duration last_wait(const ConnectionStory& story, Instant since = kAlways) const;
-  [[nodiscard]] bool reached_working_site(const history::ClientPacket& packet) const;
-  [[nodiscard]] bool hung(const ConnectionStory& story) const;
-  /// When a gateway that may be its own failed: the first such fault after its last answer, if there is one.
-  [[nodiscard]] Instant last_gateway_fault(const ConnectionStory& story) const;
   /// Known once one of its requests has arrived.
-  [[nodiscard]] std::optional<int> origin_of(const ConnectionStory& story) const;
+  [[nodiscard]] std::optional<int> gateway_of(const ConnectionStory& story) const;
+  /// Its own, or all of them if that is not known.
+  [[nodiscard]] std::span<const GatewayHealth> possible_gateways(const ConnectionStory& story) const;
+  /// Whether one of those failed between its last answer and its end.
+  [[nodiscard]] bool may_have_lost_gateway(const ConnectionStory& story) const;
+  /// "connection 7 from 240.0.0.1:5000 (gateway 2, last through fra)"
+  [[nodiscard]] std::string describe(const ConnectionStory& story) const;
+  /// Its record, its last requests with their receipts, and the packets since its last answer.
+  [[nodiscard]] std::vector<history::Record> evidence(const ConnectionStory& story) const;
 
   const history::History& history;
   const history::Setup& setup;
@@ -79,8 +76,5 @@ struct Run {
   absl::flat_hash_map<std::uint64_t, size_t> request_index;
   std::vector<ConnectionStory> connections;
 };
-
-/// From its next packet reaching a working site, a connection that cannot go on has this long to be told.
-constexpr Duration kResetDeadline = 5s;
 
 }  // namespace seawall::lab::checks

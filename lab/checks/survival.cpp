@@ -1,9 +1,11 @@
 // Promise 5: connections whose site changed or failed survive, the rest are reset, and no answer is damaged.
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "lab/checks/checks.hpp"
 #include "lab/checks/findings.hpp"
+#include "lab/checks/waits.hpp"
 #include "lab/history/described.hpp"
 
 namespace seawall::lab::checks {
@@ -29,7 +31,7 @@ struct Cause {
 
 struct Outcomes {
   size_t cases = 0;
-  std::vector<const ConnectionStory*> lost;  ///< Without those that no packet of could arrive.
+  std::vector<const ConnectionStory*> lost;  ///< Without those that sent only to dead sites.
 };
 
 std::vector<Cause> find_causes(const Run& run) {
@@ -124,7 +126,9 @@ class SurvivalCheck {
 
   void add_case(const ConnectionStory& story, const Cause& cause, Instant at) {
     const bool survived = story.last_answer() > at;
-    if (!survived && (story.connection->ending == Ending::closed || lost_its_gateway(story))) return;
+    // One that lost its gateway is owed a reset, wherever its packets go.
+    if (!survived && (story.connection->ending == Ending::closed || run_.may_have_lost_gateway(story)))
+      return;
     findings_.add_cases(cause.failure ? "site failed" : "moved between live sites");
     if (const auto second = run_.second_of(at)) ++moves_[*second];
     ++figures_.moved;
@@ -133,22 +137,14 @@ class SurvivalCheck {
     figures_.site_failed_survived += cause.failure && survived ? 1 : 0;
     Outcomes& outcomes = outcomes_[&cause];
     ++outcomes.cases;
-    if (!survived && !could_not_arrive(story, at)) outcomes.lost.push_back(&story);
+    if (!survived && !sent_only_to_dead_sites(story, at)) outcomes.lost.push_back(&story);
   }
 
-  /// Such a connection is owed a reset, wherever its packets go.
-  [[nodiscard]] bool lost_its_gateway(const ConnectionStory& story) const {
-    const std::optional<int> origin = run_.origin_of(story);
-    const Spans& troubled =
-        origin ? run_.health.origin_troubled.at(*origin) : run_.health.any_gateway_troubled;
-    return troubled.touches(story.last_answer().value_or(story.connection->dialled) - 1s,
-                            story.connection->at);
-  }
-
-  [[nodiscard]] bool could_not_arrive(const ConnectionStory& story, Instant since) const {
+  [[nodiscard]] bool sent_only_to_dead_sites(const ConnectionStory& story, Instant since) const {
     return story.connection->ending == Ending::timeout &&
            std::ranges::none_of(story.packets, [&](const ClientPacket* packet) {
-             return packet->at >= since && run_.reached_working_site(*packet);
+             return packet->at >= since && packet->site != kNoSite &&
+                    run_.health.sites.at(packet->site).working.contains(packet->at);
            });
   }
 
@@ -169,37 +165,40 @@ class SurvivalCheck {
 
   void check_share(const Outcomes& outcomes, const Cause& cause, std::string_view name) {
     if (outcomes.lost.size() <= kMostLost * std::max(outcomes.cases, kLeastCases)) return;
+    std::vector<history::Record> evidence{cause.record};
+    for (const ConnectionStory* story : outcomes.lost | std::views::drop(1) | std::views::take(10))
+      evidence.emplace_back(*story->connection);
     const ConnectionStory& example = *outcomes.lost.front();
-    findings_.add_violation(
-        "too few survived", cause.at,
-        fmt::format("{} of the {} connections displaced by {} were lost, such as connection {}",
-                    outcomes.lost.size(), outcomes.cases, name, example.connection->id),
-        example.evidence() + std::vector{cause.record});
+    findings_.add_violation("too few survived", cause.at,
+                            fmt::format("{} of the {} connections displaced by {} were lost, such as {}",
+                                        outcomes.lost.size(), outcomes.cases, name, run_.describe(example)),
+                            run_.evidence(example) + evidence);
   }
 
   void check_ending(const ConnectionStory& story) {
     const history::Connection& connection = *story.connection;
     const auto report = [&](std::string_view kind, std::string_view what) {
-      findings_.add_violation(
-          kind, connection.at,
-          fmt::format("connection {} from {} {}", connection.id, connection.client.to_string(), what),
-          story.evidence());
+      findings_.add_violation(kind, connection.at, fmt::format("{} {}", run_.describe(story), what),
+                              run_.evidence(story));
     };
     if (connection.ending == Ending::tls_failure)
       report("TLS failure", "failed in TLS: " + connection.detail);
     if (connection.ending == Ending::garbled)
       report("garbled answer", "read bytes that answer none of its requests " + connection.detail);
-    if (connection.ending == Ending::timeout) findings_.add_cases("timed out");
-    if (run_.hung(story)) {
+    if (hung(run_, story)) {
       ++figures_.hung;
+      findings_.add_cases("timed out");
       report("hang", "timed out, though its packets reached a working site");
+    } else if (connection.ending == Ending::timeout) {
+      findings_.add_cases(lacked_bytes(run_, story) ? "timed out, and every copy of its next bytes was lost"
+                                                    : "timed out within 5 s of its packets' arrival");
     }
-    if (connection.ending != Ending::reset || (connection.bytes_acked == 0 && !story.last_answer())) return;
-    ++figures_.reset;
-    findings_.add_cases("reset");
-    const Instant gateway_failed = run_.last_gateway_fault(story);
-    // A packet that came before its gateway failed is not the next one.
-    if (const Duration wait = run_.last_wait(story, gateway_failed); wait > kResetDeadline) {
+    if (connection.ending != Ending::reset) return;
+    if (connection.bytes_acked > 0 || story.last_answer()) {  // or else it is a refusal
+      ++figures_.reset;
+      findings_.add_cases("reset");
+    }
+    if (const Duration wait = last_wait(run_, story); wait > kResetDeadline) {
       report("late reset", fmt::format("was reset {:.1f} s after its next packet reached a working site",
                                        to_seconds(wait)));
     }

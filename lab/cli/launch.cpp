@@ -18,7 +18,8 @@ constexpr double kMostScale = 1e6;
 /// Removes an earlier run's results, and nothing else.
 void clear_output(const Path& out) {
   std::error_code failure;
-  for (const char* name : {"history", "report.json", "report.html"}) fs::remove_all(out / name, failure);
+  for (const char* name : {"history", "report.json", "report.html", "timeline.json", "violations.txt"})
+    fs::remove_all(out / name, failure);
   if (fs::create_directories(out / "logs", failure); failure) {
     throw InputError("cannot write to {}: {}", out.string(), failure.message());
   }

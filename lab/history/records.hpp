@@ -13,6 +13,7 @@
 namespace seawall::lab::history {
 
 constexpr int kNoSite = -1;
+constexpr int kNoGateway = -1;
 
 // ---- The run ----
 
@@ -140,12 +141,28 @@ struct InternetState {
 };
 BOOST_DESCRIBE_STRUCT(InternetState, (), (at, damped_networks, unrouted_networks, flood_at_gateways))
 
+/// What all the processes on one node's host hold, every few seconds. The last three are totals, which a
+/// restart may set back.
+struct NodeUsage {
+  Instant at;
+  Node node;
+  double memory_bytes = 0;  ///< Resident.
+  double descriptors = 0;
+  double disk_bytes = 0;
+  double cpu_s = 0;
+  double received_bytes = 0;  ///< On the backhaul.
+  double sent_bytes = 0;
+};
+BOOST_DESCRIBE_STRUCT(NodeUsage, (),
+                      (at, node, memory_bytes, descriptors, disk_bytes, cpu_s, received_bytes, sent_bytes))
+
 // ---- Packets at the boundary ----
 
 /// `lost`: a full link or a small MTU dropped it. `delivered`: it reached the site's device, dead or alive.
 BOOST_DEFINE_ENUM_CLASS(Fate, delivered, lost, no_route)
 
-/// A clean client's SYN or segment with data. Its bare ACKs, and ICMP errors about its path, only if lost.
+/// A clean client's SYN or segment with data. Its bare ACKs, and ICMP errors about its path, only if they or
+/// the packet before them were lost.
 struct ClientPacket {
   Instant at;
   Endpoint client;
@@ -157,15 +174,20 @@ struct ClientPacket {
 };
 BOOST_DESCRIBE_STRUCT(ClientPacket, (), (at, client, site, fate, syn, sequence, bytes))
 
+/// `dictated`: in header bits that the sender cannot choose. `cookie`: the sequence number or timestamp of
+/// the service's SYN-ACK. `telling`: anywhere else.
+BOOST_DEFINE_ENUM_CLASS(Position, telling, dictated, cookie)
+
 struct Leak {
   Instant at;
   int site = kNoSite;  ///< kNoSite if a client read it after decryption.
   IpAddress address;
-  std::string where;       ///< "ICMP payload at byte 40, in binary"
-  std::string evidence;    ///< The packet in hex, or the text round the match.
-  bool by_chance = false;  ///< In a field that holds only random bits, so no violation.
+  std::string where;     ///< "ICMP payload at byte 40, in binary"
+  std::string evidence;  ///< The packet in hex, or the text round the match.
+  Position position = Position::telling;
+  Endpoint peer;  ///< Whom a cookie was for.
 };
-BOOST_DESCRIBE_STRUCT(Leak, (), (at, site, address, where, evidence, by_chance))
+BOOST_DESCRIBE_STRUCT(Leak, (), (at, site, address, where, evidence, position, peer))
 
 /// How much was scanned for leaks since the last such record.
 struct Scanned {
@@ -259,9 +281,11 @@ struct Receipt {
   std::uint32_t body_bytes = 0;
   Duration service{};
   Leakiness leak = Leakiness::none;
+  int gateway = kNoGateway;  ///< Known by the address that the request came from.
 };
 BOOST_DESCRIBE_STRUCT(Receipt, (),
-                      (at, origin, sender, request, attempt, hash, nonce, status, body_bytes, service, leak))
+                      (at, origin, sender, request, attempt, hash, nonce, status, body_bytes, service, leak,
+                       gateway))
 
 /// What one worker's bots did in one attack.
 struct BotActivity {

@@ -121,6 +121,22 @@ struct Comparison {
 };
 BOOST_DESCRIBE_STRUCT(Comparison, (), (policy, on_time, modelled))
 
+/// What the nodes of one kind used. Each list has the most that any one held in each tenth of the run, so it
+/// shows what levels off and what keeps growing. The rates are means for one node.
+struct Resources {
+  std::string kind;
+  std::vector<double> memory_mb;
+  std::vector<double> descriptors;
+  std::vector<double> disk_mb;
+  double cores = 0;
+  double received_bytes_per_s = 0;  ///< On the backhaul.
+  double sent_bytes_per_s = 0;
+  int crashes = 0;  ///< How often one ended by itself.
+};
+BOOST_DESCRIBE_STRUCT(Resources, (),
+                      (kind, memory_mb, descriptors, disk_mb, cores, received_bytes_per_s, sent_bytes_per_s,
+                       crashes))
+
 /// One value for each second from time zero. NaN is a second with no value.
 using Series = std::vector<double>;
 
@@ -202,6 +218,7 @@ struct Report {
   Steering steering;
   std::optional<Rules> rules;
   Flood flood;
+  std::vector<Resources> resources;
   Timeline timeline;
 };
 BOOST_DESCRIBE_STRUCT(Report, (),
@@ -209,7 +226,7 @@ BOOST_DESCRIBE_STRUCT(Report, (),
                        scored_until_s, clock_error_ms, zero_ns, on_time, on_time_worst_5s, on_time_last_60s,
                        answered, recovery_s, wait_ms, added_wait_ms, requests, networks_under_90,
                        new_connections, established_connections, without_timestamps, small_mtu, comparisons,
-                       promises, connections, refusals, steering, rules, flood, timeline))
+                       promises, connections, refusals, steering, rules, flood, resources, timeline))
 
 /// Writes report.json, timeline.json and report.html into the directory.
 void write_report(const Report& report, const Path& directory);

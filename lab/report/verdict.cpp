@@ -60,6 +60,26 @@ std::string figure_rows(const Report& report) {
   return text;
 }
 
+std::string resource_rows(const Report& report) {
+  constexpr size_t kLongRunS = 600;
+  std::string text;
+  for (const Resources& used : report.resources) {
+    if (used.crashes > 0)
+      text += row("CRASHES", fmt::format("{} of a {}; see the logs", used.crashes, used.kind));
+  }
+  if (report.timeline.on_time.size() < kLongRunS || report.resources.empty()) return text;
+  text += "\n  The most that one node held, in each tenth of the run\n";
+  for (const Resources& used : report.resources) {
+    const auto add = [&](std::string_view what, const std::vector<double>& values) {
+      text += fmt::format("  {:<11}{:<13}{:6.0f}\n", used.kind, what, fmt::join(values, ""));
+    };
+    add("memory, MB", used.memory_mb);
+    add("descriptors", used.descriptors);
+    add("disk, MB", used.disk_mb);
+  }
+  return text;
+}
+
 std::string promise_rows(std::string_view title, const Promise& promise) {
   std::string text = fmt::format("  {:<38}{}", title, promise.violations > 0 ? "BROKEN" : promise.verdict);
   if (promise.violations > 0) text += fmt::format(", {} violations", promise.violations);
@@ -78,7 +98,7 @@ std::string verdict_text(const Report& report) {
   std::string text =
       fmt::format("{}: seed {}, policy {}, {}\n\n", report.scenario, report.seed, report.policy,
                   report.modelled ? "modelled" : fmt::format("real packets at 1:{}", report.scale));
-  text += score_rows(report) + figure_rows(report);
+  text += score_rows(report) + figure_rows(report) + resource_rows(report);
   if (const auto& promises = report.promises) {
     text += "\n" + promise_rows("1. Exactly once, in order", promises->exactly_once);
     text += promise_rows("2. Rules within 2 s, never backwards", promises->rules);

@@ -225,6 +225,7 @@ void Lab::play_until(Instant end) {
       clients_ = Clients::playing;
       for (const auto& event : std::exchange(awaiting_clients_, {})) event();
     }
+    meter_.tick(world_, Clock::now());
     if (const Instant now = Clock::now(); now >= next_line) {
       next_line += 1s;
       progress_.show(fmt::format("{:4.0f} s  {}", to_seconds(now - zero_),
@@ -257,7 +258,7 @@ void Lab::finish() {
   wait_for([] { return "the model of other policies"; }, patience,
            [&] { return modelling.wait_for(0s) == std::future_status::ready; });
   modelling.get();
-  log_resources(world_);
+  log_resources();
   world_.wire().stop();
   traffic_.reset();
   recorder_.seal();

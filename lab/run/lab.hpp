@@ -10,6 +10,7 @@
 #include "lab/run/progress.hpp"
 #include "lab/run/steersman.hpp"
 #include "lab/run/trunk.hpp"
+#include "lab/run/usage.hpp"
 #include "lab/world/events/director.hpp"
 #include "lab/world/events/watchdog.hpp"
 
@@ -80,6 +81,7 @@ class Lab {
   const traffic::Population population_;
   history::Recorder recorder_;
   Progress progress_;
+  UsageMeter meter_{recorder_};
   Steersman steersman_;
   std::unique_ptr<Trunk> trunk_;
   std::atomic<traffic::Traffic*> tapped_ = nullptr;

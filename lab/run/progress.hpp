@@ -27,7 +27,4 @@ class Progress {
   std::deque<std::pair<Instant, traffic::Progress>> recent_;
 };
 
-/// Logs the CPU time and memory of the lab's own processes, and of each kind of node.
-void log_resources(world::World& world);
-
 }  // namespace seawall::lab::run

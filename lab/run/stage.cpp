@@ -21,8 +21,11 @@ void add_station(traffic::Stage& stage, world::World& world, world::StationIndex
   if (station.origin >= 0) stage.hidden.push_back(station.address);
   if (station.role == Role::site && here) stage.local_sites.push_back(station.index);
   if (station.role == Role::gateway) stage.gateways.push_back({station.address, config::Ports().mesh});
-  if (station.role == Role::application)
+  if (station.role == Role::application) {
     stage.origins.push_back({network, {station.address, world::kApplicationPort}});
+    for (int number = 0; const Endpoint& gateway : stage.gateways)
+      stage.origins.back().gateways[gateway.address] = number++;
+  }
   if (station.role == Role::console && here) stage.operator_namespace = network;
 }
 

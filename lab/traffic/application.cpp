@@ -66,6 +66,7 @@ struct Application::Server {
   }
 
   asio::awaitable<void> serve(tcp::socket& socket) {
+    const int gateway = gateway_at(socket);
     boost::beast::flat_buffer buffer;
     asio::steady_timer working(socket.get_executor());
     for (bool keep_alive = true; keep_alive && socket.is_open();) {
@@ -73,6 +74,7 @@ struct Application::Server {
       parser.body_limit(kMaxBodyBytes);
       co_await web::async_read(socket, buffer, parser, asio::use_awaitable);
       history::Receipt receipt = receive(parser.get());
+      receipt.gateway = gateway;
       Response response = answer(parser.get(), receipt);
       recorder.add(receipt);
 
@@ -86,6 +88,13 @@ struct Application::Server {
       }
       keep_alive = response.keep_alive();
     }
+  }
+
+  [[nodiscard]] int gateway_at(const tcp::socket& socket) const {
+    boost::system::error_code gone;
+    const auto found =
+        gateways.find(IpAddress::from_v4(socket.remote_endpoint(gone).address().to_v4().to_uint()));
+    return found == gateways.end() ? history::kNoGateway : found->second;
   }
 
   history::Receipt receive(const Request& request) {
@@ -127,6 +136,7 @@ struct Application::Server {
   history::Recorder& recorder;
   int origin;
   Endpoint own;
+  std::map<IpAddress, int> gateways;
   scenario::Spread service_ms;
   scenario::Spread response_bytes;
   double leaky_share;
@@ -138,8 +148,9 @@ Application::Application(Loop& loop, const scenario::Scenario& scenario, int ori
                          history::Recorder& recorder)
     : server_(std::make_shared<Server>(Server{
           tcp::acceptor(loop, tcp::v4(), listen_on(stage.network_namespace, stage.application).release()),
-          recorder, origin, stage.application, scenario.origins.service_ms, scenario.clients.response_bytes,
-          scenario.origins.leaky_share, Random(scenario.seed, fmt::format("application {}", origin))})) {
+          recorder, origin, stage.application, stage.gateways, scenario.origins.service_ms,
+          scenario.clients.response_bytes, scenario.origins.leaky_share,
+          Random(scenario.seed, fmt::format("application {}", origin))})) {
   asio::co_spawn(loop, Server::accept(server_), asio::detached);
 }
 

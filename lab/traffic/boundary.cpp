@@ -1,5 +1,7 @@
 #include "lab/traffic/boundary.hpp"
 
+#include <absl/hash/hash.h>
+
 #include "packet/packet.hpp"
 
 namespace seawall::lab::traffic {
@@ -15,12 +17,13 @@ Boundary::Boundary(const Stage& stage, bool encrypted, size_t sites, const Popul
     : scanner_(stage.hidden, stage.service, encrypted),
       population_(population),
       recorder_(recorder),
-      scanned_(sites) {}
+      scanned_(sites),
+      last_was_lost_(size_t{1} << 20) {}
 
 void Boundary::on_leaving(int site, ByteView packet) {
   scanned_[site].packets.fetch_add(1, std::memory_order_relaxed);
   std::optional<history::Leak> leak = scanner_.scan_packet(packet);
-  if (!leak || (!leak->by_chance && ++leaks_ > kMostLeaksRecorded)) return;
+  if (!leak || ++leaks_[static_cast<size_t>(leak->position)] > kMostLeaksRecorded) return;
   leak->at = Clock::now();
   leak->site = site;
   recorder_.add(std::move(*leak));
@@ -37,9 +40,11 @@ void Boundary::on_client(int site, history::Fate fate, ByteView packet) {
   } else if (const std::optional<packet::TooBig> error = packet::parse_too_big(packet)) {
     flow = error->flow;
   }
-  if ((!record.syn && record.bytes == 0 && fate == history::Fate::delivered) ||
-      population_.find_client(flow.client) == nullptr)
-    return;
+  if (population_.find_client(flow.client) == nullptr) return;
+  const bool lost = fate != history::Fate::delivered;
+  const bool follows_loss =
+      last_was_lost_[absl::HashOf(flow.client, flow.client_port) % last_was_lost_.size()].exchange(lost);
+  if (!record.syn && record.bytes == 0 && !lost && !follows_loss) return;
   record.client = {IpAddress::from_v4(flow.client), flow.client_port};
   recorder_.add(record);
 }

@@ -29,7 +29,8 @@ class Boundary {
   const Population& population_;
   history::Recorder& recorder_;
   std::vector<Count> scanned_;  // by site, so that the wire's threads do not share a cache line
-  std::atomic<std::uint64_t> leaks_ = 0;
+  std::array<std::atomic<std::uint64_t>, 3> leaks_{};  // by position
+  std::vector<std::atomic<bool>> last_was_lost_;       // by a hash of the connection
 };
 
 }  // namespace seawall::lab::traffic

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <boost/endian/conversion.hpp>
 
@@ -11,6 +12,7 @@ namespace {
 
 using boost::endian::load_big_u16;
 using boost::endian::load_big_u32;
+using history::Position;
 
 constexpr size_t kIpHeaderBytes = 20;
 constexpr size_t kTcpHeaderBytes = 20;
@@ -24,12 +26,13 @@ struct Layout {
   size_t payload = 0;
   size_t end = 0;  ///< What follows is the frame's padding.
   std::uint8_t protocol = 0;
+  bool is_ipv4 = false;
   bool from_service = false;
 };
 
 Layout layout_of(ByteView packet, const Endpoint& service) {
-  if (packet.size() < kIpHeaderBytes) return {.end = packet.size()};
-  Layout layout{.transport = (packet[0] & 15U) * size_t{4}, .protocol = packet[9]};
+  if (packet.size() < kIpHeaderBytes || packet[0] >> 4U != 4) return {.end = packet.size()};
+  Layout layout{.transport = (packet[0] & 15U) * size_t{4}, .protocol = packet[9], .is_ipv4 = true};
   layout.end = std::min<size_t>(load_big_u16(&packet[2]), packet.size());
   layout.payload = layout.transport;
   if (layout.protocol == IPPROTO_TCP && layout.transport + kTcpHeaderBytes <= layout.end) {
@@ -41,15 +44,47 @@ Layout layout_of(ByteView packet, const Endpoint& service) {
   return layout;
 }
 
-/// Chance is settled by position. A TCP header is sequence numbers, timestamps and checksums, and so are the
-/// IP header's fields but for its addresses and options. The service's peer supplied the destination itself.
-bool holds_random_bits(const Layout& layout, size_t offset) {
-  if (offset == kDestinationOffset) return layout.from_service;
-  if (offset < kIpHeaderBytes) return offset != kSourceOffset;
-  return offset + 4 > layout.transport && offset < layout.payload;
+/// The start of the TCP option that holds this byte.
+size_t option_holding(ByteView packet, const Layout& layout, size_t offset) {
+  size_t option = layout.transport + kTcpHeaderBytes;
+  while (option < offset && packet[option] != TCPOPT_EOL) {
+    const size_t next = option + (packet[option] == TCPOPT_NOP ? 1 : std::max<size_t>(packet[option + 1], 2));
+    if (next > offset) break;
+    option = next;
+  }
+  return option;
+}
+
+/// A sender chooses its sequence number and its timestamp once, in its SYN. Later ones follow from those,
+/// and the other numbers are checksums or echoes of what the peer sent.
+Position position_in_tcp_header(ByteView packet, const Layout& layout, size_t offset) {
+  const bool syn = (packet[layout.transport + offsetof(tcphdr, th_flags)] & TH_SYN) != 0;
+  const Position chosen = !syn                  ? Position::dictated
+                          : layout.from_service ? Position::cookie
+                                                : Position::telling;
+  if (offset == layout.transport + offsetof(tcphdr, th_seq)) return chosen;
+  if (offset < layout.transport + kTcpHeaderBytes) return Position::dictated;
+  for (const size_t end : {offset, std::min(offset + 3, layout.payload - 1)}) {
+    const size_t option = option_holding(packet, layout, end);
+    if (packet[option] == TCPOPT_TIMESTAMP) return offset == option + 2 ? chosen : Position::dictated;
+    if (packet[option] == TCPOPT_SACK) return Position::dictated;
+  }
+  return Position::telling;
+}
+
+/// Chance is settled by position. No field holds four bytes that straddle two, and the service's peer
+/// supplied the destination itself.
+Position position_of(ByteView packet, const Layout& layout, size_t offset) {
+  if (!layout.is_ipv4 || offset == kSourceOffset) return Position::telling;
+  if (offset == kDestinationOffset) return layout.from_service ? Position::dictated : Position::telling;
+  if (offset < kIpHeaderBytes) return Position::dictated;
+  if (offset + 4 <= layout.transport || offset >= layout.payload) return Position::telling;
+  return layout.payload < layout.transport + kTcpHeaderBytes ? Position::telling
+                                                             : position_in_tcp_header(packet, layout, offset);
 }
 
 std::string name_place(const Layout& layout, size_t offset) {
+  if (!layout.is_ipv4) return fmt::format("a frame that is not IPv4, at byte {}", offset);
   if (offset == kSourceOffset) return "the source address";
   if (offset == kDestinationOffset) return "the destination address";
   if (offset < layout.transport) return fmt::format("the IP header, at byte {}", offset);
@@ -73,23 +108,29 @@ LeakScanner::LeakScanner(std::span<const IpAddress> hidden, Endpoint service, bo
 
 std::optional<history::Leak> LeakScanner::scan_packet(ByteView packet) const {
   const Layout layout = layout_of(packet, service_);
-  const auto leak = [&](const Match& match, std::string_view form, bool by_chance) {
-    return history::Leak{.address = match.address,
-                         .where = fmt::format("{}, {}", name_place(layout, match.offset), form),
-                         .evidence = fmt::format("{:02x}", fmt::join(packet, "")),
-                         .by_chance = by_chance};
+  const auto leak = [&](const Match& match, std::string_view form, Position position = Position::telling) {
+    history::Leak found{.address = match.address,
+                        .where = fmt::format("{}, {}", name_place(layout, match.offset), form),
+                        .evidence = fmt::format("{:02x}", fmt::join(packet, "")),
+                        .position = position};
+    if (position == Position::cookie) {
+      found.peer = {IpAddress::from_v4(load_big_u32(&packet[kDestinationOffset])),
+                    load_big_u16(&packet[layout.transport + offsetof(tcphdr, th_dport)])};
+    }
+    return found;
   };
-  if (const auto match = find_dotted(as_text(packet))) return leak(*match, "as text", false);
+  if (const auto match = find_dotted(as_text(packet))) return leak(*match, "as text");
 
   const bool ciphertext = encrypted_ && layout.from_service;
-  std::optional<history::Leak> by_chance;
+  std::optional<history::Leak> in_header;
   const ByteView readable = ciphertext ? packet.first(layout.payload) : packet;
   for (auto match = find_binary(readable, 0); match; match = find_binary(readable, match->offset + 1)) {
-    if (!holds_random_bits(layout, match->offset)) return leak(*match, "in binary", false);
-    by_chance = leak(*match, "in binary", true);
+    const Position position = position_of(packet, layout, match->offset);
+    if (position == Position::telling) return leak(*match, "in binary");
+    if (!in_header || position == Position::cookie) in_header = leak(*match, "in binary", position);
   }
-  if (const auto match = find_binary(packet, layout.end)) return leak(*match, "in binary", false);
-  return by_chance;
+  if (const auto match = find_binary(packet, layout.end)) return leak(*match, "in binary");
+  return in_header;
 }
 
 std::optional<history::Leak> LeakScanner::scan_text(std::string_view text, std::string_view where) const {

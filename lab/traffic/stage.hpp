@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,7 @@ struct SourceNetwork {
 struct OriginStage {
   Path network_namespace;  ///< A file to setns() to, as are the others. Empty if it is on another machine.
   Endpoint application;    ///< Where the application listens.
+  std::map<IpAddress, int> gateways;  ///< Their numbers in the history.
 };
 
 struct Stage {

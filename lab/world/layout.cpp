@@ -13,6 +13,11 @@ IpAddress backhaul_address(std::uint32_t second, std::uint32_t third, std::uint3
 
 }  // namespace
 
+history::Node Station::recorded() const {
+  using Kind = history::NodeKind;
+  return {role == Role::site ? Kind::site : role == Role::gateway ? Kind::gateway : Kind::controller, index};
+}
+
 Layout::Layout(const scenario::Scenario& scenario, double scale, Placement placement)
     : scenario(scenario),
       scale(scale),

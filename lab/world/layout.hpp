@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "lab/history/records.hpp"
 #include "lab/internet/topology.hpp"
 
 namespace seawall::lab::world {
@@ -41,6 +42,8 @@ struct Station {
 
   /// Whether it runs `seawall`.
   [[nodiscard]] bool is_node() const { return role <= Role::controller; }
+  /// How the history names that node.
+  [[nodiscard]] history::Node recorded() const;
 };
 
 /// This process's place among the real machines that the lab spans.

@@ -69,6 +69,18 @@ TEST(Survival, AClientThatReachedOnlyADeadSiteIsLostButNoViolation) {
   }
 }
 
+TEST(Survival, AFullLinkIsNoDeadSite) {
+  Story story;
+  story.fault(Action::power_off, {NodeKind::site, 0}, 50);
+  for (int index = 0; index < 30; ++index) {
+    story.open(index);
+    story.answered(index, 0);
+    story.packet(62, 1, history::Fate::lost);
+    story.failed(60, 0, Ending::timeout, 70);
+  }
+  EXPECT_THAT(violations(story.judge()), ElementsAre("survival: too few survived"));
+}
+
 TEST(Survival, AConnectionThatItsOwnScheduleClosedIsNoCase) {
   Story story;
   story.fault(Action::kill, {NodeKind::site, 0}, 50);
@@ -90,7 +102,7 @@ TEST(Survival, ADeadGatewaysConnectionIsResetWithin5Seconds) {
   }
 }
 
-TEST(Survival, OnlyItsOwnOriginsFailureRestartsTheTimeForAReset) {
+TEST(Survival, OnlyItsOwnGatewaysFailureRestartsTheTimeForAReset) {
   for (const int gateway : {0, 1}) {
     Story story;
     story.fault(Action::kill, {NodeKind::gateway, 2}, 50);
@@ -116,6 +128,81 @@ TEST(Survival, LostBytesExcuseNeitherAHangNorALateResetOnceAPacketHasArrived) {
     story.add(history::Attempt{at(30), at(11), 1, 0, 1, 0, true, ending});
     story.add(history::Connection{at(30), at(10), at(10.1), 1, client, ending, acked});
     EXPECT_EQ(story.judge().promises->survival.violations, 1);
+  }
+}
+
+TEST(Survival, ASiblingGatewaysFailureExcusesNothing) {
+  Story story(2);
+  story.fault(Action::kill, {NodeKind::gateway, 1}, 62);
+  story.open(1);
+  story.answered(1, 0);
+  story.packet(63, 0);
+  story.failed(60, 0, Ending::reset, 66);
+  EXPECT_THAT(violations(story.judge()), ElementsAre("survival: late reset"));
+}
+
+TEST(Survival, LaterLossesDoNotExcuseADeadGatewaysConnection) {
+  for (const Ending ending : {Ending::timeout, Ending::reset}) {
+    Story story;
+    story.fault(Action::kill, {NodeKind::gateway, 0}, 50, 52);
+    story.open(1);
+    story.answered(1, 0);
+    story.packet(64, 0, history::Fate::lost);
+    story.failed(60, 0, ending, 66);
+    EXPECT_EQ(story.judge().promises->survival.violations, 1);
+  }
+}
+
+/// 80 bytes arrive at 11 s, and a packet from byte `lost_from` on is lost at 12 s. The client waits until 30
+/// s.
+std::uint64_t violations_after_loss(std::uint64_t acked, std::uint32_t lost_from, Ending ending) {
+  Story story;
+  const Endpoint client{address("240.0.0.1"), 5000};
+  story.add(history::Request{.at = at(10), .id = 1});
+  story.add(history::ClientPacket{at(10), client, 0, history::Fate::delivered, true, 999});
+  story.add(history::ClientPacket{at(11), client, 0, history::Fate::delivered, false, 1000, 80});
+  story.add(history::ClientPacket{at(12), client, 0, history::Fate::lost, false, 1000 + lost_from, 80});
+  story.add(history::Attempt{at(30), at(11), 1, 0, 1, 0, true, ending});
+  story.add(history::Connection{at(30), at(10), at(10.1), 1, client, ending, acked});
+  return story.judge().promises->survival.violations;
+}
+
+TEST(Survival, ALossExcusesOnlyAConnectionThatWasWaitingForThoseBytes) {
+  for (const Ending ending : {Ending::timeout, Ending::reset}) {
+    EXPECT_EQ(violations_after_loss(80, 80, ending), 0);
+    EXPECT_EQ(violations_after_loss(0, 80, ending), 1) << "what did arrive was ignored";
+    EXPECT_EQ(violations_after_loss(80, 0, ending), 1) << "only a repeat was lost";
+  }
+}
+
+TEST(Resources, ShowTheLargestNodeInEachTenthAndTheMeanRates) {
+  Story story;
+  for (int second = 0; second < 120; second += 4) {
+    for (const int site : {0, 1}) {
+      const double since_restart = site == 0 ? second : second % 60;
+      story.add(history::NodeUsage{at(second),
+                                   {NodeKind::site, site},
+                                   1e6 * site * std::min(second, 30),
+                                   28,
+                                   0,
+                                   since_restart / 4,
+                                   since_restart * 1000});
+    }
+  }
+  const report::Resources sites = story.judge().resources.at(0);
+  EXPECT_THAT(sites.memory_mb, ElementsAre(8, 20, 30, 30, 30, 30, 30, 30, 30, 30));
+  EXPECT_DOUBLE_EQ(sites.cores, 0.25);
+  EXPECT_DOUBLE_EQ(sites.received_bytes_per_s, 1000);
+}
+
+TEST(HiddenOrigin, AnAddressInACleanClientsCookieIsALeak) {
+  for (const std::uint16_t port : {5000, 5001}) {
+    Story story;
+    story.open(1);
+    story.close(2);
+    story.add(history::Leak{
+        .at = at(1), .site = 0, .position = history::Position::cookie, .peer = {address("240.0.0.1"), port}});
+    EXPECT_EQ(story.judge().promises->hidden_origin.violations, port == 5000 ? 1 : 0);
   }
 }
 
@@ -164,6 +251,32 @@ TEST(Cap, NobodyIsRefusedBelow90PercentOfTheLiveCaps) {
   origin_down.fault(Action::power_off, {NodeKind::origin, 0}, 5);
   demand(origin_down, 10, 185, 1, 1);
   EXPECT_THAT(violations(origin_down.judge()), IsEmpty());
+}
+
+TEST(Cap, ADrainedOrUnreachableOriginHasNoLiveCap) {
+  Story drained;
+  drained.fault(Action::drain, {NodeKind::origin, 0}, 5);
+  demand(drained, 10, 185, 1, 1);
+  EXPECT_THAT(violations(drained.judge()), IsEmpty());
+
+  for (const int sites : {1, 2}) {
+    Story cut;
+    for (int site = 0; site < sites; ++site)
+      cut.add(
+          history::Fault{at(5), Action::partition, false, {NodeKind::site, site}, {{NodeKind::origin, 0}}});
+    demand(cut, 10, 185, 1, 1);
+    EXPECT_EQ(cut.judge().promises->cap.violations > 0, sites == 1);
+  }
+}
+
+TEST(Cap, WhatAReturningOriginServesIsNoDemandOnTheOthers) {
+  for (const int refused_rps : {0, 30}) {
+    Story story;
+    story.fault(Action::kill, {NodeKind::origin, 0}, 5, 20);
+    demand(story, 10, 270, refused_rps);
+    EXPECT_EQ(testing::Value(violations(story.judge()), testing::Contains("cap: cap left unused")),
+              refused_rps > 0);
+  }
 }
 
 TEST(Cap, WithoutALedgerMajorityRefusalsAreInOrder) {

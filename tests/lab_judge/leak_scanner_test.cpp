@@ -1,16 +1,18 @@
 #include "lab/traffic/leak_scanner.hpp"
 
 #include "bench.hpp"
+#include "lab/history/described.hpp"
 
 namespace seawall::lab::test {
 namespace {
 
 class LeakScanner : public testing::Test {
  protected:
-  /// "", "chance", or where the address was found.
+  /// "", the kind of position, or where the address was found.
   std::string scan(ByteView packet, bool encrypted = true) const {
     const auto leak = traffic::LeakScanner({&hidden, 1}, service, encrypted).scan_packet(packet);
-    return !leak ? "" : leak->by_chance ? "chance" : leak->where;
+    if (!leak) return "";
+    return leak->position == history::Position::telling ? leak->where : history::name_of(leak->position);
   }
   [[nodiscard]] bool finds(std::string_view text) const {
     return traffic::LeakScanner({&hidden, 1}, service, true).scan_text(text, "").has_value();
@@ -34,12 +36,33 @@ TEST_F(LeakScanner, FindsAnAddressInTheIpHeader) {
 }
 
 TEST_F(LeakScanner, SettlesChanceByPosition) {
-  packet::TcpPacket cookie = reply;
-  cookie.sequence = hidden.v4();
-  EXPECT_EQ(scan(packet::build_tcp(cookie)), "chance");
+  packet::TcpPacket numbered = reply;
+  numbered.sequence = hidden.v4();
+  EXPECT_EQ(scan(packet::build_tcp(numbered)), "dictated");
+  numbered.flags = packet::kSyn | packet::kAck;
+  EXPECT_EQ(scan(packet::build_tcp(numbered)), "cookie");
+  numbered.source_port = 179;
+  EXPECT_EQ(scan(packet::build_tcp(numbered)), "the TCP header, at byte 24, in binary");
   reply.payload = hidden.bytes();
   EXPECT_EQ(scan(packet::build_tcp(reply)), "");
   EXPECT_EQ(scan(packet::build_tcp(reply), false), "the payload of IP protocol 6, at byte 40, in binary");
+}
+
+TEST_F(LeakScanner, LooksInTcpOptions) {
+  reply.flags = packet::kSyn | packet::kAck;
+  reply.options.timestamps = {1, hidden.v4()};
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "dictated");
+  reply.options.timestamps = {hidden.v4(), 1};
+  Bytes packet = packet::build_tcp(reply);
+  EXPECT_EQ(scan(packet), "cookie");
+  *(std::ranges::search(packet, hidden.bytes()).begin() - 2) = 253;  // an experimental kind of option
+  EXPECT_THAT(scan(packet), testing::StartsWith("the TCP header"));
+}
+
+TEST_F(LeakScanner, LooksInFramesThatAreNotIp) {
+  Bytes arp(38, 0xff);
+  arp.insert(arp.end(), hidden.bytes().begin(), hidden.bytes().end());
+  EXPECT_EQ(scan(arp), "a frame that is not IPv4, at byte 38, in binary");
 }
 
 TEST_F(LeakScanner, LooksInPaddingAndInEitherByteOrder) {

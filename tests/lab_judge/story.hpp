@@ -9,13 +9,14 @@ inline Instant at(double seconds) {
   return Instant() + 1000s + from_seconds(seconds);
 }
 
-/// Two sites and three origins of one gateway, with a cap of 100 each, for 120 s.
+/// Two sites and three origins, with a cap of 100 each, for 120 s.
 class Story {
  public:
-  Story() {
+  explicit Story(int gateways = 1) : gateways_(gateways) {
     history::Setup setup = small_setup(100);
     setup.duration_s = 120;
     setup.sites.push_back({"site1", 1e9, 1e6});
+    setup.origins[0].gateways = gateways;
     setup.origins.resize(3, setup.origins[0]);
     add(setup);
     add(history::Milestone{at(0), history::Phase::zero});
@@ -52,8 +53,18 @@ class Story {
     attempt.status = 200;
     attempt.answer_for = attempt.nonce = attempt.request;
     add(attempt);
-    add(history::Receipt{at(at_s + 0.05), origin, history::Sender::client, attempt.request, 0,
-                         attempt.request, attempt.nonce, 200});
+    add(history::Receipt{at(at_s + 0.05),
+                         origin,
+                         history::Sender::client,
+                         attempt.request,
+                         0,
+                         attempt.request,
+                         attempt.nonce,
+                         200,
+                         0,
+                         {},
+                         {},
+                         origin * gateways_});
   }
 
   void refused(double at_s) {
@@ -96,6 +107,7 @@ class Story {
             .position = position_++};
   }
 
+  int gateways_;
   history::Connection connection_;
   int position_ = 0;
   std::uint64_t requests_ = 0;

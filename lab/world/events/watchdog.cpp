@@ -3,17 +3,6 @@
 #include "base/error.hpp"
 
 namespace seawall::lab::world {
-namespace {
-
-history::Node recorded(const Station& node) {
-  using Kind = history::NodeKind;
-  return {node.role == Role::site      ? Kind::site
-          : node.role == Role::gateway ? Kind::gateway
-                                       : Kind::controller,
-          node.index};
-}
-
-}  // namespace
 
 Watchdog::Watchdog(World& world, traffic::Traffic& traffic, history::Recorder& recorder, Say say)
     : world_(world), traffic_(traffic), recorder_(recorder), say_(std::move(say)) {}
@@ -35,7 +24,7 @@ void Watchdog::tick(Instant now) {
       recorder_.add(history::Fault{.at = now,
                                    .action = history::Action::crash,
                                    .undone = undone,
-                                   .target = recorded(station),
+                                   .target = station.recorded(),
                                    .detail = std::move(detail)});
     };
     if (const auto exit_code = node.supervise(now)) {
@@ -46,6 +35,13 @@ void Watchdog::tick(Instant now) {
       ++crashes_[index];
     } else if (node.is_running() && crashed_.erase(index) > 0) {
       record_crash(true, "");
+    }
+    if (node.is_still_draining() ? still_draining_.insert(index).second : still_draining_.erase(index) > 0) {
+      recorder_.add(history::Fault{.at = now,
+                                   .action = history::Action::drain,
+                                   .undone = !node.is_still_draining(),
+                                   .target = station.recorded(),
+                                   .detail = "goes on until the process leaves"});
     }
   }
 }

@@ -20,6 +20,7 @@ class Watchdog {
   history::Recorder& recorder_;
   Say say_;
   Stations crashed_;
+  Stations still_draining_;
   std::map<StationIndex, int> crashes_;
 };
 

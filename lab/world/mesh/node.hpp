@@ -36,15 +36,17 @@ class Node {
   void replace_disk(Path copy) { next_disk_ = std::move(copy); }
 
   [[nodiscard]] bool is_running() const { return process_.has_value(); }
+  /// Its drain was undone, but the old process has yet to leave.
+  [[nodiscard]] bool is_still_draining() const { return draining_ && !is_under(scenario::Action::drain); }
   [[nodiscard]] std::optional<pid_t> pid() const {
     return process_ ? std::optional(process_->pid()) : std::nullopt;
   }
   /// Null while the power is off.
   [[nodiscard]] const Host* host() const { return host_ ? &*host_ : nullptr; }
+  [[nodiscard]] Path disk() const;
   [[nodiscard]] Path log() const { return options_.logs / (station_.name + ".log"); }
 
  private:
-  [[nodiscard]] Path disk() const;
   [[nodiscard]] Path clock_file() const;
   [[nodiscard]] std::vector<LinkIndex> links() const;
   [[nodiscard]] bool is_under(scenario::Action action) const { return faults_.contains(action); }

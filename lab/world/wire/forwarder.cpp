@@ -102,10 +102,10 @@ void Forwarder::handle_sent(Port from, ByteView bytes, const Turn& turn) {
 
 void Forwarder::leave_site(LinkIndex link, ByteView frame, const Turn& turn) {
   ByteView packet = packet::ip_of_frame(frame);
+  const SiteIndex site = layout_.topology.links[link].site;
+  taps_.leaving(static_cast<int>(site), is_ipv4(packet) ? packet : frame);
   if (!is_ipv4(packet)) return answer_arp(link, frame, turn.outlet);
   const Ipv4Header& header = header_of(packet);
-  const SiteIndex site = layout_.topology.links[link].site;
-  taps_.leaving(static_cast<int>(site), packet);
 
   if (header.destination == Layout::neighbour_address(link).v4()) {
     const auto tcp = packet::parse_tcp(packet);

@@ -1,0 +1,143 @@
+#include "lab/checks/waits.hpp"
+
+#include <algorithm>
+
+namespace seawall::lab::checks {
+namespace {
+
+using history::Attempt;
+using history::ClientPacket;
+using history::Ending;
+
+class Wait {
+ public:
+  Wait(const Run& run, const ConnectionStory& story) : run_(run), story_(story), end_(story.connection->at) {
+    if (!story.packets.empty() && story.packets.front()->syn)
+      next_byte_ = story.packets.front()->sequence + 1 + story.connection->bytes_acked;
+  }
+
+  /// Packets before `since` do not count.
+  [[nodiscard]] Duration length(Instant since) const {
+    const auto waiting = std::ranges::find_if(
+        story_.attempts, [](const Attempt* attempt) { return attempt->ending != Ending::answered; });
+    if (waiting == story_.attempts.end()) return {};
+    const Attempt& attempt = **waiting;
+    const Instant answered = story_.last_answer().value_or(story_.connection->dialled);
+    since = std::max(since, (attempt.position < 0 ? answered : attempt.sent) - run_.history.clock_error);
+
+    Instant from = path_worked_from(since);
+    if (const history::Receipt* receipt = run_.story_of(attempt).receipt_of(attempt))
+      from = std::max(from, receipt->at + receipt->service);
+    from = std::max(std::min(from, first_ignored(since)), answered);
+    return std::max(end_ - from - run_.history.clock_error, Duration());
+  }
+
+  /// The first packet after which every one arrived, or kNever. Until then a live connection may be waiting
+  /// for one that could not.
+  [[nodiscard]] Instant path_worked_from(Instant since) const {
+    Instant from = kNever;
+    bool interrupted = true;
+    const bool bytes_missing = next_byte_never_arrived();
+    for (const ClientPacket* packet : story_.packets) {
+      if (packet->at < since || packet->syn == story_.was_established()) continue;
+      if (bytes_missing && packet->bytes == 0 && arrived(*packet)) continue;  // it cannot bring them
+      const bool lost = !arrived(*packet);
+      if (lost && !was_acknowledged(*packet)) from = kNever;
+      if (!lost && interrupted) from = packet->at;
+      interrupted = lost;
+    }
+    return from;
+  }
+
+  [[nodiscard]] bool next_byte_never_arrived() const {
+    bool sent = false;
+    for (const ClientPacket* packet : story_.packets) {
+      if (!holds_next_byte(*packet)) continue;
+      if (arrived(*packet)) return false;
+      sent = true;
+    }
+    return sent;
+  }
+
+  /// When a gateway that may be its own first failed after its last answer, or else last failed before it.
+  [[nodiscard]] Instant gateway_failed() const {
+    const Instant last_sign_of_life = story_.last_answer().value_or(story_.connection->dialled);
+    Instant before = kAlways;
+    Instant after = kNever;
+    for (const GatewayHealth& gateway : run_.possible_gateways(story_)) {
+      for (const Span& out : gateway.out) {
+        if (out.from < last_sign_of_life) before = std::max(before, out.from);
+        if (out.from >= last_sign_of_life) after = std::min(after, out.from);
+      }
+    }
+    return after < end_ ? after : before;
+  }
+
+ private:
+  /// The first packet that arrived and was owed an ACK or a reset, but got neither; or kNever. What became
+  /// of later packets excuses nothing.
+  [[nodiscard]] Instant first_ignored(Instant since) const {
+    const auto found = std::ranges::find_if(story_.packets, [&](const ClientPacket* packet) {
+      return packet->at >= since && !packet->syn && arrived(*packet) &&
+             (holds_next_byte(*packet) || gateway_was_gone(*packet));
+    });
+    return found == story_.packets.end() ? kNever : (*found)->at;
+  }
+
+  /// The site must go on working for as long as it has to answer.
+  [[nodiscard]] bool arrived(const ClientPacket& packet) const {
+    return packet.fate == history::Fate::delivered &&
+           run_.health.sites.at(packet.site).working.covers(packet.at, deadline(packet));
+  }
+
+  [[nodiscard]] bool gateway_was_gone(const ClientPacket& packet) const {
+    const std::optional<int> own = run_.gateway_of(story_);
+    if (!own) return false;
+    const GatewayHealth& gateway = run_.health.gateways.at(*own);
+    return gateway.killed.touches(story_.last_answer().value_or(packet.at), packet.at) ||
+           (gateway.out & ~gateway.draining).covers(packet.at, deadline(packet));
+  }
+
+  [[nodiscard]] Instant deadline(const ClientPacket& packet) const {
+    return std::min(packet.at + kResetDeadline, end_);
+  }
+
+  [[nodiscard]] bool holds_next_byte(const ClientPacket& packet) const {
+    return next_byte_ && *next_byte_ - packet.sequence < packet.bytes;
+  }
+
+  [[nodiscard]] bool was_acknowledged(const ClientPacket& packet) const {
+    return next_byte_ && packet.bytes > 0 &&
+           static_cast<std::int32_t>(*next_byte_ - packet.sequence - packet.bytes) >= 0;
+  }
+
+  const Run& run_;
+  const ConnectionStory& story_;
+  Instant end_;
+  std::optional<std::uint32_t> next_byte_;  // the first that the client never had an ACK for
+};
+
+}  // namespace
+
+Duration last_wait(const Run& run, const ConnectionStory& story) {
+  const Wait wait(run, story);
+  return wait.length(wait.gateway_failed());  // a packet from before that is not its next one
+}
+
+bool hung(const Run& run, const ConnectionStory& story) {
+  if (story.connection->ending != Ending::timeout || !story.was_established()) return false;
+  const Wait wait(run, story);
+  return wait.length(kAlways) > kResetDeadline &&
+         story.connection->at - wait.gateway_failed() > kResetDeadline;
+}
+
+bool lacked_bytes(const Run& run, const ConnectionStory& story) {
+  return Wait(run, story).next_byte_never_arrived();
+}
+
+bool syns_were_ignored(const Run& run, const ConnectionStory& story) {
+  return story.connection->ending == Ending::timeout &&
+         story.connection->at - Wait(run, story).path_worked_from(kAlways) > kResetDeadline;
+}
+
+}  // namespace seawall::lab::checks

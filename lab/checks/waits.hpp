@@ -1,0 +1,17 @@
+// How long the mesh kept a connection waiting, once the time that the lab's own faults cost is taken off.
+// This is what tells a hang, a late reset or an ignored SYN from a packet that could not arrive.
+#pragma once
+
+#include "lab/checks/run.hpp"
+
+namespace seawall::lab::checks {
+
+/// From the packet that the mesh owed an answer or a reset for, until the connection ended.
+Duration last_wait(const Run& run, const ConnectionStory& story);
+bool hung(const Run& run, const ConnectionStory& story);
+/// Whether the lab lost every copy of the first byte that was never acknowledged.
+bool lacked_bytes(const Run& run, const ConnectionStory& story);
+/// For a connection that never opened.
+bool syns_were_ignored(const Run& run, const ConnectionStory& story);
+
+}  // namespace seawall::lab::checks

@@ -1,0 +1,132 @@
+#include "lab/run/usage.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+namespace seawall::lab::run {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPeriod = 5s;
+
+/// A process or a thread.
+struct Task {
+  Path directory;
+  std::string name;
+  double cpu_s = 0;
+  double resident_bytes = 0;
+};
+
+/// Anything under /proc or on a node's disk may vanish while it is being read.
+template <class Iterator = fs::directory_iterator>
+std::vector<Path> list(const Path& directory) {
+  std::vector<Path> paths;
+  std::error_code gone;
+  for (Iterator entry(directory, gone); entry != Iterator(); entry.increment(gone)) paths.push_back(*entry);
+  return paths;
+}
+
+std::vector<Task> tasks_in(const Path& directory) {
+  std::vector<Task> tasks;
+  for (const Path& task : list(directory)) {
+    std::string line;
+    if (!absl::ascii_isdigit(task.filename().native().front()) ||
+        !std::getline(std::ifstream(task / "stat"), line))
+      continue;
+    const size_t open = line.find('(');
+    const size_t close = line.rfind(')');
+    const std::vector<std::string> fields = absl::StrSplit(line.substr(close + 2), ' ');
+    tasks.push_back({task, line.substr(open + 1, close - open - 1),
+                     (std::stod(fields.at(11)) + std::stod(fields.at(12))) / ::sysconf(_SC_CLK_TCK),
+                     std::stod(fields.at(21)) * ::getpagesize()});
+  }
+  return tasks;
+}
+
+/// Names the host that a process is on.
+Path host_of(const Path& process) {
+  std::error_code gone;
+  return fs::read_symlink(process / "ns/pid", gone);
+}
+
+void read_backhaul(const Path& process, history::NodeUsage& usage) {
+  std::ifstream devices(process / "net/dev");
+  for (std::string line; std::getline(devices, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::ByAnyChar(" :"), absl::SkipEmpty());
+    if (fields.at(0) != "backhaul") continue;
+    usage.received_bytes = std::stod(fields.at(1));
+    usage.sent_bytes = std::stod(fields.at(9));
+  }
+}
+
+double disk_bytes(const Path& disk) {
+  double bytes = 0;
+  for (const Path& file : list<fs::recursive_directory_iterator>(disk)) {
+    if (struct stat status{}; ::lstat(file.c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
+  }
+  return bytes;
+}
+
+struct Metered {
+  history::Node node;
+  Path process;
+  Path disk;
+};
+
+void record_usage(const std::vector<Metered>& nodes, history::Recorder& recorder) {
+  std::map<Path, history::NodeUsage> by_host;
+  for (const Task& process : tasks_in("/proc")) {
+    history::NodeUsage& usage = by_host[host_of(process.directory)];
+    usage.memory_bytes += process.resident_bytes;
+    usage.descriptors += list(process.directory / "fd").size();
+    usage.cpu_s += process.cpu_s;
+  }
+  for (const auto& [node, process, disk] : nodes) {
+    history::NodeUsage usage = by_host[host_of(process)];
+    usage.at = Clock::now();
+    usage.node = node;
+    read_backhaul(process, usage);
+    usage.disk_bytes = disk_bytes(disk);
+    if (usage.received_bytes > 0) recorder.add(usage);
+  }
+}
+
+void log_tasks(std::string_view group, const std::vector<Task>& tasks) {
+  std::map<std::string, std::vector<const Task*>> by_name;
+  for (const Task& task : tasks) by_name[task.name].push_back(&task);
+  for (const auto& [name, alike] : by_name) {
+    Task sum;
+    for (const Task* task : alike) {
+      sum.cpu_s += task->cpu_s;
+      sum.resident_bytes += task->resident_bytes;
+    }
+    spdlog::info("{:>4} x {:<11}{:<17} {:7.1f} s of CPU in all, {:6.0f} MB each", alike.size(), group, name,
+                 sum.cpu_s, sum.resident_bytes / 1e6 / alike.size());
+  }
+}
+
+}  // namespace
+
+void UsageMeter::tick(world::World& world, Instant now) {
+  if (now < next_ || (reading_.valid() && reading_.wait_for(0s) != std::future_status::ready)) return;
+  next_ = now + kPeriod;
+  std::vector<Metered> nodes;
+  for (const auto& [station, node] : world.fleet()) {
+    if (const auto pid = node.pid())
+      nodes.push_back(
+          {world.layout().stations()[station].recorded(), fmt::format("/proc/{}", *pid), node.disk()});
+  }
+  reading_ = std::async(std::launch::async, record_usage, std::move(nodes), std::ref(recorder_));
+}
+
+void log_resources() {
+  log_tasks("lab thread", tasks_in("/proc/self/task"));
+  log_tasks("process", tasks_in("/proc"));
+}
+
+}  // namespace seawall::lab::run
