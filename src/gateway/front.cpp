@@ -12,8 +12,6 @@ namespace wire = proxy::wire;
 using admission::Standing;
 
 constexpr Duration kTicketKeyLifetime = 12h;
-/// Handshakes that sites began before they heard that the door is shut.
-constexpr Duration kStragglers = 2s;
 constexpr double kCrowdedShare = 0.8;
 constexpr double kNearlyFullShare = 0.98;
 
@@ -84,7 +82,8 @@ bool Front::admit(const IpAddress& client, size_t service) {
   const auto& services = node_.config().services;
   const bool known =
       service < services.size() && std::ranges::count(service_names_, services[service].name) > 0;
-  const bool admitted = known && crew_.has_room() && !closing_ && !bots_.is_banned(client);
+  const bool admitted =
+      known && crew_.has_room() && !has_reached(Drain::Stage::closing) && !bots_.is_banned(client);
   if (!admitted) ++refused_connections_;
   return admitted;
 }
@@ -101,6 +100,7 @@ void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) 
 }
 
 void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Question& question) {
+  if (drain_ && !question.first_on_connection()) drain_->on_request(now);
   switch (bots_.on_question(now, question)) {
     case proxy::Treatment::normal:
       return desk_.on_question(worker, question,
@@ -119,22 +119,21 @@ void Front::ban(const IpAddress& source, Duration lifetime) {
 
 void Front::drain(std::function<void()> on_drained) {
   spdlog::info("draining {} connections", crew_.connections());
-  drain_began_ = Clock::now();
+  const config::GatewaySettings& settings = node_.config().gateway;
+  drain_.emplace(from_seconds(settings.drain_s), from_seconds(settings.application_timeout_s), Clock::now());
   on_drained_ = std::move(on_drained);
-  tick(*drain_began_);
+  tick(Clock::now());
 }
 
 void Front::tick(Instant now) {
   const config::GatewaySettings& settings = node_.config().gateway;
   const double fullness = static_cast<double>(crew_.connections()) / settings.max_connections;
-  const Duration drained_for = drain_began_ ? now - *drain_began_ : Duration();
-  const bool emptied = crew_.connections() == 0 && drained_for >= kStragglers;
-  closing_ = drain_began_ && (closing_ || emptied || drained_for >= from_seconds(settings.drain_s));
+  if (drain_) drain_->tick(now, crew_.connections());
 
   wire::Conditions conditions;
   conditions.set_crowded(fullness >= kCrowdedShare);
-  conditions.set_draining(drain_began_.has_value());
-  conditions.set_closing(closing_);
+  conditions.set_draining(drain_.has_value());
+  conditions.set_closing(has_reached(Drain::Stage::closing));
   bool can_serve = false;
   for (const auto& finding : health_->findings()) {
     can_serve = can_serve || finding.healthy;
@@ -147,11 +146,12 @@ void Front::tick(Instant now) {
 
   admission_.set_connections(crew_.connections());
   flows::Room room = admission_.room();
-  if (!can_serve || drain_began_ || fullness >= kNearlyFullShare || !crew_.has_room()) room = {};
+  if (drain_) room.wanted = 0;
+  if (!can_serve || has_reached(Drain::Stage::shutting) || fullness >= kNearlyFullShare || !crew_.has_room())
+    room = {};
   handlers_.on_room(room);
 
-  const bool overdue = drained_for >= from_seconds(settings.drain_s + settings.application_timeout_s);
-  if (on_drained_ && (emptied || overdue)) std::exchange(on_drained_, nullptr)();
+  if (on_drained_ && has_reached(Drain::Stage::over)) std::exchange(on_drained_, nullptr)();
 }
 
 http::Json Front::status() const {
@@ -162,7 +162,7 @@ http::Json Front::status() const {
       {"workers", crew_.pids().size()},
       {"applications", findings.size()},
       {"healthy_applications", std::ranges::count(findings, true, &proxy::HealthChecks::Finding::healthy)},
-      {"draining", drain_began_.has_value()},
+      {"draining", drain_.has_value()},
       {"under_siege", bots_.under_siege()},
       {"bans", bots_.bans()}};
 }

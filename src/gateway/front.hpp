@@ -4,6 +4,7 @@
 
 #include "gateway/bot_watch.hpp"
 #include "gateway/desk.hpp"
+#include "gateway/drain.hpp"
 #include "node/node.hpp"
 #include "proxy/health.hpp"
 
@@ -27,7 +28,8 @@ class Front {
   /// Must follow admit() at once.
   void accept(std::uint64_t connection, const IpAddress& client, size_t service, UniqueFd socket);
 
-  /// Shuts the door and lets the connections end. Calls back when none is left, or waiting longer is in vain.
+  /// Sends new clients elsewhere and lets the connections end. Calls back when none is left, or waiting
+  /// longer is in vain.
   void drain(std::function<void()> on_drained);
 
   [[nodiscard]] const proxy::Crew& crew() const { return crew_; }
@@ -39,6 +41,7 @@ class Front {
   void reload();
   void check_health(const proxy::wire::Setup& setup);
   void tick(Instant now);
+  [[nodiscard]] bool has_reached(Drain::Stage stage) const { return drain_ && drain_->stage() >= stage; }
   [[nodiscard]] proxy::Crew::Size crew_size() const;
   [[nodiscard]] http::Json status() const;
   void collect(node::Metrics& metrics) const;
@@ -51,8 +54,7 @@ class Front {
   std::optional<proxy::HealthChecks> health_;
   proxy::Crew crew_;
   Desk desk_;
-  std::optional<Instant> drain_began_;
-  bool closing_ = false;
+  std::optional<Drain> drain_;
   std::function<void()> on_drained_;
   std::uint64_t refused_connections_ = 0;
   Ticker ticker_;

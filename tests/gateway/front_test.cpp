@@ -165,18 +165,20 @@ TEST_F(Front, UnfinishedUploadsCannotTakeAllThePermits) {
   EXPECT_EQ(ask(0, kGet), "answered");
 }
 
-TEST_F(Front, ADrainShutsTheDoorAndEndsWithTheLastConnection) {
+TEST_F(Front, ADrainLeavesTheDoorAjarAndEndsWithTheLastConnection) {
   start(1000, "[gateway]\ndrain_s = 600\n");
   Peer client = connect(0);
   bool drained = false;
   gateways[0]->front.drain([&] { drained = true; });
-  EXPECT_EQ(gateways[0]->room, flows::Room());
+  EXPECT_EQ(gateways[0]->room.wanted, 0);
+  EXPECT_GT(gateways[0]->room.bearable, 0);
   const auto answer = meanwhile([&] { return client.ask(kGet); });
   EXPECT_EQ(outcome(answer), "answered");
   EXPECT_EQ(*answer->head.find("Connection"), "close");
   EXPECT_FALSE(drained);
   client.close();
   EXPECT_TRUE(run_until(nodes, [&] { return drained; }));
+  EXPECT_EQ(gateways[0]->room, flows::Room());
 }
 
 TEST_F(Front, AtItsLimitItShutsTheDoorAndRefusesHandshakes) {

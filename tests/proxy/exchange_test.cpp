@@ -1,6 +1,8 @@
 // HTTP through a real worker. Each test runs without TLS and with it.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <sys/socket.h>
 
 #include <latch>
 
@@ -217,6 +219,27 @@ TEST_P(Exchanges, NothingIsCarriedOutBehindARefusalThatTheClientMayNotRead) {
   EXPECT_EQ(field(client.read_answer(), "Connection"), "close");
   EXPECT_EQ(client.read_to_end(), Io::closed);
   EXPECT_EQ(application.connections(), 0);
+}
+
+TEST_P(Exchanges, NothingIsCarriedOutBehindARefusalThatWasLostOnTheWay) {
+  rig.judge_with([](const Question& question, Ruling& ruling) {
+    ruling.set_proceed(true);
+    if (question.first_on_connection()) ruling.set_refusal(static_cast<int>(Refusal::over_cap));
+  });
+  Peer client = connect();
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog deafness{1, &drop_all};
+  ASSERT_EQ(setsockopt(client.fd(), SOL_SOCKET, SO_ATTACH_FILTER, &deafness, sizeof deafness), 0);
+  client.send(post("refused") + post("behind"));
+  ASSERT_TRUE(eventually([&] { return rig.heard().questions_size() > 0; }));
+  const int sweeps = rig.heard().counts_size();
+  ASSERT_TRUE(eventually(
+      [&] { return rig.heard().counts_size() >= sweeps + 3 * std::ssize(proxy::Counters().values); }));
+  EXPECT_EQ(application.connections(), 0);
+
+  ASSERT_EQ(setsockopt(client.fd(), SOL_SOCKET, SO_DETACH_FILTER, &deafness, sizeof deafness), 0);
+  EXPECT_EQ(client.read_answer().value().head.status, 503);
+  EXPECT_EQ(client.read_answer().value().body, "/behind");
 }
 
 TEST_P(Exchanges, AfterAnUnknownOutcomeNothingIsResentAndNothingOvertakes) {

@@ -6,6 +6,7 @@
 #include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -206,6 +207,11 @@ bool Stream::was_reset() const {
 bool Stream::is_closing() const {
   pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
   return ::poll(&state, 1, 0) > 0;
+}
+
+bool Stream::is_acknowledged() const {
+  int outstanding = 0;
+  return ioctl(socket_.get(), TIOCOUTQ, &outstanding) == 0 && outstanding == 0;
 }
 
 void Stream::finish_sending() {

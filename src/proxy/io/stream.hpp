@@ -63,6 +63,8 @@ class Stream final : Poller::Listener {
   [[nodiscard]] bool was_reset() const;
   /// Whether the peer has closed or half-closed, though what it sent before may still be unread.
   [[nodiscard]] bool is_closing() const;
+  /// Whether the peer's TCP has confirmed all that was sent.
+  [[nodiscard]] bool is_acknowledged() const;
   /// Tells the peer that what it has been sent is complete.
   void finish_sending();
   /// While this is on, closing resets the connection, even if the cause is the death of this process.

@@ -6,6 +6,7 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kUnusedWhenCrowded = 10s;
+constexpr Duration kUnusedWhenClosing = 5s;  // its first request is most likely on its way
 constexpr Duration kLinger = 10s;
 constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
 
@@ -57,15 +58,15 @@ Task<Ending> Connection::serve() {
 }
 
 Instant Connection::idle_deadline() const {
+  if (context_.conditions.closing()) return idle_since_ + (used_ ? 0s : kUnusedWhenClosing);
   const Duration unused = context_.conditions.crowded() ? kUnusedWhenCrowded : kClientPatience;
   return idle_since_ + (used_ ? context_.idle_timeout : std::min(unused, context_.idle_timeout));
 }
 
 std::optional<Ending> Connection::reason_to_leave(Instant now) const {
   if (banned_) return Ending::banned;
-  if (now >= idle_deadline()) return used_ ? Ending::idle : Ending::silent;
-  if (context_.conditions.closing()) return Ending::idle;
-  return std::nullopt;
+  if (now < idle_deadline()) return std::nullopt;
+  return used_ || context_.conditions.closing() ? Ending::idle : Ending::silent;
 }
 
 Task<std::optional<Ending>> Connection::shake_hands() {
@@ -96,9 +97,11 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   if (manner == Manner::defiant) co_return Ending::flooding;
   if (!pipelined || refused_behind_ == kMaxRefusedBehind) waited_in_vain_.reset();
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
-  Exchange exchange(context_, service_, fiber_, client_, client_address_, {!used_, manner, waited_in_vain_});
+  Exchange exchange(context_, service_, fiber_, client_, client_address_,
+                    {!used_, manner, waited_in_vain_, last_was_refused_});
   const Exchange::Next next = co_await exchange.run();
   used_ = true;
+  last_was_refused_ = exchange.was_refused();
   waited_in_vain_ = exchange.waited_in_vain();
   idle_since_ = Clock::now();
   pace_.on_answer(idle_since_, exchange.told_to_slow_down());

@@ -47,6 +47,7 @@ class Connection {
   IpAddress client_address_;
   bool used_ = false;
   bool banned_ = false;
+  bool last_was_refused_ = false;
   std::optional<Refusal> waited_in_vain_;
   std::uint8_t refused_behind_ = 0;
   Instant idle_since_ = Clock::now();

@@ -42,6 +42,10 @@ Task<Exchange::Next> Exchange::serve() {
   // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
   waited_in_vain_ = history_.waited_behind;
   if (waited_in_vain_) co_return co_await refuse({waited_in_vain_});
+  const bool held_back = history_.follows_refusal && !client_.is_acknowledged();
+  if (held_back) {
+    if (const auto trouble = co_await await_acknowledgement()) co_return co_await refuse(*trouble);
+  }
   const Instant asked = Clock::now();
   ask();
   const wire::Ruling& ruling = *co_await ticket_.ruling();
@@ -49,7 +53,7 @@ Task<Exchange::Next> Exchange::serve() {
   if (ruling.has_refusal()) {
     const auto refusal = static_cast<Refusal>(ruling.refusal());
     const bool for_shortage = refusal == Refusal::over_cap || refusal == Refusal::ledger_unavailable;
-    if (for_shortage && Clock::now() - asked >= kLongWait) waited_in_vain_ = refusal;
+    if (for_shortage && (held_back || Clock::now() - asked >= kLongWait)) waited_in_vain_ = refusal;
     co_return co_await refuse({refusal});
   }
   move_on_ = ruling.move_on();
@@ -60,6 +64,18 @@ Task<std::optional<Trouble>> Exchange::read_request() {
   if (const auto trouble = co_await request_.read_head()) co_return trouble;
   if (const auto refusal = prepare_request(request_.head(), sender_)) co_return Trouble{refusal};
   co_return co_await request_.read_start_of_body();
+}
+
+// If the refusal is lost with its connection, the client will take the request before this one to have
+// run. Acknowledgements raise no event, so this looks again at every sweep.
+Task<std::optional<Trouble>> Exchange::await_acknowledgement() {
+  const Instant deadline = Clock::now() + kClientPatience;
+  while (!client_.is_acknowledged()) {
+    if (client_.was_reset()) co_return Trouble{std::nullopt, Ending::broken};
+    if (Clock::now() >= deadline) co_return Trouble{std::nullopt, Ending::stalled};
+    co_await fiber_.wait(Clock::now());
+  }
+  co_return std::nullopt;
 }
 
 void Exchange::ask() {
@@ -177,6 +193,7 @@ Task<Exchange::Next> Exchange::relay_in_parts(Call& call, Head head) {
 Task<Exchange::Next> Exchange::refuse(Trouble trouble) {
   ticket_.close();
   if (!trouble.refusal) co_return trouble.ending;
+  refused_ = true;
   ++context_.counters.refusals(*trouble.refusal);
   outcome_ = to_string(*trouble.refusal);
   // A client that has closed may never read this, so nothing behind it may be carried out.

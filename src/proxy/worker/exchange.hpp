@@ -17,6 +17,7 @@ class Exchange {
     Manner manner = Manner::ordinary;
     /// It has already waited, behind a request that waited in vain and got this.
     std::optional<Refusal> waited_behind;
+    bool follows_refusal = false;
   };
 
   Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
@@ -24,12 +25,14 @@ class Exchange {
 
   Task<Next> run();
   [[nodiscard]] bool told_to_slow_down() const { return outcome_ == to_string(Refusal::slow_down); }
-  /// The refusal, if this request waited for the cap or the ledger in vain.
+  [[nodiscard]] bool was_refused() const { return refused_; }
+  /// The 503, if this request had to wait for it.
   [[nodiscard]] std::optional<Refusal> waited_in_vain() const { return waited_in_vain_; }
 
  private:
   Task<Next> serve();
   Task<std::optional<Trouble>> read_request();
+  Task<std::optional<Trouble>> await_acknowledgement();
   void ask();
   Task<Next> replay(const std::string& stored_bytes);
   Task<Next> forward();
@@ -56,6 +59,7 @@ class Exchange {
   HeldBytes held_answer_;
   bool keyed_ = false;
   bool move_on_ = false;
+  bool refused_ = false;
   std::optional<Refusal> waited_in_vain_;
   Next next_;
 

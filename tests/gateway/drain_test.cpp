@@ -1,0 +1,40 @@
+#include "gateway/drain.hpp"
+
+#include <gtest/gtest.h>
+
+namespace seawall::gateway {
+namespace {
+
+using Stage = Drain::Stage;
+
+/// How long a drain with open connections takes to reach a stage, if a request comes every 20 s for a while.
+Duration time_to_reach(Stage stage, Duration requests_for) {
+  Drain drain(30s, 75s, Instant());
+  Duration elapsed{};
+  for (; drain.stage() < stage; drain.tick(Instant() + elapsed, 1)) {
+    elapsed += 1s;
+    if (elapsed <= requests_for && elapsed % 20s == 0s) drain.on_request(Instant() + elapsed);
+  }
+  return elapsed;
+}
+
+TEST(Drain, ClosesNothingWhileOpenConnectionsStillBringRequests) {
+  EXPECT_EQ(time_to_reach(Stage::shutting, 200s), 230s);
+  EXPECT_EQ(time_to_reach(Stage::closing, 200s), 232s);
+}
+
+TEST(Drain, IsBoundedWhateverClientsDo) {
+  EXPECT_EQ(time_to_reach(Stage::closing, 0s), 32s);
+  EXPECT_EQ(time_to_reach(Stage::over, 1h), 600s + 2s + 75s);
+}
+
+TEST(Drain, WithoutConnectionsItWaitsOnlyForHandshakesOnTheirWay) {
+  Drain drain(30s, 75s, Instant());
+  drain.tick(Instant(), 0);
+  EXPECT_EQ(drain.stage(), Stage::shutting);
+  drain.tick(Instant() + 2s, 0);
+  EXPECT_EQ(drain.stage(), Stage::over);
+}
+
+}  // namespace
+}  // namespace seawall::gateway
