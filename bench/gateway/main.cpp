@@ -97,8 +97,10 @@ double kernel_bytes_per_socket() {
 
 void load_one_origin(Figures& figures, Demand demand, Testbed::MeshSize size, Duration length) {
   constexpr size_t kConnectionsPerProcess = 18'000;
+  constexpr size_t kConnectionsPerWorker = 13'500;
   demand.processes = std::max<int>(2 * demand.sites, demand.connections / kConnectionsPerProcess + 1);
   Testbed testbed(demand.sites, demand.sites);
+  size.workers = std::max<int>(2, demand.connections / size.gateways / kConnectionsPerWorker + 1);
   testbed.start_seawall(size);
   {
     const Clients first(testbed.clients(), {.connections = 1}, testbed.authority());

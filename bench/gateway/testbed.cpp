@@ -91,8 +91,10 @@ void Testbed::start_seawall(MeshSize size) {
   write_file(folder / "mesh.toml", describe_mesh(size));
   run_checked({{program, "init", folder / "mesh.toml", "--out", folder / "profiles"}});
   const auto node = [&](const std::string& name, const std::string& role) {
-    return Command{{program, "--config", folder / "profiles" / name, "--state", folder / "state" / name,
-                    "--runtime", folder / "run" / name, role}};
+    // Every majority still waits for a real sync, and the one disk is spared a third of the writes.
+    const Path disk = name.starts_with("gateway-2-") ? memory_.path() : folder / "state";
+    return Command{{program, "--config", folder / "profiles" / name, "--state", disk / name, "--runtime",
+                    folder / "run" / name, role}};
   };
   start("controller", origin_, node("controller", "controller"));
   for (int origin = 0; origin < size.origins; ++origin) {

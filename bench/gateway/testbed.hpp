@@ -18,7 +18,7 @@ namespace seawall::bench {
 class Testbed {
  public:
   struct MeshSize {
-    int origins = 1;  ///< Only the first serves. The others vote in the ledger.
+    int origins = 1;  ///< Only the first serves. The others vote, the third with its ledger in memory.
     int gateways = 1;
     int workers = 1;
   };
@@ -49,6 +49,7 @@ class Testbed {
   [[nodiscard]] std::multimap<std::string, pid_t> pids() const;
 
   TempDirectory folder_;
+  TempDirectory memory_{"/dev/shm"};
   test::Identity identity_{kServiceName};
   NetworkNamespace clients_ = NetworkNamespace::create();
   NetworkNamespace origin_ = NetworkNamespace::create();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/cadence.hpp"
 #include "base/time.hpp"
 
 namespace boost::asio {
@@ -42,19 +43,6 @@ class Ticker {
   Timer timer_;
 };
 
-/// Calls back whenever a descriptor, which it does not own, has something to read.
-class ReadWatch {
- public:
-  ReadWatch(Loop& loop, int fd, std::function<void()> on_readable);
-  ReadWatch(const ReadWatch&) = delete;
-  ReadWatch& operator=(const ReadWatch&) = delete;
-  ~ReadWatch();
-
- private:
-  struct State;
-  std::shared_ptr<State> state_;
-};
-
 /// A member that lets an object hand out callbacks which do nothing once it is gone.
 class Lifetime {
  public:
@@ -68,6 +56,43 @@ class Lifetime {
  private:
   std::shared_ptr<bool> token_ = std::make_shared<bool>();
 };
+
+/// Calls back once for any number of requests: when the loop has done what is ready or, under load, once a
+/// period.
+class Batcher {
+ public:
+  Batcher(Loop& loop, Duration period, std::function<void()> work);
+
+  void request();
+
+ private:
+  void run();
+
+  Loop& loop_;
+  Cadence cadence_;
+  std::function<void()> work_;
+  Timer timer_;
+  Lifetime lifetime_;
+  bool requested_ = false;
+};
+
+/// Calls back whenever a descriptor, which it does not own, has something to read.
+class ReadWatch {
+ public:
+  ReadWatch(Loop& loop, int fd, std::function<void()> on_readable);
+  ReadWatch(const ReadWatch&) = delete;
+  ReadWatch& operator=(const ReadWatch&) = delete;
+  ~ReadWatch();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+/// Runs the loop until it is stopped. Each ReadWatch calls back once a turn, and under load the loop sleeps
+/// between turns, for up to half a millisecond, where no arrival can wake it. So a callback should take all
+/// that is waiting, or about a millisecond's work.
+void run_in_turns(Loop& loop);
 
 /// Runs `work` on the loop, after what is already queued. Any thread may call it.
 void post(Loop& loop, std::function<void()> work);

@@ -2,6 +2,9 @@
 
 namespace seawall::ledger {
 
+/// Under load, all of this long goes to each voter as one message.
+constexpr Duration kFlushPeriod = 1ms;
+
 FrontDesk::FrontDesk(node::Node& node)
     : node_(node),
       keyring_(Keyring::load(node.directories().config / "ledger.key")),
@@ -10,7 +13,7 @@ FrontDesk::FrontDesk(node::Node& node)
                 .on_session =
                     [this](NodeId peer) {
                       owner_.handle_session(peer);
-                      flush_soon();
+                      flush_.request();
                     },
                 .on_layout = [this](const Layout& layout) { owner_.set_layout(layout); }}),
       owner_(node.mesh().run().value, station_.layout(),
@@ -19,9 +22,10 @@ FrontDesk::FrontDesk(node::Node& node)
                   [this](NodeId to, std::string_view message) {
                     station_.send(to, header_for(Kind::to_voter).append(message));
                   }}),
+      flush_(node.loop(), kFlushPeriod, [this] { owner_.flush(); }),
       ticker_(node.loop(), kOwnerTick, [this](Instant now) {
         owner_.tick(now);
-        flush_soon();
+        flush_.request();
       }) {
   node.add_need("a majority of the ledger", [this] { return available(); });
   node.add_status("ledger", [this] { return status(); });
@@ -40,19 +44,19 @@ void FrontDesk::claim(const KeyedRequest& request, std::function<void(Verdict, F
     on_verdict(verdict, std::move(finding));
   };
   owner_.claim(key, binding, std::move(on_finding), start);
-  flush_soon();
+  flush_.request();
 }
 
 void FrontDesk::look_up(const Key& key, Owner::OnFinding on_finding) {
   owner_.look_up(key, std::move(on_finding), Clock::now());
-  flush_soon();
+  flush_.request();
 }
 
 void FrontDesk::settle(const Ticket& ticket, State state, std::string_view answer) {
   const std::string sealed =
       state == ANSWERED ? keyring_.seal(ticket.key, ticket.attempt.binding(), answer) : "";
   owner_.settle(ticket, state, sealed);
-  flush_soon();
+  flush_.request();
 }
 
 void FrontDesk::receive(NodeId from, const Envelope& envelope) {
@@ -60,16 +64,7 @@ void FrontDesk::receive(NodeId from, const Envelope& envelope) {
       !reply_.ParseFromArray(envelope.body.data(), static_cast<int>(envelope.body.size())))
     return;
   owner_.handle_reply(from, reply_, Clock::now());
-  flush_soon();
-}
-
-// Everything from one turn of the loop goes to each voter as one message.
-void FrontDesk::flush_soon() {
-  if (std::exchange(flush_posted_, true)) return;
-  post(node_.loop(), lifetime_.guard([this] {
-    flush_posted_ = false;
-    owner_.flush();
-  }));
+  flush_.request();
 }
 
 std::optional<std::string> FrontDesk::running_gateway(std::uint64_t run) const {

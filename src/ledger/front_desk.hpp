@@ -24,7 +24,6 @@ class FrontDesk {
 
  private:
   void receive(NodeId from, const Envelope& envelope);
-  void flush_soon();
   [[nodiscard]] http::Json status() const;
   void collect(node::Metrics& metrics) const;
 
@@ -32,10 +31,9 @@ class FrontDesk {
   Keyring keyring_;
   Station station_;
   Owner owner_;
+  Batcher flush_;
   Ticker ticker_;
   Reply reply_;  ///< Kept so that its memory is used again.
-  bool flush_posted_ = false;
-  Lifetime lifetime_;
 
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   Duration claim_time_{};  ///< Summed over the claims that won.

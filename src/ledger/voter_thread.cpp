@@ -3,9 +3,12 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "base/cadence.hpp"
 #include "ledger/wire.hpp"
 
 namespace seawall::ledger {
+
+constexpr Duration kCommitPeriod = 2ms;
 
 VoterThread::VoterThread(NodeId self, Layout layout, const Path& directory, Duration retention,
                          std::function<void(Letters)> send)
@@ -32,6 +35,7 @@ void VoterThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "ledger");
   Letters arrivals;
   Instant next_status;
+  Cadence commits(kCommitPeriod);
   while (!stop.stop_requested() || !arrivals.empty()) {
     std::vector<Voter::Input> inputs;
     for (const auto& [from, bytes] : std::exchange(arrivals, {})) {
@@ -48,9 +52,11 @@ void VoterThread::run(const std::stop_token& stop) {
       next_status = Clock::now() + kVoterTick / 2;
     }
 
+    std::this_thread::sleep_until(commits.next());
     std::unique_lock lock(mutex_);
     arrived_.wait_for(lock, stop, kVoterTick, [this] { return !inbox_.empty(); });
     arrivals.swap(inbox_);
+    commits.beat(Clock::now());
   }
 }
 

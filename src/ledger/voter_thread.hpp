@@ -1,5 +1,5 @@
 // Runs a Voter on a thread of its own, so that the loop never waits for the disk. Whatever arrives during one
-// sync goes into the next: commits grow with the load, and need no timer.
+// sync, or under load within 2 ms of its start, goes into the next: commits grow with the load.
 #pragma once
 
 #include <condition_variable>

@@ -94,22 +94,28 @@ void Session::on_ack(ByteView payload, Instant now) {
 
 std::optional<Instant> Session::flush(Instant now, const SendControl& send) {
   send_bundle(send);
+  std::optional<Instant> next;
+  const auto return_by = [&](std::optional<Instant> due) {
+    if (due) next = std::min(*due, next.value_or(*due));
+  };
   for (auto& [topic, receiver] : receivers_) {
-    auto ack = receiver.take_ack();
-    if (!ack) continue;
-    ack->first.topic = static_cast<std::uint8_t>(topic);
+    if (const auto due = receiver.ack_due(peer_); !due || *due > now) {
+      return_by(due);
+      continue;
+    }
+    auto [ack, bitmap] = receiver.take_ack(now);
+    ack.topic = static_cast<std::uint8_t>(topic);
     for (int copy = copies_for(peer_.loss); copy > 0; --copy) {
-      send(wire::Control::ack, wire::view(ack->first), ack->second);
+      send(wire::Control::ack, wire::view(ack), bitmap);
     }
   }
-  std::optional<Instant> next;
   for (auto& [topic, sender] : senders_) {
     if (sender.backlog_bytes() == 0) continue;
     const auto due = sender.poll(now, peer_, [&](std::uint64_t number, Instant stamp, ByteView bytes) {
       const wire::Segment header{static_cast<std::uint8_t>(topic), number, stamp.time_since_epoch().count()};
       send(wire::Control::segment, wire::view(header), bytes);
     });
-    if (due) next = std::min(*due, next.value_or(*due));
+    return_by(due);
   }
   return next;
 }

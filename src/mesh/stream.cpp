@@ -129,6 +129,7 @@ bool StreamReceiver::on_segment(const wire::Segment& header, ByteView bytes,
                                 const std::function<void(ByteView)>& deliver) {
   if (header.number >= next_ + kMaxSegmentsAhead) return false;
   echo_ns_ = std::max<std::uint64_t>(echo_ns_.value_or(0), header.sent_ns);
+  saw_disorder_ |= header.number != next_ || !early_.empty();
   if (header.number != next_) {
     if (header.number > next_) early_.try_emplace(header.number, bytes.begin(), bytes.end());
     return true;
@@ -151,11 +152,19 @@ bool StreamReceiver::on_segment(const wire::Segment& header, ByteView bytes,
   return true;
 }
 
-std::optional<std::pair<wire::Ack, Bytes>> StreamReceiver::take_ack() {
+std::optional<Instant> StreamReceiver::ack_due(const Peer& peer) const {
   if (!echo_ns_) return std::nullopt;
+  const bool urgent = saw_disorder_ || copies_for(peer.loss) > 1 || next_ - acked_ >= kSegmentsForAnAck;
+  return urgent ? Instant() : acks_.next();
+}
+
+std::pair<wire::Ack, Bytes> StreamReceiver::take_ack(Instant now) {
+  acks_.beat(now);
+  acked_ = next_;
+  saw_disorder_ = false;
   Bytes bitmap(early_.empty() ? 0 : (early_.rbegin()->first - next_) / 8 + 1);
   for (const auto& [number, bytes] : early_) bitmap[(number - next_) / 8] |= 1U << ((number - next_) % 8);
-  return std::pair{wire::Ack{.next = next_, .echo_ns = *std::exchange(echo_ns_, std::nullopt)},
+  return std::pair{wire::Ack{.next = next_, .echo_ns = std::exchange(echo_ns_, std::nullopt).value_or(0)},
                    std::move(bitmap)};
 }
 

@@ -10,7 +10,7 @@
 #include <map>
 #include <optional>
 
-#include "base/time.hpp"
+#include "base/cadence.hpp"
 #include "mesh/mesh.hpp"
 #include "mesh/wire.hpp"
 
@@ -88,11 +88,20 @@ class StreamReceiver {
   /// format.
   bool on_segment(const wire::Segment& header, ByteView bytes, const std::function<void(ByteView)>& deliver);
 
-  /// The ack and its bitmap, if a segment has arrived since the last one.
-  std::optional<std::pair<wire::Ack, Bytes>> take_ack();
+  /// When an ack is due, if a segment has arrived since the last one. A steady stream on a clean path gets
+  /// few, since each costs both ends a packet.
+  [[nodiscard]] std::optional<Instant> ack_due(const Peer& peer) const;
+  /// The ack and its bitmap.
+  std::pair<wire::Ack, Bytes> take_ack(Instant now);
 
  private:
+  static constexpr Duration kAckPeriod = 10ms;  // well within the 25 ms that a sender allows for
+  static constexpr std::uint64_t kSegmentsForAnAck = 64;
+
   std::uint64_t next_ = 0;
+  std::uint64_t acked_ = 0;
+  bool saw_disorder_ = false;
+  Cadence acks_{kAckPeriod};
   std::map<std::uint64_t, Bytes> early_;
   Bytes unparsed_;
   std::optional<std::uint64_t> echo_ns_;

@@ -27,9 +27,7 @@ UdpMesh::UdpMesh(Loop& loop, const identity::Profile& profile)
 
 void UdpMesh::receive() {
   const Instant now = Clock::now();
-  poll_is_coming_ = true;
   socket_.receive([&](const Endpoint& from, ByteView packet) { switchboard_.receive(from, packet, now); });
-  poll();
 }
 
 void UdpMesh::poll_soon() {

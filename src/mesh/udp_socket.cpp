@@ -15,6 +15,7 @@ using SocketAddress = boost::asio::ip::udp::endpoint;
 
 constexpr size_t kSendBatch = 64;
 constexpr size_t kReceiveBatch = 32;
+constexpr size_t kPacketsInATurn = 512;
 constexpr size_t kSlotBytes = 1 << 16;
 constexpr size_t kMaxTrainBytes = 65'000;
 constexpr int kKernelBufferBytes = 16 << 20;
@@ -108,7 +109,16 @@ void UdpSocket::flush() {
   outgoing_.clear();
 }
 
-void UdpSocket::receive(const std::function<void(const Endpoint&, ByteView)>& handle) {
+void UdpSocket::receive(const Handler& handle) {
+  size_t packets = 0;
+  const Handler counted = [&](const Endpoint& from, ByteView packet) {
+    ++packets;
+    handle(from, packet);
+  };
+  while (receive_batch(counted) && packets < kPacketsInATurn) continue;
+}
+
+bool UdpSocket::receive_batch(const Handler& handle) {
   std::array<Envelope<int>, kReceiveBatch> envelopes;
   std::array<iovec, kReceiveBatch> data;
   std::array<mmsghdr, kReceiveBatch> messages;
@@ -124,6 +134,7 @@ void UdpSocket::receive(const std::function<void(const Endpoint&, ByteView)>& ha
     for (; train.size() > step; train = train.subspan(step)) handle(from, train.first(step));
     handle(from, train);
   }
+  return count == static_cast<int>(kReceiveBatch);
 }
 
 }  // namespace seawall::mesh

@@ -12,6 +12,8 @@ namespace seawall::mesh {
 
 class UdpSocket {
  public:
+  using Handler = std::function<void(const Endpoint& from, ByteView packet)>;
+
   explicit UdpSocket(const Endpoint& local);
 
   [[nodiscard]] int fd() const { return fd_.get(); }
@@ -21,8 +23,8 @@ class UdpSocket {
   /// A packet that the kernel will not take is lost, like any other.
   void flush();
 
-  /// Handles one batch of what has arrived, without waiting.
-  void receive(const std::function<void(const Endpoint& from, ByteView packet)>& handle);
+  /// Handles what has arrived, up to some hundreds of packets, without waiting.
+  void receive(const Handler& handle);
 
  private:
   struct Queued {
@@ -31,6 +33,8 @@ class UdpSocket {
     size_t size;
   };
 
+  /// Returns whether more may be waiting.
+  bool receive_batch(const Handler& handle);
   [[nodiscard]] size_t train_length(size_t first) const;
 
   UniqueFd fd_;

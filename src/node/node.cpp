@@ -264,7 +264,7 @@ void Node::notify_ready() {
 void Node::run() {
   spdlog::info("{} {} of {} is running, version {}", to_string(self().role), self().name, config().name,
                version());
-  parts_->loop.run();
+  run_in_turns(parts_->loop);
 }
 
 void Node::stop() {

@@ -60,12 +60,15 @@ void Channel::flush() {
     Outgoing& first = outgoing_.front();
     const ssize_t sent =
         send_with_sockets(socket_.get(), std::string_view(first.bytes).substr(first.sent), first.sockets);
-    if (sent < 0) return;  // the next event or message tries again, and reading tells if the peer has gone
+    if (sent < 0) break;  // the next event or message tries again, and reading tells if the peer has gone
     queued_sockets_ -= first.sockets.size();
     first.sockets.clear();
     first.sent += sent;
     if (first.sent == first.bytes.size()) outgoing_.pop_front();
   }
+  // A Unix socket reports room whenever its peer reads, which would wake this process for nothing.
+  if (std::exchange(awaits_room_, !outgoing_.empty()) != !outgoing_.empty())
+    poller_.watch_writing(socket_.get(), awaits_room_);
 }
 
 UniqueFd Channel::take_socket() {
@@ -78,7 +81,8 @@ UniqueFd Channel::take_socket() {
 void Channel::on_ready(std::uint32_t events) {
   flush();
   if ((events & (EPOLLIN | EPOLLHUP | EPOLLERR)) == 0) return;
-  while (receive()) deliver();
+  const bool peer_has_gone = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  for (bool more = true; more; deliver()) more = receive() || (peer_has_gone && open_);
 }
 
 bool Channel::receive() {
@@ -102,7 +106,7 @@ bool Channel::receive() {
     for (size_t i = 0; i < count; ++i) received_sockets_.emplace_back(numbers[i]);
   }
   input_.append({bytes.data(), static_cast<size_t>(size)});
-  return true;
+  return size == std::ssize(bytes) || message.msg_controllen > 0;  // a read stops short at sockets
 }
 
 void Channel::deliver() {

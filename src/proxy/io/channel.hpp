@@ -41,7 +41,7 @@ class Channel final : Poller::Listener {
 
   void on_ready(std::uint32_t events) override;
   void flush();
-  /// False once the socket is empty.
+  /// Returns whether more may be waiting.
   bool receive();
   void deliver();
 
@@ -53,6 +53,7 @@ class Channel final : Poller::Listener {
   InputBuffer input_;
   std::deque<UniqueFd> received_sockets_;
   bool open_ = true;
+  bool awaits_room_ = true;
 };
 
 }  // namespace seawall::proxy

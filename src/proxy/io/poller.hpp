@@ -25,12 +25,14 @@ class Poller {
 
   /// False if the kernel has no room for another registration.
   [[nodiscard]] bool add(int fd, Listener& listener);
+  /// Listeners hear of room to write unless they turn that off.
+  void watch_writing(int fd, bool on);
   void remove(int fd);
   /// Wakes the listener again in the next turn, behind the others.
   void repeat_events(int fd) { repeats_.push_back(fd); }
 
-  /// Waits up to `patience` for events and delivers them.
-  void poll(Duration patience);
+  /// Waits up to `patience` for events and delivers them. Returns when the wait ended.
+  Instant poll(Duration patience);
   /// Readable while events are waiting, so that another loop can drive this one.
   [[nodiscard]] int fd() const { return epoll_.get(); }
 
@@ -39,6 +41,8 @@ class Poller {
     Listener* listener = nullptr;
     std::uint32_t use = 0;  // tells a late event for an earlier owner of the descriptor's number
   };
+
+  bool control(int operation, int fd, bool writing);
 
   UniqueFd epoll_;
   std::vector<Entry> entries_;  // by descriptor

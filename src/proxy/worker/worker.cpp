@@ -7,13 +7,16 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <thread>
 
+#include "base/cadence.hpp"
 #include "base/error.hpp"
 
 namespace seawall::proxy {
 namespace {
 
 constexpr Duration kSweepPeriod = 250ms;
+constexpr Duration kTurnPeriod = 500us;
 
 Hider make_hider(const wire::Setup& setup) {
   std::vector<IpAddress> secret;
@@ -47,8 +50,10 @@ Worker::Worker(UniqueFd channel)
 
 void Worker::run() {
   Instant next_sweep = Clock::now();
+  Cadence turns(kTurnPeriod);
   while (channel_.is_open()) {
-    context_.poller.poll(next_sweep - Clock::now());
+    std::this_thread::sleep_until(turns.next());
+    turns.beat(context_.poller.poll(next_sweep - Clock::now()));
     if (const Instant now = Clock::now(); now >= next_sweep) {
       sweep(now);
       next_sweep = now + kSweepPeriod;
