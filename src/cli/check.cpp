@@ -1,8 +1,13 @@
 // `seawall check`: is this machine ready to run the node of a profile?
+#include <pwd.h>
+#include <unistd.h>
+
+#include "announce/bird_config.hpp"
 #include "base/error.hpp"
 #include "base/process.hpp"
 #include "cli/commands.hpp"
 #include "filter/preflight.hpp"
+#include "gateway/setup.hpp"
 #include "identity/profile.hpp"
 
 namespace seawall::cli {
@@ -28,21 +33,63 @@ Finding check_installed(const std::string& program, const std::string& package) 
   }
 }
 
-/// The same reading that the gateway will do, so that a wrong key shows before a restart.
-Finding check_service_files(const config::Service& service) {
+/// The same reading that the gateway will do, so that a wrong file shows before a restart.
+Finding check_service(const identity::Profile& profile, const config::Service& service) {
   try {
-    const auto certificate = identity::read_certificate(service.tls->certificate);
-    if (X509_check_private_key(certificate.get(), identity::read_key(service.tls->key).get()) != 1) {
-      throw Error("{} is not the key of {}", service.tls->key.string(), service.tls->certificate.string());
-    }
-    if (X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0) {
-      throw Error("{} has expired", service.tls->certificate.string());
-    }
-    return {Level::ok, service.name, "its certificate and key are good"};
+    gateway::load_service(profile.mesh, service, profile.folder);
   } catch (const Error& error) {
-    return {Level::error, service.name, error.what(),
-            "install the service's certificate and key at those paths"};
+    return {Level::error, service.name, error.what(), "install the PEM files that mesh.toml names"};
   }
+  if (!service.tls) return {Level::ok, service.name, "it is served as plain HTTP"};
+  constexpr int kNoticeDays = 14;
+  const auto certificate = identity::read_certificate(service.tls->certificate);
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate.get()));
+  const std::string remedy = fmt::format("replace {}, and reload", service.tls->certificate.string());
+  if (days < 0 || seconds < 0) return {Level::error, service.name, "its certificate has expired", remedy};
+  const std::string text = fmt::format("its certificate is good for {} more days", days);
+  return days < kNoticeDays ? Finding{Level::warning, service.name, text, remedy}
+                            : Finding{Level::ok, service.name, text};
+}
+
+std::vector<Finding> check_passwords(const config::Site& site) {
+  try {
+    announce::read_passwords(site);
+    return {};
+  } catch (const Error& error) {
+    return {{Level::error, "bgp", error.what(), "put the session's password in that file"}};
+  }
+}
+
+std::vector<Path> files_read_by(const identity::Profile& profile, const config::Member& self) {
+  std::vector<Path> files{std::filesystem::directory_iterator(profile.folder), {}};
+  if (const config::Site* site = profile.mesh.find_site(self.id)) {
+    for (const auto& neighbour : site->neighbours) files.push_back(neighbour.bgp.password_file.value_or(""));
+  }
+  for (const auto& service : profile.mesh.services) {
+    if (self.role != config::Role::gateway || !service.tls) continue;
+    files.insert(files.end(),
+                 {service.tls->certificate, service.tls->key, service.tls->client_ca.value_or("")});
+  }
+  std::erase_if(files, [](const Path& file) { return !is_regular_file(file); });
+  return files;
+}
+
+/// Root can read a key that the package's user cannot, and the daemon would fail where this check passed.
+std::vector<Finding> check_access(const identity::Profile& profile, const config::Member& self) {
+  constexpr const char* kUser = "seawall";
+  if (::geteuid() != 0 || profile.folder != node::Directories().config || ::getpwnam(kUser) == nullptr)
+    return {};
+  std::vector<Finding> findings;
+  for (const Path& file : files_read_by(profile, self)) {
+    if (run({{"runuser", "-u", kUser, "--", "test", "-r", file}}).exit_code == 0) continue;
+    findings.push_back({Level::error, "files",
+                        fmt::format("the user {} cannot read {}", kUser, file.string()),
+                        fmt::format("chgrp {0} {1} && chmod g+r {1}, and let it enter the folders above",
+                                    kUser, file.string())});
+  }
+  return findings;
 }
 
 std::vector<Finding> check_machine(const Context& context) {
@@ -57,14 +104,16 @@ std::vector<Finding> check_machine(const Context& context) {
 
   const config::Member* self = mesh.find_member(config::node_id(profile.self.name));
   if (self == nullptr) return findings;
+  add(check_access(profile, *self));
   add(filter::check_backhaul(*self));
   if (self->role == config::Role::controller) add({check_installed("etcd", "etcd-server")});
   if (self->role == config::Role::site) {
     add({check_installed("bird", "bird2")});
+    add(check_passwords(*mesh.find_site(self->id)));
     add(filter::check_site(mesh, *mesh.find_site(self->id), daemon_answers(context)));
   }
   for (const auto& service : mesh.services) {
-    if (self->role == config::Role::gateway && service.tls) add({check_service_files(service)});
+    if (self->role == config::Role::gateway) add({check_service(profile, service)});
   }
   return findings;
 }

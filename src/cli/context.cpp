@@ -1,6 +1,7 @@
 #include "cli/context.hpp"
 
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -82,7 +83,12 @@ http::Json Context::call_local(const std::string& method, const std::string& pat
                                const http::Json& body) const {
   const Path socket = directories.runtime / node::kApiSocket;
   http::Response response = http::Client(socket).send(make_request(method, path, query, body), kCallTimeout);
-  if (response.status == 0) throw Error("no daemon answers at {}; see --runtime", socket.string());
+  if (response.status == 0) {
+    const bool is_shut_out = ::access(socket.c_str(), W_OK) != 0 && errno == EACCES;
+    throw Error("no daemon answers at {}; {}", socket.string(),
+                is_shut_out ? "run this with sudo" : "start it, or see --runtime");
+  }
+
   return http::Json::parse(require_success(std::move(response)).body);
 }
 

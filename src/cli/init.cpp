@@ -26,11 +26,16 @@ void add_init_command(CLI::App& app, Context& context) {
     context.print(
         {{"profiles", result.profile_count},
          {"config", result.fingerprint},
+         {"new_mesh", result.is_new_mesh},
          {"issued", result.issued},
          {"revoked", result.revoked}},
         [&] {
           fmt::print("Wrote {} profiles to {}, with config {}.\n", result.profile_count,
                      options->out.string(), result.fingerprint);
+          if (result.is_new_mesh)
+            fmt::print(
+                "This is a new mesh, with its own authority. To change a running one, give its folder as "
+                "--out.\n");
           if (!result.issued.empty()) fmt::print("New certificates: {}\n", fmt::join(result.issued, ", "));
           if (!result.revoked.empty()) fmt::print("Revoked: {}\n", fmt::join(result.revoked, ", "));
           fmt::print("Copy each node's profile to its /etc/seawall, then start or reload the node.\n");

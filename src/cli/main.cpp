@@ -24,8 +24,21 @@ void add_global_options(CLI::App& app, cli::Context& context) {
   app.add_option("--runtime", folders.runtime, "Where a daemon keeps its sockets")
       ->type_name("DIR")
       ->default_str(folders.runtime);
-  app.add_flag("--json", context.json, "Print JSON");
+  app.add_flag("--json", context.json, "Print JSON")->trigger_on_parse();
   app.set_version_flag("--version", fmt::format("seawall {}", node::version()));
+}
+
+/// Names the command whose help to read, and a mistyped one, which CLI11 would only call missing.
+InputError explain_misuse(const CLI::App& app, const CLI::ParseError& error) {
+  std::string words = app.get_name();
+  const CLI::App* command = &app;
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    words += " " + command->get_name();
+  }
+  const std::vector<std::string> unknown = app.remaining(true);
+  if (unknown.empty()) return InputError("{}; see `{} --help`", error.what(), words);
+  return InputError("cannot make sense of \"{}\"; see `{} --help`", unknown.front(), words);
 }
 
 int fail(const cli::Context& context, const std::exception& error, int exit_code) {
@@ -44,6 +57,8 @@ int main(int argc, char** argv) {
   CLI::App app("Seawall, a self-hosted anycast DDoS scrubbing network", "seawall");
   app.require_subcommand(1)->fallthrough();
   add_global_options(app, context);
+  app.footer(
+      "Every command takes --json and --config. The exit code is 1 for a failure, and 2 for bad input.");
   cli::add_init_command(app, context);
   cli::add_daemon_commands(app, context);
   cli::add_status_command(app, context);
@@ -61,7 +76,8 @@ int main(int argc, char** argv) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kBadInput;
+    return error.get_exit_code() == 0 ? app.exit(error)
+                                      : fail(context, explain_misuse(app, error), kBadInput);
   } catch (const InputError& error) {
     return fail(context, error, kBadInput);
   } catch (const std::exception& error) {

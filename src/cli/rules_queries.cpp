@@ -97,6 +97,8 @@ void print_explanation(const Json& result) {
                                                     {"limit", "is rate-limited"}};
   fmt::print("At version {}, a packet from {} {}.\n", result.at("version").dump(),
              result.at("address").get<std::string>(), fates.at(result.at("verdict")));
+  if (result.at("count_only").get<bool>())
+    fmt::print("But the mesh is in count-only mode, so no rule drops or limits anything.\n");
   if (const Json& prefix = result.at("protected_by"); !prefix.is_null())
     fmt::print("{} is protected.\n", prefix.get<std::string>());
   if (result.at("rules").empty()) return;

@@ -43,8 +43,9 @@ Row describe_site(const Json& site) {
     return std::ranges::count_if(sessions, [&](const Json& session) { return session.value(flag, false); });
   };
   const char* silence = field(site, "/rules/lease_s", 0.0) > 0 ? "withdrawn" : "no lease";
+  const char* service = field(site, "/filter/count_only", false) ? "count-only" : "announcing";
   return row_for(
-      site, sessions_that("exporting") > 0 ? "announcing" : silence,
+      site, sessions_that("exporting") > 0 ? service : silence,
       {fmt::format("{}/{}", sessions_that("established"), sessions.size()),
        std::to_string(sessions_that("exporting")), fmt::format("{:.3f}", gbps), fmt::format("{:.3f}", mpps),
        fmt::format("{:.0f}%", 100 * fullness), count(site, "/rules/enforced")});

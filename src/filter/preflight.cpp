@@ -24,19 +24,28 @@ struct Device {
   int mtu = 0;
   bool is_up = false;
   bool has_carrier = false;
+  std::string parent;  ///< Of a VLAN.
+  std::string master;  ///< Of a bridge's or a bond's port.
   std::set<IpAddress> addresses;
+  std::set<IpAddress> vlan_addresses;  ///< Those of the devices that are built on this one.
 };
 
 std::vector<Device> list_devices() {
   std::vector<Device> devices;
-  for (const auto& entry : nlohmann::json::parse(run_checked({{"ip", "-json", "address", "show"}}))) {
+  std::map<std::string, std::set<IpAddress>> by_parent;
+  for (const auto& entry :
+       nlohmann::json::parse(run_checked({{"ip", "-json", "-details", "address", "show"}}))) {
     const auto flags = entry.at("flags").get<std::set<std::string>>();
+    const bool links_to_peer = entry.value("/linkinfo/info_kind"_json_pointer, "") == "veth";
     Device& device = devices.emplace_back(
-        Device{entry.at("ifname"), entry.at("mtu"), flags.contains("UP"), flags.contains("LOWER_UP")});
+        Device{entry.at("ifname"), entry.at("mtu"), flags.contains("UP"), flags.contains("LOWER_UP"),
+               links_to_peer ? "" : entry.value("link", ""), entry.value("master", "")});
     for (const auto& address : entry.at("addr_info")) {
       if (const auto parsed = IpAddress::parse(address.value("local", ""))) device.addresses.insert(*parsed);
     }
+    by_parent[device.parent].insert(device.addresses.begin(), device.addresses.end());
   }
+  for (Device& device : devices) device.vlan_addresses = by_parent[device.name];
   return devices;
 }
 
@@ -47,37 +56,63 @@ void check_mtu(const Device& device, Findings& out) {
                  fmt::format("ip link set {} mtu {}", device.name, kNeededMtu)});
 }
 
-void check_offloads(const std::string& name, Findings& out) {
+std::string features_of(const std::string& name) {
+  return run({{"ethtool", "--show-features", name}}).output;
+}
+
+void check_offloads(const Device& device, Findings& out) {
+  const std::string& name = device.name;
   struct Offload {
     const char* listed_as;
     const char* switched_as;
-    Level level;
+    bool only_with_vlans;
     const char* harm;
   };
   static constexpr Offload kHarmful[] = {
-      {"large-receive-offload", "lro", Level::error, "it merges packets, and drivers refuse XDP with it"},
-      {"rx-gro-hw", "rx-gro-hw", Level::error, "it merges packets, and drivers refuse XDP with it"},
-      {"rx-vlan-offload", "rxvlan", Level::warning, "the answer to a SYN on a VLAN would lose its tag"}};
-  const std::string features = run({{"ethtool", "--show-features", name}}).output;
+      {"large-receive-offload", "lro", false, "it merges packets, and drivers refuse XDP with it"},
+      {"rx-gro-hw", "rx-gro-hw", false, "it merges packets, and drivers refuse XDP with it"},
+      {"rx-vlan-offload", "rxvlan", true, "the answer to a SYN on a VLAN would lose its tag"}};
+  const std::string features = features_of(name);
   for (const Offload& offload : kHarmful) {
     if (!absl::StrContains(features, fmt::format("\n{}: on", offload.listed_as))) continue;
-    out.push_back({offload.level, name, fmt::format("{} is on: {}", offload.listed_as, offload.harm),
+    if (offload.only_with_vlans && device.vlan_addresses.empty()) continue;
+    out.push_back({Level::error, name, fmt::format("{} is on: {}", offload.listed_as, offload.harm),
                    fmt::format("ethtool -K {} {} off", name, offload.switched_as)});
   }
 }
 
+std::string driver_of(const std::string& name) {
+  constexpr std::string_view kLead = "driver: ";
+  const std::string info = run({{"ethtool", "--driver", name}}).output;
+  return info.starts_with(kLead) ? info.substr(kLead.size(), info.find('\n') - kLead.size()) : "none";
+}
+
 /// Trying to attach would tell for sure, but on many cards that resets the link.
-void check_driver(const std::string& name, Findings& out) {
+bool has_native_xdp(const std::string& driver) {
   static const std::set<std::string> kWithXdp = {
       "atlantic", "bnxt_en", "bonding", "ena",   "enetc",   "gve",  "hv_netvsc",  "i40e",      "ice",
       "idpf",     "igb",     "igc",     "ixgbe", "ixgbevf", "mana", "mlx4_en",    "mlx5_core", "mvneta",
       "mvpp2",    "nfp",     "qede",    "sfc",   "tun",     "veth", "virtio_net", "vmxnet3"};
-  constexpr std::string_view kLead = "driver: ";
-  const Finished info = run({{"ethtool", "--driver", name}});
-  const std::string driver = info.output.starts_with(kLead)
-                                 ? info.output.substr(kLead.size(), info.output.find('\n') - kLead.size())
-                                 : "none";
-  if (kWithXdp.contains(driver)) {
+  return kWithXdp.contains(driver);
+}
+
+/// Linux stops merging packets for generic XDP only on the device that has the program.
+void check_devices_below(const Device& device, const std::vector<Device>& devices, Findings& out) {
+  for (const Device& lower : devices) {
+    if (lower.name != device.parent && lower.master != device.name) continue;
+    if (absl::StrContains(features_of(lower.name), "\ngeneric-receive-offload: on")) {
+      out.push_back(
+          {Level::error, lower.name,
+           fmt::format("GRO is on: it merges packets, which the filter on {} then drops", device.name),
+           fmt::format("ethtool -K {} gro off", lower.name)});
+    }
+    check_devices_below(lower, devices, out);
+  }
+}
+
+void check_driver(const std::string& name, Findings& out) {
+  const std::string driver = driver_of(name);
+  if (has_native_xdp(driver)) {
     out.push_back({Level::ok, name, fmt::format("its driver, {}, has native XDP", driver)});
   } else {
     out.push_back(
@@ -116,7 +151,8 @@ void check_program(const std::string& name, bool daemon_is_running, Findings& ou
   }
 }
 
-void check_uplink(const Device& device, const config::Site& site, bool daemon_is_running, Findings& out) {
+void check_uplink(const Device& device, const std::vector<Device>& devices, const config::Site& site,
+                  bool daemon_is_running, Findings& out) {
   if (!device.is_up) {
     out.push_back({Level::error, device.name, "it is down", fmt::format("ip link set {} up", device.name)});
   } else if (!device.has_carrier) {
@@ -124,7 +160,10 @@ void check_uplink(const Device& device, const config::Site& site, bool daemon_is
         {Level::warning, device.name, "it has no carrier", "check the cable and the neighbour's port"});
   }
   for (const auto& neighbour : site.neighbours) {
-    if (neighbour.interface != device.name || device.addresses.contains(neighbour.local_address)) continue;
+    if (neighbour.interface != device.name || device.addresses.contains(neighbour.local_address) ||
+        device.vlan_addresses.contains(neighbour.local_address)) {
+      continue;
+    }
     const std::string address = neighbour.local_address.to_string();
     out.push_back({Level::error, device.name,
                    fmt::format("it lacks {}, the local address for {}", address, neighbour.name),
@@ -132,10 +171,12 @@ void check_uplink(const Device& device, const config::Site& site, bool daemon_is
   }
   check_mtu(device, out);
   try {
+    check_offloads(device, out);
+    if (!has_native_xdp(driver_of(device.name))) check_devices_below(device, devices, out);
     check_program(device.name, daemon_is_running, out);
-    check_offloads(device.name, out);
   } catch (const Error& error) {
-    out.push_back({Level::error, device.name, error.what(), "run as root, with ethtool installed"});
+    out.push_back({Level::error, device.name, error.what(),
+                   "run as root, with ethtool installed, on a kernel with BPF"});
   }
 }
 
@@ -158,7 +199,9 @@ Finding check_kernel(const config::MeshConfig& mesh, const config::Site& site) {
   } catch (const InputError& error) {
     return {Level::error, "config", error.what(), "shorten that list in mesh.toml"};
   } catch (const Error& error) {
-    return {Level::error, "kernel", error.what(), "see the message"};
+    const std::string text = error.what();  // "cannot ...: REASON: REMEDY"
+    const size_t colon = text.rfind(": ");
+    return {Level::error, "kernel", text.substr(0, colon), colon == text.npos ? "" : text.substr(colon + 2)};
   }
   const size_t bytes = line_count(plan_geometry(table_sizes(mesh))) * sizeof(Line) + sizeof(State) +
                        kCleanRingBytes + kSampleRingBytes;
@@ -184,8 +227,9 @@ Findings check_site(const config::MeshConfig& mesh, const config::Site& site, bo
   Findings out = {check_kernel(mesh, site)};
   std::set<std::string> missing;
   for (const auto& neighbour : site.neighbours) missing.insert(neighbour.interface);
-  for (const Device& device : list_devices()) {
-    if (missing.erase(device.name) != 0) check_uplink(device, site, daemon_is_running, out);
+  const std::vector<Device> devices = list_devices();
+  for (const Device& device : devices) {
+    if (missing.erase(device.name) != 0) check_uplink(device, devices, site, daemon_is_running, out);
     check_services_are_not_local(mesh, device, out);
   }
   for (const std::string& name : missing) {

@@ -47,6 +47,22 @@ void add_addresses(wire::Setup& setup, const config::MeshConfig& mesh) {
 
 }  // namespace
 
+wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
+                           const Path& profile) {
+  wire::Service out;
+  out.set_name(service.name);
+  out.set_endpoint(service.endpoint.to_string());
+  try {
+    if (service.tls) add_client_tls(out, *service.tls);
+    if (const auto found = mesh.gateway.services.find(service.name); found != mesh.gateway.services.end()) {
+      add_application_settings(out, found->second, profile);
+    }
+  } catch (const InputError& error) {
+    throw InputError("service {}: {}", service.name, error.what());
+  }
+  return out;
+}
+
 wire::Setup make_setup(const node::Node& node) {
   const config::MeshConfig& mesh = node.config();
   const config::GatewaySettings& settings = mesh.gateway;
@@ -61,19 +77,9 @@ wire::Setup make_setup(const node::Node& node) {
   }
   const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(node.self().id)->origin);
   for (const config::Service& service : mesh.services) {
-    wire::Service& out = *setup.add_services();
-    out.set_name(service.name);
-    out.set_endpoint(service.endpoint.to_string());
+    wire::Service& out = *setup.add_services() = load_service(mesh, service, node.directories().config);
     if (const auto found = origin.applications.find(service.name); found != origin.applications.end()) {
       for (const Endpoint& application : found->second) out.add_applications(application.to_string());
-    }
-    try {
-      if (service.tls) add_client_tls(out, *service.tls);
-      if (const auto found = settings.services.find(service.name); found != settings.services.end()) {
-        add_application_settings(out, found->second, node.directories().config);
-      }
-    } catch (const InputError& error) {
-      throw InputError("service {}: {}", service.name, error.what());
     }
   }
   return setup;

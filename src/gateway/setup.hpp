@@ -6,8 +6,12 @@
 
 namespace seawall::gateway {
 
-/// Reads certificates afresh and makes new session-ticket keys. Throws InputError, naming the service, if a
+/// Reads certificates afresh and makes a new session-ticket key. Throws InputError, naming the service, if a
 /// file is unusable, so that a bad one never reaches a worker.
+proxy::wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
+                                  const Path& profile);
+
+/// Loads every service, and throws as that does.
 proxy::wire::Setup make_setup(const node::Node& node);
 
 }  // namespace seawall::gateway

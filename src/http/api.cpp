@@ -49,7 +49,8 @@ void Router::dispatch(const Request& request, const Respond& respond) const {
        end = request.path.rfind('/', end - 1)) {
     route = routes_.find(request.path.substr(0, end) + "/*");
   }
-  if (route == routes_.end()) return respond(Response::error(404, "there is nothing at " + request.path));
+  if (route == routes_.end())
+    return respond(Response::error(404, fmt::format("{} has nothing at {}", owner_, request.path)));
   const auto handler = route->second.find(request.method);
   if (handler == route->second.end()) {
     return respond(Response::error(405, fmt::format("{} does not take {}", request.path, request.method)));

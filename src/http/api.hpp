@@ -46,6 +46,9 @@ using Handler = std::function<void(const Request&, Respond)>;
 
 class Router {
  public:
+  /// `owner` tells a caller who asked the wrong kind of node whom it reached.
+  explicit Router(std::string owner = "this server") : owner_(std::move(owner)) {}
+
   /// GET is open to readers, and every other method needs a writer. A path that ends in '/*' takes all below
   /// it. A handler that throws InputError, or reads JSON of the wrong shape, answers 400.
   void add(const std::string& method, const std::string& path, Handler handler);
@@ -56,6 +59,7 @@ class Router {
   void dispatch(const Request& request, const Respond& respond) const;
 
  private:
+  std::string owner_;
   std::map<std::string, std::map<std::string, Handler>> routes_;  // by path, then by method
 };
 

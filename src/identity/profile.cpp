@@ -35,7 +35,9 @@ std::string fingerprint_of(const Path& folder) {
 
 Profile Profile::load(const Path& folder) {
   const Path description = folder / files::kMesh;
-  if (std::error_code ignored; !exists(description, ignored)) {
+  if (std::error_code error; !exists(description, error)) {
+    if (error)
+      throw InputError("cannot read {}: {}; run this with sudo", description.string(), error.message());
     throw InputError("cannot find {}; point --config at a folder that `seawall init` wrote",
                      description.string());
   }
@@ -52,6 +54,7 @@ Profile Profile::load(const Path& folder) {
                      files::kMesh);
   }
   profile.self = *self;
+  profile.authority = read_file(folder / files::kAuthority);
   profile.tls = make_context(own, read_certificate(folder / files::kAuthority), folder);
   if (profile.mesh.find_member(config::node_id(self->name)) != nullptr) {
     profile.knock_key = read_file(folder / files::kKnockKey);

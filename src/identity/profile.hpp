@@ -28,6 +28,7 @@ struct Profile {
   Path folder;
   config::MeshConfig mesh;
   Identity self;
+  std::string authority;  ///< Its certificate, in PEM.
   std::set<std::string> revoked_serials;
   std::string fingerprint;
   std::string knock_key;

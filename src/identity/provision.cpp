@@ -10,6 +10,8 @@ namespace {
 namespace fs = std::filesystem;
 using config::Role;
 
+constexpr const char* kAuthorityFolder = ".authority";
+
 void make_private_folder(const Path& folder) {
   if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
 }
@@ -17,7 +19,7 @@ void make_private_folder(const Path& folder) {
 /// The secrets that stay with the operator, and a record of every certificate in force.
 class Authority {
  public:
-  Authority(const Path& out, const std::string& mesh) : folder_(out / ".authority") {
+  Authority(const Path& out, const std::string& mesh) : folder_(out / kAuthorityFolder) {
     make_private_folder(folder_);
     fs::create_directories(folder_ / "issued");
     if (!exists(folder_ / files::kAuthority)) make_authority({mesh, "authority", mesh}).write(folder_ / "ca");
@@ -96,8 +98,8 @@ Provisioned provision(const Path& description, const Path& out, const std::set<s
       throw InputError("{} has no node or user called {}", description.string(), name);
   }
 
+  Provisioned result{.profile_count = holders.size(), .is_new_mesh = !exists(out / kAuthorityFolder)};
   Authority authority(out, mesh.name);
-  Provisioned result{.profile_count = holders.size()};
   for (const std::string& name : authority.holders()) {
     if (!holders.contains(name) && authority.revoke(name)) result.revoked.push_back(name);
   }

@@ -14,6 +14,7 @@ struct Provisioned {
   std::vector<std::string> revoked;  ///< Names whose old certificate no longer counts.
   size_t profile_count = 0;
   std::string fingerprint;
+  bool is_new_mesh = false;  ///< The folder held no authority, so no running node trusts these profiles.
 };
 
 /// Writes OUT/NAME for each node and user, and keeps the authority's keys in OUT/.authority.

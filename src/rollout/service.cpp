@@ -71,6 +71,8 @@ class Service::Shell {
 
     api::add_write_routes(routes_);
     api::add_read_routes(routes_);
+    node.add_need("the rules that its store lost: run `seawall rules restore` or `resume`",
+                  [this] { return !end_.leader() || !end_.leader()->is_on_hold(); });
     node.add_status("rules",
                     [this] { return end_.leader() ? api::summarise(*end_.leader()) : http::Json::object(); });
     node.add_metrics([this](node::Metrics& metrics) {

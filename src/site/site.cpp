@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 
+#include "announce/bird_config.hpp"
 #include "base/error.hpp"
 #include "flows/site_end.hpp"
 #include "rollout/follower.hpp"
@@ -130,6 +131,8 @@ class Site {
       dataplane_.reconfigure(node_.config(), self());
       uplinks_.update(self(), announcer_.sessions());
     });
+    // The announcer has carried on with the old passwords. This tells the operator so.
+    node_.on_reload([this] { announce::read_passwords(self()); });
     node_.on_shutdown([this](std::function<void()> done) {
       const Instant now = Clock::now();
       announcer_.leave();

@@ -62,10 +62,15 @@ TEST_F(Preflight, FindsTheServicesAddressOnTheHost) {
   expect_remedied("could reset clients");
 }
 
-TEST_F(Preflight, FindsAnOffloadThatStripsTags) {
+TEST_F(Preflight, TakesAnAddressOnAVlanAndFindsTheOffloadThatStripsItsTags) {
   host.configure({"link add v0 type veth peer name v1", "link set v1 up"});
   host.configure(bring_up("v0", "192.0.2.1/32"));
   neighbour().interface = "v0";
+  EXPECT_THAT(problems(), IsEmpty());
+
+  // Not every kernel has VLANs, and a macvlan stands on its parent in the same way.
+  host.configure({"address flush dev v0", "link add v0.7 link v0 type macvlan"});
+  host.configure(bring_up("v0.7", "192.0.2.1/32"));
   expect_remedied("rx-vlan-offload");
 }
 
@@ -88,6 +93,15 @@ TEST_F(Preflight, WarnsOfADriverWithoutXdp) {
   host.configure({"link add br0 type bridge"});
   neighbour().interface = "br0";
   EXPECT_THAT(problems(), testing::Contains(Field(&Finding::text, HasSubstr("generic mode"))));
+}
+
+TEST_F(Preflight, FindsGroBelowAFilterInGenericMode) {
+  host.configure({"link add br0 type bridge", "link set up0 master br0"});
+  neighbour().interface = "br0";
+  const auto names_it = testing::Contains(Field(&Finding::remedy, "ethtool -K up0 gro off"));
+  EXPECT_THAT(problems(), names_it);
+  host.visit([] { run_checked({{"ethtool", "-K", "up0", "gro", "off"}}); });
+  EXPECT_THAT(problems(), testing::Not(names_it));
 }
 
 }  // namespace

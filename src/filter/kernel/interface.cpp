@@ -68,14 +68,14 @@ void Interface::detach(int program, XdpMode mode) const {
   static_cast<void>(swap_program(program, -1, mode));
 }
 
-std::optional<packet::Mac> Interface::mac_of(const IpAddress& neighbour) const {
+std::optional<packet::Mac> Interface::mac_of(const IpAddress& neighbour) {
   // Not SIOCGARP, which may wait for the kernel's routing lock for so long that the daemon counts as frozen.
   std::ifstream table("/proc/thread-self/net/arp");
   for (std::string row; std::getline(table, row);) {
-    std::string address, type, hardware, mask, device;
+    std::string address, type, hardware;
     unsigned flags = 0;
-    std::istringstream(row) >> address >> type >> std::hex >> flags >> hardware >> mask >> device;
-    if (device != name_ || (flags & ATF_COM) == 0 || IpAddress::parse(address) != neighbour) continue;
+    std::istringstream(row) >> address >> type >> std::hex >> flags >> hardware;
+    if ((flags & ATF_COM) == 0 || IpAddress::parse(address) != neighbour) continue;
     ether_addr parsed{};
     if (::ether_aton_r(hardware.c_str(), &parsed) != nullptr) return std::bit_cast<packet::Mac>(parsed);
   }

@@ -35,8 +35,8 @@ class Interface {
   /// Does nothing unless `program` is the one attached.
   void detach(int program, XdpMode mode) const;
 
-  /// From the kernel's ARP table.
-  [[nodiscard]] std::optional<packet::Mac> mac_of(const IpAddress& neighbour) const;
+  /// From the kernel's ARP table, for any device: the neighbour may be on a VLAN of the filtered one.
+  static std::optional<packet::Mac> mac_of(const IpAddress& neighbour);
 
  private:
   [[nodiscard]] int swap_program(int from, int to, XdpMode mode) const;

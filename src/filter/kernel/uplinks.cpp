@@ -84,7 +84,7 @@ void Uplinks::identify_links() {
     const Uplink& uplink = uplinks_.at(neighbours_[index].interface);
     LinkEntry entry = {.interface = uplink.interface.index(), .index = index};
     if (uplink.neighbours > 1) {
-      const auto mac = uplink.interface.mac_of(neighbours_[index].address);
+      const auto mac = Interface::mac_of(neighbours_[index].address);
       if (!mac) continue;
       entry.sender = sender_with(*mac);
     }

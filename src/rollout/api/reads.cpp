@@ -194,6 +194,7 @@ void get_explanation(const node::Node& node, const Call& call) {
       [result, packet, now = call.leader.clock()](const Book& book) { *result = explain(book, packet, now); },
       [result, &node, &leader = call.leader, respond = call.respond](Version version) {
         (*result)["version"] = version.value;
+        (*result)["count_only"] = node.config().filter.count_only;
         if (Json& rule = result->at("decided_by"); !rule.is_null()) add_provenance(rule, leader, node);
         respond(Response::json(*result));
       });
