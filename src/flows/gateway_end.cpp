@@ -9,7 +9,11 @@ class GatewayEnd::Parts {
   Parts(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, Handlers handlers, const Path& state)
       : logic(mesh, config, publishing_soon(std::move(handlers)), state.empty() ? state : state / "flows.log",
               Clock::now()),
-        publish_(loop, [this](Instant) { logic.publisher().flush(); }),
+        publish_(loop,
+                 [this](Instant now) {
+                   last_published_ = now;
+                   logic.connections().publish();
+                 }),
         ticker_(loop, GatewayLogic::kTickPeriod, [this](Instant now) { logic.tick(now); }),
         kernel_(loop, logic.connections().kernel_fd(), [this] { logic.connections().pump(Clock::now()); }) {
     mesh.on_session([this](const mesh::Peer& peer) { logic.handle_session(peer, Clock::now()); });
@@ -25,12 +29,13 @@ class GatewayEnd::Parts {
  private:
   Handlers publishing_soon(Handlers handlers) {
     handlers.accept = [this, accept = std::move(handlers.accept)](Connection connection) {
-      publish_.set_no_later_than(Clock::now() + logic.publisher().gathering_time());
+      publish_.set_no_later_than(last_published_ + logic.publisher().gathering_time());
       accept(std::move(connection));
     };
     return handlers;
   }
 
+  Instant last_published_;
   Timer publish_;
   Ticker ticker_;
   ReadWatch kernel_;
@@ -52,6 +57,7 @@ void GatewayEnd::release(FlowId id) {
 
 void GatewayEnd::retire() {
   parts_->logic.connections().pump(Clock::now());
+  parts_->logic.connections().publish();
   parts_->logic.publisher().retire(Clock::now());
 }
 
@@ -83,6 +89,11 @@ void GatewayEnd::collect(node::Metrics& metrics) const {
     metrics.counter("gateway_tunnel_packets_total", "Packets from and to clients.", count,
                     {{"direction", direction}});
   }
+  const StallWatch& stalls = parts_->logic.connections().stalls();
+  metrics.gauge("gateway_watched_flows", "Connections that may have stalled.", stalls.watched_count());
+  metrics.counter("gateway_probes_total", "Probes sent to such connections.", stalls.counts().probes);
+  metrics.counter("gateway_nudges_total", "Times that a client was told of a lost segment.",
+                  stalls.counts().nudges);
   metrics.counter("gateway_stray_packets_total", "Packets that fitted no connection.", counts.strays);
 }
 

@@ -1,4 +1,4 @@
-// The few TCP segments that Seawall makes without a socket.
+// The few packets that Seawall makes without a socket.
 #pragma once
 
 #include "base/address.hpp"
@@ -24,19 +24,35 @@ inline Bytes reset_to_client(const packet::Flow& flow, std::uint32_t clients_ack
   return segment_to_client(flow, packet::kRst, clients_acknowledgement, 0);
 }
 
-/// Lies just below the start of the stream. A client with the connection open answers with a plain ACK, and
-/// one without answers with a reset whose sequence number is `acknowledgement`.
-inline Bytes probe_to_client(const packet::Flow& flow, std::uint32_t cookie, std::uint32_t acknowledgement) {
-  return segment_to_client(flow, packet::kAck, cookie, acknowledgement);
+/// `old_sequence` is one that the client has already acknowledged, such as the cookie. A client with the
+/// connection open answers with a plain ACK, and one without answers with a reset whose sequence number is
+/// `acknowledgement`.
+inline Bytes probe_to_client(const packet::Flow& flow, std::uint32_t old_sequence,
+                             std::uint32_t acknowledgement) {
+  return segment_to_client(flow, packet::kAck, old_sequence, acknowledgement);
 }
 
-/// Ends the gateway's own socket, as if the client had.
-inline Bytes reset_from_client(const packet::Flow& flow, std::uint32_t sequence) {
+inline Bytes segment_from_client(const packet::Flow& flow, std::uint8_t flags, std::uint32_t sequence) {
   return packet::build_tcp({.ip = {.source = flow.client, .destination = flow.service},
                             .source_port = flow.client_port,
                             .destination_port = flow.service_port,
                             .sequence = sequence,
-                            .flags = packet::kRst});
+                            .flags = flags});
+}
+
+/// Ends the gateway's own socket, as if the client had.
+inline Bytes reset_from_client(const packet::Flow& flow, std::uint32_t sequence) {
+  return segment_from_client(flow, packet::kRst, sequence);
+}
+
+/// An ICMP "host unreachable" to the sender of `lost`, a segment made above. It is a soft error, which ends
+/// no connection (RFC 1122). If it names the oldest byte that Linux is retransmitting, Linux halves its wait.
+inline Bytes nudge_about(ByteView lost) {
+  constexpr std::uint8_t kHostUnreachable = 1;
+  constexpr size_t kQuotedBytes = sizeof(packet::Ipv4Header) + 8;
+  const auto& header = *reinterpret_cast<const packet::Ipv4Header*>(lost.data());
+  return packet::build_icmp({.source = header.destination, .destination = header.source},
+                            packet::kIcmpUnreachable, kHostUnreachable, 0, lost.first(kQuotedBytes));
 }
 
 inline Endpoint service_of(const packet::Flow& flow) {

@@ -25,6 +25,7 @@ struct Frame {
     too_big,    ///< To a gateway: an ICMP error about one of its replies.
     reply,      ///< To a site: for a client.
     disowned,   ///< To a site: a handshake with another gateway, on the ports of an older flow of this one.
+    nudge,      ///< To a site: the headers of a client's segment that has not arrived.
   };
   static constexpr std::uint8_t kVersion = 1;
   static constexpr size_t kHeaderBytes = 2;
@@ -38,7 +39,7 @@ static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 inline std::optional<Frame> parse_frame(ByteView payload) {
   if (payload.size() < Frame::kHeaderBytes || payload[0] >> 4 != Frame::kVersion) return std::nullopt;
   const auto kind = static_cast<Frame::Kind>(payload[0] & 15);
-  if (kind > Frame::Kind::disowned) return std::nullopt;
+  if (kind > Frame::Kind::nudge) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
 

@@ -46,6 +46,7 @@ Rig::Rig() {
     config.origins.push_back({.applications = {{"pay", {}}},
                               .gateways = {{member(config::Role::gateway, fmt::format("gateway{}", i), 0)}}});
   }
+  outside.set("ipv4/tcp_invalid_ratelimit", "0");  // probes come on virtual time
   outside.configure({"link set uplink addrgenmode none", "address add 198.51.100.7/32 dev uplink",
                      "link set uplink txqueuelen 16384 up", "route add default dev uplink"});
   for (size_t i = 0; i < kCount; ++i) {
@@ -155,7 +156,7 @@ bool Rig::carry_packets() {
   for (size_t i = 0; i < kCount; ++i) {
     if (gateways[i] && !paused_.contains(gateways[i]->mesh.self())) {
       gateways[i]->logic.connections().pump(now);
-      gateways[i]->logic.publisher().flush();
+      gateways[i]->logic.connections().publish();
     }
     if (!sites[i]) continue;
     for (const Bytes& ip : std::exchange(sites[i]->edge.sent, {})) {

@@ -139,6 +139,35 @@ TEST_F(Connections, WhoseHandshakeStraddlesARestartAreReset) {
   EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
 }
 
+TEST_F(Connections, AreNotAcknowledgedBeforeTheyArePublished) {
+  const UniqueFd client = dial();
+  route = [](const auto&) { return std::nullopt; };
+  say(client, "pay");
+  settle();
+  inject(0, from_clients.back());
+  const PaperMesh::Letter first = post.letters.front();
+  post.letters.clear();
+  ConnectionTable& connections = gateways[0]->logic.connections();
+  connections.handle_frame(first.from.id, *parse_frame(first.payload), now);
+  say(gateways[0]->accepted.at(0).socket, "paid");
+  connections.pump(now);
+  EXPECT_THAT(post.letters, testing::IsEmpty());
+  connections.publish();
+  EXPECT_EQ(post.letters.front().topic, mesh::Topic::directory);
+  EXPECT_EQ(post.letters.back().topic, mesh::Topic::tunnel);
+}
+
+TEST_F(Connections, AreResetLongAfterTheirGatewayDiedWithItsWordOnTheWay) {
+  delays = [](const auto& letter) { return letter.topic == mesh::Topic::directory; };
+  const Call made = call();
+  kill_gateway(0);
+  delivers = [](ByteView) { return false; };
+  advance(1min);
+  delivers = [](ByteView) { return true; };
+  say(made.client, "pay");
+  EXPECT_TRUE(eventually([&] { return was_reset(made.client); }));
+}
+
 class SignedBeforeARotation : public Rig, public testing::WithParamInterface<int> {};
 
 // The way in loses all but the SYN, so the cookie is the only trace of this connection.

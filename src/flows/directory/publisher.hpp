@@ -20,9 +20,8 @@ class Publisher {
   void open(const packet::Flow& flow, std::uint32_t cookie);
   void close(const packet::Flow& flow, std::uint32_t cookie);
   void flush();
-  /// How long an opening may wait for others. It is short, so that every site knows a flow before the
-  /// client's second flight, and grows with the mesh, so that a gateway sends at most 10,000 updates a
-  /// second.
+  /// The least time between updates. It is short, because a new connection waits for it, and grows with the
+  /// mesh, so that a gateway sends at most 10,000 updates a second.
   [[nodiscard]] Duration gathering_time() const { return subscribers_.size() * 100us; }
   /// Announces the end of this run.
   void retire(Instant now);

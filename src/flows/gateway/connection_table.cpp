@@ -11,7 +11,7 @@ constexpr Duration kLongestWait = 32s;
 /// holds.
 constexpr int kMostProbes = 6;
 constexpr size_t kMostSilent = size_t{1} << 18;
-constexpr int kMostPacketsInATurn = 256;
+constexpr int kMostPacketsInATurn = 2048;
 
 }  // namespace
 
@@ -21,7 +21,8 @@ ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& con
       keys_(keys),
       publisher_(publisher),
       handlers_(std::move(handlers)),
-      router_(mesh, config) {
+      router_(mesh, config),
+      stalls_(mesh, flows_, router_, stack_) {
   for (const auto& service : config.services) {
     if (service.endpoint.address.is_v4()) stack_.serve(service.endpoint.address.v4());
   }
@@ -44,13 +45,28 @@ void ConnectionTable::handle_frame(NodeId site, const Frame& frame, Instant now)
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.way = way;
     known->second.tracker.note_inbound(*segment);
+    stalls_.note_heard(known->first, known->second, now);
     stack_.write(frame.ip);
   } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
     handle_handshake(way, frame.ip, *segment, now);
   } else {
-    // Kept from the kernel, which would answer with a reset that the packet's real connection accepts.
-    ++counts_.strays;
+    handle_stray(way, frame.ip, *segment, now);
   }
+}
+
+// A client whose first segment was lost no longer bears a valid cookie, but still acknowledges it.
+void ConnectionTable::handle_stray(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now) {
+  if (const auto found = silent_.find(segment.inbound_flow()); found != silent_.end()) {
+    const Handshake handshake = found->second.handshake;
+    if ((segment.flags & (packet::kAck | packet::kRst)) == packet::kAck &&
+        segment.acknowledgement == handshake.cookie.value() + 1 &&
+        segment.sequence - handshake.client_isn - 2 < filter::kServerWindow) {
+      silent_.erase(found);
+      return adopt(handshake, way, ip, segment, now);
+    }
+  }
+  // Kept from the kernel, which would answer with a reset that the packet's real connection accepts.
+  ++counts_.strays;
 }
 
 void ConnectionTable::handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment,
@@ -102,7 +118,7 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   const std::uint32_t cookie = handshake.cookie.value();
   Tracker tracker(cookie, handshake.client_isn, now);
   tracker.note_inbound(first);
-  flows_.emplace(flow, FlowState{id, cookie, way, tracker});
+  stalls_.note_heard(flow, flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second, now);
   open_.emplace(id, flow);
   publisher_.open(flow, cookie);
   stack_.write(ip);
@@ -139,9 +155,20 @@ void ConnectionTable::pump(Instant now) {
     const auto known = segment ? flows_.find(segment->outbound_flow()) : flows_.end();
     if (known == flows_.end()) continue;
     ++counts_.packets_out;
-    known->second.tracker.note_outbound(*segment, now);
-    router_.reply(known->second.way, ip);
+    auto& [flow, state] = *known;
+    if (state.tracker.note_outbound(*segment, now)) stalls_.note_retransmission(flow, state, now);
+    if (state.id > last_published_) {
+      held_.emplace_back(state.way, Bytes(ip.begin(), ip.end()));
+    } else {
+      router_.reply(state.way, ip);
+    }
   }
+}
+
+void ConnectionTable::publish() {
+  publisher_.flush();
+  last_published_ = last_id_;
+  for (const auto& [way, ip] : std::exchange(held_, {})) router_.reply(way, ip);
 }
 
 void ConnectionTable::release(FlowId id, Instant now) {
@@ -153,6 +180,7 @@ void ConnectionTable::release(FlowId id, Instant now) {
 
 void ConnectionTable::tick(Instant now) {
   router_.reconsider();
+  stalls_.tick(now);
   const auto revisit_due = [now](auto& reminders, const auto& revisit) {
     while (!reminders.empty() && reminders.begin()->first <= now) {
       Reminder reminder = reminders.begin()->second;

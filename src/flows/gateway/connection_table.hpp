@@ -13,10 +13,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "flows/directory/publisher.hpp"
-#include "flows/gateway/reply_router.hpp"
-#include "flows/gateway/tcp_stack.hpp"
-#include "flows/gateway/tracker.hpp"
-#include "flows/gateway_end.hpp"
+#include "flows/gateway/stall_watch.hpp"
 
 namespace seawall::flows {
 
@@ -39,22 +36,20 @@ class ConnectionTable {
   /// Sends on what the kernel has to say. Call it when kernel_fd() is readable.
   void pump(Instant now);
   [[nodiscard]] int kernel_fd() const { return stack_.fd(); }
+  /// Publishes the flows that have opened, and only then lets out their first packets. Those take the cookie
+  /// off a client's segments, so if the gateway died in between, no site would know whom to reset.
+  void publish();
   void release(FlowId id, Instant now);
   /// Call a few times a second.
   void tick(Instant now);
 
+  StallWatch& stalls() { return stalls_; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
   [[nodiscard]] size_t silent_count() const { return silent_.size(); }
   [[nodiscard]] size_t open_count() const { return open_.size(); }
   [[nodiscard]] size_t lingering_count() const { return flows_.size() - open_.size(); }
 
  private:
-  struct FlowState {
-    FlowId id;
-    std::uint32_t cookie = 0;
-    WayIn way;
-    Tracker tracker;
-  };
   struct Silent {
     Handshake handshake;
     WayIn way;
@@ -68,6 +63,7 @@ class ConnectionTable {
   };
 
   void handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now);
+  void handle_stray(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now);
   bool keep_waiting(const Handshake& handshake, WayIn way, Instant now);
   void adopt(const Handshake& handshake, WayIn way, ByteView ip, const packet::TcpPacket& first, Instant now);
   void refuse(const Handshake& handshake, WayIn way);
@@ -83,12 +79,15 @@ class ConnectionTable {
   GatewayEnd::Handlers handlers_;
   TcpStack stack_;
   ReplyRouter router_;
-  absl::flat_hash_map<packet::Flow, FlowState> flows_;  // open and lingering
+  FlowStates flows_;  // open and lingering
+  StallWatch stalls_;
   absl::flat_hash_map<FlowId, packet::Flow> open_;
   absl::flat_hash_map<packet::Flow, Silent> silent_;
   absl::btree_multimap<Instant, Reminder> silent_reminders_;
   absl::btree_multimap<Instant, Reminder> lingering_reminders_;
   FlowId last_id_;
+  FlowId last_published_;
+  std::vector<std::pair<WayIn, Bytes>> held_;
   Counts counts_;
 };
 

@@ -32,6 +32,7 @@ GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, G
 }
 
 void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
+  if (peer.role == config::Role::site) connections_.stalls().suspect(peer.id);
   publisher_.handle_session(peer);
   subscriber_.handle_session(peer, now);
 }
@@ -63,7 +64,7 @@ void GatewayLogic::tick(Instant now) {
   if (keys_.tick(now)) publisher_.set_keys(keys_.keys());
   if (now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
   connections_.tick(now);
-  publisher_.flush();
+  connections_.publish();
   publisher_.tick(now);
   subscriber_.tick(now);
   witness_.tick();

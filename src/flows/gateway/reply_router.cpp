@@ -8,13 +8,13 @@ constexpr double kTolerableLoss = 0.1;
 
 }  // namespace
 
-void ReplyRouter::reply(WayIn way, ByteView ip) {
+void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
   if (loss_towards(way.site) > kTolerableLoss) {
     const auto [entry, is_new] = stand_ins_.try_emplace(way.site);
     if (is_new) entry->second = stand_in_for(way.site);
     if (entry->second != way.site) way = {entry->second, kAnyLink};
   }
-  send_frame(mesh_, way.site, {Frame::Kind::reply, way.link, ip});
+  send_frame(mesh_, way.site, {kind, way.link, ip});
 }
 
 double ReplyRouter::loss_towards(mesh::NodeId site) const {

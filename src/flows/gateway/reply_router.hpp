@@ -12,18 +12,27 @@ namespace seawall::flows {
 struct WayIn {
   mesh::NodeId site;
   Link link = kAnyLink;
+
+  bool operator==(const WayIn&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, WayIn way) {
+    return Hash::combine(std::move(hash), way.site.value, way.link);
+  }
 };
 
 class ReplyRouter {
  public:
   ReplyRouter(mesh::Mesh& mesh, const config::MeshConfig& config) : mesh_(mesh), config_(config) {}
 
-  void reply(WayIn way, ByteView ip);
+  void reply(WayIn way, ByteView ip) { send(Frame::Kind::reply, way, ip); }
+  /// Has a site tell the client that `missing`, a segment of its own, did not arrive.
+  void nudge(WayIn way, ByteView missing) { send(Frame::Kind::nudge, way, missing); }
   void disown(WayIn way, ByteView ip) { send_frame(mesh_, way.site, {Frame::Kind::disowned, way.link, ip}); }
   /// Call a few times a second.
   void reconsider() { stand_ins_.clear(); }
 
  private:
+  void send(Frame::Kind kind, WayIn way, ByteView ip);
   [[nodiscard]] double loss_towards(mesh::NodeId site) const;
   [[nodiscard]] mesh::NodeId stand_in_for(mesh::NodeId site) const;
 

@@ -19,8 +19,16 @@ bool is_between(std::uint32_t number, std::uint32_t first, std::uint32_t last) {
   return number - first <= last - first;
 }
 
+bool is_after(std::uint32_t number, std::uint32_t mark) {
+  return static_cast<std::int32_t>(number - mark) > 0;
+}
+
 void advance(std::uint32_t& mark, std::uint32_t number) {
-  if (static_cast<std::int32_t>(number - mark) > 0) mark = number;
+  if (is_after(number, mark)) mark = number;
+}
+
+std::uint32_t end_of(const packet::TcpPacket& segment) {
+  return segment.sequence + segment.payload.size() + ((segment.flags & packet::kFin) != 0 ? 1 : 0);
 }
 
 }  // namespace
@@ -43,23 +51,28 @@ void Tracker::note_inbound(const packet::TcpPacket& segment) {
     return;
   }
   advance(acknowledged_, segment.acknowledgement);
+  advance(client_sent_, end_of(segment));
+  if (!is_after(segment.sequence, arrived_)) advance(arrived_, end_of(segment));
   client_finished_ |= (segment.flags & packet::kFin) != 0;
 }
 
-void Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
+bool Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
   if ((segment.flags & packet::kRst) != 0) {
     if (!std::exchange(we_reset_, true)) last_sent_ = now;
-    return;
+    return false;
   }
   last_sent_ = now;
-  const bool fin = (segment.flags & packet::kFin) != 0;
-  we_finished_ |= fin;
-  advance(sent_, segment.sequence + segment.payload.size() + (fin ? 1 : 0));
+  const bool repeats = end_of(segment) != segment.sequence && is_after(sent_, segment.sequence);
+  we_finished_ |= (segment.flags & packet::kFin) != 0;
+  advance(sent_, end_of(segment));
   advance(received_, segment.acknowledgement);
+  advance(arrived_, received_);
+  advance(client_sent_, received_);
+  return repeats;
 }
 
 bool Tracker::is_over(Instant now) const {
-  const bool told = we_finished_ && acknowledged_ == sent_;
+  const bool told = is_told();
   if (client_reset_ || (told && client_finished_)) return true;
   return now - last_sent_ > (told ? kLingerOnceTold : kLingerUntold);
 }

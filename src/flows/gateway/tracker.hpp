@@ -10,7 +10,12 @@ namespace seawall::flows {
 class Tracker {
  public:
   Tracker(std::uint32_t cookie, std::uint32_t client_isn, Instant now)
-      : sent_(cookie + 1), acknowledged_(cookie + 1), received_(client_isn + 1), last_sent_(now) {}
+      : sent_(cookie + 1),
+        acknowledged_(cookie + 1),
+        received_(client_isn + 1),
+        arrived_(received_),
+        client_sent_(received_),
+        last_sent_(now) {}
 
   /// Whether a segment from the client can belong to this connection.
   [[nodiscard]] bool fits(const packet::TcpPacket& segment) const;
@@ -19,10 +24,19 @@ class Tracker {
   [[nodiscard]] bool surely_fits(const packet::TcpPacket& segment) const;
   /// Takes a segment that fits.
   void note_inbound(const packet::TcpPacket& segment);
-  void note_outbound(const packet::TcpPacket& segment, Instant now);
+  /// True if it is a retransmission.
+  bool note_outbound(const packet::TcpPacket& segment, Instant now);
 
   /// The next sequence number that the gateway has said it expects.
   [[nodiscard]] std::uint32_t received() const { return received_; }
+  /// The next sequence number that the client has said it expects.
+  [[nodiscard]] std::uint32_t acknowledged() const { return acknowledged_; }
+  [[nodiscard]] bool awaits_acknowledgement() const { return acknowledged_ != sent_; }
+  /// The client's sequence numbers show that it has sent bytes which have not come.
+  [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_; }
+  void forget_missing_bytes() { client_sent_ = arrived_; }
+  /// Either end has reset the connection, or the client has all that we will ever send.
+  [[nodiscard]] bool has_ended() const { return we_reset_ || client_reset_ || is_told(); }
   /// We sent a reset, and have no sign that it arrived.
   [[nodiscard]] bool reset_is_unconfirmed() const { return we_reset_ && !client_reset_; }
   /// For a closed socket: whether the client knows that the connection is over, or has had long enough to
@@ -30,9 +44,13 @@ class Tracker {
   [[nodiscard]] bool is_over(Instant now) const;
 
  private:
+  [[nodiscard]] bool is_told() const { return we_finished_ && !awaits_acknowledgement(); }
+
   std::uint32_t sent_;
   std::uint32_t acknowledged_;
   std::uint32_t received_;
+  std::uint32_t arrived_;  // without a gap; ahead of received_ while the kernel delays its acknowledgement
+  std::uint32_t client_sent_;
   bool we_finished_ = false;
   bool we_reset_ = false;
   bool client_finished_ = false;

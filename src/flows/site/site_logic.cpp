@@ -7,6 +7,8 @@ namespace {
 
 /// Outlasts the wait for a verdict on a gateway that never confirms.
 constexpr Duration kProvisionalLife = 10s;
+/// Outlasts the longest gap between retransmissions, 120 s.
+constexpr int kMostRenewals = 12;
 constexpr size_t kMostProvisional = size_t{1} << 20;
 /// How long a starting site waits for gateways that do not answer.
 constexpr Duration kRollCall = 3s;
@@ -88,8 +90,8 @@ void SiteLogic::deliver(const Claim& claim, const Frame& frame, const packet::Tc
   }
   ++counts_.forwarded;
   send_frame(mesh_, directory_.find_run(claim.run)->gateway, frame);
-  if (acknowledges && frame.kind == Frame::Kind::handshake) {
-    // It proves no client yet, so steering is not told.
+  if (acknowledges && (frame.kind == Frame::Kind::handshake || segment.payload.empty())) {
+    // It proves no client yet, or may only answer a probe, so steering is not told.
     recent_.note(flow, claim.run, segment.acknowledgement, frame.link, Instant());
   } else if (acknowledges && recent_.note(flow, claim.run, segment.acknowledgement, frame.link, now)) {
     on_arrival_({IpAddress::from_v4(flow.client), frame.link});
@@ -121,6 +123,7 @@ void SiteLogic::handle_frame(const mesh::Peer& from, const Frame& frame, Instant
   if (from.role != config::Role::gateway) return;
   const auto segment = packet::parse_tcp(frame.ip);
   if (frame.kind == Frame::Kind::reply && segment) return send_reply(frame, *segment);
+  if (frame.kind == Frame::Kind::nudge && segment) return send_nudge(frame.link, *segment);
   if (frame.kind != Frame::Kind::disowned || !segment) {
     ++counts_.replies_withheld;
     return;
@@ -132,9 +135,7 @@ void SiteLogic::handle_frame(const mesh::Peer& from, const Frame& frame, Instant
 
 // Only TCP from a declared service goes out, and its header says nothing of the path behind this site.
 void SiteLogic::send_reply(const Frame& frame, const packet::TcpPacket& segment) {
-  const Endpoint source = service_of(segment.outbound_flow());
-  if (!segment.ip.options.empty() ||
-      std::ranges::find(config_.services, source, &config::Service::endpoint) == config_.services.end()) {
+  if (!segment.ip.options.empty() || !is_declared(segment.outbound_flow())) {
     ++counts_.replies_withheld;
     return;
   }
@@ -144,6 +145,21 @@ void SiteLogic::send_reply(const Frame& frame, const packet::TcpPacket& segment)
   reinterpret_cast<packet::Ipv4Header*>(copy.data())->ttl = kReplyTtl;
   packet::set_checksums(copy);
   edge_.send(copy, frame.link);
+}
+
+// The site writes the message itself, so that a gateway chooses only the flow and the sequence number.
+void SiteLogic::send_nudge(Link link, const packet::TcpPacket& missing) {
+  const packet::Flow flow = missing.inbound_flow();
+  if (!is_declared(flow)) {
+    ++counts_.replies_withheld;
+    return;
+  }
+  ++counts_.replies;
+  edge_.send(nudge_about(segment_from_client(flow, packet::kAck, missing.sequence)), link);
+}
+
+bool SiteLogic::is_declared(const packet::Flow& flow) const {
+  return std::ranges::count(config_.services, service_of(flow), &config::Service::endpoint) > 0;
 }
 
 void SiteLogic::follow(const packet::Flow& flow, const Claim& claim, bool added) {
@@ -165,14 +181,23 @@ void SiteLogic::drop_provisional(const packet::Flow& flow, std::uint32_t cookie)
 
 void SiteLogic::tick(Instant now) {
   for (; !expiries_.empty() && expiries_.front().due <= now; expiries_.pop_front()) {
-    const Expiry& expiry = expiries_.front();
-    if (provisional_.contains(expiry.flow)) follow(expiry.flow, {.cookie = expiry.cookie}, false);
+    expire(expiries_.front(), now);
   }
   if (!left_out_.empty()) make_room();
   subscriber_.tick(now);
   refresh(now);
   undertaker_.tick(now);
   recent_.tick(now);
+}
+
+// A gateway that is out of reach could not confirm the flow, and its client may yet be owed a reset.
+void SiteLogic::expire(Expiry expiry, Instant now) {
+  const auto found = provisional_.find(expiry.flow);
+  if (found == provisional_.end() || found->second.cookie != expiry.cookie) return;
+  if (roster_.fate(found->second.run) == Fate::alive || ++expiry.renewals > kMostRenewals)
+    return follow(expiry.flow, {.cookie = expiry.cookie}, false);
+  expiry.due = now + kProvisionalLife;
+  expiries_.push_back(expiry);
 }
 
 // Living connections come first. A dead gateway with no session sends a fresh snapshot if it ever wakes.

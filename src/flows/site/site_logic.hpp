@@ -48,6 +48,7 @@ class SiteLogic {
     Instant due;
     packet::Flow flow;
     std::uint32_t cookie = 0;
+    int renewals = 0;
   };
 
   [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;
@@ -56,9 +57,12 @@ class SiteLogic {
   void deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment, Instant now);
   void handle_frame(const mesh::Peer& from, const Frame& frame, Instant now);
   void send_reply(const Frame& frame, const packet::TcpPacket& segment);
+  void send_nudge(Link link, const packet::TcpPacket& missing);
+  [[nodiscard]] bool is_declared(const packet::Flow& flow) const;
   void follow(const packet::Flow& flow, const Claim& claim, bool added);
   void admit(const packet::Flow& flow);
   void drop_provisional(const packet::Flow& flow, std::uint32_t cookie);
+  void expire(Expiry expiry, Instant now);
   void make_room();
   void refresh(Instant now);
 

@@ -1,0 +1,70 @@
+// Gets connections moving again when TCP's backoff would outlast the client's patience.
+//
+// A client whose request meets a dead site or a full link doubles its wait each time, so it makes about nine
+// tries in 80 s, and the gateway may see none of them. The watch therefore probes the flows that last came a
+// troubled way. An answer shows how much the client has sent and received. Whichever end is sitting on lost
+// bytes is then nudged: told by ICMP that its segment did not arrive, which undoes one doubling (RFC 6069).
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "flows/gateway/flow_state.hpp"
+#include "flows/gateway/tcp_stack.hpp"
+
+namespace seawall::flows {
+
+class StallWatch {
+ public:
+  struct Counts {
+    std::uint64_t probes = 0;
+    std::uint64_t nudges = 0;
+  };
+
+  StallWatch(const mesh::Mesh& mesh, FlowStates& flows, ReplyRouter& router, const TcpStack& stack)
+      : mesh_(mesh), flows_(flows), router_(router), stack_(stack) {}
+
+  /// Call after the flow's tracker has seen a segment from the client.
+  void note_heard(const packet::Flow& flow, FlowState& state, Instant now);
+  void note_retransmission(const packet::Flow& flow, FlowState& state, Instant now);
+  /// The site has been down or cut off, so its clients may have sent into the void.
+  void suspect(mesh::NodeId site) {
+    if (reachable_.erase(site) > 0) suspects_.insert(site);
+  }
+  /// Call a few times a second.
+  void tick(Instant now);
+
+  [[nodiscard]] const Counts& counts() const { return counts_; }
+  [[nodiscard]] size_t watched_count() const { return visits_.size(); }
+
+ private:
+  struct Visit {
+    Instant due;
+    packet::Flow flow;
+    FlowId id;
+    int number = 1;
+    std::uint32_t received = 0;  // as of the last visit, as is the next
+    std::uint32_t acknowledged = 0;
+  };
+
+  void watch(const packet::Flow& flow, FlowState& state, Instant now);
+  void sweep(Instant now);
+  /// Returns whether to come again.
+  bool attend(const Visit& visit, FlowState& state);
+  void weigh(WayIn way, double loss);
+
+  const mesh::Mesh& mesh_;
+  FlowStates& flows_;
+  ReplyRouter& router_;
+  const TcpStack& stack_;
+  std::deque<Visit> visits_;
+  absl::flat_hash_map<WayIn, double> losses_;  // of recent packets, the share that was a repeat of ours
+  std::set<mesh::NodeId> reachable_;
+  std::set<mesh::NodeId> suspects_;
+  Instant next_sweep_;
+  Instant unrest_until_;
+  size_t slice_ = 0;
+  Counts counts_;
+};
+
+}  // namespace seawall::flows

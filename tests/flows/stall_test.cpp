@@ -1,0 +1,128 @@
+// Connections that TCP's backoff would leave waiting. Without the stall watch, each of these would need
+// minutes for its last retransmission.
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+
+#include "flows/segments.hpp"
+#include "tests/flows/rig.hpp"
+
+namespace seawall::flows {
+namespace {
+
+using packet::TcpPacket;
+
+constexpr int kLosses = 10;
+
+class Stalls : public Rig {
+ protected:
+  /// Loses a client's next kLosses segments with data, and takes all else to `site`.
+  void lose_requests(size_t site) {
+    route = [site, left = kLosses](const TcpPacket& segment) mutable {
+      return !segment.payload.empty() && left-- > 0 ? std::nullopt : std::optional(site);
+    };
+  }
+
+  /// Virtual time runs about as fast as the kernels' clocks meanwhile.
+  bool comes_out_of(const std::function<int()>& socket) {
+    const Instant began = Clock::now();
+    return eventually([&, virtually_began = now] {
+      if (now - virtually_began < Clock::now() - began) advance(SiteLogic::kTickPeriod);
+      char byte = 0;
+      return ::read(socket(), &byte, 1) == 1;
+    });
+  }
+
+  const StallWatch::Counts& counts() { return gateways[0]->logic.connections().stalls().counts(); }
+};
+
+TEST_F(Stalls, EndForARequestThatWentToADeadSite) {
+  const Call made = call();
+  kill_site(0);
+  lose_requests(1);
+  say(made.client, "pay");
+  EXPECT_TRUE(comes_out_of([&] { return made.server.socket.get(); }));
+}
+
+TEST_F(Stalls, EndForAnIdleConnectionOnceOthersShowThatItsLinkIsFull) {
+  const Call idle = call();
+  const Call busy = call();
+  lose_requests(0);
+  const std::uint16_t deaf_port = busy.server.caller.client.port;
+  route = [deaf_port, usual = route](const TcpPacket& segment) {
+    return segment.source_port == deaf_port ? std::nullopt : usual(segment);
+  };
+  say(busy.server.socket, "answer");
+  say(idle.client, "pay");
+  EXPECT_TRUE(comes_out_of([&] { return idle.server.socket.get(); }));
+}
+
+TEST_F(Stalls, AreLookedForOnQuietWaysTooWhileAnotherIsTroubled) {
+  const Call made = call();
+  advance(10min);
+  const std::uint64_t before = counts().probes;
+  kill_site(2);
+  advance(15s);
+  EXPECT_GT(counts().probes, before);
+}
+
+TEST_F(Stalls, EndForAFirstRequestThatFollowsABareHandshake) {
+  lose_requests(0);
+  const UniqueFd client = dial();
+  say(client, "pay");
+  auto& accepted = gateways[0]->accepted;
+  EXPECT_TRUE(comes_out_of([&] { return accepted.empty() ? -1 : accepted[0].socket.get(); }));
+}
+
+TEST_F(Stalls, EndForAnAnswerOnKernelsThatCannotCapTheirBackoff) {
+  constexpr int kRtoMaxMs = 44;  // TCP_RTO_MAX_MS, from Linux 6.15
+  const int usual_ms = 120'000;
+  const Call made = call();
+  ::setsockopt(made.server.socket.get(), IPPROTO_TCP, kRtoMaxMs, &usual_ms, sizeof usual_ms);
+  delivers = [left = kLosses](ByteView ip) mutable {
+    const auto segment = packet::parse_tcp(ip);
+    return !segment || segment->payload.empty() || left-- <= 0;
+  };
+  say(made.server.socket, "answer");
+  EXPECT_TRUE(comes_out_of([&] { return made.client.get(); }));
+}
+
+TEST_F(Stalls, CostAnIdleConnectionNothingInPeace) {
+  const Call made = call();
+  advance(1min);
+  const std::uint64_t before = counts().probes;
+  advance(10min);
+  EXPECT_EQ(counts().probes, before);
+
+  kill_site(0);
+  route = [](const auto&) { return 1; };
+  advance(10min);
+  EXPECT_EQ(counts().nudges, 0);
+  EXPECT_THAT(sites[1]->arrivals, testing::IsEmpty()) << "steering must not take the answer for demand";
+  EXPECT_GT(counts().probes, before);
+  EXPECT_TRUE(converses(made));
+}
+
+TEST_F(Stalls, AreGivenUpWhenTheClientHasVanished) {
+  const Call made = call();
+  kill_site(0);
+  route = [](const auto&) { return std::nullopt; };
+  advance(3min);
+  const std::uint64_t probes = counts().probes;
+  advance(10min);
+  EXPECT_THAT(probes, testing::AllOf(testing::Gt(100), testing::Eq(counts().probes)));
+}
+
+TEST_F(Stalls, DrawNudgesOnlyFromADeclaredService) {
+  const packet::Flow declared = {1, config.services[0].endpoint.address.v4(), 2, 443};
+  const packet::Flow inside = {1, 0x0a000001, 2, 443};
+  for (const packet::Flow& flow : {inside, declared}) {
+    send_frame(gateways[0]->mesh, sites[0]->mesh.self(),
+               {Frame::Kind::nudge, 0, segment_from_client(flow, packet::kAck, 7)});
+  }
+  settle();
+  ASSERT_EQ(to_clients.size(), 1);
+  EXPECT_EQ(packet::parse_ip(to_clients[0])->ip.source, declared.service);
+}
+
+}  // namespace
+}  // namespace seawall::flows
