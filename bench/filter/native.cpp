@@ -47,8 +47,7 @@ void run_singly(const NativeFilter& filter, const Flood& flood) {
   });
 }
 
-void run_batched(NativeFilter& filter, const Flood& flood, uint32_t first) {
-  BatchFilter batch(filter.tables().memory());
+void run_batched(BatchFilter& batch, const Flood& flood, uint32_t first) {
   run_flood(flood, first, [&](Frames frames, Instant now) { return batch.run(frames, now); });
 }
 
@@ -75,7 +74,7 @@ double rate_of(double count, const std::function<void()>& work) {
 }
 
 double rate_on_all_cores(NativeFilter& filter, const Flood& flood) {
-  constexpr int kPasses = 8;
+  constexpr int kPasses = 16;
   cpu_set_t allowed;
   check_errno(::sched_getaffinity(0, sizeof(allowed), &allowed), "count the cores");
   const uint32_t cores = CPU_COUNT(&allowed);
@@ -85,7 +84,8 @@ double rate_on_all_cores(NativeFilter& filter, const Flood& flood) {
   for (uint32_t core = 0; core < cores; ++core) {
     const uint32_t first = kFrames / BatchFilter::kBatch / cores * core * BatchFilter::kBatch;
     threads.push_back(std::async(std::launch::async, [&, first] {
-      for (int pass = 0; pass < kPasses; ++pass) run_batched(filter, flood, first);
+      BatchFilter batch(filter.tables().memory());
+      for (int pass = 0; pass < kPasses; ++pass) run_batched(batch, flood, first);
     }));
   }
   for (auto& thread : threads) thread.get();
@@ -99,9 +99,10 @@ void measure_native(Workload& workload, Figures& figures) {
   workload.fill(filter.tables());
   const Flood flood = workload.flood(kMissionMix);
   check_batched_answers(filter, flood);
+  BatchFilter batch(filter.tables().memory());
   const auto churn = keep_changing([&](auto changes) { commit(filter.tables(), changes); });
   const auto rates =
-      compare({{"batched", [&] { return rate_of(kFrames, [&] { run_batched(filter, flood, 0); }); }},
+      compare({{"batched", [&] { return rate_of(kFrames, [&] { run_batched(batch, flood, 0); }); }},
                {"one at a time", [&] { return rate_of(kFrames, [&] { run_singly(filter, flood); }); }},
                {"batched, all cores", [&] { return rate_on_all_cores(filter, flood); }}},
               "million packets/s");

@@ -3,12 +3,31 @@
 namespace seawall::filter {
 namespace {
 
+constexpr size_t kBatch = BatchFilter::kBatch;
 constexpr size_t kLanes = 8;
 using Vector = uint64_t __attribute__((vector_size(kLanes * sizeof(uint64_t)), may_alias));
+using Frames = std::span<const std::span<uint8_t>>;
+using Credits = std::array<uint8_t, 1U << kMeterBits>;
+
+/// What a batch of cookies is hashed from, and to.
+struct alignas(64) Lanes {
+  std::array<uint64_t, kBatch> key_low, key_high, low, high, hash;
+};
+
+}  // namespace
+
+struct BatchFilter::Workspace {
+  Lanes lanes;
+  std::array<Inspection, kBatch> seen;
+  std::array<Judgement, kBatch> results;
+  std::array<GatewaySlot, kBatch> gateways;
+  Credits credits;
+};
+
+namespace {
 
 /// The loader picks the widest version that the processor has.
-[[gnu::target_clones("avx512f", "avx2", "default")]] void hash_lanes(BatchFilter::Lanes& lanes,
-                                                                     size_t count) {
+[[gnu::target_clones("avx512f", "avx2", "default")]] void hash_lanes(Lanes& lanes, size_t count) {
   for (size_t i = 0; i < count; i += kLanes) {
     siphash15(*reinterpret_cast<Vector*>(&lanes.key_low[i]), *reinterpret_cast<Vector*>(&lanes.key_high[i]),
               *reinterpret_cast<Vector*>(&lanes.low[i]), *reinterpret_cast<Vector*>(&lanes.high[i]),
@@ -16,108 +35,259 @@ using Vector = uint64_t __attribute__((vector_size(kLanes * sizeof(uint64_t)), m
   }
 }
 
+/// The SYN meters are the one table that all cores write in a flood, and each write takes a line from another
+/// core's cache. So while a meter is far from its limit, a thread pays for several SYNs at once.
+class PrepayingMemory : public Memory {
+ public:
+  PrepayingMemory(const Memory& memory, Credits& credits) : Memory(memory), credits_(credits) {}
+
+  [[nodiscard]] bool take_prepaid_syn(uint32_t meter) const {
+    if (credits_[meter] == 0 && !prepay(meter)) return false;
+    --credits_[meter];
+    return true;
+  }
+
+  void prefetch_credit(uint32_t meter) const { __builtin_prefetch(&credits_[meter], 1); }
+  [[nodiscard]] bool has_credit(uint32_t meter) const { return credits_[meter] != 0; }
+
+ private:
+  /// A thread holds at most 1/128 of a meter's burst.
+  [[nodiscard]] bool prepay(uint32_t meter) const {
+    const Rate rate = state().policy.syn_rate;
+    const uint64_t syns =
+        std::min<uint64_t>(rate.burst_ns / 128 / std::max<uint64_t>(rate.interval_ns, 1), 16);
+    if (syns < 2 ||
+        !charge(state().scratch.syns[meter], {rate.interval_ns * syns, rate.burst_ns / 2}, now_ns()))
+      return false;
+    credits_[meter] = syns;
+    return true;
+  }
+
+  Credits& credits_;
+};
+
+/// Places in the batch. The count is apart from them so that it can stay in a register.
+class Queue {
+ public:
+  using Room = std::array<uint16_t, kBatch + 1>;
+
+  explicit Queue(Room& room) : begin_(room.data()), end_(begin_) {}
+
+  void add_if(bool wanted, size_t place) {
+    *end_ = place;
+    end_ += static_cast<size_t>(wanted);
+  }
+  [[nodiscard]] const uint16_t* begin() const { return begin_; }
+  [[nodiscard]] const uint16_t* end() const { return end_; }
+
+ private:
+  uint16_t* begin_;
+  uint16_t* end_;
+};
+
+class Batch {
+ public:
+  Batch(const Memory& memory, BatchFilter::Workspace& space, Frames frames)
+      : memory_(memory, space.credits), space_(space), frames_(frames) {}
+
+  void run() {
+    std::array<Queue::Room, 12> rooms;
+    Queue syns(rooms[0]), long_syns(rooms[1]), segments(rooms[2]), others(rooms[3]);
+    guess_kinds(syns, long_syns, segments, others);
+
+    const auto prefetch_for_syn = [this](size_t i) {
+      __builtin_prefetch(memory_.line(Atlas::line_of(geometry(), seen(i).source)));
+      memory_.prefetch_credit(syn_meter(memory_.state(), seen(i).source));
+    };
+    inspect_each(syns, prefetch_for_syn);
+    inspect_each(long_syns, prefetch_for_syn);
+    inspect_each(segments, [this](size_t i) {
+      __builtin_prefetch(memory_.line(FlowSketch(geometry(), flow_of(i)).line()));
+    });
+    Queue unusual(rooms[4]);
+    const bool counts_all = rules_in_force(memory_.state()).has(RulesWord::kAnyCountRule);
+    inspect_each(others, [&](size_t i) {
+      conclude(i, seen(i).verdict);
+      unusual.add_if(counts_all || !is_dropped(seen(i).verdict), i);
+    });
+
+    Queue clear(rooms[5]), blocked(rooms[6]), hard_syns(rooms[7]);
+    sort_syns(syns, clear, blocked, hard_syns);
+    sort_syns(long_syns, clear, blocked, hard_syns);
+    for (const size_t i : hard_syns) prefetch_rules_and_meter(seen(i).source);
+    Queue strangers(rooms[8]), cookie_bearers(rooms[9]), familiar(rooms[10]);
+    sort_segments(segments, strangers, cookie_bearers, familiar);
+    for (const size_t i : familiar) prefetch(geometry().flows, flow_of(i));
+    for (const size_t i : cookie_bearers) {
+      __builtin_prefetch(&recent_handshake(memory_.state(), handshake_tag(memory_.state(), seen(i))));
+    }
+
+    Queue accepted(rooms[11]);
+    judge(clear, accepted);
+    for (const size_t i : hard_syns) prefetch_wide_prefixes(seen(i).source);
+    judge(strangers, accepted);
+    for (const Queue& queue : {blocked, cookie_bearers, unusual, familiar, hard_syns}) judge(queue, accepted);
+    answer(accepted);
+  }
+
+ private:
+  /// From where the fields are in a frame without tags or IP options. A wrong guess costs only time.
+  void guess_kinds(Queue& syns, Queue& long_syns, Queue& segments, Queue& others) const {
+    using namespace packet;
+    struct SEAWALL_ON_THE_WIRE Headers {
+      EthernetHeader ethernet;
+      Ipv4Header ip;
+      TcpHeader tcp;
+    };
+    static constexpr Headers kTooShort{};
+    for (size_t i = 0; i < frames_.size(); ++i) {
+      const Headers* found = frame(i).at<const Headers>(0);
+      const Headers& headers = found != nullptr ? *found : kTooShort;
+      const unsigned is_tcp = headers.ip.protocol == kTcp;
+      const unsigned is_syn = is_tcp & headers.tcp.flags / kSyn;
+      const unsigned is_long = is_syn & unsigned{headers.tcp.header_bytes() == 40};
+      syns.add_if(is_syn ^ is_long, i);
+      long_syns.add_if(is_long, i);
+      segments.add_if(is_tcp ^ is_syn, i);
+      others.add_if(is_tcp ^ 1, i);
+    }
+  }
+
+  template <class Then>
+  void inspect_each(const Queue& queue, Then then) {
+    for (const size_t i : queue) {
+      inspect(memory_, frame(i), space_.seen[i] = {});
+      then(i);
+    }
+  }
+
+  void sort_syns(const Queue& syns, Queue& clear, Queue& blocked, Queue& hard) const {
+    const RulesWord word = rules_in_force(memory_.state());
+    for (const size_t i : syns) {
+      const Shade shade = shade_at(memory_, word, seen(i).source);
+      const unsigned is_clear = unsigned{shade == Shade::clear} &
+                                unsigned{memory_.has_credit(syn_meter(memory_.state(), seen(i).source))};
+      const unsigned is_blocked = shade == Shade::drop;
+      clear.add_if(is_clear, i);
+      blocked.add_if(is_blocked, i);
+      hard.add_if((is_clear | is_blocked) ^ 1, i);
+    }
+  }
+
+  void sort_segments(const Queue& segments, Queue& strangers, Queue& cookie_bearers, Queue& familiar) const {
+    for (const size_t i : segments) {
+      const Cookie cookie(seen(i).acknowledgement - 1);
+      const unsigned is_familiar = may_hold_flow(memory_, flow_of(i));
+      const unsigned has_key = memory_.state().gateways[cookie.gateway()].keys[cookie.key_index()].is_set();
+      familiar.add_if(is_familiar, i);
+      cookie_bearers.add_if(has_key & ~is_familiar, i);
+      strangers.add_if((has_key | is_familiar) ^ 1, i);
+    }
+  }
+
+  void prefetch(Region table, uint64_t key) const {
+    __builtin_prefetch(memory_.line(Probe(geometry().secret, key).line(table)));
+  }
+
+  void prefetch_rules_and_meter(uint32_t source) const {
+    State& state = memory_.state();
+    __builtin_prefetch(&state.scratch.syns[syn_meter(state, source)], 1);
+    const RulesWord word = rules_in_force(state);
+    if (shade_at(memory_, word, source) != Shade::mixed) return;
+    const SideLayout side(geometry(), word);
+    prefetch(side.prefixes(), prefix_key(source, 1));
+    __builtin_prefetch(memory_.line(side.fine_line(source)));
+    __builtin_prefetch(memory_.line(side.coarse_line(source)));
+  }
+
+  void prefetch_wide_prefixes(uint32_t source) const {
+    const RulesWord word = rules_in_force(memory_.state());
+    if (shade_at(memory_, word, source) != Shade::mixed) return;
+    for (uint64_t sizes = candidate_sizes(memory_, word, source); sizes != 0; sizes &= sizes - 1) {
+      prefetch(SideLayout(geometry(), word).prefixes(), prefix_key(source, sizes & -sizes));
+    }
+  }
+
+  void judge(const Queue& queue, Queue& accepted) {
+    for (const size_t i : queue) {
+      const Frame view = frame(i);
+      const Decision decision = Judge(memory_, view, seen(i)).decide();
+      Judgement& result = conclude(i, decision.verdict);
+      result.flow = seen(i).flow;
+      space_.gateways[i] = decision.gateway;
+      accepted.add_if(decision.verdict == Verdict::syn_answered, i);
+      if (is_forwarded(decision.verdict)) result.output = {view.begin + seen(i).ip_offset, seen(i).ip_bytes};
+      if (decision.verdict == Verdict::syn_refused)
+        result.output = {view.begin, Answer(view, seen(i)).refuse()};
+    }
+  }
+
+  Judgement& conclude(size_t i, Verdict verdict) {
+    Judgement& result = space_.results[i];
+    result.verdict = verdict;
+    result.output = {};
+    return result;
+  }
+
+  void answer(const Queue& accepted) {
+    const State& state = memory_.state();
+    Lanes& lanes = space_.lanes;
+    std::array<uint64_t, kBatch> offers;
+    std::array<uint32_t, kBatch> drafts;
+    size_t lane = 0;
+    for (const size_t i : accepted) {
+      const Offer offer = offer_of(memory_, frame(i), seen(i));
+      const CookieKeys& keys = state.gateways[space_.gateways[i]];
+      const uint32_t key_index = load(keys.signing) & 1;
+      const Cookie draft = Cookie::draft(space_.gateways[i], key_index, offer.options());
+      const Cookie::Message message = draft.message_for(seen(i).flow, seen(i).sequence);
+      offers[lane] = offer.bits();
+      drafts[lane] = draft.value();
+      lanes.key_low[lane] = keys.keys[key_index].low;
+      lanes.key_high[lane] = keys.keys[key_index].high;
+      lanes.low[lane] = message.low;
+      lanes.high[lane++] = message.high;
+    }
+    hash_lanes(lanes, lane);
+    const uint32_t max_packet_bytes = state.policy.max_packet_bytes;
+    lane = 0;
+    for (const size_t i : accepted) {
+      const Frame view = frame(i);
+      const Cookie cookie = Cookie(drafts[lane]).with_mac(lanes.hash[lane]);
+      space_.results[i].output = {
+          view.begin, Answer(view, seen(i)).accept(cookie, Offer(offers[lane++]), max_packet_bytes)};
+    }
+  }
+
+  [[nodiscard]] Frame frame(size_t i) const { return frame_of(frames_[i]); }
+  [[nodiscard]] const Inspection& seen(size_t i) const { return space_.seen[i]; }
+  [[nodiscard]] uint64_t flow_of(size_t i) const { return flow_entry(seen(i).flow, seen(i).service_index); }
+  [[nodiscard]] const Geometry& geometry() const { return memory_.state().geometry; }
+
+  PrepayingMemory memory_;
+  BatchFilter::Workspace& space_;
+  Frames frames_;
+};
+
+/// Not a clone, since Clang 19 then fails to emit the constructors that it calls.
+[[gnu::target("avx2,bmi,bmi2,movbe")]] void run_with_avx2(const Memory& memory, BatchFilter::Workspace& space,
+                                                          Frames frames) {
+  Batch(memory, space, frames).run();
+}
+
 }  // namespace
 
-std::span<const Judgement> BatchFilter::run(std::span<const std::span<uint8_t>> frames, Instant now) {
-  const Memory memory = memory_.at(now);
-  const State& state = memory.state();
-  const bool counts_all = rules_in_force(state).has(RulesWord::kAnyCountRule);
-  Queue syns;
-  Queue segments;
-  Queue others;
-  for (size_t i = 0; i < frames.size(); ++i) {
-    frames_[i] = frame_of(frames[i]);
-    Inspection& seen = seen_[i] = {};
-    inspect(memory, frames_[i], seen);
-    results_[i].verdict = seen.verdict;
-    results_[i].output = {};
-    syns.add_if(seen.verdict == Verdict::syn_answered, i);
-    segments.add_if(is_forwarded(seen.verdict), i);
-    others.add_if(seen.verdict == Verdict::host || (counts_all && is_dropped(seen.verdict)), i);
-  }
+BatchFilter::BatchFilter(const Memory& memory) : memory_(memory), workspace_(std::make_unique<Workspace>()) {}
 
-  prefetch_summaries(syns);
-  for (const size_t i : segments) {
-    const Probe probe(state.geometry.secret, flow_entry(seen_[i].flow, seen_[i].service_index));
-    __builtin_prefetch(memory.line(probe.line(state.geometry.flows)));
-  }
-  judge(memory, others);
-  prefetch_prefixes(syns);
-  judge(memory, segments);
-  judge(memory, syns);
-  answer(memory, syns);
-  return std::span(results_).first(frames.size());
-}
+BatchFilter::~BatchFilter() = default;
 
-void BatchFilter::prefetch_summaries(const Queue& syns) const {
-  State& state = memory_.state();
-  const SideLayout side(state.geometry, rules_in_force(state));
-  for (const size_t i : syns) {
-    const uint32_t source = seen_[i].source;
-    __builtin_prefetch(memory_.line(side.coarse_line(source)));
-    __builtin_prefetch(memory_.line(side.fine_line(source)));
-    __builtin_prefetch(&syn_meter(state.scratch.syns, state, source), 1);
+std::span<const Judgement> BatchFilter::run(Frames frames, Instant now) {
+  if (__builtin_cpu_supports("x86-64-v3")) {
+    run_with_avx2(memory_.at(now), *workspace_, frames);
+  } else {
+    Batch(memory_.at(now), *workspace_, frames).run();
   }
-}
-
-void BatchFilter::prefetch_prefixes(const Queue& syns) const {
-  const Geometry& geometry = memory_.state().geometry;
-  const RulesWord word = rules_in_force(memory_.state());
-  const Region prefixes = SideLayout(geometry, word).prefixes();
-  for (const size_t i : syns) {
-    const uint32_t source = seen_[i].source;
-    for (uint64_t sizes = candidate_sizes(memory_, word, source); sizes != 0; sizes &= sizes - 1) {
-      const Probe probe(geometry.secret, prefix_key(source, sizes & -sizes));
-      __builtin_prefetch(memory_.line(probe.line(prefixes)));
-    }
-  }
-}
-
-void BatchFilter::judge(const Memory& memory, const Queue& queue) {
-  for (const size_t i : queue) {
-    const Decision decision = Judge(memory, frames_[i], seen_[i]).decide();
-    results_[i].verdict = decision.verdict;
-    results_[i].flow = seen_[i].flow;
-    gateways_[i] = decision.gateway;
-    if (is_forwarded(decision.verdict))
-      results_[i].output = {frames_[i].begin + seen_[i].ip_offset, seen_[i].ip_bytes};
-  }
-}
-
-void BatchFilter::answer(const Memory& memory, const Queue& syns) {
-  const State& state = memory.state();
-  Queue accepted;
-  for (const size_t i : syns) {
-    accepted.add_if(results_[i].verdict == Verdict::syn_answered, i);
-    if (results_[i].verdict == Verdict::syn_refused) {
-      results_[i].output = {frames_[i].begin, Answer(frames_[i], seen_[i]).refuse()};
-    }
-  }
-
-  std::array<uint64_t, kBatch> offers;
-  std::array<uint32_t, kBatch> drafts;
-  for (size_t lane = 0; lane < accepted.size; ++lane) {
-    const size_t i = accepted.places[lane];
-    const Offer offer = offer_of(memory, frames_[i], seen_[i]);
-    const CookieKeys& keys = state.gateways[gateways_[i]];
-    const uint32_t key_index = load(keys.signing) & 1;
-    const Cookie draft = Cookie::draft(gateways_[i], key_index, offer.options());
-    const Cookie::Message message = draft.message_for(seen_[i].flow, seen_[i].sequence);
-    offers[lane] = offer.bits();
-    drafts[lane] = draft.value();
-    lanes_.key_low[lane] = keys.keys[key_index].low;
-    lanes_.key_high[lane] = keys.keys[key_index].high;
-    lanes_.low[lane] = message.low;
-    lanes_.high[lane] = message.high;
-  }
-  hash_lanes(lanes_, accepted.size);
-  for (size_t lane = 0; lane < accepted.size; ++lane) {
-    const size_t i = accepted.places[lane];
-    const Cookie cookie = Cookie(drafts[lane]).with_mac(lanes_.hash[lane]);
-    results_[i].output = {
-        frames_[i].begin,
-        Answer(frames_[i], seen_[i]).accept(cookie, Offer(offers[lane]), state.policy.max_packet_bytes)};
-  }
+  return std::span(workspace_->results).first(frames.size());
 }
 
 }  // namespace seawall::filter

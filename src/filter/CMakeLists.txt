@@ -1,12 +1,17 @@
 pkg_check_modules(libbpf REQUIRED IMPORTED_TARGET GLOBAL libbpf)
 
+# With these, all is inlined that is not marked otherwise.
+function(seawall_flags_to_inline_all result)
+  foreach(kind IN ITEMS inline inlinehint inlinecold inline-cold-callsite)
+    list(APPEND flags -mllvm -${kind}-threshold=100000)
+  endforeach()
+  set(${result} ${flags} PARENT_SCOPE)
+endfunction()
+
 # Compiles NAME.bpf.cpp to BPF, and builds it into a target as `seawall::embedded::SYMBOL()`.
 function(seawall_embed_bpf target symbol source)
   set(object ${CMAKE_CURRENT_BINARY_DIR}/${symbol}.o)
-  # BPF cannot pass or return a struct, so all is inlined that is not marked otherwise.
-  foreach(kind IN ITEMS inline inlinehint inlinecold inline-cold-callsite)
-    list(APPEND inline_all -mllvm -${kind}-threshold=100000)
-  endforeach()
+  seawall_flags_to_inline_all(inline_all)  # BPF cannot pass or return a struct.
   add_custom_command(
     OUTPUT ${object}
     COMMAND ${CMAKE_CXX_COMPILER} -target bpf -mcpu=v3 -O2 -g -std=c++20 -ffreestanding -nostdlibinc

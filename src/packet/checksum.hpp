@@ -26,10 +26,9 @@ class Checksum {
 
   /// The value for the checksum field. It is zero if a correct checksum was among what was added.
   [[nodiscard]] constexpr uint16_t finish() const {
-    uint64_t sum = (sum_ & 0xffffffff) + (sum_ >> 32);
-    sum = (sum & 0xffff) + (sum >> 16);
-    sum = (sum & 0xffff) + (sum >> 16);
-    return static_cast<uint16_t>(~(sum + (sum >> 16)));
+    // Adding a number to itself with its halves swapped leaves their ones' complement sum in the upper half.
+    const auto half = static_cast<uint32_t>((sum_ + (sum_ << 32 | sum_ >> 32)) >> 32);
+    return static_cast<uint16_t>(~(half + (half << 16 | half >> 16)) >> 16);
   }
 
  private:

@@ -1,1 +1,1 @@
-seawall_tests(filter_tests filter)
+seawall_tests(filter_tests filter af_xdp)

@@ -25,6 +25,10 @@ TEST(FlowTable, HoldsItsWholeCapacityThroughChurnAndThenRefuses) {
   for (uint32_t i = 0; i < kFlows + kReplaced; ++i) {
     ASSERT_EQ(holds_flow(tables.memory(), flow_entry(flow_number(i), 0)), i >= kReplaced) << i;
   }
+  uint32_t ghosts = 0;
+  for (uint32_t i = 0; i < kReplaced; ++i)
+    ghosts += may_hold_flow(tables.memory(), flow_entry(flow_number(i), 0)) ? 1 : 0;
+  EXPECT_LT(ghosts, kReplaced / 10);
 }
 
 TEST(FlowTable, IsAsNewOnceEmptied) {
@@ -32,8 +36,9 @@ TEST(FlowTable, IsAsNewOnceEmptied) {
   for (uint32_t i = 0; i < 1000; ++i) rig.tables().add_flow(flow_number(i));
   for (uint32_t i = 0; i < 2000; ++i) rig.tables().remove_flow(flow_number(i));
   EXPECT_EQ(rig.tables().flow_count(), 0U);
-  for (const Line& line : rig.tables().memory().lines(rig.tables().state().geometry.flows)) {
-    ASSERT_THAT(line.words, testing::Each(0));
+  const Geometry& geometry = rig.tables().state().geometry;
+  for (const Region region : {geometry.flows, geometry.flow_sketches}) {
+    for (const Line& line : rig.tables().memory().lines(region)) ASSERT_THAT(line.words, testing::Each(0));
   }
 }
 

@@ -203,7 +203,7 @@ TEST_F(RolloutTest, GatewaysLearnWhoIsProtected) {
   const auto protect = [&](std::string_view prefix, bool remove) {
     const rules::Record record{{{{*Prefix::parse(prefix)}, rules::Action::allow}, remove}};
     mesh.leader()->submit(automatic_write("test", "", {.list = "protected", .records = {record}}),
-                          [](auto) {});
+                          [](const Verdict&) {});
     mesh.run_for(1s);
   };
   const auto spares = [&](std::string_view address) {

@@ -4,6 +4,7 @@
 // `Memory` is what differs between XDP and native code: see xdp/memory.hpp and tables/memory.hpp.
 #pragma once
 
+#include "filter/core/flow_lookup.hpp"
 #include "filter/core/inspect.hpp"
 
 namespace seawall::filter {
@@ -14,6 +15,15 @@ struct Decision {
   GatewaySlot gateway = 0;         ///< For Verdict::syn_answered.
   uint64_t time_ns = 0;            ///< For a packet that is forwarded.
 };
+
+/// Names a flow together with the cookie that a segment of it bears.
+inline uint64_t handshake_tag(const State& state, const Inspection& seen) {
+  return scatter(state.geometry.secret, flow_entry(seen.flow, seen.service_index)) ^ seen.acknowledgement;
+}
+
+inline uint64_t& recent_handshake(State& state, uint64_t tag) {
+  return state.scratch.recent_handshakes[tag >> (64 - kRecentHandshakeBits)];
+}
 
 template <class Memory>
 class Judge {
@@ -31,8 +41,10 @@ class Judge {
     Verdict verdict = seen_.verdict;
     if (verdict == Verdict::host) return for_host();
     if (is_forwarded(verdict)) verdict = recognise();
+#ifdef __bpf__
     // BPF cannot prefetch. Reading the meter now lets its cache miss overlap those of the rules.
-    if (verdict == Verdict::syn_answered) load(syn_meter(state().scratch.syns, state(), seen_.source));
+    if (verdict == Verdict::syn_answered) load(state().scratch.syns[syn_meter(state(), seen_.source)]);
+#endif
 
     // A frame that is dropped anyway is spared the lookup, unless some rule wants to count it.
     const bool is_wanted = !is_dropped(verdict);
@@ -73,12 +85,14 @@ class Judge {
     if (!keys.keys[cookie.key_index()].is_set()) return otherwise;
     if (cookie.holds(keys, seen_.flow, seen_.sequence - 1)) return Verdict::handshake;
     // The second segment of a first flight arrives before the daemon has added its flow.
-    return !is_known && load(recent_handshake()) == handshake_tag() ? Verdict::established : otherwise;
+    const uint64_t tag = handshake_tag(state(), seen_);
+    return !is_known && load(recent_handshake(state(), tag)) == tag ? Verdict::established : otherwise;
   }
 
   /// Such a client is owed a reset, and may have nothing else to show for its connection.
   [[nodiscard]] bool holds_under_former_key(Cookie cookie) const {
-    const FormerKeys& keys = state().former_keys[cookie.gateway()][cookie.key_index()];
+    // In two steps, or the compiler joins the indices with an "or", which Linux 6.1's verifier cannot bound.
+    const FormerKeys& keys = (*opaque(&state().former_keys[cookie.gateway()]))[cookie.key_index()];
 #pragma nounroll
     for (uint32_t i = 0; i < kMaxFormerKeys && keys[i].is_set(); ++i) {
       if (cookie.sign(keys[i], seen_.flow, seen_.sequence - 1).value() == cookie.value()) return true;
@@ -95,7 +109,7 @@ class Judge {
     if (door == kDoorSilent || (door != kDoorShut && !keys.keys[keys.signing & 1].is_set())) {
       return Verdict::no_gateway;
     }
-    if (!may_answer(state(), seen_.source, hash, now_ns()) && enforce(Verdict::syn_limit)) {
+    if (!may_answer(memory_, seen_.source, hash, now_ns()) && enforce(Verdict::syn_limit)) {
       return Verdict::syn_limit;
     }
     return door == kDoorShut ? Verdict::syn_refused : Verdict::syn_answered;
@@ -119,7 +133,8 @@ class Judge {
     if (exceeds(scratch.handshakes, seen_.flow.client, policy.handshake_rate, Verdict::handshake_limit)) {
       return Verdict::handshake_limit;
     }
-    store(recent_handshake(), handshake_tag());
+    const uint64_t tag = handshake_tag(state(), seen_);
+    store(recent_handshake(state(), tag), tag);
     return verdict;
   }
 
@@ -130,12 +145,6 @@ class Judge {
     return false;
   }
 
-  [[nodiscard]] uint64_t handshake_tag() const {
-    return scatter(state().geometry.secret, flow_key()) ^ seen_.acknowledgement;
-  }
-  [[nodiscard]] uint64_t& recent_handshake() const {
-    return state().scratch.recent_handshakes[handshake_tag() >> (64 - kRecentHandshakeBits)];
-  }
   [[nodiscard]] uint64_t flow_key() const { return flow_entry(seen_.flow, seen_.service_index); }
   [[nodiscard]] uint64_t now_ns() const { return decision_.time_ns; }
   [[nodiscard]] State& state() const { return memory_.state(); }

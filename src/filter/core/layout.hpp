@@ -48,6 +48,7 @@ void keep_in_memory([[maybe_unused]] Object& object) {
 
 union alignas(64) Line {
   uint64_t words[8];
+  uint32_t flow_sketches[16];
   uint32_t fine_cells[16];
   uint16_t coarse_cells[32];
 };
@@ -62,6 +63,8 @@ struct Region {
 struct Geometry {
   uint64_t secret;  ///< Odd. It keys every hash that picks a line or a meter.
   Region flows;
+  Region flow_sketches;
+  Region atlas;
   Region rule_meters;
   Region rule_sides[2];  ///< Two whole copies of the rules. The regions below count from the start of one.
   Region coarse_summary;
@@ -183,9 +186,10 @@ struct RulesWord {
   static constexpr uint64_t kRuleOnEveryone = 2;  ///< A rule on 0.0.0.0/0.
   static constexpr uint64_t kAnyCoarseRule = 4;
   static constexpr uint64_t kAnyCountRule = 8;
-  static constexpr uint32_t kShrinkShift = 4;
-  static constexpr uint32_t kFineShrinkShift = 8;
-  static constexpr uint32_t kCommitsShift = 12;
+  static constexpr uint64_t kAtlasIsCurrent = 16;
+  static constexpr uint32_t kShrinkShift = 8;
+  static constexpr uint32_t kFineShrinkShift = 12;
+  static constexpr uint32_t kCommitsShift = 16;
 
   uint64_t bits;
 

@@ -22,6 +22,8 @@ class Probe {
     return table.first + ((hash_ >> 32) * table.count >> 32);
   }
   [[nodiscard]] uint32_t passed_shift() const { return hash_ >> 24 & 56; }
+  /// Fifteen bits that decide neither of those.
+  [[nodiscard]] uint32_t spare_bits() const { return hash_ >> 12; }
   void advance() { hash_ = hash_ * 0xd1342543de82ef95 + 1; }
 
  private:
@@ -30,11 +32,11 @@ class Probe {
 
 /// Calls `found(line index, slot, entry)` for the entry whose bits above `kValueBits` are `key`, which is not
 /// zero, and returns its result. Without such an entry it returns zero.
-template <uint32_t kValueBits, uint32_t kProbes = kMaxProbes, class Memory, class Found>
+template <uint32_t kValueBits, class Memory, class Found>
 uint64_t find_entry(const Memory& memory, Region table, uint64_t key, Found found) {
   Probe probe(memory.state().geometry.secret, key);
 #pragma nounroll
-  for (uint32_t step = 0; step < kProbes; ++step) {
+  for (uint32_t step = 0; step < kMaxProbes; ++step) {
     const Line* line = memory.line(probe.line(table));
     if (line == nullptr) break;
 #pragma unroll
@@ -50,14 +52,22 @@ uint64_t find_entry(const Memory& memory, Region table, uint64_t key, Found foun
 
 constexpr auto kWholeEntry = [](uint32_t /*line*/, uint32_t /*slot*/, uint64_t entry) { return entry; };
 
-/// The flow table's entry, which is all key.
-constexpr uint64_t flow_entry(const packet::Flow& flow, uint32_t service_index) {
-  return uint64_t{flow.client} << 32 | uint32_t{flow.client_port} << 16 | (service_index + 1);
-}
-
-template <class Memory>
-bool holds_flow(const Memory& memory, uint64_t entry) {
-  return find_entry<0>(memory, memory.state().geometry.flows, entry, kWholeEntry) != 0;
+/// Looks only in `key`'s home line, and returns the value bits of its entry, or zero. The bits above those
+/// are set if the entry may have been displaced. Which slot holds it cannot be predicted, so nothing branches
+/// on that.
+template <uint32_t kValueBits, class Memory>
+uint64_t glance(const Memory& memory, Region table, uint64_t key) {
+  const Probe probe(memory.state().geometry.secret, key);
+  const Line* line = memory.line(probe.line(table));
+  if (line == nullptr) return 0;
+  uint64_t value = (load(line->words[kPassedWord]) >> probe.passed_shift() & 0xff) << kValueBits;
+  const uint64_t wanted = opaque(key << kValueBits);
+#pragma unroll
+  for (uint32_t slot = 0; slot < kLineSlots; ++slot) {
+    const uint64_t rest = opaque(load(line->words[slot]) ^ wanted);
+    value = opaque(value | (rest & opaque(static_cast<int64_t>(opaque(rest >> kValueBits) - 1) >> 63)));
+  }
+  return value;
 }
 
 }  // namespace seawall::filter

@@ -19,12 +19,16 @@ inline bool charge(uint64_t& free_at_ns, Rate rate, uint64_t now_ns) {
   return true;
 }
 
-inline uint64_t& meter_of(Meters& meters, const State& state, uint64_t key) {
-  return meters[scatter(state.geometry.secret, key) >> (64 - kMeterBits)];
+inline uint32_t meter_index(const State& state, uint64_t key) {
+  return scatter(state.geometry.secret, key) >> (64 - kMeterBits);
 }
 
-inline uint64_t& syn_meter(Meters& meters, const State& state, uint32_t client) {
-  return meter_of(meters, state, client >> 8);
+inline uint64_t& meter_of(Meters& meters, const State& state, uint64_t key) {
+  return meters[meter_index(state, key)];
+}
+
+inline uint32_t syn_meter(const State& state, uint32_t client) {
+  return meter_index(state, client >> 8);
 }
 
 /// Whether this very SYN was turned away before, a quarter of a second ago or more. A real client repeats its
@@ -46,11 +50,16 @@ inline bool is_repeated(Scratch& scratch, uint64_t syn_hash, uint64_t now_ns) {
 }
 
 /// Bounds the answers that forged SYNs can aim at one /24. Repeated SYNs have an allowance of their own.
-inline bool may_answer(State& state, uint32_t client, uint64_t syn_hash, uint64_t now_ns) {
+/// `Memory` may have paid for some in advance.
+template <class Memory>
+bool may_answer(const Memory& memory, uint32_t client, uint64_t syn_hash, uint64_t now_ns) {
+  State& state = memory.state();
+  const uint32_t meter = syn_meter(state, client);
+  if (memory.take_prepaid_syn(meter)) return true;
   const Rate rate = state.policy.syn_rate;
-  if (charge(syn_meter(state.scratch.syns, state, client), rate, now_ns)) return true;
+  if (charge(state.scratch.syns[meter], rate, now_ns)) return true;
   return is_repeated(state.scratch, syn_hash, now_ns) &&
-         charge(syn_meter(state.scratch.repeated_syns, state, client), rate, now_ns);
+         charge(state.scratch.repeated_syns[meter], rate, now_ns);
 }
 
 }  // namespace seawall::filter

@@ -1,16 +1,16 @@
 // Finding the rule that decides a packet. tables/rule_writer.hpp keeps the tables.
 //
-//            ┌▶ coarse summary, a cell per /16 ─┐
-//   source ──┤                                  ├▶ prefix table, an entry ─▶ details: the rules with
-//   conditions
-//            └▶ fine summary, a cell per /20 ───┘  for each prefix           or a rate, in order of
-//            precedence
+//   source ─▶ atlas ─▶ summaries ─▶ prefix table ─▶ details
 //
-// A summary cell says which prefix lengths may cover the source, so most packets never reach the prefix
-// table. A summary may say "maybe" too often, which costs only time.
+// The atlas has a cell for each /24, and settles nearly every packet in one read. Where it cannot, the
+// source's own address is looked up in the prefix table. Failing that, a cell of the coarse summary (for each
+// /16) and one of the fine (for each /20) say which wider prefixes may cover it. They may say "maybe" too
+// often, which costs only time. A prefix's entry leads to its details: the rules with conditions or a rate,
+// in order of precedence.
 //
-// There are two whole copies. Packets read the side in force while the writer changes the other, and a commit
-// swaps them. A lookup that a commit overtook may have read anything, so it is thrown away and done again.
+// All but the atlas is there twice. Packets read the side in force while the writer changes the other, and a
+// commit swaps them. Packets then do without the atlas until it has caught up. A lookup that a commit
+// overtook may have read anything, so it is thrown away and done again.
 #pragma once
 
 #include "filter/core/line_table.hpp"
@@ -82,7 +82,8 @@ constexpr uint32_t detail_of(uint64_t entry) {
   return (entry & ((1U << kPrefixValueBits) - 1)) >> kRulingBits;
 }
 constexpr bool is_plain_decider(uint64_t entry) {
-  return detail_of(entry) == 0 && (ruling_of(entry) == Ruling::allow || ruling_of(entry) == Ruling::drop);
+  static_assert(static_cast<int>(Ruling::allow) == 1 && static_cast<int>(Ruling::drop) == 2);
+  return (entry & ((1U << kPrefixValueBits) - 1)) - 1 < 2;
 }
 /// Names a count rule by its prefix and its detail, which is zero for a plain rule.
 constexpr uint64_t count_key(uint64_t prefix, uint32_t detail) {
@@ -93,10 +94,36 @@ inline RulesWord rules_in_force(const State& state) {
   return {load(state.rules)};
 }
 
+/// What the rules, but for those on 0.0.0.0/0, mean for a whole /24. All but `mixed` are Rulings.
+enum class Shade : uint8_t { clear, allow, drop, mixed };
+
+/// Two bits for each /24.
+struct Atlas {
+  static constexpr int kCellBits = 8;
+  static constexpr uint32_t kCellsPerWord = 32;
+  static constexpr uint32_t kWordsPerLine = 8;
+  static constexpr uint32_t kWords = (1U << (32 - kCellBits)) / kCellsPerWord;
+
+  static uint32_t word_of(uint32_t address) { return (address >> kCellBits) / kCellsPerWord; }
+  static uint32_t shift_of(uint32_t address) { return (address >> kCellBits) % kCellsPerWord * 2; }
+  static uint32_t line_of(const Geometry& geometry, uint32_t address) {
+    return geometry.atlas.first + word_of(address) / kWordsPerLine;
+  }
+};
+
+template <class Memory>
+Shade shade_at(const Memory& memory, RulesWord word, uint32_t source) {
+  if (!word.has(RulesWord::kAtlasIsCurrent)) return Shade::mixed;
+  const Line* line = memory.line(Atlas::line_of(memory.state().geometry, source));
+  if (line == nullptr) return Shade::mixed;
+  const uint64_t cells = load(line->words[Atlas::word_of(source) % Atlas::kWordsPerLine]);
+  return static_cast<Shade>(cells >> Atlas::shift_of(source) & 3);
+}
+
 /// Where things lie in the side that a RulesWord names.
 ///
 /// A coarse cell has a bit for each prefix length from /16 to /1. The low half of a fine cell has one for
-/// each from /32 to /17, and its high half has one for each /24 that such a prefix touches.
+/// each from /31 to /17, and its high half has one for each /24 that such a prefix touches.
 class SideLayout {
  public:
   static constexpr uint32_t kCoarseCellsPerLine = 32;
@@ -136,12 +163,16 @@ class SideLayout {
   uint32_t start_;
 };
 
-/// A bit for each size of prefix that may cover `source`. No branch depends on the cells, so their reads
-/// overlap.
+inline uint64_t size_of_everyone(RulesWord word) {
+  return (word.bits & RulesWord::kRuleOnEveryone) << 31;
+}
+
+/// A bit for each size of prefix, above 1, that may cover `source`. No branch depends on the cells, so their
+/// reads overlap.
 template <class Memory>
 uint64_t candidate_sizes(const Memory& memory, RulesWord word, uint32_t source) {
   const SideLayout side(memory.state().geometry, word);
-  uint64_t sizes = (word.bits & RulesWord::kRuleOnEveryone) << 31;
+  uint64_t sizes = size_of_everyone(word);
   if (Line* line = memory.line(side.fine_line(source))) {
     const uint32_t cell = load(SideLayout::fine_cell(*line, source));
     sizes |= cell & opaque(cell >> SideLayout::part_shift(source) & 1) * 0xffff;
@@ -200,22 +231,36 @@ Decider consult_prefix(const Memory& memory, RulesWord word, uint64_t key, const
 }
 
 /// Tries the prefixes of the given sizes, the smallest first.
-template <class Memory, class FactsOf>
+template <class Memory>
 Decider consult_prefixes(const Memory& memory, RulesWord word, uint32_t source, uint64_t sizes,
-                         FactsOf facts_of) {
-  // The usual hit is a plain rule in its home line, and is worth sparing a call.
-  const uint64_t usual =
-      find_entry<kPrefixValueBits, 1>(memory, SideLayout(memory.state().geometry, word).prefixes(),
-                                      prefix_key(source, sizes & -sizes), kWholeEntry);
-  if (is_plain_decider(usual)) return static_cast<uint8_t>(ruling_of(usual));
-
-  const Facts facts = facts_of();
+                         const Facts& facts) {
 #pragma nounroll
   for (uint32_t i = 0; i <= 32 && sizes != 0; ++i, sizes &= sizes - 1) {
     const Decider decider = memory.consult_prefix(word, prefix_key(source, sizes & -sizes), facts);
     if (decider != 0) return decider;
   }
   return 0;
+}
+
+/// Takes the shortest way: the usual answer is in the atlas, or is a plain rule in its home line.
+template <class Memory, class FactsOf>
+Decider find_decider_in(const Memory& memory, RulesWord word, uint32_t source, FactsOf facts_of) {
+  const Shade shade = shade_at(memory, word, source);
+  uint64_t sizes = size_of_everyone(word);
+  if (shade == Shade::mixed) {
+    const Region prefixes = SideLayout(memory.state().geometry, word).prefixes();
+    const uint64_t host = glance<kPrefixValueBits>(memory, prefixes, prefix_key(source, 1));
+    if (is_plain_decider(host)) return static_cast<uint8_t>(ruling_of(host));
+    sizes = candidate_sizes(memory, word, source);
+    if (host != 0) sizes |= 1;
+    if (sizes == 0) return 0;
+    const uint64_t narrowest = glance<kPrefixValueBits>(memory, prefixes, prefix_key(source, sizes & -sizes));
+    if (is_plain_decider(narrowest)) return static_cast<uint8_t>(ruling_of(narrowest));
+    if (narrowest == 0) sizes &= sizes - 1;
+  } else if (shade != Shade::clear) {
+    return static_cast<uint8_t>(shade);
+  }
+  return sizes == 0 ? 0 : consult_prefixes(memory, word, source, sizes, facts_of());
 }
 
 /// `facts_of()` is called only if some rule may match.
@@ -227,10 +272,9 @@ Decider find_decider(const Memory& memory, uint32_t source, FactsOf facts_of) {
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     const RulesWord word = rules_in_force(state);
     if (!word.has(RulesWord::kAnyRule)) return 0;
-    const uint64_t sizes = candidate_sizes(memory, word, source);
-    const Decider decider = sizes == 0 ? 0 : consult_prefixes(memory, word, source, sizes, facts_of);
+    const Decider decider = find_decider_in(memory, word, source, facts_of);
     asm volatile("" ::: "memory");
-    if (rules_in_force(state).bits == word.bits) return decider;
+    if (rules_in_force(state).commits() == word.commits()) return decider;
   }
   return static_cast<uint8_t>(Ruling::overtaken);
 }

@@ -1,6 +1,8 @@
 // Writing a table that core/line_table.hpp reads. There is one writer, and readers may run at any time.
 #pragma once
 
+#include <optional>
+
 #include "filter/core/line_table.hpp"
 #include "filter/tables/memory.hpp"
 
@@ -29,8 +31,8 @@ class LineWriter {
     return place;
   }
 
-  /// The key must be absent. False if there is no room within kMaxProbes lines.
-  bool insert(uint64_t entry) {
+  /// The key must be absent. Returns its line, unless there is no room within kMaxProbes.
+  std::optional<uint32_t> insert(uint64_t entry) {
     const uint64_t key = entry >> kValueBits;
     Probe search = probe(key);
     for (uint32_t step = 0; step < kMaxProbes; ++step, search.advance()) {
@@ -39,10 +41,10 @@ class LineWriter {
         if (memory_.line(line)->words[slot] != 0) continue;
         count_passing(key, line, +1);
         overwrite({.line = line, .slot = slot}, entry);
-        return true;
+        return line;
       }
     }
-    return false;
+    return std::nullopt;
   }
 
   void overwrite(const Place& place, uint64_t entry) {

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "filter/core/flow_lookup.hpp"
 
 namespace seawall::filter {
 namespace {
@@ -40,6 +41,8 @@ Geometry plan_geometry(const TableSizes& sizes) {
   const uint32_t side_lines = std::exchange(next, 0);
 
   geometry.flows = take(lines_for(sizes.flows));
+  geometry.flow_sketches = take(geometry.flows.count / FlowSketch::kPerLine + 1);
+  geometry.atlas = take(Atlas::kWords / Atlas::kWordsPerLine);
   geometry.rule_meters = take(sizes.rules.detailed_rules / std::size(Line{}.words) + 1);
   geometry.rule_sides[0] = take(side_lines);
   geometry.rule_sides[1] = take(side_lines);

@@ -44,6 +44,7 @@ class Memory {
   [[nodiscard]] uint64_t now_ns() const { return now_ns_; }
 
   static uint32_t all_bytes(const Frame& frame) { return frame.first_bytes(); }
+  static bool take_prepaid_syn(uint32_t /*meter*/) { return false; }
   [[nodiscard]] Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) const {
     return filter::consult_prefix(*this, word, key, facts);
   }

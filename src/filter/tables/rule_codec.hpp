@@ -13,6 +13,12 @@ inline uint64_t key_of(const Prefix& prefix) {
   return prefix_key(prefix.address().v4(), uint64_t{1} << (32 - prefix.length()));
 }
 
+constexpr uint64_t kEveryoneKey = uint64_t{1} << 32;
+
+constexpr uint64_t key_in(uint64_t entry) {
+  return entry >> kPrefixValueBits;
+}
+
 constexpr int host_bits_of(uint64_t key) {
   return std::countr_zero(key);
 }

@@ -10,13 +10,13 @@ namespace {
 
 static_assert(kMaxDetailsOnOnePrefix == rules::kMaxRulesOnOnePrefix);
 
-constexpr uint64_t kEveryoneKey = uint64_t{1} << 32;
 constexpr int kCoarseHostBits = 16;
 constexpr int kFineHostBits = 12;
 constexpr size_t kAhead = 8;
+constexpr size_t kMostChanges = 1U << 17;
 
-constexpr uint64_t key_in(uint64_t entry) {
-  return entry >> kPrefixValueBits;
+constexpr bool is_wide(uint64_t key) {
+  return host_bits_of(key) != 0;
 }
 
 constexpr bool has_rules(uint64_t entry) {
@@ -36,15 +36,19 @@ RuleSide::RuleSide(Memory memory, uint32_t which, rules::Capacity capacity)
       side_(geometry().rule_sides[which]),
       capacity_(capacity),
       journal_{.limit = side_.count / 2},
-      totals_{.shrink = shrink_for(0)} {}
+      totals_(no_rules()) {}
 
 void RuleSide::prefetch(uint64_t key) const {
   prefixes().prefetch(key);
-  __builtin_prefetch(memory_.line(layout().fine_line(address_of(key))), 1);
+  if (is_wide(key)) __builtin_prefetch(memory_.line(layout().fine_line(address_of(key))), 1);
 }
 
 bool RuleSide::put(uint64_t key, const rules::Rule& rule) {
-  if (totals_.rules >= room() && totals_.shrink != 0) rebuild(totals_.rules + 1);
+  const auto is_full = [this](uint32_t count, uint32_t shrink) {
+    return shrink != 0 && count >= room(shrink);
+  };
+  if (is_full(totals_.rules, totals_.shrink) || is_full(totals_.wide_prefixes, totals_.wide_shrink))
+    rebuild();
   const Prefixes::Place place = prefixes().find(key);
   const uint64_t rest = without(key << kPrefixValueBits | place.entry, rule.match.conditions);
   const std::optional<uint64_t> entry = with(rest, rule);
@@ -59,18 +63,24 @@ void RuleSide::remove(uint64_t key, const rules::Conditions& conditions) {
 }
 
 bool RuleSide::write_back(const Prefixes::Place& place, uint64_t entry) {
-  if (place.entry == 0) {
-    if (!has_rules(entry)) return true;
-    mark(key_in(entry));
-    return prefixes().insert(entry);
-  }
-  if (has_rules(entry)) {
-    prefixes().overwrite(place, entry);
-  } else {
+  const int step = int{has_rules(entry)} - int{place.entry != 0};
+  if (step > 0) {
+    if (!insert(entry)) return false;
+  } else if (step < 0) {
     prefixes().erase(place);
-    ++totals_.removed_prefixes;
+    if (is_wide(key_in(entry))) ++totals_.removed_wide_prefixes;
+  } else if (place.entry != 0) {
+    prefixes().overwrite(place, entry);
   }
+  if (is_wide(key_in(entry))) totals_.wide_prefixes += step;
+  if (changes_ && changes_->size() == kMostChanges) changes_.reset();
+  if (changes_) changes_->push_back({key_in(entry), step});
   return true;
+}
+
+bool RuleSide::insert(uint64_t entry) {
+  mark(key_in(entry));
+  return prefixes().insert(entry).has_value();
 }
 
 uint64_t RuleSide::without(uint64_t entry, const rules::Conditions& conditions) {
@@ -136,7 +146,7 @@ uint64_t RuleSide::relink(uint64_t entry, uint32_t previous, uint32_t next) {
 }
 
 void RuleSide::mark(uint64_t key) {
-  if (key == kEveryoneKey) return;
+  if (key == kEveryoneKey || !is_wide(key)) return;
   const int host_bits = host_bits_of(key);
   const uint64_t first = address_of(key);
   const uint64_t end = first + (uint64_t{1} << host_bits);
@@ -166,7 +176,7 @@ void RuleSide::mark(uint64_t key) {
 
 RulesWord RuleSide::shape() const {
   // A roomier summary says "maybe" less often.
-  const uint32_t fine_shrink = totals_.shrink - std::min(totals_.shrink, 2U);
+  const uint32_t fine_shrink = totals_.wide_shrink - std::min(totals_.wide_shrink, 2U);
   return {totals_.shrink << RulesWord::kShrinkShift | fine_shrink << RulesWord::kFineShrinkShift |
           which_ << RulesWord::kCommitsShift};
 }
@@ -182,18 +192,19 @@ uint32_t RuleSide::shrink_for(uint32_t rules) const {
   return shrink;
 }
 
-void RuleSide::rebuild(uint32_t rules) {
+void RuleSide::rebuild() {
   std::vector<uint64_t> entries;
   entries.reserve(totals_.rules);
   prefixes().for_each([&](uint64_t entry) { entries.push_back(entry); });
   zero_index();
-  totals_.shrink = shrink_for(rules);
-  totals_.removed_prefixes = 0;
+  totals_.shrink = shrink_for(totals_.rules + 1);
+  totals_.wide_shrink = shrink_for(totals_.wide_prefixes + 1);
+  totals_.removed_wide_prefixes = 0;
   totals_.has_coarse_marks = false;
   for (size_t i = 0; i < entries.size(); ++i) {
     if (i + kAhead < entries.size()) prefetch(key_in(entries[i + kAhead]));
     // All of them fitted, and do again unless 32 lines in a row are full.
-    if (!write_back({}, entries[i])) std::abort();
+    if (!insert(entries[i])) std::abort();
   }
 }
 
@@ -211,12 +222,16 @@ void RuleSide::zero_index() {
 
 void RuleSide::clear() {
   zero_index();
-  totals_ = {.shrink = shrink_for(0)};
+  totals_ = no_rules();
   retired_counts_.reset();
+  changes_.reset();
 }
 
 uint64_t RuleSide::seal() {
-  if (totals_.removed_prefixes > room() / 2) rebuild(totals_.rules);
+  // Old marks cost lookups, and a table that is far too large wastes the caches.
+  const bool is_stale =
+      totals_.removed_wide_prefixes > std::max(room(totals_.wide_shrink), totals_.rules / 8) / 2;
+  if (is_stale || shrink_for(4 * (totals_.rules + 1)) > totals_.shrink) rebuild();
   const auto flag = [](bool is_set, uint64_t bit) { return is_set ? bit : 0; };
   return (shape().bits & ((1U << RulesWord::kCommitsShift) - 1)) |
          flag(totals_.rules != 0, RulesWord::kAnyRule) |
@@ -239,10 +254,23 @@ void RuleSide::copy_from(RuleSide& other) {
   }
   totals_ = other.totals_;
   retired_counts_.emplace();
+  changes_.emplace();
 }
 
 std::optional<std::vector<uint64_t>> RuleSide::take_retired_counts() {
   return std::exchange(retired_counts_, std::vector<uint64_t>());
+}
+
+std::optional<std::vector<PrefixChange>> RuleSide::take_changes() {
+  return std::exchange(changes_, std::vector<PrefixChange>());
+}
+
+uint64_t RuleSide::narrowest_around(uint32_t address, uint64_t size) const {
+  const RulesWord word = {shape().bits | (totals_.has_coarse_marks ? RulesWord::kAnyCoarseRule : 0)};
+  for (uint64_t sizes = candidate_sizes(memory_, word, address) & -size; sizes != 0; sizes &= sizes - 1) {
+    if (const uint64_t entry = prefixes().find(prefix_key(address, sizes & -sizes)).entry) return entry;
+  }
+  return 0;
 }
 
 void RuleSide::for_each(const std::function<void(const rules::Rule&, uint64_t)>& visit) const {

@@ -10,6 +10,12 @@
 
 namespace seawall::filter {
 
+/// The rules on a prefix have changed.
+struct PrefixChange {
+  uint64_t key;
+  int step;  ///< 1 if it had none before, -1 if it has none now.
+};
+
 class RuleSide {
  public:
   /// `which` is 0 or 1. The side must be all zeroes.
@@ -30,10 +36,19 @@ class RuleSide {
   /// The count_key() of each count rule that was removed since the last call. Nothing if the side was
   /// cleared.
   std::optional<std::vector<uint64_t>> take_retired_counts();
+  /// The changes since the last call, in order. Nothing if the side was cleared, or they are very many.
+  std::optional<std::vector<PrefixChange>> take_changes();
 
   [[nodiscard]] rules::Capacity used() const { return {totals_.rules, totals_.details}; }
   /// Visits each rule with its count_key().
   void for_each(const std::function<void(const rules::Rule&, uint64_t count_key)>& visit) const;
+  template <class Visit>
+  void for_each_prefix(Visit visit) const {
+    prefixes().for_each(visit);
+  }
+  /// The entry of the narrowest prefix that holds `address` and at least `size` in all, or zero. 0.0.0.0/0
+  /// does not count.
+  [[nodiscard]] uint64_t narrowest_around(uint32_t address, uint64_t size) const;
 
  private:
   /// Which lines have changed, by their index in the memory.
@@ -55,10 +70,12 @@ class RuleSide {
     uint32_t rules = 0;
     uint32_t details = 0;
     uint32_t count_rules = 0;
-    uint32_t removed_prefixes = 0;  ///< They are still marked in the summaries.
+    uint32_t wide_prefixes = 0;          ///< Those of more than one address, which the summaries are for.
+    uint32_t removed_wide_prefixes = 0;  ///< They are still marked there.
     uint32_t first_free_detail = 0;
     uint32_t details_ever_used = 0;
     uint32_t shrink = 0;
+    uint32_t wide_shrink = 0;
     bool has_coarse_marks = false;
   };
 
@@ -70,12 +87,14 @@ class RuleSide {
   void retire(uint64_t entry, uint32_t detail_number, Ruling ruling);
   bool write_back(const Prefixes::Place& place, uint64_t entry);
 
+  bool insert(uint64_t entry);
   void mark(uint64_t key);
-  /// Lays the prefixes and the summaries out afresh, at the size that suits this many rules.
-  void rebuild(uint32_t rules);
+  /// Lays the prefixes and the summaries out afresh, at the size that leaves room for one more.
+  void rebuild();
   void zero_index();
   [[nodiscard]] uint32_t shrink_for(uint32_t rules) const;
-  [[nodiscard]] uint32_t room() const { return capacity_.rules >> totals_.shrink; }
+  [[nodiscard]] uint32_t room(uint32_t shrink) const { return capacity_.rules >> shrink; }
+  [[nodiscard]] Totals no_rules() const { return {.shrink = shrink_for(0), .wide_shrink = shrink_for(0)}; }
 
   [[nodiscard]] const Geometry& geometry() const { return memory_.state().geometry; }
   [[nodiscard]] RulesWord shape() const;
@@ -91,6 +110,7 @@ class RuleSide {
   mutable Journal journal_;
   Totals totals_;
   std::optional<std::vector<uint64_t>> retired_counts_{std::in_place};
+  std::optional<std::vector<PrefixChange>> changes_{std::in_place};
 };
 
 }  // namespace seawall::filter

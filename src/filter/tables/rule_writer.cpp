@@ -7,7 +7,10 @@
 namespace seawall::filter {
 
 RuleWriter::RuleWriter(Memory memory, rules::Capacity capacity)
-    : memory_(memory), capacity_(capacity), sides_{{{memory, 0, capacity}, {memory, 1, capacity}}} {}
+    : memory_(memory),
+      capacity_(capacity),
+      sides_{{{memory, 0, capacity}, {memory, 1, capacity}}},
+      atlas_(memory, capacity) {}
 
 void RuleWriter::stage(std::span<const rules::Change> changes) {
   constexpr size_t kAhead = 8;
@@ -48,10 +51,12 @@ void RuleWriter::commit(rules::Version version) {
   }
 
   const uint64_t commits = rules_in_force(memory_.state()).commits() + 1;
-  std::atomic_ref(memory_.state().rules).exchange(commits << RulesWord::kCommitsShift | next.seal());
+  std::atomic_ref word(memory_.state().rules);
+  word.exchange(commits << RulesWord::kCommitsShift | next.seal());
   version_ = version;
   forget_counts(next.take_retired_counts());
-  // A packet that is still reading the previous side notices the commit, and looks again.
+  // A packet that is still reading the atlas or the previous side notices the commit, and looks again.
+  if (atlas_.follow(next, next.take_changes())) word.fetch_or(RulesWord::kAtlasIsCurrent);
   previous.copy_from(next);
 }
 

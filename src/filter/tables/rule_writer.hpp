@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "filter/tables/rule_side.hpp"
+#include "filter/tables/atlas_writer.hpp"
 
 namespace seawall::filter {
 
@@ -44,6 +44,7 @@ class RuleWriter {
   Memory memory_;
   rules::Capacity capacity_;
   std::array<RuleSide, 2> sides_;
+  AtlasWriter atlas_;
   /// Rules that wait for later changes of their version to make room.
   absl::btree_map<rules::Match, rules::Rule> waiting_;
   rules::Version version_;

@@ -39,10 +39,7 @@ TableSizes table_sizes(const config::MeshConfig& mesh) {
 }
 
 Tables::Tables(Memory memory, const TableSizes& sizes)
-    : memory_(memory),
-      rules_(memory, sizes.rules),
-      flows_(memory, state().geometry.flows, {}),
-      flow_capacity_(sizes.flows) {}
+    : memory_(memory), rules_(memory, sizes.rules), flows_(memory, sizes.flows) {}
 
 void Tables::configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes) {
   std::vector<Endpoint> services = services_;
@@ -65,20 +62,11 @@ uint64_t Tables::entry_of(const packet::Flow& flow) const {
 
 bool Tables::add_flow(const packet::Flow& flow) {
   const uint64_t entry = entry_of(flow);
-  if (entry == 0) return false;
-  if (flows_.find(entry).entry != 0) return true;
-  if (flow_count_ == flow_capacity_ || !flows_.insert(entry)) return false;
-  ++flow_count_;
-  return true;
+  return entry != 0 && flows_.add(entry);
 }
 
 void Tables::remove_flow(const packet::Flow& flow) {
-  const uint64_t entry = entry_of(flow);
-  if (entry == 0) return;
-  if (const auto place = flows_.find(entry); place.entry != 0) {
-    flows_.erase(place);
-    --flow_count_;
-  }
+  if (const uint64_t entry = entry_of(flow)) flows_.remove(entry);
 }
 
 void Tables::set_keys(GatewaySlot gateway, const CookieKeys& keys) {

@@ -4,6 +4,7 @@
 
 #include "config/mesh_config.hpp"
 #include "filter/door.hpp"
+#include "filter/tables/flow_writer.hpp"
 #include "filter/tables/rule_writer.hpp"
 
 namespace seawall::filter {
@@ -29,8 +30,8 @@ class Tables {
 
   bool add_flow(const packet::Flow& flow);
   void remove_flow(const packet::Flow& flow);
-  [[nodiscard]] uint32_t flow_count() const { return flow_count_; }
-  [[nodiscard]] uint32_t flow_capacity() const { return flow_capacity_; }
+  [[nodiscard]] uint32_t flow_count() const { return flows_.size(); }
+  [[nodiscard]] uint32_t flow_capacity() const { return flows_.capacity(); }
 
   void set_keys(GatewaySlot gateway, const CookieKeys& keys);
   void set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> runs);
@@ -41,19 +42,13 @@ class Tables {
   [[nodiscard]] State& state() const { return memory_.state(); }
 
  private:
-  struct Untracked {
-    void operator()(uint32_t /*line*/) const {}
-  };
-
   [[nodiscard]] std::optional<uint32_t> service_index(const Endpoint& service) const;
   /// Zero if the flow is not to a service.
   [[nodiscard]] uint64_t entry_of(const packet::Flow& flow) const;
 
   Memory memory_;
   RuleWriter rules_;
-  LineWriter<0, Untracked> flows_;
-  uint32_t flow_count_ = 0;
-  uint32_t flow_capacity_;
+  FlowWriter flows_;
   std::vector<Endpoint> services_;  ///< All that were ever configured, so that an index never changes.
 };
 

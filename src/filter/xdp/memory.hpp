@@ -43,6 +43,7 @@ struct XdpMemory {
     return bpf::call<BPF_FUNC_xdp_get_buff_len>(context);
   }
 
+  static bool take_prepaid_syn(uint32_t /*meter*/) { return false; }
   static Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) {
     return seawall_consult_prefix(word.bits, key, &facts);
   }
