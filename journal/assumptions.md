@@ -51,7 +51,7 @@ In the tables, a path is one in the dependency's own tree. A number in the verdi
 
 | We assume | Source | Verdict |
 | --- | --- | --- |
-| The verifier of 6.1 accepts the program | Run | Holds |
+| The verifier of 6.1 accepts the program | Run | Holds, but see the last open point |
 | The filter sees packets as they were on the wire | `netif_elide_gro` in `include/linux/netdevice.h`; `generic_xdp_install` in `net/core/dev.c` | **Fault 6** |
 | A negative result from the ring's callback consumes that record and stops | `ringbuf_process_ring` in `src/ringbuf.c` | Holds |
 | Records left in the ring are not forgotten | `bpf_ringbuf_commit` in `kernel/bpf/ringbuf.c` | The kernel wakes only a reader that has caught up. Holds because `ReadWatch` re-arms epoll |
@@ -96,7 +96,7 @@ In the tables, a path is one in the dependency's own tree. A number in the verdi
 
 ## Faults
 
-Each was shown before it was mended, and all but 5 and 6 by a test that is now in the suite.
+Each was shown before it was mended, and all but 5 and 6 by a test that failed then.
 
 1. **`--force-store` lost the last acknowledged write, even on the leader's disk.** etcd saves its commit mark with
    the next entry, and forcing discards what lies beyond the mark. The test had hidden this with a second write. By the
@@ -116,7 +116,7 @@ Each was shown before it was mended, and all but 5 and 6 by a test that is now i
 6. **On a VLAN or bridge, the filter sees packets after GRO has merged them**, and drops them as oversized. The kernel
    skips GRO only on the device that has the program. With a bridge over a veth, and a stand-in program that drops long
    frames, five requests of 4,000 bytes took under 1 ms each with GRO off, and 8 to 219 ms with it on.
-   The deployment guide has the setting.
+   `seawall check` now reports it, with the remedy.
 7. **With OpenSSL 3.5 no mesh session came up:** 13 of 18 tests failed. Its default key share is a post-quantum hybrid,
    too long for a datagram. A host's `openssl.cnf` could choose a long one on 3.0 too. The groups are now fixed, so the
    mesh has no post-quantum key exchange. What it carries of a TLS service is encrypted already.
@@ -134,8 +134,11 @@ Three tests first failed with BIRD 3. They had it as the neighbour too, and pass
 
 ## Open
 
-- **Steering's state is one etcd value.** By arithmetic it is 1 to 3 MB at 60 to 300 sites, and can pass 9 MiB at the
+- **Steering's state is one etcd value.** By arithmetic it is roughly 1 to 3 MB at 60 to 300 sites, and can pass 9 MiB at the
   limit of 30,000 links. Every such write would fail and end the leader's term.
 - **An adopted socket has no measure of the round trip**, as with Linux's own SYN cookies. If its first flight is lost,
   it is probed after 1 s, or sent again after 3 s without SACK. Faking a sample would mislead BBR.
-- **Nothing warns that the service's certificate is about to expire.**
+- **Only `seawall check` looks at when the service's certificate expires.** No alert does.
+- **CI does not run 6.1's verifier.** During this reading, a change to the filter passed its tests on a newer kernel
+  and did not load on 6.1, which lost the bounds of two indices that the compiler had joined. It has been mended.
+  `scripts/test-filter-on-kernel` finds such faults, but someone has to run it.
