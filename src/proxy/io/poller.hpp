@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <vector>
 
 #include "base/time.hpp"
@@ -28,8 +29,12 @@ class Poller {
   /// Listeners hear of room to write unless they turn that off.
   void watch_writing(int fd, bool on);
   void remove(int fd);
-  /// Wakes the listener again in the next turn, behind the others.
-  void repeat_events(int fd) { repeats_.push_back(fd); }
+  /// Its events bring new work, so they queue, and each turn takes a few after all the other events. An
+  /// overloaded process then finishes what it has begun, instead of beginning everything.
+  void rank_last(int fd) { entries_[fd].is_last = true; }
+  /// Wakes the listener again in a later turn, behind the others.
+  void repeat_events(int fd) { enqueue(fd, 0); }
+  [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
 
   /// Waits up to `patience` for events and delivers them. Returns when the wait ended.
   Instant poll(Duration patience);
@@ -40,13 +45,18 @@ class Poller {
   struct Entry {
     Listener* listener = nullptr;
     std::uint32_t use = 0;  // tells a late event for an earlier owner of the descriptor's number
+    std::uint32_t queued_events = 0;
+    bool is_queued = false;
+    bool is_last = false;
   };
 
   bool control(int operation, int fd, bool writing);
+  void enqueue(int fd, std::uint32_t events);
+  void serve_queue();
 
   UniqueFd epoll_;
   std::vector<Entry> entries_;  // by descriptor
-  std::vector<int> repeats_;
+  std::deque<int> queue_;
 };
 
 }  // namespace seawall::proxy

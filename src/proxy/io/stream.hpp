@@ -43,6 +43,8 @@ class Stream final : Poller::Listener {
 
   /// Events wake this fiber, and the Tasks below sleep on it. Null while the stream rests in a pool.
   void attach(Fiber* fiber) { fiber_ = fiber; }
+  /// See Poller::rank_last().
+  void rank_last() { poller_.rank_last(socket_.get()); }
 
   /// Waits for TCP to connect, and then for TLS.
   Task<Io> handshake(Instant deadline);
@@ -51,7 +53,7 @@ class Stream final : Poller::Listener {
   Io try_receive();
   Task<Io> receive(Instant deadline);
   /// Call between reads, so that a fast peer cannot keep the worker from its other connections. If it is
-  /// true, wait: the fiber is woken in the next turn.
+  /// true, wait: the fiber is woken in a later turn.
   bool must_give_way();
   /// Removes what was sent from the front of `bytes`. After `blocked`, offer the same bytes again.
   Io try_send(std::string_view& bytes);

@@ -27,6 +27,7 @@ Connection::Connection(Context& context, const std::shared_ptr<Service>& service
       client_(context.poller, std::move(socket), service->tls ? service->tls->new_session() : nullptr),
       task_(run(seat, ended)) {
   client_.attach(&fiber_);
+  client_.rank_last();
   task_.start();
 }
 
@@ -86,8 +87,12 @@ Task<std::optional<Ending>> Connection::await_request() {
     const Io result = client_.try_receive();
     if (result == Io::done) continue;
     if (result != Io::blocked) co_return result == Io::closed ? Ending::client_closed : Ending::broken;
-    if (const auto ending = reason_to_leave(Clock::now())) co_return ending;
-    co_await fiber_.wait(idle_deadline());
+    const auto ending = reason_to_leave(Clock::now());
+    if (!ending) {
+      co_await fiber_.wait(idle_deadline());
+    } else if (client_.is_quiet()) {  // a request may have arrived whose event is still queued
+      co_return ending;
+    }
   }
   co_return Ending::banned;
 }

@@ -94,7 +94,8 @@ void Pool::set_sick(const std::vector<Endpoint>& sick) {
 
 void Pool::close_stale(Instant now) {
   for (Member& member : members_) {
-    while (!member.resting.empty() && member.resting.front().usable_until <= now) member.resting.pop_front();
+    for (; !member.resting.empty() && member.resting.front().usable_until <= now; member.resting.pop_front())
+      member.resting.front().stream->reset_on_close(true);  // TIME_WAIT would hold its port for a minute
   }
 }
 

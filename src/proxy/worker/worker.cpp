@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kSweepPeriod = 250ms;
 constexpr Duration kTurnPeriod = 500us;
+constexpr int kRulingsPerTurn = 64;
 
 Hider make_hider(const wire::Setup& setup) {
   std::vector<IpAddress> secret;
@@ -52,8 +53,10 @@ void Worker::run() {
   Instant next_sweep = Clock::now();
   Cadence turns(kTurnPeriod);
   while (channel_.is_open()) {
-    std::this_thread::sleep_until(turns.next());
-    turns.beat(context_.poller.poll(next_sweep - Clock::now()));
+    const bool is_behind = !rulings_.empty() || context_.poller.has_queue();
+    if (!is_behind) std::this_thread::sleep_until(turns.next());
+    turns.beat(context_.poller.poll(is_behind ? 0s : next_sweep - Clock::now()));
+    obey_rulings();
     if (const Instant now = Clock::now(); now >= next_sweep) {
       sweep(now);
       next_sweep = now + kSweepPeriod;
@@ -68,11 +71,18 @@ void Worker::on_message(std::string_view bytes) {
   if (inbox_.has_setup()) set_up(inbox_.setup());
   if (inbox_.has_conditions()) context_.conditions = inbox_.conditions();
   if (inbox_.has_setup() || inbox_.has_conditions()) apply_conditions();
-  for (wire::Ruling& ruling : *inbox_.mutable_rulings()) context_.uplink.on_ruling(ruling);
+  for (wire::Ruling& ruling : *inbox_.mutable_rulings()) rulings_.push_back(std::move(ruling));
   for (const wire::Adoption& adoption : inbox_.adoptions()) adopt(adoption);
   for (const std::string& address : inbox_.banned_addresses()) {
     newly_banned_.insert(IpAddress::from_bytes(as_bytes(address)));
   }
+}
+
+// After a stall, thousands come at once. Were all begun together, each would open its own connection to the
+// application, and the search for free ports would take longer than the requests.
+void Worker::obey_rulings() {
+  for (int i = 0; i < kRulingsPerTurn && !rulings_.empty(); ++i, rulings_.pop_front())
+    context_.uplink.on_ruling(rulings_.front());
 }
 
 void Worker::set_up(const wire::Setup& setup) {

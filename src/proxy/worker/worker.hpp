@@ -31,6 +31,7 @@ class Worker {
 
  private:
   void on_message(std::string_view bytes);
+  void obey_rulings();
   void set_up(const wire::Setup& setup);
   void apply_conditions();
   void adopt(const wire::Adoption& adoption);
@@ -40,6 +41,7 @@ class Worker {
   Context context_;
   Channel channel_;
   wire::ToWorker inbox_;
+  std::deque<wire::Ruling> rulings_;
   std::map<std::string, std::shared_ptr<Service>> services_;  // connections point here, so none is erased
   std::vector<Seat*> ended_;
   std::deque<Seat> seats_;
