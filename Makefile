@@ -5,7 +5,9 @@ all:
 	@scripts/setup
 	@scripts/build release seawall seawall-lab
 
-demo: all
+demo:
+	@test "$$(id -u)" = 0 || { echo "The demo needs root, to make network namespaces. Run: sudo make demo" >&2; exit 1; }
+	@$(MAKE) --no-print-directory all
 	@build/bin/seawall-lab demo
 
 test:

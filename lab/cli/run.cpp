@@ -37,6 +37,14 @@ void add_file_and_out(CLI::App& command, Launch& launch) {
   command.add_option("--out", launch.out, "Where the history, the logs and the report go")->required();
 }
 
+void add_requirements(CLI::App& app) {
+  on_command(*app.add_subcommand("requirements", "Say what this machine lacks to run a lab, if anything"),
+             [] {
+               world::check_requirements();
+               return 0;
+             });
+}
+
 void add_demo(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("demo", "Run a scenario at a size that this machine can carry");
   const auto launch = add_launch(command);
@@ -144,6 +152,7 @@ void add_run(CLI::App& app) {
   on_command(command, [launch] { return play_and_judge(*launch); });
 
   add_demo(app);
+  add_requirements(app);
   add_node(app);
 
   CLI::App& worker = *app.add_subcommand("worker")->group("");

@@ -58,6 +58,26 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "No controller hears the {{ $labels.role }} {{ $labels.peer }}."
+      - alert: SeawallNodeNotReady
+        expr: >-
+          seawall_ready == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot do its job. `seawall status` says what it lacks."
+      - alert: SeawallConfigsDiffer
+        expr: >-
+          count(count by (config) (seawall_config_info)) > 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some nodes have not reloaded, and may still admit a revoked certificate. See `seawall status`."
+      - alert: SeawallCertificateExpiring
+        expr: >-
+          min by (service) (seawall_proxy_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.service }} expires within 14 days."
       - alert: SeawallBgpSessionDown
         expr: >-
           seawall_bgp_session_up == 0

@@ -35,19 +35,18 @@ Finding check_installed(const std::string& program, const std::string& package) 
 
 /// The same reading that the gateway will do, so that a wrong file shows before a restart.
 Finding check_service(const identity::Profile& profile, const config::Service& service) {
+  std::optional<std::time_t> expiry;
   try {
-    gateway::load_service(profile.mesh, service, profile.folder);
+    expiry = gateway::expiry_of(gateway::load_service(profile.mesh, service, profile.folder));
   } catch (const Error& error) {
     return {Level::error, service.name, error.what(), "install the PEM files that mesh.toml names"};
   }
-  if (!service.tls) return {Level::ok, service.name, "it is served as plain HTTP"};
+  if (!expiry) return {Level::ok, service.name, "it is served as plain HTTP"};
   constexpr int kNoticeDays = 14;
-  const auto certificate = identity::read_certificate(service.tls->certificate);
-  int days = 0;
-  int seconds = 0;
-  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate.get()));
+  const std::chrono::seconds left(*expiry - std::time(nullptr));
+  const auto days = left / 24h;
   const std::string remedy = fmt::format("replace {}, and reload", service.tls->certificate.string());
-  if (days < 0 || seconds < 0) return {Level::error, service.name, "its certificate has expired", remedy};
+  if (left < 0s) return {Level::error, service.name, "its certificate has expired", remedy};
   const std::string text = fmt::format("its certificate is good for {} more days", days);
   return days < kNoticeDays ? Finding{Level::warning, service.name, text, remedy}
                             : Finding{Level::ok, service.name, text};

@@ -179,6 +179,12 @@ void Front::collect(node::Metrics& metrics) const {
   metrics.counter("proxy_bans_total", "Sources that this gateway has banned.", bots_.bans());
   metrics.counter("proxy_refused_connections_total",
                   "Handshakes that were reset for lack of room, or for a ban.", refused_connections_);
+  for (const wire::Service& service : crew_.setup().services()) {
+    if (const auto expiry = expiry_of(service)) {
+      metrics.gauge("proxy_certificate_expiry_timestamp_seconds", "When the certificate in use expires.",
+                    static_cast<double>(*expiry), {{"service", service.name()}});
+    }
+  }
   for (const auto& finding : health_->findings()) {
     metrics.gauge("proxy_application_healthy", "Whether an application passes its health check.",
                   finding.healthy,

@@ -1,5 +1,7 @@
 #include "gateway/setup.hpp"
 
+#include <openssl/ssl.h>
+
 #include "base/error.hpp"
 #include "proxy/worker/context.hpp"
 
@@ -61,6 +63,14 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
     throw InputError("service {}: {}", service.name, error.what());
   }
   return out;
+}
+
+std::optional<std::time_t> expiry_of(const wire::Service& service) {
+  if (service.certificate().empty()) return std::nullopt;
+  std::tm end{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_get_certificate(proxy::client_tls(service)->new_session().get())),
+                  &end);
+  return ::timegm(&end);
 }
 
 wire::Setup make_setup(const node::Node& node) {

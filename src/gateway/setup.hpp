@@ -11,6 +11,9 @@ namespace seawall::gateway {
 proxy::wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
                                   const Path& profile);
 
+/// When the service's certificate expires, in Unix time, or nothing for plain HTTP.
+std::optional<std::time_t> expiry_of(const proxy::wire::Service& service);
+
 /// Loads every service, and throws as that does.
 proxy::wire::Setup make_setup(const node::Node& node);
 

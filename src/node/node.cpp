@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
 #include <boost/asio/io_context.hpp>
@@ -26,6 +27,16 @@ identity::Profile load_profile(Role role, const Path& folder) {
   return profile;
 }
 
+/// Root could write there, and would leave files that the service cannot open at its next start.
+void require_own(const Path& folder) {
+  struct stat status{};
+  check_errno(::stat(folder.c_str(), &status), "look at " + folder.string());
+  if (status.st_uid != ::geteuid()) {
+    throw InputError("{} belongs to another user; run the daemon as that user, as its service does",
+                     folder.string());
+  }
+}
+
 std::uint16_t loopback_port(const config::Ports& ports, Role role) {
   if (role == Role::site) return ports.site_http;
   return role == Role::gateway ? ports.gateway_http : ports.controller_http;
@@ -44,6 +55,7 @@ class Node::Parts {
     for (Path* folder : {&directories.state, &directories.runtime}) {
       *folder = absolute(*folder);
       if (create_directories(*folder)) permissions(*folder, std::filesystem::perms::owner_all);
+      require_own(*folder);
     }
     router.add_json("GET", "/v1/node", [this](const http::Request&) { return status(); });
     router.add_json("POST", "/v1/reload", [this](const http::Request&) {
@@ -53,8 +65,9 @@ class Node::Parts {
     router.add("GET", "/metrics", [this](const http::Request&, const http::Respond& respond) {
       respond({.content_type = "text/plain; version=0.0.4", .body = scrape().to_text()});
     });
-    server.listen_on_socket(directories.runtime / kApiSocket);
+    // The port comes first: a second daemon must fail on it before it takes the socket from the running one.
     if (const auto port = loopback_port(profile.mesh.ports, role)) server.listen_on_loopback(port);
+    server.listen_on_socket(directories.runtime / kApiSocket);
     if (role == Role::controller) server.listen_with_tls({self().address, profile.mesh.ports.api}, profile);
     needs.emplace_back("a restart, since it is stopping", [this] { return !stopping_; });
     needs.emplace_back("a reload that succeeds", [this] { return !is_half_reloaded_; });
@@ -79,7 +92,7 @@ class Node::Parts {
   Directories directories;
   identity::Profile profile;
   mesh::UdpMesh udp{loop, profile};
-  http::Router router;
+  http::Router router{fmt::format("the {} {}", to_string(profile.self.role), profile.self.name)};
   ApiRelay relay{loop, udp.switchboard(), router};
   std::function<bool(const http::Request&, const http::Respond&)> intercept;
   http::Server server{loop, [this](const http::Request& request, const http::Respond& respond) {
@@ -107,6 +120,8 @@ class Node::Parts {
                   {{"version", std::string(version())},
                    {"node", profile.self.name},
                    {"role", std::string(to_string(profile.self.role))}});
+    metrics.gauge("config_info", "The fingerprint of the config in force.", 1,
+                  {{"config", profile.fingerprint}});
     metrics.gauge("ready", "Whether the node has all that it needs to do its job.",
                   unmet_needs().empty() ? 1 : 0);
     for (const Role role : {Role::site, Role::gateway, Role::controller}) {
@@ -158,6 +173,10 @@ class Node::Parts {
     if (fresh.self.name != profile.self.name || member->address != self().address ||
         fresh.mesh.ports != profile.mesh.ports) {
       throw InputError("a new name, address or port for this node needs a restart");
+    }
+    if (fresh.authority != profile.authority) {
+      throw InputError(
+          "this profile is of another mesh; run `seawall init` with the --out that it had before");
     }
     profile = fresh;
     udp.switchboard().reconfigure(std::move(fresh));

@@ -97,6 +97,14 @@ TEST_F(ApiTest, AReloadOfBadFilesSaysWhyAndChangesNothing) {
   EXPECT_EQ(controller.status().at("config"), before);
 }
 
+TEST_F(ApiTest, AReloadRefusesAProfileFromAnotherAuthority) {
+  std::filesystem::remove_all(mesh.profiles());
+  EXPECT_TRUE(identity::provision(mesh.description(), mesh.profiles()).is_new_mesh);
+  const Response refusal =
+      send(Client(site.directories().runtime / node::kApiSocket), {.method = "POST", .path = "/v1/reload"});
+  EXPECT_NE(refusal.body.find("another mesh"), std::string::npos);
+}
+
 TEST_F(ApiTest, OneComponentsRefusalOfAReloadStopsNoOtherAndShows) {
   bool refuses = true;
   int reloads = 0;
