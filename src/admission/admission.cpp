@@ -1,6 +1,10 @@
 #include "admission/admission.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "admission/governor.hpp"
+#include "admission/notary.hpp"
+#include "admission/stakes.hpp"
 #include "node/node.hpp"
 
 namespace seawall::admission {
@@ -11,14 +15,33 @@ class Gate {
   explicit Gate(node::Node& node)
       : governor(node.self().id, node.config(), Clock::now()),
         node_(node),
+        allotment_(node.self().id, node.config()),
         wake_(node.loop(), [this](Instant) { serve(); }),
-        ticker_(node.loop(), kTickPeriod, [this](Instant) { tick(); }) {
+        ticker_(node.loop(), kTickPeriod, [this](Instant) { tick(); }),
+        staker_(node.loop(), 1s, [this](Instant) { stake_everywhere(); }) {
     node.mesh().on_receive(mesh::Topic::cap, [this](const mesh::Peer& from, ByteView payload) {
       if (const auto report = mesh::decode<Report>(payload))
         governor.handle_report(from.id, *report, Clock::now());
       schedule();
     });
-    node.on_reload([this] { governor.reconfigure(node_.config(), Clock::now()); });
+    node.mesh().on_receive(mesh::Topic::attestations, [this](const mesh::Peer& from, ByteView payload) {
+      const auto attestation = mesh::decode<Attestation>(payload);
+      if (!attestation || attestation->format() != kFormat) return;
+      allotment_.handle(from.id, *attestation, Clock::now());
+      // An objection must hold before the first client that the same site sends.
+      if (!allotment_.is_whole() || attestation->others_part() + attestation->part() > 1) review_allotment();
+    });
+    node.mesh().on_session([this](const mesh::Peer& peer) { stake_at(peer.id); });
+    node.on_reload([this] {
+      governor.reconfigure(node_.config(), Clock::now());
+      allotment_.reconfigure(node_.config());
+      review_allotment();
+      stake_everywhere();
+    });
+    add_notary(node);
+    review_allotment();
+    node.add_need("a mesh.toml in which its siblings leave it its share",
+                  [this] { return allotment_.is_whole() || !allotment_.is_disputed(); });
     node.add_need("a share of its origin's cap", [this] { return governor.share().total() > 0; });
     node.add_status("cap", [this] { return status(); });
     node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
@@ -40,7 +63,29 @@ class Gate {
     schedule();
   }
 
+  void stake_at(NodeId id) {
+    node_.mesh().send_message(id, mesh::Topic::stakes, as_bytes(allotment_.stake().SerializeAsString()));
+  }
+
+  void stake_everywhere() {
+    for (const config::Member* member : node_.config().members()) {
+      const mesh::Peer* peer = node_.mesh().find_peer(member->id);
+      if (peer != nullptr && peer->reachable) stake_at(member->id);
+    }
+  }
+
+  void review_allotment() {
+    const bool was_disputed = allotment_.is_disputed();
+    allotment_.review(Clock::now());
+    governor.set_ceiling(allotment_.permits());
+    if (was_disputed || !allotment_.is_disputed()) return;
+    spdlog::warn(
+        "this origin's gateways differ in their mesh.toml, so this one keeps to {} requests a second",
+        allotment_.permits());
+  }
+
   void tick() {
+    review_allotment();
     for (const auto& [to, report] : governor.tick(Clock::now())) {
       node_.mesh().send_datagram(to, mesh::Topic::cap, as_bytes(report.SerializeAsString()));
     }
@@ -72,8 +117,10 @@ class Gate {
   }
 
   node::Node& node_;
+  Allotment allotment_;
   Timer wake_;
   Ticker ticker_;
+  Ticker staker_;
 };
 
 Permit& Permit::operator=(Permit&& other) noexcept {

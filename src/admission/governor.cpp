@@ -6,7 +6,6 @@
 namespace seawall::admission {
 namespace {
 
-constexpr std::uint32_t kFormat = 1;
 constexpr double kHeadroom = 1.15;
 constexpr double kBorrowAboveLoad = 0.75;
 
@@ -19,19 +18,12 @@ Governor::Governor(NodeId self, const config::MeshConfig& config, Instant now)
 
 void Governor::reconfigure(const config::MeshConfig& config, Instant now) {
   peers_.clear();
-  std::uint32_t home = 0;
   for (size_t index = 0; index < config.origins.size(); ++index) {
-    const config::Origin& origin = config.origins[index];
-    for (size_t rank = 0; rank < origin.gateways.size(); ++rank) {
-      if (origin.gateways[rank].id != self_) {
-        peers_[origin.gateways[rank].id].origin = index;
-        continue;
-      }
-      origin_ = index;
-      home = (origin.cap_rps + rank) / origin.gateways.size();  // over all ranks, exactly the cap
+    for (const config::Gateway& gateway : config.origins[index].gateways) {
+      (gateway.id == self_ ? origin_ : peers_[gateway.id].origin) = index;
     }
   }
-  share_.set_home(home, now);
+  share_.set_home(home_share(config.origins[origin_], self_), now);
 }
 
 void Governor::advance(Instant now) {

@@ -4,6 +4,12 @@
 
 namespace seawall::admission {
 
+std::uint32_t home_share(const config::Origin& origin, NodeId gateway) {
+  const auto rank =
+      std::ranges::find(origin.gateways, gateway, &config::Gateway::id) - origin.gateways.begin();
+  return (origin.cap_rps + rank) / origin.gateways.size();
+}
+
 void Share::Loans::add(NodeId sibling, std::uint32_t permits, Instant until) {
   if (permits == 0) return;
   sum_ += permits - std::min(permits, with(sibling));
@@ -31,12 +37,14 @@ std::uint32_t Share::Loans::with(NodeId sibling) const {
 void Share::set_home(std::uint32_t home, Instant now) {
   if (home == next_home_) return;
   next_home_ = home;
+  ripe_home_ = std::min(ripe_home_, home);
   home_ = std::min(home_, home);
   starts_at_ = now + kStartDelay;
 }
 
 void Share::advance(Instant now) {
-  if (now >= starts_at_) home_ = next_home_;
+  if (now >= starts_at_) ripe_home_ = next_home_;
+  home_ = std::min(ripe_home_, ceiling_);
   lent_.expire(now);
   borrowed_.expire(now);
 }

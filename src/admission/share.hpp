@@ -21,14 +21,21 @@ namespace seawall::admission {
 
 using config::NodeId;
 
+/// Of the messages in cap.proto.
+constexpr std::uint32_t kFormat = 1;
 constexpr Duration kLoanTerm = 500ms;
 /// The margin lets a killed gateway's last requests leave the kernel's buffers.
 constexpr Duration kStartDelay = kLoanTerm + kCoolingTime + 250ms;
+
+/// Over all gateways of the origin, exactly its cap.
+std::uint32_t home_share(const config::Origin& origin, NodeId gateway);
 
 class Share {
  public:
   /// A larger home takes effect after kStartDelay, as the siblings may still be using the difference.
   void set_home(std::uint32_t home, Instant now);
+  /// The home is no more than this, from the next advance().
+  void set_ceiling(std::uint32_t ceiling) { ceiling_ = ceiling; }
   void advance(Instant now);
 
   /// Lends as much of `wanted` as is safe while `held` permits are in use here, and returns how much.
@@ -63,6 +70,8 @@ class Share {
   };
 
   std::uint32_t home_ = 0;
+  std::uint32_t ceiling_ = UINT32_MAX;
+  std::uint32_t ripe_home_ = 0;
   std::uint32_t next_home_ = 0;
   Instant starts_at_;
   Loans lent_;

@@ -45,6 +45,8 @@ void print_ledger(const Json& ledger) {
              ledger.at("seats").get<int>(), ledger.at("retention_s").get<double>());
   const std::vector<std::string> retired = ledger.at("retired");
   if (!retired.empty()) fmt::print("Retired: {}\n", fmt::join(retired, ", "));
+  if (ledger.contains("change_held_back"))
+    fmt::print("The change in mesh.toml is HELD BACK: {}.\n", ledger["change_held_back"].get<std::string>());
   std::vector<std::vector<std::string>> rows{{"VOTER", "STATE", "SIZE", "NOTE"}};
   for (const Json& voter : ledger.at("voters")) {
     rows.push_back(
@@ -147,6 +149,12 @@ void add_ledger_commands(CLI::App& app, Context& context) {
   add_change("retire", "Take away the vote of an origin that is gone")
       ->add_flag("--force", options->force, "Even if that may forget keys, so that a retry runs twice");
   add_change("reinstate", "Give a retired origin its vote back");
+  group
+      .add_subcommand("force-change",
+                      "Make a change of voters that is held back, though a retry may then run twice")
+      ->callback([&context] {
+        show_ledger(context, context.call("POST", "/v1/ledger/force-change", {}, Json::object()));
+      });
 }
 
 }  // namespace seawall::cli

@@ -1,4 +1,4 @@
-seawall_library(controller filter flows ledger node rollout steering store)
+seawall_library(controller admission filter flows ledger node rollout steering store)
 
 foreach(file index.html style.css main.js map.js panels.js draw.js)
   string(MAKE_C_IDENTIFIER dashboard_${file} symbol)

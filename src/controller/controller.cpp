@@ -1,5 +1,6 @@
 #include "controller/controller.hpp"
 
+#include "admission/notary.hpp"
 #include "controller/call_routing.hpp"
 #include "controller/dashboard.hpp"
 #include "controller/status_board.hpp"
@@ -17,6 +18,7 @@ void run(const node::Directories& directories, store::Force force) {
   const StatusBoard status_board(node, store);
   flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
   ledger::Overseer ledger(node, store);
+  admission::add_notary(node);
   const rollout::Service rules(node, store);
   steering::ControllerEnd steering(node, store);
   serve_dashboard(node.api());

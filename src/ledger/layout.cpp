@@ -9,8 +9,7 @@ using Seat = std::vector<NodeId>;
 
 Seat seat_of(const auto& nodes) {
   Seat seat;
-  for (const config::Member& node : nodes) seat.push_back(node.id);
-  std::ranges::sort(seat);  // so that reordering the file changes nothing
+  for (const Roster::Node& node : nodes) seat.push_back({node.id()});
   return seat;
 }
 
@@ -22,20 +21,17 @@ std::vector<Seat> deal_into_three(const Seat& gateways) {
 
 }  // namespace
 
-Layout::Layout(const config::MeshConfig& config, const std::set<std::string>& retired_origins) {
-  for (const config::Origin& origin : config.origins) {
-    if (!retired_origins.contains(origin.name)) seats_.push_back(seat_of(origin.gateways));
+Layout::Layout(const Roster& roster) {
+  for (const Roster::Origin& origin : roster.origins()) {
+    if (!origin.retired()) seats_.push_back(seat_of(origin.gateways()));
   }
-  if (seats_.size() == 1 && config.origins.size() > 1) {
-    // They held a seat while there were two origins. With the one retired last they are a majority of that
-    // layout, so their logs must be read, and their voting ended, before this one is used.
-    for (const config::Controller& controller : config.controllers) members_.insert(controller.id);
-  }
+  const Seat controllers = seat_of(roster.controllers());
+  if (roster.controllers_leaving()) members_.insert(controllers.begin(), controllers.end());
   if (seats_.size() == 1) seats_ = deal_into_three(seats_.front());
-  if (seats_.size() == 2 && !config.controllers.empty()) seats_.push_back(seat_of(config.controllers));
+  if (seats_.size() == 2 && !controllers.empty()) seats_.push_back(controllers);
   std::ranges::sort(seats_);
 
-  std::string description;
+  std::string description = roster.controllers_leaving() ? "+" : "";
   for (const Seat& seat : seats_) {
     for (const NodeId node : seat) description += std::to_string(node.value) + ',';
     description += ';';

@@ -7,11 +7,11 @@
 #pragma once
 
 #include <set>
-#include <string>
 #include <vector>
 
 #include "config/mesh_config.hpp"
 #include "ledger/key.hpp"
+#include "ledger/ledger.pb.h"
 
 namespace seawall::ledger {
 
@@ -19,7 +19,7 @@ using config::NodeId;
 
 class Layout {
  public:
-  Layout(const config::MeshConfig& config, const std::set<std::string>& retired_origins);
+  explicit Layout(const Roster& roster);
 
   /// Nodes work together only while they agree on this.
   [[nodiscard]] std::uint64_t id() const { return id_; }

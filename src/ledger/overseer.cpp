@@ -2,18 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/roster.hpp"
+
 namespace seawall::ledger {
 namespace {
 
 using http::Response;
 
-constexpr const char* kStoreKey = "ledger/retirements";
+constexpr const char* kStoreKey = "ledger/roster";
 constexpr std::string_view kNotReady = "the leading controller is not ready";
 constexpr Duration kPeriod = 1s;
-
-std::set<std::string> names_in(const Retirements& retirements) {
-  return {retirements.origins().begin(), retirements.origins().end()};
-}
 
 }  // namespace
 
@@ -28,27 +26,29 @@ Overseer::Overseer(node::Node& node, store::Store& store)
                           }}),
       ticker_(node.loop(), kPeriod, [this](Instant) { tick(); }) {
   store.on_leadership([this](std::optional<store::Term>) {
-    retirements_.reset();
+    roster_.reset();
     tick();
   });
   node.add_status("ledger", [this] { return station_.status(); });
   node.api().add("GET", "/v1/ledger", [this](const http::Request&, const http::Respond& respond) {
-    respond(retirements_ ? Response::json(describe()) : Response::error(503, kNotReady));
+    respond(roster_ ? Response::json(describe()) : Response::error(503, kNotReady));
   });
-  for (const bool retire : {true, false}) {
+  for (const bool retired : {true, false}) {
     node.api().add(
-        "POST", retire ? "/v1/ledger/retire" : "/v1/ledger/reinstate",
-        [this, retire](const auto& request, const auto& respond) { change(request, retire, respond); });
+        "POST", retired ? "/v1/ledger/retire" : "/v1/ledger/reinstate",
+        [this, retired](const auto& request, const auto& respond) { retire(request, retired, respond); });
   }
+  node.api().add("POST", "/v1/ledger/force-change", std::bind_front(&Overseer::force_change, this));
 }
 
 void Overseer::tick() {
-  if (!retirements_) return load();
-  const std::string message = wrap(Kind::retirements, *retirements_);
+  if (!roster_) return load();
+  const std::string message = wrap(Kind::roster, *roster_);
   for (const config::Member* member : node_.config().members()) {
     if (member->role != config::Role::site && station_.reachable(member->id))
       station_.send(member->id, message);
   }
+  if (is_ready()) follow_config();
 }
 
 void Overseer::load() {
@@ -58,82 +58,126 @@ void Overseer::load() {
         busy_ = false;
         if (!entries || term != store_.term()) return;
         const auto stored = entries->empty() ? std::nullopt : unwrap(as_bytes(entries->front().value));
-        retirements_ = stored ? mesh::decode<Retirements>(stored->body) : Retirements();
+        roster_ = stored ? mesh::decode<Roster>(stored->body) : Roster();
         // A store restored from a backup may be behind what the nodes were told.
-        if (retirements_ && station_.retirements().version() > retirements_->version()) {
-          retirements_ = station_.retirements();
+        if (roster_ && station_.roster().version() > roster_->version()) {
+          roster_ = station_.roster();
         }
-        if (retirements_) tick();
+        if (roster_) tick();
       });
 }
 
-bool Overseer::is_voting(NodeId id) const {
+Roster Overseer::in_force() const {
+  return roster_->version() > 0 ? *roster_ : roster_of(node_.config());
+}
+
+std::optional<Health> Overseer::health_of(NodeId id) const {
   const auto heard = heard_.find(id);
-  return heard != heard_.end() && Clock::now() - heard->second.at < 3 * kPeriod &&
-         heard->second.health.voting() &&
-         heard->second.health.retirements_version() >= retirements_->version();
+  const bool current = heard != heard_.end() && Clock::now() - heard->second.at < 3 * kPeriod &&
+                       heard->second.health.roster_version() >= roster_->version();
+  return current ? std::optional(heard->second.health) : std::nullopt;
+}
+
+void Overseer::follow_config() {
+  const Roster wish = roster_of(node_.config());
+  const std::optional<Roster> next = roster_->version() > 0 ? step_toward(*roster_, wish) : wish;
+  const std::string earlier = std::exchange(obstacle_, next ? obstacle(*next) : "");
+  if (!obstacle_.empty() && obstacle_ != earlier && roster_->version() > 0)
+    spdlog::warn("the ledger's voters stay as they are, though mesh.toml has changed: {}", obstacle_);
+  if (next && obstacle_.empty()) commit(*next, [](const Response&) {});
+}
+
+// Keyed requests stop until every voter has merged, so a change waits until they all can. The first roster
+// waits for that merge too: until then a mistake in the file can simply be mended.
+std::string Overseer::obstacle(const Roster& next) const {
+  const bool is_first = roster_->version() == 0;
+  const Layout layout(next);
+  if (!is_first && layout.id() == Layout(*roster_).id()) return {};
+  if (std::string danger = obstacle_to(in_force(), next, std::bind_front(&Overseer::health_of, this));
+      !danger.empty())
+    return danger;
+  const std::uint64_t wish = wish_of(node_.config());
+  for (const NodeId id : layout.members()) {
+    const std::optional<Health> health = health_of(id);
+    if (!health || (is_first && !health->voting())) return fmt::format("{} is not up", name_in(next, id));
+    if (health->wish() != wish) return fmt::format("{} has another mesh.toml", name_in(next, id));
+  }
+  return {};
 }
 
 // If every other voter is voting, they hold every claim between them, and nothing is lost with this origin.
-void Overseer::check_retirement(const std::string& origin, bool force) const {
-  std::set<std::string> retired = names_in(*retirements_);
-  const Layout layout(node_.config(), retired);
-  if (!retired.insert(origin).second) return;
-  if (Layout(node_.config(), retired).seat_count() == 0) throw InputError("{} is the last origin", origin);
+void Overseer::check_retirement(const Roster::Origin& origin, bool force) const {
+  const Roster roster = in_force();
+  if (std::ranges::count(roster.origins(), false, &Roster::Origin::retired) == 1)
+    throw InputError("{} is the last origin", origin.name());
+  const Layout layout(roster);
   for (const NodeId id : layout.members()) {
-    const config::Gateway* gateway = node_.config().find_gateway(id);
-    if (force || is_voting(id) || (gateway != nullptr && gateway->origin == origin)) continue;
+    if (force || is_voting(id) || std::ranges::count(origin.gateways(), id.value, &Roster::Node::id) > 0)
+      continue;
     throw InputError(
         "{} is not voting, so some keys may be known only to {}. Retiring it now needs force, and a retry "
-        "with "
-        "such a key would then run a second time",
-        node_.config().find_member(id)->name, origin);
+        "with such a key would then run a second time",
+        name_in(roster, id), origin.name());
   }
 }
 
-void Overseer::change(const http::Request& request, bool retire, const http::Respond& respond) {
+void Overseer::retire(const http::Request& request, bool retired, const http::Respond& respond) {
   const http::Json fields = request.json();
-  const std::string origin = fields.at("origin");
-  if (!retirements_ || !store_.term() || busy_) return respond(Response::error(503, kNotReady));
-  std::set<std::string> retired = names_in(*retirements_);
-  if (node_.config().find_origin(origin) == nullptr && !retired.contains(origin)) {
-    throw InputError("the mesh has no origin called {}", origin);
-  }
-  if (retire) check_retirement(origin, fields.value("force", false));
-  if (retire ? !retired.insert(origin).second : retired.erase(origin) == 0)
-    return respond(Response::json(describe()));
+  const std::string name = fields.at("origin");
+  if (!is_ready()) return respond(Response::error(503, kNotReady));
+  Roster next = in_force();
+  Roster::Origin* origin = find_origin(next, name);
+  if (origin == nullptr || (!retired && node_.config().find_origin(name) == nullptr))
+    throw InputError("the ledger has no origin called {}", name);
+  if (origin->retired() == retired) return respond(Response::json(describe()));
+  if (retired) check_retirement(*origin, fields.value("force", false));
+  origin->set_retired(retired);
+  note_leaving_controllers(in_force(), next);
+  spdlog::warn("{} {} {} in the ledger", request.user, retired ? "retires" : "reinstates", name);
+  commit(std::move(next), respond);
+}
 
-  Retirements next;
-  next.set_version(retirements_->version() + 1);
+void Overseer::force_change(const http::Request& request, const http::Respond& respond) {
+  if (!is_ready()) return respond(Response::error(503, kNotReady));
+  const std::optional<Roster> next = step_toward(in_force(), roster_of(node_.config()));
+  if (!next) throw InputError("the ledger's voters are already those of mesh.toml");
+  spdlog::warn("{} forces a change of the ledger's voters, although {}", request.user, obstacle_);
+  commit(*next, respond);
+}
+
+void Overseer::commit(Roster next, const http::Respond& respond) {
+  next.set_version(roster_->version() + 1);
   for (const auto& [id, heard] : heard_)
-    next.set_version(std::max(next.version(), heard.health.retirements_version() + 1));
-  next.mutable_origins()->Add(retired.begin(), retired.end());
-  spdlog::warn("{} {} {} in the ledger", request.user, retire ? "retires" : "reinstates", origin);
+    next.set_version(std::max(next.version(), heard.health.roster_version() + 1));
   busy_ = true;
   const store::Term term = *store_.term();
-  store_.write(term, {.puts = {{kStoreKey, wrap(Kind::retirements, next)}}},
+  store_.write(term, {.puts = {{kStoreKey, wrap(Kind::roster, next)}}},
                [this, next, term, respond](bool committed) {
                  busy_ = false;
                  if (!committed || store_.term() != term) return respond(Response::error(503, kNotReady));
-                 retirements_ = next;
+                 roster_ = next;
+                 obstacle_.clear();
                  tick();
                  respond(Response::json(describe()));
                });
 }
 
 http::Json Overseer::describe() const {
-  const std::set<std::string> retired = names_in(*retirements_);
-  const Layout layout(node_.config(), retired);
-  http::Json voters = http::Json::array();
-  for (const config::Member* member : node_.config().members()) {
-    if (layout.members().contains(member->id))
-      voters.push_back({{"name", member->name}, {"voting", is_voting(member->id)}});
+  const Roster roster = in_force();
+  const Layout layout(roster);
+  std::map<std::string, bool> voting;
+  for (const NodeId id : layout.members()) voting[name_in(roster, id)] = is_voting(id);
+  http::Json ledger{{"seats", layout.seat_count()},
+                    {"majority", layout.majority()},
+                    {"retention_s", to_seconds(node_.config().ledger.retention)},
+                    {"roster_version", roster.version()},
+                    {"retired", http::Json::array()}};
+  for (const auto& [name, votes] : voting) ledger["voters"].push_back({{"name", name}, {"voting", votes}});
+  for (const Roster::Origin& origin : roster.origins()) {
+    if (origin.retired()) ledger["retired"].push_back(origin.name());
   }
-  return {{"seats", layout.seat_count()},
-          {"majority", layout.majority()},
-          {"retention_s", to_seconds(node_.config().ledger.retention)},
-          {"retired", retired},
-          {"voters", voters}};
+  if (!obstacle_.empty() && roster.version() > 0) ledger["change_held_back"] = obstacle_;
+  return ledger;
 }
 
 }  // namespace seawall::ledger

@@ -2,20 +2,22 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/roster.hpp"
+
 namespace seawall::ledger {
 namespace {
 
 using config::Role;
 
-Path retirements_file(const node::Node& node) {
-  return node.directories().state / "ledger-retirements";
+Path roster_file(const node::Node& node) {
+  return node.directories().state / "ledger-roster";
 }
 
-/// Only a cache: the controllers repeat the list every second, and the voters are safe without it.
-Retirements load_retirements(const Path& file) {
+/// Only a cache: the controllers repeat it every second, and the voters are safe without it.
+Roster load_roster(const Path& file) {
   const std::string bytes = std::filesystem::exists(file) ? read_file(file) : "";
   const auto envelope = unwrap(as_bytes(bytes));
-  return envelope ? mesh::decode<Retirements>(envelope->body).value_or(Retirements()) : Retirements();
+  return envelope ? mesh::decode<Roster>(envelope->body).value_or(Roster()) : Roster();
 }
 
 }  // namespace
@@ -23,7 +25,7 @@ Retirements load_retirements(const Path& file) {
 Station::Station(node::Node& node, Handlers handlers)
     : node_(node),
       handlers_(std::move(handlers)),
-      retirements_(load_retirements(retirements_file(node))),
+      roster_(load_roster(roster_file(node))),
       layout_(current_layout()) {
   node.mesh().on_receive(mesh::Topic::ledger, [this](const mesh::Peer& from, ByteView bytes) {
     receive(from.id, from.role, bytes);
@@ -54,34 +56,34 @@ void Station::receive(NodeId from, Role role, ByteView bytes) {
   if (!envelope || (role != Role::gateway && role != Role::controller)) return;
   if (envelope->kind == Kind::to_voter) {
     if (voter_) voter_->deliver(from, envelope->body);
-  } else if (envelope->kind == Kind::retirements) {
-    const auto retirements = mesh::decode<Retirements>(envelope->body);
-    if (retirements && role == Role::controller) follow(from, *retirements);
+  } else if (envelope->kind == Kind::roster) {
+    const auto roster = mesh::decode<Roster>(envelope->body);
+    if (roster && role == Role::controller) follow(from, *roster);
   } else {
     handlers_.on_message(from, *envelope);
   }
 }
 
-void Station::follow(NodeId controller, const Retirements& retirements) {
-  if (retirements.version() > retirements_.version()) {
-    retirements_ = retirements;
+void Station::follow(NodeId controller, const Roster& roster) {
+  if (roster.version() > roster_.version()) {
+    roster_ = roster;
     try {
-      write_file(retirements_file(node_), wrap(Kind::retirements, retirements));
+      write_file(roster_file(node_), wrap(Kind::roster, roster));
     } catch (const Error& error) {
       spdlog::warn("{}", error.what());
     }
     update_layout();
   }
   Health health;
-  health.set_retirements_version(retirements_.version());
+  health.set_roster_version(roster_.version());
   health.set_voting(!voter_ || voter_->status().voting);
+  health.set_settled(!voter_ || voter_->status().settled);
+  health.set_wish(wish_of(node_.config()));
   send(controller, wrap(Kind::health, health));
 }
 
 Layout Station::current_layout() const {
-  const Layout layout(node_.config(), {retirements_.origins().begin(), retirements_.origins().end()});
-  // If the config has lost every origin that was not retired, the retired ones are all there is.
-  return layout.seat_count() > 0 ? layout : Layout(node_.config(), {});
+  return Layout(roster_.version() > 0 ? roster_ : roster_of(node_.config()));
 }
 
 void Station::update_layout() {
@@ -114,8 +116,8 @@ http::Json Station::status() const {
   if (voter.full) status["voter"] = "full";
   if (!voter.disk_error.empty()) status.update({{"voter", "disk failed"}, {"error", voter.disk_error}});
   for (const NodeId id : voter.awaited) {
-    if (const config::Member* member = node_.config().find_member(id))
-      status["waits_for"].push_back(member->name);
+    const config::Member* member = node_.config().find_member(id);
+    status["waits_for"].push_back(member != nullptr ? member->name : name_in(roster_, id));
   }
   return status;
 }

@@ -23,12 +23,12 @@ class Station {
   [[nodiscard]] bool reachable(NodeId id) const;
 
   [[nodiscard]] const Layout& layout() const { return layout_; }
-  [[nodiscard]] const Retirements& retirements() const { return retirements_; }
+  [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] http::Json status() const;
 
  private:
   void receive(NodeId from, config::Role role, ByteView bytes);
-  void follow(NodeId controller, const Retirements& retirements);
+  void follow(NodeId controller, const Roster& roster);
   [[nodiscard]] Layout current_layout() const;
   void update_layout();
   void seat_voter();
@@ -36,7 +36,7 @@ class Station {
 
   node::Node& node_;
   Handlers handlers_;
-  Retirements retirements_;
+  Roster roster_;
   Layout layout_;
   Duration retention_{};
   Lifetime lifetime_;

@@ -203,6 +203,7 @@ void Voter::save_marks(Instant now) {
 
 Voter::Status Voter::status() const {
   Status status{.full = full_, .disk_error = disk_error_, .merged_updates = merged_updates_};
+  status.settled = book_ && book_->head().settled_layout() == layout_.id();
   status.has_all_answers = book_ && answer_recovery_->done();
   status.voting = book_ && recovery_->done() && !full_;
   if (recovery_ && !recovery_->done()) status.awaited = recovery_->awaited();

@@ -28,6 +28,7 @@ class Voter {
 
   struct Status {
     bool voting = false;
+    bool settled = false;  ///< Its disk has voted under this layout, in this run or an earlier one.
     bool has_all_answers = false;
     bool full = false;
     std::string disk_error;

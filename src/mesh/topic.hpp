@@ -7,21 +7,23 @@ namespace seawall::mesh {
 /// Says which component a datagram or message is for. The numbers are part of the wire format.
 enum class Topic : std::uint8_t {
   // Numbers below 8 belong to the transport itself.
-  tunnel = 8,     ///< Clients' packets and their replies.
-  directory = 9,  ///< Opened and closed flows.
-  gateways = 10,  ///< Cookie keys, room for new connections, and who is dead.
-  rules = 11,     ///< Staged versions and snapshots.
-  lease = 12,     ///< Releases, and proofs that a site lacks none.
-  abuse = 13,     ///< Sources that a gateway wants blocked.
-  cap = 14,       ///< Shares of an origin's cap.
-  ledger = 15,    ///< Claims and stored answers.
-  load = 16,      ///< What sites measure.
-  plan = 17,      ///< What sites should announce.
-  status = 18,    ///< Each node's account of itself.
-  api = 19,       ///< API calls passed on to a node.
-  store = 20,     ///< etcd's own traffic, and how each controller's member stands.
-  clients = 21,   ///< Where live clients are, for the guard on rule changes.
-  suspects = 22,  ///< Gateways asking each other whether a hasty stranger has a past.
+  tunnel = 8,         ///< Clients' packets and their replies.
+  directory = 9,      ///< Opened and closed flows.
+  gateways = 10,      ///< Cookie keys, room for new connections, and who is dead.
+  rules = 11,         ///< Staged versions and snapshots.
+  lease = 12,         ///< Releases, and proofs that a site lacks none.
+  abuse = 13,         ///< Sources that a gateway wants blocked.
+  cap = 14,           ///< Shares of an origin's cap.
+  ledger = 15,        ///< Claims and stored answers.
+  load = 16,          ///< What sites measure.
+  plan = 17,          ///< What sites should announce.
+  status = 18,        ///< Each node's account of itself.
+  api = 19,           ///< API calls passed on to a node.
+  store = 20,         ///< etcd's own traffic, and how each controller's member stands.
+  clients = 21,       ///< Where live clients are, for the guard on rule changes.
+  suspects = 22,      ///< Gateways asking each other whether a hasty stranger has a past.
+  stakes = 23,        ///< The part of its origin's cap that a gateway means to use.
+  attestations = 24,  ///< The replies to those.
 };
 
 }  // namespace seawall::mesh

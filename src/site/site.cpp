@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 
+#include "admission/notary.hpp"
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
 #include "flows/site_end.hpp"
@@ -40,6 +41,7 @@ class Site {
         restart_signal_(node_.loop(), SIGUSR2) {
     dataplane_.on_packet([this](const filter::CleanPacket& packet) { tunnels_.handle_packet(packet); });
     dataplane_.publish(node_);
+    admission::add_notary(node_);
     dataplane_.attach();
     announcer_.on_change([this] {
       uplinks_.update(self(), announcer_.sessions());

@@ -118,7 +118,7 @@ double Crowd::worst_use() const {
   size_t excess_for = 0;
   for (size_t last = 0; last < seconds_.size(); ++last) {
     const Second& second = seconds_[last];
-    excess_for = second.received + second.refused >= 1.05 * second.live_cap ? excess_for + 1 : 0;
+    excess_for = second.received + second.refused >= second.live_cap ? excess_for + 1 : 0;
     if (excess_for < 8) continue;
     double received = 0;
     double allowed = 0;

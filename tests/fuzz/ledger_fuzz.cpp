@@ -2,6 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "admission/governor.hpp"
+#include "ledger/roster.hpp"
 #include "ledger/verdict.hpp"
 #include "ledger/voter.hpp"
 #include "mesh/mesh.hpp"
@@ -15,7 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
   static const Keyring keyring({});
   FuzzedDataProvider input(data, size);
   const config::MeshConfig config = mesh_of(1, input.ConsumeBool() ? 1 : 3, 30);
-  const Layout layout(config, {});
+  const Layout layout(roster_of(config));
   Instant now{1h};
 
   FakeDisk disk;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/overseer.hpp"
+#include "ledger/roster.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
 namespace seawall::ledger {
@@ -43,6 +44,9 @@ class Mesh {
 
   void start(size_t index) { gateways_[index] = std::make_unique<Gateway>(directories(index)); }
   void stop(size_t index) { gateways_[index].reset(); }
+  [[nodiscard]] node::Directories directories(size_t index) const {
+    return profiles_.directories(fmt::format("gateway-{}", index));
+  }
   [[nodiscard]] Path disk(size_t index) const { return directories(index).state / "ledger"; }
   node::Node& gateway(size_t index) { return gateways_[index]->node; }
 
@@ -94,6 +98,35 @@ class Mesh {
     return call(node, {.method = "POST", .path = "/v1/ledger/" + verb, .body = body.dump()});
   }
 
+  http::Json overview() {
+    return http::Json::parse(call(controller, {.method = "GET", .path = "/v1/ledger"}).body);
+  }
+
+  /// Deletes an origin from every node's mesh.toml, stops its one gateway, and reloads the rest.
+  void delete_origin(size_t index) {
+    stop(index);
+    const std::string text = read_file(profiles_.directories("controller-0").config / "mesh.toml");
+    const size_t from = text.find(fmt::format("[[origin]]\nname = 'origin-{}'", index));
+    const std::string edited =
+        text.substr(0, from) + text.substr(text.find("[[", text.find("[[origin.gateway]]", from) + 2));
+    const auto reload = [&](node::Node& node) {
+      write_file(node.directories().config / "mesh.toml", edited);
+      EXPECT_EQ(call(node, {.method = "POST", .path = "/v1/reload"}).status, 200);
+    };
+    for (const auto& gateway : gateways_) {
+      if (gateway) reload(gateway->node);
+    }
+    reload(controller);
+  }
+
+  /// Asks once a turn, since await() cannot be nested.
+  void await_overview(const std::function<bool(const http::Json&)>& done) {
+    for (const Instant limit = Clock::now() + 60s; !done(overview());) {
+      if (Clock::now() > limit) throw Error("the ledger stays at {}", overview().dump());
+      await([until = Clock::now() + 50ms] { return Clock::now() > until; });
+    }
+  }
+
   std::string state_of(const std::string& key) {
     const auto response =
         call(gateway(0), {.method = "GET", .path = "/v1/ledger/key", .query = {{"key", key}}});
@@ -112,10 +145,6 @@ class Mesh {
     node::Node node;
     Ledger ledger;
   };
-
-  [[nodiscard]] node::Directories directories(size_t index) const {
-    return profiles_.directories(fmt::format("gateway-{}", index));
-  }
 
   test::LoopbackMesh profiles_;
   LoneStore store_;
@@ -246,14 +275,42 @@ TEST(Ledger, ASiteCannotRetireAnOrigin) {
   ASSERT_TRUE(test::run_until({&site, &gateway},
                               [&] { return site.mesh().find_peer(gateway.self().id) != nullptr; }));
 
-  Retirements retirements;
-  retirements.set_version(1);
-  retirements.add_origins("origin-1");
-  site.mesh().send_datagram(gateway.self().id, mesh::Topic::ledger,
-                            as_bytes(wrap(Kind::retirements, retirements)));
+  Roster roster = roster_of(site.config());
+  roster.set_version(1);
+  find_origin(roster, "origin-1")->set_retired(true);
+  site.mesh().send_datagram(gateway.self().id, mesh::Topic::ledger, as_bytes(wrap(Kind::roster, roster)));
   site.mesh().send_message(gateway.self().id, mesh::Topic::load, as_bytes("after"));
   ASSERT_TRUE(test::run_until({&site, &gateway}, [&] { return delivered; }));
-  EXPECT_EQ(station.retirements().version(), 0);
+  EXPECT_EQ(station.roster().version(), 0);
+}
+
+TEST(Ledger, DeletingOriginsFromTheFileForgetsNoKey) {
+  Mesh mesh(3, 1);
+  mesh.await_overview([](const http::Json& ledger) { return ledger["roster_version"] > 0; });
+  mesh.stop(0);
+  carry_out(mesh, 1, "k", "receipt");
+  mesh.delete_origin(2);
+  mesh.delete_origin(1);
+  fs::copy_file(mesh.controller.directories().config / "mesh.toml", mesh.directories(0).config / "mesh.toml",
+                fs::copy_options::overwrite_existing);
+  mesh.start(0);
+  mesh.await_overview([](const http::Json& ledger) { return ledger.contains("change_held_back"); });
+  EXPECT_EQ(mesh.claim_once(0, mesh.payment("k")).verdict, Verdict::unavailable);
+
+  EXPECT_EQ(mesh.post(mesh.controller, "force-change", {}).status, 200);
+  EXPECT_EQ(mesh.claim(0, mesh.payment("new")).verdict, Verdict::proceed);
+}
+
+TEST(Ledger, AnOriginThatIsDeletedIsRetiredByItself) {
+  Mesh mesh(3, 1);
+  mesh.await_overview([](const http::Json& ledger) { return ledger["roster_version"] > 0; });
+  carry_out(mesh, 2, "k", "receipt");
+  mesh.delete_origin(2);
+  mesh.await_overview([](const http::Json& ledger) { return ledger["roster_version"] == 3; });
+  mesh.await_voters();
+  mesh.stop(1);
+  EXPECT_NE(mesh.claim(0, mesh.payment("k")).verdict, Verdict::proceed);
+  EXPECT_EQ(mesh.claim(0, mesh.payment("new")).verdict, Verdict::proceed);
 }
 
 TEST(Ledger, RetiringADeadOriginLetsARestartedVoterResume) {

@@ -33,8 +33,7 @@ class OneClaim : public testing::Test {
   }
 
   Instant now{1h};
-  Owner owner{
-      kRun, Layout(mesh_of(3, 1), {}), {[](NodeId) { return true; }, [](NodeId, std::string_view) {}}};
+  Owner owner{kRun, layout_of(mesh_of(3, 1)), {[](NodeId) { return true; }, [](NodeId, std::string_view) {}}};
   std::optional<bool> won;
 };
 
@@ -89,7 +88,7 @@ TEST(Owner, HoldsClaimsBackFromSilentVotersAndStillEndsThemAll) {
   const auto count_asks = [&](NodeId, std::string_view bytes) {
     asked += mesh::decode<ToVoter>(as_bytes(bytes))->batch().asks_size();
   };
-  Owner owner(1, Layout(mesh_of(1, 1), {}), {[](NodeId) { return true; }, count_asks});
+  Owner owner(1, layout_of(mesh_of(1, 1)), {[](NodeId) { return true; }, count_asks});
   const Instant now{1h};
   for (int i = 0; i < kClaims; ++i) owner.claim({}, "", [&](const Finding&) { ++ended; }, now);
   owner.tick(now + kClaimWindow);

@@ -39,7 +39,7 @@ class LoneVoter {
 
  private:
   Disk& disk_;
-  Layout layout_{mesh_of(1, 1), {}};
+  Layout layout_ = layout_of(mesh_of(1, 1));
   std::optional<Voter> voter_;
   std::uint64_t attempts_ = 0;
 };
@@ -130,7 +130,7 @@ TEST(Voter, WithoutCopiesItNeverDiscardsADamagedDisk) {
 TEST(Layout, HasThreeSeatsWheneverItCan) {
   for (const auto& [origins, gateways, seats, members] :
        {std::array{1, 1, 1, 1}, {1, 2, 3, 3}, {1, 5, 3, 5}, {2, 2, 3, 5}, {3, 2, 3, 6}, {5, 1, 5, 5}}) {
-    const Layout layout(mesh_of(origins, gateways), {});
+    const Layout layout = layout_of(mesh_of(origins, gateways));
     EXPECT_EQ(layout.seat_count(), seats) << origins << " x " << gateways;
     EXPECT_EQ(layout.members().size(), members) << origins << " x " << gateways;
   }
@@ -138,11 +138,11 @@ TEST(Layout, HasThreeSeatsWheneverItCan) {
 
 TEST(Layout, IgnoresTheOrderOfTheFile) {
   config::MeshConfig mesh = mesh_of(3, 2);
-  const std::uint64_t id = Layout(mesh, {}).id();
+  const std::uint64_t id = layout_of(mesh).id();
   std::ranges::reverse(mesh.origins);
   std::ranges::reverse(mesh.origins[0].gateways);
-  EXPECT_EQ(Layout(mesh, {}).id(), id);
-  EXPECT_NE(Layout(mesh, {"1"}).id(), id);
+  EXPECT_EQ(layout_of(mesh).id(), id);
+  EXPECT_NE(layout_of(mesh, {"1"}).id(), id);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "tests/ledger/simulation/cluster.hpp"
 
 #include "mesh/mesh.hpp"
+#include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::simulation {
 namespace {
@@ -37,7 +38,7 @@ void Cluster::start(size_t node) {
                              [=, this](NodeId to, std::string_view bytes) {
                                send_to_voter(node, to.value, *mesh::decode<ToVoter>(as_bytes(bytes)));
                              }};
-    process.owner.emplace(process.run, Layout(config, retired), links);
+    process.owner.emplace(process.run, layout_of(config, retired), links);
   }
   follow_retirements(node);
   tick(node);
@@ -52,7 +53,7 @@ void Cluster::kill(size_t node) {
 
 void Cluster::follow_retirements(size_t node) {
   Process& process = *processes_[node];
-  const Layout layout(config, retired);
+  const Layout layout = layout_of(config, retired);
   if (std::exchange(process.layout, layout.id()) == layout.id()) return;
   if (process.owner) process.owner->set_layout(layout);
   process.voter.reset();
@@ -62,7 +63,7 @@ void Cluster::follow_retirements(size_t node) {
 
 bool Cluster::is_voting(size_t node) const {
   const auto& process = processes_[node];
-  return process && process->layout == Layout(config, retired).id() &&
+  return process && process->layout == layout_of(config, retired).id() &&
          (!process->voter || (process->voter->status().voting && !process->syncing));
 }
 

@@ -1,5 +1,7 @@
 #include "tests/ledger/simulation/nemesis.hpp"
 
+#include "tests/ledger/mesh_shape.hpp"
+
 namespace seawall::simulation {
 
 using ledger::FakeDisk;
@@ -79,7 +81,7 @@ bool Nemesis::may_lose_disk(size_t node) {
   for (size_t each = 0; each < cluster_.size(); ++each) all_vote &= cluster_.is_voting(each);
   changing_layout_ &= !all_vote;
 
-  const ledger::Layout layout(cluster_.config, cluster_.retired);
+  const ledger::Layout layout = ledger::layout_of(cluster_.config, cluster_.retired);
   size_t seats_lacking = changing_layout_ ? layout.seat_count() : 0;
   for (size_t seat = 0; seat < layout.seat_count(); ++seat) {
     bool lacks = false;

@@ -1,0 +1,69 @@
+#include "admission/stakes.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace seawall::admission {
+
+Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::MeshConfig& config,
+                              Instant now) {
+  std::erase_if(entries_, [&](const auto& item) {
+    const auto& [id, entry] = item;
+    if (id != from) return now - entry.heard > kStakeMemory && config.find_gateway(id) == nullptr;
+    const bool repeated = entry.stake.origin() == stake.origin() && entry.stake.part() <= stake.part();
+    return repeated || (entry.replaced && now - *entry.replaced > kStartDelay);
+  });
+  std::map<NodeId, double> parts;
+  for (auto& [id, entry] : entries_) {
+    if (id == from) {
+      entry.replaced = entry.replaced.value_or(now);
+    } else if (entry.stake.origin() == stake.origin()) {
+      parts[id] = std::max(parts[id], entry.stake.part());
+    }
+  }
+  entries_.emplace(from, Entry{stake, now});
+
+  Attestation attestation;
+  attestation.set_format(kFormat);
+  attestation.set_part(stake.part());
+  for (const auto& [id, part] : parts) attestation.set_others_part(attestation.others_part() + part);
+  return attestation;
+}
+
+void Allotment::reconfigure(const config::MeshConfig& config) {
+  const config::Origin& origin = *config.find_origin(config.find_gateway(self_)->origin);
+  cap_ = origin.cap_rps;
+  home_ = home_share(origin, self_);
+  has_siblings_ = origin.gateways.size() > 1;
+  const double part = static_cast<double>(home_) / cap_;
+  if (origin.name != stake_.origin()) kept_ = permits_ = 0;
+  // A larger stake counts only where it has been recorded.
+  if (origin.name != stake_.origin() || part > stake_.part()) heard_.clear();
+  stake_.set_format(kFormat);
+  stake_.set_origin(origin.name);
+  stake_.set_part(part);
+}
+
+void Allotment::handle(NodeId from, const Attestation& attestation, Instant now) {
+  if (attestation.part() == stake_.part() && attestation.others_part() >= 0) {
+    heard_[from] = {attestation.others_part(), now};
+    attested_until_ = now + kStakeMemory - 2 * kStartDelay;
+  }
+}
+
+void Allotment::review(Instant now) {
+  constexpr double kRounding = 1e-6;
+  std::erase_if(heard_, [&](const auto& item) { return now - item.second.at > kStakeMemory; });
+  double others_part = 0;
+  for (const auto& [id, heard] : heard_) others_part = std::max(others_part, heard.others_part);
+  const auto room = static_cast<std::uint32_t>(std::max(0.0, cap_ * (1 - others_part) + kRounding));
+  disputed_ = room < home_;
+
+  if (now - changed_at_ >= kStartDelay) kept_ = permits_;
+  kept_ = now < attested_until_ ? std::min(kept_, home_) : 0;  // the nodes may have forgotten it
+  const bool attested = !heard_.empty() && now < attested_until_;
+  const std::uint32_t permits = attested ? std::clamp(room, kept_, home_) : has_siblings_ ? kept_ : home_;
+  if (std::exchange(permits_, permits) != permits || !attested) changed_at_ = now;
+}
+
+}  // namespace seawall::admission

@@ -1,0 +1,70 @@
+// Keeps the gateways' home shares within the cap while their copies of mesh.toml differ.
+//
+// A gateway that has just been added cannot talk to a sibling that does not know it yet, nor tell that one
+// from a dead one. But its clients come through sites that know both. So every gateway stakes its part of the
+// cap at every node that will listen, and takes up only what they all say that the others have left. A node
+// records a stake before it replies, so of two gateways at least one learns of the other.
+#pragma once
+
+#include <map>
+
+#include "admission/cap.pb.h"
+#include "admission/share.hpp"
+
+namespace seawall::admission {
+
+/// By then a gateway that has lost its sites has no request left waiting.
+constexpr Duration kStakeMemory = 15s;
+
+/// The stakes that one node has heard. A silent gateway keeps its stake for as long as it is in `config`.
+class StakeBook {
+ public:
+  Attestation handle(NodeId from, const Stake& stake, const config::MeshConfig& config, Instant now);
+
+ private:
+  struct Entry {
+    Stake stake;
+    Instant heard;
+    std::optional<Instant> replaced;
+  };
+  /// A stake that has been replaced stays until what was sent under it has lapsed.
+  std::multimap<NodeId, Entry> entries_;
+};
+
+/// How much of its stake one gateway may use.
+class Allotment {
+ public:
+  Allotment(NodeId self, const config::MeshConfig& config) : self_(self) { reconfigure(config); }
+  void reconfigure(const config::MeshConfig& config);
+
+  void handle(NodeId from, const Attestation& attestation, Instant now);
+  /// Call it after either of those, and every tick.
+  void review(Instant now);
+
+  [[nodiscard]] const Stake& stake() const { return stake_; }
+  [[nodiscard]] std::uint32_t permits() const { return permits_; }
+  [[nodiscard]] bool is_whole() const { return permits_ == home_; }
+  /// Whether some node says that the stakes add up to more than the cap.
+  [[nodiscard]] bool is_disputed() const { return disputed_; }
+
+ private:
+  struct Heard {
+    double others_part = 0;
+    Instant at;
+  };
+
+  NodeId self_;
+  Stake stake_;
+  std::uint32_t cap_ = 0;
+  std::uint32_t home_ = 0;
+  bool has_siblings_ = false;
+  std::map<NodeId, Heard> heard_;
+  Instant attested_until_;
+
+  std::uint32_t permits_ = 0;
+  Instant changed_at_;
+  std::uint32_t kept_ = 0;  ///< Held for so long that any rival came later, and must be the one to wait.
+  bool disputed_ = false;
+};
+
+}  // namespace seawall::admission
