@@ -131,6 +131,20 @@ Spans majority_of(const std::vector<Spans>& troubled) {
   return ~Spans::at_least((troubled.size() + 1) / 2, troubled);
 }
 
+/// The rule log outlives the loss of a minority of its disks. After that it waits for an operator.
+Spans log_is_intact(const Nodes& nodes, int controllers) {
+  std::vector<Spans> without_disk(controllers);
+  for (int index = 0; index < controllers; ++index) {
+    const auto loses_it = [&](const Outage& outage) {
+      return outage.fault->loses_disk && outage.fault->target == Node{NodeKind::controller, index};
+    };
+    without_disk[index] = nodes.during(loses_it).extended(Health::kRejoin);
+  }
+  Spans intact;
+  intact.add({kAlways, majority_of(without_disk).first_outside(kAlways)});
+  return intact;
+}
+
 Spans announcing(const history::History& history, int site) {
   Spans spans;
   std::set<int> neighbours;
@@ -197,7 +211,7 @@ Health::Health(const history::History& history) : outages(pair_faults(history.al
   controllers.reserve(setup.controllers);
   for (int index = 0; index < setup.controllers; ++index)
     controllers.push_back(troubled({NodeKind::controller, index}));
-  controller_quorum = majority_of(controllers);
+  controller_quorum = majority_of(controllers) & log_is_intact(nodes, setup.controllers);
 
   std::vector<Spans> not_voting(setup.origins.size());
   for (int index = 0; std::cmp_less(index, origin_of_gateway.size()); ++index) {

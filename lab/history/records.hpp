@@ -103,10 +103,11 @@ struct Fault {
   Node target;             ///< `none` for shift and demand.
   std::vector<Node> from;  ///< A partition's other side. Empty means every other node.
   bool one_way = false;
-  double loss = 0;     ///< Of `degrade`.
-  std::string detail;  ///< For people: "disk = old".
+  double loss = 0;          ///< Of `degrade`.
+  std::string detail;       ///< For people: "disk = old".
+  bool loses_disk = false;  ///< It restarts with an old or empty one.
 };
-BOOST_DESCRIBE_STRUCT(Fault, (), (at, action, undone, target, from, one_way, loss, detail))
+BOOST_DESCRIBE_STRUCT(Fault, (), (at, action, undone, target, from, one_way, loss, detail, loses_disk))
 
 /// What a neighbour now holds from a site. Only changes are recorded, the first announcement included.
 struct Announcement {

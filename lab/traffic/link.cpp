@@ -235,8 +235,12 @@ Link::Link(Dialer& dialer, const Host& host, Handlers handlers, Depth depth) {
   const Destination& destination = dialer.destination_;
   const Path place =
       host.timestamps ? destination.clients_namespace : destination.clients_without_timestamps_namespace;
-  state_ =
-      std::make_shared<State>(dialer.loop_, stream_socket_from(place, host.address), std::move(handlers));
+  UniqueFd socket = stream_socket_from(place, host.address);
+  if (host.small_mtu) {
+    check_errno(setsockopt(socket.get(), SOL_SOCKET, SO_MARK, &kSmallMtuMark, sizeof kSmallMtuMark),
+                "mark a socket");
+  }
+  state_ = std::make_shared<State>(dialer.loop_, std::move(socket), std::move(handlers));
   if (dialer.tls_ && depth == Depth::full) state_->use_tls(dialer.tls_.get(), destination.server_name);
   state_->dial(destination.service);
 }

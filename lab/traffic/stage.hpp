@@ -12,6 +12,9 @@
 
 namespace seawall::lab::traffic {
 
+/// On the sockets of clients behind a small MTU. Their namespaces route by it.
+constexpr int kSmallMtuMark = 2;
+
 struct SourceNetwork {
   Prefix prefix;             ///< Hosts take any of its addresses but the first and the last.
   double client_weight = 0;  ///< Already skewed by `network_skew`.

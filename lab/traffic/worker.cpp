@@ -1,5 +1,6 @@
 #include "lab/traffic/worker.hpp"
 
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
@@ -142,6 +143,7 @@ double round_rps(const scenario::Scenario& scenario, double scale) {
 int worker_main(const Path& plan_file) {
   WorkerPlan plan;
   history::decode(history::Json::parse(read_file(plan_file)), plan);
+  prctl(PR_SET_NAME, "lab-clients");
   history::Recorder recorder(plan.out, fmt::format("clients-{}", plan.worker));
   try {
     allow_descriptors_up_to_the_limit();

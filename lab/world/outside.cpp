@@ -3,7 +3,6 @@
 #include <netinet/in.h>
 
 #include <fstream>
-#include <set>
 
 #include "base/error.hpp"
 
@@ -65,12 +64,7 @@ void Outside::set_up_clients(bool timestamps) {
   // ICMP would shrink the path of every client in this stack.
   lines.push_back(
       fmt::format("route add {} dev internet mtu {} advmss 1460 table 2", kAnycastPrefix, kSmallMtu));
-  std::set<IpAddress> narrow;
-  for (const traffic::Host& host : population_.clients()) {
-    if (host.small_mtu && host.timestamps == timestamps && narrow.insert(host.address).second) {
-      lines.push_back(fmt::format("rule add from {} lookup 2", host.address.to_string()));
-    }
-  }
+  lines.push_back(fmt::format("rule add fwmark {} lookup 2", traffic::kSmallMtuMark));
   network.configure(lines);
   wire_.plug(clients_port(timestamps), std::move(device));
 }

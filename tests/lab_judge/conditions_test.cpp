@@ -343,6 +343,19 @@ TEST(Rules, NotAcknowledgingIsNoWayOutWhileThereIsAQuorum) {
   }
 }
 
+TEST(Rules, WaitForAnOperatorOnlyOnceMostControllersHaveLostTheirDisks) {
+  for (const double second_s : {6.0, 25.0}) {
+    Story story;
+    for (const auto& [index, from_s] : {std::pair{0, 5.0}, {1, second_s}}) {
+      const history::Node controller{NodeKind::controller, index};
+      story.add(history::Fault{.at = at(from_s), .target = controller, .loses_disk = true});
+      story.add(history::Fault{.at = at(from_s + 3), .undone = true, .target = controller});
+    }
+    story.add(history::RuleWrite{at(120), at(50), false});
+    EXPECT_EQ(story.judge().promises->rules.violations, second_s < 10 ? 0 : 1);
+  }
+}
+
 TEST(Rules, WithdrawingEverythingIsNoWayOut) {
   Story story;
   for (const int site : {0, 1})

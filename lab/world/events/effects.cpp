@@ -83,7 +83,8 @@ void Effects::record(const Incident& incident) {
                        .undone = incident.undone,
                        .one_way = event.one_way,
                        .loss = event.loss,
-                       .detail = detail_of(event)};
+                       .detail = detail_of(event),
+                       .loses_disk = event.disk != Disk::kept};
   for (const Victim other : incident.others) fault.from.push_back(recorded(other));
   if (event.targets.empty() && layout_.placement.machine == 0) recorder_.add(fault);
   for (const Victim victim : incident.victims) {

@@ -93,7 +93,7 @@ void Lane::run(const std::stop_token& stop) {
       port == kBell ? land_received(turn) : read_device(port, turn);
     }
     if (now_ >= next_flood_) flood_some_links(*conditions);
-    if (ready > 1 && next_flood_ > now_) std::this_thread::sleep_until(now_ + kTurnSpacing);
+    if (ready > 0 && next_flood_ > now_) std::this_thread::sleep_until(now_ + kTurnSpacing);
   }
 }
 

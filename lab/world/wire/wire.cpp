@@ -11,7 +11,8 @@ namespace {
 constexpr double kFloodPpsPerLane = 100'000;
 /// Likewise. A request crosses the wire dozens of times, with its tunnel, its ledger and its application.
 constexpr double kRequestsPerSecondPerLane = 1000;
-constexpr double kSitesPerLane = 15;
+/// An idle site sends and receives 400 packets a second. A lane that is not needed only adds wake-ups.
+constexpr double kSitesPerLane = 60;
 
 size_t lanes_for(const Layout& layout) {
   double mpps = 0;
