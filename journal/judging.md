@@ -127,6 +127,7 @@ missing. The report counts these timeouts under their own name.
 | Demand counted as excess only from 105% of the caps; refusals in the closing round were not judged | Too weak |
 | A connection whose packets were all lost on a live site's link was left out of the 95%, as if the site were dead | Too weak |
 | A first request whose bytes never arrived could be called half-accepted | False accusation |
+| Clients that alternate between two sites, and connections opened after an event, counted among its survivors | Too weak |
 | Frames that are not IPv4, such as ARP, were not scanned | Too weak |
 | A gateway cut from one site counted as out of order if the event named the gateway first | Too weak |
 | For 10 s after an origin returned, its receipts counted as demand while its cap did not count as live. This made 300 requests a second an excess over 240, with the real caps at 360 | False accusation |

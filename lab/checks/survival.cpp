@@ -60,6 +60,29 @@ std::vector<Cause> find_causes(const Run& run) {
   return causes;
 }
 
+using Packets = std::span<const ClientPacket* const>;
+
+/// No route changes and changes back within a second.
+bool is_alternating(Packets packets) {
+  for (size_t first = 0; first < packets.size(); ++first) {
+    bool left = false;
+    for (const ClientPacket* later : packets.subspan(first)) {
+      if (later->at - packets[first]->at > 1s) break;
+      if (left && later->site == packets[first]->site) return true;
+      left |= later->site != packets[first]->site;
+    }
+  }
+  return false;
+}
+
+/// The latest site other than that of the last packet.
+std::optional<int> other_site(Packets packets) {
+  for (const ClientPacket* packet : packets | std::views::reverse) {
+    if (packet->site != packets.back()->site) return packet->site;
+  }
+  return std::nullopt;
+}
+
 class SurvivalCheck {
  public:
   SurvivalCheck(const Run& run, report::Report& report)
@@ -88,6 +111,7 @@ class SurvivalCheck {
     std::vector<const ClientPacket*> routed;
     std::ranges::copy_if(story.packets, std::back_inserter(routed),
                          [](const ClientPacket* packet) { return packet->site != kNoSite; });
+    const bool alternates = is_alternating(routed);
     std::set<const Cause*> counted;
     for (size_t index = 0; index < routed.size(); ++index) {
       const ClientPacket& packet = *routed[index];
@@ -97,6 +121,8 @@ class SurvivalCheck {
               failure_at(packet.site, std::max(packet.at, story.connection->established), until)) {
         if (counted.insert(failure).second) add_case(story, *failure, failure->at);
       } else if (next != nullptr && next->site != packet.site && next->at > story.connection->established) {
+        if (alternates && next->site == other_site(std::span(routed).first(index + 1)).value_or(next->site))
+          continue;
         const Cause* cause = cause_of_move(packet.site, *next);
         if (cause != nullptr && counted.insert(cause).second) add_case(story, *cause, next->at);
       }
@@ -111,7 +137,7 @@ class SurvivalCheck {
     return nullptr;
   }
 
-  /// The latest event at either site, or else the latest of all. Before any, a client is merely alternating.
+  /// The latest event at either site, or else the latest of all.
   [[nodiscard]] const Cause* cause_of_move(int old_site, const ClientPacket& moved) const {
     const auto end = std::ranges::upper_bound(causes_, moved.at, {}, &Cause::at);
     const bool old_site_failed = !run_.health.sites[old_site].working.contains(moved.at);
@@ -135,6 +161,7 @@ class SurvivalCheck {
     figures_.moved_survived += survived ? 1 : 0;
     figures_.site_failed += cause.failure ? 1 : 0;
     figures_.site_failed_survived += cause.failure && survived ? 1 : 0;
+    if (story.connection->established > cause.at) return;  // The share is of those that were open before.
     Outcomes& outcomes = outcomes_[&cause];
     ++outcomes.cases;
     if (!survived && !sent_only_to_dead_sites(story, at)) outcomes.lost.push_back(&story);

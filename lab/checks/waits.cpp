@@ -9,6 +9,10 @@ using history::Attempt;
 using history::ClientPacket;
 using history::Ending;
 
+bool holds(const ClientPacket& packet, std::uint32_t byte) {
+  return byte - packet.sequence < packet.bytes;
+}
+
 class Wait {
  public:
   Wait(const Run& run, const ConnectionStory& story) : run_(run), story_(story), end_(story.connection->at) {
@@ -36,15 +40,19 @@ class Wait {
   /// for one that could not.
   [[nodiscard]] Instant path_worked_from(Instant since) const {
     Instant from = kNever;
-    bool interrupted = true;
+    std::vector<const ClientPacket*> lost;  // and not yet made up for
     const bool bytes_missing = next_byte_never_arrived();
     for (const ClientPacket* packet : story_.packets) {
       if (packet->at < since || packet->syn == story_.was_established()) continue;
-      if (bytes_missing && packet->bytes == 0 && arrived(*packet)) continue;  // it cannot bring them
-      const bool lost = !arrived(*packet);
-      if (lost && !was_acknowledged(*packet)) from = kNever;
-      if (!lost && interrupted) from = packet->at;
-      interrupted = lost;
+      if (!arrived(*packet)) {
+        if (!was_acknowledged(*packet)) from = kNever;
+        lost.push_back(packet);
+      } else if (packet->bytes > 0 || !bytes_missing) {  // a bare ACK cannot bring them
+        const auto repeats = [&](const ClientPacket* earlier) {
+          return earlier->bytes > 0 && holds(*packet, earlier->sequence);
+        };
+        if (std::erase_if(lost, repeats) > 0 || from == kNever) from = packet->at;
+      }
     }
     return from;
   }
@@ -103,7 +111,7 @@ class Wait {
   }
 
   [[nodiscard]] bool holds_next_byte(const ClientPacket& packet) const {
-    return next_byte_ && *next_byte_ - packet.sequence < packet.bytes;
+    return next_byte_ && holds(packet, *next_byte_);
   }
 
   [[nodiscard]] bool was_acknowledged(const ClientPacket& packet) const {

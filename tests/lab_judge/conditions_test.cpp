@@ -50,6 +50,42 @@ TEST(Survival, IsTheShareOfTheConnectionsThatMoved) {
   EXPECT_EQ(report.connections->moved_survived, 94);
 }
 
+TEST(Survival, AlternatingClientsAndLaterConnectionsDoNotDiluteTheShare) {
+  Story story;
+  story.add(history::Fault{at(50), Action::shift});
+  for (int index = 0; index < 220; ++index) {
+    const double time_s = index / 20.0;
+    story.open(index < 120 ? time_s : 45 + time_s);
+    story.answered(index < 120 ? time_s : 45 + time_s, 0);
+    for (int turn = 1; index >= 20 && index < 120 && turn < 3; ++turn)
+      story.packet(time_s + 0.1 * turn, turn % 2);
+    if (index < 2) {
+      story.failed(60, 1, Ending::reset, 60.2);
+      continue;
+    }
+    story.answered(60 + time_s, 1);
+    story.close(120);
+  }
+  const report::Report report = story.judge();
+  EXPECT_THAT(violations(report), ElementsAre("survival: too few survived"));
+  EXPECT_EQ(report.connections->moved, 120);
+}
+
+TEST(Survival, TheWaitBeginsWhenLostBytesArrive) {
+  for (const double timeout_s : {17.9, 18.1}) {
+    Story story;
+    const Endpoint client{address("240.0.0.1"), 5000};
+    story.add(history::Request{.at = at(10), .id = 1});
+    story.add(history::ClientPacket{at(10), client, 0, history::Fate::delivered, true, 999});
+    story.add(history::ClientPacket{at(11), client, 0, history::Fate::lost, false, 1000, 80});
+    story.add(history::ClientPacket{at(12), client, 0, history::Fate::delivered, false, 1080, 20});
+    story.add(history::ClientPacket{at(13), client, 0, history::Fate::delivered, false, 1000, 80});
+    story.add(history::Attempt{at(timeout_s), at(11), 1, 0, 1, 0, true, Ending::timeout});
+    story.add(history::Connection{at(timeout_s), at(10), at(10.1), 1, client, Ending::timeout, 100});
+    EXPECT_EQ(story.judge().promises->survival.violations, timeout_s < 18 ? 0 : 1);
+  }
+}
+
 TEST(Survival, AClientThatReachedOnlyADeadSiteIsLostButNoViolation) {
   for (const bool rerouted : {false, true}) {
     Story story;
