@@ -125,6 +125,19 @@ void load_one_origin(Figures& figures, Demand demand, Testbed::MeshSize size, Du
                   (user_bytes + kernel_bytes_per_socket()) / 1000, 20);
 }
 
+/// The mission's origin needs 32 cores and 80 GB here, with its clients, sites and voters. A smaller machine
+/// gets that part of it.
+std::pair<Demand, Testbed::MeshSize> size_for_this_machine() {
+  const double memory_bytes = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const double part = std::min({1.0, std::thread::hardware_concurrency() / 32.0, memory_bytes / 80e9});
+  const auto count = [&](int whole) { return static_cast<int>(std::ceil(part * whole)); };
+  return {{.sites = count(6),
+           .connections = static_cast<size_t>(part * 1'300'000),
+           .rate = part * 120'000,
+           .keyed = true},
+          {.origins = 3, .gateways = count(8)}};
+}
+
 }  // namespace
 }  // namespace seawall::bench
 
@@ -132,8 +145,7 @@ int main(int argc, char** argv) {
   using namespace seawall;
   std::string only;
   int seconds = 2;
-  bench::Demand demand{.connections = 60'000, .rate = 10'000, .keyed = true};
-  bench::Testbed::MeshSize size{.origins = 3, .gateways = 1, .workers = 2};
+  auto [demand, size] = bench::size_for_this_machine();
   CLI::App app("Measures the gateway. The full size of one origin is --connections 1300000 --rate 120000.");
   app.add_option("--only", only)->check(CLI::IsMember({"small", "large", "origin"}));
   app.add_option("--seconds", seconds, "The length of a spell; the origin runs for five")
@@ -142,7 +154,7 @@ int main(int argc, char** argv) {
   app.add_option("--rate", demand.rate)->check(CLI::Range(1, 500'000));
   app.add_option("--keyed", demand.keyed);
   app.add_option("--sites", demand.sites)->check(CLI::Range(1, 16));
-  app.add_option("--gateways", size.gateways, "At each origin")->check(CLI::Range(1, 16));
+  app.add_option("--gateways", size.gateways, "At each origin")->check(CLI::Range(1, 10));
   CLI11_PARSE(app, argc, argv);
 
   try {
