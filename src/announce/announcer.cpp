@@ -1,9 +1,6 @@
 #include "announce/announcer.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
-
-#include <array>
 
 #include "announce/bird_config.hpp"
 #include "announce/farewells.hpp"
@@ -91,13 +88,9 @@ class Announcer::Parts {
   }
 
   void start_keeper() {
-    std::array<int, 2> ends{};
-    check_errno(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket pair");
-    channel_.reset(ends[0]);
-    const UniqueFd theirs(ends[1]);
-    keeper_.emplace(Command{.arguments = {options_.program, "keep-bgp", "--runtime", options_.runtime},
-                            .parent_death_signal = 0,
-                            .before_exec = [&] { ::dup2(theirs.get(), STDIN_FILENO); }});
+    std::tie(keeper_, channel_) =
+        start_with_channel({.arguments = {options_.program, "keep-bgp", "--runtime", options_.runtime},
+                            .parent_death_signal = 0});
     inherited_ = false;
     configs_due_ = true;
   }

@@ -50,8 +50,8 @@ class Announcer {
 
   /// Applies a reloaded config. Sessions whose settings are the same stay up.
   void reconfigure();
-  /// Gives up the keeper. If a hold is running, it is stretched by `grace`, in which the successor must pass
-  /// no packet and start a hold of its own.
+  /// Gives up the keeper. If a hold is running, it is stretched by `grace`, in which the successor must start
+  /// a hold of its own.
   Legacy hand_over(Duration grace);
 
  private:

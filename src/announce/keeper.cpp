@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
+#include <ctime>
 
 #include "announce/bird.hpp"
 #include "base/error.hpp"
@@ -18,6 +20,30 @@ constexpr Duration kIdlePoll = 500ms;
 /// withdrawal is reported only when two polls in a row show it.
 constexpr Duration kBusyPoll = 10ms;
 constexpr Duration kBusySpell = 200ms;
+
+/// Longer than the keeper waits for a BIRD that hangs, so that it can kill that one first.
+constexpr timespec kLongestFreeze = {.tv_sec = 3};
+
+/// Has the kernel kill this process unless it is wound up again in time. That works on a stopped process too.
+class Fuse {
+ public:
+  Fuse() {
+    sigevent event{};
+    event.sigev_notify = SIGEV_SIGNAL;
+    event.sigev_signo = SIGKILL;
+    check_errno(::timer_create(CLOCK_MONOTONIC, &event, &timer_), "make a timer");
+  }
+  Fuse(const Fuse&) = delete;
+  ~Fuse() { ::timer_delete(timer_); }
+
+  void wind_up() {
+    const itimerspec due = {.it_value = kLongestFreeze};
+    ::timer_settime(timer_, 0, &due, nullptr);
+  }
+
+ private:
+  timer_t timer_{};
+};
 
 class Keeper {
  public:
@@ -71,10 +97,14 @@ class Keeper {
   wire::Report drive_bird() {
     try {
       if (!bird_) bird_.emplace(silent_config_);
+      if (!fuse_) fuse_.emplace();
+      fuse_->wind_up();
       bird_->configure(Clock::now() < deadline_ ? announcing_config_ : silent_config_);
+      fuse_->wind_up();
       return bird_->describe();
     } catch (const Error& error) {
       bird_.reset();
+      fuse_.reset();
       wire::Report report;
       report.set_error(error.what());
       return report;
@@ -97,6 +127,7 @@ class Keeper {
   Instant busy_until_;
   Instant next_poll_;
   std::string last_report_;
+  std::optional<Fuse> fuse_;  // while BIRD runs
   std::optional<Bird> bird_;
 };
 
@@ -107,6 +138,15 @@ void run_keeper(int channel, const Path& runtime) {
   ::umask(077);  // the config may hold passwords
   ::setsid();    // a Ctrl-C is the daemon's to handle
   Keeper(channel).run();
+}
+
+std::pair<Process, UniqueFd> start_with_channel(Command command) {
+  std::array<int, 2> ends{};
+  check_errno(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket pair");
+  UniqueFd ours(ends[0]);
+  const UniqueFd theirs(ends[1]);
+  command.before_exec = [&] { ::dup2(theirs.get(), STDIN_FILENO); };
+  return {Process(command), std::move(ours)};
 }
 
 bool send_on(int channel, const google::protobuf::MessageLite& message) {

@@ -5,17 +5,21 @@
 //          ◀── reports: sessions, and "withdrawn" ──
 //
 // If the daemon freezes, the deadline passes. If it dies, its socket closes and the keeper stops BIRD. If the
-// keeper dies, the kernel stops BIRD.
+// keeper dies, the kernel stops BIRD. If the keeper freezes, the kernel kills it.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
 
-#include "base/files.hpp"
+#include "base/process.hpp"
+#include "base/unique_fd.hpp"
 
 namespace seawall::announce {
 
 /// Runs in `runtime` until the daemon closes `channel`, a SOCK_SEQPACKET socket.
 void run_keeper(int channel, const Path& runtime);
+
+/// Starts a child whose standard input is the other end of the returned SOCK_SEQPACKET socket.
+std::pair<Process, UniqueFd> start_with_channel(Command command);
 
 enum class Received : std::uint8_t { message, nothing, closed };
 

@@ -33,6 +33,9 @@ void add_daemon_commands(CLI::App& app, Context& context) {
                      result.at("config").get<std::string>());
         });
       });
+  app.add_subcommand("understudy", "Carry the traffic of the site that started this, while it restarts")
+      ->group("")
+      ->callback([&context] { site::run_understudy(context.directories, STDIN_FILENO); });
   app.add_subcommand("keep-bgp", "Run BIRD for the site that started this")->group("")->callback([&context] {
     announce::run_keeper(STDIN_FILENO, context.directories.runtime);
   });

@@ -8,7 +8,7 @@
 namespace seawall::cli {
 namespace {
 
-constexpr Duration kPatience = 30s;
+constexpr Duration kPatience = 60s;
 
 /// Returns the successor's status.
 http::Json restart(Context& context, const std::string& site) {
@@ -19,13 +19,19 @@ http::Json restart(Context& context, const std::string& site) {
   const http::Json predecessor = context.call("POST", node + "/v1/restart").at("run");
   for (const Instant limit = Clock::now() + kPatience; Clock::now() < limit;) {
     std::this_thread::sleep_for(500ms);
+    http::Json status;
     try {
-      http::Json status = context.call("GET", node + "/v1/node");
-      if (status.at("bgp").at("run") != predecessor && status.at("bgp").at("may_announce").get<bool>())
-        return status;
+      status = context.call("GET", node + "/v1/node");
     } catch (const Error& error) {
       spdlog::debug("no answer yet: {}", error.what());
+      continue;
     }
+    const http::Json& bgp = status.at("bgp");
+    if (const std::string failure = bgp.at("handover_error"); !failure.empty())
+      throw Error("{} has not restarted: {}. See its log", site, failure);
+    if (bgp.at("run") != predecessor && bgp.at("may_announce").get<bool>() &&
+        !bgp.at("handing_over").get<bool>())
+      return status;
   }
   throw Error("{} has not caught up after {} s; see its log", site, kPatience / 1s);
 }
@@ -39,7 +45,7 @@ void add_restart_command(CLI::App& app, Context& context) {
     const auto site = name->as<std::string>();
     const auto version = restart(context, site).at("version").get<std::string>();
     context.print({{"site", site}, {"version", version}},
-                  [&] { fmt::print("{} is serving again, with version {}\n", site, version); });
+                  [&] { fmt::print("{} has restarted, with version {}\n", site, version); });
   });
 }
 

@@ -15,6 +15,8 @@ class SiteEnd {
           ArrivalHandler on_arrival);
 
   void handle_packet(const filter::CleanPacket& packet) { logic_.handle_packet(packet, Clock::now()); }
+  /// Has the gateways reply through this process, and not through another of the same site.
+  void ask_for_replies() { logic_.ask_for_replies(); }
   [[nodiscard]] bool caught_up() const { return logic_.caught_up(); }
   [[nodiscard]] std::uint64_t forwarded_packets() const { return logic_.counts().forwarded; }
 

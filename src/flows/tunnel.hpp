@@ -26,6 +26,7 @@ struct Frame {
     reply,      ///< To a site: for a client.
     disowned,   ///< To a site: a handshake with another gateway, on the ports of an older flow of this one.
     nudge,      ///< To a site: the headers of a client's segment that has not arrived.
+    summons,    ///< To a gateway, with no packet: the sender now carries its site's traffic.
   };
   static constexpr std::uint8_t kVersion = 1;
   static constexpr size_t kHeaderBytes = 2;
@@ -39,7 +40,7 @@ static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 inline std::optional<Frame> parse_frame(ByteView payload) {
   if (payload.size() < Frame::kHeaderBytes || payload[0] >> 4 != Frame::kVersion) return std::nullopt;
   const auto kind = static_cast<Frame::Kind>(payload[0] & 15);
-  if (kind > Frame::Kind::nudge) return std::nullopt;
+  if (kind > Frame::Kind::summons) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
 

@@ -17,7 +17,7 @@ std::optional<Flight> Flight::verify(ByteView packet, std::string_view knock_key
 Handshake::Handshake(const identity::Profile& profile, Side side, const Terms& terms)
     : side_(side),
       terms_(terms),
-      self_(config::node_id(profile.self.name)),
+      self_(own_id(profile)),
       knock_key_(profile.knock_key),
       tls_(SSL_new(profile.tls.get())) {
   identity::check_openssl(tls_ != nullptr, "start a handshake");
@@ -67,7 +67,7 @@ void Handshake::advance() {
 
 void Handshake::agree() {
   const auto peer = identity::identity_of(SSL_get0_peer_certificate(tls_.get()));
-  if (!peer || config::node_id(peer->name) != terms_.peer) return;
+  if (!peer || config::node_id(peer->name) != principal_of(terms_.peer)) return;
 
   // The runs travel outside TLS. Putting them into the keys means that a changed one breaks the session.
   const auto export_secret = [&](bool from_dialler, RunId sender) {
@@ -81,7 +81,11 @@ void Handshake::agree() {
     return secret;
   };
   const bool dialled = side_ == Side::dialler;
-  agreement_ = {terms_.session, *peer, peer_run_, export_secret(dialled, terms_.own_run),
+  agreement_ = {terms_.session,
+                *peer,
+                terms_.peer,
+                peer_run_,
+                export_secret(dialled, terms_.own_run),
                 export_secret(!dialled, peer_run_)};
 }
 

@@ -13,6 +13,11 @@ namespace seawall::mesh {
 
 using SessionId = Tagged<struct SessionIdTag, std::uint32_t>;
 
+inline NodeId own_id(const identity::Profile& profile) {
+  const NodeId id = config::node_id(profile.self.name);
+  return profile.is_understudy ? understudy_of(id) : id;
+}
+
 /// A handshake packet whose knock MAC is right.
 struct Flight {
   wire::HandshakeHeader header;
@@ -25,6 +30,7 @@ struct Flight {
 struct Agreement {
   SessionId session;
   identity::Identity peer;
+  NodeId peer_id;
   RunId peer_run;
   Secret send_secret;
   Secret receive_secret;

@@ -24,6 +24,16 @@ constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 /// One start of a node's process: random, and new after every restart.
 using RunId = Tagged<struct RunIdTag, std::uint64_t>;
 
+/// While a site restarts, a second process carries its traffic. It has the site's certificate, and is a peer
+/// of its own under an id that no member has, since those are odd.
+constexpr NodeId understudy_of(NodeId site) {
+  return {site.value & ~1U};
+}
+/// The member that a peer is, or stands in for.
+constexpr NodeId principal_of(NodeId peer) {
+  return {peer.value | 1U};
+}
+
 struct Peer {
   NodeId id;
   config::Role role = config::Role::site;  ///< From its certificate. Check it before obeying a message.

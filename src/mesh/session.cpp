@@ -8,12 +8,18 @@ namespace {
 constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
 constexpr std::uint8_t kTopicLimit = 32;
 
+/// A client that has backed off may send only one more packet, so the backhaul must not lose it.
+constexpr double kTolerableTunnelLoss = 0.001;
+constexpr int kMostBundleCopies = 8;
+/// Between two pings. If the loss comes from overload, copies must not add much to it.
+constexpr int kSpareCopies = 1000 * kPingInterval / 1s;
+
 }  // namespace
 
 Session::Session(const Agreement& agreement, Endpoint endpoint, const PathFinder& path)
     : id_(agreement.session),
       identity_(agreement.peer),
-      peer_{.id = config::node_id(identity_.name), .role = identity_.role, .run = agreement.peer_run},
+      peer_{.id = agreement.peer_id, .role = identity_.role, .run = agreement.peer_run},
       endpoint_(endpoint),
       path_(path),
       sealer_(agreement.send_secret),
@@ -38,12 +44,14 @@ std::optional<ByteView> Session::open(ByteView packet, Via via, Instant now, Pac
   const auto plain = opener_.open(header->counter, wire::view(*header), packet, out);
   if (!plain) return std::nullopt;
   received_.record(header->counter);
+  opened_counter_ = header->counter;
   path_.on_heard(via, now);
   peer_.last_heard = now;
   return plain;
 }
 
 wire::Ping Session::make_ping(Instant now) {
+  spare_copies_ = kSpareCopies;
   path_.describe(peer_, now);
   return path_.make_ping(received_, now);
 }
@@ -61,8 +69,28 @@ void Session::bundle(ByteView datagram, const SendControl& send) {
 }
 
 void Session::send_bundle(const SendControl& send) {
-  if (!bundle_.empty()) send(wire::Control::bundle, {}, bundle_);
+  if (bundle_.empty()) return;
+  wire::Bundle header;
+  send(wire::Control::bundle, wire::view(header), bundle_);
+  for (double all_lost = peer_.loss;
+       all_lost > kTolerableTunnelLoss && spare_copies_ > 0 && ++header.earlier_copies < kMostBundleCopies;
+       all_lost *= peer_.loss, --spare_copies_) {
+    send(wire::Control::bundle, wire::view(header), bundle_);
+  }
   bundle_.clear();
+}
+
+void Session::on_bundle(ByteView payload, const std::function<void(ByteView)>& deliver) {
+  const auto bundle = wire::take<wire::Bundle>(payload);
+  if (!bundle || bundle->earlier_copies > opened_counter_) return;
+  const std::uint64_t first_counter = opened_counter_ - bundle->earlier_copies;
+  if (!bundles_.is_fresh(first_counter)) return;
+  bundles_.record(first_counter);
+  while (const auto header = wire::take<wire::Bundled>(payload)) {
+    if (header->size > payload.size()) break;
+    deliver(payload.first(header->size));
+    payload = payload.subspan(header->size);
+  }
 }
 
 void Session::queue_message(Topic topic, ByteView message) {

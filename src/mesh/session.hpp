@@ -36,8 +36,10 @@ class Session {
   void on_ping(ByteView payload, Instant now);
 
   /// Holds a tunnel datagram until flush(), so that small ones share a packet. Sends the bundle when it is
-  /// full.
+  /// full, and several times if the path loses packets.
   void bundle(ByteView datagram, const SendControl& send);
+  /// Takes the payload of the packet that was opened last.
+  void on_bundle(ByteView payload, const std::function<void(ByteView)>& deliver);
   void queue_message(Topic topic, ByteView message);
   [[nodiscard]] size_t backlog_bytes(Topic topic) const;
   void on_segment(ByteView payload, const std::function<void(Topic, ByteView)>& deliver);
@@ -57,6 +59,9 @@ class Session {
   Cipher opener_;
   std::uint64_t next_counter_ = 0;
   ReplayWindow received_;
+  std::uint64_t opened_counter_ = 0;
+  ReplayWindow bundles_;
+  int spare_copies_ = 0;
   std::map<Topic, StreamSender> senders_;
   std::map<Topic, StreamReceiver> receivers_;
   Bytes bundle_;

@@ -20,7 +20,7 @@ constexpr std::uint8_t byte(auto topic) {
 Switchboard::Switchboard(identity::Profile profile, Shell shell)
     : profile_(std::move(profile)),
       shell_(std::move(shell)),
-      self_(config::node_id(profile_.self.name)),
+      self_(own_id(profile_)),
       run_{secret_number()} {}
 
 Session* Switchboard::find_session(NodeId id) const {
@@ -145,12 +145,8 @@ void Switchboard::dispatch(Session& session, Via via, ByteView plain, Instant no
       session.on_ack(payload, now);
       return mark_busy(session);
     case Control::bundle:
-      while (const auto header = wire::take<wire::Bundled>(payload)) {
-        if (header->size > payload.size()) break;
-        deliver(session, Topic::tunnel, payload.first(header->size));
-        payload = payload.subspan(header->size);
-      }
-      return;
+      return session.on_bundle(payload,
+                               [&](ByteView datagram) { deliver(session, Topic::tunnel, datagram); });
     case Control::relay_to:
       if (via == kDirect && profile_.self.role != Role::site) relay(session, payload);
       return;

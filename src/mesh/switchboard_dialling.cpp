@@ -60,7 +60,8 @@ void Switchboard::repeat_flight(Attempt& attempt) {
 
 Switchboard::Attempt* Switchboard::accept(const Flight& hello, Instant now) {
   const NodeId from{hello.header.from};
-  const config::Member* member = profile_.mesh.find_member(from);
+  const config::Member* member = profile_.mesh.find_member(principal_of(from));
+  if (member != nullptr && member->id != from && member->role != Role::site) return nullptr;
   if (member == nullptr || profile_.self.role == Role::site || dials(*member) || from == self_)
     return nullptr;
   if (attempts_.size() >= kMaxAttempts || sessions_by_id_.contains(SessionId{hello.header.session}))

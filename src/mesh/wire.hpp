@@ -70,7 +70,13 @@ struct Ack {
   U64 echo_ns;
 };
 
-/// A bundle is tunnel datagrams back to back, each behind one of these.
+/// Opens a bundle. Copies are sealed one after another, so each can name the first's counter and still count
+/// in the measure of loss.
+struct Bundle {
+  std::uint8_t earlier_copies = 0;
+};
+
+/// The rest of a bundle is tunnel datagrams back to back, each behind one of these.
 struct Bundled {
   U16 size;
 };

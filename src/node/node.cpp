@@ -18,8 +18,9 @@ namespace {
 
 using config::Role;
 
-identity::Profile load_profile(Role role, const Path& folder) {
+identity::Profile load_profile(Role role, const Path& folder, bool is_understudy) {
   identity::Profile profile = identity::Profile::load(folder);
+  profile.is_understudy = is_understudy;
   if (profile.self.role != role) {
     throw InputError("{} is the profile of the {} {}, not of a {}", folder.string(),
                      to_string(profile.self.role), profile.self.name, to_string(role));
@@ -50,8 +51,9 @@ std::string_view version() {
 
 class Node::Parts {
  public:
-  Parts(Role role, Directories folders)
-      : directories(std::move(folders)), profile(load_profile(role, directories.config)) {
+  Parts(Role role, Directories folders, Part part)
+      : directories(std::move(folders)),
+        profile(load_profile(role, directories.config, part == Part::understudy)) {
     for (Path* folder : {&directories.state, &directories.runtime}) {
       *folder = absolute(*folder);
       if (create_directories(*folder)) permissions(*folder, std::filesystem::perms::owner_all);
@@ -65,10 +67,7 @@ class Node::Parts {
     router.add("GET", "/metrics", [this](const http::Request&, const http::Respond& respond) {
       respond({.content_type = "text/plain; version=0.0.4", .body = scrape().to_text()});
     });
-    // The port comes first: a second daemon must fail on it before it takes the socket from the running one.
-    if (const auto port = loopback_port(profile.mesh.ports, role)) server.listen_on_loopback(port);
-    server.listen_on_socket(directories.runtime / kApiSocket);
-    if (role == Role::controller) server.listen_with_tls({self().address, profile.mesh.ports.api}, profile);
+    if (!profile.is_understudy) listen(role);
     needs.emplace_back("a restart, since it is stopping", [this] { return !stopping_; });
     needs.emplace_back("a reload that succeeds", [this] { return !is_half_reloaded_; });
     std::signal(SIGPIPE, SIG_IGN);
@@ -105,6 +104,12 @@ class Node::Parts {
   std::vector<std::function<void(std::function<void()>)>> shutdown_handlers;
 
  private:
+  void listen(Role role) {
+    if (const auto port = loopback_port(profile.mesh.ports, role)) server.listen_on_loopback(port);
+    server.listen_on_socket(directories.runtime / kApiSocket);
+    if (role == Role::controller) server.listen_with_tls({self().address, profile.mesh.ports.api}, profile);
+  }
+
   [[nodiscard]] std::vector<std::string> unmet_needs() const {
     std::vector<std::string> unmet;
     for (const auto& [what, is_met] : needs) {
@@ -142,6 +147,7 @@ class Node::Parts {
   }
 
   void report() {
+    if (profile.is_understudy) return;
     const std::vector<std::string> unmet = unmet_needs();
     const std::string state = unmet.empty() ? "Ready" : fmt::format("Lacks {}", fmt::join(unmet, ", "));
     sd_notifyf(0, "WATCHDOG=1\nSTATUS=%s", state.c_str());
@@ -168,7 +174,7 @@ class Node::Parts {
   }
 
   void reload() {
-    identity::Profile fresh = load_profile(profile.self.role, directories.config);
+    identity::Profile fresh = load_profile(profile.self.role, directories.config, profile.is_understudy);
     const config::Member* member = fresh.mesh.find_member(self().id);
     if (fresh.self.name != profile.self.name || member->address != self().address ||
         fresh.mesh.ports != profile.mesh.ports) {
@@ -215,8 +221,8 @@ class Node::Parts {
   bool is_half_reloaded_ = false;
 };
 
-Node::Node(Role role, Directories directories)
-    : parts_(std::make_unique<Parts>(role, std::move(directories))) {}
+Node::Node(Role role, Directories directories, Part part)
+    : parts_(std::make_unique<Parts>(role, std::move(directories), part)) {}
 Node::~Node() = default;
 
 Loop& Node::loop() {
@@ -281,8 +287,9 @@ void Node::notify_ready() {
 }
 
 void Node::run() {
-  spdlog::info("{} {} of {} is running, version {}", to_string(self().role), self().name, config().name,
-               version());
+  spdlog::info("{}{} {} of {} is running, version {}",
+               parts_->profile.is_understudy ? "the understudy of " : "", to_string(self().role), self().name,
+               config().name, version());
   run_in_turns(parts_->loop);
 }
 

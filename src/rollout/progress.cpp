@@ -60,6 +60,7 @@ void Progress::tick(const mesh::Mesh& mesh, Version staged, Version head, Instan
         node.excused_until = std::max(node.excused_until, now + kTimeToCatchUp);
       node.reachable_at = now;
     }
+    node.has_understudy = mesh.find_peer(mesh::understudy_of(id)) != nullptr;
     if (node.holds >= head || !node.is_awaited(now)) node.advanced_at = now;
     if (node.holds >= node.goal || staged >= node.goal)
       std::tie(node.goal, node.goal_set_at) = std::pair(head, now);
@@ -80,7 +81,8 @@ Version Progress::staged(Version head, Instant now) const {
 Version Progress::acknowledgeable(const Electorate& electorate, Version released, Version already) const {
   Version everywhere = released;
   for (const auto& [id, node] : nodes_) {
-    if (node.role == Role::site) everywhere = std::min(everywhere, node.holds);
+    if (node.role == Role::site)
+      everywhere = std::min(everywhere, node.has_understudy ? already : node.holds);
   }
   const auto known_to = [&](const Roster& roster) {
     return reached_by_majority(roster, [&](NodeId id) {

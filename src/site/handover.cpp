@@ -1,9 +1,11 @@
 #include "site/handover.hpp"
 
 #include <fcntl.h>
+#include <sys/wait.h>
 
 #include <nlohmann/json.hpp>
 
+#include "announce/keeper.hpp"
 #include "base/error.hpp"
 
 namespace seawall::announce {
@@ -18,19 +20,48 @@ constexpr const char* kVariable = "SEAWALL_HANDOVER_1";
 
 }  // namespace
 
-announce::Announcer::Legacy take_legacy() {
+UnderstudyProcess::UnderstudyProcess(const Path& program, const node::Directories& directories) {
+  auto [process, channel] = announce::start_with_channel(
+      {.arguments = {program, "understudy", "--config", directories.config, "--state", directories.state,
+                     "--runtime", directories.runtime}});
+  pid_ = process.pid();
+  process.detach();
+  channel_ = std::move(channel);
+}
+
+UnderstudyProcess::~UnderstudyProcess() {
+  ::kill(pid_, SIGKILL);
+  ::waitpid(pid_, nullptr, 0);
+}
+
+Legacy take_legacy() {
   const char* text = std::getenv(kVariable);
   if (text == nullptr) return {};
   const auto left = nlohmann::json::parse(text);
   ::unsetenv(kVariable);
-  return {UniqueFd(left.at("keeper").get<int>()), left.at("wanted").get<announce::Announcements>()};
+  const auto inherit = [](int fd) {
+    ::fcntl(fd, F_SETFD, FD_CLOEXEC);
+    return UniqueFd(fd);
+  };
+  Legacy legacy{{inherit(left.at("keeper")), left.at("wanted").get<announce::Announcements>()}};
+  if (const auto found = left.find("understudy"); found != left.end())
+    legacy.understudy =
+        std::make_unique<UnderstudyProcess>(found->at("pid").get<pid_t>(), inherit(found->at("channel")));
+  return legacy;
 }
 
-void become_successor(const Path& program, const announce::Announcer::Legacy& legacy) {
-  const nlohmann::json left = {{"keeper", legacy.keeper.get()}, {"wanted", legacy.wanted}};
-  ::setenv(kVariable, left.dump().c_str(), 1);
+void become_successor(const Path& program, const Legacy& legacy) {
   ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  ::fcntl(legacy.keeper.get(), F_SETFD, 0);
+  const auto bequeath = [](int fd) {
+    ::fcntl(fd, F_SETFD, 0);
+    return fd;
+  };
+  nlohmann::json left = {{"keeper", bequeath(legacy.announcer.keeper.get())},
+                         {"wanted", legacy.announcer.wanted}};
+  if (legacy.understudy)
+    left["understudy"] = {{"pid", legacy.understudy->pid()},
+                          {"channel", bequeath(legacy.understudy->channel())}};
+  ::setenv(kVariable, left.dump().c_str(), 1);
 
   std::string command_line = read_file("/proc/self/cmdline");
   std::vector<char*> arguments;

@@ -1,18 +1,43 @@
-// A planned restart or upgrade. The process replaces itself with the program that is now installed, keeping
-// its process id, and passes on the keeper of its BGP sessions, so no neighbour sees anything happen.
+// A planned restart or upgrade, which neither neighbours nor clients notice.
+//
+// The daemon starts the program that is now installed as an understudy, and passes it the traffic once it has
+// caught up. Then the daemon replaces itself with that program, keeping its process id and the keeper of its
+// BGP sessions. The successor catches up in turn, and takes the traffic back.
 #pragma once
 
 #include "announce/announcer.hpp"
+#include "node/node.hpp"
 
 namespace seawall::site {
 
 /// How long announcements stand for a successor that has yet to catch up.
 constexpr Duration kHandoverGrace = 20s;
 
+/// A child that stays one across an exec. It is killed and reaped when this goes.
+class UnderstudyProcess {
+ public:
+  UnderstudyProcess(const Path& program, const node::Directories& directories);
+  UnderstudyProcess(pid_t pid, UniqueFd channel) : pid_(pid), channel_(std::move(channel)) {}
+  UnderstudyProcess(const UnderstudyProcess&) = delete;
+  ~UnderstudyProcess();
+
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  [[nodiscard]] int channel() const { return channel_.get(); }
+
+ private:
+  pid_t pid_;
+  UniqueFd channel_;
+};
+
+struct Legacy {
+  announce::Announcer::Legacy announcer;
+  std::unique_ptr<UnderstudyProcess> understudy;
+};
+
 /// What a predecessor left, or nothing.
-announce::Announcer::Legacy take_legacy();
+Legacy take_legacy();
 
 /// Runs `program` with this process's arguments. Returns only by throwing.
-[[noreturn]] void become_successor(const Path& program, const announce::Announcer::Legacy& legacy);
+[[noreturn]] void become_successor(const Path& program, const Legacy& legacy);
 
 }  // namespace seawall::site

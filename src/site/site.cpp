@@ -8,11 +8,8 @@
 #include "admission/notary.hpp"
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
-#include "flows/site_end.hpp"
-#include "rollout/follower.hpp"
+#include "site/carrier.hpp"
 #include "site/handover.hpp"
-#include "site/lease_gate.hpp"
-#include "site/uplinks.hpp"
 #include "steering/site/site_end.hpp"
 
 namespace seawall::site {
@@ -22,29 +19,29 @@ constexpr Duration kGatePeriod = 200ms;
 /// A stopping site serves on until no client has come for kQuietSpell, or routes have had time to settle.
 constexpr Duration kQuietSpell = 5s;
 constexpr Duration kLongestFarewell = 35s;
+/// For an understudy to catch up.
+constexpr Duration kLongestRehearsal = 25s;
 
 class Site {
  public:
-  Site(const node::Directories& directories, const Path& program)
-      : node_(config::Role::site, directories),
+  Site(const node::Directories& directories, const Path& program, Legacy legacy)
+      : understudy_(std::move(legacy.understudy)),
+        node_(config::Role::site, directories),
         program_(program),
-        dataplane_(node_.loop(), node_.config(), self(), flows::kMaxPacketBytes),
+        carrier_(
+            node_,
+            [this](const flows::Arrival& arrival) { steering_.on_arrival(arrival.client, arrival.link); },
+            [this] { apply_gate(Clock::now()); }),
         announcer_(node_.loop(), node_.config(), {node_.self().id, directories.runtime, program},
-                   take_legacy()),
-        uplinks_(dataplane_, self()),
-        tunnels_(
-            node_.loop(), node_.mesh(), node_.config(), uplinks_,
-            [this](const flows::Arrival& arrival) { steering_.on_arrival(arrival.client, arrival.link); }),
+                   std::move(legacy.announcer)),
         steering_(node_, steering_hooks()),
-        follower_(node_, rule_hooks()),
         ticker_(node_.loop(), kGatePeriod, [this](Instant now) { tick(now); }),
         restart_signal_(node_.loop(), SIGUSR2) {
-    dataplane_.on_packet([this](const filter::CleanPacket& packet) { tunnels_.handle_packet(packet); });
-    dataplane_.publish(node_);
     admission::add_notary(node_);
-    dataplane_.attach();
+    carrier_.dataplane().publish(node_);
+    understudy_ ? hold_baton(Baton::Part::taker) : carrier_.attach();
     announcer_.on_change([this] {
-      uplinks_.update(self(), announcer_.sessions());
+      carrier_.uplinks().update(carrier_.self(), announcer_.sessions());
       apply_gate(Clock::now());
     });
     publish();
@@ -52,15 +49,15 @@ class Site {
   }
 
   /// Returns what a successor should inherit, if one was asked for.
-  std::optional<announce::Announcer::Legacy> run() {
+  std::optional<Legacy> run() {
     node_.notify_ready();
     node_.run();
-    if (!handing_over_) {
-      dataplane_.detach();
+    if (!is_making_way_) {
+      carrier_.dataplane().detach();
       return std::nullopt;
     }
-    dataplane_.serve_until({});
-    return announcer_.hand_over(kHandoverGrace);
+    carrier_.dataplane().serve_until({});
+    return Legacy{announcer_.hand_over(kHandoverGrace), std::move(understudy_)};
   }
 
  private:
@@ -70,27 +67,14 @@ class Site {
     Instant last_client;
   };
 
-  const config::Site& self() { return *node_.config().find_site(node_.self().id); }
-
   std::string run_name() { return fmt::format("{:016x}", node_.mesh().run().value); }
-
-  rollout::SiteHooks rule_hooks() {
-    return {.reset = [this] { dataplane_.reset_rules(); },
-            .stage = [this](std::span<const rules::Change> changes) { dataplane_.stage(changes); },
-            .commit = [this](rules::Version version) { dataplane_.commit(version); },
-            .lease =
-                [this](Instant until) {
-                  gate_.set_lease(until, Clock::now());
-                  apply_gate(Clock::now());
-                }};
-  }
 
   steering::SiteEnd::Hooks steering_hooks() {
     return {.announce = [this](announce::Announcements wanted) { announcer_.set(std::move(wanted)); },
             .received =
                 [this] {
                   std::vector<steering::Received> totals;
-                  for (const filter::LinkCounters& link : dataplane_.counters())
+                  for (const filter::LinkCounters& link : carrier_.dataplane().counters())
                     totals.push_back({link.offered().packets, link.offered().bytes});
                   return totals;
                 },
@@ -100,23 +84,29 @@ class Site {
                   for (const announce::Session& session : announcer_.sessions())
                     usable.push_back(holding_ && session.established);
                   return usable;
-                }};
+                },
+            .is_counting = [this] { return carrier_.is_on_duty(); }};
   }
 
   void apply_gate(Instant now) {
-    if (tunnels_.caught_up() && steering_.has_orders(now)) gate_.set_caught_up();
+    if (carrier_.is_frozen()) {
+      // The lease that matters now is the understudy's, and its filter closes if that lapses.
+      if (!std::exchange(in_grace_, true) && holding_) announcer_.hold_until(now + kHandoverGrace);
+      return;
+    }
+    if (carrier_.tunnels().caught_up() && steering_.has_orders(now)) carrier_.gate().set_caught_up();
     // In this order, an open gate has its deadline back before anything is announced again.
-    dataplane_.serve_until(gate_.serve_until(now, announcer_.withdrawn()));
-    announcer_.hold_until(gate_.announce_until(now));
-    const bool holding = gate_.announce_until(now) > now;
+    carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, announcer_.withdrawn()));
+    announcer_.hold_until(carrier_.gate().announce_until(now));
+    const bool holding = carrier_.gate().announce_until(now) > now;
     if (std::exchange(holding_, holding) == holding) return;
     spdlog::info(holding ? "announcing: the rules are fresh and the flows known" : "withdrawing");
   }
 
   void tick(Instant now) {
     apply_gate(now);
-    const bool had_clients =
-        std::exchange(forwarded_, tunnels_.forwarded_packets()) != tunnels_.forwarded_packets();
+    const bool had_clients = std::exchange(forwarded_, carrier_.tunnels().forwarded_packets()) !=
+                             carrier_.tunnels().forwarded_packets();
     if (!farewell_) return;
     const bool announcing = std::ranges::any_of(announcer_.sessions(), &announce::Session::exporting);
     if (announcing) farewell_->limit = now + kLongestFarewell;
@@ -130,11 +120,11 @@ class Site {
   void handle_life_cycle() {
     node_.on_reload([this] {
       announcer_.reconfigure();
-      dataplane_.reconfigure(node_.config(), self());
-      uplinks_.update(self(), announcer_.sessions());
+      carrier_.dataplane().reconfigure(node_.config(), carrier_.self());
+      carrier_.uplinks().update(carrier_.self(), announcer_.sessions());
     });
     // The announcer has carried on with the old passwords. This tells the operator so.
-    node_.on_reload([this] { announce::read_passwords(self()); });
+    node_.on_reload([this] { announce::read_passwords(carrier_.self()); });
     node_.on_shutdown([this](std::function<void()> done) {
       const Instant now = Clock::now();
       announcer_.leave();
@@ -161,10 +151,36 @@ class Site {
 
   void begin_handover() {
     if (farewell_) throw InputError("not restarting: the site is stopping");
+    if (understudy_) throw InputError("not restarting: a restart is under way");
     if (::access(program_.c_str(), X_OK) != 0)
       throw InputError("not restarting: cannot run {}", program_.string());
     spdlog::info("handing over to {}", program_.string());
-    handing_over_ = true;
+    handover_error_.clear();
+    if (!carrier_.gate().is_ready()) return make_way();  // it has no traffic to pass on
+    understudy_ = std::make_unique<UnderstudyProcess>(program_, node_.directories());
+    hold_baton(Baton::Part::giver);
+    dismissal_.set(Clock::now() + kLongestRehearsal);
+  }
+
+  void hold_baton(Baton::Part part) {
+    baton_.emplace(node_.loop(), understudy_->channel(), part,
+                   carrier_.baton_hooks([this] { make_way(); }, [this] { dismissal_.set(Clock::now()); }));
+    is_successor_ = part == Baton::Part::taker;
+  }
+
+  void dismiss_understudy() {
+    baton_.reset();
+    understudy_.reset();
+    if (carrier_.is_frozen()) return make_way();
+    if (is_successor_) return carrier_.attach();
+    handover_error_ = "the new program failed, or did not catch up; the old one serves on";
+    spdlog::error("not restarting: {}", handover_error_);
+  }
+
+  void make_way() {
+    if (farewell_) return;
+    is_making_way_ = true;
+    dismissal_.cancel();
     stop_.set(Clock::now() + 100ms);  // once the caller has its answer
   }
 
@@ -173,7 +189,7 @@ class Site {
     node_.add_need("a BGP session", [this] {
       return std::ranges::any_of(announcer_.sessions(), &announce::Session::established);
     });
-    node_.add_status("flows", [this] { return tunnels_.status(); });
+    node_.add_status("flows", [this] { return carrier_.tunnels().status(); });
     node_.add_status("bgp", [this] {
       http::Json sessions = http::Json::array();
       for (const announce::Session& session : announcer_.sessions()) {
@@ -182,10 +198,14 @@ class Site {
                             {"exporting", session.exporting},
                             {"detail", session.detail}});
       }
-      return http::Json{{"run", run_name()}, {"may_announce", holding_}, {"sessions", sessions}};
+      return http::Json{{"run", run_name()},
+                        {"may_announce", holding_},
+                        {"handing_over", understudy_ != nullptr},
+                        {"handover_error", handover_error_},
+                        {"sessions", sessions}};
     });
     node_.add_metrics([this](node::Metrics& metrics) {
-      tunnels_.collect(metrics);
+      carrier_.tunnels().collect(metrics);
       for (const announce::Session& session : announcer_.sessions()) {
         const node::Metrics::Labels labels = {{"neighbour", session.neighbour}};
         metrics.gauge("bgp_session_up", "Whether the session is established.", session.established ? 1 : 0,
@@ -196,20 +216,22 @@ class Site {
     });
   }
 
+  std::unique_ptr<UnderstudyProcess> understudy_;
   node::Node node_;
   Path program_;
-  filter::Dataplane dataplane_;
+  Carrier carrier_;
   announce::Announcer announcer_;
-  Uplinks uplinks_;
-  flows::SiteEnd tunnels_;
   steering::SiteEnd steering_;
-  LeaseGate gate_;
-  rollout::Follower follower_;
+  std::optional<Baton> baton_;
   Ticker ticker_;
   asio::signal_set restart_signal_;
   Timer stop_{node_.loop(), [this](Instant) { node_.stop(); }};
+  Timer dismissal_{node_.loop(), [this](Instant) { dismiss_understudy(); }};
   bool holding_ = false;
-  bool handing_over_ = false;
+  bool is_successor_ = false;
+  bool in_grace_ = false;
+  bool is_making_way_ = false;
+  std::string handover_error_;
   std::uint64_t forwarded_ = 0;
   std::optional<Farewell> farewell_;
 };
@@ -219,7 +241,7 @@ class Site {
 void run(const node::Directories& directories) {
   // Read now: once an upgrade has replaced the file, the link names a deleted one.
   const Path program = std::filesystem::read_symlink("/proc/self/exe");
-  const auto legacy = Site(directories, program).run();
+  const auto legacy = Site(directories, program, take_legacy()).run();
   if (legacy) become_successor(program, *legacy);
 }
 

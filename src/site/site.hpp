@@ -12,4 +12,7 @@ namespace seawall::site {
 /// Runs until a shutdown. In a handover the process becomes its successor instead of returning.
 void run(const node::Directories& directories);
 
+/// Carries the traffic of the site that started this, during its handover. `channel` leads to that site.
+void run_understudy(const node::Directories& directories, int channel);
+
 }  // namespace seawall::site

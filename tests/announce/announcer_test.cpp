@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 
 #include <boost/asio/io_context.hpp>
+#include <sstream>
 #include <thread>
 
 #include "announce/bird_config.hpp"
@@ -99,6 +100,19 @@ TEST_F(Announcing, LapsesWithoutAnyHelpFromTheDaemon) {
   ASSERT_TRUE(sees("203.0.113.0/24"));
   announcer.reset();
   EXPECT_TRUE(sees_no_route(true));
+}
+
+TEST_F(Announcing, EndsIfTheKeeperFreezesWithTheDaemon) {
+  start();
+  hold();
+  ASSERT_TRUE(sees("203.0.113.0/24"));
+  std::istringstream children(read_file("/proc/thread-self/children"));
+  for (pid_t child = 0; children >> child;) {
+    if (read_file(fmt::format("/proc/{}/cmdline", child)).find("keep-bgp") != std::string::npos)
+      ::kill(child, SIGSTOP);
+  }
+  EXPECT_TRUE(sees_no_route(true));
+  neighbour.site.visit([&] { EXPECT_TRUE(sees("203.0.113.0/24")) << "the daemon starts another"; });
 }
 
 TEST_F(Announcing, StandsUnchangedThroughAHandover) {

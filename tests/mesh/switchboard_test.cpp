@@ -91,6 +91,22 @@ TEST_F(SwitchboardTest, TunnelDatagramsOfOneTurnSharePackets) {
               ElementsAre(testing::Le(wire::kMaxPacketBytes), testing::Le(wire::kMaxPacketBytes)));
 }
 
+TEST_F(SwitchboardTest, TunnelDatagramsCrossALossyPathAndArriveOnce) {
+  ASSERT_TRUE(connects_within(3s));
+  network.loss = 0.4;
+  std::map<size_t, int> arrivals;
+  network["gateway-0"].on_receive(Topic::tunnel,
+                                  [&](const Peer&, ByteView bytes) { ++arrivals[bytes.size()]; });
+  network.run_for(10s);
+  for (size_t size = 0; size < 1000; ++size) {
+    network["site-0"].send_datagram(kGateway, Topic::tunnel, Bytes(size));
+    network.run_for(10ms);
+  }
+  EXPECT_GE(arrivals.size(), 970);
+  EXPECT_THAT(arrivals, testing::Each(testing::Pair(testing::_, 1)));
+  EXPECT_NEAR(network["site-0"].find_peer(kGateway)->loss, 0.4, 0.1) << "copies do not hide the loss";
+}
+
 TEST_F(SwitchboardTest, ReplayedAndAlteredPacketsAreNeitherDeliveredNorAnswered) {
   std::vector<SimulatedNetwork::Packet> captured;
   network.tap = [&](const auto& packet) {

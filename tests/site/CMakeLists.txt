@@ -1,1 +1,1 @@
-seawall_tests(site_tests announce)
+seawall_tests(site_tests site)

@@ -45,6 +45,11 @@ class RunningSite : public testing::Test {
     return answer && answer->head.status == 200;
   }
 
+  /// The keeper is its other child.
+  bool has_understudy() {
+    return std::ranges::count(read_file(fmt::format("/proc/{0}/task/{0}/children", site->pid())), ' ') > 1;
+  }
+
   test::Neighbour neighbour;
   std::optional<test::Application> application;
   std::optional<test::LoopbackMesh> mesh;
@@ -62,6 +67,28 @@ TEST_F(RunningSite, HandsOverWithNoRouteChangeAndNoLostConnection) {
   }
   EXPECT_EQ(neighbour.changes(), changes);
   EXPECT_EQ(site->poll(), std::nullopt);
+}
+
+TEST_F(RunningSite, CarriesOldAndNewConnectionsWhileItsSuccessorStarts) {
+  const std::string environment = fmt::format("/proc/{}/environ", site->pid());
+  site->signal(SIGUSR2);
+  ASSERT_TRUE(
+      eventually([&] { return read_file(environment).find("SEAWALL_HANDOVER") != std::string::npos; }));
+  site->signal(SIGSTOP);
+  EXPECT_TRUE(is_answered());
+  EXPECT_TRUE(connect() && is_answered());
+  site->signal(SIGCONT);
+  EXPECT_TRUE(eventually([&] { return is_answered() && !has_understudy(); }));
+  EXPECT_TRUE(is_answered());
+}
+
+TEST_F(RunningSite, ServesOnIfTheNewProgramCannotStart) {
+  write_file(mesh->directories("site-0").config / "mesh.toml", "[");
+  Finished restart;
+  neighbour.site.visit([&] { restart = seawall::run({mesh->command("admin", {"restart", "site-0"})}); });
+  EXPECT_NE(restart.exit_code, 0);
+  EXPECT_NE(restart.output.find("the old one serves on"), std::string::npos) << restart.output;
+  EXPECT_TRUE(neighbour.has_route() && is_answered());
 }
 
 TEST_F(RunningSite, IsWithdrawnWhileFrozenOrDeadAndThenCarriesTheSameConnection) {

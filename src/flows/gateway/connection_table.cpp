@@ -28,7 +28,9 @@ ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& con
   }
 }
 
-void ConnectionTable::handle_frame(NodeId site, const Frame& frame, Instant now) {
+void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant now) {
+  const NodeId site = router_.note_sender(sender);
+  if (frame.kind == Frame::Kind::summons) return;
   ++counts_.packets_in;
   if (frame.kind == Frame::Kind::too_big) {
     // The kernel checks the quoted sequence number, and puts a floor under the MTU.

@@ -32,7 +32,7 @@ class ConnectionTable {
   ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys, Publisher& publisher,
                   GatewayEnd::Handlers handlers);
 
-  void handle_frame(NodeId site, const Frame& frame, Instant now);
+  void handle_frame(NodeId sender, const Frame& frame, Instant now);
   /// Sends on what the kernel has to say. Call it when kernel_fd() is readable.
   void pump(Instant now);
   [[nodiscard]] int kernel_fd() const { return stack_.fd(); }

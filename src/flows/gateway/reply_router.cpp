@@ -8,17 +8,32 @@ constexpr double kTolerableLoss = 0.1;
 
 }  // namespace
 
+mesh::NodeId ReplyRouter::note_sender(mesh::NodeId sender) {
+  const mesh::NodeId site = mesh::principal_of(sender);
+  if (sender == site) {
+    understudied_.erase(site);
+  } else {
+    understudied_.insert(site);
+  }
+  return site;
+}
+
+mesh::NodeId ReplyRouter::carrier_of(mesh::NodeId site) const {
+  const mesh::NodeId understudy = mesh::understudy_of(site);
+  return understudied_.contains(site) && is_reachable(mesh_, understudy) ? understudy : site;
+}
+
 void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
   if (loss_towards(way.site) > kTolerableLoss) {
     const auto [entry, is_new] = stand_ins_.try_emplace(way.site);
     if (is_new) entry->second = stand_in_for(way.site);
     if (entry->second != way.site) way = {entry->second, kAnyLink};
   }
-  send_frame(mesh_, way.site, {kind, way.link, ip});
+  send_frame(mesh_, carrier_of(way.site), {kind, way.link, ip});
 }
 
 double ReplyRouter::loss_towards(mesh::NodeId site) const {
-  const mesh::Peer* peer = mesh_.find_peer(site);
+  const mesh::Peer* peer = mesh_.find_peer(carrier_of(site));
   return peer != nullptr && peer->reachable ? peer->loss : 1;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "flows/tunnel.hpp"
 
@@ -24,21 +25,27 @@ class ReplyRouter {
  public:
   ReplyRouter(mesh::Mesh& mesh, const config::MeshConfig& config) : mesh_(mesh), config_(config) {}
 
+  /// Returns the site for which `sender`, its daemon or its understudy, carries the traffic.
+  mesh::NodeId note_sender(mesh::NodeId sender);
   void reply(WayIn way, ByteView ip) { send(Frame::Kind::reply, way, ip); }
   /// Has a site tell the client that `missing`, a segment of its own, did not arrive.
   void nudge(WayIn way, ByteView missing) { send(Frame::Kind::nudge, way, missing); }
-  void disown(WayIn way, ByteView ip) { send_frame(mesh_, way.site, {Frame::Kind::disowned, way.link, ip}); }
+  void disown(WayIn way, ByteView ip) {
+    send_frame(mesh_, carrier_of(way.site), {Frame::Kind::disowned, way.link, ip});
+  }
   /// Call a few times a second.
   void reconsider() { stand_ins_.clear(); }
 
  private:
   void send(Frame::Kind kind, WayIn way, ByteView ip);
+  [[nodiscard]] mesh::NodeId carrier_of(mesh::NodeId site) const;
   [[nodiscard]] double loss_towards(mesh::NodeId site) const;
   [[nodiscard]] mesh::NodeId stand_in_for(mesh::NodeId site) const;
 
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
   absl::flat_hash_map<mesh::NodeId, mesh::NodeId> stand_ins_;
+  absl::flat_hash_set<mesh::NodeId> understudied_;
 };
 
 }  // namespace seawall::flows

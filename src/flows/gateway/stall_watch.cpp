@@ -19,6 +19,7 @@ constexpr int kFirstNudge = 2;
 constexpr Duration kSweepPeriod = 2s;
 constexpr double kWeightOfAPacket = 1.0 / 8;
 constexpr double kTroubledLoss = 0.5;
+constexpr double kTroubledBackhaulLoss = 0.2;
 /// For each sweep, so that a way which nobody takes any more is forgiven.
 constexpr double kFading = 0.9;
 constexpr double kNegligibleLoss = 0.05;
@@ -62,8 +63,9 @@ void StallWatch::watch(const packet::Flow& flow, FlowState& state, Instant now) 
 
 void StallWatch::tick(Instant now) {
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
-    if (site.reachable) {
+    if (site.reachable && site.id == mesh::principal_of(site.id)) {
       reachable_.insert(site.id);
+      if (site.loss > kTroubledBackhaulLoss) suspects_.insert(site.id);
     } else {
       suspect(site.id);
     }

@@ -98,6 +98,11 @@ void SiteLogic::deliver(const Claim& claim, const Frame& frame, const packet::Tc
   }
 }
 
+void SiteLogic::ask_for_replies() {
+  for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway))
+    send_frame(mesh_, gateway.id, {Frame::Kind::summons});
+}
+
 void SiteLogic::handle_session(const mesh::Peer& peer, Instant now) {
   subscriber_.handle_session(peer, now);
   roster_.handle_session(peer);

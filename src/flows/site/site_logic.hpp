@@ -35,6 +35,7 @@ class SiteLogic {
   void handle_session(const mesh::Peer& peer, Instant now);
   void handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now);
   void tick(Instant now);
+  void ask_for_replies();
 
   /// The site has had the flows of every gateway that answers. Until then it would drop moved connections.
   [[nodiscard]] bool caught_up() const { return caught_up_; }

@@ -123,6 +123,7 @@ void SiteEnd::take_sflow(const Endpoint& from, ByteView datagram) {
 }
 
 void SiteEnd::measure(Instant now) {
+  if (!hooks_.is_counting()) return;
   std::vector<Received> totals = hooks_.received();
   totals.resize(loads_.size());
   loads_ = meter_.measure(totals, now);

@@ -18,6 +18,8 @@ class SiteEnd {
     std::function<std::vector<Received>()> received;
     /// Whether each neighbour would hear an announcement if one were ordered.
     std::function<std::vector<bool>()> usable;
+    /// False while another process has the filter, as in a handover. No load is reported then.
+    std::function<bool()> is_counting = [] { return true; };
   };
 
   SiteEnd(node::Node& node, Hooks hooks);

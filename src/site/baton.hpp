@@ -1,0 +1,57 @@
+// Passes a site's traffic between two processes that run side by side, without a gap and without its rules
+// going backwards.
+//
+//   taker                          giver
+//     │── ready ────────────────────▶│  freezes its rules
+//     │◀─ the last rule version ─────│
+//     │  reaches it, and attaches    │
+//     │── attached ─────────────────▶│  lets out the replies that are on their way, and goes
+//
+// A taker that has attached can be the giver of the next pass.
+#pragma once
+
+#include <optional>
+
+#include "base/loop.hpp"
+#include "rules/rule.hpp"
+
+namespace seawall::site {
+
+class Baton {
+ public:
+  enum class Part : std::uint8_t { taker, giver };
+
+  struct Hooks {
+    /// The rule version, if this process could serve now.
+    std::function<std::optional<rules::Version>()> readiness;
+    std::function<void()> attach;
+    std::function<rules::Version()> freeze;
+    /// The other process carries the traffic, and this one may go.
+    std::function<void()> on_passed;
+    /// The other process has gone, or has fallen silent in the middle of a pass. Nothing is called after
+    /// this.
+    std::function<void()> on_alone;
+  };
+
+  /// `channel` is a SOCK_SEQPACKET socket, which must outlive this.
+  Baton(Loop& loop, int channel, Part part, Hooks hooks);
+
+ private:
+  enum class State : std::uint8_t { preparing, asked, catching_up, carrying, frozen, passed, alone };
+
+  void take_cues();
+  void advance();
+  void enter(State state);
+  void give_up();
+
+  int channel_;
+  Hooks hooks_;
+  State state_;
+  rules::Version goal_;
+  std::optional<ReadWatch> watch_;
+  Ticker ticker_;
+  Timer patience_;
+  Timer linger_;
+};
+
+}  // namespace seawall::site

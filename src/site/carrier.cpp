@@ -1,0 +1,53 @@
+#include "site/carrier.hpp"
+
+namespace seawall::site {
+
+Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::function<void()> on_lease)
+    : node_(node),
+      dataplane_(node.loop(), node.config(), self(), flows::kMaxPacketBytes),
+      uplinks_(dataplane_, self()),
+      tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
+      follower_(node, rule_hooks(std::move(on_lease))) {
+  dataplane_.on_packet([this](const filter::CleanPacket& packet) { tunnels_.handle_packet(packet); });
+}
+
+void Carrier::attach() {
+  dataplane_.attach();
+  attached_ = true;
+  tunnels_.ask_for_replies();
+}
+
+Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function<void()> on_alone) {
+  return {.readiness =
+              [this] {
+                const Instant now = Clock::now();
+                return gate_.announce_until(now) > now ? std::optional(dataplane_.enforced_version())
+                                                       : std::nullopt;
+              },
+          .attach = [this] { attach(); },
+          .freeze =
+              [this] {
+                frozen_ = true;
+                return dataplane_.enforced_version();
+              },
+          .on_passed = std::move(on_passed),
+          .on_alone = std::move(on_alone)};
+}
+
+rollout::SiteHooks Carrier::rule_hooks(std::function<void()> on_lease) {
+  const auto unless_frozen = [this](const auto& act) {
+    return [this, act](auto... arguments) {
+      if (!frozen_) act(arguments...);
+    };
+  };
+  return {
+      .reset = unless_frozen([this] { dataplane_.reset_rules(); }),
+      .stage = unless_frozen([this](std::span<const rules::Change> changes) { dataplane_.stage(changes); }),
+      .commit = unless_frozen([this](rules::Version version) { dataplane_.commit(version); }),
+      .lease = unless_frozen([this, on_lease = std::move(on_lease)](Instant until) {
+        gate_.set_lease(until, Clock::now());
+        on_lease();
+      })};
+}
+
+}  // namespace seawall::site

@@ -1,0 +1,48 @@
+// All of a site that clients' packets depend on: the filter with its rules, and the tunnels. The daemon has
+// one, and so has its understudy.
+#pragma once
+
+#include "flows/site_end.hpp"
+#include "node/node.hpp"
+#include "rollout/follower.hpp"
+#include "site/baton.hpp"
+#include "site/lease_gate.hpp"
+#include "site/uplinks.hpp"
+
+namespace seawall::site {
+
+class Carrier {
+ public:
+  /// It starts detached. `on_lease` is called when gate() has a new lease.
+  Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::function<void()> on_lease);
+
+  /// Puts this filter on the uplinks, in place of any other, and has the gateways reply through this process.
+  void attach();
+  /// For passing the traffic to or from this carrier. Once frozen, it takes no more rules and no longer
+  /// lease.
+  Baton::Hooks baton_hooks(std::function<void()> on_passed, std::function<void()> on_alone);
+
+  [[nodiscard]] const config::Site& self() const { return *node_.config().find_site(node_.self().id); }
+  [[nodiscard]] bool is_frozen() const { return frozen_; }
+  /// Attached and not yet frozen.
+  [[nodiscard]] bool is_on_duty() const { return attached_ && !frozen_; }
+
+  filter::Dataplane& dataplane() { return dataplane_; }
+  Uplinks& uplinks() { return uplinks_; }
+  flows::SiteEnd& tunnels() { return tunnels_; }
+  LeaseGate& gate() { return gate_; }
+
+ private:
+  rollout::SiteHooks rule_hooks(std::function<void()> on_lease);
+
+  node::Node& node_;
+  bool attached_ = false;
+  bool frozen_ = false;
+  filter::Dataplane dataplane_;
+  Uplinks uplinks_;
+  flows::SiteEnd tunnels_;
+  LeaseGate gate_;
+  rollout::Follower follower_;
+};
+
+}  // namespace seawall::site

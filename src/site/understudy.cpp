@@ -1,0 +1,44 @@
+// The process that carries a site's traffic while its daemon replaces itself. See handover.hpp.
+#include "site/baton.hpp"
+#include "site/carrier.hpp"
+#include "site/site.hpp"
+
+namespace seawall::site {
+namespace {
+
+class Understudy {
+ public:
+  Understudy(const node::Directories& directories, int channel)
+      : node_(config::Role::site, directories, node::Node::Part::understudy),
+        carrier_(
+            node_, [](const flows::Arrival&) {}, [this] { apply_gate(Clock::now()); }),
+        baton_(node_.loop(), channel, Baton::Part::taker,
+               carrier_.baton_hooks([this] { node_.stop(); }, [this] { node_.stop(); })),
+        ticker_(node_.loop(), 50ms, [this](Instant now) { apply_gate(now); }) {
+    // It cannot see the BGP sessions, so each reply leaves by the link on which its request came.
+    const config::Site& site = carrier_.self();
+    carrier_.uplinks().update(site,
+                              std::vector(site.neighbours.size(), announce::Session{.established = true}));
+  }
+
+  void run() { node_.run(); }
+
+ private:
+  void apply_gate(Instant now) {
+    if (carrier_.tunnels().caught_up()) carrier_.gate().set_caught_up();
+    carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, false));
+  }
+
+  node::Node node_;
+  Carrier carrier_;
+  Baton baton_;
+  Ticker ticker_;
+};
+
+}  // namespace
+
+void run_understudy(const node::Directories& directories, int channel) {
+  Understudy(directories, channel).run();
+}
+
+}  // namespace seawall::site
