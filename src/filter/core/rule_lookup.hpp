@@ -230,53 +230,63 @@ Decider consult_prefix(const Memory& memory, RulesWord word, uint64_t key, const
   return 0;
 }
 
-/// Tries the prefixes of the given sizes, the smallest first.
+/// Whether all that was read since `word` belongs to its version.
+inline bool still_holds(const State& state, RulesWord word) {
+  asm volatile("" ::: "memory");
+  return rules_in_force(state).commits() == word.commits();
+}
+
+/// The long way: tries the prefixes of the given sizes, the smallest first. After a commit it tries all.
 template <class Memory>
-Decider consult_prefixes(const Memory& memory, RulesWord word, uint32_t source, uint64_t sizes,
-                         const Facts& facts) {
+Decider search_rules(const Memory& memory, RulesWord word, uint32_t source, uint64_t sizes,
+                     const Facts& facts) {
+  // Enough for three attempts. It is one loop because verifiers lose count of an outer one.
+  constexpr uint64_t kSteps = uint64_t{3} * 33;
 #pragma nounroll
-  for (uint32_t i = 0; i <= 32 && sizes != 0; ++i, sizes &= sizes - 1) {
-    const Decider decider = memory.consult_prefix(word, prefix_key(source, sizes & -sizes), facts);
-    if (decider != 0) return decider;
+  for (uint64_t step = 0; step < kSteps; step = opaque(step + 1)) {
+    const Decider decider =
+        sizes == 0 ? 0 : memory.consult_prefix(word, prefix_key(source, sizes & -sizes), facts);
+    sizes &= sizes - 1;
+    if (!still_holds(memory.state(), word)) {
+      word = rules_in_force(memory.state());
+      sizes = candidate_sizes(memory, word, source) | 1;
+    } else if (decider != 0 || sizes == 0) {
+      return decider;
+    }
   }
+  return static_cast<uint8_t>(Ruling::overtaken);
+}
+
+/// The short way: the usual answer is in the atlas, or is a plain rule in its home line. Otherwise it leaves
+/// the sizes of prefix that are still to be tried.
+template <class Memory>
+Decider find_plain_decider(const Memory& memory, RulesWord word, uint32_t source, uint64_t& sizes) {
+  const Shade shade = shade_at(memory, word, source);
+  if (shade == Shade::clear) sizes = size_of_everyone(word);
+  if (shade != Shade::mixed) return static_cast<uint8_t>(shade);
+
+  const Region prefixes = SideLayout(memory.state().geometry, word).prefixes();
+  const uint64_t host = glance<kPrefixValueBits>(memory, prefixes, prefix_key(source, 1));
+  if (is_plain_decider(host)) return static_cast<uint8_t>(ruling_of(host));
+  uint64_t candidates = candidate_sizes(memory, word, source);
+  if (host != 0) candidates |= 1;
+  if (candidates == 0) return 0;
+  const uint64_t narrowest =
+      glance<kPrefixValueBits>(memory, prefixes, prefix_key(source, candidates & -candidates));
+  if (is_plain_decider(narrowest)) return static_cast<uint8_t>(ruling_of(narrowest));
+  sizes = narrowest == 0 ? candidates & (candidates - 1) : candidates;
   return 0;
 }
 
-/// Takes the shortest way: the usual answer is in the atlas, or is a plain rule in its home line.
-template <class Memory, class FactsOf>
-Decider find_decider_in(const Memory& memory, RulesWord word, uint32_t source, FactsOf facts_of) {
-  const Shade shade = shade_at(memory, word, source);
-  uint64_t sizes = size_of_everyone(word);
-  if (shade == Shade::mixed) {
-    const Region prefixes = SideLayout(memory.state().geometry, word).prefixes();
-    const uint64_t host = glance<kPrefixValueBits>(memory, prefixes, prefix_key(source, 1));
-    if (is_plain_decider(host)) return static_cast<uint8_t>(ruling_of(host));
-    sizes = candidate_sizes(memory, word, source);
-    if (host != 0) sizes |= 1;
-    if (sizes == 0) return 0;
-    const uint64_t narrowest = glance<kPrefixValueBits>(memory, prefixes, prefix_key(source, sizes & -sizes));
-    if (is_plain_decider(narrowest)) return static_cast<uint8_t>(ruling_of(narrowest));
-    if (narrowest == 0) sizes &= sizes - 1;
-  } else if (shade != Shade::clear) {
-    return static_cast<uint8_t>(shade);
-  }
-  return sizes == 0 ? 0 : consult_prefixes(memory, word, source, sizes, facts_of());
-}
-
-/// `facts_of()` is called only if some rule may match.
+/// `facts_of()` is called only if the short way does not do.
 template <class Memory, class FactsOf>
 Decider find_decider(const Memory& memory, uint32_t source, FactsOf facts_of) {
-  constexpr int kAttempts = 3;
-  const State& state = memory.state();
-#pragma nounroll
-  for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    const RulesWord word = rules_in_force(state);
-    if (!word.has(RulesWord::kAnyRule)) return 0;
-    const Decider decider = find_decider_in(memory, word, source, facts_of);
-    asm volatile("" ::: "memory");
-    if (rules_in_force(state).commits() == word.commits()) return decider;
-  }
-  return static_cast<uint8_t>(Ruling::overtaken);
+  const RulesWord word = rules_in_force(memory.state());
+  if (!word.has(RulesWord::kAnyRule)) return 0;
+  uint64_t sizes = 0;
+  const Decider decider = find_plain_decider(memory, word, source, sizes);
+  if (sizes == 0 && still_holds(memory.state(), word)) return decider;
+  return memory.search_rules(word, source, sizes, facts_of());
 }
 
 /// Charges a packet to a limit rule, which lets a tenth of a second's packets through in a burst.

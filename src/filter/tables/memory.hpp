@@ -48,6 +48,10 @@ class Memory {
   [[nodiscard]] Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) const {
     return filter::consult_prefix(*this, word, key, facts);
   }
+  [[nodiscard, gnu::noinline]] Decider search_rules(RulesWord word, uint32_t source, uint64_t sizes,
+                                                    const Facts& facts) const {
+    return filter::search_rules(*this, word, source, sizes, facts);
+  }
   static Offer read_offer(const Frame& frame, uint64_t offset, uint64_t end) {
     return filter::read_offer(frame, offset, end);
   }

@@ -13,6 +13,8 @@ SEAWALL_MAP(seawall_lines, BPF_MAP_TYPE_ARRAY, 1, BPF_F_MMAPABLE, 4, sizeof(seaw
 // The verifier checks a global function once, and not once for each path that leads to it. But a call is dear
 // on processors that guard their returns, so the common paths make none.
 uint64_t seawall_consult_prefix(uint64_t rules_word, uint64_t key, const seawall::filter::Facts* facts);
+uint64_t seawall_search_rules(uint64_t rules_word, uint32_t source, uint64_t sizes,
+                              const seawall::filter::Facts* facts);
 uint64_t seawall_read_offer(xdp_md* context, uint64_t offset, uint64_t end);
 }
 
@@ -47,6 +49,9 @@ struct XdpMemory {
   static Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) {
     return seawall_consult_prefix(word.bits, key, &facts);
   }
+  static Decider search_rules(RulesWord word, uint32_t source, uint64_t sizes, const Facts& facts) {
+    return seawall_search_rules(word.bits, source, sizes, &facts);
+  }
   [[nodiscard]] Offer read_offer(const Frame& /*frame*/, uint64_t offset, uint64_t end) const {
     return Offer(seawall_read_offer(context, offset, end));
   }
@@ -59,6 +64,12 @@ extern "C" {
                                                   const seawall::filter::Facts* facts) {
   using namespace seawall::filter;
   return facts == nullptr ? 0 : consult_prefix(XdpMemory{}, {rules_word}, key, *facts);
+}
+
+[[gnu::noinline]] uint64_t seawall_search_rules(uint64_t rules_word, uint32_t source, uint64_t sizes,
+                                                const seawall::filter::Facts* facts) {
+  using namespace seawall::filter;
+  return facts == nullptr ? 0 : search_rules(XdpMemory{}, {rules_word}, source, sizes, *facts);
 }
 
 [[gnu::noinline]] uint64_t seawall_read_offer(xdp_md* context, uint64_t offset, uint64_t end) {
