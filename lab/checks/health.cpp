@@ -181,7 +181,8 @@ SiteHealth site_health(const history::History& history, const Health& health,
   // A site that announces has said for itself that it is back.
   result.working =
       result.live & quorum & (~rejoining | (result.announcing & ~nodes.stopped(site).extended(3s)));
-  result.drained = nodes.draining(site);
+  for (const Span& drain : nodes.draining(site))  // which only the controllers can end
+    result.drained.add({drain.from, (~health.controller_quorum).first_outside(drain.until)});
   return result;
 }
 

@@ -22,12 +22,6 @@ Enum read_word(const config::TomlValue& value, const std::string& word) {
   return static_cast<Enum>(match - words.begin());
 }
 
-bool can_pick(NodeKind kind, Pick pick) {
-  if (pick == Pick::leader) return kind == NodeKind::controller;
-  if (pick == Pick::hottest) return kind == NodeKind::site;
-  return pick != Pick::busiest || kind != NodeKind::controller;
-}
-
 }  // namespace
 
 Target read_target(const config::TomlValue& value, const Scenario& scenario) {
@@ -61,7 +55,7 @@ Target read_target(const config::TomlValue& value, const Scenario& scenario) {
     // A scenario should still run when --set shrinks the mesh.
     if (parts[5].matched) target.count = std::min(nodes, std::stoi(parts[5]));
   }
-  if (!can_pick(target.kind, target.pick)) {
+  if (target.pick == Pick::leader && target.kind != NodeKind::controller) {
     value.fail(fmt::format("names {}, but no {} is the {}", text, parts.str(1), word_for(target.pick)));
   }
   return target;

@@ -92,6 +92,8 @@ TEST_F(Targets, GoByConnectionsAndFlood) {
   standings.connections[world.layout.with_role(Role::gateway)[5]] = 1;
   EXPECT_EQ(pick("site:busiest"), std::vector{4});
   EXPECT_EQ(pick("site:busiest*2"), (std::vector{4, 6}));
+  EXPECT_EQ(pick("origin:hottest").size(), 1);
+  EXPECT_EQ(pick("controller:busiest*2").size(), 2);
   EXPECT_EQ(pick("site:hottest*2"), (std::vector{1, 9}));
   EXPECT_EQ(pick("origin:busiest"), std::vector{2});
 }

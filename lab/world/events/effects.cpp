@@ -78,6 +78,7 @@ std::string Effects::change(Incident& incident) {
 
 void Effects::record(const Incident& incident) {
   const scenario::Event& event = incident.event;
+  if (!event.from.empty() && incident.others.empty()) return;  // A partition from nobody cuts nothing.
   history::Fault fault{.at = Clock::now(),
                        .action = static_cast<history::Action>(event.action),
                        .undone = incident.undone,
@@ -144,17 +145,35 @@ void Effects::change_demand(const Incident& incident) {
 }
 
 void Effects::drain_sites(const Incident& incident) {
-  std::vector<std::string> names;
+  if (layout_.placement.machine != 0) return;
   for (const Victim victim : incident.victims) {
-    const auto still_drains = [&](const Incident* other) { return other->victims.contains(victim); };
-    if (incident.undone && std::ranges::any_of(in_force(Action::drain), still_drains)) continue;
-    if (victim.kind == NodeKind::site) names.push_back(name_of(victim, layout_));
+    if (victim.kind == NodeKind::site) sites_to_order_.insert(victim);
   }
-  if (names.empty() || layout_.placement.machine != 0) return;
-  names.insert(names.begin(), incident.undone ? "undrain" : "drain");
-  if (!incident.undone) names.emplace_back("--force");
-  world_.console().run(names, [this, command = names.front()](const Finished& finished) {
-    if (finished.exit_code != 0) say_(fmt::format("`seawall {}` failed: {}", command, finished.output));
+  give_drain_orders(false);
+}
+
+/// One command at a time, and again if it fails: an operator goes on until the controllers are back.
+void Effects::give_drain_orders(bool again) {
+  if (sites_to_order_.empty() || std::exchange(ordering_, true)) return;
+  const auto is_drained = [drains = in_force(Action::drain)](Victim site) {
+    return std::ranges::any_of(drains, [&](const Incident* drain) { return drain->victims.contains(site); });
+  };
+  const bool drain = is_drained(*sites_to_order_.begin());
+  std::vector<std::string> words{drain ? "drain" : "undrain"};
+  std::set<Victim> sites = sites_to_order_;
+  std::erase_if(sites, [&](Victim site) { return is_drained(site) != drain; });
+  for (const Victim site : sites) {
+    words.push_back(name_of(site, layout_));
+    sites_to_order_.erase(site);
+  }
+  if (drain) words.emplace_back("--force");
+  world_.console().run(words, [this, again, sites, command = words.front()](const Finished& finished) {
+    const bool failed = finished.exit_code != 0;
+    if (failed) sites_to_order_.insert(sites.begin(), sites.end());
+    if (failed && !again)
+      say_(fmt::format("`seawall {}` failed, and will be repeated: {}", command, finished.output));
+    ordering_ = false;
+    give_drain_orders(failed);
   });
 }
 

@@ -44,6 +44,7 @@ class Effects {
   void change_backhaul(const Incident& incident);
   void change_demand(const Incident& incident);
   void drain_sites(const Incident& incident);
+  void give_drain_orders(bool again);
   void change_service_times();
   void change_applications();
   [[nodiscard]] std::vector<const Incident*> in_force(scenario::Action action) const;
@@ -54,6 +55,8 @@ class Effects {
   history::Recorder& recorder_;
   Say say_;
   std::vector<const Incident*> in_force_;  // In the order they began, so the last of a kind wins.
+  std::set<Victim> sites_to_order_;        // The controllers have yet to hear of their drain, or of its end.
+  bool ordering_ = false;
 };
 
 }  // namespace seawall::lab::world
