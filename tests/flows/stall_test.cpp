@@ -73,6 +73,20 @@ TEST_F(Stalls, EndForAFirstRequestThatFollowsABareHandshake) {
   EXPECT_TRUE(comes_out_of([&] { return accepted.empty() ? -1 : accepted[0].socket.get(); }));
 }
 
+TEST_F(Stalls, EndForAFirstRequestThatAPausedGatewayDropped) {
+  for (const auto& controller : controllers) cut_off(controller->mesh.self(), true);
+  kill_gateway(2);  // so no quorum declares a death
+  pause_gateway(0, true);
+  const UniqueFd client = dial();
+  lose_requests(0);
+  say(client, "pay");
+  advance(3s);
+  pause_gateway(0, false);
+  settle();
+  auto& accepted = gateways[0]->accepted;
+  EXPECT_TRUE(comes_out_of([&] { return accepted.empty() ? -1 : accepted[0].socket.get(); }));
+}
+
 TEST_F(Stalls, EndForAnAnswerOnKernelsThatCannotCapTheirBackoff) {
   constexpr int kRtoMaxMs = 44;  // TCP_RTO_MAX_MS, from Linux 6.15
   const int usual_ms = 120'000;

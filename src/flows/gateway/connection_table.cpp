@@ -13,6 +13,10 @@ constexpr int kMostProbes = 6;
 constexpr size_t kMostSilent = size_t{1} << 18;
 constexpr int kMostPacketsInATurn = 2048;
 
+Handshake handshake_of(const packet::TcpPacket& first) {
+  return {first.inbound_flow(), filter::Cookie(first.acknowledgement - 1), first.sequence - 1};
+}
+
 }  // namespace
 
 ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys,
@@ -56,6 +60,16 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   }
 }
 
+void ConnectionTable::handle_stale_frame(NodeId sender, const Frame& frame, Instant now) {
+  const auto segment = packet::parse_tcp(frame.ip);
+  if (!segment) return;
+  if (const auto known = flows_.find(segment->inbound_flow()); known != flows_.end())
+    return stalls_.watch(known->first, known->second, now);
+  const Handshake handshake = handshake_of(*segment);
+  if (keys_.signed_here(handshake) && !keys_.is_spent(handshake))
+    keep_waiting(handshake, {router_.note_sender(sender), frame.link}, now);
+}
+
 // A client whose first segment was lost no longer bears a valid cookie, but still acknowledges it.
 void ConnectionTable::handle_stray(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now) {
   if (const auto found = silent_.find(segment.inbound_flow()); found != silent_.end()) {
@@ -73,8 +87,7 @@ void ConnectionTable::handle_stray(WayIn way, ByteView ip, const packet::TcpPack
 
 void ConnectionTable::handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment,
                                        Instant now) {
-  const Handshake handshake{segment.inbound_flow(), filter::Cookie(segment.acknowledgement - 1),
-                            segment.sequence - 1};
+  const Handshake handshake = handshake_of(segment);
   if (!keys_.signed_here(handshake)) return router_.disown(way, ip);
   if (keys_.is_spent(handshake)) {
     ++counts_.replayed;

@@ -33,6 +33,8 @@ class ConnectionTable {
                   GatewayEnd::Handlers handlers);
 
   void handle_frame(NodeId sender, const Frame& frame, Instant now);
+  /// For a frame that has waited too long to be acted on. Its client is probed, and asked to send it again.
+  void handle_stale_frame(NodeId sender, const Frame& frame, Instant now);
   /// Sends on what the kernel has to say. Call it when kernel_fd() is readable.
   void pump(Instant now);
   [[nodiscard]] int kernel_fd() const { return stack_.fd(); }

@@ -48,12 +48,14 @@ void GatewayLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView pa
       mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));
   } else if (topic == mesh::Topic::tunnel && from.role == config::Role::site) {
     const auto frame = parse_frame(payload);
-    if (frame && !just_woke(now)) connections_.handle_frame(from.id, *frame, now);
+    if (!frame) return;
+    if (just_woke(now)) return connections_.handle_stale_frame(from.id, *frame, now);
+    connections_.handle_frame(from.id, *frame, now);
   }
 }
 
 // After a pause long enough to be taken for death, the packets that waited are from clients who may since
-// have been reset. Their requests must not run now. A client that was not reset sends its packet again.
+// have been reset. Their requests must not run now. A client that was not reset is asked to send again.
 bool GatewayLogic::just_woke(Instant now) {
   if (now - std::exchange(last_awake_, now) > Witness::kPatience) deaf_until_ = now + kDeafSpell;
   return now < deaf_until_;

@@ -24,6 +24,8 @@ class StallWatch {
   StallWatch(const mesh::Mesh& mesh, FlowStates& flows, ReplyRouter& router, const TcpStack& stack)
       : mesh_(mesh), flows_(flows), router_(router), stack_(stack) {}
 
+  /// Visits a flow until its client has been heard from and neither end lacks bytes.
+  void watch(const packet::Flow& flow, FlowState& state, Instant now);
   /// Call after the flow's tracker has seen a segment from the client.
   void note_heard(const packet::Flow& flow, FlowState& state, Instant now);
   void note_retransmission(const packet::Flow& flow, FlowState& state, Instant now);
@@ -47,7 +49,6 @@ class StallWatch {
     std::uint32_t acknowledged = 0;
   };
 
-  void watch(const packet::Flow& flow, FlowState& state, Instant now);
   void sweep(Instant now);
   /// Returns whether to come again.
   bool attend(const Visit& visit, FlowState& state);
