@@ -52,6 +52,8 @@ class Gate {
     if (const auto due = governor.next_wake()) wake_.set_no_later_than(*due);
   }
 
+  [[nodiscard]] Duration input_lag(Instant now) const { return node_.mesh().input_lag(now); }
+
   Governor governor;
   std::function<void(flows::Room)> on_room;
 
@@ -97,7 +99,7 @@ class Gate {
     return {{"share_rps", governor.share().total()},       {"home_rps", governor.share().home()},
             {"demand_rps", std::round(governor.demand())}, {"waiting", governor.waiting()},
             {"door_open", !governor.door().closed()},      {"granted", governor.counters().granted},
-            {"refused", governor.counters().refused}};
+            {"refused", governor.counters().refused},      {"shed", governor.counters().shed}};
   }
 
   void collect(node::Metrics& metrics) const {
@@ -105,6 +107,8 @@ class Gate {
     const std::string help = "Requests that asked for a permit, by outcome.";
     metrics.counter("cap_requests_total", help, counters.granted, {{"outcome", "granted"}});
     metrics.counter("cap_requests_total", help, counters.refused, {{"outcome", "refused"}});
+    metrics.counter("cap_shed_total", "Requests refused because this gateway could not keep up.",
+                    counters.shed);
     metrics.counter("cap_waits_total", "Requests that had to wait for a permit.", counters.waited);
     metrics.counter("cap_moved_clients_total", "Clients asked to reconnect, to even out the origins.",
                     counters.moved);
@@ -151,6 +155,11 @@ void Admission::request(const IpAddress& source, Standing standing, OnDecision o
   };
   gate_->governor.request(source, standing, std::move(on_permit), Clock::now());
   gate_->schedule();
+}
+
+bool Admission::should_shed(Instant since, Duration ledger_lag) {
+  const Instant now = Clock::now();
+  return gate_->governor.should_shed(std::max({now - since, ledger_lag, gate_->input_lag(now)}));
 }
 
 bool Admission::should_move_client() {

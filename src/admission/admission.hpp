@@ -13,6 +13,7 @@
 
 #include "admission/standing.hpp"
 #include "base/address.hpp"
+#include "base/time.hpp"
 #include "flows/room.hpp"
 
 namespace seawall::node {
@@ -47,6 +48,10 @@ class Admission {
 
   explicit Admission(node::Node& node);
   ~Admission();
+
+  /// Ask for each request before anything is spent on it; `since` is how far behind its worker is. True
+  /// means: refuse it now, because this gateway cannot keep up.
+  bool should_shed(Instant since, Duration ledger_lag);
 
   /// Calls back exactly once, possibly before it returns. Waiting requests are served by standing and then in
   /// order, except that no source may crowd out the others. If the client has left, return the permit unused.

@@ -12,6 +12,7 @@ constexpr double kFullLoad = 0.975;
 constexpr double kMaxOvershoot = 0.025;  // bounds how long the door stays shut after demand has fallen
 constexpr double kMoveAboveLoad = 0.92;
 constexpr double kMaxMovingShare = 0.2;
+constexpr double kStrainedMovingShare = 0.01;  // each costs another gateway a handshake
 constexpr double kReportSpanS = 0.5;
 constexpr double kMostDemand = 1.1;  // like kMaxOvershoot
 /// Longer than a newcomer takes from the door's opening to its first request, or the backlog would swing.
@@ -39,6 +40,7 @@ void Load::add(const Report& report) {
   home += report.home();
   demand += report.demand();
   established_demand += report.established_demand();
+  has_room |= report.has_room();
   decided += report.decided();
   steady_demand += report.steady_demand();
   connections += report.connections();
@@ -112,6 +114,9 @@ void Door::update(const Surroundings& loads, const Tick& tick) {
   mesh_is_busy_ = loads.mesh.decided > kNeverRefuseLoad * loads.mesh.home;
   moving_share_ = share_to_move(loads, tick);
   if (moving_share_ > 0) room_.wanted = 0;
+  if (!tick.strained) return;
+  room_ = {};
+  if (loads.mesh.has_room) moving_share_ = std::max(moving_share_, kStrainedMovingShare);
 }
 
 }  // namespace seawall::admission

@@ -19,6 +19,7 @@ struct Load {
   double steady_demand = 0;
   double connections = 0;
   double new_connections = 0;
+  bool has_room = false;
 
   void add(const Report& report);
 };
@@ -30,6 +31,7 @@ struct Tick {
   double established_demand = 0;
   double fresh_demand = 0;
   double backlog = 0;  ///< Requests that are waiting now, without suspects.
+  bool strained = false;
 };
 
 struct Surroundings {

@@ -47,6 +47,12 @@ void Governor::request(const IpAddress& source, Standing standing, OnPermit on_p
   ++counters_.waited;
 }
 
+bool Governor::should_shed(Duration lag) {
+  const bool shed = strain_.should_shed(lag);
+  counters_.shed += shed ? 1 : 0;
+  return shed;
+}
+
 bool Governor::should_move_client() {
   moves_owed_ += door_.moving_share();
   if (moves_owed_ < 1) return false;
@@ -93,11 +99,13 @@ Tick Governor::measure(Duration elapsed) {
   const auto take_rate = [seconds = std::max(to_seconds(elapsed), 1e-3)](std::uint32_t& count) {
     return std::exchange(count, 0) / seconds;
   };
+  strain_.tick();
   const Tick tick{.elapsed = elapsed,
                   .share = static_cast<double>(share_.total()),
                   .established_demand = take_rate(arrivals_of(Standing::established)) + pool_.in_flight(),
                   .fresh_demand = take_rate(arrivals_of(Standing::fresh)),
-                  .backlog = static_cast<double>(waiting_.count())};
+                  .backlog = static_cast<double>(waiting_.count()),
+                  .strained = strain_.is_strained()};
   demand_.add(tick.established_demand + tick.fresh_demand, elapsed);
   steady_demand_.add(tick.established_demand + tick.fresh_demand, elapsed);
   established_demand_.add(tick.established_demand, elapsed);
@@ -114,6 +122,7 @@ Report Governor::own_report(Instant now) const {
   report.set_home(share_.home());
   report.set_demand(demand_.value);
   report.set_established_demand(established_demand_.value);
+  report.set_has_room(door_.room().wanted > 0);
   report.set_decided(decided_.value);
   report.set_steady_demand(steady_demand_.value);
   report.set_connections(connections_);

@@ -7,6 +7,7 @@
 
 #include "admission/door.hpp"
 #include "admission/share.hpp"
+#include "admission/strain.hpp"
 #include "admission/waiting_room.hpp"
 
 namespace seawall::admission {
@@ -20,6 +21,7 @@ class Governor {
     std::uint64_t refused = 0;
     std::uint64_t waited = 0;
     std::uint64_t moved = 0;
+    std::uint64_t shed = 0;
   };
 
   Governor(NodeId self, const config::MeshConfig& config, Instant now);
@@ -33,6 +35,8 @@ class Governor {
   void return_unused() { pool_.return_unused(); }
   void set_connections(std::uint32_t count) { connections_ = count; }
 
+  /// As for Strain.
+  bool should_shed(Duration lag);
   /// True for the door's moving share of calls.
   bool should_move_client();
 
@@ -86,6 +90,7 @@ class Governor {
   Share share_;
   WaitingRoom waiting_;
   Door door_;
+  Strain strain_;
   Pace queue_pace_;
   Pace suspect_pace_;
 

@@ -4,8 +4,9 @@ namespace seawall::flows {
 
 /// How many new connections a gateway takes, as shares of those that sites would like to send it.
 ///
-/// A site offers each handshake to the origins from nearest to farthest, and each takes its `wanted` share.
-/// What nobody wants is offered again, and each takes its `bearable` share. The rest is refused at the SYN.
+/// A site gives handshakes to the nearest origin, and the less is `wanted` there, the further it will go to
+/// avoid it. What nobody wants is offered from nearest to farthest, and each takes its `bearable` share. The
+/// rest is refused at the SYN.
 struct Room {
   double wanted = 0;
   double bearable = 0;

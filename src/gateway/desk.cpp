@@ -10,10 +10,26 @@ using proxy::Refusal;
 constexpr long kMinUploads = 4;
 constexpr long kMaxUploads = 500;
 
+/// While its key is held, a retry of the request elsewhere gets 409.
+constexpr Duration kForecastLife = 1s;
+
+ledger::KeyedRequest keyed_request(const wire::Question& question) {
+  const wire::Question::Keyed& keyed = question.keyed();
+  return {.service = question.service(),
+          .key = keyed.key(),
+          .account = keyed.account(),
+          .credential = keyed.credential(),
+          .method = keyed.method(),
+          .target = keyed.target(),
+          .body = keyed.body_digest()};
+}
+
 Refusal refusal_for(ledger::Verdict verdict) {
   switch (verdict) {
     case ledger::Verdict::running:
       return Refusal::key_running;
+    case ledger::Verdict::held:
+      return Refusal::key_held;
     case ledger::Verdict::outcome_lost:
       return Refusal::key_outcome_lost;
     case ledger::Verdict::answer_withheld:
@@ -32,21 +48,59 @@ Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, Outbox outbo
 
 void Desk::on_question(proxy::WorkerId worker, const wire::Question& question, admission::Standing standing) {
   const CaseId id(worker, question.ticket());
+  const Duration ledger_lag = question.has_keyed() ? ledger_.lag() : Duration();
+  if (admission_.should_shed(Instant(Duration(question.behind_since_ns())), ledger_lag))
+    return refuse(id, Refusal::over_cap);
   const long most_uploads = std::clamp<long>(admission_.share_rps() / 4, kMinUploads, kMaxUploads);
   if (question.long_body() && uploads_.use_count() > most_uploads) return refuse(id, Refusal::gateway_busy);
   const Case& opened = cases_[id] = {IpAddress::from_bytes(as_bytes(question.client_address())), standing,
                                      question.long_body() ? uploads_ : nullptr};
   if (!question.has_keyed()) return ask_permit(id, opened);
-  const wire::Question::Keyed& keyed = question.keyed();
-  ledger_.claim(
-      {.service = question.service(),
-       .key = keyed.key(),
-       .account = keyed.account(),
-       .credential = keyed.credential(),
-       .method = keyed.method(),
-       .target = keyed.target(),
-       .body = keyed.body_digest()},
-      lifetime_.guard([this, id](ledger::Decision decision) { on_claim(id, std::move(decision)); }));
+  const auto forecast = forecasts_.find(id);
+  if (forecast == forecasts_.end() || forecast->second.request != question.keyed().SerializeAsString()) {
+    forecasts_.erase(id);
+    claim(id, question);
+  } else if (forecast->second.claim) {
+    on_claim(id, {ledger::Verdict::proceed, std::move(forecasts_.extract(forecast).mapped().claim)});
+  } else {
+    forecast->second.question = question;
+  }
+}
+
+void Desk::claim(CaseId id, const wire::Question& question) {
+  ledger_.claim(keyed_request(question), lifetime_.guard([this, id](ledger::Decision decision) {
+    on_claim(id, std::move(decision));
+  }));
+}
+
+void Desk::on_forecast(proxy::WorkerId worker, const wire::Question& forecast) {
+  if (admission_.room().bearable < 1) return;  // it may well be refused
+  const CaseId id(worker, forecast.ticket());
+  forecasts_[id].request = forecast.keyed().SerializeAsString();
+  ledger_.claim(keyed_request(forecast), lifetime_.guard([this, id](ledger::Decision decision) {
+    on_early_claim(id, std::move(decision));
+  }));
+}
+
+// Any verdict but a yes may be out of date by the request's turn, so then it asks again.
+void Desk::on_early_claim(CaseId id, ledger::Decision decision) {
+  auto forecast = forecasts_.extract(id);
+  if (!forecast) return;
+  const std::optional<wire::Question>& question = forecast.mapped().question;
+  if (question && (decision.claim || decision.verdict == ledger::Verdict::held))
+    return on_claim(id, std::move(decision));
+  if (question) return claim(id, *question);
+  if (!decision.claim) return;
+  forecast.mapped().claim = std::move(decision.claim);
+  forecasts_.insert(std::move(forecast));
+  forecast_deadlines_.emplace_back(Clock::now() + kForecastLife, id);
+}
+
+void Desk::tick(Instant now) {
+  for (; !forecast_deadlines_.empty() && forecast_deadlines_.front().first <= now;
+       forecast_deadlines_.pop_front()) {
+    forecasts_.erase(forecast_deadlines_.front().second);
+  }
 }
 
 void Desk::on_claim(CaseId id, ledger::Decision decision) {
@@ -77,7 +131,10 @@ void Desk::on_permit(CaseId id, std::optional<admission::Permit> permit) {
     if (permit) permit->return_unused();
     return;
   }
-  if (!permit) return refuse(id, Refusal::over_cap);
+  if (!permit) {
+    const bool held = found->second.claim && !found->second.claim->can_release();
+    return refuse(id, held ? Refusal::key_held : Refusal::over_cap);
+  }
   found->second.permit = std::move(permit);
   if (found->second.claim) found->second.claim->mark_sent();
   wire::Ruling& ruling = rule(id);
@@ -92,6 +149,7 @@ void Desk::refuse(proxy::WorkerId worker, const wire::Question& question, Refusa
 
 void Desk::refuse(CaseId id, Refusal refusal) {
   cases_.erase(id);  // which frees its key
+  forecasts_.erase(id);
   rule(id).set_refusal(static_cast<std::uint32_t>(refusal));
 }
 
@@ -103,6 +161,7 @@ wire::Ruling& Desk::rule(CaseId id) {
 
 // Giving a permit up can call on_permit for another case, so it happens outside the table.
 void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
+  forecasts_.erase(CaseId(worker, report.ticket()));
   const auto found = cases_.find(CaseId(worker, report.ticket()));
   if (found == cases_.end()) return;
   std::optional<admission::Permit> permit = std::exchange(found->second.permit, std::nullopt);

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 
 #include "admission/admission.hpp"
@@ -21,12 +22,17 @@ class Desk {
 
   void on_question(proxy::WorkerId worker, const proxy::wire::Question& question,
                    admission::Standing standing);
+  /// Claims the key of a request that will soon be asked about, and holds it for a second at most.
+  void on_forecast(proxy::WorkerId worker, const proxy::wire::Question& forecast);
+  void tick(Instant now);
   /// For a question that is not worth a claim or a permit.
   void refuse(proxy::WorkerId worker, const proxy::wire::Question& question, proxy::Refusal refusal);
   void on_report(proxy::WorkerId worker, const proxy::wire::Report& report);
   /// Any of its requests may have arrived.
   void on_death(proxy::WorkerId worker);
 
+  /// False while keyed requests would fare better at another gateway.
+  [[nodiscard]] bool can_claim() const { return ledger_.available(); }
   /// Requests that have been asked about and have not ended.
   [[nodiscard]] size_t in_flight() const { return cases_.size(); }
 
@@ -41,6 +47,14 @@ class Desk {
     std::optional<admission::Permit> permit;
   };
 
+  struct Forecast {
+    std::string request;  ///< Serialised, to be compared with the question's.
+    std::optional<ledger::Claim> claim;
+    std::optional<proxy::wire::Question> question;  ///< If it came before the ledger's verdict.
+  };
+
+  void claim(CaseId id, const proxy::wire::Question& question);
+  void on_early_claim(CaseId id, ledger::Decision decision);
   void on_claim(CaseId id, ledger::Decision decision);
   void ask_permit(CaseId id, const Case& open_case);
   void on_permit(CaseId id, std::optional<admission::Permit> permit);
@@ -52,6 +66,8 @@ class Desk {
   Outbox outbox_;
   absl::flat_hash_map<CaseId, Case> cases_;                         // only those of live workers
   std::shared_ptr<const bool> uploads_ = std::make_shared<bool>();  // counts long bodies by its owners
+  absl::flat_hash_map<CaseId, Forecast> forecasts_;
+  std::deque<std::pair<Instant, CaseId>> forecast_deadlines_;
   Lifetime lifetime_;
 };
 

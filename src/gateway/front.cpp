@@ -94,6 +94,9 @@ void Front::accept(std::uint64_t connection, const IpAddress& client, size_t ser
 
 void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
   const Instant now = Clock::now();
+  for (const wire::Question& forecast : message.forecasts()) {
+    if (!bots_.under_siege()) desk_.on_forecast(worker, forecast);
+  }
   for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
   for (const wire::Question& question : message.questions()) on_question(now, worker, question);
   for (const wire::Offence& offence : message.offences()) bots_.on_offence(now, offence);
@@ -144,9 +147,10 @@ void Front::tick(Instant now) {
   }
   crew_.set_conditions(conditions);
 
+  desk_.tick(now);
   admission_.set_connections(crew_.connections());
   flows::Room room = admission_.room();
-  if (drain_) room.wanted = 0;
+  if (drain_ || !desk_.can_claim()) room.wanted = 0;
   if (!can_serve || has_reached(Drain::Stage::shutting) || fullness >= kNearlyFullShare || !crew_.has_room())
     room = {};
   handlers_.on_room(room);

@@ -16,35 +16,62 @@ FrontDesk::FrontDesk(node::Node& node)
                       flush_.request();
                     },
                 .on_layout = [this](const Layout& layout) { owner_.set_layout(layout); }}),
+      unsent_(node.directories().runtime / "ledger-unsent", node.mesh().run().value),
       owner_(node.mesh().run().value, station_.layout(),
              {.reachable = [this](NodeId id) { return station_.reachable(id); },
               .send =
                   [this](NodeId to, std::string_view message) {
                     station_.send(to, header_for(Kind::to_voter).append(message));
-                  }}),
+                  },
+              .on_attempt = [this](const Ticket& ticket) { unsent_.add(ticket); }}),
+      inquiries_(node.mesh(), station_, owner_),
       flush_(node.loop(), kFlushPeriod, [this] { owner_.flush(); }),
       ticker_(node.loop(), kOwnerTick, [this](Instant now) {
         owner_.tick(now);
+        inquiries_.tick(now);
         flush_.request();
       }) {
+  for (const Ticket& orphan : unsent_.take_orphans()) owner_.settle(orphan, RELEASED);
   node.add_need("a majority of the ledger", [this] { return available(); });
   node.add_status("ledger", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
 
 void FrontDesk::claim(const KeyedRequest& request, std::function<void(Verdict, Finding)> on_verdict) {
-  const Key key = keyring_.key_of(request);
-  const std::string binding = keyring_.binding_of(request);
-  const Instant start = Clock::now();
-  auto on_finding = [this, key, binding, start, on_verdict = std::move(on_verdict)](Finding finding) {
-    const auto is_alive = [this](std::uint64_t run) { return running_gateway(run).has_value(); };
-    const Verdict verdict = judge(finding, key, binding, keyring_, is_alive);
-    ++verdicts_[static_cast<size_t>(verdict)];
-    if (verdict == Verdict::proceed) claim_time_ += Clock::now() - start;
-    on_verdict(verdict, std::move(finding));
-  };
-  owner_.claim(key, binding, std::move(on_finding), start);
+  try_claim({keyring_.key_of(request), keyring_.binding_of(request), Clock::now(), std::move(on_verdict)});
+}
+
+void FrontDesk::try_claim(Case claim) {
+  const Key key = claim.key;
+  std::string binding = claim.binding;
+  owner_.claim(
+      key, std::move(binding),
+      [this, claim = std::move(claim)](Finding finding) mutable {
+        weigh(std::move(claim), std::move(finding));
+      },
+      Clock::now());
   flush_.request();
+}
+
+// Voters that are behind may still show the claim of a request that has been refused. Only its owner can
+// tell.
+void FrontDesk::weigh(Case claim, Finding finding) {
+  const auto is_alive = [this](std::uint64_t run) { return running_gateway(run).has_value(); };
+  const Verdict verdict = judge(finding, claim.key, claim.binding, keyring_, is_alive);
+  const Attempt* rival = leading_attempt(finding.record);
+  if (verdict != Verdict::running || rival->state() != CLAIMED)
+    return conclude(claim, verdict, std::move(finding));
+  inquiries_.ask(*rival, Clock::now(), [this, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
+    using enum Inquiries::Outcome;
+    if (outcome == settled && !std::exchange(claim.asked_again, true)) return try_claim(std::move(claim));
+    conclude(claim, outcome == open || outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
+  });
+}
+
+void FrontDesk::conclude(const Case& claim, Verdict verdict, Finding finding) {
+  ++verdicts_[static_cast<size_t>(verdict)];
+  if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
+  claim.on_verdict(verdict, std::move(finding));
 }
 
 void FrontDesk::look_up(const Key& key, Owner::OnFinding on_finding) {
@@ -60,6 +87,7 @@ void FrontDesk::settle(const Ticket& ticket, State state, std::string_view answe
 }
 
 void FrontDesk::receive(NodeId from, const Envelope& envelope) {
+  if (envelope.kind == Kind::inquiry) return inquiries_.receive(from, envelope.body);
   if (envelope.kind != Kind::reply ||
       !reply_.ParseFromArray(envelope.body.data(), static_cast<int>(envelope.body.size())))
     return;

@@ -2,7 +2,9 @@
 // voter.
 #pragma once
 
+#include "ledger/inquiries.hpp"
 #include "ledger/station.hpp"
+#include "ledger/unsent.hpp"
 #include "ledger/verdict.hpp"
 
 namespace seawall::ledger {
@@ -17,12 +19,26 @@ class FrontDesk {
   /// Encrypts the answer, if the state is ANSWERED.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
 
+  void mark_sent(const Ticket& ticket) { unsent_.remove(ticket); }
+
+  [[nodiscard]] const Owner& owner() const { return owner_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
   [[nodiscard]] bool available() const { return owner_.available(); }
   /// The name of the gateway with this run, if it is still going.
   [[nodiscard]] std::optional<std::string> running_gateway(std::uint64_t run) const;
 
  private:
+  struct Case {
+    Key key;
+    std::string binding;
+    Instant start;
+    std::function<void(Verdict, Finding)> on_verdict;
+    bool asked_again = false;
+  };
+
+  void try_claim(Case claim);
+  void weigh(Case claim, Finding finding);
+  void conclude(const Case& claim, Verdict verdict, Finding finding);
   void receive(NodeId from, const Envelope& envelope);
   [[nodiscard]] http::Json status() const;
   void collect(node::Metrics& metrics) const;
@@ -30,7 +46,9 @@ class FrontDesk {
   node::Node& node_;
   Keyring keyring_;
   Station station_;
+  Unsent unsent_;
   Owner owner_;
+  Inquiries inquiries_;
   Batcher flush_;
   Ticker ticker_;
   Reply reply_;  ///< Kept so that its memory is used again.

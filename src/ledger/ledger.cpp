@@ -16,6 +16,16 @@ class Claim::Holder {
     if (const auto desk = std::exchange(desk_, {}).lock()) desk->settle(ticket_, state, answer);
   }
 
+  void mark_sent() {
+    sent = true;
+    if (const auto desk = desk_.lock()) desk->mark_sent(ticket_);
+  }
+
+  [[nodiscard]] bool can_release() const {
+    const auto desk = desk_.lock();
+    return desk && desk->owner().can_release(ticket_);
+  }
+
   bool sent = false;
 
  private:
@@ -28,8 +38,11 @@ Claim::Claim(Claim&&) noexcept = default;
 Claim& Claim::operator=(Claim&&) noexcept = default;
 Claim::~Claim() = default;
 
+bool Claim::can_release() const {
+  return holder_->can_release();
+}
 void Claim::mark_sent() {
-  holder_->sent = true;
+  holder_->mark_sent();
 }
 void Claim::mark_unsent() {
   holder_->sent = false;
@@ -55,6 +68,10 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
     if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
     on_decision(std::move(decision));
   });
+}
+
+Duration Ledger::lag() const {
+  return desk_->owner().lag(Clock::now());
 }
 
 bool Ledger::available() const {

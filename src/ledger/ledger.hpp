@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/time.hpp"
 #include "http/api.hpp"
 #include "ledger/request.hpp"
 
@@ -30,6 +31,8 @@ class Claim {
   Claim& operator=(Claim&&) noexcept;
   ~Claim();
 
+  /// False if a retry elsewhere would not learn in time that the key is free again.
+  [[nodiscard]] bool can_release() const;
   /// Call it just before the first byte goes to the application.
   void mark_sent();
   /// Takes mark_sent() back, when it is certain that no byte was sent after all.
@@ -62,6 +65,8 @@ class Ledger {
   /// Calls back exactly once, within a few seconds and never before it returns.
   void claim(const KeyedRequest& request, std::function<void(Decision)> on_decision);
 
+  /// How long claims are waiting for the voters to take more.
+  [[nodiscard]] Duration lag() const;
   /// Whether enough origins are voting for claims to succeed.
   [[nodiscard]] bool available() const;
 

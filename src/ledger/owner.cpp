@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kRepeatPeriod = 1s;
 constexpr Duration kMaxQueueing = 1s;
+constexpr Duration kSlow = 750ms;
+/// After this, only votes that are already on their way are waited for.
+constexpr Duration kAskingSpan = 3s;
 
 void learn(Finding& finding, const Vote& vote) {
   for (const Attempt& attempt : vote.record().attempts()) merge_attempt(finding.record, attempt);
@@ -27,7 +30,7 @@ Owner::Owner(std::uint64_t run, Layout layout, Links links)
 void Owner::set_layout(Layout layout) {
   for (auto& [number, poll] : pending_) {
     poll.ballots.clear();
-    poll.deadline = {};
+    poll.began = Instant() - kClaimWindow;
   }
   layout_ = std::move(layout);
   failing_.reset();
@@ -52,11 +55,12 @@ void Owner::start(const Key& key, std::string binding, bool only_look, OnFinding
   poll.ticket.attempt.set_number(attempts_);
   poll.ticket.attempt.set_binding(std::move(binding));
   poll.only_look = only_look;
-  poll.deadline = now + kClaimWindow;
+  poll.began = now;
   poll.on_finding = std::move(on_finding);
   for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
     poll.ballots.push_back({layout_.voter(seat, key.front())});
   }
+  if (!only_look) links_.on_attempt(poll.ticket);
   ask_voters(poll);
 }
 
@@ -91,6 +95,7 @@ void Owner::ask_voters(Poll& poll) {
 }
 
 void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
+  if (ticket.attempt.owner_run() == run_) won_.erase(ticket.attempt.number());
   if (state != ANSWERED) return send_update(ticket, kAllSeats, state, {});
   send_update(ticket, ticket.winning_seats, ANSWERED, answer);
   send_update(ticket, ~ticket.winning_seats, ANSWERED_ELSEWHERE, {});
@@ -151,7 +156,7 @@ bool Owner::awaits_votes(const Poll& poll) const {
 }
 
 bool Owner::is_slow(const Poll& poll, Instant now) {
-  return now >= poll.deadline - kClaimWindow * 3 / 4;
+  return now - poll.began >= kSlow;
 }
 
 void Owner::review(std::uint64_t number, Instant now) {
@@ -162,7 +167,8 @@ void Owner::review(std::uint64_t number, Instant now) {
   const Shard shard = poll.ticket.key.front();
   const Attempt* rival = leading_attempt(poll.finding.record);
   const bool carried_out = rival != nullptr && rival->state() >= DONE;
-  const bool late = now >= poll.deadline;
+  const bool late = now - poll.began >= kClaimWindow;
+  const bool tired = now - poll.began >= kAskingSpan;
   const bool won = !poll.only_look && !carried_out && !late &&
                    is_majority([&](const Ballot& ballot) { return counts(ballot, poll); });
   const bool heard = is_majority([](const Ballot& ballot) { return ballot.vote != Vote::ABSTAIN; });
@@ -173,9 +179,9 @@ void Owner::review(std::uint64_t number, Instant now) {
     // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
     const bool news_may_follow = rival != nullptr && !is_slow(poll, now) &&
                                  (rival->state() == CLAIMED || rival->state() == ANSWERED_ELSEWHERE);
-    if (worth_asking_again || news_may_follow) return;
+    if ((worth_asking_again && !tired) || news_may_follow) return;
   }
-  if (heard || late) failing_[shard] = !heard;
+  if (heard || tired) failing_[shard] = !heard;
 
   poll.finding.majority_heard = heard;
   if (is_slow(poll, now) && rival == nullptr) {
@@ -192,8 +198,10 @@ void Owner::finish(Poll poll, bool won) {
     for (size_t seat = 0; seat < poll.ballots.size(); ++seat) {
       if (poll.ballots[seat].vote == Vote::YES) poll.ticket.winning_seats |= std::uint64_t{1} << seat;
     }
+    won_.insert(poll.ticket.attempt.number());
     poll.finding.won = std::move(poll.ticket);
   } else if (!poll.only_look) {
+    poll.finding.lingers = !can_release(poll.ticket);
     settle(poll.ticket, RELEASED);
   }
   poll.on_finding(std::move(poll.finding));
@@ -248,6 +256,17 @@ void Owner::flush() {
   for (auto& [voter, outbox] : outboxes_) {
     outbox.flush(run_, layout_.id(), [&](std::string_view message) { links_.send(voter, message); });
   }
+}
+
+bool Owner::can_release(const Ticket& ticket) const {
+  size_t lost = 0;
+  bool lost_one_asked = false;
+  for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
+    if (links_.reachable(layout_.voter(seat, ticket.key.front()))) continue;
+    ++lost;
+    lost_one_asked |= (ticket.asked_seats >> seat & 1) != 0;
+  }
+  return lost < layout_.majority() || !lost_one_asked;
 }
 
 bool Owner::available() const {

@@ -5,6 +5,7 @@
 // It has no sockets or clock. Call flush() after any other call, and tick() every kOwnerTick.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <bitset>
@@ -35,8 +36,9 @@ struct Ticket {
 struct Finding {
   std::optional<Ticket> won;
   bool majority_heard = false;
-  Record record;       ///< The other attempts, from all voters that answered.
-  std::string answer;  ///< Of the record's leading attempt.
+  bool lingers = false;  ///< Its release cannot reach enough voters for now.
+  Record record;         ///< The other attempts, from all voters that answered.
+  std::string answer;    ///< Of the record's leading attempt.
 };
 
 class Owner {
@@ -47,6 +49,8 @@ class Owner {
     std::function<bool(NodeId)> reachable;
     /// Takes a serialised ToVoter. In order, and without loss within a session.
     std::function<void(NodeId, std::string_view)> send;
+    /// Before any voter hears of it.
+    std::function<void(const Ticket&)> on_attempt = [](const Ticket&) {};
   };
 
   Owner(std::uint64_t run, Layout layout, Links links);
@@ -66,6 +70,15 @@ class Owner {
 
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] size_t pending() const { return pending_.size() + queue_.size(); }
+  [[nodiscard]] Duration lag(Instant now) const {
+    return queue_.empty() ? Duration() : now - queue_.front().since;
+  }
+  /// Whether an attempt of this run has yet to be settled.
+  [[nodiscard]] bool is_open(std::uint64_t number) const {
+    return won_.contains(number) || pending_.contains(number);
+  }
+  /// Whether every majority that could hold this attempt would hear of its release.
+  [[nodiscard]] bool can_release(const Ticket& ticket) const;
   /// Whether every key has a majority of voters within reach.
   [[nodiscard]] bool available() const;
 
@@ -82,7 +95,7 @@ class Owner {
   struct Poll {
     Ticket ticket;
     bool only_look = false;
-    Instant deadline;
+    Instant began;
     absl::InlinedVector<Ballot, 3> ballots;  ///< By seat.
     Finding finding;
     OnFinding on_finding;
@@ -114,6 +127,7 @@ class Owner {
   Links links_;
   std::uint64_t attempts_ = 0;
   std::map<std::uint64_t, Poll> pending_;  ///< By attempt number.
+  absl::flat_hash_set<std::uint64_t> won_;
   std::map<NodeId, Outbox> outboxes_;
   std::bitset<kShardCount>
       failing_;  ///< Their last claim found no majority, so the next does not wait for one.

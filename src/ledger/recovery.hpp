@@ -14,7 +14,7 @@
 
 namespace seawall::ledger {
 
-constexpr Duration kClaimWindow = 3s;
+constexpr Duration kClaimWindow = 6s;
 /// How old another voter's mark must be before it is saved.
 constexpr Duration kMarkDelay = kClaimWindow + 1s;
 

@@ -29,12 +29,13 @@ enum class Verdict : std::uint8_t {
   proceed,          ///< The key is ours. Take a permit and send the request.
   replay,           ///< Answer with the stored copy.
   running,          ///< 409: an earlier attempt has not finished. Close the connection after it.
+  held,             ///< 409: it was not sent, but voters that are now out of reach may hold its claim.
   outcome_lost,     ///< 409: an earlier attempt may have reached the application. Close likewise.
   answer_withheld,  ///< 409: it was carried out, but under another credential or with too long an answer.
   mismatch,         ///< 422: the key was used for another method, target or body.
   unavailable,      ///< 503 with Retry-After: no majority, or the ledger is full. The key is not used up.
 };
-constexpr size_t kVerdictCount = 7;
+constexpr size_t kVerdictCount = 8;
 
 std::string_view to_string(Verdict verdict);
 

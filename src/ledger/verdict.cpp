@@ -4,7 +4,7 @@ namespace seawall::ledger {
 
 std::string_view to_string(Verdict verdict) {
   constexpr std::array<std::string_view, kVerdictCount> kNames{
-      "proceed", "replay", "running", "outcome_lost", "answer_withheld", "mismatch", "unavailable"};
+      "proceed", "replay", "running", "held", "outcome_lost", "answer_withheld", "mismatch", "unavailable"};
   return kNames[static_cast<size_t>(verdict)];
 }
 
@@ -12,7 +12,7 @@ Verdict judge(Finding& finding, const Key& key, std::string_view binding, const 
               const IsAlive& is_alive) {
   if (finding.won) return Verdict::proceed;
   const Attempt* rival = leading_attempt(finding.record);
-  if (rival == nullptr) return Verdict::unavailable;
+  if (rival == nullptr) return finding.lingers ? Verdict::held : Verdict::unavailable;
   if (!Keyring::same_content(rival->binding(), binding)) return Verdict::mismatch;
   if (rival->state() < DONE) return is_running(*rival, is_alive) ? Verdict::running : Verdict::outcome_lost;
   if (rival->state() == ANSWERED_ELSEWHERE) return Verdict::running;  // a later retry will get it

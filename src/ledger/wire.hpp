@@ -11,7 +11,7 @@ namespace seawall::ledger {
 
 constexpr std::uint8_t kWireFormat = 1;
 
-enum class Kind : std::uint8_t { to_voter, reply, roster, health };
+enum class Kind : std::uint8_t { to_voter, reply, roster, health, inquiry };
 
 struct Envelope {
   Kind kind;

@@ -70,6 +70,9 @@ class Mesh {
   /// Bytes of messages that the peer has not confirmed. A session ends if this passes 256 MiB.
   [[nodiscard]] virtual size_t backlog_bytes(NodeId to, Topic topic) const = 0;
 
+  /// For how long packets have been arriving faster than this node reads them.
+  [[nodiscard]] virtual Duration input_lag(Instant /*now*/) const { return {}; }
+
   /// A topic has one handler, for its datagrams and its messages.
   virtual void on_receive(Topic topic, Handler handler) = 0;
 

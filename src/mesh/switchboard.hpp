@@ -43,6 +43,11 @@ class Switchboard final : public Mesh {
   void on_receive(Topic topic, Handler handler) override;
   void on_session(SessionHandler handler) override;
 
+  void set_behind(bool behind, Instant now) {
+    behind_since_ = behind ? std::min(behind_since_, now) : Instant::max();
+  }
+  [[nodiscard]] Duration input_lag(Instant now) const override { return now - std::min(behind_since_, now); }
+
  private:
   /// How a packet came, and so how to answer it.
   struct Route {
@@ -94,6 +99,7 @@ class Switchboard final : public Mesh {
   std::vector<SessionHandler> session_handlers_;
   Instant next_tick_;
   Counters counters_;
+  Instant behind_since_ = Instant::max();
 };
 
 }  // namespace seawall::mesh

@@ -27,7 +27,9 @@ UdpMesh::UdpMesh(Loop& loop, const identity::Profile& profile)
 
 void UdpMesh::receive() {
   const Instant now = Clock::now();
-  socket_.receive([&](const Endpoint& from, ByteView packet) { switchboard_.receive(from, packet, now); });
+  const bool behind = socket_.receive(
+      [&](const Endpoint& from, ByteView packet) { switchboard_.receive(from, packet, now); });
+  switchboard_.set_behind(behind, now);
 }
 
 void UdpMesh::poll_soon() {

@@ -109,13 +109,14 @@ void UdpSocket::flush() {
   outgoing_.clear();
 }
 
-void UdpSocket::receive(const Handler& handle) {
+bool UdpSocket::receive(const Handler& handle) {
   size_t packets = 0;
   const Handler counted = [&](const Endpoint& from, ByteView packet) {
     ++packets;
     handle(from, packet);
   };
   while (receive_batch(counted) && packets < kPacketsInATurn) continue;
+  return packets >= kPacketsInATurn;
 }
 
 bool UdpSocket::receive_batch(const Handler& handle) {

@@ -23,8 +23,8 @@ class UdpSocket {
   /// A packet that the kernel will not take is lost, like any other.
   void flush();
 
-  /// Handles what has arrived, up to some hundreds of packets, without waiting.
-  void receive(const Handler& handle);
+  /// Handles what has arrived, up to some hundreds of packets, without waiting. True if more may be left.
+  bool receive(const Handler& handle);
 
  private:
   struct Queued {

@@ -24,10 +24,14 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"no_application", 503, false, "The service cannot be reached. The request was not carried out."},
     {"ledger_unavailable", 503, false, "The key cannot be recorded now. The request was not carried out."},
     {"key_running", 409, true, "A request with this key is still running."},
+    {"key_held", 409, true,
+     "The request was not carried out, but its key is held until a network fault ends."},
     {"key_outcome_lost", 409, true,
      "A request with this key may have been carried out. Its answer was lost."},
     {"key_answer_withheld", 409, false,
-     "A request with this key was carried out, under other credentials or with an answer too long to keep."},
+     "A request with this key was carried out. Repeat its original credentials, even if they have expired, "
+     "to "
+     "read its answer, unless that was too long to keep."},
     {"key_mismatch", 422, false, "This key was used for a different request."},
     {"outcome_unknown", 502, true,
      "The service gave no valid answer. The request may have been carried out."},
@@ -55,7 +59,8 @@ Answer answer_for(Refusal refusal) {
                   fmt::format(R"({{"error":"{}","message":"{}"}})", words.name, words.message) + "\n");
   answer.head.set("Cache-Control", "no-store");
   answer.head.set("Seawall-Status", words.name);
-  if (words.status == 503 || refusal == Refusal::key_running) answer.head.set("Retry-After", "1");
+  if (words.status == 503 || refusal == Refusal::key_running || refusal == Refusal::key_held)
+    answer.head.set("Retry-After", "1");
   return answer;
 }
 

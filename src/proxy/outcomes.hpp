@@ -22,13 +22,14 @@ enum class Refusal : std::uint8_t {
   no_application,
   ledger_unavailable,
   key_running,
+  key_held,
   key_outcome_lost,
   key_answer_withheld,
   key_mismatch,
   outcome_unknown,
   application_timeout,
 };
-constexpr size_t kRefusalCount = 16;
+constexpr size_t kRefusalCount = 17;
 
 std::string_view to_string(Refusal refusal);
 /// Carries the refusal's name in Seawall-Status and in a JSON body.

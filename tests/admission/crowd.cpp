@@ -101,8 +101,9 @@ std::optional<size_t> Crowd::choose_gateway(size_t slot) {
   const size_t nearest = std::countr_one(slot) % count;
   std::vector<std::vector<flows::OpenGateway>> by_distance(count);
   for (size_t gateway = 0; gateway < origins.gateways.size(); ++gateway) {
-    by_distance[(origin_of(gateway) + count - nearest) % count].push_back(
-        {static_cast<filter::GatewaySlot>(gateway), rooms_.front()[gateway]});
+    const int rank = (origin_of(gateway) + count - nearest) % count;
+    by_distance[rank].push_back(
+        {static_cast<filter::GatewaySlot>(gateway), rooms_.front()[gateway], 20ms + rank * 80ms});
   }
   double draw = origins.random.uniform();
   for (const filter::Door& door : flows::share_out(by_distance).doors) {

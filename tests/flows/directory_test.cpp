@@ -59,9 +59,18 @@ TEST(Doors, SpillFromNearToFarAndRefuseOnlyWhatNobodyCanBear) {
   const std::vector<std::vector<OpenGateway>> origins = {{{0, {0.5, 0.5}}, {1, {0, 0}}}, {{2, {0.5, 0.6}}}};
   const Doors doors = share_out(origins);
   ASSERT_EQ(doors.doors.size(), 2);
-  EXPECT_DOUBLE_EQ(doors.doors[0].weight, 0.5 + 0.125);
-  EXPECT_DOUBLE_EQ(doors.doors[1].weight, 0.25 + 0.075);
+  EXPECT_DOUBLE_EQ(doors.doors[0].weight, 0.375 + 0.125);
+  EXPECT_DOUBLE_EQ(doors.doors[1].weight, 0.375 + 0.075);
   EXPECT_DOUBLE_EQ(doors.refused_share, 0.05);
+}
+
+TEST(Doors, ABusyOriginFirstLosesTheSitesThatHaveAnotherNearby) {
+  const auto share_kept = [](Duration to_other) {
+    const std::vector<std::vector<OpenGateway>> origins = {{{0, {0.6, 1}, 20ms}}, {{1, {1, 1}, to_other}}};
+    return share_out(origins).doors[0].weight;
+  };
+  EXPECT_LT(share_kept(60ms), 0.01);
+  EXPECT_GT(share_kept(190ms), 0.99);
 }
 
 }  // namespace

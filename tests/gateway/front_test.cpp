@@ -39,11 +39,11 @@ struct Gateway {
                         .is_protected = [](const IpAddress& source) { return source == kPartner; }}};
 };
 
-std::string charge(std::string_view body, std::string_view token = "t1") {
+std::string charge(std::string_view body, std::string_view token = "t1", std::string_view key = "k") {
   return fmt::format(
-      "POST /charge HTTP/1.1\r\nHost: a\r\nIdempotency-Key: k\r\nAuthorization: {}\r\nContent-Length: "
+      "POST /charge HTTP/1.1\r\nHost: a\r\nIdempotency-Key: {}\r\nAuthorization: {}\r\nContent-Length: "
       "{}\r\n\r\n{}",
-      token, body.size(), body);
+      key, token, body.size(), body);
 }
 
 constexpr std::string_view kGet = "GET / HTTP/1.1\r\nHost: a\r\n\r\n";
@@ -123,6 +123,33 @@ TEST_F(Front, ARequestWhoseWorkerDiedIsNeverCarriedOutAgain) {
   for (const pid_t worker : gateways[0]->front.crew().pids()) kill(worker, SIGKILL);
   EXPECT_EQ(ask(1, charge("5 EUR")), "key_outcome_lost");
   EXPECT_EQ(application.receipts().size(), 1);
+}
+
+TEST_F(Front, APipelineRunsInOrderAndEachKeyOnce) {
+  start();
+  ASSERT_EQ(ask(0, charge("0")), "answered");
+  Peer client = connect(0);
+  client.send(charge("1", "t1", "a") + charge("2", "t1", "b") + charge("0") + charge("3", "t1", "c") +
+              charge("2", "t1", "b"));
+  for (const std::string_view expected : {"answered", "answered", "replayed", "answered", "replayed"})
+    EXPECT_EQ(outcome(meanwhile([&] { return client.read_answer("POST"); })), expected);
+  std::string bodies;
+  for (const Answer& receipt : application.receipts()) bodies += receipt.body;
+  EXPECT_EQ(bodies, "0123");
+}
+
+TEST_F(Front, KeysDownAPipelineAreClaimedEarlyAndFreedIfTheirTurnDoesNotCome) {
+  start();
+  ASSERT_EQ(ask(0, charge("0")), "answered");
+  application.handle([](Peer&, const Answer&) { return true; });
+  Peer client = connect(0);
+  client.send(charge("1", "t1", "a") + charge("2", "t1", "b") + charge("3", "t1", "c"));
+  ASSERT_TRUE(run_until(nodes, [&] {
+    return nodes[0]->status()["ledger"]["claims"] == 4 && application.receipts().size() == 2;
+  }));
+  application.handle([](Peer& peer, const Answer&) { return peer.send("HTTP/1.1 204 No Content\r\n\r\n"); });
+  EXPECT_EQ(ask(1, charge("3", "t1", "c")), "answered");
+  EXPECT_EQ(application.receipts().size(), 3);
 }
 
 TEST_F(Front, WithItsApplicationDownAnOriginUsesNoKeyAndWantsNoClients) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/keyring.hpp"
 #include "ledger/overseer.hpp"
 #include "ledger/roster.hpp"
 #include "tests/support/loopback_mesh.hpp"
@@ -45,7 +46,9 @@ class Mesh {
   void start(size_t index) { gateways_[index] = std::make_unique<Gateway>(directories(index)); }
   void stop(size_t index) { gateways_[index].reset(); }
   [[nodiscard]] node::Directories directories(size_t index) const {
-    return profiles_.directories(fmt::format("gateway-{}", index));
+    node::Directories folders = profiles_.directories(fmt::format("gateway-{}", index));
+    folders.runtime = memory_.path() / std::to_string(index);
+    return folders;
   }
   [[nodiscard]] Path disk(size_t index) const { return directories(index).state / "ledger"; }
   node::Node& gateway(size_t index) { return gateways_[index]->node; }
@@ -147,6 +150,7 @@ class Mesh {
   };
 
   test::LoopbackMesh profiles_;
+  TempDirectory memory_{"/dev/shm"};
   LoneStore store_;
 
  public:
@@ -191,6 +195,37 @@ TEST(Ledger, ARequestThatWasNotSentDoesNotUseUpItsKey) {
   Mesh mesh(3, 1);
   EXPECT_EQ(mesh.claim(0, mesh.payment("k")).verdict, Verdict::proceed);
   EXPECT_EQ(mesh.claim(1, mesh.payment("k")).verdict, Verdict::proceed);
+}
+
+// The voters are told of a claim that its owner has given up, as if its release were still on the way.
+TEST(Ledger, ARetryIsNotToldThatARefusedRequestIsRunning) {
+  Mesh mesh(3, 1);
+  const Keyring keyring = Keyring::load(mesh.directories(0).config / "ledger.key");
+  ToVoter message;
+  Update& update = *message.mutable_batch()->add_updates();
+  update.set_key(std::string(as_text(keyring.key_of(mesh.payment("k")))));
+  update.mutable_attempt()->set_owner_run(mesh.gateway(0).mesh().run().value);
+  update.mutable_attempt()->set_number(1000);
+  update.mutable_attempt()->set_binding(keyring.binding_of(mesh.payment("k")));
+  for (const size_t voter : {1, 2}) {
+    mesh.gateway(0).mesh().send_message(mesh.gateway(voter).self().id, mesh::Topic::ledger,
+                                        as_bytes(wrap(Kind::to_voter, message)));
+  }
+  ASSERT_EQ(mesh.state_of("k"), "running");
+  EXPECT_EQ(mesh.claim_once(0, mesh.payment("k")).verdict, Verdict::unavailable);
+  EXPECT_EQ(mesh.claim_once(1, mesh.payment("k")).verdict, Verdict::unavailable);
+}
+
+TEST(Ledger, ARestartFreesTheKeysOfRequestsThatWereNeverSent) {
+  Mesh mesh(3, 1);
+  const Decision waiting = mesh.claim(0, mesh.payment("waiting"));
+  Decision sent = mesh.claim(0, mesh.payment("sent"));
+  sent.claim.value().mark_sent();
+  mesh.stop(0);
+  mesh.start(0);
+  mesh.await_voters();
+  EXPECT_EQ(mesh.claim(0, mesh.payment("waiting")).verdict, Verdict::proceed);
+  EXPECT_EQ(mesh.claim(0, mesh.payment("sent")).verdict, Verdict::outcome_lost);
 }
 
 TEST(Ledger, StoresTheLongestAnswerAndWithholdsALongerOne) {

@@ -81,6 +81,38 @@ TEST_F(OneClaim, DoesNotWinAfterItsWindow) {
   EXPECT_EQ(won, false);
 }
 
+TEST_F(OneClaim, WaitsForVotersThatAreFarAway) {
+  say_yes(0, {1, 1, 1});
+  owner.tick(now += 4s);
+  say_yes(1, {1, 1, 1});
+  EXPECT_EQ(won, true);
+}
+
+TEST_F(OneClaim, IsOpenUntilItIsSettled) {
+  say_yes(0, {1, 1, 1});
+  say_yes(1, {1, 1, 1});
+  EXPECT_TRUE(owner.is_open(1));
+  Ticket ticket;
+  ticket.attempt.set_owner_run(kRun);
+  ticket.attempt.set_number(1);
+  owner.settle(ticket, RELEASED);
+  EXPECT_FALSE(owner.is_open(1));
+}
+
+TEST(Owner, SaysSoIfAPartitionStopsItsRelease) {
+  bool cut_off = false;
+  Owner owner(1, layout_of(mesh_of(3, 1)),
+              {[&](NodeId id) { return id.value == 0 || !cut_off; }, [](NodeId, std::string_view) {}});
+  std::vector<bool> lingering;
+  const auto note = [&](const Finding& finding) { lingering.push_back(finding.lingers); };
+  const Instant now{1h};
+  owner.claim({}, "", note, now);
+  cut_off = true;
+  owner.claim({}, "", note, now);
+  owner.tick(now + kClaimWindow);
+  EXPECT_EQ(lingering, (std::vector{true, false}));
+}
+
 TEST(Owner, HoldsClaimsBackFromSilentVotersAndStillEndsThemAll) {
   constexpr int kClaims = 10'000;
   int asked = 0;

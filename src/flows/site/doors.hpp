@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/time.hpp"
 #include "filter/dataplane.hpp"
 #include "flows/room.hpp"
 
@@ -12,6 +13,7 @@ namespace seawall::flows {
 struct OpenGateway {
   filter::GatewaySlot slot = 0;
   Room room;
+  Duration round_trip{};
 };
 
 struct Doors {

@@ -88,9 +88,9 @@ std::optional<Doors> Roster::doors_for(const config::Service& service) const {
       all_gone &= is_gone(fate_of_gateway(gateway.id));
       const auto slot = std::ranges::find(slots_, gateway.id);
       if (slot == slots_.end() || !is_usable(gateway.id)) continue;
-      open.push_back(
-          {static_cast<filter::GatewaySlot>(slot - slots_.begin()), *entries_.at(gateway.id).room});
-      round_trip = std::min(round_trip, mesh_.find_peer(gateway.id)->round_trip);
+      open.push_back({static_cast<filter::GatewaySlot>(slot - slots_.begin()), *entries_.at(gateway.id).room,
+                      mesh_.find_peer(gateway.id)->round_trip});
+      round_trip = std::min(round_trip, open.back().round_trip);
     }
     if (!open.empty()) by_round_trip.emplace(round_trip, std::move(open));
   }

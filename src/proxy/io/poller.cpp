@@ -37,12 +37,12 @@ void Poller::remove(int fd) {
 
 void Poller::enqueue(int fd, std::uint32_t events) {
   entries_[fd].queued_events |= events;
-  if (!std::exchange(entries_[fd].is_queued, true)) queue_.push_back(fd);
+  if (!std::exchange(entries_[fd].is_queued, true)) queue_.emplace_back(fd, woken_);
 }
 
 void Poller::serve_queue() {
   for (size_t left = std::min(kQueuedPerTurn, queue_.size()); left > 0; --left) {
-    Entry& entry = entries_[queue_.front()];
+    Entry& entry = entries_[queue_.front().first];
     queue_.pop_front();
     entry.is_queued = false;
     if (entry.listener != nullptr) entry.listener->on_ready(std::exchange(entry.queued_events, 0));
@@ -54,7 +54,7 @@ Instant Poller::poll(Duration patience) {
   if (has_queue()) patience = {};
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(patience).count();
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), std::max<int>(timeout_ms, 0));
-  const Instant woken = Clock::now();
+  woken_ = Clock::now();
   for (int i = 0; i < count; ++i) {
     const auto fd = static_cast<int>(events[i].data.u64 & 0xffff'ffff);
     const Entry entry = entries_[fd];
@@ -66,7 +66,7 @@ Instant Poller::poll(Duration patience) {
     }
   }
   serve_queue();
-  return woken;
+  return woken_;
 }
 
 }  // namespace seawall::proxy

@@ -35,6 +35,8 @@ class Poller {
   /// Wakes the listener again in a later turn, behind the others.
   void repeat_events(int fd) { enqueue(fd, 0); }
   [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
+  /// When the oldest event that is being served, or is still queued, was seen.
+  [[nodiscard]] Instant behind_since() const { return has_queue() ? queue_.front().second : woken_; }
 
   /// Waits up to `patience` for events and delivers them. Returns when the wait ended.
   Instant poll(Duration patience);
@@ -56,7 +58,8 @@ class Poller {
 
   UniqueFd epoll_;
   std::vector<Entry> entries_;  // by descriptor
-  std::deque<int> queue_;
+  std::deque<std::pair<int, Instant>> queue_;
+  Instant woken_;
 };
 
 }  // namespace seawall::proxy

@@ -38,6 +38,7 @@ void Connection::ban() {
 
 Task<> Connection::run(Seat& seat, std::vector<Seat*>& ended) {
   const Ending ending = co_await serve();
+  lookahead_.reset();
   ++context_.counters.endings(ending);
   if (is_offence(ending, context_.conditions.crowded())) {
     wire::Offence& offence = *context_.uplink.outbox().add_offences();
@@ -103,7 +104,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   if (!pipelined || refused_behind_ == kMaxRefusedBehind) waited_in_vain_.reset();
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
   Exchange exchange(context_, service_, fiber_, client_, client_address_,
-                    {!used_, manner, waited_in_vain_, last_was_refused_});
+                    {!used_, manner, waited_in_vain_, last_was_refused_}, lookahead_);
   const Exchange::Next next = co_await exchange.run();
   used_ = true;
   last_was_refused_ = exchange.was_refused();

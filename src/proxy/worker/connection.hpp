@@ -6,6 +6,7 @@
 
 #include "proxy/abuse/pace.hpp"
 #include "proxy/worker/context.hpp"
+#include "proxy/worker/lookahead.hpp"
 
 namespace seawall::proxy {
 
@@ -54,6 +55,7 @@ class Connection {
   Pace pace_{idle_since_};
   Fiber fiber_;
   Stream client_;
+  std::unique_ptr<Lookahead> lookahead_;
   Task<> task_;
 };
 

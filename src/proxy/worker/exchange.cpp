@@ -14,13 +14,14 @@ constexpr Duration kPatienceWhenShort = 5s;
 }  // namespace
 
 Exchange::Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
-                   const IpAddress& client_address, History history)
+                   const IpAddress& client_address, History history, std::unique_ptr<Lookahead>& lookahead)
     : context_(context),
       service_(std::move(service)),
       fiber_(fiber),
       client_(client),
       sender_{client_address, service_->endpoint, client.tls() != nullptr, client_certificate(client.tls())},
       history_(history),
+      lookahead_(lookahead),
       request_(context, client, began_),
       ticket_(context.uplink, fiber),
       held_answer_(context) {}
@@ -37,6 +38,8 @@ Task<Exchange::Next> Exchange::run() {
 }
 
 Task<Exchange::Next> Exchange::serve() {
+  if (lookahead_) ticket_.adopt(lookahead_->pop());
+  if (lookahead_ && lookahead_->empty()) lookahead_.reset();
   if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
   if (!has_valid_key_or_none(request_.head())) co_return co_await refuse({Refusal::bad_key});
   // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
@@ -48,6 +51,10 @@ Task<Exchange::Next> Exchange::serve() {
   }
   const Instant asked = Clock::now();
   ask();
+  while (keyed_ && !ticket_.has_ruling()) {
+    look_ahead();
+    co_await fiber_.wait(Fiber::kNever);
+  }
   const wire::Ruling& ruling = *co_await ticket_.ruling();
   if (ruling.has_replay()) co_return co_await replay(ruling.replay());
   if (ruling.has_refusal()) {
@@ -83,19 +90,23 @@ void Exchange::ask() {
   question.set_service(service_->name);
   question.set_client_address(sender_.address.bytes().data(), sender_.address.bytes().size());
   question.set_first_on_connection(history_.is_first);
+  question.set_behind_since_ns(context_.poller.behind_since().time_since_epoch().count());
   question.set_long_body(request_.is_long());
   question.set_certified(sender_.certificate.has_value());
   question.set_manner(static_cast<std::uint32_t>(history_.manner));
-  const auto key = retry_key(request_.head(), sender_, context_.account_header);
-  keyed_ = key.has_value();
-  if (!keyed_) return;
-  wire::Question::Keyed& keyed = *question.mutable_keyed();
-  keyed.set_key(key->key);
-  keyed.set_account(key->account);
-  keyed.set_credential(key->credential);
-  keyed.set_method(request_.head().method);
-  keyed.set_target(request_.head().target);
-  keyed.set_body_digest(request_.start_digest());
+  keyed_ = describe_key(question, request_.head(), sender_, context_.account_header,
+                        [this] { return request_.start_digest(); });
+  key_ = question.keyed().key();
+}
+
+void Exchange::look_ahead() {
+  constexpr size_t kWindowBytes = size_t{32} << 10;
+  if (!request_.parser().done() || !request_.parser().keeps_alive() || history_.manner >= Manner::hasty)
+    return;
+  while (client_.input.view().size() < kWindowBytes && client_.try_receive() == Io::done) continue;
+  if (client_.input.empty()) return;
+  if (!lookahead_) lookahead_ = std::make_unique<Lookahead>(context_);
+  lookahead_->scan(client_.input.view().substr(0, kWindowBytes), key_, service_->name, sender_);
 }
 
 Task<Exchange::Next> Exchange::replay(const std::string& stored_bytes) {

@@ -3,6 +3,7 @@
 
 #include "proxy/http/request.hpp"
 #include "proxy/worker/call.hpp"
+#include "proxy/worker/lookahead.hpp"
 
 namespace seawall::proxy {
 
@@ -21,7 +22,7 @@ class Exchange {
   };
 
   Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
-           const IpAddress& client_address, History history);
+           const IpAddress& client_address, History history, std::unique_ptr<Lookahead>& lookahead);
 
   Task<Next> run();
   [[nodiscard]] bool told_to_slow_down() const { return outcome_ == to_string(Refusal::slow_down); }
@@ -34,6 +35,7 @@ class Exchange {
   Task<std::optional<Trouble>> read_request();
   Task<std::optional<Trouble>> await_acknowledgement();
   void ask();
+  void look_ahead();
   Task<Next> replay(const std::string& stored_bytes);
   Task<Next> forward();
   Task<Next> relay(Call& call);
@@ -53,11 +55,13 @@ class Exchange {
   Stream& client_;
   Sender sender_;
   History history_;
+  std::unique_ptr<Lookahead>& lookahead_;  // the connection's, while it has requests queued
   Instant began_ = Clock::now();
   IncomingRequest request_;
   Ticket ticket_;
   HeldBytes held_answer_;
   bool keyed_ = false;
+  std::string key_;
   bool move_on_ = false;
   bool refused_ = false;
   std::optional<Refusal> waited_in_vain_;

@@ -17,6 +17,12 @@ unsigned char* as_output(std::string& digest) {
 
 }  // namespace
 
+std::string digest_of(std::string_view body) {
+  std::string digest(kDigestBytes, '\0');
+  EVP_Digest(body.data(), body.size(), as_output(digest), nullptr, sha256(), nullptr);
+  return digest;
+}
+
 IncomingRequest::IncomingRequest(Context& context, Stream& client, Instant began)
     : client_(client), arrival_(began), held_(context) {}
 
@@ -96,10 +102,7 @@ Task<std::optional<Trouble>> IncomingRequest::skip_tail() {
 }
 
 std::string IncomingRequest::start_digest() const {
-  std::string digest(kDigestBytes, '\0');
-  EVP_Digest(start_of_body_.data(), start_of_body_.size(), as_output(digest), nullptr, sha256(), nullptr);
-  if (is_long()) digest += '+';
-  return digest;
+  return digest_of(start_of_body_) + (is_long() ? "+" : "");
 }
 
 std::string IncomingRequest::tail_digest() {

@@ -24,6 +24,8 @@ struct Trouble {
   Ending ending = Ending::finished;
 };
 
+std::string digest_of(std::string_view body);
+
 class IncomingRequest {
  public:
   IncomingRequest(Context& context, Stream& client, Instant began);

@@ -24,10 +24,11 @@ class Uplink {
   std::optional<std::string> take_message();
 
   void on_ruling(wire::Ruling& ruling);
+  std::uint64_t new_ticket() { return next_ticket_++; }
+  wire::Report& report(std::uint64_t ticket, wire::Report::Outcome outcome);
 
  private:
   friend class Ticket;
-  wire::Report& report(std::uint64_t ticket, wire::Report::Outcome outcome);
 
   wire::FromWorker outbox_;
   bool has_news_ = false;
@@ -44,9 +45,15 @@ class Ticket {
   Ticket& operator=(const Ticket&) = delete;
   ~Ticket() { close(); }
 
+  /// Takes over the ticket of a forecast, unless it is 0.
+  void adopt(std::uint64_t number) {
+    number_ = number;
+    owes_report_ = number != 0;
+  }
   /// Fill the question in at once, and then await ruling().
   wire::Question& ask();
   Task<const wire::Ruling*> ruling();
+  [[nodiscard]] bool has_ruling() const { return ruling_.ticket() != 0; }
 
   /// Call before the first byte goes to the application.
   void mark_sent() { sent_ = true; }

@@ -1,0 +1,92 @@
+#include "ledger/unsent.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <atomic>
+
+namespace seawall::ledger {
+namespace {
+
+constexpr std::uint64_t kFormat = 1;
+
+/// Locks the file, and gives its inode. Nothing if it is in use, or not in memory.
+std::optional<std::uint64_t> seize(const UniqueFd& file) {
+  struct statfs system{};
+  struct stat status{};
+  const bool seized = fstatfs(file.get(), &system) == 0 && system.f_type == TMPFS_MAGIC &&
+                      fstat(file.get(), &status) == 0 && flock(file.get(), LOCK_EX | LOCK_NB) == 0;
+  return seized ? std::optional(status.st_ino) : std::nullopt;
+}
+
+}  // namespace
+
+struct Unsent::Table {
+  struct Slot {
+    std::atomic<std::uint64_t> number;  ///< 0 while it is free, and while the key is being written.
+    Key key;
+  };
+
+  std::uint64_t format;
+  std::uint64_t inode;
+  std::uint64_t run;
+  std::array<Slot, 65'536> slots;
+
+  Slot& slot_of(const Ticket& ticket) { return slots[ticket.attempt.number() % slots.size()]; }
+};
+
+Unsent::Unsent(const Path& file, std::uint64_t run) {
+  read_orphans(file);
+  unlink(file.c_str());
+  file_ = UniqueFd(open(file.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const auto inode = seize(file_);
+  void* memory = inode && posix_fallocate(file_.get(), 0, sizeof(Table)) == 0
+                     ? mmap(nullptr, sizeof(Table), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0)
+                     : MAP_FAILED;
+  if (memory == MAP_FAILED) {
+    spdlog::info("{} is not on a tmpfs with room, so a crash leaves unsent keys in doubt too", file.string());
+    return;
+  }
+  table_ = static_cast<Table*>(memory);
+  table_->format = kFormat;
+  table_->inode = *inode;
+  table_->run = run;
+}
+
+Unsent::~Unsent() {
+  if (table_ != nullptr) munmap(table_, sizeof(Table));
+}
+
+void Unsent::read_orphans(const Path& file) {
+  const UniqueFd earlier(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto inode = seize(earlier);
+  const auto table = std::make_unique<Table>();
+  if (!inode || read(earlier.get(), table.get(), sizeof(Table)) != sizeof(Table)) return;
+  if (table->format != kFormat || table->inode != inode) return;
+  for (const Table::Slot& slot : table->slots) {
+    if (slot.number == 0) continue;
+    Ticket& ticket = orphans_.emplace_back(Ticket{.key = slot.key, .asked_seats = kAllSeats});
+    ticket.attempt.set_owner_run(table->run);
+    ticket.attempt.set_number(slot.number);
+  }
+}
+
+void Unsent::add(const Ticket& ticket) {
+  if (table_ == nullptr) return;
+  Table::Slot& slot = table_->slot_of(ticket);
+  slot.number = 0;
+  slot.key = ticket.key;
+  slot.number = ticket.attempt.number();
+}
+
+void Unsent::remove(const Ticket& ticket) {
+  if (table_ != nullptr && table_->slot_of(ticket).number == ticket.attempt.number())
+    table_->slot_of(ticket).number = 0;
+}
+
+}  // namespace seawall::ledger
