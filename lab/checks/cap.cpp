@@ -142,7 +142,8 @@ class CapCheck {
   }
 
   void check_refused_request(const RequestStory& story) {
-    bool only_refused = true;
+    bool never_passed_on = true;
+    bool refused = false;
     for (const Attempt* attempt : story.attempts) {
       const auto report = [&](std::string_view kind, std::string_view what) {
         findings_.add_violation(kind, attempt->at, fmt::format("request {} {}", attempt->request, what),
@@ -152,12 +153,22 @@ class CapCheck {
         report("no Retry-After", "got 503 without Retry-After");
       if (is_refusal(*attempt) && story.receipt_of(*attempt) != nullptr)
         report("refused but received", "got 503, yet it reached the application");
-      if (only_refused && attempt->number > 0 && (attempt->status == 409 || attempt->status == 422)) {
-        report("refusal used up the key",
-               fmt::format("had only been refused, yet its retry got {}", attempt->status));
+      // A gateway that is cut off in mid-claim cannot free the key, and may say so. It has not refused.
+      const bool conflict = attempt->status == 409 || attempt->status == 422;
+      const bool held = attempt->status == 409 && !refused && ledger_was_disturbed(*attempt);
+      if (never_passed_on && conflict && !held) {
+        report(refused ? "refusal used up the key" : "conflict on an unused key",
+               fmt::format("had never been passed on, yet try {} got {}", attempt->number, attempt->status));
       }
-      only_refused &= is_refusal(*attempt) || attempt->position < 0;
+      refused = is_refusal(*attempt) || (refused && attempt->position < 0);
+      never_passed_on &= is_refusal(*attempt) || attempt->position < 0 || (held && story.receipts.empty());
     }
+  }
+
+  [[nodiscard]] bool ledger_was_disturbed(const Attempt& attempt) const {
+    return std::ranges::any_of(run_.health.gateway_troubled, [&](const Spans& troubled) {
+      return troubled.touches(attempt.sent, attempt.at);
+    });
   }
 
   /// Demand is counted twice: as clients sent it, and as it reached the mesh, which differs after an outage.

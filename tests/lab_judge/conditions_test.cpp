@@ -315,6 +315,20 @@ TEST(Cap, WhatAReturningOriginServesIsNoDemandOnTheOthers) {
   }
 }
 
+TEST(Cap, AnUnusedKeyMayBeHeldOnlyWhileAGatewayIsInTrouble) {
+  const auto judge = [](int first_status, double retry_s) {
+    Story story;
+    story.fault(Action::partition, {NodeKind::origin, 0}, 10, 20);
+    story.add(history::Request{.at = at(11), .id = 1});
+    story.add(history::Attempt{at(12), at(11), 1, 0, 1, 0, false, Ending::answered, first_status, true});
+    story.add(history::Attempt{at(retry_s + 1), at(retry_s), 1, 1, 2, 0, true, Ending::answered, 409});
+    return violations(story.judge());
+  };
+  EXPECT_THAT(judge(409, 15), IsEmpty());
+  EXPECT_THAT(judge(409, 31), ElementsAre("cap: conflict on an unused key"));
+  EXPECT_THAT(judge(503, 15), ElementsAre("cap: refusal used up the key"));
+}
+
 TEST(Cap, WithoutALedgerMajorityRefusalsAreInOrder) {
   Story story;
   story.fault(Action::power_off, {NodeKind::origin, 0}, 5);
