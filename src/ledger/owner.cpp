@@ -112,7 +112,10 @@ void Owner::send_update(const Ticket& ticket, std::uint64_t seats, State state, 
   for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
     const NodeId voter = layout_.voter(seat, ticket.key.front());
     const bool must_hear = (ticket.asked_seats >> seat & 1) != 0;
-    if ((seats >> seat & 1) != 0 && (must_hear || usable(voter))) outboxes_[voter].add_update(item);
+    // The one voter that was asked may come back with a disk that has the claim and not its release.
+    const bool should_hear = state == RELEASED && ticket.asked_seats != 0 && !outboxes_[voter].congested();
+    if ((seats >> seat & 1) != 0 && (must_hear || should_hear || usable(voter)))
+      outboxes_[voter].add_update(item);
   }
 }
 

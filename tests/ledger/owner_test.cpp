@@ -113,6 +113,22 @@ TEST(Owner, SaysSoIfAPartitionStopsItsRelease) {
   EXPECT_EQ(lingering, (std::vector{true, false}));
 }
 
+TEST(Owner, RepeatsAReleaseToAVoterThatWasAwayWhenItAsked) {
+  int releases = 0;
+  const auto count = [&](NodeId to, std::string_view bytes) {
+    if (to.value == 2) releases += mesh::decode<ToVoter>(as_bytes(bytes))->batch().updates_size();
+  };
+  Owner owner(1, layout_of(mesh_of(3, 1)), {[](NodeId id) { return id.value != 2; }, count});
+  const Instant now{1h};
+  owner.claim({}, "", [](const Finding&) {}, now);
+  owner.tick(now + kClaimWindow);
+  owner.flush();
+  releases = 0;
+  owner.handle_session({2});
+  owner.flush();
+  EXPECT_EQ(releases, 1);
+}
+
 TEST(Owner, HoldsClaimsBackFromSilentVotersAndStillEndsThemAll) {
   constexpr int kClaims = 10'000;
   int asked = 0;
