@@ -14,6 +14,8 @@ namespace {
 using filter::Verdict;
 
 constexpr uint32_t kFramesCheckedSingly = 20'000;
+/// The net cost of a lookup is a fraction of the replay's, and so is noisy.
+constexpr int kRoundsForSmallCosts = 11;
 
 /// Times `program`, and checks that `counted` grows by `expected` each time.
 Contender net_cost(const std::string& name, const Rivals& rivals, int program,
@@ -133,7 +135,7 @@ void measure_rule_lookup(Rivals& rivals, Figures& figures) {
         compare({net_cost("Seawall's rule tables", rivals, "our_rules", XDP_DROP, drops),
                  net_cost(
                      "xdp-filter", rivals, theirs.program(), [&] { return theirs.dropped(); }, drops)},
-                "ns");
+                "ns", kRoundsForSmallCosts);
     figures.at_least(
         fmt::format("lookup in 10,000 addresses, {:.0f}% blocked, times xdp-filter", share * 100),
         costs[1] / costs[0], 2);

@@ -95,21 +95,20 @@ class Batch {
     Queue syns(rooms[0]), long_syns(rooms[1]), segments(rooms[2]), others(rooms[3]);
     guess_kinds(syns, long_syns, segments, others);
 
-    const auto prefetch_for_syn = [this](size_t i) {
-      __builtin_prefetch(memory_.line(Atlas::line_of(geometry(), seen(i).source)));
-      memory_.prefetch_credit(syn_meter(memory_.state(), seen(i).source));
-    };
-    inspect_each(syns, prefetch_for_syn);
-    inspect_each(long_syns, prefetch_for_syn);
-    inspect_each(segments, [this](size_t i) {
+    for (const Queue& queue : {long_syns, syns}) {
+      inspect_all(queue);
+      for (const size_t i : queue) prefetch_atlas_and_credit(seen(i).source);
+    }
+    inspect_all(segments);
+    for (const size_t i : segments)
       __builtin_prefetch(memory_.line(FlowSketch(geometry(), flow_of(i)).line()));
-    });
+    inspect_all(others);
     Queue unusual(rooms[4]);
     const bool counts_all = rules_in_force(memory_.state()).has(RulesWord::kAnyCountRule);
-    inspect_each(others, [&](size_t i) {
+    for (const size_t i : others) {
       conclude(i, seen(i).verdict);
       unusual.add_if(counts_all || !is_dropped(seen(i).verdict), i);
-    });
+    }
 
     Queue clear(rooms[5]), blocked(rooms[6]), hard_syns(rooms[7]);
     sort_syns(syns, clear, blocked, hard_syns);
@@ -153,12 +152,8 @@ class Batch {
     }
   }
 
-  template <class Then>
-  void inspect_each(const Queue& queue, Then then) {
-    for (const size_t i : queue) {
-      inspect(memory_, frame(i), space_.seen[i] = {});
-      then(i);
-    }
+  void inspect_all(const Queue& queue) {
+    for (const size_t i : queue) inspect(memory_, frame(i), space_.seen[i] = {});
   }
 
   void sort_syns(const Queue& syns, Queue& clear, Queue& blocked, Queue& hard) const {
@@ -187,6 +182,11 @@ class Batch {
 
   void prefetch(Region table, uint64_t key) const {
     __builtin_prefetch(memory_.line(Probe(geometry().secret, key).line(table)));
+  }
+
+  void prefetch_atlas_and_credit(uint32_t source) const {
+    __builtin_prefetch(memory_.line(Atlas::line_of(geometry(), source)));
+    memory_.prefetch_credit(syn_meter(memory_.state(), source));
   }
 
   void prefetch_rules_and_meter(uint32_t source) const {

@@ -19,11 +19,12 @@ struct Frame {
     uint8_t* start = opaque(begin + offset);
     if (opaque(start + sizeof(Header)) > end) return nullptr;
     start = opaque(start);
+#else
+    if (offset + sizeof(Header) > first_bytes()) return nullptr;
+    uint8_t* start = begin + offset;
+#endif
     __builtin_assume(start != nullptr);
     return reinterpret_cast<Header*>(start);
-#else
-    return offset + sizeof(Header) > first_bytes() ? nullptr : reinterpret_cast<Header*>(begin + offset);
-#endif
   }
 };
 

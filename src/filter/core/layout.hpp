@@ -111,6 +111,9 @@ struct List {
 
   template <class Predicate>
   const Entry* find(Predicate matches) const {
+#ifndef __bpf__
+    __builtin_assume(size <= kCapacity);
+#endif
 #pragma nounroll
     for (uint64_t i = 0; i < kCapacity && i < size; ++i) {
       if (matches(entries[i])) return &entries[i];

@@ -31,7 +31,12 @@ class Memory {
   Memory(State& state, std::span<Line> lines) : state_(&state), lines_(lines) {}
 
   [[nodiscard]] State& state() const { return *state_; }
-  [[nodiscard]] Line* line(uint32_t index) const { return index < lines_.size() ? &lines_[index] : nullptr; }
+  [[nodiscard]] Line* line(uint32_t index) const {
+    if (index >= lines_.size()) return nullptr;
+    Line* found = &lines_[index];
+    __builtin_assume(found != nullptr);
+    return found;
+  }
   [[nodiscard]] std::span<Line> lines(Region region) const {
     return lines_.subspan(region.first, region.count);
   }
