@@ -42,10 +42,14 @@ change_mesh() {
   reload "${nodes[@]}"
 }
 
+mac_of() {
+  ip netns exec "$1" cat "/sys/class/net/$2/address"
+}
+
 # add_vlan NAME TRUNK ADDRESS
 add_vlan() {
   ip -n "$1" tuntap add vlan100 mode tap
-  ip -n "$1" link set vlan100 up mtu 9000 address "$(ip netns exec "$1" cat "/sys/class/net/$2/address")"
+  ip -n "$1" link set vlan100 up mtu 9000 address "$(mac_of "$1" "$2")"
   ip -n "$1" address add "$3" dev vlan100
   ip netns exec "$1" python3 "$here/wire/vlan.py" "$2" vlan100 100 >"$scratch/vlan-$1.out" 2>&1 &
 }
@@ -86,12 +90,12 @@ add_a_service_and_a_site() {
   operator status --wait 120
 
   refused "belongs to another user" on par seawall site
-  refused "Address already in use" on par runuser -u seawall -- seawall site
+  refused "another daemon is running" on par runuser -u seawall -- seawall site
   on par seawall top
 }
 
 start_prometheus() {
-  sed -n '/^```yaml/,/^```/{/^```/d; s/lon\]/lon, par]/; p}' "$manual" >"$(home_of lon)/profiles/prometheus.yml"
+  sed -n '/^rule_files:/,/7443/{s/lon\]/lon, par]/; p}' "$manual" >"$(home_of lon)/profiles/prometheus.yml"
   echo 'global: { scrape_interval: 1s }' >>"$(home_of lon)/profiles/prometheus.yml"
   on lon systemd-run --working-directory=/srv/home prometheus --config.file=profiles/prometheus.yml \
     --web.listen-address=127.0.0.1:9090
@@ -136,13 +140,13 @@ reach_the_host_under_a_flood() {
   wait_until "the host listens" fetch http://198.18.3.2:22/
   local before
   before=$(bgp_updates)
-  ip netns exec clients python3 "$here/wire/flood.py" 203.0.113.1 198.18.3.2 120 &
+  ip netns exec router python3 "$here/wire/flood.py" par "$(mac_of par trunk)" 203.0.113.1 198.18.3.2 &
   local flood=$!
   wait_until "the flood arrives" counts par 'filter_packets_total.*fragment'
   ip -n par neigh del 198.18.3.1 dev vlan100
   fetch -o /dev/null http://198.18.3.2:22/
   round_trip flooded
-  operator capture par --out flood.pcapng --packets 10 --verdict wrong_protocol --seconds 60
+  operator capture par --out flood.pcapng --packets 10 --verdict wrong_protocol --json | jq -e '.packets == 10'
   every_grafana_panel_has_data
   kill "$flood"
   [[ $(bgp_updates) == "$before" ]]
@@ -150,10 +154,10 @@ reach_the_host_under_a_flood() {
 }
 
 watch_before_dropping() {
-  change_mesh '$a [filter]\ncount_only = true'
+  change_mesh "\$a [filter]\ncount_only = true"
   ip -n clients address add 198.51.100.3/24 dev uplink
   operator rules add 198.51.100.3
-  wait_until "every site has the rule" eval 'operator rules status --json | jq -e "[.sites[]] == [.stored, .stored, .stored]"'
+  wait_until "every site has the rule" eval 'operator rules status --json | jq -e "[.sites[]] == [.version, .version, .version]"'
   fetch --interface 198.51.100.3 -o /dev/null "$files/jumbo"
   operator explain 198.51.100.3 | grep count-only
   counts ams filter_waived || counts fra filter_waived || counts par filter_waived

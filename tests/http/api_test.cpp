@@ -79,6 +79,11 @@ TEST_F(ApiTest, AReloadShutsOutARevokedUser) {
   EXPECT_EQ(send_as("admin", read).status, 200);
 }
 
+TEST_F(ApiTest, ASecondDaemonLeavesTheRunningOnesSocketAlone) {
+  EXPECT_THROW(node::Node(config::Role::site, mesh.directories("site-0")), Error);
+  EXPECT_EQ(send(Client(site.directories().runtime / node::kApiSocket), read).status, 200);
+}
+
 TEST_F(ApiTest, ANodeNamesWhatItLacks) {
   bool has_session = false;
   controller.add_need("a session", [&] { return has_session; });

@@ -34,3 +34,24 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: No controller leads. Traffic is served, but rules and announcements cannot change, and restarted nodes wait.
+
+  - name: A reload may take a while to reach everyone, and a certificate gives two weeks' notice
+    interval: 1m
+    input_series:
+      - { series: 'seawall_config_info{instance="ams", config="old"}', values: 1+0x40 }
+      - { series: 'seawall_config_info{instance="lon", config="new"}', values: 1+0x40 }
+      - { series: 'seawall_proxy_certificate_expiry_timestamp_seconds{service="pay"}', values: 1210800+0x40 }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: SeawallConfigsDiffer, exp_alerts: [] }
+      - { eval_time: 19m, alertname: SeawallCertificateExpiring, exp_alerts: [] }
+      - eval_time: 31m
+        alertname: SeawallConfigsDiffer
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Some nodes have not reloaded, and may still admit a revoked certificate. See `seawall status`.
+      - eval_time: 31m
+        alertname: SeawallCertificateExpiring
+        exp_alerts:
+          - exp_labels: { severity: warning, service: pay }
+            exp_annotations: { summary: The certificate of pay expires within 14 days. }

@@ -92,10 +92,15 @@ function makeView(status, steering) {
 function condition({ status, steering, sites, origins }) {
   const down = sum(sites, (site) => Number(!site.up)) + sum(origins, (origin) => origin.gateways - origin.gatewaysUp);
   const full = sum(sites, (site) => Number(site.fullness > 1));
+  /** @type {any[]} */
+  const nodes = [...status.sites, ...status.origins.flatMap((/** @type {any} */ origin) => origin.gateways), ...status.controllers];
+  const unready = nodes.filter((node) => node.up && node.lacks?.length > 0);
   const troubles = [
     status.leader ? "" : "No controller leads",
     full > 0 ? `Under attack, ${full} of ${sites.length} sites over capacity` : steering?.phase === "attack" ? "Holding the attack plan" : "",
     down > 0 ? `${down} down` : "",
+    unready.length > 1 ? `${unready.length} not ready` : unready.map((node) => `${node.name} lacks ${node.lacks[0]}`).join(),
+    nodes.some((node) => node.up && node.filter?.count_only) ? "Count-only: rules drop nothing" : "",
   ].filter(Boolean);
   return [html("span", troubles.length > 0 ? "bad" : "good", troubles.join(" · ") || "Calm"),
     html("span", "faint", steering ? ` · steering: ${steering.mode}` : "")];
