@@ -31,6 +31,7 @@ constexpr size_t kBuckets = 100'000;
 struct Clients::Board {
   std::atomic<std::uint64_t> connected, right, refused, wrong;
   std::atomic<bool> asking;
+  std::atomic<double> rate;
   std::array<std::atomic<std::uint32_t>, kBuckets> waits;
 };
 
@@ -99,10 +100,11 @@ class Crowd {
         next_sweep_ = now + 500ms;
       }
     }
-    const Instant start = Clock::now();
+    Instant last = Clock::now();
+    double due = demand_.rate > 0 ? 0 : count;
     for (std::uint64_t asked = 0;; poller_.poll(1ms)) {
-      const double due =
-          demand_.rate > 0 ? to_seconds(Clock::now() - start) * demand_.rate / demand_.processes : count;
+      const Instant now = Clock::now();
+      due += to_seconds(now - std::exchange(last, now)) * board_.rate / demand_.processes;
       for (; asked < static_cast<std::uint64_t>(due); ++asked) {
         Client& client = clients_[asked % count];
         ++client.owed;
@@ -112,7 +114,7 @@ class Crowd {
   }
 
  private:
-  static constexpr int kConnectingAtOnce = 64;
+  static constexpr int kConnectingAtOnce = 16;
 
   struct Client {
     Fiber fiber;
@@ -237,6 +239,7 @@ void run_application() {
 Clients::Clients(const NetworkNamespace& network, const Demand& demand, const std::string& authority)
     : board_(new(mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0))
                  Board()) {
+  set_rate(demand.rate);
   for (int index = 0; index < demand.processes; ++index) {
     children_.start(network, [&] { Crowd(*board_, demand, index, authority).run(); });
   }
@@ -255,6 +258,10 @@ Clients::~Clients() {
 void Clients::start_asking() {
   board_->asking = true;
   children_.signal(SIGCONT);
+}
+
+void Clients::set_rate(double rate) {
+  board_->rate = rate;
 }
 
 void Clients::pause() const {

@@ -57,6 +57,8 @@ class Clients {
   ~Clients();
 
   void start_asking();
+  /// For a demand that has a rate.
+  void set_rate(double rate);
   void pause() const;
   Tally measure(Duration length);
 

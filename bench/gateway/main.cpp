@@ -95,6 +95,24 @@ double kernel_bytes_per_socket() {
   return bytes;
 }
 
+/// Raises the rate in steps, and returns the last step that was carried: all of it answered, and nearly all
+/// within a second.
+Clients::Tally climb(const Testbed& testbed, Clients& clients, double top_rate, Duration length) {
+  constexpr int kSteps = 6;
+  Clients::Tally carried{.seconds = 1};
+  for (int step = 2; step <= kSteps; ++step) {
+    const double rate = top_rate * step / kSteps;
+    clients.set_rate(rate);
+    clients.start_asking();
+    std::this_thread::sleep_for(length / 3);
+    const auto tally = measure(fmt::format("{:.0f} offered", rate), testbed, clients, length).tally;
+    if (tally.refused > 0 || tally.right < 0.99 * rate * tally.seconds || tally.wait_p99_ms > 1000) break;
+    carried = tally;
+  }
+  if (carried.right == 0) carried.wait_p99_ms = 1000;
+  return carried;
+}
+
 void load_one_origin(Figures& figures, Demand demand, Testbed::MeshSize size, Duration length) {
   constexpr size_t kConnectionsPerProcess = 18'000;
   constexpr size_t kConnectionsPerWorker = 13'500;
@@ -114,9 +132,7 @@ void load_one_origin(Figures& figures, Demand demand, Testbed::MeshSize size, Du
   const double user_bytes = (testbed.gateway_memory_bytes() - memory_before) / demand.connections;
   fmt::print(stderr, "an idle connection: {:.0f} B in the gateway, {:.0f} B in the kernel\n", user_bytes,
              kernel_bytes_per_socket());
-  clients.start_asking();
-  std::this_thread::sleep_for(3s);
-  const Clients::Tally tally = measure("one origin", testbed, clients, length).tally;
+  const Clients::Tally tally = climb(testbed, clients, demand.rate, length);
   figures.at_least("one origin: connections", demand.connections, 1'300'000);
   figures.at_least("one origin: keyed requests/s", std::round(tally.right / tally.seconds / 1000) * 1000,
                    120'000);
@@ -135,7 +151,7 @@ std::pair<Demand, Testbed::MeshSize> size_for_this_machine() {
            .connections = static_cast<size_t>(part * 1'300'000),
            .rate = part * 120'000,
            .keyed = true},
-          {.origins = 3, .gateways = count(8)}};
+          {.origins = 3, .gateways = count(6)}};
 }
 
 }  // namespace
@@ -148,7 +164,7 @@ int main(int argc, char** argv) {
   auto [demand, size] = bench::size_for_this_machine();
   CLI::App app("Measures the gateway. The full size of one origin is --connections 1300000 --rate 120000.");
   app.add_option("--only", only)->check(CLI::IsMember({"small", "large", "origin"}));
-  app.add_option("--seconds", seconds, "The length of a spell; the origin runs for five")
+  app.add_option("--seconds", seconds, "The length of a spell; each step of the origin runs for three")
       ->check(CLI::Range(1, 60));
   app.add_option("--connections", demand.connections)->check(CLI::Range(1000, 2'000'000));
   app.add_option("--rate", demand.rate)->check(CLI::Range(1, 500'000));
@@ -165,7 +181,7 @@ int main(int argc, char** argv) {
     bench::Figures figures;
     if (only.empty() || only == "small") bench::compare(figures, 400, 600, seconds * 1s);
     if (only.empty() || only == "large") bench::compare(figures, 4000, 16'000, seconds * 1s);
-    if (only.empty() || only == "origin") bench::load_one_origin(figures, demand, size, 5 * seconds * 1s);
+    if (only.empty() || only == "origin") bench::load_one_origin(figures, demand, size, 3 * seconds * 1s);
     figures.print();
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

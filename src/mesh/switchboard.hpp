@@ -98,6 +98,7 @@ class Switchboard final : public Mesh {
   std::array<Handler, 256> handlers_;
   std::vector<SessionHandler> session_handlers_;
   Instant next_tick_;
+  Instant last_accepted_;
   Counters counters_;
   Instant behind_since_ = Instant::max();
 };

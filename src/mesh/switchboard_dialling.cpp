@@ -11,6 +11,7 @@ using config::Role;
 /// A peer that is silent for this long may have restarted, so it is dialled again beside the old session.
 constexpr Duration kSilenceBeforeDialling = 4 * kPingInterval;
 constexpr Duration kAttemptTimeout = 3s;
+constexpr Duration kHelloGapWhenBehind = 50ms;
 constexpr size_t kMaxAttempts = 4096;
 /// The first few flights go the direct way alone.
 constexpr size_t kFlightsBeforeRelaying = 4;
@@ -72,6 +73,10 @@ Switchboard::Attempt* Switchboard::accept(const Flight& hello, Instant now) {
     // A process that has handed over must not take the session back from its live successor.
     if (replaced_runs_[from].value == hello.header.run && held->peer().reachable) return nullptr;
   }
+  // A handshake costs as much as a thousand packets. A node that took all while it was behind would finish
+  // none in time, lose its sessions, and be dialled by everyone again.
+  if (input_lag(now) > kPingInterval && now - last_accepted_ < kHelloGapWhenBehind) return nullptr;
+  last_accepted_ = now;
   const Handshake::Terms terms{.session = {hello.header.session}, .peer = from, .own_run = run_};
   return &attempts_.emplace(terms.session, Attempt{{profile_, Handshake::Side::listener, terms}, now})
               .first->second;

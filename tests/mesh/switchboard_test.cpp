@@ -49,6 +49,16 @@ class SwitchboardTest : public testing::Test {
   std::vector<std::string> at_gateway;
 };
 
+TEST(Switchboard, ANodeThatIsBehindTakesHandshakesAFewAtATime) {
+  SimulatedNetwork network({.sites = 12});
+  Switchboard& gateway = network["gateway-0"];
+  const auto sites = [&] { return gateway.peers(config::Role::site).size(); };
+  gateway.set_behind(true, network.now - 1s);
+  network.run_for(400ms);
+  EXPECT_THAT(sites(), testing::AllOf(testing::Ge(1), testing::Le(8)));
+  EXPECT_TRUE(network.run_for(3s, [&] { return sites() == 12; }));
+}
+
 TEST_F(SwitchboardTest, ConnectsInTwoRoundTripsAndMeasuresThePath) {
   ASSERT_TRUE(connects_within(4 * network.delay + 5ms));
   network.run_for(1s);

@@ -1,6 +1,7 @@
 #include "proxy/worker/worker.hpp"
 
 #include <linux/capability.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -155,6 +156,9 @@ void run_worker_process() {
   // A signal to the whole process group is for the main process, which drains its workers.
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
   prctl(PR_SET_NAME, "seawall-worker");
+  // A waking worker then does not preempt the main process, which every request needs, and finds more to do.
+  const sched_param no_priority{};
+  sched_setscheduler(0, SCHED_BATCH, &no_priority);
   drop_capabilities();
   Worker(UniqueFd(STDIN_FILENO)).run();
 }
