@@ -94,8 +94,8 @@ BOOST_DESCRIBE_STRUCT(Node, (), (kind, index))
 BOOST_DEFINE_ENUM_CLASS(Action, kill, power_off, pause, partition, degrade, drain, shift, demand, slow, clock,
                         crash)
 
-/// One event at one node. It is recorded just before it is done, and again, with `undone`, just before it is
-/// undone.
+/// One event at one node. It is recorded just before it is done, and again, with `undone`, just before the
+/// node can run again.
 struct Fault {
   Instant at;
   Action action = Action::kill;

@@ -52,8 +52,10 @@ std::vector<const Incident*> Effects::in_force(Action action) const {
 }
 
 std::string Effects::change(Incident& incident) {
-  record(incident);
   const Action action = incident.event.action;
+  // Powering many hosts on takes seconds, and their nodes start only after that.
+  const bool powers_on = action == Action::power_off && incident.undone;
+  if (!powers_on) record(incident);
   if (action == Action::partition || action == Action::degrade) {
     change_backhaul(incident);
   } else if (action == Action::shift && !incident.undone) {
@@ -69,6 +71,8 @@ std::string Effects::change(Incident& incident) {
     if (takes_down(action)) change_applications();
     if (action == Action::drain) drain_sites(incident);
   }
+
+  if (powers_on) record(incident);
 
   std::string text(to_string(action));
   for (const Victim victim : incident.victims) text += " " + name_of(victim, layout_);

@@ -31,6 +31,7 @@ int Devices::plug(Port port, UniqueFd device) {
 }
 
 void Devices::unplug(Port port) {
+  unplugged_.emplace_back(check_errno(::fcntl(descriptor(port), F_DUPFD_CLOEXEC, 0), "hold a device"));
   check_errno(::dup3(nowhere_.get(), descriptor(port), O_CLOEXEC), "unplug a device");
 }
 

@@ -15,9 +15,11 @@ class Devices {
   Devices(const Devices&) = delete;
   Devices& operator=(const Devices&) = delete;
 
-  /// These two are for one thread. plug() returns the port's descriptor.
+  /// These three are for one thread. plug() returns the port's descriptor.
   int plug(Port port, UniqueFd device);
   void unplug(Port port);
+  /// Whoever lets go of a device last waits for the kernel's routing lock, which must not be a lane.
+  void close_unplugged() { unplugged_.clear(); }
 
   [[nodiscard]] bool exists(Port port) const { return descriptors_.contains(port); }
   /// -1 if it was never plugged.
@@ -33,6 +35,7 @@ class Devices {
 
   UniqueFd nowhere_;
   std::vector<UniqueFd> owned_;
+  std::vector<UniqueFd> unplugged_;
   ByPort<Descriptor> descriptors_;
 };
 

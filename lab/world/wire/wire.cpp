@@ -81,6 +81,7 @@ void Wire::unplug(Port port) {
 
 void Wire::publish(const std::shared_ptr<const Conditions>& conditions) {
   for (const auto& lane : lanes_) lane->publish(conditions);
+  devices_.close_unplugged();
 }
 
 void Wire::stop() {
