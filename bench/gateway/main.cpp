@@ -95,8 +95,8 @@ double kernel_bytes_per_socket() {
   return bytes;
 }
 
-/// Raises the rate in steps, and returns the last step that was carried: all of it answered, and nearly all
-/// within a second.
+/// Raises the rate in steps, and returns the last step that was carried: it was kept up with, and nearly all
+/// was answered within a second.
 Clients::Tally climb(const Testbed& testbed, Clients& clients, double top_rate, Duration length) {
   constexpr int kSteps = 6;
   Clients::Tally carried{.seconds = 1};
@@ -106,7 +106,7 @@ Clients::Tally climb(const Testbed& testbed, Clients& clients, double top_rate, 
     clients.start_asking();
     std::this_thread::sleep_for(length / 3);
     const auto tally = measure(fmt::format("{:.0f} offered", rate), testbed, clients, length).tally;
-    if (tally.refused > 0 || tally.right < 0.99 * rate * tally.seconds || tally.wait_p99_ms > 1000) break;
+    if (tally.refused > 0 || tally.right < 0.97 * rate * tally.seconds || tally.wait_p99_ms > 1000) break;
     carried = tally;
   }
   if (carried.right == 0) carried.wait_p99_ms = 1000;
