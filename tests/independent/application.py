@@ -31,12 +31,13 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             fields = fields_of(await reader.readuntil(b"\r\n\r\n"))
             log("arrival", origin=ORIGIN)
             body = await reader.readexactly(int(fields.get("content-length", 0)))
+            peer = writer.get_extra_info("peername")[0]
             nonce = os.urandom(8).hex()
             status, extra, answer = 200, "", filler(nonce, int(fields["x-size"]))
             if "x-leak" in fields:
-                status, extra, answer = leak(fields["x-leak"], writer.get_extra_info("peername")[0])
+                status, extra, answer = leak(fields["x-leak"], peer)
             log("receipt", origin=ORIGIN, id=fields["x-id"], attempt=fields["x-attempt"], body=digest(body),
-                nonce=nonce, answer=digest(answer), client=fields.get("x-forwarded-for"))
+                nonce=nonce, answer=digest(answer), peer=peer)
             await asyncio.sleep(float(fields["x-delay"]))
             writer.write(f"HTTP/1.1 {status} X\r\nX-Nonce: {nonce}\r\n{extra}"
                          f"Content-Length: {len(answer)}\r\n\r\n".encode() + answer)

@@ -7,12 +7,13 @@ import random
 import re
 import socket
 import ssl
-import struct
 import sys
+from pathlib import Path
 from typing import Any, Coroutine
 
-from common import (CONTROL, DOOMED, HIDDEN, PROBED, SERVICE, STEPS_PER_S, WINDOW, Log, Record, digest, fields_of,
+from common import (DOOMED, PLAIN_NETWORKS, PLAIN_PORT, SERVICE, STEPS_PER_S, TLS_PORT, Log, Record, digest, fields_of,
                     filler)
+from tap import Tap
 
 NETWORK = int(sys.argv[2])
 ADDRESS = f"240.{NETWORK}.255.255"
@@ -20,10 +21,13 @@ LEAKS = ["redirect", "header", "cookie", "page", "json", "gzip", "wide", "long"]
 BROKEN = (OSError, asyncio.IncompleteReadError, asyncio.TimeoutError)
 log = Log(sys.argv[1], f"client-{NETWORK}")
 END = log.plan["end"]
-tls = ssl.create_default_context(cafile=os.environ["SEAWALL_CA"])
+PORT = PLAIN_PORT if NETWORK in PLAIN_NETWORKS else TLS_PORT
+tls = ssl.create_default_context(cafile=os.environ["SEAWALL_CA"]) if PORT == TLS_PORT else None
+tap = Tap(log, NETWORK, ADDRESS, PORT)
 dice = random.Random(NETWORK)
 serial = itertools.count()
 tasks: set[asyncio.Task] = set()
+connections: set["Connection"] = set()
 
 
 def spawn(work: Coroutine[Any, Any, None]) -> None:
@@ -53,25 +57,28 @@ class Connection:
         raw = socket.socket()
         raw.setblocking(False)
         try:
-            if port:
-                raw.bind((ADDRESS, port))
-            await asyncio.wait_for(asyncio.get_running_loop().sock_connect(raw, (SERVICE, 443)), 3 if port else 20)
+            raw.bind((ADDRESS, port))
+            self.flow = tap.follow(raw.getsockname()[1])
+            await asyncio.wait_for(asyncio.get_running_loop().sock_connect(raw, (SERVICE, PORT)), 3 if port else 20)
             stage = "tls"
-            self.reader, self.writer = await asyncio.open_connection(sock=raw, ssl=tls, server_hostname=SERVICE)
+            self.reader, self.writer = await asyncio.open_connection(
+                sock=raw, ssl=tls, server_hostname=tls and SERVICE, ssl_handshake_timeout=tls and 80)
         except BROKEN as error:
             raw.close()
             log("unopened", conn=self.name, network=NETWORK, role=self.role, stage=stage, began=began,
-                why=type(error).__name__)
+                why=type(error).__name__, **tap.seen(self.flow))
             return False
-        log("open", conn=self.name, network=NETWORK, role=self.role, port=raw.getsockname()[1], began=began)
+        log("open", conn=self.name, network=NETWORK, role=self.role, port=self.flow.port, began=began)
         self.alive = True
+        connections.add(self)
         return True
 
     def close(self, why: str) -> None:
         if self.alive:
-            log("close", conn=self.name, why=why)
+            log("close", conn=self.name, why=why, **tap.seen(self.flow))
             self.writer.transport.abort()
         self.alive = False
+        connections.discard(self)
 
     def send(self, request: Record) -> str:
         attempt, body = f"a{NETWORK}-{next(serial)}", filler(request["id"], request["up"])
@@ -102,7 +109,7 @@ class Connection:
             retry_after=fields.get("retry-after"), addresses=re.findall(r"\b10(?:[.-]\d{1,3}){3}", text))
         if fields.get("connection") == "close":
             self.close("asked")
-        return fields.get("seawall-status") in (None, "key_answer_withheld")
+        return fields.get("seawall-status") in (None, "key_answer_withheld", "key_mismatch")
 
     async def exchange(self, requests: list[Record], timeout: float = 80) -> list[Record]:
         """Pipelines the requests, and returns those without a final answer."""
@@ -149,10 +156,11 @@ async def steady(role: str, gap: tuple[float, float], start: float, end: float) 
 
 
 async def shared(second: int) -> None:
-    """Several networks race with one key, some giving up early; others repeat it 8, 25 and 60 s later."""
-    request = {"id": f"shared-{second}", "keyed": True, "delay": second % 3 * 0.1, "up": 500, "down": 900, "leak": None}
+    """Several networks race with one key, some giving up early; others repeat it later, one with another body."""
+    request = new_request(id=f"shared-{PORT}-{second}", keyed=True, delay=second % 3 * 0.1, up=500, down=900, leak=None)
     turn = (second + log.plan["networks"].index(NETWORK)) % 10
-    moment = second / 2 + [0, 0, 0, 8, 25, 60, END, END, END, END][turn]
+    moment = second / 2 + [0, 0, 0, 8, 25, 60, 12, END, END, END][turn]
+    request["up"] += 2 * (turn == 6)
     if moment < END:
         await until(moment)
         if not await once(request, "impatient" if turn == 0 else "shared", dice.uniform(0.01, 0.3) if turn == 0 else 80):
@@ -170,54 +178,22 @@ async def doomed(step: int) -> None:
     connection.close("done")
 
 
-def syn(port: int, number: int) -> bytes:
-    segment = struct.pack("!HHIIBBHHH", port, 443, number, 0, 0x50, 2, 64240, 0, 0)
-    pseudo = socket.inet_aton(ADDRESS) + socket.inet_aton(SERVICE) + struct.pack("!HH", 6, 20)
-    checksum = 0xFFFF - (sum(struct.unpack("!16H", pseudo + segment)) % 0xFFFF or 0xFFFF)
-    return segment[:16] + struct.pack("!H", checksum) + segment[18:]
-
-
-async def probe() -> None:
-    """Sends rounds of SYNs between two that no rule covers, and scans every packet that arrives."""
-    sender = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
-    tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
-    tap.setblocking(False)
-    tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
-    needles = [form for a in HIDDEN for form in (socket.inet_aton(a), socket.inet_aton(a)[::-1], a.encode())]
-    scanned = itertools.count()
-
-    def arrive() -> None:
-        try:
-            while packet := tap.recv(65536):
-                next(scanned)
-                if packet[12:16] != socket.inet_aton(SERVICE) and packet[9] != 6:
-                    log("stranger", packet=packet[:64].hex())
-                for needle in needles:
-                    if needle in packet:
-                        log("match", offset=packet.index(needle), length=len(needle), packet=packet[:80].hex())
-                port, _, ack = struct.unpack("!HII", packet[22:32])
-                if packet[9] == 6 and CONTROL <= port < 32768:
-                    log("passed", network=NETWORK, round=(ack - 1) >> 8, port=port, reset=bool(packet[33] & 4))
-        except BlockingIOError:
-            pass
-
-    asyncio.get_running_loop().add_reader(tap, arrive)
-    await until(0)
-    for number in itertools.count(1):
-        if log.now() > END:
-            break
-        newest = PROBED + int(log.now() * STEPS_PER_S)
-        ports = [CONTROL, *(newest - age for age in (0, 1, 2, 5, 6, 12, 40, WINDOW + 12)), CONTROL + 1]
-        log("round", network=NETWORK, round=number, ports=ports)
-        for port in ports:
-            sender.sendto(syn(port, number << 8), (SERVICE, 0))
-        await asyncio.sleep(0.2)
-    await asyncio.sleep(2)
-    log("scanned", packets=next(scanned))
+async def shortsighted() -> None:
+    """Requests whose packets expire on the way, which would draw an ICMP error from whatever forwards them."""
+    for turn in range(int(END / 5)):
+        await until(5 * turn)
+        connection = Connection("impatient")
+        if await connection.open():
+            connection.writer.get_extra_info("socket").setsockopt(socket.IPPROTO_IP, socket.IP_TTL, 1 + turn % 4)
+            await connection.exchange([new_request()], 2)
+            connection.close("done")
 
 
 async def main() -> None:
-    spawn(probe())
+    if NETWORK % 3 == 0:
+        Path("/proc/sys/net/ipv4/tcp_timestamps").write_text("0")  # In this network's own namespace.
+    spawn(tap.probe())
+    spawn(shortsighted())
     for _ in range(12):
         spawn(steady("steady", (1, 3), dice.uniform(0, 5), END))
     for _ in range(8):
@@ -229,9 +205,11 @@ async def main() -> None:
         spawn(shared(second))
     for step in range(10 + NETWORK % 10, int(END * STEPS_PER_S) - 20, 10):
         spawn(doomed(step))
-    while tasks and log.now() < END + 85:
+    while len(tasks) > 1 and log.now() < END + 85:  # The probes never end.
         await asyncio.sleep(0.5)
-    log("finished")
+    for connection in list(connections):
+        connection.close("over")
+    log("finished", scanned=tap.scanned)
     os._exit(0)
 
 

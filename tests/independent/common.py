@@ -6,6 +6,8 @@ from pathlib import Path
 from typing import Any
 
 SERVICE = "203.0.113.10"
+TLS_PORT, PLAIN_PORT = 8443, 8080
+PLAIN_NETWORKS = (1, 3, 13)
 CAP = 120
 APPLICATIONS = [f"10.229.102.{131 + i}" for i in range(3)]
 GATEWAYS = [f"10.213.102.{131 + i}" for i in range(6)]

@@ -3,8 +3,9 @@ import sys
 from collections import defaultdict
 from typing import Callable
 
-from common import APPLICATIONS, CAP, DOOMED, Record
-from judge import History, Judge, load
+from common import APPLICATIONS, CAP, DOOMED, GATEWAYS, Record
+from judge import Judge
+from world import History, load
 
 history = load(sys.argv[1])
 honest = Judge(history)
@@ -31,6 +32,24 @@ def reset_all(h: History) -> None:
     h["close"] = [{**c, "why": "ConnectionResetError"} for c in h["close"]]
 
 
+def ended(why: str) -> Callable[[History], None]:
+    """The connection's packets go unanswered from 3 s on, before any fault."""
+    return change("close", "conn", conn, why=why, t=9, reset_at=None, unanswered=[3])
+
+
+def skip_first(h: History) -> None:
+    for kind in ("receipt", "answer"):
+        remove(kind, lambda r: r["attempt"] == first)(h)
+
+
+def withhold_acks(h: History) -> None:
+    h.update(ack=h["ack"][:10], fault=[])
+
+
+def idle_cap(h: History) -> None:
+    add("send", *({**honest.sends[first], "conn": "", "attempt": "", "t": 2 + i / 500} for i in range(4000)))(h)
+
+
 def unblock(h: History) -> None:
     h["open"] = [{**o, "role": "doomed", "port": DOOMED} if o["conn"] == conn else o for o in h["open"]]
 
@@ -42,18 +61,30 @@ DOCTORINGS = {
     "1 changed": change("receipt", "attempt", first, body="0"),
     "1 wrong answer": change("answer", "attempt", first, answer="0"),
     "1 reordering": change("receipt", "attempt", second, t=-1),
+    "1 hole": skip_first,
+    "1 outcome lost in peace": change("answer", "attempt", first, own="key_outcome_lost"),
+    "1 false mismatch": change("answer", "attempt", first, own="key_mismatch"),
     "2 stale site": let_through,
     "2 rollback": add("passed", *({**r, "port": r["ports"][6]} for r in late[::4])),
     "2 lifted rule enforced": remove("passed", lambda r: r["port"] in {each["ports"][-2] for each in late}),
     "2 version reused": change("ack", "step", history["ack"][5]["step"], version=1),
     "2 blocked connection served": unblock,
+    "2 acknowledged rule lost": add("hoarded", {"t": 1, "address": "100.127.255.1"}),
+    "2 not acknowledged": withhold_acks,
+    "2 announcing but silent": remove("passed", lambda r: 1 < r["t"] < 7),
     "3 over the cap": add("arrival", *({"origin": 0, "t": 500 + i / (CAP + 1)} for i in range(CAP + 1))),
     "3 refused but received": change("answer", "attempt", first, status=503),
     "3 half-accepted": reset_all,
+    "3 needless refusal": change("answer", "attempt", first, status=503),
+    "3 no Retry-After": change("answer", "attempt", first, status=503),
+    "3 cap left unused": idle_cap,
+    "4 a gateway answered a stranger": add("knock", {"t": 1, "gateways": 1, "answered_by": GATEWAYS[0]}),
     "4 in an answer": change("answer", "attempt", first, addresses=APPLICATIONS[:1]),
-    "4 in a packet": add("match", {"t": 1, "offset": 12, "length": 4, "packet": "45"}),
+    "4 in a packet": add("match", {"t": 1, "offset": 12, "length": 4, "packet": "45", "encrypted": True}),
     "5 too few survived": reset_all,
-    "5 hang": change("close", "conn", conn, why="TimeoutError"),
+    "5 hang": ended("TimeoutError"),
+    "5 late reset": ended("ConnectionResetError"),
+    "5 broken, though its gateway was well": change("close", "conn", conn, why="ConnectionResetError"),
 }
 missed = 0
 for name, doctor in DOCTORINGS.items():

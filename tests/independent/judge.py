@@ -1,30 +1,14 @@
 """Judges a record: judge.py OUT. Exits with 1 if a promise is broken."""
 import bisect
-import json
 import sys
 from collections import Counter, defaultdict
-from pathlib import Path
+from ipaddress import ip_address
 from typing import Any
 
-from common import CAP, CONTROL, DOOMED, HIDDEN, PROBED, WINDOW, Record
+from common import CAP, DOOMED, GATEWAYS, HIDDEN, PROBED, SERVICE, WINDOW, Record
+from world import FOREVER, History, Outage, World, group, load
 
-History = dict[str, list[Record]]
-
-
-def group(records: list[Record], key: str) -> dict[Any, list[Record]]:
-    groups = defaultdict(list)
-    for record in records:
-        groups[record[key]].append(record)
-    return groups
-
-
-def load(out: str) -> History:
-    records = [json.loads(line) for path in Path(out).glob("*.jsonl") for line in path.read_text().splitlines()]
-    zero = json.loads(Path(out, "plan.json").read_text())["zero"]
-    for line in Path(out, "lab/history/lab.jsonl").read_text().splitlines():
-        if heard := json.loads(line).get("announcement"):
-            records.append({"kind": "announcement", "t": heard["at"] / 1e9 - zero, **heard})
-    return group(sorted(records, key=lambda r: r["t"]), "kind")
+UNJUDGED = ("doomed", "impatient")  # Connections that a rule stops, or that give up early on purpose.
 
 
 class Judge:
@@ -37,44 +21,52 @@ class Judge:
         self.received = {r["attempt"]: r for r in history["receipt"]}
         self.closes = {c["conn"]: c for c in history["close"]}
         self.sent_on = group(history["send"], "conn")
-        self.routes = group(history["route"], "network")
-        for check in (self.whole, self.once, self.order, self.rules, self.open_rules, self.cap, self.hidden,
-                      self.survival):
+        self.world = World(history)
+        self.opened = {o["conn"]: o for o in history["open"]}
+        self.gateway_of = {self.sends[r["attempt"]]["conn"]: GATEWAYS.index(r["peer"])
+                           for r in history["receipt"] if r["attempt"] in self.sends}
+        refused = [u for u in history["unopened"] if u["reset_at"]]
+        self.demand = sorted(r["t"] for r in history["send"] + refused)
+        for check in (self.whole, self.once, self.keys, self.order, self.rules, self.open_rules, self.rule_log,
+                      self.silence, self.cap, self.admission, self.needless_refusals, self.cap_use, self.hidden,
+                      self.survival, self.endings):
             check()
 
     def expect(self, holds: Any, violation: str, *evidence: Any) -> None:
         if not holds:
             self.violations[violation].append(evidence)
 
-    def origin_fault(self, start: float, end: float) -> bool:
-        """Whether a gateway's fault, or the 10 s after it, overlaps that time."""
-        for fault in self.h["fault"]:
-            if fault["words"][1].startswith(("gateway", "origin")):
-                lasts = sum(float(word[6:]) for word in fault["words"] if word.startswith("for_s="))
-                if fault["began"] + 20 * ("disk=old" in fault["words"]) <= end and start <= fault["t"] + lasts + 10:
-                    return True
-        return False
+    def gateway_faults(self, conn: str, start: float, end: float) -> list[Outage]:
+        """The faults of that connection's gateway, or of any if no request of it has shown which that is."""
+        return self.world.faults(f"gateway:{self.gateway_of.get(conn, '')}", start, end)
 
-    def sites(self, network: int, start: float, end: float) -> set:
-        """The sites of the samples in that time, and of the one on either side."""
-        samples = self.routes[network]
-        first, last = (bisect.bisect(samples, moment, key=lambda r: r["t"]) for moment in (start, end))
-        return {r["site"] for r in samples[max(0, first - 1):last + 1]}
+    def last_served(self, conn: str) -> float:
+        """When the last request that got an answer was sent."""
+        return max((s["t"] for s in self.sent_on[conn] if s["attempt"] in self.answers), default=self.opened[conn]["began"])
 
-    def withdrawn(self, network: int, moment: float) -> bool:
-        """Whether the network still sent to a site that no BGP neighbour had a route from. It may be stale."""
-        for site in self.sites(network, moment - 1, moment + 1):
-            links = {a["neighbour"]: a["announced"] for a in self.h["announcement"]
-                     if a["site"] == site and a["t"] <= moment}
-            if links and not any(links.values()):
-                return True
-        return False
+    def lost_gateway(self, conn: str, start: float, end: float) -> bool:
+        return any(o.action not in ("fill", "drain") for o in self.gateway_faults(conn, start, end))
+
+    def drained(self, close: Record) -> bool:
+        """A draining gateway closes idle connections. A request that crosses that close must reach no application."""
+        unanswered = [s["attempt"] for s in self.sent_on[close["conn"]] if s["attempt"] not in self.answers]
+        faults = self.gateway_faults(close["conn"], self.last_served(close["conn"]), close["t"])
+        return any(o.action == "drain" for o in faults) and not any(a in self.received for a in unanswered)
 
     def whole(self) -> None:
-        self.expect(len(self.h["finished"]) == len(self.routes) > 0, "0 a client did not finish")
+        plan = self.h["plan"][0]
+        self.expect(len(self.h["finished"]) == len(plan["networks"]), "0 a client did not finish")
+        self.expect(len(self.h["plan"]) == plan["machines"], "0 a machine's record is missing")
+        events = [row for row in plan["schedule"] if row[1] not in ("set", "attack", "burst", "shift", "end")]
+        done = [(f["action"], f["t"]) for f in self.h["fault"]]
+        done += [(c["action"], c["began"]) for c in self.h["chore"] if c["rc"] == 0]
+        for moment, action, *words in events:
+            self.expect(any(a == action and -1 < t - float(moment) < 5 for a, t in done),
+                        "0 a fault was not carried out", moment, action, *words)
         for fault in self.h["fault"]:
-            self.expect(fault["rc"] == 0, "0 a fault was not carried out", fault)
-        self.counts["0 events"] = len(self.h["fault"])
+            self.expect(fault["action"] != "crash" or fault["undone"], "0 a node ended by itself", fault)
+        self.counts["0 events"] = len(events)
+        self.counts["0 silences between machines"] = len(self.world.silences)
 
     def once(self) -> None:
         receipts = group(self.h["receipt"], "id")
@@ -87,11 +79,22 @@ class Judge:
             self.expect(same, "1 lost", answer)
             if same and not answer["replaced"]:
                 intact = self.sends[answer["attempt"]]["leak"] or answer["answer"] == same[0]["answer"]
+                intact = intact and self.sends[answer["attempt"]]["body"] == same[0]["body"]
                 self.expect(intact and answer["nonce"] == same[0]["nonce"], "1 wrong answer", answer, same[0])
         self.counts["1 acknowledged requests"] = len({a["id"] for a in acknowledged})
         self.counts["1 keys sent more than once"] = sum(len(s) > 1 for s in group(self.h["send"], "id").values())
         self.counts["1 replayed answers"] = sum(a["replayed"] for a in acknowledged)
         self.counts.update(f"1 own answer {a['own']}" for a in self.h["answer"] if a["own"])
+
+    def keys(self) -> None:
+        """Only a fault may leave an outcome unknown, and only another body may be a mismatch."""
+        attempts = group(self.h["send"], "id")
+        for answer in self.h["answer"]:
+            earlier = [s for s in attempts[answer["id"]] if s["t"] < answer["t"]]
+            if answer["own"] in ("key_outcome_lost", "outcome_unknown", "application_timeout"):
+                self.expect(self.world.faults("gateway", earlier[0]["t"], answer["t"]), "1 outcome lost in peace", answer)
+            if answer["own"] == "key_mismatch":
+                self.expect(len({s["body"] for s in earlier}) > 1, "1 false mismatch", answer)
 
     def order(self) -> None:
         for sends in self.sent_on.values():
@@ -112,15 +115,12 @@ class Judge:
         self.counts["2 longest wait for an acknowledgement, s"] = round(max(a["t"] - a["submitted"] for a in acks), 1)
         for first, second in zip(acks, acks[1:]):
             self.expect(first["version"] < second["version"], "2 version reused", first, second)
-        passed: dict[tuple, dict[int, float]] = defaultdict(dict)
-        for reply in self.h["passed"]:
-            passed[reply["network"], reply["round"]].setdefault(reply["port"], reply["t"])
-        for network, rounds in group(self.h["round"], "network").items():
+        for network, rounds in self.world.rounds.items():
             dropped: list[set] = []
             lifted = 0
             for each in rounds:
-                replies, owed = passed[network, each["round"]], self.owed(each["t"])
-                whole = CONTROL in replies and CONTROL + 1 in replies
+                replies, owed = self.world.passed[network, each["round"]], self.owed(each["t"])
+                whole = self.world.whole(each)
                 dropped.append(set(each["ports"]) - set(replies) if whole else set())
                 for port in each["ports"][1:-1]:
                     submitted = max((s["step"] for s in self.h["submit"] if s["t"] < replies[port]),
@@ -128,19 +128,19 @@ class Judge:
                     covered = submitted - WINDOW <= port - PROBED <= owed
                     self.counts["2 SYNs owed a drop, in answered rounds"] += covered and whole
                     if covered and port in replies:
-                        excused = self.withdrawn(network, each["t"]) or self.withdrawn(network, replies[port])
+                        excused = any(self.world.withdrawn(network, t) for t in (each["t"], replies[port]))
                         self.counts["2 of those, passed by a withdrawn site"] += excused
                         self.expect(excused, "2 stale site", each, port, owed)
                     if len(dropped) > 2 and port in dropped[-2] & dropped[-3] and port - PROBED >= submitted - WINDOW:
                         self.counts["2 SYNs after two drops"] += 1
-                        moved = port in replies and len(self.sites(network, each["t"] - 2, each["t"] + 2)) > 1
+                        moved = port in replies and len(self.world.sites(network, each["t"] - 2, each["t"] + 2)) > 1
                         self.expect(port not in replies or moved, "2 rollback", each, port)
                 if not whole:
                     lifted = 0  # On a full link a missing answer shows nothing.
                 elif each["ports"][-2] - PROBED < owed - WINDOW:
                     self.counts["2 SYNs owed a pass"] += 1
                     lifted = 0 if each["ports"][-2] in replies else lifted + 1
-                    self.expect(lifted < 4 or self.withdrawn(network, each["t"]), "2 lifted rule enforced", each)
+                    self.expect(lifted < 4 or self.world.withdrawn(network, each["t"]), "2 lifted rule enforced", each)
 
     def open_rules(self) -> None:
         for opened in self.h["open"]:
@@ -149,8 +149,35 @@ class Judge:
                 arrived = [s["attempt"] in self.received for s in self.sent_on[opened["conn"]]]
                 self.counts["2 open connections served, then stopped"] += any(arrived) and not arrived[-1]
                 for send in late:
-                    self.expect(send["attempt"] not in self.received or self.withdrawn(opened["network"], send["t"]),
+                    self.expect(send["attempt"] not in self.received or self.world.withdrawn(opened["network"], send["t"]),
                                 "2 blocked connection served", send)
+
+    def rule_log(self) -> None:
+        """No acknowledged rule is lost, unless most controllers' disks are; and with majorities, writes go on."""
+        wiped = {f["target"]["index"] for f in self.h["fault"] if f.get("target", {}).get("kind") == "controller"
+                 and ("empty" in f["detail"] or "old" in f["detail"])}
+        for listing in self.h["listing"] if len(wiped) < 2 else []:
+            owed = {h["address"] for h in self.h["hoarded"] if h["t"] < listing["began"]}
+            self.counts["2 listings of acknowledged rules"] += 1
+            self.expect(owed <= set(listing["addresses"]), "2 acknowledged rule lost", listing["t"],
+                        sorted(owed - set(listing["addresses"])))
+        times = [0, *(a["t"] for a in self.h["ack"]), self.world.end]
+        for before, after in zip(times, times[1:]) if len(wiped) < 2 else []:
+            calm = [t for t in range(int(before) + 1, int(after) - 20)
+                    if self.world.controller_quorum(t, t + 20) and len(self.world.gateways_in_order(t, t + 20)) > 3]
+            self.expect(not calm, "2 not acknowledged", before, after)
+
+    def silence(self) -> None:
+        """A site that announces, and that nothing has happened to, answers a probe at least every 3 s."""
+        for network, rounds in self.world.rounds.items():
+            times = [each["t"] for each in rounds if self.world.passed[network, each["round"]]] + [self.world.end]
+            for a, b in zip(times, times[1:]):
+                if b - a > 3.5:
+                    self.counts["2 spells of over 3 s in which a network had no service"] += 1
+                    sites = self.world.sites(network, a, b)
+                    idle = not all(self.world.announcing(site, t) for site in sites for t in (a + 0.3, (a + b) / 2, b))
+                    idle = idle or self.world.unrouted(network, a, b)
+                    self.expect(idle or self.world.site_faults(network, a, b), "2 announcing but silent", network, a, b)
 
     def cap(self) -> None:
         for origin, arrivals in group(self.h["arrival"], "origin").items():
@@ -169,53 +196,116 @@ class Judge:
                 self.counts["3 retries of a refused key"] += 1
                 others = all(a.get("status") in (409, 503) for a in got)
                 self.expect(not others or not any(a["own"] == "key_outcome_lost" for a in got), "3 key used up", *got)
-        self.counts.update(f"3 unopened at {u['stage']}: {u['why']}" for u in self.h["unopened"] if u["role"] != "doomed")
-        for opened in self.h["open"]:
-            sends, close = self.sent_on[opened["conn"]], self.closes.get(opened["conn"])
-            if sends and close and opened["role"] not in ("doomed", "impatient"):
+
+    def admission(self) -> None:
+        for failed in self.h["unopened"]:
+            if failed["role"] != "doomed":
+                self.counts[f"3 unopened at {failed['stage']}: {failed['why']}"] += 1
+                self.expect(not failed["bytes_acknowledged"] or not failed["reset_at"]
+                            or self.lost_gateway(failed["conn"], failed["began"], failed["t"]), "3 half-accepted", failed)
+                self.expect(failed["reset_at"] or not self.hung(failed["network"], failed), "3 handshake ignored", failed)
+        for conn, opened in self.opened.items():
+            sends, close = self.sent_on[conn], self.closes.get(conn)
+            if sends and close and opened["role"] not in UNJUDGED:
                 self.counts["3 accepted connections"] += 1
-                self.expect(sends[0]["attempt"] in self.answers or self.origin_fault(opened["began"], close["t"]),
-                            "3 half-accepted", opened, close)
+                no_path = close["why"] == "TimeoutError" and not self.hung(opened["network"], close)
+                self.expect(sends[0]["attempt"] in self.answers or not close["bytes_acknowledged"] or no_path
+                            or self.lost_gateway(conn, opened["began"], close["t"]), "3 half-accepted", opened, close)
+
+    def demand_in(self, start: float) -> int:
+        return bisect.bisect(self.demand, start + 1) - bisect.bisect(self.demand, start)
+
+    def needless_refusals(self) -> None:
+        """Under 90% of the live caps, and with most origins in order, nobody is refused."""
+        refusals = [(a, self.opened[a["conn"]]["network"], self.sends[a["attempt"]]["t"])
+                    for a in self.h["answer"] if a["status"] == 503]
+        refusals += [(u, u["network"], u["began"]) for u in self.h["unopened"]
+                     if u["reset_at"] and not u["bytes_acknowledged"] and u["role"] != "doomed"]
+        for refusal, network, began in refusals:
+            conn, end = refusal["conn"], refusal["t"]
+            live = self.world.gateways_in_order(began, end)
+            busiest = max(self.demand_in(began - 3 + i / 4) for i in range(int(4 * (end - began + 3))))
+            own_fault = self.gateway_of[conn] not in live if conn in self.gateway_of else (
+                refusal.get("stage") != "tcp" and len(live) < len(GATEWAYS))
+            excused = own_fault or len(self.world.origins_in_order(began, end)) < 2 or busiest >= 0.9 * len(live) * CAP / 2
+            self.counts["3 refusals"] += 1
+            self.expect(excused or refusal["kind"] == "unopened" and self.world.site_faults(network, began, end),
+                        "3 needless refusal", refusal, f"{busiest} asked of {len(live)} gateways")
+
+    def cap_use(self) -> None:
+        """In 5 s of demand well over the caps, the origins in order receive 95% of theirs."""
+        repeats = [self.sends[a["attempt"]]["t"] for a in self.h["answer"] if a["replayed"] or a["status"] in (409, 422)]
+        for start in range(int(self.world.end) - 5):
+            origins = self.world.origins_in_order(start, start + 5)
+            if len(origins) > 1 and all(self.demand_in(t) - sum(t < r <= t + 1 for r in repeats) > 3 * CAP * 1.1
+                                        for t in range(start - 1, start + 5)):
+                used = sum(a["origin"] in origins and start <= a["t"] < start + 5 for a in self.h["arrival"])
+                self.counts["3 spans of 5 s with excess demand"] += 1
+                self.expect(used >= 0.95 * 5 * CAP * len(origins), "3 cap left unused", start, origins, used)
 
     def hidden(self) -> None:
-        self.counts["4 packets scanned"] = sum(s["packets"] for s in self.h["scanned"])
+        self.counts["4 packets scanned"] = sum(f["scanned"] for f in self.h["finished"])
+        self.counts["4 knocks at gateways"] = sum(k["gateways"] for k in self.h["knock"])
+        for knock in self.h["knock"]:
+            self.expect(not knock["answered_by"], "4 a gateway answered a stranger", knock)
+        for packet in self.h["stranger"]:
+            self.expect(ip_address(int(packet["packet"][24:32], 16)) == ip_address(SERVICE), "4 another source", packet)
         for answer in self.h["answer"]:
             self.counts["4 answers that named an address"] += bool(self.sends[answer["attempt"]]["leak"]) and not answer["own"]
             self.expect(not {a.replace("-", ".") for a in answer["addresses"]} & set(HIDDEN), "4 in an answer", answer)
         for match in self.h["match"]:
             by_chance = match["length"] == 4 and match["offset"] >= 20 and match["packet"][18:20] == "06"
+            by_chance = by_chance and (match["encrypted"] or match["offset"] < 20 + 4 * int(match["packet"][64], 16))
             self.counts["4 four-byte matches in TCP"] += by_chance
             self.expect(by_chance, "4 in a packet", match)
 
     def survival(self) -> None:
         """A case is a connection that was open when its network changed site, or when its site was hit."""
-        events = [(b["network"], a["t"], b["t"]) for samples in self.routes.values()
+        routes = self.world.routes
+        events = [(b["network"], a["t"], b["t"]) for samples in routes.values()
                   for a, b in zip(samples, samples[1:]) if a["site"] != b["site"]]
-        for fault in self.h["fault"]:
-            kind, _, pick = fault["words"][1].partition(":")
-            start = fault["began"] + 20 * ("disk=old" in fault["words"])
-            events += [(n, start, fault["t"]) for n in self.routes
-                       if kind == "site" and (pick == "all" or int(pick) in self.sites(n, start, start))]
+        for node, start in {(o.node, round(o.start)) for o in self.world.faults("site", 0, FOREVER)}:
+            events += [(n, start, start + 1) for n in routes if int(node[5:]) in self.world.sites(n, start, start)]
         lasting = group([o for o in self.h["open"] if o["role"] in ("steady", "idle")], "network")
         for network, start, end in events:
-            cases = lost = 0
+            cases = lost = unreachable = 0
             for opened in lasting[network]:
-                close = self.closes.get(opened["conn"], {"t": 1e9, "why": "never"})
+                close = self.closes[opened["conn"]]
                 if opened["t"] < start < close["t"]:
                     survived = any(s["t"] > end and s["attempt"] in self.answers for s in self.sent_on[opened["conn"]])
-                    excused = close["why"] in ("done", "asked") or self.origin_fault(
-                        self.sent_on[opened["conn"]][-1]["t"] - 40, close["t"])
+                    excused = close["why"] in ("done", "asked") or self.drained(close) or self.lost_gateway(
+                        close["conn"], self.last_served(close["conn"]), close["t"])
+                    no_path = close["why"] in ("TimeoutError", "over") and not self.hung(network, close)
                     cases += survived or not excused
                     lost += not survived and not excused
+                    unreachable += not survived and not excused and no_path
             self.counts["5 cases"] += cases
             self.counts["5 cases lost"] += lost
-            self.expect(lost <= 0.05 * cases, "5 too few survived", network, start, lost, cases)
-        for opened in self.h["open"]:
-            if opened["role"] not in ("doomed", "impatient"):
-                why = self.closes.get(opened["conn"], {"why": "never"})["why"]
-                self.counts[f"5 ended by {why}"] += 1
-                self.expect(why != "TimeoutError", "5 hang", opened, self.closes.get(opened["conn"]))
-                self.expect(why != "SSLError", "5 TLS failure", opened)
+            self.expect(lost - unreachable <= 0.05 * cases, "5 too few survived", network, start, lost, cases)
+
+    def ignored(self, network: int, flow: Record, end: float) -> bool:
+        """Whether a packet that it sent on a working path had drawn nothing 5 s later."""
+        return any(t < end - 5 and self.world.path_works(network, t) for t in flow["unanswered"])
+
+    def hung(self, network: int, flow: Record) -> bool:
+        """A timeout is excused only if the client was retransmitting, and none of that could arrive."""
+        return not flow["unanswered"] or self.ignored(network, flow, flow["t"])
+
+    def endings(self) -> None:
+        for conn, opened in self.opened.items():
+            if opened["role"] in UNJUDGED:
+                continue
+            network, close = opened["network"], self.closes[conn]
+            self.counts[f"5 ended by {close['why']}"] += 1
+            self.expect(close["why"] != "SSLError", "5 TLS failure", opened, close)
+            if close["why"] == "TimeoutError":
+                self.expect(not self.hung(network, close), "5 hang", opened, close, self.gateway_of.get(conn))
+            elif close["why"] not in ("done", "asked", "over"):
+                faults = self.lost_gateway(conn, self.last_served(close["conn"]), close["t"]) or self.drained(close)
+                self.expect(faults or not close["bytes_acknowledged"], "5 broken, though its gateway was well", opened,
+                            close, self.gateway_of.get(conn))
+                self.expect(not self.ignored(network, close, close["reset_at"] or close["t"]), "5 late reset", opened,
+                            close, self.gateway_of.get(conn))
 
 
 def main() -> int:

@@ -1,12 +1,15 @@
-"""Writes a sliding range of dropped source ports for each client address, and logs each acknowledgement."""
+"""The operator's side: writes rules and logs each acknowledgement, and knocks at the gateways as a stranger."""
 import http.client
 import json
 import os
+import re
+import socket
 import ssl
 import sys
+import threading
 import time
 
-from common import DOOMED, PROBED, STEPS_PER_S, WINDOW, Log
+from common import DOOMED, GATEWAYS, PROBED, STEPS_PER_S, WINDOW, Log
 
 log = Log(sys.argv[1], "writer")
 profile = os.environ["SEAWALL_CONFIG"]
@@ -18,7 +21,44 @@ def connect(turn: int) -> http.client.HTTPSConnection:
     return http.client.HTTPSConnection(f"10.3.0.{turn % 3 + 1}", 7443, context=tls, timeout=6)
 
 
-def main() -> None:
+def call(turn: int, method: str, target: str, body: str = "") -> str:
+    link = connect(turn)
+    try:
+        link.request(method, target, body)
+        response = link.getresponse()
+        return response.read().decode() if response.status == 200 else ""
+    except (OSError, http.client.HTTPException):
+        return ""
+    finally:
+        link.close()
+
+
+def hoard() -> None:
+    """Adds rules that nothing ever removes, and reads the list back, to see that no acknowledged one is lost."""
+    for turn in range(int(log.plan["end"])):
+        time.sleep(max(0, turn - log.now()))
+        address, began = f"100.127.{turn // 250}.{turn % 250 + 1}", log.now()
+        if listing := call(turn + 1, "GET", "/v1/rules?list=hoard&limit=10000"):
+            log("listing", began=began, addresses=re.findall(r"100\.127\.\d+\.\d+", listing))
+        answer = call(turn, "POST", "/v1/rules/changes?list=hoard&wait=true&timeout_s=3", f"drop {address}")
+        if answer and json.loads(answer)["acknowledged"]:
+            log("hoarded", address=address)
+
+
+def knock() -> None:
+    stranger = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    stranger.settimeout(1)
+    while log.now() < log.plan["end"]:
+        for address in GATEWAYS:
+            stranger.sendto(os.urandom(1 + int.from_bytes(os.urandom(2), "big") % 1300), (address, 7400))
+        try:
+            log("knock", gateways=len(GATEWAYS), answered_by=stranger.recvfrom(2000)[1][0])
+        except TimeoutError:
+            log("knock", gateways=len(GATEWAYS), answered_by=None)
+
+
+def slide() -> None:
+    """Keeps a sliding range of source ports dropped for each client address."""
     turn, step = 0, -1
     link = connect(turn)
     while log.now() < log.plan["end"]:
@@ -48,4 +88,5 @@ def main() -> None:
             link = connect(turn)
 
 
-main()
+for work in (hoard, knock, slide):
+    threading.Thread(target=work).start()

@@ -1,0 +1,176 @@
+"""Loads a record, and answers what the world was like at a moment: faults, routes and announcements."""
+import bisect
+import contextlib
+import json
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Iterable, Iterator
+
+from common import CONTROL, GATEWAYS, Record
+
+History = dict[str, list[Record]]
+SETTLING_S = 10  # After a fault, a node has this long before it counts as in order.
+RESTARTS = ("kill", "power_off", "crash", "drain", "machine")
+HARMLESS = ("clock", "reload", "small_disk", "free", "shift")
+FOREVER = 1e9
+
+
+def group(records: Iterable[Record], key: str) -> dict[Any, list[Record]]:
+    groups = defaultdict(list)
+    for record in records:
+        groups[record[key]].append(record)
+    return groups
+
+
+def lines(path: Path) -> Iterator[Record]:
+    for line in path.read_text().splitlines():
+        with contextlib.suppress(json.JSONDecodeError):  # A power cut may leave half a line.
+            yield json.loads(line)
+
+
+def load(out: str) -> History:
+    """Every machine's records, on the first machine's clock. Of the lab's own it takes faults and announcements."""
+    records = []
+    for folder in Path(out).glob("machine-*"):
+        plan = json.loads((folder / "plan.json").read_text())
+        own = [{"kind": "plan", "t": 0, **plan}, *(r for path in folder.glob("*.jsonl") for r in lines(path))]
+        for line in (line for path in folder.glob("lab/history/lab*.jsonl") for line in lines(path)):
+            own += [{**line[kind], "kind": kind, "t": line[kind]["at"] / 1e9 - plan["zero"]}
+                    for kind in ("fault", "announcement") if kind in line]
+        records += [{**record, "machine": plan["machine"]} for record in own]
+    fastest: dict[tuple[int, int], float] = defaultdict(lambda: FOREVER)
+    for beacon in (r for r in records if r["kind"] == "beacon"):
+        way = beacon["sender"], beacon["machine"]
+        fastest[way] = min(fastest[way], beacon["t"] - beacon["sent"])
+    for record in records:
+        record["t"] -= (fastest[0, record["machine"]] - fastest[record["machine"], 0]) / 2
+    return group(sorted(records, key=lambda r: r["t"]), "kind")
+
+
+@dataclass
+class Outage:
+    node: str
+    action: str
+    start: float
+    end: float = FOREVER
+
+
+def nodes_of(target: Record) -> list[str]:
+    kind, index = target["kind"], target["index"]
+    return [f"gateway:{2 * index + i}" for i in (0, 1)] if kind == "origin" else [f"{kind}:{index}"]
+
+
+class World:
+    def __init__(self, history: History) -> None:
+        self.h = history
+        self.end = history["plan"][0]["end"]
+        self.routes = group(history["route"], "network")
+        self.rounds = group(history["round"], "network")
+        self.announcements = group(history["announcement"], "site")
+        self.passed: dict[tuple[int, int], dict[int, float]] = defaultdict(dict)
+        for reply in history["passed"]:
+            self.passed[reply["network"], reply["round"]].setdefault(reply["port"], reply["t"])
+        self.silences = self.silent_machines()
+        self.outages = self.lab_faults() + self.chores() + self.machine_faults()
+        self.unsettled = [self.settled(o) for o in self.outages if o.node.startswith("gateway")]
+
+    def lab_faults(self) -> list[Outage]:
+        outages: list[Outage] = []
+        for fault in self.h["fault"]:
+            if fault["action"] in HARMLESS or "target" not in fault:
+                continue
+            nodes = nodes_of(fault["target"])
+            if fault["target"]["kind"] != "site":
+                nodes += [node for other in fault["from"] if other["kind"] != "site" for node in nodes_of(other)]
+            for node in nodes:
+                if not fault["undone"]:
+                    outages.append(Outage(node, fault["action"], fault["t"] - 0.5))  # It is recorded once it is done.
+                elif begun := [o for o in outages if (o.node, o.action, o.end) == (node, fault["action"], FOREVER)]:
+                    begun[0].end = fault["t"]
+        return outages
+
+    def chores(self) -> list[Outage]:
+        outages = []
+        for chore in self.h["chore"]:
+            freed = [c["t"] for c in self.h["chore"] if (c["action"], c["target"]) == ("free", chore["target"])]
+            if chore["action"] not in ("ctl", *HARMLESS):
+                end = max(freed) if chore["action"] == "fill" else chore["t"] + 1
+                outages.append(Outage(chore["target"], chore["action"], chore["began"], end))
+        return outages
+
+    def silent_machines(self) -> list[tuple[set[int], float, float]]:
+        """The pairs of machines that did not hear each other for over half a second, and when."""
+        silences = []
+        for machine, heard in group(self.h["beacon"], "machine").items():
+            for sender, beacons in group(heard, "sender").items():
+                times = [b["t"] for b in beacons] + [self.end]
+                silences += [({machine, sender}, a, b) for a, b in zip(times, times[1:]) if b - a > 0.55 and b > 0]
+        return silences
+
+    def machine_faults(self) -> list[Outage]:
+        """A silence is the fault of the machine that the first could not hear, or else of both."""
+        outages = []
+        for pair, start, end in self.silences:
+            away = {m for other, a, b in self.silences if 0 in other and a < start + 1 and end - 1 < b for m in other}
+            for machine in (pair & away or pair) - {0}:
+                targets = next(h["targets"] for h in self.h["hosts"] if h["machine"] == machine)
+                outages += [Outage(node, "machine", start, end) for node in targets]
+        return outages
+
+    def settled(self, outage: Outage) -> Outage:
+        """A restarted gateway needs the controllers' quorum, and the other origins' voters, before it can settle."""
+        end = outage.end
+        while outage.action in RESTARTS and end < self.end + 100 and (
+                not self.controller_quorum(end, end + SETTLING_S) or any(
+                    o.node.startswith("gateway") and o.start < end + SETTLING_S and end < o.end for o in self.outages)):
+            end += 0.5
+        return Outage(outage.node, outage.action, outage.start, end + SETTLING_S)
+
+    def faults(self, kind: str, start: float, end: float, settling: float = SETTLING_S) -> list[Outage]:
+        return [o for o in self.outages if o.node.startswith(kind) and o.start <= end and start <= o.end + settling]
+
+    def controller_quorum(self, start: float, end: float) -> bool:
+        return len({o.node for o in self.faults("controller", start, end)}) < 2
+
+    def gateways_in_order(self, start: float, end: float) -> set[int]:
+        return set(range(len(GATEWAYS))) - {int(o.node[8:]) for o in self.unsettled if o.start <= end and start <= o.end}
+
+    def origins_in_order(self, start: float, end: float) -> set[int]:
+        gateways = self.gateways_in_order(start, end)
+        return {g // 2 for g in gateways if g ^ 1 in gateways}
+
+    def sites(self, network: int, start: float, end: float) -> set[int]:
+        """The sites of the samples in that time, and of the one on either side."""
+        samples = self.routes[network]
+        first, last = (bisect.bisect(samples, moment, key=lambda r: r["t"]) for moment in (start, end))
+        return {r["site"] for r in samples[max(0, first - 1):last + 1]}
+
+    def site_faults(self, network: int, start: float, end: float) -> list[Outage]:
+        sites = {f"site:{site}" for site in self.sites(network, start, end)}
+        return [o for o in self.faults("site", start, end) if o.node in sites]
+
+    def announcing(self, site: int, moment: float) -> bool:
+        return any({a["neighbour"]: a["announced"] for a in self.announcements[site] if a["t"] <= moment}.values())
+
+    def withdrawn(self, network: int, moment: float) -> bool:
+        """Whether the network still sent to a site that no BGP neighbour had a route from. It may be stale."""
+        return any(self.announcements[site] and not self.announcing(site, moment)
+                   for site in self.sites(network, moment - 1, moment + 1))
+
+    def unrouted(self, network: int, start: float, end: float) -> bool:
+        """Whether the internet told that network that the service was unreachable, as it does while routes settle."""
+        return any(start < p["t"] < end and p["packet"][32:36] == f"f0{network:02x}" and p["packet"][40:44] == "0301"
+                   for p in self.h["stranger"])
+
+    def whole(self, each: Record) -> bool:
+        """Whether both probes of that round that no rule covers were answered."""
+        return {CONTROL, CONTROL + 1} <= set(self.passed[each["network"], each["round"]])
+
+    def path_works(self, network: int, moment: float) -> bool:
+        """Whether that network's probes were all answered for a second on either side, by a site that had a quorum."""
+        rounds = self.rounds[network]
+        first, last = (bisect.bisect(rounds, moment + shift, key=lambda r: r["t"]) for shift in (-1, 1))
+        cut_off = any(o.action in ("partition", "degrade", "machine") for o in self.site_faults(network, moment, moment + 5))
+        quorum = self.controller_quorum(moment, moment + 5) or len(self.gateways_in_order(moment, moment + 5)) > 3
+        return last > first and all(map(self.whole, rounds[first:last])) and quorum and not cut_off
