@@ -71,4 +71,67 @@ each failed a test of another promise, and were dropped.
 | Wait 0.55 s | Far more than a twentieth of the granted requests were late |
 
 Two of the three spans begin as the dead origin returns. The check leaves its cap out for 10 s, while it is already taking
-clients from the others, so those two may be the check's fault. That has not been confirmed.
+clients from the others. That proved to be the check's fault, and it was mended. The third span was real.
+
+## A backlog, not a rate
+
+Every retuning failed for one reason. A door that aims at a *rate* near the cap is under it half of the time, by chance, and a
+permit that nobody is waiting for is lost for good. What fills a lull is a queue, so the door should aim at a queue.
+
+We first built a better model, since each lab run gave only a dozen spans. `tests/admission/crowd.cpp` runs the lab's own schedule
+against the real governors and the sites' real choice, with handshake delays and retries, and judges every 5 s span. It
+showed the old door to be worse than the lab had: it also gave 503 to 2 to 8% as many newcomers as it refused at the SYN.
+
+All rows are `over-cap`'s demand on three origins of two gateways with caps of 120, over 40 seeds.
+
+| Design | Worst span | Seeds under 95% | Established refused, for each granted | Granted within 0.5 s |
+| --- | --- | --- | --- | --- |
+| Aim at a rate | 92.4% | 12 | 7.0% | 37,981 |
+| Aim at a backlog; one queue, with a wait long enough to hold it | 98.2% | 0 | 7.6% | 23,372 |
+| Late requests stand by; newcomers get one answer and are closed | 97.6% | 0 | 9.3% | 35,681 |
+| Late requests stand by; newcomers stay (chosen) | 97.3% | 0 | 8.5% | 36,880 |
+
+One queue kept the promise and made a third of the answers late. Making the reserve out of requests that are late anyway
+got most of that back. The price that remains is 3% fewer prompt answers in the model; in the lab, seed 1 scored 81.3% before and after.
+
+We expected much of closing newcomers after one answer, so that they could fill lulls without adding to the load for five
+minutes. With all else equal it saved one refusal in ten, cost more prompt answers than that, and would cost a TLS handshake for
+each request. We dropped it.
+
+| Mesh | Worst span before | After | Newcomers given 503, for each refused at the SYN: before | After |
+| --- | --- | --- | --- | --- |
+| Caps of 60 | 91.7% | 97.1% | 4.0% | 0.00% |
+| Caps of 24 | 89.2% | 95.3% | 8.5% | 0.01% |
+| Caps of 1,200 (4 seeds) | 93.8% | 97.6% | 2.1% | 0.00% |
+| Five origins of three gateways, caps of 72 | 92.1% | 95.1% | 8.3% | 0.18% |
+| Two origins of one gateway, caps of 180 | 92.8% | 96.4% | 1.3% | 0.00% |
+| Demand steps to twice the caps | 93.3% | 96.2% | 2.4% | 0.10% |
+
+The "after" columns count demand as excess from 100% of the caps, as the check now does, and "before" from 105%.
+
+Two existing tests caught mistakes. With a door for each gateway, one let newcomers in while its sibling refused established
+clients, so the origin's own spare now bounds it. And standing by starved a few requests at 88% load, so it now needs a door that is
+already closing.
+
+## Needless refusals
+
+`faults-overlap` refused six requests at half the mesh's capacity. The history showed why: a site came back, nine seconds of held-up
+requests arrived at once, and two origins ran at their caps for longer than the 2 s that a request would wait. Whether to refuse had
+been judged from arrivals, which a burst inflates. It is now judged from what the origins together are really doing, and below 90%
+a request waits up to 5 s.
+
+## Files that differ
+
+A gateway that is added before its siblings reload has no session with them, and cannot tell that from their being dead.
+
+| Option | Why not |
+| --- | --- |
+| Start only when every sibling agrees | A restart beside a dead sibling would get no share |
+| Remember the last agreed roster on disk | The same, after an empty disk; and a deleted gateway can never agree |
+| Let the controllers hand out shares | The cap would need the controllers |
+| Stake at every node in reach | Chosen. A gateway gets clients only through sites that know it, and those know its siblings too |
+
+A test of 500 random orders of reloads and restarts found a hole in the first version. A gateway that nobody could hear went on
+believing in its share after the site had forgotten the stake, and used it when it was let back in. What is not attested now lapses
+before the nodes forget it.
+

@@ -89,3 +89,47 @@ them on disk too, the median wait at 40,000 a second went from 1.4 to 2.9 ms.
 The simulation's disk failed politely, and the voter resumed. On a real full file system the process aborted: Debian builds RocksDB
 with assertions, and one fires when its own log file cannot be written. It now logs through ours. Filling and freeing a 32 MB file
 system 240 times after that gave 6,800 errors, no abort and no lost commit.
+
+## Changing the voters
+
+Each node used to work the voters out from its own `mesh.toml`. Deleting two origins, or one gateway at each of two, left the rest to merge
+from each other and carry on without the keys that only the deleted nodes knew. Refusing such a reload would not have helped, since a
+restart reads the same file. So the voters now follow a roster that one controller changes, and the file is only a wish.
+
+Writing the general rule down, that no key's majority may leave at once, showed a case that we had missed: going from two gateways to one
+drops the controllers' seat as well. The special case for two origins became part of that rule.
+
+## A refusal and its release
+
+A 503 leaves before the voters have stored the release. Behind slow voters, a retry saw the old claim and got 409.
+
+| Option | Why not |
+| --- | --- |
+| Hold the 503 until the release is stored | Not built. The refusals that matter are those given because the voters are slow |
+| Tell the voters when a request is really running | Not built. A request that waits for a permit and is then refused has the same race |
+| Ask the claim's owner before saying 409 | Chosen. It costs nothing unless there is a conflict |
+
+One case has no cure. If a partition falls between the votes and their arrival, the other side holds a claim that it cannot tell from
+a sent one. The gateway then says so, with 409 `key_held`, and not 503.
+
+An origin 3 s from the others could never win a claim, since the window was 3 s. It is now 6 s, for votes that are on their way. With
+that, seed 674 of the simulation left a key used up. A trace showed an older fault: the release went only to the one voter that had been asked,
+and that voter came back with a disk from between the claim and the release. Releases now go to every seat.
+
+## Keys that were never sent
+
+In one run 22 of the 39 keys that a killed gateway left in doubt had not reached the application, because a claim takes far longer than
+the request. A mark on disk before each send cannot settle them: an old disk would lack the mark, and free a key that ran. Memory that
+outlives the process has no old copies, so the unsent attempts are kept on a tmpfs. It does nothing for a power cut.
+
+## The round trip
+
+Can the claim come off the request's path? Not while an origin may lose its disks: the claim must be at another origin before the
+request is sent, and the gateway must know that it is. Leasing ranges of keys to origins only moves the round trip to the two thirds of requests that
+arrive elsewhere. A witness beside each origin would make a claim durable, but would not make two origins' claims meet. Nothing can be claimed before the
+key has arrived. None of these was built.
+
+So we looked at which requests were late. We had believed that it was first requests of far clients, and with 12 sites it was: 231 of 237 were on new
+connections, most of them 180 ms from their site and then sent to the *farthest* origin, because spilling took the same share from every site. With the
+scenario's 60 sites there were four misses in 52,333, and each was behind another request in a pipeline, paying for one claim after another.
+Sites now spill to where it costs least, and a pipeline's keys are claimed together.

@@ -135,24 +135,31 @@ class Crowd {
     return fd;
   }
 
+  Task<bool> connect_once(Client& client, size_t number, std::optional<proxy::Stream>& stream) {
+    proxy::TlsSession session = tls_.new_session();
+    SSL_set1_groups_list(session.get(), "X25519");  // as browsers and SDKs offer
+    stream.emplace(poller_, dial(number), std::move(session));
+    stream->attach(&client.fiber);
+    if (co_await stream->handshake(Clock::now() + 5s) != Io::done) stream.reset();
+    co_return stream.has_value();
+  }
+
+  /// A client that is told to close connects again for its next request, and is refused if it cannot.
   Task<> live(Client& client, size_t number) {
     std::optional<proxy::Stream> stream;
-    while (true) {
-      proxy::TlsSession session = tls_.new_session();
-      SSL_set1_groups_list(session.get(), "X25519");  // as browsers and SDKs offer
-      stream.emplace(poller_, dial(number), std::move(session));
-      stream->attach(&client.fiber);
-      if (co_await stream->handshake(Clock::now() + 5s) == Io::done) break;
-      stream.reset();
-      co_await client.fiber.wait(Clock::now());
-    }
-    if (!co_await ask(*stream, false)) co_return;  // a gateway drops connections that are never used
+    while (!co_await connect_once(client, number, stream)) co_await client.fiber.wait(Clock::now());
+    if (!co_await ask(stream, false)) co_return;  // a gateway drops connections that are never used
     --connecting_;
     ++board_.connected;
-    do {
+    while (true) {
       while (client.owed == 0) co_await client.fiber.wait(Fiber::kNever);
       if (demand_.rate > 0) --client.owed;
-    } while (co_await ask(*stream, demand_.keyed));
+      if (!stream && !co_await connect_once(client, number, stream)) {
+        ++board_.refused;
+      } else if (!co_await ask(stream, demand_.keyed)) {
+        co_return;
+      }
+    }
   }
 
   bool complain(std::string_view what) {
@@ -160,7 +167,7 @@ class Crowd {
     return false;
   }
 
-  Task<bool> ask(proxy::Stream& stream, bool keyed) {
+  Task<bool> ask(std::optional<proxy::Stream>& stream, bool keyed) {
     const std::string number = fmt::format("{:016x}", random_());
     const std::string request = fmt::format(
         "POST /{} HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer sk_bench\r\nContent-Type: "
@@ -170,13 +177,14 @@ class Crowd {
         demand_.request_bytes, padded(number, demand_.request_bytes));
     const Instant began = Clock::now();
     Parser answer = Parser::for_answer("POST");
-    if (co_await stream.send(request, 1min) != Io::done || !co_await read_message(stream, answer)) {
+    if (co_await stream->send(request, 1min) != Io::done || !co_await read_message(*stream, answer)) {
       co_return complain("a connection broke");
     }
     ++board_.waits[std::min<size_t>((Clock::now() - began) / kBucket, kBuckets - 1)];
     const bool refused = answer.head().status == 503;
     if (!refused && answer.body() != padded(number, demand_.answer_bytes)) co_return complain(answer.body());
     ++(refused ? board_.refused : board_.right);
+    if (!answer.keeps_alive()) stream.reset();
     co_return true;
   }
 

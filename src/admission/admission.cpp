@@ -157,9 +157,9 @@ void Admission::request(const IpAddress& source, Standing standing, OnDecision o
   gate_->schedule();
 }
 
-bool Admission::should_shed(Instant since, Duration ledger_lag) {
+Relief Admission::relieve(Instant since, Duration ledger_lag) {
   const Instant now = Clock::now();
-  return gate_->governor.should_shed(std::max({now - since, ledger_lag, gate_->input_lag(now)}));
+  return gate_->governor.relieve(std::max({now - since, ledger_lag, gate_->input_lag(now)}));
 }
 
 bool Admission::should_move_client() {

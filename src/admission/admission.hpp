@@ -49,9 +49,8 @@ class Admission {
   explicit Admission(node::Node& node);
   ~Admission();
 
-  /// Ask for each request before anything is spent on it; `since` is how far behind its worker is. True
-  /// means: refuse it now, because this gateway cannot keep up.
-  bool should_shed(Instant since, Duration ledger_lag);
+  /// Ask for each request before anything is spent on it. `since` is how far behind its worker is.
+  Relief relieve(Instant since, Duration ledger_lag);
 
   /// Calls back exactly once, possibly before it returns. Waiting requests are served by standing and then in
   /// order, except that no source may crowd out the others. If the client has left, return the permit unused.

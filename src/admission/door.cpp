@@ -114,9 +114,9 @@ void Door::update(const Surroundings& loads, const Tick& tick) {
   mesh_is_busy_ = loads.mesh.decided > kNeverRefuseLoad * loads.mesh.home;
   moving_share_ = share_to_move(loads, tick);
   if (moving_share_ > 0) room_.wanted = 0;
-  if (!tick.strained) return;
-  room_ = {};
-  if (loads.mesh.has_room) moving_share_ = std::max(moving_share_, kStrainedMovingShare);
+  room_ = {std::min(room_.wanted, tick.widest_opening), std::min(room_.bearable, tick.widest_opening)};
+  if (tick.widest_opening == 0 && loads.mesh.has_room)
+    moving_share_ = std::max(moving_share_, kStrainedMovingShare);
 }
 
 }  // namespace seawall::admission

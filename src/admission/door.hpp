@@ -30,8 +30,8 @@ struct Tick {
   double share = 0;
   double established_demand = 0;
   double fresh_demand = 0;
-  double backlog = 0;  ///< Requests that are waiting now, without suspects.
-  bool strained = false;
+  double backlog = 0;         ///< Requests that are waiting now, without suspects.
+  double widest_opening = 1;  ///< 0 while the gateway is under Strain.
 };
 
 struct Surroundings {

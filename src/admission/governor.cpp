@@ -47,10 +47,11 @@ void Governor::request(const IpAddress& source, Standing standing, OnPermit on_p
   ++counters_.waited;
 }
 
-bool Governor::should_shed(Duration lag) {
-  const bool shed = strain_.should_shed(lag);
-  counters_.shed += shed ? 1 : 0;
-  return shed;
+Relief Governor::relieve(Duration lag) {
+  const Relief relief = strain_.relieve(lag);
+  counters_.shed += relief.refuse ? 1 : 0;
+  counters_.moved += relief.close ? 1 : 0;
+  return relief;
 }
 
 bool Governor::should_move_client() {
@@ -105,7 +106,7 @@ Tick Governor::measure(Duration elapsed) {
                   .established_demand = take_rate(arrivals_of(Standing::established)) + pool_.in_flight(),
                   .fresh_demand = take_rate(arrivals_of(Standing::fresh)),
                   .backlog = static_cast<double>(waiting_.count()),
-                  .strained = strain_.is_strained()};
+                  .widest_opening = strain_.opening()};
   demand_.add(tick.established_demand + tick.fresh_demand, elapsed);
   steady_demand_.add(tick.established_demand + tick.fresh_demand, elapsed);
   established_demand_.add(tick.established_demand, elapsed);
@@ -122,7 +123,7 @@ Report Governor::own_report(Instant now) const {
   report.set_home(share_.home());
   report.set_demand(demand_.value);
   report.set_established_demand(established_demand_.value);
-  report.set_has_room(door_.room().wanted > 0);
+  report.set_has_room(door_.room().wanted > 0 && !door_.closed());
   report.set_decided(decided_.value);
   report.set_steady_demand(steady_demand_.value);
   report.set_connections(connections_);

@@ -36,7 +36,7 @@ class Governor {
   void set_connections(std::uint32_t count) { connections_ = count; }
 
   /// As for Strain.
-  bool should_shed(Duration lag);
+  Relief relieve(Duration lag);
   /// True for the door's moving share of calls.
   bool should_move_client();
 

@@ -11,4 +11,10 @@ enum class Standing : std::uint8_t {
   suspect,      ///< It behaves like a bot. Suspects get what the others leave, and never close the door.
 };
 
+/// What to do with a request so that the gateway keeps up.
+struct Relief {
+  bool refuse = false;
+  bool close = false;  ///< Its connection, after the answer.
+};
+
 }  // namespace seawall::admission

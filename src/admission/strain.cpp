@@ -6,30 +6,44 @@
 namespace seawall::admission {
 namespace {
 
-constexpr Duration kLate = 100ms;
-constexpr Duration kHopeless = 500ms;
+constexpr Duration kLate = 200ms;
+constexpr Duration kVeryLate = 400ms;
+constexpr Duration kHopeless = 2s;
+constexpr double kMostRefused = 0.25;
+constexpr double kFirstOpening = 0.05;
+constexpr double kWideningATick = 1.06;
 constexpr int kTicksToBegin = 10;
-constexpr int kTicksToEnd = 10;
+constexpr int kTicksToEnd = 5;
+
+double way_between(Duration lag, Duration from, Duration to) {
+  return std::clamp(to_seconds(lag - from) / to_seconds(to - from), 0.0, 1.0);
+}
+
+/// True for that share of calls.
+bool comes_due(double& owed, double share) {
+  owed += share;
+  if (owed < 1) return false;
+  --owed;
+  return true;
+}
 
 }  // namespace
 
-bool Strain::should_shed(Duration lag) {
+Relief Strain::relieve(Duration lag) {
   ++requests_;
-  if (lag <= kLate) return false;
-  ++late_requests_;
-  if (!is_strained()) return false;
-  owed_ += std::min(1.0, to_seconds(lag - kLate) / to_seconds(kHopeless - kLate));
-  if (owed_ < 1) return false;
-  --owed_;
-  return true;
+  late_requests_ += lag > kLate ? 1 : 0;
+  if (ticks_left_ == 0) return {};
+  return {.refuse = comes_due(refusals_owed_, kMostRefused * way_between(lag, kLate, kVeryLate)),
+          .close = comes_due(closings_owed_, way_between(lag, kVeryLate, kHopeless))};
 }
 
 void Strain::tick() {
   // One worker of several may be the one that is behind.
   const bool late = 8 * std::exchange(late_requests_, 0) > std::exchange(requests_, 0);
   late_ticks_ = std::clamp(late_ticks_ + (late ? 1 : -1), 0, kTicksToBegin);
-  const bool strained = late && (is_strained() || late_ticks_ == kTicksToBegin);
+  const bool strained = late && (ticks_left_ > 0 || late_ticks_ == kTicksToBegin);
   ticks_left_ = strained ? kTicksToEnd : std::max(0, ticks_left_ - 1);
+  opening_ = ticks_left_ > 0 ? 0 : std::clamp(opening_ * kWideningATick, kFirstOpening, 1.0);
 }
 
 }  // namespace seawall::admission

@@ -1,11 +1,14 @@
 // Sheds load when the gateway runs out of CPU or disk before it reaches its cap.
 //
 // Being busy is no sign of that, since batches grow with the load. Work that waits is, unless it is a burst
-// or the backlog of a pause. So nothing is shed until work has been late for a second of running time. From
-// then on, the later a request is, the likelier it is refused, which holds the delay steady whatever the
-// capacity.
+// or the backlog of a pause. So nothing is shed until work has been late for a second of running time.
+//
+// A refusal costs over half as much as an answer, so refusing alone would end with nobody served. What costs
+// a gateway nothing is a client outside its door. So it refuses a few, and if that is not enough it closes
+// connections as it answers them.
 #pragma once
 
+#include "admission/standing.hpp"
 #include "base/time.hpp"
 
 namespace seawall::admission {
@@ -13,17 +16,20 @@ namespace seawall::admission {
 class Strain {
  public:
   /// Call it for each request, before any work is spent on it. `lag` is how long work is waiting at present.
-  bool should_shed(Duration lag);
+  Relief relieve(Duration lag);
   void tick();
 
-  [[nodiscard]] bool is_strained() const { return ticks_left_ > 0; }
+  /// How far the door may be open. It widens slowly, as those who were turned away are still knocking.
+  [[nodiscard]] double opening() const { return opening_; }
 
  private:
   int requests_ = 0;
   int late_requests_ = 0;
   int late_ticks_ = 0;
   int ticks_left_ = 0;
-  double owed_ = 0;
+  double refusals_owed_ = 0;
+  double closings_owed_ = 0;
+  double opening_ = 1;
 };
 
 }  // namespace seawall::admission

@@ -49,12 +49,13 @@ Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, Outbox outbo
 void Desk::on_question(proxy::WorkerId worker, const wire::Question& question, admission::Standing standing) {
   const CaseId id(worker, question.ticket());
   const Duration ledger_lag = question.has_keyed() ? ledger_.lag() : Duration();
-  if (admission_.should_shed(Instant(Duration(question.behind_since_ns())), ledger_lag))
-    return refuse(id, Refusal::over_cap);
+  const admission::Relief relief =
+      admission_.relieve(Instant(Duration(question.behind_since_ns())), ledger_lag);
+  if (relief.refuse) return refuse(id, relief.close ? Refusal::gateway_busy : Refusal::over_cap);
   const long most_uploads = std::clamp<long>(admission_.share_rps() / 4, kMinUploads, kMaxUploads);
   if (question.long_body() && uploads_.use_count() > most_uploads) return refuse(id, Refusal::gateway_busy);
   const Case& opened = cases_[id] = {IpAddress::from_bytes(as_bytes(question.client_address())), standing,
-                                     question.long_body() ? uploads_ : nullptr};
+                                     relief.close, question.long_body() ? uploads_ : nullptr};
   if (!question.has_keyed()) return ask_permit(id, opened);
   const auto forecast = forecasts_.find(id);
   if (forecast == forecasts_.end() || forecast->second.request != question.keyed().SerializeAsString()) {
@@ -139,8 +140,8 @@ void Desk::on_permit(CaseId id, std::optional<admission::Permit> permit) {
   if (found->second.claim) found->second.claim->mark_sent();
   wire::Ruling& ruling = rule(id);
   ruling.set_proceed(true);
-  ruling.set_move_on(found->second.standing == admission::Standing::established &&
-                     admission_.should_move_client());
+  ruling.set_move_on(found->second.closes || (found->second.standing == admission::Standing::established &&
+                                              admission_.should_move_client()));
 }
 
 void Desk::refuse(proxy::WorkerId worker, const wire::Question& question, Refusal refusal) {

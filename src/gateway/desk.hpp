@@ -42,6 +42,7 @@ class Desk {
   struct Case {
     IpAddress source;
     admission::Standing standing{};
+    bool closes = false;
     std::shared_ptr<const bool> upload;  // a share of uploads_
     std::optional<ledger::Claim> claim;
     std::optional<admission::Permit> permit;

@@ -5,47 +5,54 @@
 namespace seawall::admission {
 namespace {
 
-/// A gateway far below its cap, whose one CPU serves 1,000 requests a second or refuses 5,000.
+/// A gateway far below its cap, whose one CPU serves 1,000 requests a second or refuses 1,600. Each client
+/// asks once a second, and one that has been closed knocks instead.
 class SlowGateway : public testing::Test {
  protected:
-  void offer(int rps, Duration span) {
-    served = shed = 0;
-    for (int i = 0; i < rps * to_seconds(span); ++i) {
-      origins.time.run_for(from_seconds(1.0 / rps));
+  void run(size_t clients, Duration span) {
+    served = refused = 0;
+    outside.resize(clients);
+    for (size_t turn = 0; turn < clients * to_seconds(span); ++turn) {
+      origins.time.run_for(Duration(1s) / clients);
       idle_at = std::max(idle_at, origins.time.now());
-      const bool refused = governor.should_shed(lag());
-      ++(refused ? shed : served);
-      idle_at += refused ? 200us : 1000us;
+      if (outside[turn % clients] && !origins.random.chance(governor.door().room().bearable)) continue;
+      const Relief relief = governor.relieve(lag());
+      outside[turn % clients] = relief.close;
+      ++(relief.refuse ? refused : served);
+      idle_at += relief.refuse ? 625us : 1000us;
+      longest_lag = std::max(longest_lag, lag());
     }
   }
 
   [[nodiscard]] Duration lag() const { return idle_at - origins.time.now(); }
 
-  Origins origins{2, 1, 100'000};
+  Origins origins{1, 1, 100'000};
   Governor& governor = origins.gateways[0]->governor;
+  std::vector<bool> outside;
   Instant idle_at;
+  Duration longest_lag{};
   int served = 0;
-  int shed = 0;
+  int refused = 0;
 };
 
-TEST_F(SlowGateway, ShutsItsDoorAndKeepsAnsweringInTime) {
-  offer(2000, 10s);
-  offer(2000, 10s);
-  EXPECT_GT(served, 7000);
-  EXPECT_LT(lag(), 500ms);
-  EXPECT_EQ(governor.door().room(), flows::Room());
-  EXPECT_GT(governor.door().moving_share(), 0);
+TEST_F(SlowGateway, KeepsAnsweringUnderThreeTimesItsCapacityAndRecovers) {
+  run(3000, 20s);
+  longest_lag = {};
+  run(3000, 60s);
+  EXPECT_GT(served, 0.7 * 60'000);
+  EXPECT_LT(longest_lag, 1500ms);
+  EXPECT_TRUE(governor.door().closed());
 
-  offer(800, 5s);
-  offer(800, 1s);
-  EXPECT_EQ(shed, 0);
+  run(800, 15s);
+  run(800, 1s);
+  EXPECT_EQ(served, 800);
   EXPECT_FALSE(governor.door().closed());
 }
 
 TEST_F(SlowGateway, RefusesNobodyForAPassingStall) {
   idle_at = origins.time.now() + 500ms;
-  offer(500, 5s);
-  EXPECT_EQ(shed, 0);
+  run(500, 5s);
+  EXPECT_EQ(served, 2500);
 }
 
 }  // namespace
