@@ -33,5 +33,25 @@ any rules. Nothing would overlap but the loading of the filter.
 So the daemon calls `execv` and passes on the keeper's socket with a longer deadline. The process id stays, which
 suits systemd, and there is no state to convert between versions. The cost is a stall: in the lab, with 4 sites and
 no rules, the site was deaf for 1.4 s, of which 0.8 s was starting up and 0.6 s catching up. A curl that asked ten
-times a second kept its connection, and its slowest answer took 1.2 s. The stall grows with the rules and flows to be fetched. To remove it, the mesh
-would have to let two runs of one site hold sessions together.
+times a second kept its connection, and its slowest answer took 1.2 s. The stall grew with the rules and flows to be fetched.
+
+Three ways to remove it were weighed, and the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Pass the sessions, rules and flows to the successor | Every one of those structures becomes a format between versions |
+| The successor joins under a second id, and is promoted | Each protocol would have to follow a peer whose id changes |
+| **A third process, under a second id, covers for the `execv`** | The site catches up twice |
+
+Members' ids were already odd, so the even neighbour was free, and the directory and the rule log serve any peer with a site's
+certificate. Only replies had to learn of it. Two things were not obvious. A lease does not make a taker's rules as new as the giver's, so the giver
+freezes its own and the taker waits to reach them. And the leader may acknowledge a write once every site holds it, which
+says nothing of an understudy, so that shortcut is off while one exists.
+
+The understudy turned out to be a rehearsal too. A program that cannot start used to take the site down, and now costs nothing.
+
+## A frozen keeper
+
+The keeper guarded against a frozen daemon, and nothing guarded against a frozen keeper. The daemon could watch it, but the two
+may freeze together. So the keeper sets a kernel timer that sends it SIGKILL, which a stopped process cannot put off, and
+BIRD follows it down. The 3 s are longer than the keeper waits for a BIRD that hangs, which it must kill itself.

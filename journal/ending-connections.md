@@ -8,7 +8,7 @@ Each case below was worked out before the code was written, and each is a test i
 | --- | --- | --- |
 | The gateway dies while a client waits for its answer | The request was acknowledged, so the client sends nothing more, and nothing draws a reset | Sites probe the dead run's flows. A reset cannot be sent blind, since clients take one only at the exact sequence number |
 | The client sent a packet just before the verdict | With a 400 ms timer it retransmits at 2.8 s and next at 6 s, past the promised 5 s | Sites remember the last acknowledgement of flows that they carried lately, and reset those at the verdict |
-| The gateway restarts between SYN-ACK and ACK | The new run's keys replace the old, and the cookie fails silently | Sites tell the new run which key index is free, and keep the old key in the other |
+| The gateway restarts between SYN-ACK and ACK | The new run's keys replace the old, and the cookie fails silently | The filter also tries the keys of ended runs |
 | A site starts after the gateway died | It never had the flows | Gateways copy each other's flows and offer them |
 | Everything restarts | Nobody has the flows | Each gateway logs its own to disk, unsynced |
 | The gateway's own reset is lost | The flow has left the directory when the client next speaks | A closed flow lingers and is probed until the client confirms |
@@ -36,6 +36,33 @@ A test of reused ports then failed once, after many passes. The gateway took a s
 its acknowledgement was within 64 KiB, which looked like one chance in 65,000. But one gateway's cookies share their top
 11 bits, so it was one in 32, and the new connection was swallowed. A segment with a valid cookie now has to match
 exactly. After the fix that test passed 200 times in a row.
+
+## The soak's hang
+
+In a 30-minute soak one connection finished its handshake and timed out with no byte acknowledged, 68 s after an origin had
+lost power. Its history was not kept, so every silent drop on the way from a cookie to a reset was listed instead.
+
+| A client is dropped in silence if | Now |
+| --- | --- |
+| Its gateway restarts, and its cookie is under the key that was not signing. The filter had two keys for a gateway, and the new run was told to take that one's place | The filter keeps the keys of ended runs apart, and tries them on unknown flows |
+| Its gateway restarts twice, which displaced both keys | The same |
+| It retransmits its first segment after the key's 100 s | Keys last 16 minutes, unless the spent cookies grow too many |
+| Its gateway answers and dies before publishing the flow, a window of about 6 ms | The answer waits for the publication |
+| That publication is lost, and the site's provisional entry expires | The entry stays while the gateway is out of reach |
+| Its first segment is lost, so that later ones and its answers to probes bear no valid cookie | The gateway matches them to the silent handshake |
+| A gateway that wakes from a pause drops its packet | It is probed |
+| The tunnel loses its packet, or it has backed off too far | See [stalled-connections.md](stalled-connections.md) |
+| Its gateway dies before hearing of it, and only its later segments arrive | Still so, until the first does. The filter would have to guess the first sequence number for every forged ACK |
+
+`scenarios/faults-handshakes.toml` was written to crowd these together. The old program left five connections half-accepted in it, as
+the soak had, and the new one none. The soak's gateways restarted once, which points to the first row, but that is inferred.
+
+With four times the flood that the sites could take, the same scenario then showed a reset that came 15 s late. The site had
+reset the client at the last acknowledgement that it saw, but the next one had been lost, so the number was stale. Sites
+now also try the end of the last reply that they passed.
+
+Dropping the old scheme also dropped a message: a gateway no longer waits to be told which key index is free. The first version
+of the filter's loop loaded on the kernel at hand and was refused by the verifier of Linux 6.1, which no test covered.
 
 ## A misleading run
 

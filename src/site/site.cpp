@@ -189,6 +189,8 @@ class Site {
     node_.add_need("a BGP session", [this] {
       return std::ranges::any_of(announcer_.sessions(), &announce::Session::established);
     });
+    node_.add_need("the end of its restart", [this] { return understudy_ == nullptr; });
+    node_.add_need("a restart that succeeds", [this] { return handover_error_.empty(); });
     node_.add_status("flows", [this] { return carrier_.tunnels().status(); });
     node_.add_status("bgp", [this] {
       http::Json sessions = http::Json::array();

@@ -118,6 +118,15 @@ TEST_F(Connections, OfARestartedGatewayAreResetWithoutSendingAnything) {
   EXPECT_TRUE(converses(call()));
 }
 
+TEST_F(Connections, OfARestartedGatewayAreResetThoughTheirLastAcknowledgementsWereLost) {
+  const Call made = call();
+  route = [](const auto&) { return std::nullopt; };
+  ASSERT_TRUE(carries(made.server.socket, made.client, std::string(5000, 'x')));
+  start_gateway(0);
+  advance(1s);
+  EXPECT_TRUE(was_reset(made.client));
+}
+
 TEST_F(Connections, OfARetiredGatewayAreResetAtOnce) {
   const Call made = call();
   gateways[0]->logic.publisher().retire(now);

@@ -1,4 +1,5 @@
-// The flows that this site has carried in the last few seconds.
+// The flows that this site has carried in the last few seconds, and the numbers at which their clients are
+// likely to accept a reset.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -15,17 +16,26 @@ class RecentFlows {
 
   struct Sighting {
     RunId run;
-    std::uint32_t acknowledgement = 0;
     Link link = kAnyLink;
+    std::optional<std::uint32_t> acknowledged;
+    /// The end of the replies. It is ahead if the client's last acknowledgements were lost.
+    std::optional<std::uint32_t> sent;
     Instant reported;
   };
 
   /// True at most once a second for each flow.
   bool note(const packet::Flow& flow, RunId run, std::uint32_t acknowledgement, Link link, Instant now) {
-    Sighting& sighting = newer_[flow];
+    Sighting& sighting = see(flow, run, link);
+    sighting.acknowledged = acknowledgement;
     const bool is_news = now - sighting.reported >= 1s;
-    sighting = {run, acknowledgement, link, is_news ? now : sighting.reported};
+    if (is_news) sighting.reported = now;
     return is_news;
+  }
+
+  void note_reply(const packet::Flow& flow, RunId run, std::uint32_t end, Link link) {
+    constexpr std::uint32_t kOldestRetransmission = 1U << 18;
+    Sighting& sighting = see(flow, run, link);
+    if (!sighting.sent || *sighting.sent - end > kOldestRetransmission) sighting.sent = end;
   }
 
   void tick(Instant now) {
@@ -42,6 +52,16 @@ class RecentFlows {
   }
 
  private:
+  Sighting& see(const packet::Flow& flow, RunId run, Link link) {
+    const auto [entry, is_new] = newer_.try_emplace(flow);
+    Sighting& sighting = entry->second;
+    if (const auto old = is_new ? older_.find(flow) : older_.end(); old != older_.end())
+      sighting = old->second;
+    if (sighting.run != run) sighting = {.run = run};
+    sighting.link = link;
+    return sighting;
+  }
+
   absl::flat_hash_map<packet::Flow, Sighting> newer_;
   absl::flat_hash_map<packet::Flow, Sighting> older_;
   Instant next_turn_;

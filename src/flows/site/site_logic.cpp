@@ -127,7 +127,7 @@ void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView paylo
 void SiteLogic::handle_frame(const mesh::Peer& from, const Frame& frame, Instant now) {
   if (from.role != config::Role::gateway) return;
   const auto segment = packet::parse_tcp(frame.ip);
-  if (frame.kind == Frame::Kind::reply && segment) return send_reply(frame, *segment);
+  if (frame.kind == Frame::Kind::reply && segment) return send_reply(from.run, frame, *segment);
   if (frame.kind == Frame::Kind::nudge && segment) return send_nudge(frame.link, *segment);
   if (frame.kind != Frame::Kind::disowned || !segment) {
     ++counts_.replies_withheld;
@@ -139,12 +139,15 @@ void SiteLogic::handle_frame(const mesh::Peer& from, const Frame& frame, Instant
 }
 
 // Only TCP from a declared service goes out, and its header says nothing of the path behind this site.
-void SiteLogic::send_reply(const Frame& frame, const packet::TcpPacket& segment) {
+void SiteLogic::send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment) {
   if (!segment.ip.options.empty() || !is_declared(segment.outbound_flow())) {
     ++counts_.replies_withheld;
     return;
   }
   ++counts_.replies;
+  if (!segment.payload.empty())
+    recent_.note_reply(segment.outbound_flow(), sender, segment.sequence + segment.payload.size(),
+                       frame.link);
   if (segment.ip.ttl == kReplyTtl) return edge_.send(frame.ip, frame.link);
   Bytes copy(frame.ip.begin(), frame.ip.end());
   reinterpret_cast<packet::Ipv4Header*>(copy.data())->ttl = kReplyTtl;

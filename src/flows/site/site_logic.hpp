@@ -57,7 +57,7 @@ class SiteLogic {
   std::optional<Claim> begin_flow(const packet::TcpPacket& segment, Instant now);
   void deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment, Instant now);
   void handle_frame(const mesh::Peer& from, const Frame& frame, Instant now);
-  void send_reply(const Frame& frame, const packet::TcpPacket& segment);
+  void send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment);
   void send_nudge(Link link, const packet::TcpPacket& missing);
   [[nodiscard]] bool is_declared(const packet::Flow& flow) const;
   void follow(const packet::Flow& flow, const Claim& claim, bool added);

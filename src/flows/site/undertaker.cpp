@@ -7,10 +7,11 @@
 namespace seawall::flows {
 namespace {
 
-/// Each round, a flow falls to another site, and each gap is twice the last. So a dead site, a lost probe or
-/// a route that is still settling only delays the reset.
-constexpr size_t kRounds = 6;
+/// Each round, a flow falls to another site, and each gap is a little longer, for 80 s in all. So a dead
+/// site, a full link or a route that is still settling only delays the reset.
+constexpr size_t kRounds = 16;
 constexpr Duration kFirstGap = 2s;
+constexpr Duration kGapGrowth = 500ms;
 /// A gateway that was only paused gets this long to wake before its idle connections are ended.
 constexpr Duration kGraceForTheDead = 2s;
 /// Paces the reconnections too.
@@ -48,7 +49,10 @@ void Undertaker::tick(Instant now) {
 
 void Undertaker::reset_recent(RunId run) {
   recent_.for_each([&](const packet::Flow& flow, const RecentFlows::Sighting& sighting) {
-    if (sighting.run == run) edge_.send(reset_to_client(flow, sighting.acknowledgement), sighting.link);
+    if (sighting.run != run) return;
+    if (sighting.acknowledged) edge_.send(reset_to_client(flow, *sighting.acknowledged), sighting.link);
+    if (sighting.sent && sighting.sent != sighting.acknowledged)
+      edge_.send(reset_to_client(flow, *sighting.sent), sighting.link);
   });
 }
 
@@ -58,7 +62,7 @@ void Undertaker::begin_round(const Directory::Run& run, Case& open_case, Instant
     if ((cookie + open_case.rounds) % config_.sites.size() == position)
       open_case.to_probe.emplace_back(flow, cookie);
   }
-  open_case.next_round = now + kFirstGap * (1 << open_case.rounds++);
+  open_case.next_round = now + kFirstGap + kGapGrowth * static_cast<int>(open_case.rounds++);
 }
 
 }  // namespace seawall::flows
