@@ -41,7 +41,8 @@ void Strain::tick() {
   // One worker of several may be the one that is behind.
   const bool late = 8 * std::exchange(late_requests_, 0) > std::exchange(requests_, 0);
   late_ticks_ = std::clamp(late_ticks_ + (late ? 1 : -1), 0, kTicksToBegin);
-  const bool strained = late && (ticks_left_ > 0 || late_ticks_ == kTicksToBegin);
+  // While the door is still widening, lateness needs no second look.
+  const bool strained = late && (opening_ < 1 || late_ticks_ == kTicksToBegin);
   ticks_left_ = strained ? kTicksToEnd : std::max(0, ticks_left_ - 1);
   opening_ = ticks_left_ > 0 ? 0 : std::clamp(opening_ * kWideningATick, kFirstOpening, 1.0);
 }
