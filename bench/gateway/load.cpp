@@ -29,7 +29,7 @@ constexpr Duration kBucket = 50us;
 constexpr size_t kBuckets = 100'000;
 
 struct Clients::Board {
-  std::atomic<std::uint64_t> connected, right, refused, wrong;
+  std::atomic<std::uint64_t> connected, open, right, refused, wrong;
   std::atomic<bool> asking;
   std::atomic<double> rate;
   std::array<std::atomic<std::uint32_t>, kBuckets> waits;
@@ -141,6 +141,7 @@ class Crowd {
     stream.emplace(poller_, dial(number), std::move(session));
     stream->attach(&client.fiber);
     if (co_await stream->handshake(Clock::now() + 5s) != Io::done) stream.reset();
+    board_.open += stream.has_value();
     co_return stream.has_value();
   }
 
@@ -185,6 +186,7 @@ class Crowd {
     if (!refused && answer.body() != padded(number, demand_.answer_bytes)) co_return complain(answer.body());
     ++(refused ? board_.refused : board_.right);
     if (!answer.keeps_alive()) stream.reset();
+    board_.open -= !stream;
     co_return true;
   }
 
@@ -272,6 +274,10 @@ void Clients::set_rate(double rate) {
   board_->rate = rate;
 }
 
+size_t Clients::open() const {
+  return board_->open;
+}
+
 void Clients::pause() const {
   children_.signal(SIGSTOP);
 }
@@ -282,6 +288,7 @@ Clients::Tally Clients::measure(Duration length) {
   const Instant began = Clock::now();
   std::this_thread::sleep_for(length);
   Tally tally{board_->right, board_->refused, board_->wrong, to_seconds(Clock::now() - began)};
+  tally.connections = open();
   const auto wait_ms = [&](double share) {
     size_t bucket = 0;
     for (double seen = 0; bucket < kBuckets && seen < share * (tally.right + tally.refused); ++bucket) {

@@ -50,6 +50,7 @@ class Clients {
     double seconds = 0;
     double wait_p50_ms = 0;
     double wait_p99_ms = 0;
+    size_t connections = 0;  ///< Open at the end.
   };
 
   /// Returns once all are connected and have had one answer.
@@ -60,6 +61,8 @@ class Clients {
   /// For a demand that has a rate.
   void set_rate(double rate);
   void pause() const;
+  /// Fewer than asked for, if a strained gateway has closed some.
+  [[nodiscard]] size_t open() const;
   Tally measure(Duration length);
 
   struct Board;

@@ -127,13 +127,13 @@ void load_one_origin(Figures& figures, Demand demand, Testbed::MeshSize size, Du
   const double memory_before = testbed.gateway_memory_bytes();
   const Instant began = Clock::now();
   Clients clients(testbed.clients(), demand, testbed.authority());
-  fmt::print(stderr, "{} connections took {:.1f} s to open\n", demand.connections,
+  fmt::print(stderr, "{} connections took {:.1f} s to open\n", clients.open(),
              to_seconds(Clock::now() - began));
-  const double user_bytes = (testbed.gateway_memory_bytes() - memory_before) / demand.connections;
+  const double user_bytes = (testbed.gateway_memory_bytes() - memory_before) / clients.open();
   fmt::print(stderr, "an idle connection: {:.0f} B in the gateway, {:.0f} B in the kernel\n", user_bytes,
              kernel_bytes_per_socket());
   const Clients::Tally tally = climb(testbed, clients, demand.rate, length);
-  figures.at_least("one origin: connections", demand.connections, 1'300'000);
+  figures.at_least("one origin: connections", tally.connections, 1'300'000);
   figures.at_least("one origin: keyed requests/s", std::round(tally.right / tally.seconds / 1000) * 1000,
                    120'000);
   figures.at_most("one origin: p99 wait in ms, ledger included", tally.wait_p99_ms, 10);
