@@ -77,7 +77,7 @@ lab::report::Second Clientele::play(const LossOf& loss_of, const OnArrival& on_a
 void Clientele::retransmit(Connection& connection, double until_s, const LossOf& loss_of) {
   while (connection.retry_at_s && *connection.retry_at_s <= until_s) {
     const double waited_s = *connection.retry_at_s - connection.stuck_since_s;
-    const bool gave_up = waited_s >= scenario_.clients.timeout_s;
+    const bool gave_up = *connection.retry_at_s >= connection.stuck_since_s + scenario_.clients.timeout_s;
     connection.retry_at_s = connection.stuck_since_s + std::min(2 * waited_s, scenario_.clients.timeout_s);
     if (gave_up || random_.chance(std::pow(1 - loss_of(connection), 1.8))) connection.retry_at_s.reset();
   }

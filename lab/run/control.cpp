@@ -52,17 +52,17 @@ ControlServer::ControlServer(Loop& loop, Handler handler)
       listener_(listen_for_questions()),
       watch_(loop, listener_.get(), [this] { serve(); }) {}
 
+// One at a time, so that the world goes on ticking however fast the questions come.
 void ControlServer::serve() {
-  while (UniqueFd accepted{::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)}) {
-    const auto asker = std::make_shared<UniqueFd>(std::move(accepted));
-    const timeval patience{.tv_sec = 1};
-    ::setsockopt(asker->get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
-    const Respond respond = [asker](const Json& answer) { send_json(asker->get(), answer); };
-    try {
-      if (const Json question = receive_json(asker->get()); question.is_object()) handler_(question, respond);
-    } catch (const InputError& error) {
-      respond({{"error", error.what()}});
-    }
+  const auto asker = std::make_shared<UniqueFd>(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  if (!*asker) return;
+  const timeval patience{.tv_sec = 1};
+  ::setsockopt(asker->get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+  const Respond respond = [asker](const Json& answer) { send_json(asker->get(), answer); };
+  try {
+    if (const Json question = receive_json(asker->get()); question.is_object()) handler_(question, respond);
+  } catch (const InputError& error) {
+    respond({{"error", error.what()}});
   }
 }
 

@@ -1,6 +1,7 @@
 #include "lab/run/lab.hpp"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
 #include "lab/model/model.hpp"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kStartPatience = 120s;
 constexpr Duration kClientPatience = 300s;
+constexpr Duration kModelPatience = 120s;
 
 /// The product's tables are sized for the whole mission by default, and the lab holds dozens of sites.
 std::string table_sizes(const traffic::Population& population) {
@@ -33,7 +35,7 @@ std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layo
 }
 
 /// The same scenario and seed with no steering, and with an all-knowing planner.
-void record_modelled_scores(const world::Layout& layout, history::Recorder& recorder) {
+void record_modelled_scores(const world::Layout& layout, history::Recorder& recorder) try {
   constexpr double kLongestModelledS =
       600;  // beyond it, the oracle would hold up the verdict for many minutes
   if (layout.placement.machine != 0 || layout.scenario.attacks.empty()) return;
@@ -42,6 +44,8 @@ void record_modelled_scores(const world::Layout& layout, history::Recorder& reco
     const auto on_time = model::run_model(layout.scenario, layout.topology, policy).report.on_time;
     if (on_time) recorder.add(history::ModelledScore{std::string(to_string(policy)), *on_time});
   }
+} catch (const std::exception& error) {
+  spdlog::warn("the model of other policies failed: {}", error.what());
 }
 
 const NetworkNamespace* running_controller(world::World& world) {
@@ -239,8 +243,9 @@ void Lab::finish() {
   if (clients_ == Clients::playing) traffic_->end();
   world_.end_attacks();
   director_.end();
-  std::future<void> modelling =
-      std::async(std::launch::async, record_modelled_scores, std::cref(layout_), std::ref(recorder_));
+  std::packaged_task<void()> comparison([this] { record_modelled_scores(layout_, recorder_); });
+  const std::future<void> modelling = comparison.get_future();
+  std::thread(std::move(comparison)).detach();
   const scenario::Clients& clients = options_.scenario.clients;
   // A request in the queue of a hung connection, and then the closing one, can each use up every retry.
   const Duration patience =
@@ -255,9 +260,10 @@ void Lab::finish() {
     wait_for([] { return "the other machines' last requests"; }, patience + kStartPatience,
              [&] { return trunk_->others_are_finished(Clock::now()); });
   }
-  wait_for([] { return "the model of other policies"; }, patience,
-           [&] { return modelling.wait_for(0s) == std::future_status::ready; });
-  modelling.get();
+  // The verdict does not depend on them, so it goes without those that fail or take too long.
+  const Instant give_up = Clock::now() + kModelPatience;
+  wait_for([] { return "the model of other policies"; }, 2 * kModelPatience,
+           [&] { return modelling.wait_for(0s) == std::future_status::ready || Clock::now() > give_up; });
   log_resources();
   world_.wire().stop();
   traffic_.reset();

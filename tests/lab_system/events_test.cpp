@@ -117,7 +117,16 @@ TEST_F(Events, BefallTheApplicationTheDemandAndTheInternet) {
   lab({"do", "demand", "connections=300000"});
   EXPECT_TRUE(eventually([&] { return std::abs(clients() - 300) < 10; }));
   const auto before = show();
+  std::vector<Process> askers;  // so many that one is always waiting, which must not stop the world
+  askers.reserve(8);
+  for (int count = 0; count < 8; ++count) {
+    Command asker = command({"show"});
+    asker.arguments.insert(asker.arguments.begin(),
+                           {"sh", "-c", R"(while "$@" >/dev/null; do :; done)", "sh"});
+    askers.emplace_back(asker);
+  }
   lab({"do", "shift", "share=1"});
+  askers.clear();
   EXPECT_TRUE(eventually([&] { return show()["network"]["site"] != before["network"]["site"]; }));
 
   lab({"do", "attack", "mpps=20", "gbps=40", "ramp_s=0", "end_s=10"});

@@ -35,6 +35,13 @@ double median(std::vector<double> values) {
   return (values[values.size() / 2] + values[(values.size() - 1) / 2]) / 2;
 }
 
+TEST(Clients, GiveUpOnADeadSiteHoweverTheirTimeoutRounds) {
+  const Report report = play_text(
+      "duration_s = 60\nsites.count = 1\ninternet.networks = 50\nclients.timeout_s = 10\n"
+      "[[event]]\nat_s = 5\ndo = 'power_off'\ntarget = 'site:0'");
+  EXPECT_LT(*report.on_time, 0.05);
+}
+
 TEST(Internet, IsHardWithoutSteeringAndCascadesUnderTheNaivePolicy) {
   std::vector<double> on_time;
   std::vector<double> dark;
