@@ -181,9 +181,8 @@ awaitable<void> serve_tls(tcp::socket socket, const Handler& handler, const iden
 
 void Server::listen_on_socket(const Path& path) {
   using Local = asio::local::stream_protocol;
-  boost::system::error_code nobody;
-  Local::socket(loop_).connect(Local::endpoint(path.string()), nobody);
-  if (!nobody) throw Error("another daemon is running, and answers at {}", path.string());
+  if (boost::system::error_code error; !Local::socket(loop_).connect(Local::endpoint(path.string()), error))
+    throw Error("another daemon is running, and answers at {}", path.string());
   std::filesystem::remove(path);
   Local::acceptor acceptor(loop_, Local::endpoint(path.string()));
   permissions(path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
