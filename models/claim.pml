@@ -4,7 +4,8 @@
  * both do. Any message may be delayed without bound, lost or repeated, which covers pauses and partitions. Any
  * voter may restart, and one at a time may come back with an old or empty disk.
  *
- * A release ends only its own attempt, which then never sends, so released attempts are left out. The two that
+ * A release ends only its own attempt, which then never sends, so released attempts are left out. That
+ * includes those that a gateway's next run releases, which it knows were never sent. The two that
  * remain are alike, so attempt 0 is the one that sends first.
  *
  * Each of these switches removes one safeguard, and must give a counterexample:

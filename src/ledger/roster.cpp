@@ -18,10 +18,6 @@ void enrol(google::protobuf::RepeatedPtrField<Roster::Node>& nodes, const auto& 
   std::ranges::sort(nodes, {}, &Roster::Node::id);
 }
 
-size_t retired_count(const Roster& roster) {
-  return std::ranges::count_if(roster.origins(), &Roster::Origin::retired);
-}
-
 /// Voters that would leave with a majority of some key's seats, so that nobody who stays need know of the
 /// key.
 std::vector<std::string> leaving_majority(const Roster& current, const Layout& next) {
@@ -76,7 +72,7 @@ std::optional<Roster> step_toward(const Roster& current, const Roster& wish) {
       (*next.add_origins() = origin).set_retired(true);
     }
   }
-  if (std::cmp_equal(retired_count(next), next.origins_size())) {
+  if (std::ranges::all_of(next.origins(), &Roster::Origin::retired)) {
     // The file has lost every origin that was not retired, so the retired ones are all there is.
     for (const Roster::Origin& origin : wish.origins()) find_origin(next, origin.name())->set_retired(false);
   }
@@ -99,7 +95,10 @@ std::string obstacle_to(const Roster& current, const Roster& next, const HealthO
   }
   // A voter that has only just started may have an old disk. That is one lost seat, and a whole origin is
   // another.
-  const bool loses_origin = retired_count(next) > retired_count(current);
+  const bool loses_origin = std::ranges::any_of(next.origins(), [&](const Roster::Origin& origin) {
+    const auto was = std::ranges::find(current.origins(), origin.name(), &Roster::Origin::name);
+    return origin.retired() && was != current.origins().end() && !was->retired();
+  });
   for (const NodeId id : after.members()) {
     if (!before.members().contains(id)) continue;
     const std::optional<Health> health = health_of(id);

@@ -341,7 +341,10 @@ TEST(Ledger, AnOriginThatIsDeletedIsRetiredByItself) {
   mesh.await_overview([](const http::Json& ledger) { return ledger["roster_version"] > 0; });
   carry_out(mesh, 2, "k", "receipt");
   mesh.delete_origin(2);
-  mesh.await_overview([](const http::Json& ledger) { return ledger["roster_version"] == 3; });
+  mesh.await_overview([](const http::Json& ledger) {
+    const auto votes = [](const http::Json& voter) { return voter["voting"] == true; };
+    return ledger["roster_version"] == 3 && std::ranges::all_of(ledger["voters"], votes);
+  });
   mesh.await_voters();
   mesh.stop(1);
   EXPECT_NE(mesh.claim(0, mesh.payment("k")).verdict, Verdict::proceed);

@@ -37,8 +37,13 @@ void Cluster::start(size_t node) {
     const Owner::Links links{[=, this](NodeId to) { return network.reachable(node, to.value); },
                              [=, this](NodeId to, std::string_view bytes) {
                                send_to_voter(node, to.value, *mesh::decode<ToVoter>(as_bytes(bytes)));
+                             },
+                             [=, this](const Ticket& ticket) {
+                               (unsent_[node][ticket.attempt.number()] = ticket).asked_seats = kAllSeats;
                              }};
     process.owner.emplace(process.run, layout_of(config, retired), links);
+    for (const auto& [number, orphan] : std::exchange(unsent_[node], {}))
+      process.owner->settle(orphan, RELEASED);
   }
   follow_retirements(node);
   tick(node);
@@ -46,6 +51,7 @@ void Cluster::start(size_t node) {
 
 void Cluster::kill(size_t node) {
   for (const std::string& key : processes_[node]->keys_seen) history.keys[key].owner_died = true;
+  if (random_.chance(0.5)) unsent_.erase(node);
   network.kill(node);
   disks[node].crash();
   processes_[node].reset();
@@ -138,6 +144,7 @@ void Cluster::request(size_t gateway, const std::string& key) {
 void Cluster::forward(size_t gateway, const std::string& key, const std::optional<Ticket>& ticket) {
   const auto on_permit = [=, this](bool granted) {
     if (!granted) return settle(gateway, ticket, RELEASED);
+    if (ticket) unsent_[gateway].erase(ticket->attempt.number());
     // A pause can fall between the permit and the write, which is sometimes held up by a slow client.
     const Duration hesitation = from_seconds(random_.exponential(slow_clients_s));
     network.after(gateway, hesitation, [=, this] { receive_at_application(gateway, key, ticket); });

@@ -74,6 +74,8 @@ class Cluster {
   Random& random_;
   ledger::Keyring keyring_{{}};
   std::vector<std::unique_ptr<Process>> processes_;
+  /// By gateway and attempt. Like ledger::Unsent, it outlives a crash but not a power cut.
+  std::map<size_t, std::map<std::uint64_t, ledger::Ticket>> unsent_;
 };
 
 }  // namespace seawall::simulation
