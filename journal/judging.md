@@ -132,4 +132,5 @@ missing. The report counts these timeouts under their own name.
 | A gateway cut from one site counted as out of order if the event named the gateway first | Too weak |
 | For 10 s after an origin returned, its receipts counted as demand while its cap did not count as live. This made 300 requests a second an excess over 240, with the real caps at 360 | False accusation |
 | A drained gateway, and one that no site can reach, counted towards the live caps | False accusation |
+| My first mend of that took a gateway for stopped all through its drain, which can last minutes, and so hid a partition meanwhile. The lab now records when the process leaves | Both |
 | Two partitions of one node could be paired with each other's ends | Either |

@@ -119,11 +119,9 @@ class CapCheck {
         run_.evidence(story));
   }
 
-  /// A gateway that is drained has the time to answer what it accepted.
   [[nodiscard]] bool gateway_failed(const ConnectionStory& story) const {
     return std::ranges::any_of(run_.possible_gateways(story), [&](const GatewayHealth& gateway) {
-      return (gateway.failing & (gateway.killed | ~gateway.draining))
-          .touches(story.connection->dialled, story.connection->at);
+      return gateway.failing.touches(story.connection->dialled, story.connection->at);
     });
   }
 

@@ -66,9 +66,10 @@ class Nodes {
   }
 
   /// When connections may be lost with it: while it is cut off, and until word of its stopping has spread.
+  /// One that was drained had the time to answer what it accepted.
   [[nodiscard]] Spans failing(Node gateway, Spans cut_off) const {
     for (const Outage& outage : health_.outages) {
-      if (outage.stops_node() && names(outage.fault->target, gateway))
+      if (outage.stops_node() && outage.fault->action != Action::exit && names(outage.fault->target, gateway))
         cut_off.add({outage.span.from, outage.span.from + kResetDeadline});
     }
     return cut_off;
@@ -77,15 +78,20 @@ class Nodes {
   [[nodiscard]] Spans killed(Node node) const {
     return during([&](const Outage& outage) {
       const Action action = outage.fault->action;
-      return outage.stops_node() && action != Action::pause && action != Action::drain &&
-             names(outage.fault->target, node);
+      return outage.stops_node() && action != Action::pause && names(outage.fault->target, node);
     });
   }
 
+  /// A site until the drain is undone, and any other node until its process has left.
   [[nodiscard]] Spans draining(Node node) const {
-    return during([&](const Outage& outage) {
-      return outage.fault->action == Action::drain && names(outage.fault->target, node);
-    });
+    const Spans running = ~killed(node);
+    Spans spans;
+    for (const Outage& outage : health_.outages) {
+      if (outage.fault->action != Action::drain || !names(outage.fault->target, node)) continue;
+      const Instant from = outage.span.from;
+      spans.add({from, node.kind == NodeKind::site ? outage.span.until : running.first_outside(from)});
+    }
+    return spans;
   }
 
   /// A restarted node waits while `source_missing`, and then takes a while to catch up.
@@ -189,9 +195,8 @@ SiteHealth site_health(const history::History& history, const Health& health,
 }  // namespace
 
 bool Outage::stops_node() const {
-  if (fault->action == Action::drain) return fault->target.kind != NodeKind::site;  // which goes on serving
   return fault->action == Action::kill || fault->action == Action::power_off ||
-         fault->action == Action::pause || fault->action == Action::crash;
+         fault->action == Action::pause || fault->action == Action::crash || fault->action == Action::exit;
 }
 
 bool Outage::cuts_node_off() const {
@@ -221,7 +226,7 @@ Health::Health(const history::History& history) : outages(pair_faults(history.al
     not_voting[origin_of_gateway[index]] |= gateway_troubled.back();
     const Spans cut_off =
         nodes.isolated(gateway) | nodes.cut_from_all_sites(gateway, std::ssize(setup.sites));
-    gateways.push_back({~(gateway_troubled.back() | cut_off.extended(kRejoin)),
+    gateways.push_back({~(gateway_troubled.back() | cut_off.extended(kRejoin) | nodes.draining(gateway)),
                         nodes.stopped(gateway) | cut_off, nodes.failing(gateway, cut_off),
                         nodes.draining(gateway), nodes.killed(gateway)});
   }

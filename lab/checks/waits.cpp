@@ -103,7 +103,7 @@ class Wait {
     if (!own) return false;
     const GatewayHealth& gateway = run_.health.gateways.at(*own);
     return gateway.killed.touches(story_.last_answer().value_or(packet.at), packet.at) ||
-           (gateway.out & ~gateway.draining).covers(packet.at, deadline(packet));
+           gateway.out.covers(packet.at, deadline(packet));
   }
 
   [[nodiscard]] Instant deadline(const ClientPacket& packet) const {

@@ -329,6 +329,18 @@ TEST(Cap, AnUnusedKeyMayBeHeldOnlyWhileAGatewayIsInTrouble) {
   EXPECT_THAT(judge(503, 15), ElementsAre("cap: refusal used up the key"));
 }
 
+TEST(Cap, ADrainNeitherExcusesAHalfAcceptedConnectionNorHidesAPartition) {
+  for (const bool cut_off : {false, true}) {
+    Story story;
+    story.fault(Action::drain, {NodeKind::gateway, 0}, 10, 12);
+    if (cut_off) story.fault(Action::partition, {NodeKind::gateway, 0}, 21);
+    story.fault(Action::exit, {NodeKind::gateway, 0}, 23, 24);
+    story.open(20);
+    story.failed(20.5, 0, Ending::reset, 23.5);
+    EXPECT_EQ(story.judge().promises->cap.violations, cut_off ? 0 : 1);
+  }
+}
+
 TEST(Cap, WithoutALedgerMajorityRefusalsAreInOrder) {
   Story story;
   story.fault(Action::power_off, {NodeKind::origin, 0}, 5);

@@ -36,13 +36,8 @@ void Watchdog::tick(Instant now) {
     } else if (node.is_running() && crashed_.erase(index) > 0) {
       record_crash(true, "");
     }
-    if (node.is_still_draining() ? still_draining_.insert(index).second : still_draining_.erase(index) > 0) {
-      recorder_.add(history::Fault{.at = now,
-                                   .action = history::Action::drain,
-                                   .undone = !node.is_still_draining(),
-                                   .target = station.recorded(),
-                                   .detail = "goes on until the process leaves"});
-    }
+    if (node.has_left() ? left_.insert(index).second : left_.erase(index) > 0)
+      recorder_.add(history::Fault{now, history::Action::exit, !node.has_left(), station.recorded()});
   }
 }
 

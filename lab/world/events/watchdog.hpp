@@ -20,7 +20,7 @@ class Watchdog {
   history::Recorder& recorder_;
   Say say_;
   Stations crashed_;
-  Stations still_draining_;
+  Stations left_;
   std::map<StationIndex, int> crashes_;
 };
 

@@ -113,10 +113,9 @@ void Node::start() {
 std::optional<int> Node::supervise(Instant now) {
   if (const auto exit_code = process_ ? process_->poll() : std::nullopt) {
     process_.reset();
-    if (!draining_) {
-      start_after_ = now + kRestartDelay;
-      return exit_code;
-    }
+    if (draining_) return std::nullopt;
+    start_after_ = now + kRestartDelay;
+    return exit_code;
   }
   const bool kept_down = is_under(Action::kill) || is_under(Action::power_off) || is_under(Action::drain);
   if (station_.is_node() && !process_ && !kept_down && now >= start_after_) start();

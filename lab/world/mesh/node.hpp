@@ -36,8 +36,10 @@ class Node {
   void replace_disk(Path copy) { next_disk_ = std::move(copy); }
 
   [[nodiscard]] bool is_running() const { return process_.has_value(); }
-  /// Its drain was undone, but the old process has yet to leave.
-  [[nodiscard]] bool is_still_draining() const { return draining_ && !is_under(scenario::Action::drain); }
+  /// A drained process leaves in its own time, which may be after the drain was undone.
+  [[nodiscard]] bool has_left() const {
+    return !process_ && (draining_ || is_under(scenario::Action::drain));
+  }
   [[nodiscard]] std::optional<pid_t> pid() const {
     return process_ ? std::optional(process_->pid()) : std::nullopt;
   }
