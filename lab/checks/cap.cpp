@@ -141,7 +141,7 @@ class CapCheck {
 
   void check_refused_request(const RequestStory& story) {
     bool never_passed_on = true;
-    bool refused = false;
+    const Attempt* refusal = nullptr;  // if that is what the last try to be sent got
     for (const Attempt* attempt : story.attempts) {
       const auto report = [&](std::string_view kind, std::string_view what) {
         findings_.add_violation(kind, attempt->at, fmt::format("request {} {}", attempt->request, what),
@@ -153,12 +153,13 @@ class CapCheck {
         report("refused but received", "got 503, yet it reached the application");
       // A gateway that is cut off in mid-claim cannot free the key, and may say so. It has not refused.
       const bool conflict = attempt->status == 409 || attempt->status == 422;
-      const bool held = attempt->status == 409 && !refused && ledger_was_disturbed(*attempt);
+      const bool held = attempt->status == 409 && ledger_was_disturbed(*attempt) &&
+                        (refusal == nullptr || !ledger_was_disturbed(*refusal));
       if (never_passed_on && conflict && !held) {
-        report(refused ? "refusal used up the key" : "conflict on an unused key",
+        report(refusal != nullptr ? "refusal used up the key" : "conflict on an unused key",
                fmt::format("had never been passed on, yet try {} got {}", attempt->number, attempt->status));
       }
-      refused = is_refusal(*attempt) || (refused && attempt->position < 0);
+      if (attempt->position >= 0) refusal = is_refusal(*attempt) ? attempt : nullptr;
       never_passed_on &= is_refusal(*attempt) || attempt->position < 0 || (held && story.receipts.empty());
     }
   }

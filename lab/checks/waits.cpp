@@ -67,18 +67,22 @@ class Wait {
     return sent;
   }
 
-  /// When a gateway that may be its own first failed after its last answer, or else last failed before it.
+  /// When a gateway that may be its own first failed for good after its last answer, or else last failed.
+  /// A connection outlives a brief pause or cut.
   [[nodiscard]] Instant gateway_failed() const {
     const Instant last_sign_of_life = story_.last_answer().value_or(story_.connection->dialled);
-    Instant before = kAlways;
-    Instant after = kNever;
+    Instant last = kAlways;
+    Instant first_fatal = kNever;
     for (const GatewayHealth& gateway : run_.possible_gateways(story_)) {
       for (const Span& out : gateway.out) {
-        if (out.from < last_sign_of_life) before = std::max(before, out.from);
-        if (out.from >= last_sign_of_life) after = std::min(after, out.from);
+        if (out.from >= end_) break;
+        last = std::max(last, out.from);
+        const bool fatal = gateway.killed.touches(out.from, out.until) ||
+                           out.until >= std::min(out.from + kResetDeadline, end_);
+        if (fatal && out.from >= last_sign_of_life) first_fatal = std::min(first_fatal, out.from);
       }
     }
-    return after < end_ ? after : before;
+    return std::min(first_fatal, last);
   }
 
  private:

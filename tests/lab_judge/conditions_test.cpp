@@ -177,6 +177,18 @@ TEST(Survival, ASiblingGatewaysFailureExcusesNothing) {
   EXPECT_THAT(violations(story.judge()), ElementsAre("survival: late reset"));
 }
 
+TEST(Survival, TheTimeForAResetRunsFromTheFaultThatTheConnectionCouldNotOutlive) {
+  for (const Action first : {Action::pause, Action::kill}) {
+    Story story;
+    story.fault(first, {NodeKind::gateway, 0}, 59, 61);
+    story.fault(Action::partition, {NodeKind::gateway, 0}, 63);
+    story.open(1);
+    story.answered(1, 0);
+    story.failed(60, 0, Ending::reset, 66);
+    EXPECT_EQ(story.judge().promises->survival.violations, first == Action::kill ? 1 : 0);
+  }
+}
+
 TEST(Survival, LaterLossesDoNotExcuseADeadGatewaysConnection) {
   for (const Ending ending : {Ending::timeout, Ending::reset}) {
     Story story;
@@ -316,9 +328,9 @@ TEST(Cap, WhatAReturningOriginServesIsNoDemandOnTheOthers) {
 }
 
 TEST(Cap, AnUnusedKeyMayBeHeldOnlyWhileAGatewayIsInTrouble) {
-  const auto judge = [](int first_status, double retry_s) {
+  const auto judge = [](int first_status, double retry_s, double cut_s = 10) {
     Story story;
-    story.fault(Action::partition, {NodeKind::origin, 0}, 10, 20);
+    story.fault(Action::partition, {NodeKind::origin, 0}, cut_s, 20);
     story.add(history::Request{.at = at(11), .id = 1});
     story.add(history::Attempt{at(12), at(11), 1, 0, 1, 0, false, Ending::answered, first_status, true});
     story.add(history::Attempt{at(retry_s + 1), at(retry_s), 1, 1, 2, 0, true, Ending::answered, 409});
@@ -327,6 +339,7 @@ TEST(Cap, AnUnusedKeyMayBeHeldOnlyWhileAGatewayIsInTrouble) {
   EXPECT_THAT(judge(409, 15), IsEmpty());
   EXPECT_THAT(judge(409, 31), ElementsAre("cap: conflict on an unused key"));
   EXPECT_THAT(judge(503, 15), ElementsAre("cap: refusal used up the key"));
+  EXPECT_THAT(judge(503, 15, 14), IsEmpty()) << "the retry's own claim was cut off";
 }
 
 TEST(Cap, ADrainNeitherExcusesAHalfAcceptedConnectionNorHidesAPartition) {
