@@ -58,7 +58,7 @@ lab::report::Second Clientele::play(const LossOf& loss_of, const OnArrival& on_a
     recent_requests_[connection.network] += arrival.requests;
     second.due += arrival.requests;
 
-    retransmit(connection, arrival.at_s + 0.5, loss_of);
+    retransmit(connection, arrival.at_s + 0.5, loss_of, on_arrival);
     if (connection.retry_at_s) continue;
     const double late = late_share(loss_of(connection), arrival.closes_last);
     second.on_time += arrival.requests * (1 - late);
@@ -69,17 +69,20 @@ lab::report::Second Clientele::play(const LossOf& loss_of, const OnArrival& on_a
       on_arrival(connection);
     }
   }
-  for (Connection& connection : connections_) retransmit(connection, now_s_, loss_of);
+  for (Connection& connection : connections_) retransmit(connection, now_s_, loss_of, on_arrival);
   return second;
 }
 
 /// Each wait is as long as all before it, until the client gives up and connects afresh.
-void Clientele::retransmit(Connection& connection, double until_s, const LossOf& loss_of) {
+void Clientele::retransmit(Connection& connection, double until_s, const LossOf& loss_of,
+                           const OnArrival& on_arrival) {
   while (connection.retry_at_s && *connection.retry_at_s <= until_s) {
     const double waited_s = *connection.retry_at_s - connection.stuck_since_s;
     const bool gave_up = *connection.retry_at_s >= connection.stuck_since_s + scenario_.clients.timeout_s;
     connection.retry_at_s = connection.stuck_since_s + std::min(2 * waited_s, scenario_.clients.timeout_s);
-    if (gave_up || random_.chance(std::pow(1 - loss_of(connection), 1.8))) connection.retry_at_s.reset();
+    const bool got_through = !gave_up && random_.chance(std::pow(1 - loss_of(connection), 1.8));
+    if (got_through) on_arrival(connection);
+    if (gave_up || got_through) connection.retry_at_s.reset();
   }
 }
 

@@ -40,7 +40,7 @@ class Clientele {
 
  private:
   [[nodiscard]] Connection open(size_t host);
-  void retransmit(Connection& connection, double until_s, const LossOf& loss_of);
+  void retransmit(Connection& connection, double until_s, const LossOf& loss_of, const OnArrival& on_arrival);
 
   const scenario::Scenario& scenario_;
   double scale_;

@@ -37,11 +37,11 @@ Proposal propose_knowing_all(const Situation& situation, const internet::Topolog
     sender.zone = nearest_zone(*situation.layout, topology.networks[network].location());
     sender.client_share = static_cast<float>(client_shares[network]);
     sender.network_share = 1 / static_cast<float>(topology.networks.size());
-    sender.bits_per_s.fill(static_cast<float>(rates[network].bits_per_s));
-    sender.packets_per_s.fill(static_cast<float>(rates[network].packets_per_s));
+    sender.bits_per_s.fill(Floods{} + static_cast<float>(rates[network].bits_per_s));
+    sender.packets_per_s.fill(Floods{} + static_cast<float>(rates[network].packets_per_s));
   }
-  if (situation.goal == Goal::shape) imagine_floods(worlds, *situation.layout);
-  return search(worlds, situation);
+  if (situation.goal == Goal::shape) imagine_floods(worlds, situation);
+  return search({&worlds, 1}, situation);
 }
 
 }  // namespace seawall::model

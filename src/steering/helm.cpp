@@ -17,8 +17,10 @@ constexpr Duration kWatchAfterSettling = 6s;
 constexpr double kArrivalsBeforeShaping = 100;
 constexpr Duration kRestAfterChanges = 15s;
 constexpr Duration kRestAfterNone = 10s;
+constexpr Duration kRestAfterRamp = 6s;  // A plan for a flood that was still growing is a first guess.
 constexpr double kReluctancePerChange = 0.01;
 constexpr int kLongestRampTicks = 8;
+constexpr double kUrgentMisses = 0.03;  // Past this, the wait for a flood to stop growing is halved.
 constexpr size_t kDecisionsKept = 20;
 
 Figures by_name(const Forecast& forecast, const Layout& layout) {
@@ -73,6 +75,7 @@ std::optional<Situation> Helm::tick(Instant now) {
   const std::optional<Goal> goal = goal_due(now);
   if (!goal || (goal == Goal::shape && !in_touch)) return std::nullopt;
   planning_ = true;
+  planned_on_ramp_ = loads_.ramping();
   ++situations_made_;
   proposal_is_stale_ = false;
   return situation(*goal, now);
@@ -80,7 +83,7 @@ std::optional<Situation> Helm::tick(Instant now) {
 
 void Helm::gather_evidence(Instant now) {
   state_.history.record(announced(now), now);
-  state_.clients.record(std::exchange(arrivals_, {}), state_.history, now, settling_);
+  state_.clients.record(std::exchange(arrivals_, {}), state_.history, now, settling_, overloaded_for_ > 0);
 
   LoadSample sample{now};
   for (size_t site = 0; site < heard_.size(); ++site) {
@@ -124,8 +127,10 @@ std::optional<Goal> Helm::goal_due(Instant now) const {
   if (now < rest_until_) return std::nullopt;
   if (lacks_routes(now)) return Goal::relieve;
   if (overloaded_for_ > 0) {
-    const bool steady = overloaded_for_ >= 2 && (!loads_.ramping() || overloaded_for_ >= kLongestRampTicks);
-    const bool could_gain = state_.reluctance < 4 || measured().missed_share > state_.reluctance * kLeastGain;
+    const double misses = measured().missed_share;
+    const int longest_ramp = misses > kUrgentMisses ? kLongestRampTicks / 2 : kLongestRampTicks;
+    const bool steady = overloaded_for_ >= 2 && (!loads_.ramping() || overloaded_for_ >= longest_ramp);
+    const bool could_gain = state_.reluctance < 4 || misses > state_.reluctance * kLeastGain;
     return steady && could_gain ? std::optional(Goal::relieve) : std::nullopt;
   }
   const bool calm = !state_.overloaded_at || now - *state_.overloaded_at > state_.hold_down;
@@ -154,6 +159,7 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
   const bool shaping = proposal.goal == Goal::shape;
   const bool advice = mode() == Mode::advise;
   if (!shaping) rest_until_ = now + (proposal.changes.empty() ? kRestAfterNone : kRestAfterChanges);
+  if (!shaping && planned_on_ramp_) rest_until_ = now + kRestAfterRamp;
   if (advice) rest_until_ = now + settling_;
   if (shaping && !advice) {
     state_.shaping_tries_left = std::max(0, state_.shaping_tries_left - (proposal.changes.empty() ? 1 : 2));
@@ -331,8 +337,8 @@ Forecast Helm::measured() const {
   const double total_activity = state_.clients.total_activity();
   for (const auto& [source, network] : state_.clients.networks) {
     if (network.sightings.empty() || total_activity <= 0) continue;
-    const double utilisation = now.utilisation[layout_->links[network.sightings.back().link].site];
-    now.missed_share += network.activity / total_activity * missed_share_at(utilisation);
+    const double passed = loads_.newest().passed_share(*layout_, network.sightings.back().link);
+    now.missed_share += network.activity / total_activity * missed_share_at(1 / passed);
   }
   return now;
 }

@@ -96,6 +96,7 @@ class Helm {
   std::optional<Instant> restored_at_;
   std::uint64_t situations_made_ = 0;
   bool planning_ = false;
+  bool planned_on_ramp_ = false;
   bool proposal_is_stale_ = false;
 };
 

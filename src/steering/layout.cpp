@@ -15,7 +15,8 @@ constexpr std::array<std::string_view, kLeverCount> kLeverNames{"announce", "pre
                                                                 "prepend-3", "withdraw"};
 constexpr double kZoneWidthKm = 3000;
 
-/// Merges the two closest groups, by mean distance between their sites, until none are close.
+/// Merges the two closest groups, by mean distance between their sites, until none are close and few are
+/// left.
 std::vector<std::vector<SiteIndex>> cluster(const std::vector<Layout::Site>& sites) {
   std::vector<std::vector<SiteIndex>> groups;
   std::vector<std::vector<double>> km(sites.size());
@@ -23,8 +24,8 @@ std::vector<std::vector<SiteIndex>> cluster(const std::vector<Layout::Site>& sit
     groups.push_back({static_cast<SiteIndex>(a)});
     for (const Layout::Site& other : sites) km[a].push_back(distance_km(sites[a].location, other.location));
   }
-  while (true) {
-    std::tuple<double, size_t, size_t> closest{kZoneWidthKm, 0, 0};
+  for (size_t left = sites.size();; --left) {
+    std::tuple<double, size_t, size_t> closest{left > kMaxZones ? INFINITY : kZoneWidthKm, 0, 0};
     for (size_t a = 0; a < groups.size(); ++a) {
       for (size_t b = 0; b < a && !groups[a].empty(); ++b) {
         if (!groups[b].empty()) closest = std::min(closest, {km[a][b], a, b});

@@ -14,6 +14,7 @@ using SiteIndex = std::uint16_t;
 using LinkIndex = std::uint16_t;
 using ZoneIndex = std::uint8_t;
 constexpr size_t kMaxLinks = 30'000;
+constexpr size_t kMaxZones = 8;
 
 /// What a site tells one neighbour, from the most attractive to the least. The numbers are stored and sent.
 enum class Lever : std::uint8_t { announce = 0, prepend_1 = 1, prepend_2 = 2, prepend_3 = 3, withdraw = 4 };

@@ -183,6 +183,16 @@ json save_state(const State& state, const Layout& layout, Instant now) {
   return saved;
 }
 
+std::string dump_within(json saved, size_t max_bytes) {
+  if (std::string text = saved.dump(); text.size() <= max_bytes) return text;
+  saved["decisions"] = json::array();
+  if (std::string text = saved.dump(); text.size() <= max_bytes) return text;
+  json& learnt = saved["learnt"];
+  learnt["networks"] = json::array();
+  learnt["epochs"] = json::array({learnt["epochs"].back()});
+  return saved.dump();
+}
+
 State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
   if (saved.contains("mode")) state.mode = config::parse_steering_mode(saved.at("mode").get<std::string>());

@@ -66,6 +66,8 @@ struct State {
 /// Times are kept as ages, because controllers share no clock. The time that a state lies stored is not
 /// counted, so its reader takes changes to be younger than they are, which is the safe side.
 nlohmann::json save_state(const State& state, const Layout& layout, Instant now);
+/// A saved state as text. To fit, it gives up the log of decisions, and then what it has learnt of clients.
+std::string dump_within(nlohmann::json saved, size_t max_bytes);
 /// Leaves out the sites and links that the layout lacks. Throws InputError for another format.
 State load_state(const nlohmann::json& saved, const Layout& layout, Instant now);
 

@@ -190,6 +190,21 @@ TEST_F(HelmTest, ASuccessorInheritsThePlanAndWhatIsInFlight) {
   EXPECT_EQ(now - helm->state().history.newest().began, in_flight_for + 5s);
 }
 
+TEST_F(HelmTest, AStateThatIsTooLargeToStoreKeepsItsOrdersAndPenalties) {
+  flood_for(5s);
+  const nlohmann::json saved = save_state(helm->state(), *layout, now);
+  std::string text = saved.dump();
+  for (const bool knows_clients : {true, false}) {
+    const size_t max_bytes = text.size() - 1;
+    text = dump_within(saved, max_bytes);
+    EXPECT_LE(text.size(), max_bytes);
+    const State state = load_state(nlohmann::json::parse(text), *layout, now);
+    EXPECT_EQ(state.orders(*layout), orders());
+    EXPECT_NEAR(state.history.penalties[0].at(now), helm->state().history.penalties[0].at(now), 1);
+    EXPECT_EQ(state.clients.total_activity() > 0, knows_clients);
+  }
+}
+
 TEST_F(HelmTest, StoredStateSurvivesTheRetirementOfASite) {
   helm->pin({2}, Lever::prepend_1, false, now);
   helm->drain({0}, true, false, now);

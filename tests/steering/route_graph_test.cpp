@@ -2,38 +2,19 @@
 
 #include <gtest/gtest.h>
 
-#include "base/random.hpp"
+#include "tests/steering/random_graph.hpp"
 
 namespace seawall::steering {
 namespace {
-
-constexpr size_t kLinks = 12;
-
-RouteGraph random_graph(Random& random) {
-  RouteGraph graph(kLinks);
-  while (graph.nodes.size() < 200) {
-    const NodeIndex node = graph.add_node();
-    for (int offers = 1 + static_cast<int>(random.below(4)); offers > 0; --offers) {
-      RouteGraph::Offer offer{.from = static_cast<NodeIndex>(random.below(node))};
-      for (size_t world = 0; world < kLanes; ++world) {
-        offer.bias[world] = static_cast<std::int16_t>(
-            random.chance(0.1) ? kAbsentBias : random.below(2) * kKeyPerRank + random.below(200));
-        if (random.chance(0.05)) graph.nodes[node].key_per_hop[world] = 0;
-      }
-      graph.add_offer(node, offer);
-    }
-  }
-  return graph;
-}
 
 TEST(Routes, AnySeriesOfChangesAndUndosEqualsAFreshEvaluationOfEachWorld) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Random random(seed);
     const RouteGraph graph = random_graph(random);
-    Levers levers(kLinks);
+    Levers levers(kRandomLinks);
     Routes routes(graph, levers);
     for (int step = 0; step < 50; ++step) {
-      const auto link = static_cast<LinkIndex>(random.below(kLinks));
+      const auto link = static_cast<LinkIndex>(random.below(kRandomLinks));
       const auto lever = static_cast<Lever>(random.below(kLeverCount));
       routes.set(link, lever);
       routes.propagate();

@@ -153,7 +153,7 @@ void Leader::write() {
       [state = helm_->state(), layout = layout_, generation = generation_, now = written_at_] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["generation"] = generation;
-        return saved.dump();
+        return dump_within(std::move(saved), store::kMaxWriteBytes);
       },
       lifetime_.guard([this, finish = std::move(finish)](Outcome<std::string> text) mutable {
         if (!text.value) return finish(false);

@@ -6,6 +6,8 @@ namespace seawall::steering {
 namespace {
 
 constexpr double kActivityKeptEachSecond = 0.997;
+/// Clients behind a full link arrive less often. Counted in full, that would make them look not worth saving.
+constexpr double kWeightUnderOverload = 0.1;
 constexpr Duration kSoonestEffect = 3s;
 constexpr Duration kReportingDelay = 2s;
 
@@ -32,10 +34,14 @@ void forget_quietest(absl::btree_map<SourceId, ClientNetwork>& networks, size_t 
 
 }  // namespace
 
-void Clients::record(std::vector<Arrivals> arrivals, const History& history, Instant now, Duration settling) {
+void Clients::record(std::vector<Arrivals> arrivals, const History& history, Instant now, Duration settling,
+                     bool overloaded) {
   if (arrivals.empty()) return;
+  const double weight = overloaded ? kWeightUnderOverload : 1;
+  const double samples_per_activity = static_cast<double>(arrivals.size()) / std::max(1.0, total_activity());
   for (auto& [source, network] : networks) {
-    network.activity *= kActivityKeptEachSecond;
+    network.missing = overloaded ? network.missing + network.activity * samples_per_activity : 0;
+    network.activity *= std::lerp(1.0, kActivityKeptEachSecond, weight);
     std::erase_if(network.sightings,
                   [&](const Sighting& sighting) { return sighting.first < history.oldest; });
   }
@@ -47,10 +53,11 @@ void Clients::record(std::vector<Arrivals> arrivals, const History& history, Ins
   for (auto next = arrivals.begin(); next != arrivals.end();) {
     const SourceId source = next->source;
     ClientNetwork& network = networks[source];
+    network.missing = 0;
     Arrivals most;
     Arrivals run;
     for (; next != arrivals.end() && next->source == source; ++next) {
-      network.activity += next->count;
+      network.activity += weight * next->count;
       run = {source, next->link, next->count + (next->link == run.link ? run.count : 0)};
       if (run.count > most.count) most = run;
     }

@@ -27,6 +27,8 @@ struct Sighting {
 struct ClientNetwork {
   double activity = 0;              ///< Arrivals, the recent ones counting most.
   std::vector<Sighting> sightings;  ///< The oldest first.
+  double missing =
+      0;  ///< The samples that it would usually have given since its last, while there is overload.
 };
 
 struct Clients {
@@ -34,7 +36,8 @@ struct Clients {
   static constexpr size_t kMaxNetworks = 20'000;
 
   /// Takes the arrivals of about one second, from all sites.
-  void record(std::vector<Arrivals> arrivals, const History& history, Instant now, Duration settling);
+  void record(std::vector<Arrivals> arrivals, const History& history, Instant now, Duration settling,
+              bool overloaded);
 
   [[nodiscard]] double total_activity() const;
 

@@ -24,6 +24,20 @@ double LoadSample::utilisation(const Layout& layout, SiteIndex site) const {
       {fullest_link, sum.bits_per_s / limits.capacity_bps, sum.packets_per_s / limits.capacity_pps});
 }
 
+double LoadSample::passed_share(const Layout& layout, LinkIndex link) const {
+  const auto passed_by = [&](LinkIndex some) {
+    return 1 / std::max(1.0, links[some].bits_per_s / layout.links[some].capacity_bps);
+  };
+  const Layout::Site& site = layout.sites[layout.links[link].site];
+  LinkLoad sum;
+  for (const LinkIndex own : site.links) {
+    sum.bits_per_s += links[own].bits_per_s * passed_by(own);
+    sum.packets_per_s += links[own].packets_per_s * passed_by(own);
+  }
+  return passed_by(link) /
+         std::max({1.0, sum.bits_per_s / site.capacity_bps, sum.packets_per_s / site.capacity_pps});
+}
+
 bool LoadSample::overloads(const Layout& layout) const {
   for (size_t site = 0; site < layout.sites.size(); ++site) {
     if (utilisation(layout, site) > 1) return true;

@@ -22,6 +22,8 @@ struct LoadSample {
   [[nodiscard]] double total_bits_per_s() const;
   /// Offered load over capacity, at whichever is tightest: the site's bits, its packets or one of its links.
   [[nodiscard]] double utilisation(const Layout& layout, SiteIndex site) const;
+  /// Packets are dropped first at a full link, and then at a full site.
+  [[nodiscard]] double passed_share(const Layout& layout, LinkIndex link) const;
   [[nodiscard]] bool overloads(const Layout& layout) const;
 };
 
@@ -31,7 +33,7 @@ class LoadLog {
 
   [[nodiscard]] bool empty() const { return samples_.empty(); }
   [[nodiscard]] const LoadSample& newest() const { return samples_.back(); }
-  /// Whether load is still climbing steeply, so that a plan made now would be for too small a flood.
+  /// Whether load is still climbing steeply.
   [[nodiscard]] bool ramping() const;
   /// The samples with the flood near its recent peak, the newest first. The gaps between pulses are left out.
   [[nodiscard]] std::vector<const LoadSample*> at_full_strength() const;

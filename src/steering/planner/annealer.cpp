@@ -10,15 +10,15 @@
 namespace seawall::steering {
 namespace {
 
-constexpr double kEffortPerLink = 25'000;  // In routes that change.
-constexpr double kMostEffort = 20e6;
-constexpr double kEffortPerTrial = 50;
-constexpr double kEffortPerDraw = 2;
+// Effort is in offers weighed, or their equivalent.
+constexpr double kEffortPerTrial = 100;
+constexpr double kEffortPerDraw = 30;
 
 // Temperatures are shares of the present cost, so a search that is trapped somewhere bad stays hot.
-constexpr double kShapingHeat = 0.04;
-constexpr double kReliefHeat = 0.01;
-constexpr double kCooling = 0.05;
+constexpr double kShapingHeat = 0.015;
+constexpr double kReliefHeat = 0.025;
+constexpr double kCooling = 0.015;
+constexpr double kRefiningHeat = 0.3;
 
 Lever stepped(Lever lever, int by) {
   return static_cast<Lever>(static_cast<int>(lever) + by);
@@ -33,53 +33,96 @@ class Annealer {
         start_(situation.start),
         first_heat_(situation.goal == Goal::shape ? kShapingHeat / situation.reluctance : kReliefHeat),
         random_(situation.seed, "search") {
+    absl::flat_hash_map<config::Asn, std::vector<LinkIndex>> by_neighbour;
     for (size_t link = 0; link < layout_.links.size(); ++link)
-      links_by_neighbour_[layout_.links[link].asn].push_back(link);
+      by_neighbour[layout_.links[link].asn].push_back(link);
+    for (const Layout::Link& link : layout_.links) siblings_.push_back(by_neighbour[link.asn]);
   }
 
-  double run() {
-    const double effort = std::min(kMostEffort, kEffortPerLink * static_cast<double>(start_.size()));
-    const double trouble = trial_.trouble();
-    std::pair<double, Levers> best{0, start_};
-    double temperature = trouble * first_heat_;
-    for (double spent = 0; spent < effort; spent += kEffortPerDraw) {
-      draw_move();
-      if (pulls_.empty()) continue;
-      float& last_rise = last_rises_[key_of_pulls()];
-      if (is_hopeless(last_rise, temperature)) continue;
-      temperature = std::max(kLeastGain, trouble + cost_) * first_heat_ * std::pow(kCooling, spent / effort);
-      last_rise = static_cast<float>(trial_.pull(pulls_));
-      spent += kEffortPerTrial + static_cast<double>(trial_.work());
-      keep_if_below(last_rise, random_.exponential(temperature));
-      if (cost_ < best.first) best = {cost_, levers_};
-    }
-    return prune(best.second);
+  double search(double effort) {
+    cascade(effort / 4);
+    return anneal(effort, first_heat_, kCooling);
   }
 
-  double prune(const Levers& levers) {
-    pulls_.clear();
-    for (size_t link = 0; link < start_.size(); ++link) add_pull(link, levers[link]);
-    keep_if_below(trial_.pull(pulls_), INFINITY);
-    for (int pass = 0; pass < 2; ++pass) {
-      for (size_t link = 0; link < start_.size(); ++link) {
-        take_back(link, [](LinkIndex) { return true; });
-        take_back(link, [&](LinkIndex sibling) { return layout_.zone_of(sibling) == layout_.zone_of(link); });
-        take_back(link, [&](LinkIndex sibling) { return sibling == link; });
-      }
+  double refine(std::span<const Levers> drafts, double effort) {
+    for (const Levers& draft : drafts) {
+      go_to(draft);
+      prune(effort / 4 / static_cast<double>(drafts.size()));
     }
-    return -cost_;
+    go_to(best_.second);
+    return anneal(effort, first_heat_ * kRefiningHeat, kCooling / kRefiningHeat);
   }
 
  private:
-  void keep_if_below(double rise, double limit) {
-    if (rise >= limit) return trial_.undo();
-    trial_.keep();
-    cost_ += rise;
+  double anneal(double effort, double heat, double cooling) {
+    double temperature = trouble_ * heat;
+    for (const double began = spent_; spent_ - began < effort; spent_ += kEffortPerDraw) {
+      const std::uint64_t kind = draw_move();
+      if (pulls_.empty()) continue;
+      float& last_rise = last_rises_[kind];
+      if (is_hopeless(last_rise, temperature)) continue;
+      temperature =
+          std::max(kLeastGain, trouble_ + cost_) * heat * std::pow(cooling, (spent_ - began) / effort);
+      last_rise = static_cast<float>(try_pulls(random_.exponential(temperature)));
+    }
+    go_to(best_.second);
+    prune(effort / 4);
+    return -cost_;
+  }
+
+  /// A transit with thousands of peers draws much of the internet to one link, however that is prepended.
+  /// Withdrawing it only passes all of that to the next such transit, and nothing improves until the last has
+  /// gone. So this withdraws the fullest link over and over, and stops where that was best.
+  void cascade(double effort) {
+    const double until = spent_ + effort;
+    for (size_t step = 0; step < start_.size() / 5 && spent_ < until; ++step) {
+      std::pair<double, LinkIndex> fullest{1, 0};
+      for (size_t link = 0; link < start_.size(); ++link) {
+        if (trial_.allows(link, Lever::withdraw))
+          fullest = std::max(fullest, {trial_.fullness_of(link), link});
+      }
+      if (fullest.first <= 1) break;
+      spent_ += static_cast<double>(start_.size()) * kEffortPerDraw;
+      pulls_.assign(1, {fullest.second, Lever::withdraw});
+      try_pulls(INFINITY);
+    }
+    go_to(best_.second);
+  }
+
+  /// Takes back the changes that do not earn their price.
+  void prune(double effort) {
+    const double until = spent_ + effort;
+    for (size_t step = 0; step < 2 * start_.size() && spent_ < until; ++step) {
+      const LinkIndex link = step % start_.size();
+      take_back(link, [](LinkIndex) { return true; });
+      take_back(link, [&](LinkIndex sibling) { return layout_.zone_of(sibling) == layout_.zone_of(link); });
+      take_back(link, [&](LinkIndex sibling) { return sibling == link; });
+    }
+  }
+
+  /// Keeps the pulls if they raise the cost by less than `limit`, and returns the rise.
+  double try_pulls(double limit) {
+    const double rise = trial_.pull(pulls_, limit);
+    spent_ += kEffortPerTrial + static_cast<double>(trial_.work());
+    if (rise >= limit) {
+      trial_.undo();
+    } else {
+      trial_.keep();
+      cost_ += rise;
+      if (cost_ < best_.first) best_ = {cost_, levers_};
+    }
+    return rise;
+  }
+
+  void go_to(const Levers& levers) {
+    pulls_.clear();
+    for (size_t link = 0; link < start_.size(); ++link) add_pull(link, levers[link]);
+    try_pulls(INFINITY);
   }
 
   /// The moves that were far too costly last time are also the slowest to evaluate, so few are tried again.
   bool is_hopeless(double last_rise, double temperature) {
-    return last_rise > 12 * temperature && !random_.chance(0.02 + temperature / last_rise);
+    return last_rise > 12 * temperature && !random_.chance(0.04 + 2 * temperature / last_rise);
   }
 
   /// Undoes the changes to some of the link's siblings, if they do not earn their price.
@@ -90,51 +133,72 @@ class Annealer {
     for (const LinkIndex sibling : siblings_of(link)) {
       if (chosen(sibling)) add_pull(sibling, start_[sibling]);
     }
-    keep_if_below(trial_.pull(pulls_), 0);
+    try_pulls(0);
   }
 
-  void draw_move() {
+  /// Fills pulls_, and returns a number that the same move has whenever it is drawn.
+  std::uint64_t draw_move() {
     pulls_.clear();
     const LinkIndex link = draw_link();
     const std::vector<LinkIndex>& siblings = siblings_of(link);
     Lever front = Lever::prepend_3;
     for (const LinkIndex sibling : siblings) front = std::min(front, levers_[sibling]);
-    const Lever behind = random_.chance(0.3) ? Lever::withdraw : stepped(front, 1);
+    const Lever behind = random_.chance(0.45) ? Lever::withdraw : stepped(front, 1);
 
-    const std::uint64_t percent = random_.below(100);
-    if (percent < 1) {
-      shift_neighbours_with(std::max<size_t>(2, siblings.size()));
-    } else if (percent < 6) {
+    const std::uint64_t draw = random_.below(1000);
+    if (levers_[link] == front && siblings.size() > 1 && random_.chance(0.3)) {
+      hand_over(link, behind);
+    } else if (draw < 5) {
+      const int by = random_.chance(0.5) ? 1 : -1;
+      const size_t least_links = std::max<size_t>(2, siblings.size());
+      shift_neighbours_with(least_links, by);
+      return least_links * 4 + by + 1;
+    } else if (draw < 55) {
       const int by = front == Lever::announce || random_.chance(0.4) ? 1 : -1;
       for (const LinkIndex sibling : siblings) shift(sibling, by);
-    } else if (percent < 41) {
+      return (siblings.front() * kLeverCount + static_cast<int>(front)) * 4 + by + 2;
+    } else if (draw < 405) {
       change_exit(link, front, behind);
-    } else if (percent < 43) {
+    } else if (draw < 425) {
       for (const LinkIndex own : layout_.sites[layout_.links[link].site].links)
         add_pull(own, std::max(behind, levers_[own]));
-    } else if (percent < 53) {
+    } else if (draw < 530) {
       add_pull(link, static_cast<Lever>(random_.below(kLeverCount)));
     } else if (levers_[link] != start_[link] && random_.chance(0.5)) {
       add_pull(link, start_[link]);
     } else {
       add_pull(link, levers_[link] == front ? behind : front);
     }
+    return key_of_pulls();
+  }
+
+  /// Gives the link's place in the front to a sibling, most often one in its zone.
+  void hand_over(LinkIndex link, Lever behind) {
+    const std::vector<LinkIndex>& siblings = siblings_of(link);
+    LinkIndex heir = link;
+    for (int tries = 4; tries > 0; --tries) {
+      heir = siblings[random_.below(siblings.size())];
+      if (layout_.zone_of(heir) == layout_.zone_of(link)) break;
+    }
+    add_pull(heir, levers_[link]);
+    add_pull(link, behind);
   }
 
   /// Any link, but more often one of a site that is in trouble.
   LinkIndex draw_link() {
-    const auto cost_at = [&](LinkIndex link) { return trial_.site_cost(layout_.links[link].site); };
+    const auto cost_at = [&](LinkIndex link) { return trial_.harm_at(layout_.links[link].site); };
     LinkIndex link = random_.below(layout_.links.size());
-    for (int rivals = random_.chance(0.3) ? 8 : 0; rivals > 0; --rivals) {
+    if (!random_.chance(0.3)) return link;
+    double worst = cost_at(link);
+    for (int rivals = 8; rivals > 0; --rivals) {
       const LinkIndex rival = random_.below(layout_.links.size());
-      if (cost_at(rival) > cost_at(link)) link = rival;
+      if (const double cost = cost_at(rival); cost > worst) std::tie(worst, link) = std::pair(cost, rival);
     }
     return link;
   }
 
   /// Moves the large carriers together. One alone would only pass its load to the others.
-  void shift_neighbours_with(size_t least_links) {
-    const int by = random_.chance(0.5) ? 1 : -1;
+  void shift_neighbours_with(size_t least_links, int by) {
     for (size_t link = 0; link < levers_.size(); ++link) {
       if (siblings_of(link).size() >= least_links) shift(link, by);
     }
@@ -162,9 +226,7 @@ class Annealer {
   }
 
   /// All our links to the same neighbour, this one among them.
-  const std::vector<LinkIndex>& siblings_of(LinkIndex link) {
-    return links_by_neighbour_[layout_.links[link].asn];
-  }
+  [[nodiscard]] const std::vector<LinkIndex>& siblings_of(LinkIndex link) const { return siblings_[link]; }
 
   [[nodiscard]] std::uint64_t key_of_pulls() const {
     std::uint64_t key = 0;
@@ -179,20 +241,23 @@ class Annealer {
   const Levers& start_;
   double first_heat_;
   Random random_;
-  absl::flat_hash_map<config::Asn, std::vector<LinkIndex>> links_by_neighbour_;
+  std::vector<std::vector<LinkIndex>> siblings_;
   absl::flat_hash_map<std::uint64_t, float> last_rises_;
   std::vector<Pull> pulls_;
   double cost_ = 0;  // Over that of the start.
+  double spent_ = 0;
+  double trouble_ = trial_.trouble();
+  std::pair<double, Levers> best_{0, start_};
 };
 
 }  // namespace
 
-double anneal(Trial& trial, const Situation& situation) {
-  return Annealer(trial, situation).run();
+double anneal(Trial& trial, const Situation& situation, double effort) {
+  return Annealer(trial, situation).search(effort);
 }
 
-double prune(Trial& trial, const Situation& situation, const Levers& levers) {
-  return Annealer(trial, situation).prune(levers);
+double refine(Trial& trial, const Situation& situation, std::span<const Levers> drafts, double effort) {
+  return Annealer(trial, situation).refine(drafts, effort);
 }
 
 }  // namespace seawall::steering

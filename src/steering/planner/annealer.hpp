@@ -4,12 +4,14 @@
 
 namespace seawall::steering {
 
-/// Searches the free levers by simulated annealing. Leaves the trial at the best that it found, and returns
-/// how much cost that saves. The effort is counted in work and not in time, so the result is the same
-/// everywhere.
-double anneal(Trial& trial, const Situation& situation);
+// Both leave the trial at the best levers that they found, and return how much cost that saves. The effort is
+// counted in Trial::work() and not in time, so the result is the same everywhere. They may spend half as much
+// again.
 
-/// Sets the trial to those levers, and takes back the changes that do not pay there. Returns the cost saved.
-double prune(Trial& trial, const Situation& situation, const Levers& levers);
+/// Searches the free levers by simulated annealing.
+double anneal(Trial& trial, const Situation& situation, double effort);
+
+/// Takes the best of the drafts, without the changes that do not pay here, and searches near it.
+double refine(Trial& trial, const Situation& situation, std::span<const Levers> drafts, double effort);
 
 }  // namespace seawall::steering

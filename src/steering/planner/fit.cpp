@@ -5,37 +5,32 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "steering/planner/worlds.hpp"
+#include "steering/planner/facts.hpp"
 
 namespace seawall::steering {
 namespace {
 
-static_assert(kMaxEpochs <= kLanes);
-
-// Costs are roughly the log-odds against an explanation.
-constexpr double kWrongSightingCost = 3;
+// Costs are roughly the log-odds against an explanation, as for facts.
 constexpr double kMissingLinkCost = 4;
-constexpr double kMostCostToTry = 4;
-constexpr double kMostCostToLookHigher = 2;
+constexpr double kMostCostToTry = 6;
+constexpr double kMostCostToLookHigher = 3;
 
 constexpr int kTriesForEachFact = 3;
-/// For one pass over one world. The mends that explain the most come early, since any of their facts finds
+/// For one world. The mends that explain the most come early, since any of their facts finds
 /// them.
 constexpr size_t kMostOffersWeighed = 4'000'000;
 constexpr size_t kMaxPathLength = 4;
+constexpr std::int16_t kAnyChokedLink = -2;
 constexpr int kLowestBias = -2 * kKeyPerRank;
+constexpr int kHighestBias = 15'000;  // Still usable on the longest path.
 
 /// The cost of supposing that an offer wins although its key is higher by `gap`.
 double promotion_cost(int gap) {
   if (gap <= 0) return 0;
-  return gap < kKeyPerRank / 2 ? std::min(2.0, 0.2 + gap / 20.0) : 2.5;
+  return gap < kKeyPerRank / 2 ? std::min(2.6, 0.2 + gap / 20.0) : 3.5;
 }
-
-struct Fact {
-  Lanes epochs{};  ///< All ones in the lanes where the link may have been used.
-  LinkIndex link = 0;
-};
 
 /// A chain of offers, from the sighted node up to one that already has the wanted link.
 struct Explanation {
@@ -49,28 +44,31 @@ struct Explanation {
 
 class Fitter {
  public:
-  Fitter(Worlds& worlds, const std::vector<std::vector<Fact>>& facts, const Situation& situation,
-         size_t world)
+  Fitter(Worlds& worlds, const Facts& facts, const Situation& situation, size_t world)
       : worlds_(worlds),
         graph_(worlds.graph),
-        facts_(facts),
+        facts_(facts.by_node),
+        choked_(facts.choked),
         world_(world),
         random_(situation.seed + world, "fit"),
         routes_(graph_, world, levers_by_epoch(situation.history)),
         visited_(graph_.nodes.size()) {
     for (const Sender& sender : worlds.senders) {
-      if (!facts[sender.node].empty()) sighted_.push_back(sender.node);
+      if (!facts_[sender.node].empty()) {
+        sighted_.push_back(sender.node);
+      } else if (graph_.nodes[sender.node].listeners.empty()) {
+        routes_.neglect(sender.node);
+      }
     }
   }
 
   void fit() {
-    mend_each([&](NodeIndex node) { return try_preferences(node); });
     index_carriers();
-    mend_each([&](NodeIndex node) { return try_preferences(node) || try_link_upstream(node); });
+    mend_each();
     index_carriers();
     for (const NodeIndex node : sighted_) {
       for (const Fact& fact : facts_[node]) {
-        if (!holds(fact, routes_[node])) insist(node, fact, &fact == &facts_[node].back());
+        if (fact.link && !holds(fact, routes_[node])) insist(node, fact, &fact == &facts_[node].back());
       }
     }
   }
@@ -83,40 +81,55 @@ class Fitter {
     return levers;
   }
 
-  static bool holds(const Fact& fact, const Route& route) {
-    return any_lane((route.link == every_lane(fact.link)) & fact.epochs);
+  [[nodiscard]] bool holds(const Fact& fact, const Route& route) const {
+    if (fact.link) return any_lane((route.link == every_lane(*fact.link)) & fact.epochs);
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      if (fact.epochs[lane] != 0 && choked_[route.link[lane] + 1]) return true;
+    }
+    return false;
   }
 
   [[nodiscard]] double wrongness(NodeIndex node, const Route& route) const {
     double sum = 0;
-    for (const Fact& fact : facts_[node]) sum += holds(fact, route) ? 0 : kWrongSightingCost;
+    for (const Fact& fact : facts_[node]) sum += holds(fact, route) ? 0 : fact.cost;
     return sum;
   }
 
-  template <class Mend>
-  void mend_each(Mend mend) {
+  void mend_each() {
     std::vector<NodeIndex> order = sighted_;
     for (size_t left = order.size(); left > 1; --left) std::swap(order[left - 1], order[random_.below(left)]);
-    failed_.clear();
-    offers_weighed_ = 0;
     for (const NodeIndex node : order) {
       if (offers_weighed_ > kMostOffersWeighed) return;
       for (const Fact& fact : facts_[node]) {
-        if (!holds(fact, routes_[node]) && aim_at(fact)) mend(node);
+        if (holds(fact, routes_[node])) continue;
+        if (!fact.link) {
+          aim_at_choked_links(fact);
+          try_preferences(node);
+        } else if (aim_at(fact) && !try_preferences(node)) {
+          try_link_upstream(node);
+        }
       }
     }
   }
 
   /// Picks an epoch to explain the fact in. False if the link was withdrawn in all of them.
   bool aim_at(const Fact& fact) {
-    link_ = static_cast<std::int16_t>(fact.link);
+    link_ = static_cast<std::int16_t>(*fact.link);
     for (lane_ = 0; lane_ < kLanes; ++lane_) {
-      if (fact.epochs[lane_] != 0 && routes_[fact.link].link[lane_] == link_) return true;
+      if (fact.epochs[lane_] != 0 && routes_[link_].link[lane_] == link_) return true;
     }
     return false;
   }
 
-  [[nodiscard]] bool has_link(NodeIndex node) const { return routes_[node].link[lane_] == link_; }
+  void aim_at_choked_links(const Fact& fact) {
+    link_ = kAnyChokedLink;
+    for (lane_ = 0; fact.epochs[lane_] == 0;) ++lane_;
+  }
+
+  [[nodiscard]] bool has_link(NodeIndex node) const {
+    const std::int16_t link = routes_[node].link[lane_];
+    return link_ == kAnyChokedLink ? choked_[link + 1] : link == link_;
+  }
   [[nodiscard]] int key_of(NodeIndex node, size_t offer) const {
     return routes_.key_of(graph_.nodes[node], graph_.nodes[node].offers[offer])[lane_];
   }
@@ -169,15 +182,14 @@ class Fitter {
   }
 
   /// Supposes that one of the node's providers has a link that the atlas lacks.
-  bool try_link_upstream(NodeIndex node) {
+  void try_link_upstream(NodeIndex node) {
     for (size_t offer = 0; offer < graph_.nodes[node].offers.size(); ++offer) {
       const NodeIndex provider = graph_.nodes[node].offers[offer].from;
       if (provider < graph_.link_count || key_of(node, offer) >= kUnusableKey || has_link(provider)) continue;
       if (!failed_.emplace(provider, SIZE_MAX - link_, lane_).second) continue;
       promote(add_missing_link(provider, node));
-      if (keep_if_worth(kMissingLinkCost + promote({node, offer}))) return true;
+      if (keep_if_worth(kMissingLinkCost + promote({node, offer}))) return;
     }
-    return false;
   }
 
   /// Mends the fact at its own node. Where the network is now matters most, so that is kept at any cost.
@@ -234,16 +246,23 @@ class Fitter {
     RouteGraph::Offer& offer = graph_.nodes[step.node].offers[step.offer];
     if (!has_link(offer.from)) return 0;
     const int gap = key_of(step.node, step.offer) - best_key(step.node) + 1;
-    const std::int16_t bias = offer.bias[world_];
-    old_biases_.emplace_back(step, bias);
-    offer.bias[world_] = static_cast<std::int16_t>(std::max(kLowestBias, bias - gap));
-    routes_.reconsider(step.node);
-    routes_.propagate();
-    offers_weighed_ += routes_.offers_weighed();
+    if (gap > kKeyPerHop / 2 && offer.bias[world_] != kAbsentBias && random_.chance(0.5))
+      demote_best(step.node);
+    if (!has_link(step.node))
+      set_bias(step, offer.bias[world_] - (key_of(step.node, step.offer) - best_key(step.node) + 1));
     return promotion_cost(gap);
   }
 
-  bool keep_if_worth(double cost) {
+  /// Supposes that the offer which wins rests on a link that the atlas has wrong.
+  void demote_best(NodeIndex node) {
+    const auto offers = std::views::iota(size_t{0}, graph_.nodes[node].offers.size());
+    const size_t best = std::ranges::min(offers, {}, [&](size_t offer) { return key_of(node, offer); });
+    set_bias({node, best},
+             std::min(kHighestBias, graph_.nodes[node].offers[best].bias[world_] + 2 * kKeyPerRank));
+  }
+
+  /// Keeps what has changed if it mends facts that are worth more than `cost`, and else undoes it.
+  bool settle(double cost) {
     ++visit_;
     for (const Routes::Change& change : routes_.changes()) {
       if (facts_[change.node].empty() || std::exchange(visited_[change.node], visit_) == visit_) continue;
@@ -254,14 +273,43 @@ class Fitter {
     } else {
       undo();
     }
-    old_biases_.clear();
     added_to_.reset();
+    old_biases_.clear();
     return cost < 0;
+  }
+
+  bool keep_if_worth(double cost) {
+    const auto promoted = old_biases_;
+    if (!settle(cost)) return false;
+    for (const auto& [step, old_bias] : promoted) widen_margin(step, old_bias);
+    return true;
+  }
+
+  /// An offer that only just wins would lose to one more prepend. But one that had to make up a hop or more
+  /// is often preferred whatever its length. So the margin is a guess, as wide as the facts allow.
+  void widen_margin(Explanation::Step step, int old_bias) {
+    const int bias = graph_.nodes[step.node].offers[step.offer].bias[world_];
+    if (old_bias < bias) return;
+    constexpr int kWidestTie = 25;
+    int margin = static_cast<int>(random_.below(kWidestTie));
+    if (old_bias - bias >= kKeyPerHop / 2)
+      margin = random_.chance(0.5) ? kKeyPerRank / 2 : static_cast<int>(random_.below(kKeyPerHop * 3 / 2));
+    set_bias(step, bias - margin);
+    settle(-1e-6);
+  }
+
+  void set_bias(Explanation::Step step, int bias) {
+    Lanes& biases = graph_.nodes[step.node].offers[step.offer].bias;
+    old_biases_.emplace_back(step, +biases[world_]);
+    biases[world_] = static_cast<std::int16_t>(std::max(kLowestBias, bias));
+    routes_.reconsider(step.node);
+    routes_.propagate();
+    offers_weighed_ += routes_.offers_weighed();
   }
 
   void undo() {
     routes_.undo();
-    for (const auto& [step, bias] : old_biases_)
+    for (const auto& [step, bias] : std::views::reverse(old_biases_))
       graph_.nodes[step.node].offers[step.offer].bias[world_] = bias;
     if (added_to_) {
       std::vector<RouteGraph::Offer>& offers = graph_.nodes[*added_to_].offers;
@@ -273,6 +321,7 @@ class Fitter {
   const Worlds& worlds_;
   RouteGraph& graph_;
   const std::vector<std::vector<Fact>>& facts_;  // By node.
+  const std::vector<bool>& choked_;
   size_t world_;
   Random random_;
   Routes routes_;
@@ -293,17 +342,7 @@ class Fitter {
 }  // namespace
 
 void fit_routes(Worlds& worlds, const Situation& situation) {
-  const EpochNumber oldest = situation.history.oldest;
-  std::vector<std::vector<Fact>> facts(worlds.graph.nodes.size());
-  for (const Sender& sender : worlds.senders) {
-    if (sender.seen == nullptr) continue;
-    for (const Sighting& sighting : sender.seen->sightings) {
-      if (sighting.first < oldest) continue;
-      Fact& fact = facts[sender.node].emplace_back(Fact{.link = sighting.link});
-      for (EpochNumber epoch = sighting.first; epoch <= sighting.last; ++epoch)
-        fact.epochs[epoch - oldest] = -1;
-    }
-  }
+  const Facts facts = gather_facts(worlds, situation);
   for (size_t world = 0; world < kLanes; ++world) Fitter(worlds, facts, situation, world).fit();
 }
 

@@ -1,6 +1,7 @@
 // Who sends the flood. Forged sources say nothing, so all we have is each link's load over time. Each world
 // starts from its own random flood and scales it until it would have given those loads.
 #include <algorithm>
+#include <numeric>
 
 #include "steering/planner/worlds.hpp"
 
@@ -9,16 +10,20 @@ namespace {
 
 constexpr int kPaces = 5;  // A network follows a change early, late, or in between.
 constexpr size_t kMaxSamples = 12;
+constexpr size_t kNewestSamples = 3;
 constexpr Duration kSampleSpacing = 4s;
 constexpr double kPriorSigma = 1.5;  // Of a network's log-normal rate.
-constexpr int kRounds = 20;
+constexpr int kZoneRounds = 8;
+constexpr double kMostGrowth = 1.5;  // Of a flood that is still ramping up.
+constexpr int kRounds = 12;
 
 /// Evenly spaced samples, the newest first.
 std::vector<const LoadSample*> choose_samples(const LoadLog& loads) {
   std::vector<const LoadSample*> chosen;
   for (const LoadSample* sample : loads.at_full_strength()) {
     if (chosen.size() >= kMaxSamples) break;
-    if (chosen.size() < 2 || chosen.back()->at - sample->at >= kSampleSpacing) chosen.push_back(sample);
+    if (chosen.size() < kNewestSamples || chosen.back()->at - sample->at >= kSampleSpacing)
+      chosen.push_back(sample);
   }
   return chosen;
 }
@@ -40,42 +45,54 @@ class Attribution {
       }
     }
     // Behind a full link we see only its capacity, so each world guesses how much more there is.
-    std::vector<double> excess(situation.layout->sites.size());
-    for (double& factor : excess) factor = 1.1 + random_.exponential(0.5);
+    std::vector<Floods> excess(situation.layout->sites.size());
+    for (Floods& factor : excess) factor = draw([&] { return 1.1 + random_.exponential(0.5); });
+    const Floods growth =
+        draw([&] { return situation.loads.ramping() ? random_.uniform(1, kMostGrowth) : 1; });
     for (const LoadSample* sample : samples) {
       const double scale = samples.front()->total_bits_per_s() / sample->total_bits_per_s();
       for (size_t link = 0; link < sample->links.size(); ++link) {
         const LinkLoad& load = sample->links[link];
-        measured_.push_back(load.bits_per_s *
-                            (load.clipped ? excess[situation.layout->links[link].site] : 1) * scale);
+        measured_.push_back(static_cast<float>(load.bits_per_s * scale) * growth *
+                            (load.clipped ? excess[situation.layout->links[link].site] : Floods{} + 1));
       }
-      measured_.push_back(0);
+      measured_.emplace_back();
     }
   }
 
   void attribute(std::vector<Sender>& senders) {
-    const double total_bits = samples_.front()->total_bits_per_s();
-    for (std::uint32_t index = 0; index < senders.size(); ++index) {
-      add_tracks(index, senders[index].node,
-                 total_bits * senders[index].network_share * std::exp(kPriorSigma * random_.normal()));
-    }
+    const auto total_bits = static_cast<float>(samples_.front()->total_bits_per_s());
+    for (std::uint32_t index = 0; index < senders.size(); ++index)
+      add_tracks(index, senders[index].node, Floods{} + total_bits * senders[index].network_share);
+    for (int round = 0; round < kZoneRounds; ++round) rescale_zones(senders);
+    std::vector<Floods> luck(senders.size());
+    for (Floods& factor : luck)
+      factor = draw([&] { return std::exp(kPriorSigma * (random_.normal() - kPriorSigma / 2)); });
+    for (size_t track = 0; track < rates_.size(); ++track) rates_[track] *= luck[senders_of_[track]];
     for (int round = 0; round < kRounds; ++round) rescale(samples_.size());
     // Whatever the past suggests, the present must add up: the flood may have moved.
-    for (int round = 0; round < 2; ++round) rescale(std::min<size_t>(2, samples_.size()));
+    for (int round = 0; round < 2; ++round) rescale(std::min(kNewestSamples, samples_.size()));
 
     const std::vector<LinkLoad>& newest = samples_.front()->links;
     for (size_t track = 0; track < rates_.size(); ++track) {
       const size_t link = columns_of_[track * samples_.size()];
       if (link == newest.size() || newest[link].bits_per_s <= 0) continue;
       Sender& sender = senders[senders_of_[track]];
-      sender.bits_per_s[world_] += static_cast<float>(rates_[track]);
+      sender.bits_per_s[world_] += rates_[track];
       sender.packets_per_s[world_] +=
-          static_cast<float>(rates_[track] * newest[link].packets_per_s / newest[link].bits_per_s);
+          rates_[track] * static_cast<float>(newest[link].packets_per_s / newest[link].bits_per_s);
     }
   }
 
  private:
-  void add_tracks(std::uint32_t sender, NodeIndex node, double rate) {
+  template <class Draw>
+  static Floods draw(Draw one) {
+    Floods floods{};
+    for (size_t flood = 0; flood < kFloods; ++flood) floods[flood] = static_cast<float>(one());
+    return floods;
+  }
+
+  void add_tracks(std::uint32_t sender, NodeIndex node, Floods rate) {
     const auto link_in = [&](size_t epoch) { return routes_by_epoch_[epoch][node].link[world_]; };
     bool moved = false;
     for (size_t epoch = epochs_.back().back(); epoch < epochs_.front().front(); ++epoch) {
@@ -84,7 +101,7 @@ class Attribution {
     const int paces = moved ? kPaces : 1;
     for (int pace = 0; pace < paces; ++pace) {
       senders_of_.push_back(sender);
-      rates_.push_back(rate / paces);
+      rates_.push_back(rate / static_cast<float>(paces));
       for (size_t sample = 0; sample < samples_.size(); ++sample) {
         const std::int16_t link = link_in(epochs_[pace][sample]);
         columns_of_.push_back(sample * columns_ + (link == kNoRoute ? columns_ - 1 : link));
@@ -92,9 +109,11 @@ class Attribution {
     }
   }
 
-  /// One step of expectation maximisation over the newest samples.
-  void rescale(size_t sample_count) {
-    std::vector<double> ratios(sample_count * columns_);
+  /// One step of expectation maximisation over the newest samples. Tells `use` the factor that each track's
+  /// rate should grow by.
+  template <class Use>
+  void find_factors(size_t sample_count, Use use) {
+    std::vector<Floods> ratios(sample_count * columns_);
     const auto cells_of = [&](size_t track) {
       return std::span(&columns_of_[track * samples_.size()], sample_count);
     };
@@ -104,10 +123,29 @@ class Attribution {
     for (size_t cell = 0; cell < ratios.size(); ++cell)
       ratios[cell] = (measured_[cell] + 1) / (ratios[cell] + 1);
     for (size_t track = 0; track < rates_.size(); ++track) {
-      double sum = 0;
+      Floods sum{};
       for (const std::uint32_t cell : cells_of(track)) sum += ratios[cell];
-      rates_[track] *= sum / static_cast<double>(sample_count);
+      use(track, sum / static_cast<float>(sample_count));
     }
+  }
+
+  /// No rate falls below one bit a second, or it would end in the processor's slow path for tiny numbers.
+  void rescale(size_t sample_count) {
+    find_factors(sample_count,
+                 [&](size_t track, Floods factor) { rates_[track] = rates_[track] * factor + 1; });
+  }
+
+  /// Scales each zone's senders together. A flood from one part of the world then stays with that part's
+  /// networks, also on links that they share with others.
+  void rescale_zones(const std::vector<Sender>& senders) {
+    std::array<std::pair<Floods, Floods>, kMaxZones> sums{};
+    const auto sums_of = [&](size_t track) -> auto& { return sums[senders[senders_of_[track]].zone]; };
+    find_factors(samples_.size(), [&](size_t track, Floods factor) {
+      sums_of(track).first += rates_[track] * factor;
+      sums_of(track).second += rates_[track];
+    });
+    for (size_t track = 0; track < rates_.size(); ++track)
+      rates_[track] *= (sums_of(track).first + 1) / (sums_of(track).second + 1);
   }
 
   const std::vector<const LoadSample*>& samples_;
@@ -116,11 +154,23 @@ class Attribution {
   size_t columns_;  // One for each link, and one for no route.
   Random random_;
   std::array<std::vector<size_t>, kPaces> epochs_;  // By pace, then by sample.
-  std::vector<double> measured_;                    // By sample, then by column.
+  std::vector<Floods> measured_;                    // By sample, then by column.
   std::vector<std::uint32_t> senders_of_;           // By track, as are the next two.
-  std::vector<double> rates_;
+  std::vector<Floods> rates_;
   std::vector<std::uint32_t> columns_of_;
 };
+
+/// The zone that lies `step` (0 to 1) of the way through the networks, and what each of its networks sends,
+/// as the strength of an even flood. A small zone cannot raise the whole flood.
+std::pair<size_t, float> regional_flood(const std::vector<double>& networks_by_zone, double step) {
+  constexpr double kStrength = 0.7;
+  constexpr double kMostAsEven = 3;
+  double left = step * std::accumulate(networks_by_zone.begin(), networks_by_zone.end(), 0.0);
+  size_t zone = 0;
+  for (; zone + 1 < networks_by_zone.size() && left >= networks_by_zone[zone]; ++zone)
+    left -= networks_by_zone[zone];
+  return {zone, kStrength / std::max(networks_by_zone[zone], kStrength / kMostAsEven)};
+}
 
 }  // namespace
 
@@ -136,20 +186,35 @@ void attribute_load(Worlds& worlds, const Situation& situation) {
   }
 }
 
-void imagine_floods(Worlds& worlds, const Layout& layout) {
-  constexpr double kWeakest = 0.5;  // Of all capacity.
-  constexpr double kStep = 0.12;
-  double capacity_bps = 0;
-  double capacity_pps = 0;
+void imagine_floods(Worlds& worlds, const Situation& situation) {
+  // Strengths are shares of all capacity.
+  constexpr double kWeakestEven = 0.5;
+  constexpr double kEvenStep = 0.12;
+  constexpr float kRegionalWeight = 0.8F;
+  const Layout& layout = *situation.layout;
+  Traffic capacity;
   for (const Layout::Site& site : layout.sites) {
-    capacity_bps += site.capacity_bps;
-    capacity_pps += site.capacity_pps;
+    capacity.bits_per_s += static_cast<float>(site.capacity_bps);
+    capacity.packets_per_s += static_cast<float>(site.capacity_pps);
   }
-  for (Sender& sender : worlds.senders) {
-    for (size_t world = 0; world < kLanes; ++world) {
-      const double share = sender.network_share * (kWeakest + kStep * world);
-      sender.bits_per_s[world] = static_cast<float>(share * capacity_bps);
-      sender.packets_per_s[world] = static_cast<float>(share * capacity_pps);
+  std::vector<double> networks(layout.zones.size());
+  for (const Sender& sender : worlds.senders) networks[sender.zone] += sender.network_share;
+  worlds.flood_weights = Floods{1, kRegionalWeight, kRegionalWeight, kRegionalWeight};
+
+  // Regions are picked at even steps through the networks, so that each gets its share of the floods.
+  const double offset = Random(situation.seed, "regions").uniform();
+  for (size_t world = 0; world < kLanes; ++world) {
+    std::vector strengths(layout.zones.size(), Floods{static_cast<float>(kWeakestEven + kEvenStep * world)});
+    for (size_t flood = 1; flood < kFloods; ++flood) {
+      const double step =
+          (offset + static_cast<double>((flood - 1) * kLanes + world)) / (kLanes * (kFloods - 1));
+      const auto [zone, strength] = regional_flood(networks, step);
+      strengths[zone][flood] = strength;
+    }
+    for (Sender& sender : worlds.senders) {
+      const Floods share = sender.network_share * strengths[sender.zone];
+      sender.bits_per_s[world] = share * capacity.bits_per_s;
+      sender.packets_per_s[world] = share * capacity.packets_per_s;
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <ranges>
 
 #include "steering/planner/annealer.hpp"
 #include "steering/planner/prices.hpp"
@@ -12,32 +13,39 @@ namespace {
 
 /// Says what would go wrong if this one change were left out.
 std::string reason_for(LinkIndex link, Trial& trial, const Situation& situation, const Forecast& planned) {
+  const auto sites = std::views::iota(size_t{0}, situation.layout->sites.size());
+  std::vector<double> harms;
+  for (const size_t site : sites) harms.push_back(trial.harm_at(site));
   trial.pull(std::array{Pull(link, situation.start[link])});
+  const auto more_harm_at = [&](size_t site) { return trial.harm_at(site) - harms[site]; };
   std::string reason = "shortens clients' paths";
   if (trial.breach_cost() > 0) {
     reason = "keeps enough sites announcing";
-  } else if (const auto site = trial.worst_hit()) {
-    const double without = trial.forecast().utilisation[*site];
-    const std::string& name = situation.layout->sites[*site].name;
+  } else if (const size_t site = std::ranges::max(sites, {}, more_harm_at); more_harm_at(site) > 0) {
+    const double without = trial.forecast().utilisation[site];
+    const std::string& name = situation.layout->sites[site].name;
     const std::string_view when = situation.goal == Goal::shape ? " in an even flood" : "";
-    reason = without > planned.utilisation[*site] + 0.01
+    reason = without > planned.utilisation[site] + 0.01
                  ? fmt::format("relieves {}{}: {:.0f}% full, not {:.0f}%", name, when,
-                               100 * planned.utilisation[*site], 100 * without)
+                               100 * planned.utilisation[site], 100 * without)
                  : fmt::format("moves clients off {}, which is {:.0f}% full{}", name,
-                               100 * planned.utilisation[*site], when);
+                               100 * planned.utilisation[site], when);
   }
   trial.undo();
   return reason;
 }
 
+bool is_troubled(const Trial& trial, const Situation& situation) {
+  return trial.trouble() >= kLeastGain * situation.reluctance;
+}
+
 /// Proposes the levers that `improve` leaves a trial at, if the gain that it returns is clear.
 template <class Improve>
-Proposal propose_in(const Worlds& worlds, const Situation& situation, Improve improve) {
+Proposal propose_in(std::span<const Worlds> worlds, const Situation& situation, Improve improve) {
   Trial trial(worlds, situation);
   Proposal proposal{.goal = situation.goal, .without_changes = trial.forecast()};
   proposal.with_changes = proposal.without_changes;
-  const double least_gain = kLeastGain * situation.reluctance;
-  if (trial.trouble() < least_gain || improve(trial) < least_gain) return proposal;
+  if (!is_troubled(trial, situation) || improve(trial) < kLeastGain * situation.reluctance) return proposal;
   proposal.with_changes = trial.forecast();
   for (size_t link = 0; link < situation.start.size(); ++link) {
     const Lever lever = trial.levers()[link];
@@ -52,34 +60,54 @@ Worlds guess_worlds(const Situation& situation) {
   Worlds worlds = sketch_worlds(situation);
   fit_routes(worlds, situation);
   if (situation.goal == Goal::shape) {
-    imagine_floods(worlds, *situation.layout);
+    imagine_floods(worlds, situation);
   } else {
     attribute_load(worlds, situation);
   }
   return worlds;
 }
 
+/// Reluctance means that there is less left to find.
+double effort_for(const Situation& situation) {
+  constexpr double kPerLink = 160'000;
+  constexpr size_t kMostLinks = 600;
+  return kPerLink * static_cast<double>(std::min(kMostLinks, situation.start.size())) / situation.reluctance;
+}
+
+/// Guesses a set of worlds, and returns the best levers for those alone.
+Levers draft(const Situation& situation, Worlds& worlds) {
+  worlds = guess_worlds(situation);
+  Trial trial({&worlds, 1}, situation);
+  if (is_troubled(trial, situation)) anneal(trial, situation, 0.7 * effort_for(situation));
+  return trial.levers();
+}
+
 }  // namespace
 
 Proposal propose(const Situation& situation) {
-  // A search finds the changes that happen to look good in its own worlds. Fresh ones show which really are.
-  Situation afresh = situation;
-  afresh.seed = ~situation.seed;
-  std::future<Worlds> fresh_worlds = std::async(std::launch::async, guess_worlds, std::cref(afresh));
-  Proposal found = search(guess_worlds(situation), situation);
-  if (found.changes.empty()) return found;
-  Levers levers = situation.start;
-  for (const LeverChange& change : found.changes) levers[change.link] = change.to;
-  return propose_in(fresh_worlds.get(), situation,
-                    [&](Trial& trial) { return prune(trial, situation, levers); });
+  // A search finds the changes that happen to look good in its own worlds. The others show which really are.
+  constexpr size_t kSets = 3;
+  std::vector situations(kSets, situation);
+  std::vector<Worlds> worlds(kSets);
+  std::vector<std::future<Levers>> drafting;
+  for (size_t set = 0; set < kSets; ++set) {
+    situations[set].seed = Random(situation.seed * kSets + set)();
+    drafting.push_back(
+        std::async(std::launch::async, draft, std::cref(situations[set]), std::ref(worlds[set])));
+  }
+  std::vector<Levers> drafts(kSets);
+  std::ranges::transform(drafting, drafts.begin(), &std::future<Levers>::get);
+  return propose_in(worlds, situation,
+                    [&](Trial& trial) { return refine(trial, situation, drafts, effort_for(situation)); });
 }
 
-Proposal search(const Worlds& worlds, const Situation& situation) {
-  return propose_in(worlds, situation, [&](Trial& trial) { return anneal(trial, situation); });
+Proposal search(std::span<const Worlds> worlds, const Situation& situation) {
+  return propose_in(worlds, situation,
+                    [&](Trial& trial) { return anneal(trial, situation, 2 * effort_for(situation)); });
 }
 
 Prospect look_ahead(Situation situation, const std::vector<Pull>& pulls, bool replan) {
-  const Worlds worlds = guess_worlds(situation);
+  const std::array worlds{guess_worlds(situation)};
   Forecast before = Trial(worlds, situation).forecast();
   for (const auto& [link, lever] : pulls) {
     situation.start[link] = lever;

@@ -1,17 +1,19 @@
-// One round of planning: a pure function of the situation, which takes a good part of a second on two
+// One round of planning: a pure function of the situation, which takes a good part of a second on three
 // threads.
 #pragma once
+
+#include <span>
 
 #include "steering/planner/worlds.hpp"
 
 namespace seawall::steering {
 
-/// Guesses the worlds from the evidence, searches them, and checks the result against fresh guesses.
+/// Guesses three sets of worlds from the evidence, drafts a plan in each, and refines the best draft in all.
 Proposal propose(const Situation& situation);
 
 /// Searches every free lever for the set that does best across the worlds, and proposes it if the gain is
 /// clear.
-Proposal search(const Worlds& worlds, const Situation& situation);
+Proposal search(std::span<const Worlds> worlds, const Situation& situation);
 
 /// What would become of the present load if some links were set so, and the rest planned afresh if `replan`.
 struct Prospect {

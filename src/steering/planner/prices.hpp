@@ -5,14 +5,16 @@
 #include <algorithm>
 
 #include "steering/planner/situation.hpp"
+#include "steering/planner/traffic.hpp"
 
 namespace seawall::steering {
 
 /// The share of requests that miss their second when a share of packets is lost, as measured with the
 /// kernel's TCP. It hides light loss, and collapses at about a half.
-constexpr float missed_share(float loss) {
-  const float passed = 1 - loss;
-  const float late = 0.2F * loss * passed * passed + 0.75F * loss * loss * loss;
+template <class Share>
+constexpr Share missed_share(Share loss) {
+  const Share passed = 1 - loss;
+  const Share late = 0.2F * loss * passed * passed + 0.75F * loss * loss * loss;
   return late / (late + passed * passed * passed);
 }
 
@@ -20,14 +22,11 @@ constexpr float missed_share_at(double utilisation) {
   return missed_share(static_cast<float>(1 - 1 / std::max(1.0, utilisation)));
 }
 
-/// Close to missed_share(), but it never levels off. A search that saw no gain from relieving a hopeless site
-/// a little would give that site up.
-constexpr float cost_of_loss(float loss) {
-  return std::min(loss * (0.15F + loss * (0.3F + loss * 2)), 0.3F + loss);
+/// Close to missed_share(), but it keeps a slope to the end. A search that saw no gain from relieving a
+/// hopeless site a little would never find the way to relieve it fully.
+inline Floods cost_of_loss(Floods loss) {
+  return __builtin_elementwise_min(loss * (0.1F + loss * (0.2F + loss * 2.6F)), 0.55F + 0.45F * loss);
 }
-
-/// Links and filters count as full at this share of their capacity.
-constexpr float kHeadroom = 0.95F;
 
 // These three are for all clients together, and each sender pays its share.
 constexpr float kNoRouteCost = 2;
@@ -39,7 +38,7 @@ constexpr float cost_of_moving(Goal goal) {
 /// A posture stays for good, so it pays far more for distance, and most for the longest paths.
 constexpr double cost_of_distance(Goal goal, double km) {
   const double thousands = km / 1000;
-  return goal == Goal::shape ? 0.006 * thousands + 0.02 * std::max(0.0, thousands - 8) : 0.001 * thousands;
+  return goal == Goal::shape ? 0.01 * thousands + 0.04 * std::max(0.0, thousands - 8) : 0.001 * thousands;
 }
 
 /// For one link that has not changed lately, at a reluctance of 1.

@@ -6,8 +6,6 @@
 namespace seawall::steering {
 namespace {
 
-constexpr int kMaxHops = 15;
-
 Route route_for(LinkIndex link, Lever lever) {
   return lever == Lever::withdraw ? Route{} : Route{every_lane(link), every_lane(static_cast<int>(lever))};
 }
@@ -38,8 +36,8 @@ Routes::Routes(const RouteGraph& graph, size_t world, const std::vector<const Le
 
 Lanes Routes::key_of(const RouteGraph::Node& node, const RouteGraph::Offer& offer) const {
   const Route& heard = routes_[offer.from];
-  const Lanes key = in_view(offer.bias) + (heard.hops + offer.hops) * in_view(node.key_per_hop);
-  return __builtin_elementwise_max(key, (heard.link >> 15) & every_lane(kAbsentBias));
+  return steering::key_of(in_view(offer.bias), heard.hops + offer.hops, in_view(node.key_per_hop),
+                          heard.link);
 }
 
 void Routes::set(LinkIndex link, Lever lever) {
@@ -49,7 +47,7 @@ void Routes::set(LinkIndex link, Lever lever) {
 void Routes::propagate() {
   offers_weighed_ = 0;
   for (size_t word = 0; word < stale_.size(); ++word) {
-    while (stale_[word] != 0) {
+    while ((stale_[word] &= ~neglected_[word]) != 0) {
       const NodeIndex node = word * 64 + std::countr_zero(stale_[word]);
       stale_[word] &= stale_[word] - 1;
       offers_weighed_ += graph_.nodes[node].offers.size();

@@ -35,6 +35,13 @@ constexpr int kKeyPerRank = 16 * kKeyPerHop;
 constexpr int kUnusableKey = 20'000;
 constexpr int kAbsentBias = 24'000;  ///< For an offer that one world does not believe in.
 
+constexpr int kMaxHops = 15;
+
+/// `heard` is negative in the lanes where the offer holds no route.
+inline Lanes key_of(Lanes bias, Lanes hops, Lanes key_per_hop, Lanes heard) {
+  return __builtin_elementwise_max(bias + hops * key_per_hop, (heard >> 15) & every_lane(kAbsentBias));
+}
+
 struct Route {
   Lanes link = every_lane(kNoRoute);
   Lanes hops{};
@@ -87,6 +94,9 @@ class Routes {
   const Route& operator[](NodeIndex node) const { return routes_[node]; }
   [[nodiscard]] Lanes key_of(const RouteGraph::Node& node, const RouteGraph::Offer& offer) const;
 
+  /// The node keeps the route that it has now, whatever changes.
+  void neglect(NodeIndex node) { neglected_[node / 64] |= std::uint64_t{1} << node % 64; }
+
   /// These two take effect at the next propagate().
   void set(LinkIndex link, Lever lever);
   void reconsider(NodeIndex node) { stale_[node / 64] |= std::uint64_t{1} << node % 64; }
@@ -109,6 +119,7 @@ class Routes {
   std::optional<size_t> world_;
   std::vector<Route> routes_;
   std::vector<std::uint64_t> stale_;
+  std::vector<std::uint64_t> neglected_ = std::vector<std::uint64_t>(stale_.size());
   std::vector<Change> changes_;
   size_t offers_weighed_ = 0;
 };

@@ -16,6 +16,7 @@ enum Rank : std::uint8_t { from_customer, from_peer, from_provider, last_resort 
 constexpr double kKmPerKey = 100;
 constexpr double kHiddenMetricKm = 1000;
 constexpr double kIgnoresLengthShare = 0.1;
+constexpr double kDoubtedShare = 0.12;  // Of the atlas's links, each world ranks these one class lower.
 constexpr double kUnseenClientShare = 0.05;
 constexpr int kGuessedProviders = 4;
 constexpr size_t kMaxCustomerOffers = 48;
@@ -253,6 +254,7 @@ class Sketcher {
                     : zone_km + random_.uniform(0, 2 * kHiddenMetricKm);
       offer.bias[world] = static_cast<std::int16_t>(rank * kKeyPerRank +
                                                     (km + random_.uniform(0, kHiddenMetricKm)) / kKmPerKey);
+      if (!from_link && random_.chance(kDoubtedShare)) offer.bias[world] += kKeyPerRank;
     }
     worlds_.graph.add_offer(node, offer);
   }

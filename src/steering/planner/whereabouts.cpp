@@ -1,5 +1,7 @@
 #include "steering/planner/whereabouts.hpp"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <numeric>
 #include <span>
@@ -9,9 +11,7 @@ namespace {
 
 // Weights of evidence about a home, beside a prior that sums to 1.
 constexpr float kOurLinkAtHome = 20;
-constexpr float kArrivals =
-    0.2F;  // Slight, because whole groups of networks are routed to a far site together.
-constexpr float kProviderExponent = 1.5F;
+constexpr float kArrivals = 1;  // Slight, because whole groups of networks are routed to a far site together.
 
 // Weights of evidence about business, in customers.
 constexpr float kOurLink = 5;
@@ -19,7 +19,9 @@ constexpr float kPeer = 0.5F;
 constexpr float kLeastBusiness = 3;
 constexpr float kLeastOfEvenShare = 0.4F;
 
-constexpr int kRounds = 12;
+constexpr int kRounds = 8;
+
+using Row = absl::InlinedVector<float, kMaxZones>;
 
 /// A row of numbers for each network, with a column for each zone.
 class Table {
@@ -34,7 +36,7 @@ class Table {
 
 void normalise(std::span<float> row) {
   const float sum = std::accumulate(row.begin(), row.end(), 0.0F);
-  for (float& cell : row) cell /= sum;
+  for (float& cell : row) cell *= 1 / sum;
 }
 
 /// Alternates two estimates: a network's home, from where its providers do business and where its clients
@@ -89,21 +91,23 @@ class Locator {
  private:
   void estimate_home(std::uint32_t network) {
     const std::span<float> home = home_[network];
-    const std::vector<float> before(home.begin(), home.end());
+    const Row before(home.begin(), home.end());
     const float seen = std::accumulate(arrivals_[network].begin(), arrivals_[network].end(), 0.0F);
     for (size_t zone = 0; zone < zones_; ++zone) {
       home[zone] = prior_[zone] + kOurLinkAtHome * our_links_[network][zone];
       if (seen > 0) home[zone] += kArrivals * arrivals_[network][zone] / seen;
     }
-    std::vector<float> others(zones_);
+    Row others(zones_);
     for (const std::uint32_t provider : graph_[network].providers) {
       // What the provider's business says, leaving out what this network itself told it.
       for (size_t zone = 0; zone < zones_; ++zone) {
         others[zone] = std::max(0.0F, business_[provider][zone] - before[zone]) + shares_[zone];
       }
       normalise(others);
-      for (size_t zone = 0; zone < zones_; ++zone)
-        home[zone] *= std::pow(0.02F + others[zone] / shares_[zone], kProviderExponent);
+      for (size_t zone = 0; zone < zones_; ++zone) {
+        const float odds = 0.02F + others[zone] / shares_[zone];
+        home[zone] *= odds * std::sqrt(odds);
+      }
       normalise(home);
     }
     normalise(home);

@@ -5,6 +5,7 @@
 
 #include "steering/planner/route_graph.hpp"
 #include "steering/planner/situation.hpp"
+#include "steering/planner/traffic.hpp"
 
 namespace seawall::steering {
 
@@ -14,15 +15,16 @@ struct Sender {
   ZoneIndex zone = 0;
   float client_share = 0;
   float network_share = 0;  ///< Of all networks: its part of a flood that comes evenly from everywhere.
-  Amounts bits_per_s{};
-  Amounts packets_per_s{};
+  std::array<Floods, kLanes> bits_per_s{};
+  std::array<Floods, kLanes> packets_per_s{};
   const ClientNetwork* seen = nullptr;  ///< In the situation that this was made from.
 };
 
 struct Worlds {
-  RouteGraph graph;
+  RouteGraph graph{0};
   std::vector<Sender> senders;   ///< In the order of their nodes, and at most one for a node.
   std::vector<ZoneIndex> zones;  ///< By node.
+  Floods flood_weights = Floods{} + 1.0F / kFloods;  ///< How much each flood counts.
 };
 
 /// Builds the graph from the atlas, with preferences drawn at random and no load yet.
@@ -34,7 +36,8 @@ void fit_routes(Worlds& worlds, const Situation& situation);
 /// Spreads the load measured on each link over the senders behind it.
 void attribute_load(Worlds& worlds, const Situation& situation);
 
-/// Gives the senders floods of several strengths to shape catchments against.
-void imagine_floods(Worlds& worlds, const Layout& layout);
+/// Gives the senders floods to shape catchments against. The first is even, and the others come from one
+/// region.
+void imagine_floods(Worlds& worlds, const Situation& situation);
 
 }  // namespace seawall::steering
