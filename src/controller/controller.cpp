@@ -6,7 +6,7 @@
 #include "controller/status_board.hpp"
 #include "flows/witness.hpp"
 #include "ledger/overseer.hpp"
-#include "rollout/service.hpp"
+#include "rollout/controller_end.hpp"
 #include "steering/controller/controller_end.hpp"
 #include "store/etcd_store.hpp"
 
@@ -19,7 +19,7 @@ void run(const node::Directories& directories, store::Force force) {
   flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
   ledger::Overseer ledger(node, store);
   admission::add_notary(node);
-  const rollout::Service rules(node, store);
+  const rollout::ControllerEnd rules(node, store);
   steering::ControllerEnd steering(node, store);
   serve_dashboard(node.api());
   route_calls(node, store);

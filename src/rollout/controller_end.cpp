@@ -1,166 +1,97 @@
 #include "rollout/controller_end.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include "base/error.hpp"
+#include "rollout/api/routes.hpp"
+#include "rollout/thread.hpp"
 
 namespace seawall::rollout {
 namespace {
 
-constexpr Duration kSampleLifetime = 30s;
-constexpr Duration kAbusersPeriod = 200ms;
-constexpr size_t kMaxWaitingAbusers = 100'000;
-constexpr rules::LogTime kLongestBlock = 24 * 3600;
+Setup make_setup(const config::MeshConfig& mesh) {
+  Setup setup{.own_addresses = mesh.prefixes, .settings = mesh.rules};
+  const auto protect = [&](const IpAddress& address) {
+    setup.own_addresses.emplace_back(address, address.bit_count());
+  };
+  for (const config::Member* member : mesh.members()) protect(member->address);
+  for (const config::Gateway* gateway : mesh.gateways()) setup.gateways.push_back(gateway->id);
+  for (const config::Service& service : mesh.services) setup.service_ports.push_back(service.endpoint.port);
+  for (const config::Site& site : mesh.sites) {
+    setup.sites.push_back(site.id);
+    for (const config::Neighbour& neighbour : site.neighbours) {
+      protect(neighbour.address);
+      protect(neighbour.local_address);
+    }
+  }
+  return setup;
+}
 
-std::optional<IpAddress> to_address(const std::string& bytes) {
-  if (bytes.size() != 4 && bytes.size() != 16) return std::nullopt;
-  return IpAddress::from_bytes(as_bytes(bytes));
+std::int64_t unix_time_s() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1s;
+}
+
+void collect(const Leader& leader, node::Metrics& metrics) {
+  const auto gauge = [&](const char* name, const char* help, auto value) {
+    metrics.gauge(name, help, static_cast<double>(value));
+  };
+  gauge("rules_stored_version", "The newest rule version.", leader.head().value);
+  gauge("rules_released_version", "The newest version that a site needs for a lease.",
+        leader.released().value);
+  gauge("rules_acknowledged_version", "The newest acknowledged version.", leader.acknowledged().value);
+  gauge("rules_on_hold", "Whether the log waits for an operator after a loss of the store.",
+        leader.is_on_hold());
+  gauge("rules_entries", "Rules in all lists.", leader.editor().rule_count());
+  gauge("rules_capacity_entries", "Rules that every site has room for.", leader.capacity().rules);
+  gauge("rules_waiting_writes", "Writes that wait their turn.", leader.editor().waiting());
+  gauge("rules_lag_seconds", "How long the oldest version has waited for the sites.",
+        to_seconds(leader.lag()));
+  gauge("rules_log_bytes", "Memory that the encoded rule log takes.", leader.log_bytes());
 }
 
 }  // namespace
 
-ControllerEnd::ControllerEnd(Surroundings surroundings, Setup setup, std::function<void()> on_leader_gone)
-    : surroundings_(std::move(surroundings)),
-      setup_(std::move(setup)),
-      on_leader_gone_(std::move(on_leader_gone)),
-      witness_(surroundings_.mesh, surroundings_.store) {
-  handle_leadership(surroundings_.store.term());
-}
+class ControllerEnd::Shell {
+ public:
+  Shell(node::Node& node, store::Store& store)
+      : editing_(node.loop(), 1),
+        compacting_(node.loop(), 1),
+        logic_({node.mesh(), store, on_thread(editing_), on_thread(compacting_), unix_time_s},
+               make_setup(node.config()), [this] { routes_.abandon_calls(); }),
+        routes_(node, store, logic_),
+        ticker_(node.loop(), kTickPeriod, [this](Instant now) { logic_.tick(now); }) {
+    mesh::Mesh& mesh = node.mesh();
+    mesh.on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
+      logic_.handle_ask(from, payload, Clock::now());
+    });
+    mesh.on_receive(mesh::Topic::clients, [this](const mesh::Peer& from, ByteView payload) {
+      logic_.handle_clients(from, payload, Clock::now());
+    });
+    mesh.on_receive(mesh::Topic::abuse, std::bind_front(&ControllerLogic::handle_abusers, &logic_));
+    mesh.on_session(std::bind_front(&ControllerLogic::handle_session, &logic_));
+    store.on_leadership(std::bind_front(&ControllerLogic::handle_leadership, &logic_));
+    node.on_reload([this, &node] { logic_.configure(make_setup(node.config())); });
 
-void ControllerEnd::configure(Setup setup) {
-  setup_ = std::move(setup);
-  if (leader_) leader_->configure(setup_);
-}
-
-void ControllerEnd::handle_leadership(std::optional<store::Term> term) {
-  term_ = term;
-  if (std::exchange(leader_, nullptr)) on_leader_gone_();
-  obstacle_ = term ? "the leading controller is loading the rules" : "this controller does not lead";
-  next_load_ = {};
-  next_abusers_ = {};
-}
-
-void ControllerEnd::load() {
-  next_load_ = Instant::max();
-  read_log(surroundings_.store, lifetime_.guard([this, term = *term_](auto entries) {
-    if (term != term_) return;
-    if (entries) return take_up(term, std::move(*entries));
-    next_load_ = now_ + 250ms;
-  }));
-}
-
-void ControllerEnd::take_up(store::Term term, std::vector<store::Entry> entries) {
-  struct Job {
-    std::vector<store::Entry> entries;
-    std::optional<Recovered> recovered;
-    std::string error;
-  };
-  auto job = std::make_shared<Job>(std::move(entries));
-  const auto work = [job] {
-    try {
-      job->recovered = recover(std::move(job->entries));
-    } catch (const Error& error) {
-      job->error = error.what();
-    }
-  };
-  surroundings_.editing(work, lifetime_.guard([this, term, job] {
-    if (term != term_) return;
-    if (!job->recovered) {
-      obstacle_ = job->error;
-      return spdlog::error("{}", obstacle_);
-    }
-    lead(std::move(*job->recovered));
-  }));
-}
-
-void ControllerEnd::lead(Recovered recovered) {
-  if (recovered.state.head() < seen_.value) {
-    // A deposed leader sees the same, but its write fails.
-    const auto on_skipped = [this, term = term_, head = recovered.state.head(), seen = seen_.value] {
-      spdlog::error(
-          "the store has lost rules: it ends at version {}, and sites have {}. They keep theirs until "
-          "`seawall rules restore` or `seawall rules resume`",
-          head, seen);
-      if (term == term_) next_load_ = {};
-    };
-    return skip_ahead(surroundings_.store, *term_, recovered.state, seen_, lifetime_.guard(on_skipped));
+    api::add_write_routes(routes_);
+    api::add_read_routes(routes_);
+    node.add_need("the rules that its store lost: run `seawall rules restore` or `resume`",
+                  [this] { return !logic_.leader() || !logic_.leader()->is_on_hold(); });
+    node.add_status("rules", [this] {
+      return logic_.leader() ? api::summarise(*logic_.leader()) : http::Json::object();
+    });
+    node.add_metrics([this](node::Metrics& metrics) {
+      if (logic_.leader()) collect(*logic_.leader(), metrics);
+    });
   }
-  leader_ = std::make_unique<Leader>(surroundings_, *term_, std::move(recovered), setup_, now_);
-  publish_clients();
-}
 
-void ControllerEnd::update_seen() {
-  seen_ = reached_by_majority(setup_.sites, [&](NodeId site) { return received_[site]; });
-  for (const NodeId gateway : setup_.gateways) seen_ = std::max(seen_, received_[gateway]);
-}
+ private:
+  Workers editing_;
+  Workers compacting_;
+  ControllerLogic logic_;
+  api::Routes routes_;
+  Ticker ticker_;
+};
 
-void ControllerEnd::handle_ask(const mesh::Peer& from, ByteView payload, Instant now) {
-  if (from.role != Role::site && from.role != Role::gateway) return;
-  const auto ask = decode<wire::Ask>(payload);
-  if (!ask) return;
-  received_[from.id] = {ask->received()};
-  if (term_) witness_.handle_ask(from.id, *ask);
-  if (leader()) leader_->handle_ask(from.id, *ask, now);
-}
+ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
+    : shell_(std::make_unique<Shell>(node, store)) {}
 
-void ControllerEnd::handle_session(const mesh::Peer& peer) {
-  if (leader_) leader_->handle_session(peer.id);
-}
-
-void ControllerEnd::tick(Instant now) {
-  now_ = now;
-  if (!term_) return;
-  update_seen();
-  witness_.tick(seen_, now);
-  if (leader_ && !leader() && leader_->is_idle()) handle_leadership(term_);
-  if (now >= next_load_) load();
-  if (!leader()) return;
-  leader_->tick(now);
-  if (!abusers_.empty() && now >= next_abusers_) block_abusers();
-}
-
-void ControllerEnd::handle_clients(const mesh::Peer& from, ByteView payload, Instant now) {
-  const auto message = decode<wire::Clients>(payload);
-  if (!message || from.role != Role::gateway) return;
-  Sample& sample = samples_[from.id] = {now};
-  for (const std::string& bytes : message->addresses()) {
-    const double connections = static_cast<double>(message->connections()) / message->addresses_size();
-    if (const auto address = to_address(bytes)) sample.clients.push_back({*address, connections});
-  }
-  publish_clients();
-}
-
-void ControllerEnd::publish_clients() {
-  if (!leader_) return;
-  std::erase_if(samples_, [&](const auto& entry) { return entry.second.taken + kSampleLifetime < now_; });
-  std::vector<rules::LiveClient> clients;
-  for (const auto& [id, sample] : samples_)
-    clients.insert(clients.end(), sample.clients.begin(), sample.clients.end());
-  leader_->set_live_clients(std::make_shared<rules::LiveClients>(std::move(clients), setup_.service_ports));
-}
-
-void ControllerEnd::handle_abusers(const mesh::Peer& from, ByteView payload) {
-  const auto message = decode<wire::Abusers>(payload);
-  if (!message || from.role != Role::gateway || !term_) return;
-  for (const auto& abuser : message->abusers()) {
-    const auto address = to_address(abuser.address());
-    if (!address || abusers_.size() >= kMaxWaitingAbusers) continue;
-    abusers_[*address] = std::clamp<rules::LogTime>(abuser.lifetime_s(), 1, kLongestBlock);
-  }
-}
-
-void ControllerEnd::block_abusers() {
-  rules::Edit edit{.list = std::string(kAbusersList)};
-  // The last twentieth of the tables is kept for the operator.
-  const size_t limit = leader_->capacity().rules / 20 * 19;
-  const size_t room = limit - std::min(limit, leader_->editor().rule_count());
-  for (const auto& [address, lifetime] : std::exchange(abusers_, {})) {
-    if (edit.records.size() >= room) break;
-    edit.records.push_back({{{{Prefix(address, address.bit_count())}}}, {}, lifetime});
-  }
-  next_abusers_ = Instant::max();
-  leader_->submit(automatic_write("gateways", "change abusers", std::move(edit)),
-                  [this](const Verdict&) { next_abusers_ = now_ + kAbusersPeriod; });
-}
+ControllerEnd::~ControllerEnd() = default;
 
 }  // namespace seawall::rollout

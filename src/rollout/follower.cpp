@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 #include "node/node.hpp"
-#include "rollout/site_end.hpp"
+#include "rollout/site_logic.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::rollout {
@@ -22,16 +22,16 @@ class Follower::Shell {
  public:
   Shell(node::Node& node, SiteHooks hooks)
       : node_(node),
-        end_(node.mesh(), std::move(hooks), node.config().rules.capacity),
+        logic_(node.mesh(), std::move(hooks), node.config().rules.capacity),
         timer_(node.loop(), [this](Instant now) { work(now); }) {
     node.mesh().on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
-      end_.handle_answer(from, payload, Clock::now());
+      logic_.handle_answer(from, payload, Clock::now());
     });
     node.mesh().on_receive(mesh::Topic::rules, [this](const mesh::Peer& from, ByteView payload) {
-      end_.handle_page(from, payload);
-      timer_.set_no_later_than(end_.next_due());
+      logic_.handle_page(from, payload);
+      timer_.set_no_later_than(logic_.next_due());
     });
-    node.mesh().on_session([this](const mesh::Peer& peer) { end_.handle_session(peer, Clock::now()); });
+    node.mesh().on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
     timer_.set(Clock::now());
 
     node.add_status("rules", [this] { return describe(); });
@@ -41,22 +41,22 @@ class Follower::Shell {
       const Duration span = std::chrono::seconds(rules::parse_lifetime(request.parameter("for")));
       if (span > kLongestOverride) throw InputError("an override lasts at most 24h");
       spdlog::warn("{} lets this site announce without a lease for {:.0f} s", request.user, to_seconds(span));
-      end_.override_until(Clock::now() + span);
+      logic_.override_until(Clock::now() + span);
       return describe();
     });
     node.api().add_json("DELETE", "/v1/lease/override", [this](const http::Request&) {
-      end_.override_until({});
+      logic_.override_until({});
       return describe();
     });
   }
 
-  [[nodiscard]] Version enforced() const { return end_.enforced(); }
+  [[nodiscard]] Version enforced() const { return logic_.enforced(); }
 
  private:
   void work(Instant now) {
-    end_.work(now);
-    timer_.set(end_.next_due());
-    const bool leased = end_.lease_until() > now;
+    logic_.work(now);
+    timer_.set(logic_.next_due());
+    const bool leased = logic_.lease_until() > now;
     if (leased == std::exchange(leased_, leased)) return;
     lapses_ += leased ? 0 : 1;
     if (leased) return spdlog::info("holding a lease, at rule version {}", enforced().value);
@@ -64,13 +64,13 @@ class Follower::Shell {
   }
 
   [[nodiscard]] http::Json describe() const {
-    const config::Member* stand_in = node_.config().find_member(end_.stand_in().value_or(NodeId{}));
+    const config::Member* stand_in = node_.config().find_member(logic_.stand_in().value_or(NodeId{}));
     return {{"enforced", enforced().value},
-            {"received", end_.received().value},
-            {"caught_up", end_.lease_until().has_value()},
-            {"lease_s", seconds_left(end_.lease_until().value_or(Instant{}))},
+            {"received", logic_.received().value},
+            {"caught_up", logic_.lease_until().has_value()},
+            {"lease_s", seconds_left(logic_.lease_until().value_or(Instant{}))},
             {"lapses", lapses_},
-            {"override_s", seconds_left(end_.overridden_until())},
+            {"override_s", seconds_left(logic_.overridden_until())},
             {"source", stand_in != nullptr ? stand_in->name : "controllers"}};
   }
 
@@ -80,12 +80,12 @@ class Follower::Shell {
     metrics.gauge("rules_lease_held", "Whether the site has fresh proof that its rules are current.",
                   leased_ ? 1 : 0);
     metrics.gauge("rules_lease_overridden", "Whether an operator lets the site announce without a lease.",
-                  end_.overridden_until() > Clock::now() ? 1 : 0);
+                  logic_.overridden_until() > Clock::now() ? 1 : 0);
     metrics.counter("rules_lease_lapses_total", "Times that the lease ran out.", lapses_);
   }
 
   node::Node& node_;
-  SiteEnd end_;
+  SiteLogic logic_;
   Timer timer_;
   bool leased_ = false;
   unsigned lapses_ = 0;

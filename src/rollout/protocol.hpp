@@ -13,7 +13,7 @@
 // counted from when it asked. So it never announces for 2 s without an acknowledged version, and a slow site
 // delays a release instead of going dark.
 //
-// The classes here have no sockets, threads or clocks. Follower, Relay and Service give them those.
+// The classes here have no sockets, threads or clocks. The three ends give them those.
 #pragma once
 
 #include <algorithm>

@@ -4,7 +4,7 @@
 
 #include "base/files.hpp"
 #include "node/node.hpp"
-#include "rollout/gateway_end.hpp"
+#include "rollout/gateway_logic.hpp"
 #include "rollout/thread.hpp"
 
 namespace seawall::rollout {
@@ -21,35 +21,35 @@ class Relay::Shell {
       : mesh_(node.mesh()),
         partners_file_(node.directories().state / "partners"),
         thread_(node.loop(), 1),
-        end_(mesh_, on_thread(thread_)),
+        logic_(mesh_, on_thread(thread_)),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) { tick(now); }),
         sampler_(node.loop(), kSamplePeriod,
                  [this, sample = std::move(sample_clients)](Instant) { send(sample()); }) {
     mesh_.on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
-      end_.handle_datagram(from, payload, Clock::now());
+      logic_.handle_datagram(from, payload, Clock::now());
     });
     mesh_.on_receive(mesh::Topic::rules, [this](const mesh::Peer& from, ByteView payload) {
-      end_.handle_page(from, payload, Clock::now());
+      logic_.handle_page(from, payload, Clock::now());
     });
     mesh_.on_receive(mesh::Topic::abuse, [this](const mesh::Peer& from, ByteView payload) {
-      if (end_.handle_partners(from, payload)) save_partners();
+      if (logic_.handle_partners(from, payload)) save_partners();
     });
     load_partners();
-    mesh_.on_session([this](const mesh::Peer& peer) { end_.handle_session(peer, Clock::now()); });
+    mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
 
-    node.add_need("the controllers' word on the rules", [this] { return end_.vouches(); });
+    node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
     node.add_status("rules", [this] {
-      return http::Json{{"holds", end_.archive().newest().value},
-                        {"released", end_.released().value},
-                        {"vouches", end_.vouches()}};
+      return http::Json{{"holds", logic_.archive().newest().value},
+                        {"released", logic_.released().value},
+                        {"vouches", logic_.vouches()}};
     });
     node.add_metrics([this](node::Metrics& metrics) {
       metrics.gauge("rules_held_version", "The newest rule version that this gateway can pass on.",
-                    static_cast<double>(end_.archive().newest().value));
+                    static_cast<double>(logic_.archive().newest().value));
       metrics.gauge("rules_vouching", "Whether this gateway vouches for sites' leases.",
-                    end_.vouches() ? 1 : 0);
+                    logic_.vouches() ? 1 : 0);
       metrics.gauge("rules_log_bytes", "Memory that the encoded rule log takes.",
-                    static_cast<double>(end_.archive().bytes()));
+                    static_cast<double>(logic_.archive().bytes()));
     });
   }
 
@@ -60,13 +60,13 @@ class Relay::Shell {
     abuser->set_lifetime_s(std::chrono::ceil<std::chrono::seconds>(lifetime).count());
   }
 
-  [[nodiscard]] const Partners& partners() const { return end_.partners(); }
+  [[nodiscard]] const Partners& partners() const { return logic_.partners(); }
 
  private:
   void load_partners() {
     if (!std::filesystem::exists(partners_file_)) return;
     auto partners = Partners::from_message(as_bytes(read_file(partners_file_)));
-    if (partners) return end_.restore(std::move(*partners));
+    if (partners) return logic_.restore(std::move(*partners));
     spdlog::warn("{} is damaged, so partners are unknown until a controller is heard",
                  partners_file_.string());
   }
@@ -83,9 +83,9 @@ class Relay::Shell {
   }
 
   void tick(Instant now) {
-    end_.tick(now);
-    if (abusers_.abusers().empty() || !is_ready(mesh_.find_peer(end_.leader()), mesh::Topic::abuse)) return;
-    mesh_.send_message(end_.leader(), mesh::Topic::abuse, as_bytes(encode(abusers_)));
+    logic_.tick(now);
+    if (abusers_.abusers().empty() || !is_ready(mesh_.find_peer(logic_.leader()), mesh::Topic::abuse)) return;
+    mesh_.send_message(logic_.leader(), mesh::Topic::abuse, as_bytes(encode(abusers_)));
     abusers_.Clear();
   }
 
@@ -109,7 +109,7 @@ class Relay::Shell {
   mesh::Mesh& mesh_;
   Path partners_file_;
   Workers thread_;
-  GatewayEnd end_;
+  GatewayLogic logic_;
   wire::Abusers abusers_;
   Ticker ticker_;
   Ticker sampler_;

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
-#include "rollout/gateway_end.hpp"
-#include "rollout/site_end.hpp"
+#include "rollout/gateway_logic.hpp"
+#include "rollout/site_logic.hpp"
 #include "tests/flows/paper_mesh.hpp"
 
 namespace seawall::rollout {
@@ -26,8 +26,8 @@ void run(FuzzedDataProvider& input) {
   flows::PaperMesh::Post post;
   flows::PaperMesh mesh(post, {.id = {1}}, {1});
   const auto ignore = [](auto&&...) {};
-  SiteEnd site(mesh, {ignore, ignore, ignore, ignore}, {});
-  GatewayEnd gateway(mesh, [](const auto& work, const auto& then) { work(), then(); });
+  SiteLogic site(mesh, {ignore, ignore, ignore, ignore}, {});
+  GatewayLogic gateway(mesh, [](const auto& work, const auto& then) { work(), then(); });
   for (Instant now(1h); input.remaining_bytes() > 0; now += 100ms) {
     const mesh::Peer from{.id = {input.ConsumeIntegralInRange(2U, 3U)},
                           .role = input.PickValueInArray({Role::site, Role::gateway, Role::controller})};

@@ -100,7 +100,7 @@ TEST_F(RolloutTest, WithoutEitherQuorumSitesWithdrawUnlessOverridden) {
   for (const char* nodes : {"controller", "gateway-0", "gateway-1"}) mesh.kill(nodes);
   mesh.run_for(2s);
   EXPECT_EQ(mesh.announcing(), 0);
-  mesh.sites["site-0"].end->override_until(mesh.now() + 3s);
+  mesh.sites["site-0"].logic->override_until(mesh.now() + 3s);
   mesh.run_for(2s);
   EXPECT_EQ(mesh.announcing(), 1);
   mesh.run_for(2s);

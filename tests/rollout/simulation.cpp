@@ -78,38 +78,39 @@ void Simulation::start_site(const std::string& name, mesh::Mesh& mesh) {
     site.staged.clear();
     ++site.snapshots;
   };
-  site.end = std::make_unique<SiteEnd>(
+  site.logic = std::make_unique<SiteLogic>(
       mesh, SiteHooks{reset, stage, commit, [&site](Instant until) { site.lease = until; }}, site_capacity);
-  SiteEnd& end = *site.end;
+  SiteLogic& logic = *site.logic;
   mesh.on_receive(Topic::lease,
-                  [&](const Peer& from, ByteView bytes) { end.handle_answer(from, bytes, now()); });
-  mesh.on_receive(Topic::rules, std::bind_front(&SiteEnd::handle_page, &end));
-  mesh.on_session([&](const Peer& peer) { end.handle_session(peer, now()); });
+                  [&](const Peer& from, ByteView bytes) { logic.handle_answer(from, bytes, now()); });
+  mesh.on_receive(Topic::rules, std::bind_front(&SiteLogic::handle_page, &logic));
+  mesh.on_session([&](const Peer& peer) { logic.handle_session(peer, now()); });
 }
 
 void Simulation::start_gateway(const std::string& name, mesh::Mesh& mesh) {
-  GatewayEnd& end = *(gateways_[name] = std::make_unique<GatewayEnd>(mesh, background()));
+  GatewayLogic& logic = *(gateways_[name] = std::make_unique<GatewayLogic>(mesh, background()));
   mesh.on_receive(Topic::lease,
-                  [&](const Peer& from, ByteView bytes) { end.handle_datagram(from, bytes, now()); });
+                  [&](const Peer& from, ByteView bytes) { logic.handle_datagram(from, bytes, now()); });
   mesh.on_receive(Topic::rules,
-                  [&](const Peer& from, ByteView bytes) { end.handle_page(from, bytes, now()); });
-  mesh.on_receive(Topic::abuse, [&](const Peer& from, ByteView bytes) { end.handle_partners(from, bytes); });
-  mesh.on_session([&](const Peer& peer) { end.handle_session(peer, now()); });
+                  [&](const Peer& from, ByteView bytes) { logic.handle_page(from, bytes, now()); });
+  mesh.on_receive(Topic::abuse,
+                  [&](const Peer& from, ByteView bytes) { logic.handle_partners(from, bytes); });
+  mesh.on_session([&](const Peer& peer) { logic.handle_session(peer, now()); });
 }
 
 void Simulation::start_controller(const std::string& name, mesh::Mesh& mesh) {
-  auto& [store, end] = controllers_[name];
+  auto& [store, logic] = controllers_[name];
   store = std::make_unique<PaperStore>(quorum);
   const auto resend = [this] {
     for (auto& [id, write] : open_writes_) write.sent_to = nullptr;
   };
-  end = std::make_unique<ControllerEnd>(
+  logic = std::make_unique<ControllerLogic>(
       Surroundings{mesh, *store, background(), background(), [] { return 0; }}, setup_, resend);
-  store->on_leadership(std::bind_front(&ControllerEnd::handle_leadership, end.get()));
-  mesh.on_receive(Topic::lease, [this, end = end.get()](const Peer& from, ByteView bytes) {
-    end->handle_ask(from, bytes, now());
+  store->on_leadership(std::bind_front(&ControllerLogic::handle_leadership, logic.get()));
+  mesh.on_receive(Topic::lease, [this, logic = logic.get()](const Peer& from, ByteView bytes) {
+    logic->handle_ask(from, bytes, now());
   });
-  mesh.on_session(std::bind_front(&ControllerEnd::handle_session, end.get()));
+  mesh.on_session(std::bind_front(&ControllerLogic::handle_session, logic.get()));
 }
 
 void Simulation::kill(const std::string& nodes) {
@@ -163,16 +164,16 @@ void Simulation::elect(const std::string& controller) {
 void Simulation::set_roster(const std::vector<std::string>& gateways) {
   setup_.gateways.clear();
   for (const std::string& name : gateways) setup_.gateways.push_back(config::node_id(name));
-  for (auto& [name, controller] : controllers_) controller.end->configure(setup_);
+  for (auto& [name, controller] : controllers_) controller.logic->configure(setup_);
 }
 
 void Simulation::set_capacity(rules::Capacity capacity) {
   setup_.settings.capacity = capacity;
-  for (auto& [name, controller] : controllers_) controller.end->configure(setup_);
+  for (auto& [name, controller] : controllers_) controller.logic->configure(setup_);
 }
 
 Leader* Simulation::leader() const {
-  return controllers_.contains(elected_) ? controllers_.at(elected_).end->leader() : nullptr;
+  return controllers_.contains(elected_) ? controllers_.at(elected_).logic->leader() : nullptr;
 }
 
 void Simulation::run_for(Duration span) {
@@ -183,11 +184,11 @@ void Simulation::step() {
   network.run_for(1ms);
   const bool ticks = now().time_since_epoch() % kTickPeriod == 0ms;
   for (auto& [name, site] : sites) {
-    if (site.end && site.end->next_due() <= now()) site.end->work(now());
+    if (site.logic && site.logic->next_due() <= now()) site.logic->work(now());
   }
   if (ticks) {
     for (auto& [name, gateway] : gateways_) gateway->tick(now());
-    for (auto& [name, controller] : controllers_) controller.end->tick(now());
+    for (auto& [name, controller] : controllers_) controller.logic->tick(now());
     hold_election();
     if (churn > 0 && open_writes_.size() < 40 && now().time_since_epoch() % 50ms == 0ms)
       write(churn, churned_addresses);
@@ -239,7 +240,7 @@ void Simulation::send_writes() {
 
 void Simulation::check_promise() {
   for (const auto& [name, controller] : controllers_) {
-    const Leader* any = controller.end->leader();
+    const Leader* any = controller.logic->leader();
     if (any != nullptr && any->acknowledged() > acknowledged())
       acknowledgements_.emplace_back(now(), any->acknowledged());
   }

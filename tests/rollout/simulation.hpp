@@ -6,9 +6,9 @@
 //        ╚═════════════════════════════╝
 #pragma once
 
-#include "rollout/controller_end.hpp"
-#include "rollout/gateway_end.hpp"
-#include "rollout/site_end.hpp"
+#include "rollout/controller_logic.hpp"
+#include "rollout/gateway_logic.hpp"
+#include "rollout/site_logic.hpp"
 #include "tests/mesh/simulated_network.hpp"
 #include "tests/rollout/paper_store.hpp"
 
@@ -20,7 +20,7 @@ class Simulation {
 
  public:
   struct Site {
-    std::unique_ptr<SiteEnd> end;
+    std::unique_ptr<SiteLogic> logic;
     std::map<rules::Match, rules::Rule> staged;
     Version enforced;
     std::optional<Instant> lease;
@@ -56,7 +56,7 @@ class Simulation {
   std::uint32_t churned_addresses = 2000;
 
   [[nodiscard]] Leader* leader() const;
-  [[nodiscard]] const GatewayEnd& gateway(const std::string& name) const { return *gateways_.at(name); }
+  [[nodiscard]] const GatewayLogic& gateway(const std::string& name) const { return *gateways_.at(name); }
   [[nodiscard]] Version acknowledged() const { return acknowledgements_.back().second; }
   [[nodiscard]] int announcing() const;
   [[nodiscard]] int withdrawals() const;
@@ -73,7 +73,7 @@ class Simulation {
  private:
   struct Controller {
     std::unique_ptr<PaperStore> store;
-    std::unique_ptr<ControllerEnd> end;
+    std::unique_ptr<ControllerLogic> logic;
   };
   struct Write {
     std::string id;
@@ -102,7 +102,7 @@ class Simulation {
   std::set<std::string> dead_;
   std::set<std::pair<std::string, std::string>> partitions_;
   Setup setup_;
-  std::map<std::string, std::unique_ptr<GatewayEnd>> gateways_;
+  std::map<std::string, std::unique_ptr<GatewayLogic>> gateways_;
   std::map<std::string, Controller> controllers_;
   std::string elected_;
   Instant next_election_;

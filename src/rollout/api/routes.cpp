@@ -51,7 +51,7 @@ void Routes::add(const std::string& method, const std::string& path, std::vector
                  std::function<void(const Call&)> handler) {
   const auto handle = [this, known = std::move(parameters), handler = std::move(handler)](
                           const http::Request& request, const http::Respond& respond) {
-    if (leader() == nullptr) return respond(http::Response::error(503, end_.obstacle()));
+    if (leader() == nullptr) return respond(http::Response::error(503, logic_.obstacle()));
     if (open_calls_.size() >= kMaxOpenCalls)
       return respond(http::Response::error(429, "too many calls are waiting"));
     const std::uint64_t number = next_call_++;

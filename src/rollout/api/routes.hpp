@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/node.hpp"
-#include "rollout/controller_end.hpp"
+#include "rollout/controller_logic.hpp"
 
 namespace seawall::rollout::api {
 
@@ -33,7 +33,8 @@ struct Call {
 
 class Routes {
  public:
-  Routes(node::Node& node, store::Store& store, ControllerEnd& end) : node_(node), store_(store), end_(end) {}
+  Routes(node::Node& node, store::Store& store, ControllerLogic& logic)
+      : node_(node), store_(store), logic_(logic) {}
 
   void add(const std::string& method, const std::string& path, std::vector<std::string_view> parameters,
            std::function<void(const Call&)> handler);
@@ -42,12 +43,12 @@ class Routes {
 
   [[nodiscard]] const node::Node& node() const { return node_; }
   [[nodiscard]] store::Store& store() const { return store_; }
-  [[nodiscard]] Leader* leader() const { return end_.leader(); }
+  [[nodiscard]] Leader* leader() const { return logic_.leader(); }
 
  private:
   node::Node& node_;
   store::Store& store_;
-  ControllerEnd& end_;
+  ControllerLogic& logic_;
   std::map<std::uint64_t, http::Respond> open_calls_;
   std::uint64_t next_call_ = 0;
 };

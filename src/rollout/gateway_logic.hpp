@@ -9,9 +9,9 @@
 
 namespace seawall::rollout {
 
-class GatewayEnd {
+class GatewayLogic {
  public:
-  GatewayEnd(mesh::Mesh& mesh, Background background) : mesh_(mesh), archive_(std::move(background)) {}
+  GatewayLogic(mesh::Mesh& mesh, Background background) : mesh_(mesh), archive_(std::move(background)) {}
 
   /// A site's Ask, or a controller's Answer.
   void handle_datagram(const mesh::Peer& from, ByteView payload, Instant now);

@@ -1,4 +1,4 @@
-#include "rollout/gateway_end.hpp"
+#include "rollout/gateway_logic.hpp"
 
 namespace seawall::rollout {
 namespace {
@@ -7,7 +7,7 @@ constexpr Duration kAskPeriod = 100ms;
 
 }  // namespace
 
-void GatewayEnd::handle_datagram(const mesh::Peer& from, ByteView payload, Instant now) {
+void GatewayLogic::handle_datagram(const mesh::Peer& from, ByteView payload, Instant now) {
   if (from.role == Role::site) {
     if (const auto ask = decode<wire::Ask>(payload)) handle_ask(from.id, *ask);
   } else if (from.role == Role::controller) {
@@ -15,7 +15,7 @@ void GatewayEnd::handle_datagram(const mesh::Peer& from, ByteView payload, Insta
   }
 }
 
-void GatewayEnd::handle_ask(NodeId site, const wire::Ask& ask) {
+void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask) {
   wire::Answer answer = vouches_ ? vouch_for(ask) : wire::Answer();
   answer.set_released(released_.value);
   answer.set_newest(archive_.newest().value);
@@ -23,7 +23,7 @@ void GatewayEnd::handle_ask(NodeId site, const wire::Ask& ask) {
   feed_.handle_ask(site, ask);
 }
 
-void GatewayEnd::handle_answer(NodeId controller, const wire::Answer& answer, Instant now) {
+void GatewayLogic::handle_answer(NodeId controller, const wire::Answer& answer, Instant now) {
   leader_ = controller;
   if (asked_at(answer, mesh_)) vouches_ = true;
   if (Version{answer.released()} <= released_) return;
@@ -31,7 +31,7 @@ void GatewayEnd::handle_answer(NodeId controller, const wire::Answer& answer, In
   ask(controller, now);
 }
 
-void GatewayEnd::handle_page(const mesh::Peer& from, ByteView payload, Instant now) {
+void GatewayLogic::handle_page(const mesh::Peer& from, ByteView payload, Instant now) {
   auto page = decode<wire::Page>(payload);
   if (!page || from.role != Role::controller) return;
   DeltaPtr delta = subscriber_.handle_page(from.id, std::move(*page));
@@ -41,19 +41,19 @@ void GatewayEnd::handle_page(const mesh::Peer& from, ByteView payload, Instant n
   next_ask_ = now;
 }
 
-bool GatewayEnd::handle_partners(const mesh::Peer& from, ByteView payload) {
+bool GatewayLogic::handle_partners(const mesh::Peer& from, ByteView payload) {
   auto partners = from.role == Role::controller ? Partners::from_message(payload) : std::nullopt;
   if (!partners || partners->digest() == partners_.digest()) return false;
   partners_ = std::move(*partners);
   return true;
 }
 
-void GatewayEnd::handle_session(const mesh::Peer& peer, Instant now) {
+void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
   feed_.handle_session(peer.id);
   if (peer.role == Role::controller) ask(peer.id, now);
 }
 
-void GatewayEnd::tick(Instant now) {
+void GatewayLogic::tick(Instant now) {
   feed_.pump();
   archive_.compact(released_);
   if (now < next_ask_) return;
@@ -61,7 +61,7 @@ void GatewayEnd::tick(Instant now) {
   for (const mesh::Peer& controller : mesh_.peers(Role::controller)) ask(controller.id, now);
 }
 
-void GatewayEnd::ask(NodeId controller, Instant now) {
+void GatewayLogic::ask(NodeId controller, Instant now) {
   wire::Ask ask = make_ask(mesh_, now);
   ask.set_wants_log(true);
   ask.set_received(subscriber_.received().value);

@@ -1,4 +1,4 @@
-#include "rollout/site_end.hpp"
+#include "rollout/site_logic.hpp"
 
 namespace seawall::rollout {
 namespace {
@@ -15,10 +15,10 @@ constexpr Duration kStall = 600ms;
 
 }  // namespace
 
-SiteEnd::SiteEnd(mesh::Mesh& mesh, SiteHooks hooks, rules::Capacity capacity)
+SiteLogic::SiteLogic(mesh::Mesh& mesh, SiteHooks hooks, rules::Capacity capacity)
     : mesh_(mesh), hooks_(std::move(hooks)), capacity_(capacity) {}
 
-void SiteEnd::handle_answer(const mesh::Peer& from, ByteView payload, Instant now) {
+void SiteLogic::handle_answer(const mesh::Peer& from, ByteView payload, Instant now) {
   const auto answer = decode<wire::Answer>(payload);
   if (!answer) return;
   const Version released{answer->released()};
@@ -36,7 +36,7 @@ void SiteEnd::handle_answer(const mesh::Peer& from, ByteView payload, Instant no
   publish_lease();
 }
 
-void SiteEnd::handle_page(const mesh::Peer& from, ByteView payload) {
+void SiteLogic::handle_page(const mesh::Peer& from, ByteView payload) {
   auto page = decode<wire::Page>(payload);
   if (!page || (from.role != Role::controller && from.role != Role::gateway)) return;
   if (Version{page->version()} > received()) stalled_since_.reset();
@@ -44,16 +44,16 @@ void SiteEnd::handle_page(const mesh::Peer& from, ByteView payload) {
   if (auto delta = subscriber_.handle_page(from.id, std::move(*page))) installer_.add(std::move(delta));
 }
 
-void SiteEnd::handle_session(const mesh::Peer& peer, Instant now) {
+void SiteLogic::handle_session(const mesh::Peer& peer, Instant now) {
   offers_.erase(peer.id);
   ask(peer, now);
 }
 
-Instant SiteEnd::next_due() const {
+Instant SiteLogic::next_due() const {
   return std::min(next_ask_, installer_.next_work().value_or(Instant::max()));
 }
 
-void SiteEnd::work(Instant now) {
+void SiteLogic::work(Instant now) {
   if (const DeltaPtr switched = installer_.work(now)) {
     lease_.enforce(switched->version, switched->roster);
     publish_lease();
@@ -68,7 +68,7 @@ void SiteEnd::work(Instant now) {
   next_ask_ = now + (!urgent ? kAskPeriod : loss < kHeavyLoss ? kUrgentAskPeriod : kLossyAskPeriod);
 }
 
-void SiteEnd::choose_stand_in(Instant now) {
+void SiteLogic::choose_stand_in(Instant now) {
   if (!stalled_since_ || now < *stalled_since_ + kStall) return;
   stalled_since_.reset();
   const mesh::Peer* best = nullptr;
@@ -81,7 +81,7 @@ void SiteEnd::choose_stand_in(Instant now) {
   if (best != nullptr) stand_in_ = best->id;
 }
 
-double SiteEnd::ask_everyone(Instant now) {
+double SiteLogic::ask_everyone(Instant now) {
   double loss = 0;
   for (const Role role : {Role::gateway, Role::controller}) {
     for (const mesh::Peer& peer : mesh_.peers(role)) {
@@ -92,7 +92,7 @@ double SiteEnd::ask_everyone(Instant now) {
   return loss;
 }
 
-void SiteEnd::ask(const mesh::Peer& peer, Instant now) {
+void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   wire::Ask ask = make_ask(mesh_, now);
   ask.set_wants_log(peer.role == Role::controller || peer.id == stand_in_);
   ask.set_received(received().value);
@@ -103,12 +103,12 @@ void SiteEnd::ask(const mesh::Peer& peer, Instant now) {
   send_lease_datagram(mesh_, peer.id, std::move(ask));
 }
 
-void SiteEnd::override_until(Instant until) {
+void SiteLogic::override_until(Instant until) {
   overridden_until_ = until;
   publish_lease();
 }
 
-void SiteEnd::publish_lease() {
+void SiteLogic::publish_lease() {
   const Instant until = std::max(lease_.until().value_or(Instant{}), overridden_until_);
   if (until == published_.value_or(Instant{})) return;
   published_ = until;

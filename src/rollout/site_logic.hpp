@@ -10,9 +10,9 @@
 
 namespace seawall::rollout {
 
-class SiteEnd {
+class SiteLogic {
  public:
-  SiteEnd(mesh::Mesh& mesh, SiteHooks hooks, rules::Capacity capacity);
+  SiteLogic(mesh::Mesh& mesh, SiteHooks hooks, rules::Capacity capacity);
 
   void handle_answer(const mesh::Peer& from, ByteView payload, Instant now);
   void handle_page(const mesh::Peer& from, ByteView payload);

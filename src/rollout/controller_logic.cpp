@@ -1,0 +1,166 @@
+#include "rollout/controller_logic.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+constexpr Duration kSampleLifetime = 30s;
+constexpr Duration kAbusersPeriod = 200ms;
+constexpr size_t kMaxWaitingAbusers = 100'000;
+constexpr rules::LogTime kLongestBlock = 24 * 3600;
+
+std::optional<IpAddress> to_address(const std::string& bytes) {
+  if (bytes.size() != 4 && bytes.size() != 16) return std::nullopt;
+  return IpAddress::from_bytes(as_bytes(bytes));
+}
+
+}  // namespace
+
+ControllerLogic::ControllerLogic(Surroundings surroundings, Setup setup, std::function<void()> on_leader_gone)
+    : surroundings_(std::move(surroundings)),
+      setup_(std::move(setup)),
+      on_leader_gone_(std::move(on_leader_gone)),
+      witness_(surroundings_.mesh, surroundings_.store) {
+  handle_leadership(surroundings_.store.term());
+}
+
+void ControllerLogic::configure(Setup setup) {
+  setup_ = std::move(setup);
+  if (leader_) leader_->configure(setup_);
+}
+
+void ControllerLogic::handle_leadership(std::optional<store::Term> term) {
+  term_ = term;
+  if (std::exchange(leader_, nullptr)) on_leader_gone_();
+  obstacle_ = term ? "the leading controller is loading the rules" : "this controller does not lead";
+  next_load_ = {};
+  next_abusers_ = {};
+}
+
+void ControllerLogic::load() {
+  next_load_ = Instant::max();
+  read_log(surroundings_.store, lifetime_.guard([this, term = *term_](auto entries) {
+    if (term != term_) return;
+    if (entries) return take_up(term, std::move(*entries));
+    next_load_ = now_ + 250ms;
+  }));
+}
+
+void ControllerLogic::take_up(store::Term term, std::vector<store::Entry> entries) {
+  struct Job {
+    std::vector<store::Entry> entries;
+    std::optional<Recovered> recovered;
+    std::string error;
+  };
+  auto job = std::make_shared<Job>(std::move(entries));
+  const auto work = [job] {
+    try {
+      job->recovered = recover(std::move(job->entries));
+    } catch (const Error& error) {
+      job->error = error.what();
+    }
+  };
+  surroundings_.editing(work, lifetime_.guard([this, term, job] {
+    if (term != term_) return;
+    if (!job->recovered) {
+      obstacle_ = job->error;
+      return spdlog::error("{}", obstacle_);
+    }
+    lead(std::move(*job->recovered));
+  }));
+}
+
+void ControllerLogic::lead(Recovered recovered) {
+  if (recovered.state.head() < seen_.value) {
+    // A deposed leader sees the same, but its write fails.
+    const auto on_skipped = [this, term = term_, head = recovered.state.head(), seen = seen_.value] {
+      spdlog::error(
+          "the store has lost rules: it ends at version {}, and sites have {}. They keep theirs until "
+          "`seawall rules restore` or `seawall rules resume`",
+          head, seen);
+      if (term == term_) next_load_ = {};
+    };
+    return skip_ahead(surroundings_.store, *term_, recovered.state, seen_, lifetime_.guard(on_skipped));
+  }
+  leader_ = std::make_unique<Leader>(surroundings_, *term_, std::move(recovered), setup_, now_);
+  publish_clients();
+}
+
+void ControllerLogic::update_seen() {
+  seen_ = reached_by_majority(setup_.sites, [&](NodeId site) { return received_[site]; });
+  for (const NodeId gateway : setup_.gateways) seen_ = std::max(seen_, received_[gateway]);
+}
+
+void ControllerLogic::handle_ask(const mesh::Peer& from, ByteView payload, Instant now) {
+  if (from.role != Role::site && from.role != Role::gateway) return;
+  const auto ask = decode<wire::Ask>(payload);
+  if (!ask) return;
+  received_[from.id] = {ask->received()};
+  if (term_) witness_.handle_ask(from.id, *ask);
+  if (leader()) leader_->handle_ask(from.id, *ask, now);
+}
+
+void ControllerLogic::handle_session(const mesh::Peer& peer) {
+  if (leader_) leader_->handle_session(peer.id);
+}
+
+void ControllerLogic::tick(Instant now) {
+  now_ = now;
+  if (!term_) return;
+  update_seen();
+  witness_.tick(seen_, now);
+  if (leader_ && !leader() && leader_->is_idle()) handle_leadership(term_);
+  if (now >= next_load_) load();
+  if (!leader()) return;
+  leader_->tick(now);
+  if (!abusers_.empty() && now >= next_abusers_) block_abusers();
+}
+
+void ControllerLogic::handle_clients(const mesh::Peer& from, ByteView payload, Instant now) {
+  const auto message = decode<wire::Clients>(payload);
+  if (!message || from.role != Role::gateway) return;
+  Sample& sample = samples_[from.id] = {now};
+  for (const std::string& bytes : message->addresses()) {
+    const double connections = static_cast<double>(message->connections()) / message->addresses_size();
+    if (const auto address = to_address(bytes)) sample.clients.push_back({*address, connections});
+  }
+  publish_clients();
+}
+
+void ControllerLogic::publish_clients() {
+  if (!leader_) return;
+  std::erase_if(samples_, [&](const auto& entry) { return entry.second.taken + kSampleLifetime < now_; });
+  std::vector<rules::LiveClient> clients;
+  for (const auto& [id, sample] : samples_)
+    clients.insert(clients.end(), sample.clients.begin(), sample.clients.end());
+  leader_->set_live_clients(std::make_shared<rules::LiveClients>(std::move(clients), setup_.service_ports));
+}
+
+void ControllerLogic::handle_abusers(const mesh::Peer& from, ByteView payload) {
+  const auto message = decode<wire::Abusers>(payload);
+  if (!message || from.role != Role::gateway || !term_) return;
+  for (const auto& abuser : message->abusers()) {
+    const auto address = to_address(abuser.address());
+    if (!address || abusers_.size() >= kMaxWaitingAbusers) continue;
+    abusers_[*address] = std::clamp<rules::LogTime>(abuser.lifetime_s(), 1, kLongestBlock);
+  }
+}
+
+void ControllerLogic::block_abusers() {
+  rules::Edit edit{.list = std::string(kAbusersList)};
+  // The last twentieth of the tables is kept for the operator.
+  const size_t limit = leader_->capacity().rules / 20 * 19;
+  const size_t room = limit - std::min(limit, leader_->editor().rule_count());
+  for (const auto& [address, lifetime] : std::exchange(abusers_, {})) {
+    if (edit.records.size() >= room) break;
+    edit.records.push_back({{{{Prefix(address, address.bit_count())}}}, {}, lifetime});
+  }
+  next_abusers_ = Instant::max();
+  leader_->submit(automatic_write("gateways", "change abusers", std::move(edit)),
+                  [this](const Verdict&) { next_abusers_ = now_ + kAbusersPeriod; });
+}
+
+}  // namespace seawall::rollout

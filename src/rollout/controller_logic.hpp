@@ -1,0 +1,64 @@
+// A controller's part in the protocol. While it holds a term it vouches for leases, and once it has rebuilt
+// the log from the store it has a Leader. It also takes in what gateways say about their clients.
+#pragma once
+
+#include "rollout/leader.hpp"
+#include "rollout/quorum_witness.hpp"
+
+namespace seawall::rollout {
+
+constexpr std::string_view kAbusersList = "abusers";
+
+class ControllerLogic {
+ public:
+  /// `on_leader_gone` is called whenever callbacks given to the Leader have been dropped.
+  ControllerLogic(Surroundings surroundings, Setup setup, std::function<void()> on_leader_gone);
+
+  void configure(Setup setup);
+  void handle_leadership(std::optional<store::Term> term);
+  void handle_ask(const mesh::Peer& from, ByteView payload, Instant now);
+  void handle_abusers(const mesh::Peer& from, ByteView payload);
+  void handle_clients(const mesh::Peer& from, ByteView payload, Instant now);
+  void handle_session(const mesh::Peer& peer);
+  void tick(Instant now);
+
+  /// Null unless this controller leads and is ready.
+  [[nodiscard]] Leader* leader() const {
+    return leader_ && leader_->head() >= seen_ ? leader_.get() : nullptr;
+  }
+  /// Why there is none.
+  [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  struct Sample {
+    Instant taken;
+    std::vector<rules::LiveClient> clients;
+  };
+
+  void load();
+  void take_up(store::Term term, std::vector<store::Entry> entries);
+  void lead(Recovered recovered);
+  void update_seen();
+  void publish_clients();
+  void block_abusers();
+
+  Surroundings surroundings_;
+  Setup setup_;
+  std::function<void()> on_leader_gone_;
+  QuorumWitness witness_;
+  Instant now_;
+  std::optional<store::Term> term_;
+  std::string obstacle_;
+  Instant next_load_;
+  std::unique_ptr<Leader> leader_;
+
+  std::map<NodeId, Version> received_;
+  Version seen_;  // by a gateway, or by most sites: one site's word must not stop the log
+
+  std::map<NodeId, Sample> samples_;
+  std::map<IpAddress, rules::LogTime> abusers_;  // with their lifetimes, waiting to be written
+  Instant next_abusers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::rollout
