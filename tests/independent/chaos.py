@@ -16,7 +16,8 @@ def node() -> str:
 
 
 def fault(moment: float) -> str:
-    action, target = dice.choice(["kill", "power_off", "pause", "partition", "partition", "degrade", "drain", "clock"]), node()
+    action = dice.choice(["kill", "power_off", "pause", "partition", "partition", "degrade", "drain", "clock"])
+    target = node()
     words = [action, target, f"for_s={dice.choice([0.3, 1, 2.5, 4, 8, 15])}"]
     if action in ("kill", "power_off") and target in FORGETFUL:
         words.append("disk=" + dice.choice(["kept", "empty", "old" if moment > 22 else "empty"]))

@@ -45,7 +45,7 @@ class Judge:
         return max((s["t"] for s in self.sent_on[conn] if s["attempt"] in self.answers), default=self.opened[conn]["began"])
 
     def lost_gateway(self, conn: str, start: float, end: float) -> bool:
-        return any(o.action not in ("fill", "drain") for o in self.gateway_faults(conn, start, end))
+        return any(o.fatal() for o in self.gateway_faults(conn, start, end))
 
     def drained(self, close: Record) -> bool:
         """A draining gateway closes idle connections. A request that crosses that close must reach no application."""
@@ -57,7 +57,7 @@ class Judge:
         plan = self.h["plan"][0]
         self.expect(len(self.h["finished"]) == len(plan["networks"]), "0 a client did not finish")
         self.expect(len(self.h["plan"]) == plan["machines"], "0 a machine's record is missing")
-        events = [row for row in plan["schedule"] if row[1] not in ("set", "attack", "burst", "shift", "end")]
+        events = [row for row in plan["schedule"] if row[1] not in ("attack", "burst", "shift", "end")]
         done = [(f["action"], f["t"]) for f in self.h["fault"]]
         done += [(c["action"], c["began"]) for c in self.h["chore"] if c["rc"] == 0]
         for moment, action, *words in events:
@@ -175,8 +175,7 @@ class Judge:
                 if b - a > 3.5:
                     self.counts["2 spells of over 3 s in which a network had no service"] += 1
                     sites = self.world.sites(network, a, b)
-                    idle = not all(self.world.announcing(site, t) for site in sites for t in (a + 0.3, (a + b) / 2, b))
-                    idle = idle or self.world.unrouted(network, a, b)
+                    idle = any(self.world.settling(site, a, b) or not self.world.announcing(site, a) for site in sites)
                     self.expect(idle or self.world.site_faults(network, a, b), "2 announcing but silent", network, a, b)
 
     def cap(self) -> None:

@@ -74,10 +74,10 @@ def settings() -> str:
 
 def overrides(rows: list[list[str]]) -> list[str]:
     """The schedule's attacks and events, as keys of the lab's scenario."""
-    keys = [*WORLD, f"duration_s={float(rows[-1][0]) + 100}", *(row[2] for row in rows if row[1] == "set")]
+    keys = [*WORLD, f"duration_s={float(rows[-1][0]) + 100}"]
     for i, (moment, _, *words) in enumerate(row for row in rows if row[1] == "attack"):
         keys += [f"attack.{i}.{word}" for word in (f"start_s={moment}", *words)]
-    events = [row for row in rows if row[1] not in ("set", "attack", "burst", "ctl", "end", *CHORES)]
+    events = [row for row in rows if row[1] not in ("attack", "burst", "ctl", "end", *CHORES)]
     for i, (moment, action, *words) in enumerate(events):
         keys += [f"event.{i}.{word if '=' in word else 'target=' + word}"
                  for word in (f"at_s={moment}", f"do={action}", *words)]

@@ -54,6 +54,13 @@ class Outage:
     action: str
     start: float
     end: float = FOREVER
+    partial: bool = False  # A partition from some nodes only.
+
+    def fatal(self) -> bool:
+        """Whether a gateway's connections may be reset for it: the gateway ended, or nobody heard it for about 3 s."""
+        if self.action in ("pause", "partition"):
+            return not self.partial and self.end - self.start > 3
+        return self.action not in ("fill", "drain", "degrade")
 
 
 def nodes_of(target: Record) -> list[str]:
@@ -67,7 +74,10 @@ class World:
         self.end = history["plan"][0]["end"]
         self.routes = group(history["route"], "network")
         self.rounds = group(history["round"], "network")
-        self.announcements = group(history["announcement"], "site")
+        # The first machine withdraws a silent machine's sites, but only a site's own neighbours hear it announce.
+        hosts = {target: h["machine"] for h in history["hosts"] for target in h["targets"]}
+        self.announcements = group((a for a in history["announcement"]
+                                    if not a["announced"] or a["machine"] == hosts[f"site:{a['site']}"]), "site")
         self.passed: dict[tuple[int, int], dict[int, float]] = defaultdict(dict)
         for reply in history["passed"]:
             self.passed[reply["network"], reply["round"]].setdefault(reply["port"], reply["t"])
@@ -85,7 +95,8 @@ class World:
                 nodes += [node for other in fault["from"] if other["kind"] != "site" for node in nodes_of(other)]
             for node in nodes:
                 if not fault["undone"]:
-                    outages.append(Outage(node, fault["action"], fault["t"] - 0.5))  # It is recorded once it is done.
+                    began = fault["t"] - 0.5  # It is recorded once it is done.
+                    outages.append(Outage(node, fault["action"], began, partial=bool(fault["from"])))
                 elif begun := [o for o in outages if (o.node, o.action, o.end) == (node, fault["action"], FOREVER)]:
                     begun[0].end = fault["t"]
         return outages
@@ -158,10 +169,9 @@ class World:
         return any(self.announcements[site] and not self.announcing(site, moment)
                    for site in self.sites(network, moment - 1, moment + 1))
 
-    def unrouted(self, network: int, start: float, end: float) -> bool:
-        """Whether the internet told that network that the service was unreachable, as it does while routes settle."""
-        return any(start < p["t"] < end and p["packet"][32:36] == f"f0{network:02x}" and p["packet"][40:44] == "0301"
-                   for p in self.h["stranger"])
+    def settling(self, site: int, start: float, end: float) -> bool:
+        """Whether a withdrawal of that site may still have been on its way, which takes up to 30 s."""
+        return any(not a["announced"] and max(0, start - 31) < a["t"] < end for a in self.announcements[site])
 
     def whole(self, each: Record) -> bool:
         """Whether both probes of that round that no rule covers were answered."""
@@ -171,6 +181,7 @@ class World:
         """Whether that network's probes were all answered for a second on either side, by a site that had a quorum."""
         rounds = self.rounds[network]
         first, last = (bisect.bisect(rounds, moment + shift, key=lambda r: r["t"]) for shift in (-1, 1))
-        cut_off = any(o.action in ("partition", "degrade", "machine") for o in self.site_faults(network, moment, moment + 5))
+        faults = self.site_faults(network, moment, moment + 5)
+        cut_off = any(o.action in ("partition", "degrade", "machine") for o in faults)
         quorum = self.controller_quorum(moment, moment + 5) or len(self.gateways_in_order(moment, moment + 5)) > 3
         return last > first and all(map(self.whole, rounds[first:last])) and quorum and not cut_off
