@@ -182,10 +182,6 @@ void Announcer::leave() {
   parts_->send_configs();
 }
 
-const Announcements& Announcer::wanted() const {
-  return parts_->wanted;
-}
-
 void Announcer::hold_until(Instant deadline) {
   parts_->hold_until(deadline);
 }

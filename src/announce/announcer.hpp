@@ -34,7 +34,6 @@ class Announcer {
 
   /// What to announce while the hold lasts. Neighbours hear of a change within tens of milliseconds.
   void set(Announcements wanted);
-  [[nodiscard]] const Announcements& wanted() const;
   /// Withdraws from every neighbour for good, whatever is set.
   void leave();
 

@@ -85,8 +85,7 @@ Passwords read_passwords(const config::Site& site) {
   Passwords passwords;
   for (const auto& neighbour : site.neighbours) {
     if (!neighbour.bgp.password_file) continue;
-    std::string password = read_file(*neighbour.bgp.password_file);
-    if (password.starts_with("\xEF\xBB\xBF")) password.erase(0, 3);
+    std::string password(without_bom(read_file(*neighbour.bgp.password_file)));
     absl::StripAsciiWhitespace(&password);
     if (password.empty() || password.size() > kMaxPasswordBytes || !can_quote(password)) {
       throw InputError("{}: a BGP password is one line of 1 to {} ASCII characters, without \" or \\",

@@ -2,11 +2,9 @@
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <ctime>
 
 #include "announce/bird.hpp"
@@ -138,29 +136,6 @@ void run_keeper(int channel, const Path& runtime) {
   ::umask(077);  // the config may hold passwords
   ::setsid();    // a Ctrl-C is the daemon's to handle
   Keeper(channel).run();
-}
-
-std::pair<Process, UniqueFd> start_with_channel(Command command) {
-  std::array<int, 2> ends{};
-  check_errno(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket pair");
-  UniqueFd ours(ends[0]);
-  const UniqueFd theirs(ends[1]);
-  command.before_exec = [&] { ::dup2(theirs.get(), STDIN_FILENO); };
-  return {Process(command), std::move(ours)};
-}
-
-bool send_on(int channel, const google::protobuf::MessageLite& message) {
-  const std::string text = '\1' + message.SerializeAsString();  // the format version; never an empty packet
-  return ::send(channel, text.data(), text.size(), MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
-}
-
-Received receive_on(int channel, google::protobuf::MessageLite& message) {
-  const ssize_t size = ::recv(channel, nullptr, 0, MSG_DONTWAIT | MSG_PEEK | MSG_TRUNC);
-  if (size < 0 && errno == EAGAIN) return Received::nothing;
-  if (size <= 0) return Received::closed;
-  std::string text(size, '\0');
-  ::recv(channel, text.data(), text.size(), MSG_DONTWAIT);
-  return text[0] == '\1' && message.ParseFromString(text.substr(1)) ? Received::message : Received::closed;
 }
 
 }  // namespace seawall::announce

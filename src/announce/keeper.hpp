@@ -8,23 +8,11 @@
 // keeper dies, the kernel stops BIRD. If the keeper freezes, the kernel kills it.
 #pragma once
 
-#include <google/protobuf/message_lite.h>
-
-#include "base/process.hpp"
-#include "base/unique_fd.hpp"
+#include "announce/channel.hpp"
 
 namespace seawall::announce {
 
 /// Runs in `runtime` until the daemon closes `channel`, a SOCK_SEQPACKET socket.
 void run_keeper(int channel, const Path& runtime);
-
-/// Starts a child whose standard input is the other end of the returned SOCK_SEQPACKET socket.
-std::pair<Process, UniqueFd> start_with_channel(Command command);
-
-enum class Received : std::uint8_t { message, nothing, closed };
-
-/// Neither of these blocks.
-bool send_on(int channel, const google::protobuf::MessageLite& message);
-Received receive_on(int channel, google::protobuf::MessageLite& message);
 
 }  // namespace seawall::announce

@@ -29,10 +29,10 @@ bool has_numbers(const Fields& fields) {
 
 /// Calls `take` with the fields of each line. It returns false for a line that it cannot read.
 template <class Take>
-void for_each_row(std::string_view text, const std::string& origin, std::string_view expected, Take take) {
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+void for_each_row(std::string_view text, const std::string& file_name, std::string_view expected, Take take) {
+  text = without_bom(text);
   if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
-    throw InputError("{} is in UTF-16; save it as UTF-8", origin);
+    throw InputError("{} is in UTF-16; save it as UTF-8", file_name);
   }
   const char line_end = text.find('\n') == std::string_view::npos ? '\r' : '\n';
   size_t number = 0;
@@ -46,10 +46,10 @@ void for_each_row(std::string_view text, const std::string& origin, std::string_
     if (take(fields)) {
       ++rows;
     } else if (rows > 0 || has_numbers(fields) || ++headings > kMaxHeadingLines) {
-      throw InputError("{}:{}: expected {}", origin, number, expected);
+      throw InputError("{}:{}: expected {}", file_name, number, expected);
     }
   }
-  if (rows == 0) throw InputError("{} holds no line of the form {}", origin, expected);
+  if (rows == 0) throw InputError("{} holds no line of the form {}", file_name, expected);
 }
 
 std::optional<Asn> parse_asn(absl::string_view text) {
@@ -75,9 +75,9 @@ std::optional<Asn> PrefixTable::find(const IpAddress& address) const {
   return std::nullopt;
 }
 
-std::vector<AsLink> parse_relationships(std::string_view text, const std::string& origin) {
+std::vector<AsLink> parse_relationships(std::string_view text, const std::string& file_name) {
   std::vector<AsLink> links;
-  for_each_row(text, origin, "PROVIDER|CUSTOMER|-1 or PEER|PEER|0", [&](const Fields& fields) {
+  for_each_row(text, file_name, "PROVIDER|CUSTOMER|-1 or PEER|PEER|0", [&](const Fields& fields) {
     if (fields.size() < 3 || (fields[2] != "0" && fields[2] != "-1")) return false;
     const auto first = parse_asn(fields[0]);
     const auto second = parse_asn(fields[1]);
@@ -95,9 +95,9 @@ std::string format_relationships(const std::vector<AsLink>& links) {
   return text;
 }
 
-PrefixTable parse_prefix_table(std::string_view text, const std::string& origin) {
+PrefixTable parse_prefix_table(std::string_view text, const std::string& file_name) {
   PrefixTable table;
-  for_each_row(text, origin, "ADDRESS LENGTH ASN or PREFIX ASN", [&](const Fields& fields) {
+  for_each_row(text, file_name, "ADDRESS LENGTH ASN or PREFIX ASN", [&](const Fields& fields) {
     const size_t holder = fields[0].find('/') == absl::string_view::npos ? 2 : 1;
     if (fields.size() <= holder) return false;
     std::string prefix_text(fields[0]);

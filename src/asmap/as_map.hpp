@@ -38,12 +38,12 @@ class PrefixTable {
   std::set<int, std::greater<>> lengths_;
 };
 
-/// Lines of "provider|customer|-1" and "peer|peer|0". Throws InputError, naming `origin` and the line.
-std::vector<AsLink> parse_relationships(std::string_view text, const std::string& origin);
+/// Lines of "provider|customer|-1" and "peer|peer|0". Throws InputError, naming `file_name` and the line.
+std::vector<AsLink> parse_relationships(std::string_view text, const std::string& file_name);
 std::string format_relationships(const std::vector<AsLink>& links);
 
 /// Lines of "address length asn" or "prefix asn". Of several holders, the first counts.
-PrefixTable parse_prefix_table(std::string_view text, const std::string& origin);
+PrefixTable parse_prefix_table(std::string_view text, const std::string& file_name);
 
 /// The file's text, decompressed if its first bytes say so. Throws InputError if it is cut short or over 1
 /// GiB.

@@ -52,7 +52,6 @@ class Prefix {
   [[nodiscard]] int length() const { return length_; }
   [[nodiscard]] bool contains(const IpAddress& address) const;
   [[nodiscard]] bool contains(const Prefix& other) const;
-  [[nodiscard]] bool overlaps(const Prefix& other) const { return contains(other) || other.contains(*this); }
   [[nodiscard]] std::string to_string() const;
 
   auto operator<=>(const Prefix&) const = default;

@@ -13,6 +13,12 @@ using Path = std::filesystem::path;
 /// Throws InputError, naming the file, if it cannot be read.
 std::string read_file(const Path& path);
 
+/// Some editors put a UTF-8 byte order mark before a file's text.
+constexpr std::string_view without_bom(std::string_view text) {
+  constexpr std::string_view kMark = "\xef\xbb\xbf";
+  return text.starts_with(kMark) ? text.substr(kMark.size()) : text;
+}
+
 /// Replaces the file whole and durably: a crash leaves the old content or the new.
 void write_file(const Path& path, std::string_view content, mode_t mode = 0644);
 

@@ -46,7 +46,7 @@ http::Response Context::call_raw(const http::Request& request) {
   }
   if (!connection_) {
     const auto profile = identity::Profile::load(directories.config);
-    if (profile.self.role < config::Role::reader) {
+    if (!is_user(profile.self.role)) {
       throw InputError("{} is a node's profile; point --config at a user's, such as admin",
                        directories.config.string());
     }
@@ -96,7 +96,7 @@ void Context::print(const http::Json& value, const std::function<void()>& for_pe
   json ? fmt::print("{}\n", http::to_text(value, 2)) : for_people();
 }
 
-void print_table(const std::vector<std::vector<std::string>>& rows) {
+void print_table(const Table& rows) {
   std::vector<size_t> widths;
   for (const auto& row : rows) {
     widths.resize(std::max(widths.size(), row.size()));

@@ -39,7 +39,10 @@ class Context {
   std::unique_ptr<Connection> connection_;
 };
 
+using Row = std::vector<std::string>;
+using Table = std::vector<Row>;
+
 /// Prints aligned columns. The first row is the header.
-void print_table(const std::vector<std::vector<std::string>>& rows);
+void print_table(const Table& rows);
 
 }  // namespace seawall::cli

@@ -13,7 +13,6 @@ namespace seawall::cli {
 namespace {
 
 using http::Json;
-using Table = std::vector<std::vector<std::string>>;
 
 void add_site_option(CLI::App& command, std::string& site) {
   command.add_option("site", site, "The site to ask; without it, the one on this machine")->type_name("NAME");

@@ -47,7 +47,7 @@ void print_ledger(const Json& ledger) {
   if (!retired.empty()) fmt::print("Retired: {}\n", fmt::join(retired, ", "));
   if (ledger.contains("change_held_back"))
     fmt::print("The change in mesh.toml is HELD BACK: {}.\n", ledger["change_held_back"].get<std::string>());
-  std::vector<std::vector<std::string>> rows{{"VOTER", "STATE", "SIZE", "NOTE"}};
+  Table rows{{"VOTER", "STATE", "SIZE", "NOTE"}};
   for (const Json& voter : ledger.at("voters")) {
     rows.push_back(
         {voter.at("name"), voter.value("voter", "DOWN"),

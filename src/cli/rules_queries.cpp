@@ -9,7 +9,6 @@ namespace seawall::cli {
 namespace {
 
 using http::Json;
-using Table = std::vector<std::vector<std::string>>;
 
 /// Options that go to the API under their own names.
 using Options = std::shared_ptr<http::Query>;

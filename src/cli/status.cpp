@@ -9,7 +9,6 @@ namespace seawall::cli {
 namespace {
 
 using http::Json;
-using Row = std::vector<std::string>;
 
 /// A node that has not reported yet lacks its sections.
 template <class Value>
@@ -85,31 +84,30 @@ std::vector<std::string> obstacles_in(const Json& mesh, Duration max_age) {
 }
 
 /// A change of the mesh, a revocation included, is over only when every node has reloaded.
-std::vector<Row> describe_configs(const Json& mesh) {
+Table describe_configs(const Json& mesh) {
   std::map<std::string, std::vector<std::string>> holders;
   for (const Json& node : nodes_of(mesh)) {
     if (node.at("up").get<bool>() && node.contains("config"))
       holders[node.at("config")].push_back(node.at("name"));
   }
   if (holders.size() < 2) return {};
-  std::vector<Row> rows{{"CONFIG", "NODES, WHICH DO NOT ALL HAVE THE SAME"}};
+  Table rows{{"CONFIG", "NODES, WHICH DO NOT ALL HAVE THE SAME"}};
   for (const auto& [config, names] : holders) rows.push_back({config, fmt::to_string(fmt::join(names, " "))});
   return rows;
 }
 
 void print_mesh(const Json& mesh) {
-  std::vector<Row> sites{
-      {"SITE", "STATE", "BGP UP", "ANNOUNCED", "GBIT/S", "MPPS", "FULL", "RULES", "VERSION"}};
+  Table sites{{"SITE", "STATE", "BGP UP", "ANNOUNCED", "GBIT/S", "MPPS", "FULL", "RULES", "VERSION"}};
   for (const Json& site : mesh.at("sites")) sites.push_back(describe_site(site));
 
-  std::vector<Row> gateways{
+  Table gateways{
       {"GATEWAY", "STATE", "ORIGIN", "CLIENTS", "REQUESTS/S", "SHARE", "APPS UP", "LEDGER", "VERSION"}};
   for (const Json& origin : mesh.at("origins")) {
     for (const Json& gateway : origin.at("gateways")) gateways.push_back(describe_gateway(gateway, origin));
   }
 
   std::string headline = "no controller leads";
-  std::vector<Row> controllers{{"CONTROLLER", "STATE", "VERSION"}};
+  Table controllers{{"CONTROLLER", "STATE", "VERSION"}};
   for (const Json& controller : mesh.at("controllers")) {
     const bool leads = controller.at("name") == mesh.at("leader");
     controllers.push_back(
@@ -121,7 +119,7 @@ void print_mesh(const Json& mesh) {
   }
 
   fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), headline);
-  std::vector<Row> obstacles;
+  Table obstacles;
   for (const std::string& obstacle : obstacles_in(mesh, 5s)) obstacles.push_back({obstacle});
   for (const auto& table : {sites, gateways, controllers, describe_configs(mesh), obstacles}) {
     if (table.empty()) continue;

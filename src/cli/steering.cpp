@@ -7,7 +7,6 @@ namespace seawall::cli {
 namespace {
 
 using http::Json;
-using Table = std::vector<std::vector<std::string>>;
 
 struct Arguments {
   std::string word;

@@ -25,6 +25,10 @@ namespace seawall::config {
 enum class Role : std::uint8_t { site, gateway, controller, reader, writer };
 std::string_view to_string(Role role);
 
+constexpr bool is_user(Role role) {
+  return role == Role::reader || role == Role::writer;
+}
+
 /// Derived from the node's name, so it stays the same when other nodes come and go. Never zero.
 using NodeId = Tagged<struct NodeIdTag, std::uint32_t>;
 constexpr NodeId node_id(std::string_view name) {
@@ -131,7 +135,7 @@ struct MeshConfig {
   [[nodiscard]] std::vector<const Member*> members() const;
 };
 
-/// Throws InputError, naming `origin` and the line.
-MeshConfig parse_mesh_config(std::string_view text, const std::string& origin);
+/// Throws InputError, naming `file_name` and the line.
+MeshConfig parse_mesh_config(std::string_view text, const std::string& file_name);
 
 }  // namespace seawall::config

@@ -99,7 +99,8 @@ class MeshParser {
     if (const auto section = root.find("gateway")) {
       mesh_.gateway = read_gateway_settings(TomlTable(*section), mesh_.services);
     }
-    mesh_.steering = read_steering_settings(root);
+    if (const auto section = root.find("steering"))
+      mesh_.steering = read_steering_settings(TomlTable(*section));
     if (const auto section = root.find("filter")) mesh_.filter = read_filter_settings(TomlTable(*section));
     if (const auto section = root.find("ledger")) mesh_.ledger = read_ledger_settings(TomlTable(*section));
     if (const auto section = root.find("rules")) mesh_.rules = read_rules_settings(TomlTable(*section));
@@ -238,10 +239,10 @@ class MeshParser {
 
 }  // namespace
 
-MeshConfig parse_mesh_config(std::string_view text, const std::string& origin) {
-  const toml::table document = parse_toml(text, origin);
+MeshConfig parse_mesh_config(std::string_view text, const std::string& file_name) {
+  const toml::table document = parse_toml(text, file_name);
   TomlTable root(document);
-  return MeshParser(Path(origin).parent_path()).parse(root);
+  return MeshParser(Path(file_name).parent_path()).parse(root);
 }
 
 }  // namespace seawall::config

@@ -25,11 +25,8 @@ SteeringMode parse_steering_mode(std::string_view text) {
   return static_cast<SteeringMode>(found - kModeNames.begin());
 }
 
-SteeringSettings read_steering_settings(TomlTable& root) {
+SteeringSettings read_steering_settings(TomlTable table) {
   SteeringSettings settings;
-  const auto value = root.find("steering");
-  if (!value) return settings;
-  TomlTable table(*value);
   if (const auto mode = table.find("mode")) {
     settings.mode = static_cast<SteeringMode>(mode->one_of({kModeNames.begin(), kModeNames.end()}));
   }

@@ -1,3 +1,4 @@
+// The [steering] table: what the planner may do, and where its map of the internet is.
 #pragma once
 
 #include <cstdint>
@@ -24,7 +25,6 @@ struct SteeringSettings {
   std::uint16_t sflow_port = 6343;
 };
 
-/// Reads the [steering] table, if `root` has one.
-SteeringSettings read_steering_settings(TomlTable& root);
+SteeringSettings read_steering_settings(TomlTable table);
 
 }  // namespace seawall::config

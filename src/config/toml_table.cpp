@@ -36,9 +36,9 @@ Parsed parse_or_fail(const TomlValue& value, std::string_view expected) {
 
 }  // namespace
 
-toml::table parse_toml(std::string_view text, const std::string& origin) {
+toml::table parse_toml(std::string_view text, const std::string& file_name) {
   try {
-    return toml::parse(text, std::string_view(origin));
+    return toml::parse(text, std::string_view(file_name));
   } catch (const toml::parse_error& error) {
     throw InputError("{}: {}", where(error.source()), error.description());
   }

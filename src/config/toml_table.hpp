@@ -14,8 +14,8 @@
 
 namespace seawall::config {
 
-/// Throws InputError for bad syntax. `origin` names the text in errors.
-toml::table parse_toml(std::string_view text, const std::string& origin);
+/// Throws InputError for bad syntax. `file_name` names the text in errors.
+toml::table parse_toml(std::string_view text, const std::string& file_name);
 
 /// One value, read as the type that the caller expects.
 class TomlValue {

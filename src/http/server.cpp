@@ -153,7 +153,7 @@ std::optional<Response> admit_local_reader(const Head& head, Request& request) {
 std::optional<Response> admit_user(const identity::Profile& profile, SSL* tls, const Head& head,
                                    Request& request) {
   const auto user = identity::identity_of(SSL_get0_peer_certificate(tls));
-  if (!user || user->role < config::Role::reader || !profile.admits(*user)) {
+  if (!user || !is_user(user->role) || !profile.admits(*user)) {
     return Response::error(403, "this certificate is revoked, or is not a user's");
   }
   request.user = user->name;

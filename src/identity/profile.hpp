@@ -1,5 +1,5 @@
-// The folder that `seawall init` writes for each node and user: the mesh's description, and who its holder
-// is.
+// The folder that `seawall init` writes for each node and user: the mesh's description, and its holder's
+// keys.
 #pragma once
 
 #include <set>

@@ -115,7 +115,7 @@ Provisioned provision(const Path& description, const Path& out, const std::set<s
     write_file(out / name / files::kMesh, text, 0600);
     authority.share(files::kAuthority, out / name);
     authority.share(files::kRevoked, out / name);
-    if (holder.role <= Role::controller) authority.share(files::kKnockKey, out / name, 0600);
+    if (!is_user(holder.role)) authority.share(files::kKnockKey, out / name, 0600);
     if (holder.role == Role::gateway) authority.share(files::kLedgerKey, out / name, 0600);
   }
   result.fingerprint = fingerprint_of(out / holders.begin()->first);

@@ -12,6 +12,7 @@
 #include <span>
 
 #include "base/error.hpp"
+#include "base/files.hpp"
 #include "rules/words.hpp"
 
 namespace seawall::rules {
@@ -269,8 +270,7 @@ std::string_view plain_text(std::string_view file) {
   if (file.starts_with("\x1f\x8b")) throw InputError("the file is compressed; unpack it with gunzip");
   if (file.find('\0') != std::string_view::npos)
     throw InputError("the file is binary or UTF-16; save it as UTF-8");
-  if (file.starts_with("\xef\xbb\xbf")) file.remove_prefix(3);
-  return file;
+  return without_bom(file);
 }
 
 }  // namespace seawall::rules
