@@ -153,7 +153,9 @@ void Governor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, const 
   if (home == 0) return;
   const double need = steady_demand_.value + suspect_demand_.value + waiting();
   const double origin_load = std::clamp(origin.steady_demand / origin.home, kBorrowAboveLoad, 0.97);
-  const double spare = std::max(0.0, home - std::max({need / origin_load, home / 10, 1.0}));
+  // A brief loan ties a permit up for longer than the borrower has it, so a full gateway lends out no lull.
+  const double margin = door_.closed() ? std::sqrt(need) / 2 : 0;
+  const double spare = std::max(0.0, home - std::max({need / origin_load + margin, home / 10, 1.0}));
   const double wants = std::max(0.0, need / kBorrowAboveLoad - home);
 
   double asked = 0;
