@@ -141,6 +141,7 @@ class CapCheck {
 
   void check_refused_request(const RequestStory& story) {
     bool never_passed_on = true;
+    bool said_held = false;
     const Attempt* refusal = nullptr;  // if that is what the last try to be sent got
     for (const Attempt* attempt : story.attempts) {
       const auto report = [&](std::string_view kind, std::string_view what) {
@@ -153,7 +154,8 @@ class CapCheck {
         report("refused but received", "got 503, yet it reached the application");
       // A gateway that is cut off in mid-claim cannot free the key, and may say so. It has not refused.
       const bool conflict = attempt->status == 409 || attempt->status == 422;
-      const bool held = attempt->status == 409 && ledger_was_disturbed(*attempt) &&
+      said_held |= attempt->reason == "key_held";
+      const bool held = attempt->status == 409 && said_held && ledger_was_disturbed(*attempt) &&
                         (refusal == nullptr || !ledger_was_disturbed(*refusal));
       if (never_passed_on && conflict && !held) {
         report(refusal != nullptr ? "refusal used up the key" : "conflict on an unused key",

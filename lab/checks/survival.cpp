@@ -217,6 +217,7 @@ class SurvivalCheck {
       findings_.add_cases("timed out");
       report("hang", "timed out, though its packets reached a working site");
     } else if (connection.ending == Ending::timeout) {
+      figures_.timed_out_unheard += lacked_bytes(run_, story) ? 1 : 0;
       findings_.add_cases(lacked_bytes(run_, story) ? "timed out, and every copy of its next bytes was lost"
                                                     : "timed out within 5 s of its packets' arrival");
     }

@@ -85,7 +85,6 @@ class Wait {
     return std::min(first_fatal, last);
   }
 
- private:
   /// The first packet that arrived and was owed an ACK or a reset, but got neither; or kNever. What became
   /// of later packets excuses nothing.
   [[nodiscard]] Instant first_ignored(Instant since) const {
@@ -96,6 +95,7 @@ class Wait {
     return found == story_.packets.end() ? kNever : (*found)->at;
   }
 
+ private:
   /// The site must go on working for as long as it has to answer.
   [[nodiscard]] bool arrived(const ClientPacket& packet) const {
     return packet.fate == history::Fate::delivered &&
@@ -133,14 +133,18 @@ class Wait {
 
 Duration last_wait(const Run& run, const ConnectionStory& story) {
   const Wait wait(run, story);
-  return wait.length(wait.gateway_failed());  // a packet from before that is not its next one
+  // A packet from before its gateway failed is not its next one, unless its time had run out by then.
+  const Instant failed = wait.gateway_failed();
+  return wait.length(failed - wait.first_ignored(kAlways) > kResetDeadline ? kAlways : failed);
 }
 
 bool hung(const Run& run, const ConnectionStory& story) {
   if (story.connection->ending != Ending::timeout || !story.was_established()) return false;
   const Wait wait(run, story);
-  return wait.length(kAlways) > kResetDeadline &&
-         story.connection->at - wait.gateway_failed() > kResetDeadline;
+  const Duration length = wait.length(kAlways);
+  const Duration since_failure = story.connection->at - wait.gateway_failed();
+  return length > kResetDeadline &&
+         (since_failure > kResetDeadline || length - since_failure > kResetDeadline);
 }
 
 bool lacked_bytes(const Run& run, const ConnectionStory& story) {

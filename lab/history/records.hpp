@@ -249,10 +249,11 @@ struct Attempt {
   std::uint64_t nonce = 0;       ///< The answer's fresh value, or 0.
   std::uint32_t body_bytes = 0;
   bool intact = true;  ///< The body read is a prefix of the one that belongs to `nonce`.
+  std::string reason;  ///< The Seawall-Status header, of an answer that the mesh made.
 };
 BOOST_DESCRIBE_STRUCT(Attempt, (),
                       (at, sent, request, number, connection, position, new_connection, ending, status,
-                       retry_after, answer_for, nonce, body_bytes, intact))
+                       retry_after, answer_for, nonce, body_bytes, intact, reason))
 
 struct Connection {
   Instant at;  ///< When it ended.

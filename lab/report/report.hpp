@@ -70,9 +70,11 @@ struct Connections {
   std::uint64_t site_failed = 0;  ///< Of `moved`.
   std::uint64_t site_failed_survived = 0;
   std::uint64_t opened = 0;
+  std::uint64_t timed_out_unheard = 0;  ///< Not hung: the lab lost every copy of their next bytes.
 };
 BOOST_DESCRIBE_STRUCT(Connections, (),
-                      (moved, moved_survived, reset, hung, site_failed, site_failed_survived, opened))
+                      (moved, moved_survived, reset, hung, site_failed, site_failed_survived, opened,
+                       timed_out_unheard))
 
 struct Refusals {
   std::uint64_t at_syn = 0;

@@ -46,6 +46,10 @@ std::string figure_rows(const Report& report) {
     text += row("Connections",
                 fmt::format("{} moved, of which {} survived; {} reset, {} hung", connections->moved,
                             connections->moved_survived, connections->reset, connections->hung));
+    if (connections->timed_out_unheard > 0) {
+      text += row("", fmt::format("{} timed out with no reset, but every copy of their next bytes was lost",
+                                  connections->timed_out_unheard));
+    }
   }
   if (const auto& refusals = report.refusals) {
     text += row("Refusals", fmt::format("{} at the SYN, {} after the handshake, {} with 503",

@@ -191,11 +191,11 @@ void Clients::conclude(const Session& session, const PaymentPtr& payment, Ending
                        const Response& response) {
   const Instant now = Clock::now();
   const Answer answer = response.answer.value_or(Answer());
-  recorder_.add(history::Attempt{now, payment->sent, payment->request.id, payment->attempt, session.id,
-                                 payment->position, payment->new_connection, ending, response.status,
-                                 response.retry_after, answer.request_hash, answer.nonce,
-                                 static_cast<std::uint32_t>(response.body.size()),
-                                 !response.answer || response.body == answer.body(response.body.size())});
+  recorder_.add(history::Attempt{
+      now, payment->sent, payment->request.id, payment->attempt, session.id, payment->position,
+      payment->new_connection, ending, response.status, response.retry_after, answer.request_hash,
+      answer.nonce, static_cast<std::uint32_t>(response.body.size()),
+      !response.answer || response.body == answer.body(response.body.size()), response.reason});
   if (response.status != 0) scan(response);
   if (ending == Ending::refused || response.status == 503) ++board_.refused;
 

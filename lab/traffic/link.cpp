@@ -31,9 +31,12 @@ Ending ending_of(int error, bool established) {
 Response response_of(const Parser& parser) {
   if (!parser.is_header_done()) return {};
   const auto& message = parser.get();
-  Response response{static_cast<int>(message.result_int()), message.count(web::field::retry_after) > 0,
-                    Answer::from_header(message[kAnswerHeader]), std::string(message.reason()),
-                    message.body()};
+  Response response{static_cast<int>(message.result_int()),
+                    message.count(web::field::retry_after) > 0,
+                    Answer::from_header(message[kAnswerHeader]),
+                    std::string(message.reason()),
+                    message.body(),
+                    std::string(message["Seawall-Status"])};
   for (const auto& field : message) {
     response.head.append("\n").append(field.name_string()).append(": ").append(field.value());
   }

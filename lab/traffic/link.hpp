@@ -38,6 +38,7 @@ struct Response {
   std::optional<Answer> answer;
   std::string head;  ///< The reason phrase and every field.
   std::string body;
+  std::string reason;  ///< Its Seawall-Status header.
 };
 
 class Dialer {

@@ -189,6 +189,17 @@ TEST(Survival, TheTimeForAResetRunsFromTheFaultThatTheConnectionCouldNotOutlive)
   }
 }
 
+TEST(Survival, AFaultExcusesNoWaitThatWasAlreadyTooLong) {
+  for (const double fault_s : {64.9, 65.1}) {
+    Story story;
+    story.fault(Action::kill, {NodeKind::gateway, 0}, fault_s);
+    story.open(1);
+    story.answered(1, 0);
+    story.failed(60, 0, Ending::timeout, 68);
+    EXPECT_EQ(story.judge().promises->survival.violations, fault_s < 65 ? 0 : 1);
+  }
+}
+
 TEST(Survival, LaterLossesDoNotExcuseADeadGatewaysConnection) {
   for (const Ending ending : {Ending::timeout, Ending::reset}) {
     Story story;
@@ -328,15 +339,27 @@ TEST(Cap, WhatAReturningOriginServesIsNoDemandOnTheOthers) {
 }
 
 TEST(Cap, AnUnusedKeyMayBeHeldOnlyWhileAGatewayIsInTrouble) {
-  const auto judge = [](int first_status, double retry_s, double cut_s = 10) {
+  const auto judge = [](int first_status, double retry_s, double cut_s = 10,
+                        const char* reason = "key_held") {
     Story story;
     story.fault(Action::partition, {NodeKind::origin, 0}, cut_s, 20);
     story.add(history::Request{.at = at(11), .id = 1});
-    story.add(history::Attempt{at(12), at(11), 1, 0, 1, 0, false, Ending::answered, first_status, true});
-    story.add(history::Attempt{at(retry_s + 1), at(retry_s), 1, 1, 2, 0, true, Ending::answered, 409});
+    for (const int number : {0, 1}) {
+      const double sent_s = number == 0 ? 11 : retry_s;
+      const int status = number == 0 ? first_status : 409;
+      story.add(history::Attempt{.at = at(sent_s + 1),
+                                 .sent = at(sent_s),
+                                 .request = 1,
+                                 .number = number,
+                                 .position = 0,
+                                 .status = status,
+                                 .retry_after = true,
+                                 .reason = status == 409 ? reason : ""});
+    }
     return violations(story.judge());
   };
   EXPECT_THAT(judge(409, 15), IsEmpty());
+  EXPECT_THAT(judge(409, 15, 10, "key_outcome_lost"), ElementsAre("cap: conflict on an unused key"));
   EXPECT_THAT(judge(409, 31), ElementsAre("cap: conflict on an unused key"));
   EXPECT_THAT(judge(503, 15), ElementsAre("cap: refusal used up the key"));
   EXPECT_THAT(judge(503, 15, 14), IsEmpty()) << "the retry's own claim was cut off";
