@@ -146,7 +146,7 @@ Appraisal::Cost Appraisal::cost_at(SiteIndex site, size_t world) const {
   const float risk = clients * all.bits_per_s[0] * per_even_bit_[world] * about.large_source_risk;
   // A client that moves is counted where it leaves and where it arrives.
   const float moved = std::abs(clients - about.first_client_shares[world]) / 2;
-  return {sum_of(harms * weights_) + risk,
+  return {sum_of(cost_of_harm(harms) * weights_) + risk,
           cost_of_moving(goal_) * moved + all.clients.dot(about.distance_costs)};
 }
 

@@ -69,7 +69,7 @@ Worlds guess_worlds(const Situation& situation) {
 
 /// Reluctance means that there is less left to find.
 double effort_for(const Situation& situation) {
-  constexpr double kPerLink = 160'000;
+  constexpr double kPerLink = 175'000;
   constexpr size_t kMostLinks = 600;
   return kPerLink * static_cast<double>(std::min(kMostLinks, situation.start.size())) / situation.reluctance;
 }
@@ -78,7 +78,7 @@ double effort_for(const Situation& situation) {
 Levers draft(const Situation& situation, Worlds& worlds) {
   worlds = guess_worlds(situation);
   Trial trial({&worlds, 1}, situation);
-  if (is_troubled(trial, situation)) anneal(trial, situation, 0.7 * effort_for(situation));
+  if (is_troubled(trial, situation)) anneal(trial, situation, effort_for(situation));
   return trial.levers();
 }
 
@@ -87,6 +87,7 @@ Levers draft(const Situation& situation, Worlds& worlds) {
 Proposal propose(const Situation& situation) {
   // A search finds the changes that happen to look good in its own worlds. The others show which really are.
   constexpr size_t kSets = 3;
+  constexpr double kRefiningShare = 0.65;
   std::vector situations(kSets, situation);
   std::vector<Worlds> worlds(kSets);
   std::vector<std::future<Levers>> drafting;
@@ -97,8 +98,9 @@ Proposal propose(const Situation& situation) {
   }
   std::vector<Levers> drafts(kSets);
   std::ranges::transform(drafting, drafts.begin(), &std::future<Levers>::get);
-  return propose_in(worlds, situation,
-                    [&](Trial& trial) { return refine(trial, situation, drafts, effort_for(situation)); });
+  return propose_in(worlds, situation, [&](Trial& trial) {
+    return refine(trial, situation, drafts, kRefiningShare * effort_for(situation));
+  });
 }
 
 Proposal search(std::span<const Worlds> worlds, const Situation& situation) {

@@ -28,6 +28,12 @@ inline Floods cost_of_loss(Floods loss) {
   return __builtin_elementwise_min(loss * (0.1F + loss * (0.2F + loss * 2.6F)), 0.55F + 0.45F * loss);
 }
 
+/// Much harm at one site costs more than the same spread over many. It is the sign of a catchment that is too
+/// large for any site, which later plans could only pass around.
+inline Floods cost_of_harm(Floods harm) {
+  return harm * (1 + 10 * harm);
+}
+
 // These three are for all clients together, and each sender pays its share.
 constexpr float kNoRouteCost = 2;
 
@@ -38,7 +44,7 @@ constexpr float cost_of_moving(Goal goal) {
 /// A posture stays for good, so it pays far more for distance, and most for the longest paths.
 constexpr double cost_of_distance(Goal goal, double km) {
   const double thousands = km / 1000;
-  return goal == Goal::shape ? 0.01 * thousands + 0.04 * std::max(0.0, thousands - 8) : 0.001 * thousands;
+  return goal == Goal::shape ? 0.016 * thousands + 0.06 * std::max(0.0, thousands - 8) : 0.001 * thousands;
 }
 
 /// For one link that has not changed lately, at a reluctance of 1.
