@@ -10,7 +10,7 @@ Each case below was worked out before the code was written, and each is a test i
 | The client sent a packet just before the verdict | With a 400 ms timer it retransmits at 2.8 s and next at 6 s, past the promised 5 s | Sites remember the last acknowledgement of flows that they carried lately, and reset those at the verdict |
 | The gateway restarts between SYN-ACK and ACK | The new run's keys replace the old, and the cookie fails silently | The filter also tries the keys of ended runs |
 | A site starts after the gateway died | It never had the flows | Gateways copy each other's flows and offer them |
-| Everything restarts | Nobody has the flows | Each gateway logs its own to disk, unsynced |
+| Everything restarts | Nobody has the flows | Each gateway logs its own to disk |
 | The gateway's own reset is lost | The flow has left the directory when the client next speaks | A closed flow lingers and is probed until the client confirms |
 | A paused gateway wakes after its clients were reset | A request waiting in its socket buffer would run, though the client saw it refused | It drops what queued up during the pause |
 | A client finishes the handshake and stays quiet | If the bare ACK were ignored, the cookie would expire before the first request | The gateway probes after 1 s, and adopts a client that answers. A forger never does |
@@ -63,6 +63,14 @@ now also try the end of the last reply that they passed.
 
 Dropping the old scheme also dropped a message: a gateway no longer waits to be told which key index is free. The first version
 of the filter's loop loaded on the kernel at hand and was refused by the verifier of Linux 6.1, which no test covered.
+
+## A real power cut
+
+The log was at first never synced, and the lab's power cuts keep unsynced writes. On separate machines, a real cut of all
+three origins and four of six sites hung 54 open connections. The two surviving sites knew them, but the clients'
+routes led to the other four, and sites have no sessions with each other. Sites now offer their copies to gateways, which pass
+them on, and a thread syncs the log every second. Syncing before each connection's first reply would close that last second, at the
+price of a disk write in every handshake.
 
 ## A misleading run
 

@@ -324,6 +324,24 @@ TEST_F(Connections, AreResetAfterEveryNodeHasRestartedTwice) {
   EXPECT_THAT(sites[0]->edge.flows, testing::IsEmpty());
 }
 
+TEST_F(Connections, AreResetByARestartedSiteThoughOnlyAnotherSiteRemembersThem) {
+  const Call made = call();
+  kill_site(0);
+  for (size_t i = 0; i < kCount; ++i) {
+    kill_gateway(i);
+    std::filesystem::remove(disks[i].path() / "flows.log");
+  }
+  delivers = [](ByteView) { return false; };
+  for (size_t i = 0; i < kCount; ++i) start_gateway(i);
+  start_site(0);
+  advance(3s);
+  delivers = [](ByteView) { return true; };
+  say(made.client, "pay");
+  settle();
+  EXPECT_GT(sites[0]->logic.counts().reset, 0);
+  EXPECT_TRUE(was_reset(made.client));
+}
+
 TEST_F(Connections, DisplaceTheFlowsOfEndedRunsFromAFullTable) {
   sites[2]->edge.capacity = 1;
   const Call old = call();

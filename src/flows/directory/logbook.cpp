@@ -1,13 +1,25 @@
 #include "flows/directory/logbook.hpp"
 
+#include <fcntl.h>
 #include <google/protobuf/io/zero_copy_stream_impl.h>
 #include <google/protobuf/util/delimited_message_util.h>
+
+#include <condition_variable>
+
+#include "base/unique_fd.hpp"
 
 namespace seawall::flows {
 namespace {
 
 constexpr char kFormat = 1;
 constexpr size_t kLeastRewriteBytes = size_t{1} << 20;
+constexpr Duration kSyncPeriod = 1s;
+
+/// A disk that fails is no reason to stop.
+void sync(const Path& path) {
+  const UniqueFd fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (fd) ::fdatasync(fd.get());
+}
 
 }  // namespace
 
@@ -19,7 +31,21 @@ Logbook::Logbook(Path file, Publisher& publisher, Directory& others, Instant now
     append(update);
     out_.flush();
     if (written_bytes_ > rewrite_at_bytes_) rewrite();
+    is_dirty_ = true;
   });
+  syncer_ = std::jthread([this](const std::stop_token& stop) { keep_syncing(stop); });
+}
+
+void Logbook::keep_syncing(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any alarm;
+  while (!stop.stop_requested()) {
+    const bool was_replaced = is_replaced_.exchange(false);
+    if (is_dirty_.exchange(false) || was_replaced) sync(file_);
+    if (was_replaced) sync(file_.parent_path());
+    alarm.wait_for(lock, stop, kSyncPeriod, [] { return false; });
+  }
 }
 
 void Logbook::read(Directory& others, Instant now) {
@@ -52,6 +78,7 @@ void Logbook::rewrite() {
     make_snapshot(id, *others_.find_run(id), {}, write);
   make_snapshot(publisher_.id(), publisher_.run(), {}, write);
   if (out_.flush()) std::filesystem::rename(fresh, file_, full_disk_is_no_reason_to_stop);
+  is_replaced_ = true;
   rewrite_at_bytes_ = 4 * written_bytes_ + kLeastRewriteBytes;
 }
 

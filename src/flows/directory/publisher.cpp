@@ -1,6 +1,7 @@
 #include "flows/directory/publisher.hpp"
 
 #include "flows/directory/changes.hpp"
+#include "flows/directory/copies.hpp"
 #include "flows/tunnel.hpp"
 
 namespace seawall::flows {
@@ -9,7 +10,6 @@ namespace {
 /// Snapshots take turns above this, so that sixty sites starting together do not queue sixty copies.
 constexpr size_t kMostBacklogBytes = size_t{64} << 20;
 constexpr size_t kMostRequestsOfOnePeer = 64;
-constexpr Duration kOfferPeriod = 1s;
 
 }  // namespace
 
@@ -65,14 +65,7 @@ void Publisher::tick(Instant now) {
   serve_requests(now);
   if (now < next_offer_) return;
   next_offer_ = now + kOfferPeriod;
-  v1::DirectoryMessage message;
-  for (const auto& [other, run] : others_.runs()) {
-    // A run near the end of its afterlife is not offered, lest it come back to those who have forgotten it.
-    const bool gone =
-        run.ended ? now - *run.ended < Directory::kAfterlife - 1min : !is_reachable(mesh_, run.gateway);
-    if (gone && run.complete) (*message.mutable_offer()->mutable_positions())[other.value] = run.position;
-  }
-  if (message.has_offer()) broadcast(message);
+  if (const auto message = make_offer(mesh_, others_, now); message.has_offer()) broadcast(message);
 }
 
 void Publisher::serve_requests(Instant now) {
@@ -88,17 +81,12 @@ void Publisher::serve_requests(Instant now) {
 }
 
 void Publisher::serve(const Request& request, Instant now) {
-  const auto send = [&](const Update& update) {
-    v1::DirectoryMessage message;
-    *message.mutable_update() = update;
-    mesh_.send_message(request.from, mesh::Topic::directory, as_bytes(message.SerializeAsString()));
-  };
   if (request.run == mesh_.run()) {
     flush();
-    make_snapshot(id(), own_, now, send);
+    send_snapshot(mesh_, request.from, id(), own_, now);
     subscribers_.insert(request.from);
   } else if (const Directory::Run* run = others_.find_run(request.run)) {
-    make_snapshot(request.run, *run, now, send);
+    send_snapshot(mesh_, request.from, request.run, *run, now);
   }
 }
 

@@ -12,15 +12,14 @@ constexpr size_t kMostForgottenAtOnce = 50'000;
 }  // namespace
 
 void Subscriber::handle_session(const mesh::Peer& peer, Instant now) {
-  if (peer.role != config::Role::gateway) return;
-  directory_.begin_session(peer.id, peer.run, now);
   std::erase_if(copy_sources_,
                 [&](const auto& entry) { return entry.second == peer.id || entry.first == peer.run; });
+  if (peer.role != config::Role::gateway) return;
+  directory_.begin_session(peer.id, peer.run, now);
   subscribe(peer.id, peer.run);
 }
 
 void Subscriber::handle(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now) {
-  if (from.role != config::Role::gateway) return;
   for (const auto& [number, position] : message.offer().positions()) {
     const RunId run{number};
     const Directory::Run* known = directory_.find_run(run);
@@ -33,7 +32,8 @@ void Subscriber::handle(const mesh::Peer& from, const v1::DirectoryMessage& mess
   }
   if (!message.has_update()) return;
   const Update& update = message.update();
-  if (update.run() == from.run.value && update.gateway() == from.id.value)
+  if (from.role == config::Role::gateway && update.run() == from.run.value &&
+      update.gateway() == from.id.value)
     return directory_.apply(update, now);
   take_copy(from.id, update, now);
 }

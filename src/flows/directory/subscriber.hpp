@@ -1,6 +1,6 @@
 // Keeps a node's copy of the directory in step with the gateways.
 //
-// A run's flows come from the run itself. If it is gone, they come from any gateway that offers a later copy,
+// A run's flows come from the run itself. If it is gone, they come from any node that offers a later copy,
 // so that a site which started afterwards, or was cut off, can still reset the run's clients.
 #pragma once
 

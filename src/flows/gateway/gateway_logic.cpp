@@ -10,6 +10,9 @@ constexpr Duration kBeaconPeriod = 500ms;
 constexpr double kNotableChange = 0.1;
 /// Long enough to read and drop all that queued up in a pause.
 constexpr Duration kDeafSpell = 200ms;
+/// Only a gateway that has just started can lack runs that a site has. Later it takes no site's word, since
+/// sites are the most exposed nodes and a false run would reset clients.
+constexpr Duration kYouth = 5min;
 
 bool differs_notably(double a, double b) {
   return std::abs(a - b) > kNotableChange || (a == 0) != (b == 0);
@@ -26,6 +29,7 @@ GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, G
       keys_(now),
       connections_(mesh, config, keys_, publisher_, std::move(handlers)),
       witness_(mesh, config),
+      started_(now),
       last_awake_(now) {
   if (!logbook.empty()) logbook_.emplace(logbook, publisher_, others_, now);
   publisher_.set_keys(keys_.keys());
@@ -42,7 +46,8 @@ void GatewayLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView pa
     const auto message = mesh::decode<v1::DirectoryMessage>(payload);
     if (!message) return;
     publisher_.handle(from, *message, now);
-    subscriber_.handle(from, *message, now);
+    if (from.role == config::Role::gateway || (from.role == config::Role::site && now - started_ < kYouth))
+      subscriber_.handle(from, *message, now);
     // A site subscribes at the start of a session, and need not wait for the next round of beacons.
     if (message->has_subscribe() && from.role == config::Role::site)
       mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));

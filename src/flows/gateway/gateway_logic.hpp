@@ -43,6 +43,7 @@ class GatewayLogic {
   Room published_room_;
   std::uint64_t beacon_number_ = 0;
   Instant last_beacon_;
+  Instant started_;
   Instant last_awake_;
   Instant deaf_until_;
 };

@@ -1,5 +1,6 @@
 #include "flows/site/site_logic.hpp"
 
+#include "flows/directory/copies.hpp"
 #include "flows/segments.hpp"
 
 namespace seawall::flows {
@@ -113,7 +114,10 @@ void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView paylo
     if (const auto frame = parse_frame(payload)) handle_frame(from, *frame, now);
   } else if (topic == mesh::Topic::directory) {
     const auto message = mesh::decode<v1::DirectoryMessage>(payload);
-    if (!message) return;
+    if (!message || from.role != config::Role::gateway) return;
+    if (const RunId id{message->subscribe().run()};
+        message->has_subscribe() && directory_.find_run(id) != nullptr)
+      send_snapshot(mesh_, from.id, id, *directory_.find_run(id), now);
     subscriber_.handle(from, *message, now);
     if (message->update().has_keys() || message->update().ends_snapshot() ||
         message->update().has_ended_ms_ago())
@@ -193,9 +197,20 @@ void SiteLogic::tick(Instant now) {
   }
   if (!left_out_.empty()) make_room();
   subscriber_.tick(now);
+  if (now >= next_offer_) offer_copies(now);
   refresh(now);
   undertaker_.tick(now);
   recent_.tick(now);
+}
+
+void SiteLogic::offer_copies(Instant now) {
+  next_offer_ = now + kOfferPeriod;
+  const v1::DirectoryMessage offer = make_offer(mesh_, directory_, now);
+  if (!offer.has_offer()) return;
+  for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {
+    if (gateway.reachable)
+      mesh_.send_message(gateway.id, mesh::Topic::directory, as_bytes(offer.SerializeAsString()));
+  }
 }
 
 // A gateway that is out of reach could not confirm the flow, and its client may yet be owed a reset.

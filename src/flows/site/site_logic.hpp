@@ -63,6 +63,7 @@ class SiteLogic {
   void follow(const packet::Flow& flow, const Claim& claim, bool added);
   void admit(const packet::Flow& flow);
   void drop_provisional(const packet::Flow& flow, std::uint32_t cookie);
+  void offer_copies(Instant now);
   void expire(Expiry expiry, Instant now);
   void make_room();
   void refresh(Instant now);
@@ -81,6 +82,7 @@ class SiteLogic {
   std::deque<Expiry> expiries_;
   std::vector<packet::Flow> left_out_;  // of the filter's table, which was full
   Instant started_;
+  Instant next_offer_;
   bool caught_up_ = false;
   Counts counts_;
 };

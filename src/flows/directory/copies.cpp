@@ -1,0 +1,26 @@
+#include "flows/directory/copies.hpp"
+
+#include "flows/tunnel.hpp"
+
+namespace seawall::flows {
+
+v1::DirectoryMessage make_offer(const mesh::Mesh& mesh, const Directory& directory, Instant now) {
+  v1::DirectoryMessage message;
+  for (const auto& [id, run] : directory.runs()) {
+    // A run near the end of its afterlife is not offered, lest it come back to those who have forgotten it.
+    const bool gone =
+        run.ended ? now - *run.ended < Directory::kAfterlife - 1min : !is_reachable(mesh, run.gateway);
+    if (gone && run.complete) (*message.mutable_offer()->mutable_positions())[id.value] = run.position;
+  }
+  return message;
+}
+
+void send_snapshot(mesh::Mesh& mesh, NodeId to, RunId id, const Directory::Run& run, Instant now) {
+  make_snapshot(id, run, now, [&](const Update& update) {
+    v1::DirectoryMessage message;
+    *message.mutable_update() = update;
+    mesh.send_message(to, mesh::Topic::directory, as_bytes(message.SerializeAsString()));
+  });
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,15 @@
+// A run that is gone cannot speak for itself, so whoever has a copy of its flows offers it. Gateways offer to
+// everyone, and sites to gateways, which may all have lost theirs.
+#pragma once
+
+#include "flows/directory/directory.hpp"
+
+namespace seawall::flows {
+
+constexpr Duration kOfferPeriod = 1s;
+
+/// Empty if there is nothing to offer.
+v1::DirectoryMessage make_offer(const mesh::Mesh& mesh, const Directory& directory, Instant now);
+void send_snapshot(mesh::Mesh& mesh, NodeId to, RunId id, const Directory::Run& run, Instant now);
+
+}  // namespace seawall::flows
