@@ -156,7 +156,7 @@ class CapCheck {
       const bool conflict = attempt->status == 409 || attempt->status == 422;
       said_held |= attempt->reason == "key_held";
       const bool held = attempt->status == 409 && said_held && ledger_was_disturbed(*attempt) &&
-                        (refusal == nullptr || !ledger_was_disturbed(*refusal));
+                        (refusal == nullptr || could_free_key(*refusal));
       if (never_passed_on && conflict && !held) {
         report(refusal != nullptr ? "refusal used up the key" : "conflict on an unused key",
                fmt::format("had never been passed on, yet try {} got {}", attempt->number, attempt->status));
@@ -170,6 +170,15 @@ class CapCheck {
     return std::ranges::any_of(run_.health.gateway_troubled, [&](const Spans& troubled) {
       return troubled.touches(attempt.sent, attempt.at);
     });
+  }
+
+  /// Then a held key is the retry's own doing, and not what the refusal left behind.
+  [[nodiscard]] bool could_free_key(const Attempt& refusal) const {
+    const Span around{refusal.at - 1s, refusal.at + 1s};
+    return run_.health.ledger_majority.covers(around.from, around.until) &&
+           std::ranges::none_of(run_.health.gateways, [&](const GatewayHealth& gateway) {
+             return gateway.failing.touches(around.from, around.until);
+           });
   }
 
   /// Demand is counted twice: as clients sent it, and as it reached the mesh, which differs after an outage.

@@ -90,7 +90,7 @@ class Wait {
   [[nodiscard]] Instant first_ignored(Instant since) const {
     const auto found = std::ranges::find_if(story_.packets, [&](const ClientPacket* packet) {
       return packet->at >= since && !packet->syn && arrived(*packet) &&
-             (holds_next_byte(*packet) || gateway_was_gone(*packet));
+             ((holds_next_byte(*packet) && came_in_order(*packet)) || gateway_was_gone(*packet));
     });
     return found == story_.packets.end() ? kNever : (*found)->at;
   }
@@ -116,6 +116,14 @@ class Wait {
 
   [[nodiscard]] bool holds_next_byte(const ClientPacket& packet) const {
     return next_byte_ && holds(packet, *next_byte_);
+  }
+
+  /// Whether the byte before it had arrived. What comes ahead of a gap may be dropped, and sent again.
+  [[nodiscard]] bool came_in_order(const ClientPacket& packet) const {
+    const auto before = std::ranges::find_if(story_.packets, [&](const ClientPacket* other) {
+      return holds(*other, packet.sequence - 1) && other->fate == history::Fate::delivered;
+    });
+    return before == story_.packets.end() || (*before)->at <= packet.at;
   }
 
   [[nodiscard]] bool was_acknowledged(const ClientPacket& packet) const {

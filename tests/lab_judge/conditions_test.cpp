@@ -71,6 +71,21 @@ TEST(Survival, AlternatingClientsAndLaterConnectionsDoNotDiluteTheShare) {
   EXPECT_EQ(report.connections->moved, 120);
 }
 
+TEST(Survival, BytesThatCameAheadOfAGapWereNotIgnored) {
+  for (const double first_bytes_s : {10.9, 12.0}) {
+    Story story;
+    const Endpoint client{address("240.0.0.1"), 5000};
+    story.add(history::Request{.at = at(10), .id = 1});
+    story.add(history::ClientPacket{at(10), client, 0, history::Fate::delivered, true, 999});
+    story.add(history::ClientPacket{at(first_bytes_s), client, 0, history::Fate::delivered, false, 1000, 80});
+    story.add(history::ClientPacket{at(11), client, 0, history::Fate::delivered, false, 1080, 20});
+    story.add(history::ClientPacket{at(13), client, 0, history::Fate::lost, false, 1080, 20});
+    story.add(history::Attempt{at(30), at(10.5), 1, 0, 1, 0, true, Ending::reset});
+    story.add(history::Connection{at(30), at(10), at(10.1), 1, client, Ending::reset, 80});
+    EXPECT_EQ(story.judge().promises->survival.violations, first_bytes_s < 11 ? 1 : 0);
+  }
+}
+
 TEST(Survival, TheWaitBeginsWhenLostBytesArrive) {
   for (const double timeout_s : {17.9, 18.1}) {
     Story story;

@@ -1,5 +1,7 @@
 #include "lab/world/events/watchdog.hpp"
 
+#include <ranges>
+
 #include "base/error.hpp"
 
 namespace seawall::lab::world {
@@ -17,7 +19,9 @@ void Watchdog::throw_if_crashing() const {
 }
 
 void Watchdog::tick(Instant now) {
-  for (auto& [index, node] : world_.fleet()) {
+  // The wire stands still during each fork, so many in a row would spoil the run. Sites come last.
+  int starts_left = 3;
+  for (auto& [index, node] : world_.fleet() | std::views::reverse) {
     const Station& station = world_.layout().stations()[index];
     const auto record_crash = [&](bool undone, std::string detail) {
       if (station.role == Role::site) traffic_.probe_hard(station.index);
@@ -27,7 +31,7 @@ void Watchdog::tick(Instant now) {
                                    .target = station.recorded(),
                                    .detail = std::move(detail)});
     };
-    if (const auto exit_code = node.supervise(now)) {
+    if (const auto exit_code = node.supervise(now, starts_left)) {
       record_crash(false, fmt::format("exit code {}", *exit_code));
       say_(fmt::format("{} ended by itself with exit code {}; see {}", station.name, *exit_code,
                        node.log().string()));

@@ -58,10 +58,7 @@ Host::Host() : network_(NetworkNamespace::create()), init_(start_init(network_))
 
 Process Host::start(Command command) const {
   command.parent_death_signal = 0;  // The host's end is theirs, and not that of the starting thread.
-  command.before_exec = [then = command.before_exec] {
-    ::setsid();
-    if (then) then();
-  };
+  command.before_exec = [] { ::setsid(); };
   return start_beside(fmt::format("/proc/{}", init_pid()), std::move(command));
 }
 

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <sys/resource.h>
 
 #include "base/error.hpp"
 #include "lab/world/mesh/description.hpp"
@@ -23,15 +22,6 @@ Path clock_library() {
   Path path = inside("shifted-clock.so");
   if (!fs::exists(path)) write_file(path, embedded::shifted_clock());
   return path;
-}
-
-/// A gateway or a controller serves every site, on a machine of its own. With no more of this machine than
-/// each of 300 sites, it drops their sessions, and then never gets through their new handshakes.
-void take_larger_share() {
-  ::setpriority(PRIO_PROCESS, 0, -8);
-  // Where Linux shares the cores out by session, only this counts.
-  const UniqueFd session(::open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC));
-  std::ignore = ::write(session.get(), "-8", 2);
 }
 
 void append(std::vector<std::string>& lines, const std::vector<std::string>& more) {
@@ -104,13 +94,12 @@ void Node::start() {
     command.environment = {"LD_PRELOAD=" + clock_library().string(),
                            "SHIFTED_CLOCK=" + clock_file().string()};
   }
-  if (station_.role != Role::site) command.before_exec = take_larger_share;
   process_ = host_->start(std::move(command));
   draining_ = false;
   if (is_under(Action::pause)) process_->signal(SIGSTOP);
 }
 
-std::optional<int> Node::supervise(Instant now) {
+std::optional<int> Node::supervise(Instant now, int& starts_left) {
   if (const auto exit_code = process_ ? process_->poll() : std::nullopt) {
     process_.reset();
     if (draining_) return std::nullopt;
@@ -118,7 +107,7 @@ std::optional<int> Node::supervise(Instant now) {
     return exit_code;
   }
   const bool kept_down = is_under(Action::kill) || is_under(Action::power_off) || is_under(Action::drain);
-  if (station_.is_node() && !process_ && !kept_down && now >= start_after_) start();
+  if (station_.is_node() && !process_ && !kept_down && now >= start_after_ && starts_left-- > 0) start();
   return std::nullopt;
 }
 

@@ -23,7 +23,7 @@ class Node {
 
   /// Starts the process, restarts one that has crashed, and finishes a drain. Returns an exit code that no
   /// fault explains.
-  std::optional<int> supervise(Instant now);
+  std::optional<int> supervise(Instant now, int& starts_left);
 
   /// For kill, power_off, pause, and drain, which here is SIGTERM.
   void impose(scenario::Action action);
