@@ -65,6 +65,9 @@ class Judge:
                         "0 a fault was not carried out", moment, action, *words)
         for fault in self.h["fault"]:
             self.expect(fault["action"] != "crash" or fault["undone"], "0 a node ended by itself", fault)
+        for rounds in self.world.rounds.values():
+            stall = max(b["t"] - a["t"] for a, b in zip(rounds, rounds[1:]))
+            self.expect(stall < 1, "0 a client stalled, so the machine was too busy to judge timing", round(stall, 1))
         self.counts["0 events"] = len(events)
         self.counts["0 silences between machines"] = len(self.world.silences)
 
@@ -172,7 +175,7 @@ class Judge:
         for network, rounds in self.world.rounds.items():
             times = [each["t"] for each in rounds if self.world.passed[network, each["round"]]] + [self.world.end]
             for a, b in zip(times, times[1:]):
-                if b - a > 3.5:
+                if sum(a < each["t"] < b for each in rounds if b - a > 3) > 16:
                     self.counts["2 spells of over 3 s in which a network had no service"] += 1
                     sites = self.world.sites(network, a, b)
                     idle = any(self.world.settling(site, a, b) or not self.world.announcing(site, a) for site in sites)

@@ -8,18 +8,23 @@ from dataclasses import asdict, dataclass, field
 from common import CONTROL, HIDDEN, PROBED, SERVICE, STEPS_PER_S, TLS_PORT, WINDOW, Log, Record
 
 NEEDLES = [form for a in HIDDEN for form in (socket.inet_aton(a), socket.inet_aton(a)[::-1], a.encode())]
-SYN, RST, ACK = 2, 4, 16
+SYN, RST = 2, 4
 EVERY_PROTOCOL = 3
+
+
+def has_data(packet: bytes) -> bool:
+    return len(packet) > 20 + 4 * (packet[32] >> 4)
 
 
 @dataclass
 class Flow:
     port: int
     first_byte: int | None = None
+    heard_to: int = 0
     bytes_acknowledged: bool = False
     last_heard: float | None = None
     reset_at: float | None = None
-    unanswered: list[float] = field(default_factory=list)  # When a SYN or data left, since the service was last heard.
+    unanswered: list[float] = field(default_factory=list)  # When a SYN or data left, since the last answer.
 
 
 class Tap:
@@ -56,8 +61,8 @@ class Tap:
         if flow := self.flows.get(port):
             if packet[33] & SYN:
                 flow.first_byte = (sequence + 1) % 2**32
-            now, has_data = round(self.log.now(), 3), len(packet) > 20 + 4 * (packet[32] >> 4)
-            if (has_data or packet[33] & SYN) and now > max(flow.unanswered, default=-1e9) + 0.1:
+            now = round(self.log.now(), 3)
+            if (has_data(packet) or packet[33] & SYN) and now > max(flow.unanswered, default=-1e9) + 0.1:
                 flow.unanswered.append(now)
 
     def arrive(self, packet: bytes) -> None:
@@ -76,8 +81,11 @@ class Tap:
             if packet[33] & RST:
                 flow.reset_at = flow.reset_at or self.log.now()
             else:
-                flow.bytes_acknowledged |= bool(packet[33] & ACK) and ack != flow.first_byte
-                flow.last_heard, flow.unanswered = self.log.now(), []
+                flow.last_heard = self.log.now()
+                # A site's probe of an idle connection brings no data and acknowledges nothing new, so it is no answer.
+                if has_data(packet) or packet[33] & SYN or 0 < (ack - flow.heard_to) % 2**32 < 2**21:
+                    flow.heard_to, flow.unanswered = ack, []
+                    flow.bytes_acknowledged |= ack != flow.first_byte
 
     def syn(self, port: int, number: int) -> bytes:
         segment = struct.pack("!HHIIBBHHH", port, self.port, number, 0, 0x50, SYN, 64240, 0, 0)

@@ -178,9 +178,9 @@ class World:
         return {CONTROL, CONTROL + 1} <= set(self.passed[each["network"], each["round"]])
 
     def path_works(self, network: int, moment: float) -> bool:
-        """Whether that network's probes were all answered for a second on either side, by a site that had a quorum."""
+        """Whether that network's probes were all answered from 1 s before to 5 s after, by a site with a quorum."""
         rounds = self.rounds[network]
-        first, last = (bisect.bisect(rounds, moment + shift, key=lambda r: r["t"]) for shift in (-1, 1))
+        first, last = (bisect.bisect(rounds, moment + shift, key=lambda r: r["t"]) for shift in (-1, 5))
         faults = self.site_faults(network, moment, moment + 5)
         cut_off = any(o.action in ("partition", "degrade", "machine") for o in faults)
         quorum = self.controller_quorum(moment, moment + 5) or len(self.gateways_in_order(moment, moment + 5)) > 3
