@@ -66,7 +66,7 @@ length is asked for only when the IP length passes the first buffer, and the clo
 `bpf_jiffies64`, which the kernel inlines. Together that gave 256 ns and 5.5 times, and a bare SYN answer went from
 101 to 50 ns. The changes went in together, so their shares are not known.
 
-What is left is memory. Net costs by kind of frame, with parts of the filter cut out:
+What was left then was memory. Net costs by kind of frame, with parts of the filter cut out:
 
 | Frames | Whole filter | Without the SYN meter | Without rules |
 | --- | --- | --- | --- |
@@ -74,17 +74,74 @@ What is left is memory. Net costs by kind of frame, with parts of the filter cut
 | ACK | 225 | 232 | 225 |
 | SYN | 371 | 354 | 130 |
 
-One miss costs about 220 ns here, and the mix has two thirds of a miss a packet, so 100 ns is out of reach. No
+One miss costs about 220 ns here, and the mix has two thirds of a miss a packet, so 100 ns seemed out of reach. No
 pre-filter for 4 million flows fits the 1 MiB of cache that a core has to itself. Reading the SYN's meter early, to
 overlap its miss, made no difference that could be measured (454 ns against 452, gross). A tag in the sequence number
 would remove the ACK's miss, and journal/flow-directory.md weighs that.
 
+## Smaller tables in front
+
+The second attempt on 100 ns began with the question of how much cache there really is. A chain of dependent reads, on
+the loaded machine:
+
+| Table, MB | 1 | 2 | 4 | 8 | 64 |
+| --- | --- | --- | --- | --- | --- |
+| ns a read | 9 to 15 | 13 to 32 | 55 to 119 | 135 to 155 | 177 to 206 |
+
+So a core keeps 2 to 4 MB of the shared 32, and huge pages changed nothing. A million rules and 4 million flows do not go
+below a few megabytes each, and all that was left was to come near that.
+
+| Option | Result |
+| --- | --- |
+| An atlas: two bits for each /24, with the ruling itself | Chosen. 4 MB in place of two 4 MB summaries and, for one SYN in seven, a line of the prefix table. A flood of SYNs alone went from 291 to 193 ns on an 8-core machine |
+| A 32-bit Bloom sketch for each line of flows | Chosen. 3.6 MB in place of 57. ACKs alone went from 294 to 139 ns in the same run |
+| Half of each: one bit for a /24, four for a flow | Not built. By estimate, the second reads that it adds cost what it saves |
+| Starting the read before parsing, without branches | Built and dropped. 139 to 159 ns against 133 to 155 without, in six runs each |
+| Dropping an ACK whose number names no live gateway | Not built. The number drifts out of its cookie's bits in a long download, and an attacker can choose it |
+| A cheaper MAC than SipHash-1-3 | Not tried. It is about 160 instructions, a small part of one miss |
+
+The mix gained far less than its parts: 207 to 177 ns in that run. Our reading is that the two tables share the cache, and each
+line is wanted less often. In the first comparison, under a load of 40, it gained nothing at all (144 against 147 ns).
+
+The atlas has one copy, since two would double what the cache must hold. The first plan kept it valid throughout, by
+marking the cells of a version as "look further" before the commit and settling them after. It is simpler to switch it off
+in the word that commits, mend it, and switch it on. Packets take the old way meanwhile. With the check for an overtaking
+commit taken out, `NoPacketSeesOneHalfDrawn` failed within 35 ms natively and 169 ms in the kernel.
+
+On the idle 32-core machine, in turns with the version before, the mix went from 129 to 158 ns down to 106 to 132. The price is at the writer:
+loading a million rules went from 0.07 to 0.17 s, and changes from 10 to 5.4 million a second.
+
+The lookup in 10,000 addresses lost to a mostly blocked flood for two reasons: a read of the summary before the entry, and a
+branch on which of seven slots holds it. Single addresses now skip the summary, and the slots are compared with masks. On
+the idle machine that took 90% blocked from 46 to 18 ns, and 10% blocked from 14 up to 22. We took the trade because the
+worst case halved. Changes to single addresses also stopped soiling the summary, and so no longer cause rebuilds.
+
+The first run on the idle machine gave no figure, since the benchmark's own program did not load on its Linux 6.18.
+Under emulation 6.1, 6.12, 6.18 and 7.1 all refused it, and accepted the real filter from the same source. They had lost
+count of the loop that repeats an overtaken lookup. That loop is now out of line, and flat.
+
+## Batches, again
+
+| Step, on the loaded machine | ns a packet |
+| --- | --- |
+| Before | 55 |
+| The atlas and sketches; frames sorted by their likely path before parsing; SYNs paid for in advance; 128 to a batch | 46 |
+| Results written by field, since copying a whole struct stalled on store forwarding; recent handshakes prefetched; a shorter checksum fold | 34 to 40 |
+| Null checks assumed away, and prefetches in loops of their own | 29 to 33 |
+
+Batches of 64 were 3 ns slower, and 256 no faster. What remains is spread evenly over the stages. Parsing and answering 16 frames
+at a time in vectors might reach 50 million, but would be a second copy of the filter's logic, so it was not built.
+
+On the idle 32-core machine the gain was much smaller, from 15 to 17 million a second on a core, and from 280 to 360 million on all. Switching speculative store bypass off
+for our own process reproduced that speed (63 ns against 38), so we guessed that its host does so, and that the lists of
+places were to blame, being stores whose address waits for a load. Bit masks in registers were then built in their place, and
+were no faster either way (47 and 60 ns against 48 and 54). The cause is not known.
+
 ## XDP against AF_XDP
 
-Batches win in memory: with prefetching and AVX-512 hashing, the native filter takes about 56 ns a packet, a quarter of
+Batches win in memory: with prefetching and AVX-512 hashing, the native filter first took about 56 ns a packet, a quarter of
 XDP's cost. Inlining the core whole, with prefetching of the benchmark's own frames, took it from 9 to 15 million
-packets a second. Moving its prefetches into the parsing loop gained nothing. It stays far from the 50 million that we
-aimed at, and its profile is flat.
+packets a second. Moving its prefetches into the parsing loop gained nothing.
 
 On a TAP device, though, AF_XDP must copy each frame to user space and each answer back. It took 1.3 to 1.7 times
 XDP's processor time. A card with zero-copy AF_XDP could reverse that, and we had none to try.

@@ -59,3 +59,19 @@ built for gateways; the figure is that of the leader's own table, by its slot si
 Two feeds often name the same address. If sites knew lists, the filter's tables would need several rules for one key. The
 leader instead keeps every list's record and sends only the strongest, so the filter has one rule for a key, and expiry needs no clock at
 a site. The price is two encodings of each version at the leader.
+
+The one exception is `protected`. A gateway's bot defences could not see it, so they could slow a partner down, and ban it at that
+gateway, although no rule against it was ever accepted. Taking every `allow` in the log for a partner was rejected: gateways would have
+to decode the stream, and one broad `allow` would switch the defences off. The list now travels whole, whenever the digest in a
+gateway's question differs from the leader's. That needs no order between leaders, and repairs itself after any loss.
+
+## What one site's word may do
+
+The capacity was the smallest that any site reported, so one stolen site certificate could refuse every new rule. Taking the median,
+or ignoring the smallest, would let a large write darken honest sites that have not yet restarted with a higher setting. So the log
+stores the capacity that sites are known to have, and reports can only raise it. A liar can still keep a raise from counting, until
+it is removed from the mesh.
+
+Looking for more of that kind found a worse one. The 10 s of patience began again with each new run that a site claimed, and with
+each single version that it took, so one site could hold all writers for ever. A release now also gives up on a node that has lacked
+the same version for 30 s.
