@@ -1,4 +1,4 @@
-# The planner: eight guessed worlds, annealed together
+# The planner: guessed worlds, annealed together
 
 ## The problem
 
@@ -6,6 +6,8 @@ Without steering, about a quarter of the mission's requests are late. An earlier
 search beats local rules, and that shaping in peacetime matters most. But its planner knew where every network was,
 saw 3,000 requests a second, and faced a gentle TCP. Ours has a map without geography, sees 300 requests a second,
 and faces real TCP (see [model-against-tcp.md](model-against-tcp.md)).
+
+This is the first planner, with eight worlds. [steering-regional.md](steering-regional.md) has what was changed since.
 
 ## Policies
 
@@ -79,10 +81,4 @@ so did fitting with fewer passes. We expected both to matter. Only about half of
 Our generated internet gives a transit about six peers. In CAIDA's graph of 78,000 networks many have hundreds, and the mission
 took five minutes of processor time, some 20 s a plan, for 66% on time against 49% without steering. We had counted effort in routes changed,
 and not in offers weighed. Offers, fitting and annealing now all have limits. That took 66 s and scored 59%, so the
-limits cost seven points there. The oracle, under the same limit, scores 63%. We have not found out why that graph is so much harder.
-
-## Left undone
-
-A flood from one region scores about 95, a point short of its target, and the longest plans take 6 to 18% more
-time than theirs. Shaping imagines only floods from everywhere. Flood
-packets with honest sources would show where some of the largest senders are, and nothing uses them.
+limits cost seven points there. The oracle, under the same limit, scores 63%. The cause is in [steering-regional.md](steering-regional.md).

@@ -103,6 +103,19 @@ TEST(Planner, ASuccessorTakesOverFromALeaderKilledInMidPlanAndNothingChangesWith
   EXPECT_EQ(killing("controller:all").steering.changes, 0);
 }
 
+TEST(Planner, SpendsNoDampingBudgetOnSitesThatItOnlyCannotHear) {
+  std::string toml =
+      "peacetime_s = 0\nduration_s = 100\n[internet]\nnetworks = 1000\n[sites]\ncount = 12\n"
+      "[[attack]]\nstart_s = 50\nnetworks = 160\n";
+  for (const int at_s : {5, 20, 35}) {
+    toml += fmt::format(
+        "[[event]]\nat_s = {}\nfor_s = 10\ndo = 'partition'\ntarget = 'controller:all'\nfrom = ['site:all', "
+        "'origin:all']\n",
+        at_s);
+  }
+  EXPECT_GT(*play_text(toml, PolicyName::planner).on_time, *play_text(toml).on_time + 0.01);
+}
+
 TEST(Peacetime, ExportsAPlanThatTheProductReads) {
   const scenario::Scenario scenario =
       scenario::load_scenario(test::source_path("scenarios/mission.toml"), smaller());
