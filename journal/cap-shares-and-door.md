@@ -92,7 +92,7 @@ All rows are `over-cap`'s demand on three origins of two gateways with caps of 1
 | Late requests stand by; newcomers stay (chosen) | 97.3% | 0 | 8.5% | 36,880 |
 
 One queue kept the promise and made a third of the answers late. Making the reserve out of requests that are late anyway
-got most of that back. The price that remains is 3% fewer prompt answers in the model; in the lab, seed 1 scored 81.3% before and after.
+got most of that back. The price that remains is 3% fewer prompt answers in the model; in the lab, seed 1 scored 81.3% before, and 81.4% and 80.9% after.
 
 We expected much of closing newcomers after one answer, so that they could fill lulls without adding to the load for five
 minutes. With all else equal it saved one refusal in ten, cost more prompt answers than that, and would cost a TLS handshake for
@@ -135,3 +135,13 @@ A test of 500 random orders of reloads and restarts found a hole in the first ve
 believing in its share after the site had forgotten the stake, and used it when it was let back in. What is not attested now lapses
 before the nodes forget it.
 
+
+## When CPU runs out first
+
+The first design refused whatever was late: none at 0.1 s, all at 0.5 s. In a model where a refusal cost a fifth of an answer it held the
+delay steady. On 8 cores that could carry 20,000 keyed requests a second, over 325,000 connections, 40,000 offered then gave 8,100 answers
+a second and 18,300 refusals. The model was wrong: TLS, the tunnel and the site cost the same for a refusal, so refusing alone ends with
+nobody served. What is free is a client outside the door. A strained gateway now refuses a quarter at most, and closes connections.
+
+The door at first went on widening for a second after lateness had returned, and the delay overshot to 1.8 s. It now shuts at once while
+it is still opening.

@@ -133,3 +133,5 @@ So we looked at which requests were late. We had believed that it was first requ
 connections, most of them 180 ms from their site and then sent to the *farthest* origin, because spilling took the same share from every site. With the
 scenario's 60 sites there were four misses in 52,333, and each was behind another request in a pipeline, paying for one claim after another.
 Sites now spill to where it costs least, and a pipeline's keys are claimed together.
+With 12 sites that took 99.75% to 99.89%. With 60 it is 99.989%, four requests short of the target. What is left is first requests of
+clients whom BGP sends 200 ms away, some of them in the first seconds, when the opening rush has left only the farthest origin wanting more.
