@@ -48,6 +48,9 @@ certificate. Only replies had to learn of it. Two things were not obvious. A lea
 freezes its own and the taker waits to reach them. And the leader may acknowledge a write once every site holds it, which
 says nothing of an understudy, so that shortcut is off while one exists.
 
+With four restarts in 30 s and a million rules, clients repeated 424 packets under the old design and 97 under this one, against
+about 70 with no restart. The worst 5 s went from 83.4% on time to 97.0%.
+
 The understudy turned out to be a rehearsal too. A program that cannot start used to take the site down, and now costs nothing.
 
 ## A frozen keeper

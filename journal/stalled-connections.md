@@ -46,6 +46,12 @@ second row's losses had last been heard at a site that looked healthy to their g
 its budget covers 20,000 connections a gateway every 10 s, and the mission has 670,000. At that size expect the second row.
 Keying trouble by the client's network might close the gap, but the lab has too few clients in a network to show it.
 
+After these changes, three runs of the independent check's `sites.txt` lost none of 4,740 cases and had no timeout. It had failed in one
+run of two, so that is fair evidence and no proof.
+
+A nudge does nothing until the client's timer has run out once since its last progress. One client kept a
+12 s timer from earlier losses, and sat through it.
+
 What is left is mostly new connections whose every packet after the SYN is lost. Nothing knows of them, which is the
 price of cookies.
 
