@@ -61,3 +61,44 @@ machine in charge of routes, cutting that one off would have stopped the interne
 
 At first every machine ran clients, so killing one always left a gap in the history and an invalid run. Now only
 witnesses do. The others write each record through, so a kill loses none, and they rejoin.
+
+## 300 sites, and 1:100, on 8 cores
+
+Neither had run. Both turned out to sit at the edge of the machine, where a run either holds or collapses.
+
+A 300-site mesh came up in 22 s on 32 cores, so nothing in it was quadratic. At rest it needs about 7 cores and 26 GB: 0.012 of a core for each
+site, which sends and receives nearly 400 small packets a second. On 8 cores, with the older programs, the gateways ended their sessions
+while all 300 sites were starting, and the redialling kept the machine full. With the wire below and a newer product it came up in 35 s.
+I changed both at once, so I cannot say which mattered more.
+
+A profile of `quiet.toml` at 1:100 gave about 7 cores: gateways 2.25, sites 2.0, the wire 1.25, the lab's clients and application 0.9, controllers 0.6.
+Over a quarter of the wire's samples were in waking and being woken, and 7% in `fib_rules_lookup`.
+
+| Change | Why |
+| --- | --- |
+| A thread for 60 idle sites, not 15, and a nap after every turn that read anything | Each thread woke a thousand times a second, however little it carried |
+| One routing rule by socket mark | There had been one rule for each client behind a small MTU, and the kernel walks them in turn |
+
+The next run at 1:100 was valid, with 99.58% on time. The older lab with nearly the same product collapsed after 60 s.
+
+| Guess | What happened |
+| --- | --- |
+| Gateways and controllers collapse because each weighs no more than one site | With six times the weight, the older product still did not come up with 300 sites: this time a controller ended its sessions. The one run at 1:100 with that weight collapsed too. Taken back |
+| When every host lost power, the wire stood for 1.1 s because a lane had to close a device | Only the main thread closes them now, and it stood for 1.4 s. The log showed that this happens while the nodes start |
+| So it is the forks | Starting three nodes a tick cut the worst to 0.65 s. But the clients, which are other processes, were late too, so the whole machine stalls |
+
+## Scenarios that nobody had tuned for
+
+Fifteen scenarios were written from the format alone, with one site, one origin, 1 s timeouts, empty picks and faults on top of each other.
+Thirty more were drawn at random. What they broke in the lab:
+
+| Found | Now |
+| --- | --- |
+| A run never gave its report: with every packet lost, rounding kept a modelled client just short of its timeout for ever | Mended, and the verdict no longer waits over 2 minutes for the model |
+| `origin:hottest` and `controller:busiest` were refused, though the format allows them | Accepted |
+| The end of a drain that met no controller was dropped, so the site stayed drained | Repeated until it is taken |
+| A partition from a region with no nodes was recorded as one from everybody, and excused its target | Not recorded |
+
+In the product they found hangs on a lossy backhaul, where the tunnel lost every repeat of a segment; a refusal whose key stayed claimed;
+and several needless refusals and short uses of a small cap. With timeouts of 1 s and 6 s, overloaded or paused sites lose over 5% of
+the connections that move. No mesh could keep that promise there, and the check was left as the promise has it.

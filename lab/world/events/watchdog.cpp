@@ -19,7 +19,7 @@ void Watchdog::throw_if_crashing() const {
 }
 
 void Watchdog::tick(Instant now) {
-  // The wire stands still during each fork, so many in a row would spoil the run. Sites come last.
+  // Dozens of nodes that start at once can stall the machine, and the wire with it. Sites come last.
   int starts_left = 3;
   for (auto& [index, node] : world_.fleet() | std::views::reverse) {
     const Station& station = world_.layout().stations()[index];
