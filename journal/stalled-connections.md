@@ -50,7 +50,9 @@ After these changes, three runs of the independent check's `sites.txt` lost none
 run of two, so that is fair evidence and no proof.
 
 A nudge does nothing until the client's timer has run out once since its last progress. One client kept a
-12 s timer from earlier losses, and sat through it.
+12 s timer from earlier losses, and sat through it. Another, in a run without steering, got its first segment through
+after 47 s, lost its second, and then sent nothing for 28 s on a clean path, until it gave up. It probably had no round-trip sample, so
+its timer stayed doubled. Only a reset would have moved it, and a gateway cannot tell it from a client that is about to send.
 
 What is left is mostly new connections whose every packet after the SYN is lost. Nothing knows of them, which is the
 price of cookies.
