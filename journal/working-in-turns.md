@@ -53,8 +53,24 @@ serves applications first, and takes 32 clients and 64 rulings a turn. 60,000 of
 | A worker's turn of 1 or 1.5 ms | 0 to 15% of its CPU, for 1 ms more wait |
 | Workers at nice 8 | No better than `SCHED_BATCH` alone, which was kept: 25,300 requests/s against 22,100, one run each |
 
+## Before and after
+
+Three runs each, in turn, on an idle 32-core machine, under the same clients.
+
+| | Before | After |
+| --- | --- | --- |
+| Small TLS requests a core, against wireguard-go and HAProxy | 1.77x to 1.79x | 1.93x to 2.10x |
+| The ledger alone, CPU for each request | 117 to 140 µs | 95 to 96 µs |
+| 40,000 keyed requests/s offered over 1.3 million connections | 3,600 to 16,200 answered, and many refused | All answered |
+
+With one gateway and 20,000 connections on 8 cores there was little to see: both carried 18,000, and only one run of the new code 24,000.
+The gain is at low rates, with many processes, and past saturation.
+
 ## What is left
 
 No symbol of ours takes over 6%. A saturated main thread spends 39 µs on a keyed request, and 12 of those in the kernel's TCP, under
-its writes to the TUN device. That caps a gateway near 25,000 a second, and is the next thing to move to another thread. Each voter spends
+its writes to the TUN device. That caps a gateway at 25,000 a second at best, and is the next thing to move to another thread. Each voter spends
 about 15 µs on every key of the whole mesh, a quarter of it in RocksDB and as much in protocol buffers and malloc.
+
+Every figure above lasted seconds. The one run of two minutes, made last, carried 28,300 of 40,000 claims a second, and a repeat on a busy machine 24,800.
+That should be looked into first.
