@@ -5,7 +5,7 @@
 #include "controller/dashboard.hpp"
 #include "controller/status_board.hpp"
 #include "flows/witness.hpp"
-#include "ledger/overseer.hpp"
+#include "ledger/controller_end.hpp"
 #include "rollout/controller_end.hpp"
 #include "steering/controller/controller_end.hpp"
 #include "store/etcd_store.hpp"
@@ -17,7 +17,7 @@ void run(const node::Directories& directories, store::Force force) {
   store::EtcdStore store(node, force);
   const StatusBoard status_board(node, store);
   flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
-  ledger::Overseer ledger(node, store);
+  ledger::ControllerEnd ledger(node, store);
   admission::add_notary(node);
   const rollout::ControllerEnd rules(node, store);
   steering::ControllerEnd steering(node, store);

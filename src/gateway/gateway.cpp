@@ -3,7 +3,7 @@
 #include "flows/gateway_end.hpp"
 #include "gateway/front.hpp"
 #include "proxy/stored_answer.hpp"
-#include "rollout/relay.hpp"
+#include "rollout/gateway_end.hpp"
 
 namespace seawall::gateway {
 namespace {
@@ -20,7 +20,7 @@ class Gateway {
                 [](const http::Response& answer) {
                   return proxy::encode_resolution(answer.status, answer.content_type, answer.body);
                 }),
-        relay_(node_, [this] { return sample_clients(); }),
+        rules_(node_, [this] { return sample_clients(); }),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), tunnel_handlers(), directories.state),
         // By this path, a worker is the same program as its parent even after an upgrade has replaced the
         // file.
@@ -55,10 +55,10 @@ class Gateway {
   Front::Handlers front_handlers() {
     return {.on_room = [this](flows::Room room) { tunnels_.set_room(room); },
             .on_closed = [this](std::uint64_t connection) { tunnels_.release({connection}); },
-            .on_ban = [this](const IpAddress& source, Duration lifetime) { relay_.block(source, lifetime); },
+            .on_ban = [this](const IpAddress& source, Duration lifetime) { rules_.block(source, lifetime); },
             .is_protected =
                 [this](const IpAddress& source) {
-                  return relay_.protects(source) ||
+                  return rules_.protects(source) ||
                          std::ranges::any_of(node_.config().gateway.partners,
                                              [&](const Prefix& prefix) { return prefix.contains(source); });
                 }};
@@ -77,7 +77,7 @@ class Gateway {
   node::Node node_;
   admission::Admission admission_;
   ledger::Ledger ledger_;
-  rollout::Relay relay_;
+  rollout::GatewayEnd rules_;
   flows::GatewayEnd tunnels_;
   Front front_;
   Timer farewell_;

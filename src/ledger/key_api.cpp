@@ -47,29 +47,28 @@ Resolution read_resolution(const Json& fields, const EncodeAnswer& encode_answer
 }
 
 /// The gateway that may still be sending the request.
-std::optional<std::string> running_at(const Finding& finding, const FrontDesk& desk) {
+std::optional<std::string> running_at(const Finding& finding, const GatewayEnd& gateway) {
   for (const Attempt& attempt : finding.record.attempts()) {
-    auto gateway = attempt.state() == CLAIMED ? desk.running_gateway(attempt.owner_run()) : std::nullopt;
-    if (gateway) return gateway;
+    auto name = attempt.state() == CLAIMED ? gateway.running_gateway(attempt.owner_run()) : std::nullopt;
+    if (name) return name;
   }
   return std::nullopt;
 }
 
-Response describe(const Finding& finding, const FrontDesk& desk) {
+Response describe(const Finding& finding, const GatewayEnd& gateway) {
   const Attempt* leading = leading_attempt(finding.record);
   if (leading != nullptr && leading->state() >= DONE) {
     return Response::json({{"state", leading->state() == DONE ? "done" : "answered"}});
   }
   if (!finding.majority_heard) return Response::error(503, kNoMajority);
   if (leading == nullptr) return Response::json({{"state", "unused"}});
-  const auto gateway = running_at(finding, desk);
-  return Response::json(gateway ? Json{{"state", "running"}, {"gateway", *gateway}}
-                                : Json{{"state", "lost"}});
+  const auto holder = running_at(finding, gateway);
+  return Response::json(holder ? Json{{"state", "running"}, {"gateway", *holder}} : Json{{"state", "lost"}});
 }
 
 /// Why this resolution must not be applied, if so. One that has been applied already is no error.
 std::optional<std::string> objection(const Finding& finding, const Resolution& resolution,
-                                     const FrontDesk& desk) {
+                                     const GatewayEnd& gateway) {
   const Attempt* leading = leading_attempt(finding.record);
   if (leading == nullptr) {
     return resolution.state == RELEASED ? std::nullopt : std::optional("no request holds this key");
@@ -78,44 +77,45 @@ std::optional<std::string> objection(const Finding& finding, const Resolution& r
     return resolution.state >= DONE ? std::nullopt
                                     : std::optional("the application has answered this request");
   }
-  const auto gateway = running_at(finding, desk);
-  return gateway ? std::optional(fmt::format("the request is still running at {}", *gateway)) : std::nullopt;
+  const auto holder = running_at(finding, gateway);
+  return holder ? std::optional(fmt::format("the request is still running at {}", *holder)) : std::nullopt;
 }
 
-void resolve(FrontDesk& desk, const Key& key, const Resolution& resolution, const Finding& finding,
+void resolve(GatewayEnd& gateway, const Key& key, const Resolution& resolution, const Finding& finding,
              const http::Respond& respond) {
   const Attempt* leading = leading_attempt(finding.record);
   const bool answered = leading != nullptr && leading->state() > DONE;
-  if (answered && resolution.state >= DONE) return respond(describe(finding, desk));
+  if (answered && resolution.state >= DONE) return respond(describe(finding, gateway));
   if (!finding.majority_heard && !answered) return respond(Response::error(503, kNoMajority));
-  if (const auto reason = objection(finding, resolution, desk)) return respond(Response::error(409, *reason));
+  if (const auto reason = objection(finding, resolution, gateway))
+    return respond(Response::error(409, *reason));
   for (const Attempt& attempt : finding.record.attempts()) {
     const bool is_open = attempt.state() != RELEASED && attempt.state() < resolution.state;
     if (is_open && (resolution.state == RELEASED || &attempt == leading)) {
-      desk.settle({key, attempt}, resolution.state, resolution.answer);
+      gateway.settle({key, attempt}, resolution.state, resolution.answer);
     }
   }
   // A voter answers this only when it has stored the updates sent before.
-  desk.look_up(key, [&desk, respond](const Finding& after) { respond(describe(after, desk)); });
+  gateway.look_up(key, [&gateway, respond](const Finding& after) { respond(describe(after, gateway)); });
 }
 
 }  // namespace
 
-void add_key_api(node::Node& node, FrontDesk& desk, EncodeAnswer encode_answer) {
+void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer) {
   node.api().add(
-      "GET", "/v1/ledger/key", [&node, &desk](const http::Request& request, http::Respond respond) {
-        desk.look_up(find_key(node.config(), desk.keyring(), request.query),
-                     [&desk, respond](const Finding& finding) { respond(describe(finding, desk)); });
+      "GET", "/v1/ledger/key", [&node, &gateway](const http::Request& request, http::Respond respond) {
+        gateway.look_up(find_key(node.config(), gateway.keyring(), request.query),
+                        [&gateway, respond](const Finding& finding) { respond(describe(finding, gateway)); });
       });
-  auto on_resolve = [&node, &desk, encode = std::move(encode_answer)](const http::Request& request,
-                                                                      http::Respond respond) {
+  auto on_resolve = [&node, &gateway, encode = std::move(encode_answer)](const http::Request& request,
+                                                                         http::Respond respond) {
     const Json fields = request.json();
-    const Key key = find_key(node.config(), desk.keyring(), fields);
+    const Key key = find_key(node.config(), gateway.keyring(), fields);
     const Resolution resolution = read_resolution(fields, encode);
     spdlog::info("{} resolves the key {} as {}", request.user, fields.at("key").dump(),
                  fields.at("outcome").dump());
-    desk.look_up(key, [&desk, key, resolution, respond](const Finding& finding) {
-      resolve(desk, key, resolution, finding, respond);
+    gateway.look_up(key, [&gateway, key, resolution, respond](const Finding& finding) {
+      resolve(gateway, key, resolution, finding, respond);
     });
   };
   node.api().add("POST", "/v1/ledger/resolve", std::move(on_resolve));

@@ -6,30 +6,31 @@ namespace seawall::ledger {
 
 class Claim::Holder {
  public:
-  Holder(std::weak_ptr<FrontDesk> desk, Ticket ticket) : desk_(std::move(desk)), ticket_(std::move(ticket)) {}
+  Holder(std::weak_ptr<GatewayEnd> gateway, Ticket ticket)
+      : gateway_(std::move(gateway)), ticket_(std::move(ticket)) {}
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
   ~Holder() { settle(sent ? LOST : RELEASED); }
 
   /// Only the first call has any effect.
   void settle(State state, std::string_view answer = {}) {
-    if (const auto desk = std::exchange(desk_, {}).lock()) desk->settle(ticket_, state, answer);
+    if (const auto gateway = std::exchange(gateway_, {}).lock()) gateway->settle(ticket_, state, answer);
   }
 
   void mark_sent() {
     sent = true;
-    if (const auto desk = desk_.lock()) desk->mark_sent(ticket_);
+    if (const auto gateway = gateway_.lock()) gateway->mark_sent(ticket_);
   }
 
   [[nodiscard]] bool can_release() const {
-    const auto desk = desk_.lock();
-    return desk && desk->owner().can_release(ticket_);
+    const auto gateway = gateway_.lock();
+    return gateway && gateway->owner().can_release(ticket_);
   }
 
   bool sent = false;
 
  private:
-  std::weak_ptr<FrontDesk> desk_;
+  std::weak_ptr<GatewayEnd> gateway_;
   Ticket ticket_;
 };
 
@@ -55,27 +56,28 @@ void Claim::complete(std::string_view answer) {
   holder_->settle(answer.size() <= kMaxAnswerBytes ? ANSWERED : DONE, answer);
 }
 
-Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer) : desk_(std::make_shared<FrontDesk>(node)) {
-  add_key_api(node, *desk_, std::move(encode_answer));
+Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer) : gateway_(std::make_shared<GatewayEnd>(node)) {
+  add_key_api(node, *gateway_, std::move(encode_answer));
 }
 
 Ledger::~Ledger() = default;
 
 void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
-  desk_->claim(request, [this, on_decision = std::move(on_decision)](Verdict verdict, Finding finding) {
+  gateway_->claim(request, [this, on_decision = std::move(on_decision)](Verdict verdict, Finding finding) {
     Decision decision{.verdict = verdict};
-    if (finding.won) decision.claim.emplace(std::make_unique<Claim::Holder>(desk_, std::move(*finding.won)));
+    if (finding.won)
+      decision.claim.emplace(std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won)));
     if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
     on_decision(std::move(decision));
   });
 }
 
 Duration Ledger::lag() const {
-  return desk_->owner().lag(Clock::now());
+  return gateway_->owner().lag(Clock::now());
 }
 
 bool Ledger::available() const {
-  return desk_->available();
+  return gateway_->available();
 }
 
 }  // namespace seawall::ledger

@@ -18,7 +18,7 @@ class Node;
 
 namespace seawall::ledger {
 
-class FrontDesk;
+class GatewayEnd;
 
 /// The sole right to send one keyed request. If it is destroyed before mark_sent(), the key is free again. If
 /// it is destroyed after that without complete(), the outcome is lost until an operator resolves it.
@@ -71,7 +71,7 @@ class Ledger {
   [[nodiscard]] bool available() const;
 
  private:
-  std::shared_ptr<FrontDesk> desk_;
+  std::shared_ptr<GatewayEnd> gateway_;
 };
 
 }  // namespace seawall::ledger

@@ -8,7 +8,8 @@
 
 namespace seawall::rollout {
 
-/// What the site does with what the follower learns. All are called on the loop, never from the constructor.
+/// What the site does with what its end of the rule log learns. All are called on the loop, never from the
+/// constructor.
 struct SiteHooks {
   /// What is staged from now on starts from no rules. The enforced version stays until the next commit.
   std::function<void()> reset;

@@ -7,7 +7,7 @@ Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::functi
       dataplane_(node.loop(), node.config(), self(), flows::kMaxPacketBytes),
       uplinks_(dataplane_, self()),
       tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
-      follower_(node, rule_hooks(std::move(on_lease))) {
+      rules_(node, rule_hooks(std::move(on_lease))) {
   dataplane_.on_packet([this](const filter::CleanPacket& packet) { tunnels_.handle_packet(packet); });
 }
 

@@ -4,7 +4,7 @@
 
 #include "flows/site_end.hpp"
 #include "node/node.hpp"
-#include "rollout/follower.hpp"
+#include "rollout/site_end.hpp"
 #include "site/baton.hpp"
 #include "site/lease_gate.hpp"
 #include "site/uplinks.hpp"
@@ -42,7 +42,7 @@ class Carrier {
   Uplinks uplinks_;
   flows::SiteEnd tunnels_;
   LeaseGate gate_;
-  rollout::Follower follower_;
+  rollout::SiteEnd rules_;
 };
 
 }  // namespace seawall::site

@@ -2,7 +2,7 @@
 //
 //   neighbours ──▶ filter::Dataplane ──▶ flows::SiteEnd ══ tunnels ══▶ gateways
 //              ◀── Uplinks ◀─────────────┘
-//   rollout::Follower ── rules ──▶ Dataplane;  its lease ──▶ LeaseGate ──▶ Dataplane and announce::Announcer
+//   rollout::SiteEnd ── rules ──▶ Dataplane;  its lease ──▶ LeaseGate ──▶ Dataplane and announce::Announcer
 #pragma once
 
 #include "node/node.hpp"

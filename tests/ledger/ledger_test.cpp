@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/controller_end.hpp"
 #include "ledger/keyring.hpp"
-#include "ledger/overseer.hpp"
 #include "ledger/roster.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
@@ -37,7 +37,7 @@ class Mesh {
   Mesh(int origins, int gateways_each)
       : profiles_({.sites = 1, .origins = origins, .gateways_per_origin = gateways_each}),
         controller(config::Role::controller, profiles_.directories("controller-0")),
-        overseer_(controller, store_),
+        controller_end_(controller, store_),
         gateways_(origins * gateways_each) {
     for (size_t i = 0; i < gateways_.size(); ++i) start(i);
     await_voters();
@@ -157,7 +157,7 @@ class Mesh {
   node::Node controller;
 
  private:
-  Overseer overseer_;
+  ControllerEnd controller_end_;
   std::vector<std::unique_ptr<Gateway>> gateways_;
 };
 

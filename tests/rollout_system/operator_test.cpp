@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "base/process.hpp"
-#include "rollout/follower.hpp"
-#include "rollout/relay.hpp"
+#include "rollout/gateway_end.hpp"
+#include "rollout/site_end.hpp"
 #include "rules/text.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
@@ -60,12 +60,13 @@ class OperatorTest : public testing::Test {
     return rule && rule->action == rules::Action::drop;
   }
   void report_abuser(std::string_view address, Duration lifetime) {
-    post(gateway_.loop(), [=, this, source = *IpAddress::parse(address)] { relay_.block(source, lifetime); });
+    post(gateway_.loop(),
+         [=, this, source = *IpAddress::parse(address)] { gateway_end_.block(source, lifetime); });
   }
   bool gateway_spares(std::string_view address) {
     std::promise<bool> answer;
     auto future = answer.get_future();
-    post(gateway_.loop(), [&] { answer.set_value(relay_.protects(*IpAddress::parse(address))); });
+    post(gateway_.loop(), [&] { answer.set_value(gateway_end_.protects(*IpAddress::parse(address))); });
     return future.get();
   }
   void restart_controller() {
@@ -104,8 +105,8 @@ class OperatorTest : public testing::Test {
   rules::ReferenceMatcher enforced_;
   node::Node site_{config::Role::site, mesh_.directories("site-0")};
   node::Node gateway_{config::Role::gateway, mesh_.directories("gateway-0")};
-  Follower follower_{site_, hooks()};
-  Relay relay_{gateway_, twenty_clients};
+  SiteEnd site_end_{site_, hooks()};
+  GatewayEnd gateway_end_{gateway_, twenty_clients};
   std::atomic<bool> stopping_ = false;
   std::jthread nodes_{
       [this] { test::run_until({&site_, &gateway_}, [this] { return stopping_.load(); }, 10min); }};

@@ -1,4 +1,4 @@
-#include "ledger/overseer.hpp"
+#include "ledger/controller_end.hpp"
 
 #include <spdlog/spdlog.h>
 
@@ -15,7 +15,7 @@ constexpr Duration kPeriod = 1s;
 
 }  // namespace
 
-Overseer::Overseer(node::Node& node, store::Store& store)
+ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
     : node_(node),
       store_(store),
       station_(node, {.on_message =
@@ -38,10 +38,10 @@ Overseer::Overseer(node::Node& node, store::Store& store)
         "POST", retired ? "/v1/ledger/retire" : "/v1/ledger/reinstate",
         [this, retired](const auto& request, const auto& respond) { retire(request, retired, respond); });
   }
-  node.api().add("POST", "/v1/ledger/force-change", std::bind_front(&Overseer::force_change, this));
+  node.api().add("POST", "/v1/ledger/force-change", std::bind_front(&ControllerEnd::force_change, this));
 }
 
-void Overseer::tick() {
+void ControllerEnd::tick() {
   if (!roster_) return load();
   const std::string message = wrap(Kind::roster, *roster_);
   for (const config::Member* member : node_.config().members()) {
@@ -51,7 +51,7 @@ void Overseer::tick() {
   if (is_ready()) follow_config();
 }
 
-void Overseer::load() {
+void ControllerEnd::load() {
   if (!store_.term() || std::exchange(busy_, true)) return;
   store_.read(
       kStoreKey, [this, term = store_.term()](const std::optional<std::vector<store::Entry>>& entries) {
@@ -67,18 +67,18 @@ void Overseer::load() {
       });
 }
 
-Roster Overseer::in_force() const {
+Roster ControllerEnd::in_force() const {
   return roster_->version() > 0 ? *roster_ : roster_of(node_.config());
 }
 
-std::optional<Health> Overseer::health_of(NodeId id) const {
+std::optional<Health> ControllerEnd::health_of(NodeId id) const {
   const auto heard = heard_.find(id);
   const bool current = heard != heard_.end() && Clock::now() - heard->second.at < 3 * kPeriod &&
                        heard->second.health.roster_version() >= roster_->version();
   return current ? std::optional(heard->second.health) : std::nullopt;
 }
 
-void Overseer::follow_config() {
+void ControllerEnd::follow_config() {
   const Roster wish = roster_of(node_.config());
   const std::optional<Roster> next = roster_->version() > 0 ? step_toward(*roster_, wish) : wish;
   const std::string earlier = std::exchange(obstacle_, next ? obstacle(*next) : "");
@@ -89,11 +89,11 @@ void Overseer::follow_config() {
 
 // Keyed requests stop until every voter has merged, so a change waits until they all can. The first roster
 // waits for that merge too: until then a mistake in the file can simply be mended.
-std::string Overseer::obstacle(const Roster& next) const {
+std::string ControllerEnd::obstacle(const Roster& next) const {
   const bool is_first = roster_->version() == 0;
   const Layout layout(next);
   if (!is_first && layout.id() == Layout(*roster_).id()) return {};
-  if (std::string danger = obstacle_to(in_force(), next, std::bind_front(&Overseer::health_of, this));
+  if (std::string danger = obstacle_to(in_force(), next, std::bind_front(&ControllerEnd::health_of, this));
       !danger.empty())
     return danger;
   const std::uint64_t wish = wish_of(node_.config());
@@ -106,7 +106,7 @@ std::string Overseer::obstacle(const Roster& next) const {
 }
 
 // If every other voter is voting, they hold every claim between them, and nothing is lost with this origin.
-void Overseer::check_retirement(const Roster::Origin& origin, bool force) const {
+void ControllerEnd::check_retirement(const Roster::Origin& origin, bool force) const {
   const Roster roster = in_force();
   if (std::ranges::count(roster.origins(), false, &Roster::Origin::retired) == 1)
     throw InputError("{} is the last origin", origin.name());
@@ -121,7 +121,7 @@ void Overseer::check_retirement(const Roster::Origin& origin, bool force) const 
   }
 }
 
-void Overseer::retire(const http::Request& request, bool retired, const http::Respond& respond) {
+void ControllerEnd::retire(const http::Request& request, bool retired, const http::Respond& respond) {
   const http::Json fields = request.json();
   const std::string name = fields.at("origin");
   if (!is_ready()) return respond(Response::error(503, kNotReady));
@@ -137,7 +137,7 @@ void Overseer::retire(const http::Request& request, bool retired, const http::Re
   commit(std::move(next), respond);
 }
 
-void Overseer::force_change(const http::Request& request, const http::Respond& respond) {
+void ControllerEnd::force_change(const http::Request& request, const http::Respond& respond) {
   if (!is_ready()) return respond(Response::error(503, kNotReady));
   const std::optional<Roster> next = step_toward(in_force(), roster_of(node_.config()));
   if (!next) throw InputError("the ledger's voters are already those of mesh.toml");
@@ -145,7 +145,7 @@ void Overseer::force_change(const http::Request& request, const http::Respond& r
   commit(*next, respond);
 }
 
-void Overseer::commit(Roster next, const http::Respond& respond) {
+void ControllerEnd::commit(Roster next, const http::Respond& respond) {
   next.set_version(roster_->version() + 1);
   for (const auto& [id, heard] : heard_)
     next.set_version(std::max(next.version(), heard.health.roster_version() + 1));
@@ -162,7 +162,7 @@ void Overseer::commit(Roster next, const http::Respond& respond) {
                });
 }
 
-http::Json Overseer::describe() const {
+http::Json ControllerEnd::describe() const {
   const Roster roster = in_force();
   const Layout layout(roster);
   std::map<std::string, bool> voting;

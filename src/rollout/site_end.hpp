@@ -13,12 +13,10 @@ class Node;
 namespace seawall::rollout {
 
 /// Adds the status section "rules", its metrics, and /v1/lease to the node's API.
-class Follower {
+class SiteEnd {
  public:
-  Follower(node::Node& node, SiteHooks hooks);
-  ~Follower();
-
-  [[nodiscard]] rules::Version enforced() const;
+  SiteEnd(node::Node& node, SiteHooks hooks);
+  ~SiteEnd();
 
  private:
   class Shell;

@@ -26,11 +26,11 @@ struct ClientSample {
 };
 
 /// One for each gateway, in the process that has the mesh. Adds the status section "rules" and its metrics.
-class Relay {
+class GatewayEnd {
  public:
   /// `sample_clients` is called on the loop every two seconds.
-  Relay(node::Node& node, std::function<ClientSample()> sample_clients);
-  ~Relay();
+  GatewayEnd(node::Node& node, std::function<ClientSample()> sample_clients);
+  ~GatewayEnd();
 
   /// Asks for a rule in the list "abusers" that drops `source` for `lifetime`. A repeat renews it. Protected
   /// addresses are left out, and a request may be lost when the controllers change leader.

@@ -1,4 +1,4 @@
-#include "rollout/follower.hpp"
+#include "rollout/site_end.hpp"
 
 #include <spdlog/spdlog.h>
 
@@ -18,7 +18,7 @@ double seconds_left(Instant until) {
 
 }  // namespace
 
-class Follower::Shell {
+class SiteEnd::Shell {
  public:
   Shell(node::Node& node, SiteHooks hooks)
       : node_(node),
@@ -50,8 +50,6 @@ class Follower::Shell {
     });
   }
 
-  [[nodiscard]] Version enforced() const { return logic_.enforced(); }
-
  private:
   void work(Instant now) {
     logic_.work(now);
@@ -59,13 +57,13 @@ class Follower::Shell {
     const bool leased = logic_.lease_until() > now;
     if (leased == std::exchange(leased_, leased)) return;
     lapses_ += leased ? 0 : 1;
-    if (leased) return spdlog::info("holding a lease, at rule version {}", enforced().value);
-    spdlog::warn("the lease has lapsed, at rule version {}", enforced().value);
+    if (leased) return spdlog::info("holding a lease, at rule version {}", logic_.enforced().value);
+    spdlog::warn("the lease has lapsed, at rule version {}", logic_.enforced().value);
   }
 
   [[nodiscard]] http::Json describe() const {
     const config::Member* stand_in = node_.config().find_member(logic_.stand_in().value_or(NodeId{}));
-    return {{"enforced", enforced().value},
+    return {{"enforced", logic_.enforced().value},
             {"received", logic_.received().value},
             {"caught_up", logic_.lease_until().has_value()},
             {"lease_s", seconds_left(logic_.lease_until().value_or(Instant{}))},
@@ -76,7 +74,7 @@ class Follower::Shell {
 
   void collect(node::Metrics& metrics) const {
     metrics.gauge("rules_enforced_version", "The rule version in the filter.",
-                  static_cast<double>(enforced().value));
+                  static_cast<double>(logic_.enforced().value));
     metrics.gauge("rules_lease_held", "Whether the site has fresh proof that its rules are current.",
                   leased_ ? 1 : 0);
     metrics.gauge("rules_lease_overridden", "Whether an operator lets the site announce without a lease.",
@@ -91,13 +89,9 @@ class Follower::Shell {
   unsigned lapses_ = 0;
 };
 
-Follower::Follower(node::Node& node, SiteHooks hooks)
+SiteEnd::SiteEnd(node::Node& node, SiteHooks hooks)
     : shell_(std::make_unique<Shell>(node, std::move(hooks))) {}
 
-Follower::~Follower() = default;
-
-Version Follower::enforced() const {
-  return shell_->enforced();
-}
+SiteEnd::~SiteEnd() = default;
 
 }  // namespace seawall::rollout

@@ -9,9 +9,9 @@
 
 namespace seawall::ledger {
 
-class FrontDesk {
+class GatewayEnd {
  public:
-  explicit FrontDesk(node::Node& node);
+  explicit GatewayEnd(node::Node& node);
 
   /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
   void claim(const KeyedRequest& request, std::function<void(Verdict, Finding)> on_verdict);

@@ -1,13 +1,15 @@
-#include "ledger/front_desk.hpp"
+#include "ledger/gateway_end.hpp"
+
+#include "identity/profile.hpp"
 
 namespace seawall::ledger {
 
 /// Under load, all of this long goes to each voter as one message.
 constexpr Duration kFlushPeriod = 1ms;
 
-FrontDesk::FrontDesk(node::Node& node)
+GatewayEnd::GatewayEnd(node::Node& node)
     : node_(node),
-      keyring_(Keyring::load(node.directories().config / "ledger.key")),
+      keyring_(Keyring::load(node.directories().config / identity::files::kLedgerKey)),
       station_(node,
                {.on_message = [this](NodeId from, const Envelope& envelope) { receive(from, envelope); },
                 .on_session =
@@ -37,11 +39,11 @@ FrontDesk::FrontDesk(node::Node& node)
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
 
-void FrontDesk::claim(const KeyedRequest& request, std::function<void(Verdict, Finding)> on_verdict) {
+void GatewayEnd::claim(const KeyedRequest& request, std::function<void(Verdict, Finding)> on_verdict) {
   try_claim({keyring_.key_of(request), keyring_.binding_of(request), Clock::now(), std::move(on_verdict)});
 }
 
-void FrontDesk::try_claim(Case claim) {
+void GatewayEnd::try_claim(Case claim) {
   const Key key = claim.key;
   std::string binding = claim.binding;
   owner_.claim(
@@ -55,7 +57,7 @@ void FrontDesk::try_claim(Case claim) {
 
 // Voters that are behind may still show the claim of a request that has been refused. Only its owner can
 // tell.
-void FrontDesk::weigh(Case claim, Finding finding) {
+void GatewayEnd::weigh(Case claim, Finding finding) {
   const auto is_alive = [this](std::uint64_t run) { return running_gateway(run).has_value(); };
   const Verdict verdict = judge(finding, claim.key, claim.binding, keyring_, is_alive);
   const Attempt* rival = leading_attempt(finding.record);
@@ -68,25 +70,25 @@ void FrontDesk::weigh(Case claim, Finding finding) {
   });
 }
 
-void FrontDesk::conclude(const Case& claim, Verdict verdict, Finding finding) {
+void GatewayEnd::conclude(const Case& claim, Verdict verdict, Finding finding) {
   ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
   claim.on_verdict(verdict, std::move(finding));
 }
 
-void FrontDesk::look_up(const Key& key, Owner::OnFinding on_finding) {
+void GatewayEnd::look_up(const Key& key, Owner::OnFinding on_finding) {
   owner_.look_up(key, std::move(on_finding), Clock::now());
   flush_.request();
 }
 
-void FrontDesk::settle(const Ticket& ticket, State state, std::string_view answer) {
+void GatewayEnd::settle(const Ticket& ticket, State state, std::string_view answer) {
   const std::string sealed =
       state == ANSWERED ? keyring_.seal(ticket.key, ticket.attempt.binding(), answer) : "";
   owner_.settle(ticket, state, sealed);
   flush_.request();
 }
 
-void FrontDesk::receive(NodeId from, const Envelope& envelope) {
+void GatewayEnd::receive(NodeId from, const Envelope& envelope) {
   if (envelope.kind == Kind::inquiry) return inquiries_.receive(from, envelope.body);
   if (envelope.kind != Kind::reply ||
       !reply_.ParseFromArray(envelope.body.data(), static_cast<int>(envelope.body.size())))
@@ -95,7 +97,7 @@ void FrontDesk::receive(NodeId from, const Envelope& envelope) {
   flush_.request();
 }
 
-std::optional<std::string> FrontDesk::running_gateway(std::uint64_t run) const {
+std::optional<std::string> GatewayEnd::running_gateway(std::uint64_t run) const {
   if (run == node_.mesh().run().value) return node_.self().name;
   for (const mesh::Peer& peer : node_.mesh().peers(config::Role::gateway)) {
     const config::Member* member = node_.config().find_member(peer.id);
@@ -104,7 +106,7 @@ std::optional<std::string> FrontDesk::running_gateway(std::uint64_t run) const {
   return std::nullopt;
 }
 
-http::Json FrontDesk::status() const {
+http::Json GatewayEnd::status() const {
   http::Json status = station_.status();
   status["available"] = available();
   status["claims"] = verdicts_[static_cast<size_t>(Verdict::proceed)];
@@ -112,7 +114,7 @@ http::Json FrontDesk::status() const {
   return status;
 }
 
-void FrontDesk::collect(node::Metrics& metrics) const {
+void GatewayEnd::collect(node::Metrics& metrics) const {
   for (size_t i = 0; i < kVerdictCount; ++i) {
     metrics.counter("ledger_claims_total", "Keyed requests, by the ledger's verdict.", verdicts_[i],
                     {{"verdict", std::string(to_string(static_cast<Verdict>(i)))}});

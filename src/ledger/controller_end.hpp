@@ -7,9 +7,9 @@
 
 namespace seawall::ledger {
 
-class Overseer {
+class ControllerEnd {
  public:
-  Overseer(node::Node& node, store::Store& store);
+  ControllerEnd(node::Node& node, store::Store& store);
 
  private:
   struct Heard {

@@ -1,4 +1,4 @@
-#include "rollout/relay.hpp"
+#include "rollout/gateway_end.hpp"
 
 #include <spdlog/spdlog.h>
 
@@ -15,7 +15,7 @@ constexpr int kMaxWaitingAbusers = 50'000;
 
 }  // namespace
 
-class Relay::Shell {
+class GatewayEnd::Shell {
  public:
   Shell(node::Node& node, std::function<ClientSample()> sample_clients)
       : mesh_(node.mesh()),
@@ -115,16 +115,16 @@ class Relay::Shell {
   Ticker sampler_;
 };
 
-Relay::Relay(node::Node& node, std::function<ClientSample()> sample_clients)
+GatewayEnd::GatewayEnd(node::Node& node, std::function<ClientSample()> sample_clients)
     : shell_(std::make_unique<Shell>(node, std::move(sample_clients))) {}
 
-Relay::~Relay() = default;
+GatewayEnd::~GatewayEnd() = default;
 
-void Relay::block(const IpAddress& source, Duration lifetime) {
+void GatewayEnd::block(const IpAddress& source, Duration lifetime) {
   shell_->block(source, lifetime);
 }
 
-bool Relay::protects(const IpAddress& source) const {
+bool GatewayEnd::protects(const IpAddress& source) const {
   return shell_->partners().contains(source);
 }
 
