@@ -13,7 +13,7 @@ function(seawall_add_folders)
 endfunction()
 
 # A static library of every .cpp and .proto in this folder and below, but for main.cpp and *.bpf.cpp.
-# src/rules/rule.hpp is included as "rules/rule.hpp", and lab/world/wire.hpp as "lab/world/wire.hpp".
+# src/rules/rule.hpp is included as "rules/rule.hpp", and lab/world/world.hpp as "lab/world/world.hpp".
 function(seawall_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "(/main|\\.bpf)\\.cpp$")
@@ -24,7 +24,7 @@ function(seawall_library name)
   set_property(GLOBAL APPEND PROPERTY SEAWALL_LIBRARIES ${name})
 endfunction()
 
-# src/flows/directory.proto becomes "flows/directory.pb.h".
+# src/flows/flows.proto becomes "flows/flows.pb.h".
 function(seawall_compile_protos target)
   file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
   get_filename_component(root ${CMAKE_CURRENT_SOURCE_DIR} DIRECTORY)

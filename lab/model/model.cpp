@@ -51,7 +51,7 @@ class Simulation {
     clientele_.emplace(scenario_, topology_, false);
     const RoundTrips round_trips = measure_round_trips();
     for (int second = 0; second < scenario_.duration_s; ++second) step(second);
-    Outcome outcome{scribe_.finish(), round_trips, lost_ / std::max(1, flood_seconds_), longest_plan_s_};
+    Outcome outcome{scribe_.finish(), round_trips, longest_plan_s_};
     outcome.report.policy = to_string(policy_);
     return outcome;
   }
@@ -75,7 +75,7 @@ class Simulation {
     }
     const Links links(topology_, std::move(offered));
 
-    const lab::report::Second second = serve_clients(links, health, flood_pps > 0);
+    const lab::report::Second second = serve_clients(links, health);
     if (now_s >= 0) scribe_.note_second(health, links, second, flood_pps, moved);
     steer(now_s + 1, links, health);
   }
@@ -106,7 +106,7 @@ class Simulation {
            static_cast<double>(std::ranges::count_if(clientele_->connections(), has_moved));
   }
 
-  lab::report::Second serve_clients(const Links& links, const Health& health, bool flooded) {
+  lab::report::Second serve_clients(const Links& links, const Health& health) {
     const auto loss_on = [&](LinkIndex link) {
       if (link == kNoLink) return 1.0;
       const SiteHealth& site = health.sites[topology_.links[link].site];
@@ -127,11 +127,6 @@ class Simulation {
       if (control_) control_->on_arrival(connection.network, random_.chance(0.5) ? link : other);
     });
     second.on_time *= health.served_share;
-    if (flooded) {
-      ++flood_seconds_;
-      const std::vector<Connection>& all = clientele_->connections();
-      for (const Connection& connection : all) lost_ += loss_of(connection) / static_cast<double>(all.size());
-    }
     return second;
   }
 
@@ -208,8 +203,6 @@ class Simulation {
   std::vector<internet::Announcement> wanted_;  // By link.
   std::vector<Rate> rates_;                     // By network, in the last second.
   std::vector<double> flood_by_site_;
-  double lost_ = 0;
-  int flood_seconds_ = 0;
   double longest_plan_s_ = 0;
 };
 

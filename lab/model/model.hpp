@@ -15,7 +15,6 @@ struct RoundTrips {
 struct Outcome {
   lab::report::Report report;
   RoundTrips round_trips;     ///< Between clients and their sites, at time zero.
-  double raw_loss = 0;        ///< The share of clean packets lost while there was a flood.
   double longest_plan_s = 0;  ///< By the real clock.
 };
 

@@ -6,8 +6,7 @@
 //  - a borrower counts a loan's term from before it was made, and the lender from after, plus a second;
 //  - a gateway lends only permits that it is not holding;
 //  - borrowed permits never raise the number in flight, so a borrower that freezes in mid-send and wakes
-//  after
-//    its loans have lapsed still fits in its own part;
+//    after its loans have lapsed still fits in its own part;
 //  - a gateway that starts waits until all that its previous run sent or lent has lapsed.
 #pragma once
 

@@ -4,10 +4,10 @@
 
 #include "announce/bird_config.hpp"
 #include "announce/farewells.hpp"
-#include "announce/keeper.hpp"
 #include "announce/keeper.pb.h"
 #include "base/error.hpp"
 #include "base/process.hpp"
+#include "announce/channel.hpp"
 
 namespace seawall::announce {
 

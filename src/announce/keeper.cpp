@@ -9,6 +9,7 @@
 
 #include "announce/bird.hpp"
 #include "base/error.hpp"
+#include "announce/channel.hpp"
 
 namespace seawall::announce {
 namespace {

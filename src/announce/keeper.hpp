@@ -8,7 +8,7 @@
 // keeper dies, the kernel stops BIRD. If the keeper freezes, the kernel kills it.
 #pragma once
 
-#include "announce/channel.hpp"
+#include "base/files.hpp"
 
 namespace seawall::announce {
 

@@ -88,10 +88,6 @@ rules::Version Dataplane::enforced_version() const {
   return parts_->tables.rules().version();
 }
 
-void Dataplane::for_each_rule(const std::function<void(const rules::Rule&)>& visit) const {
-  parts_->tables.rules().for_each(visit);
-}
-
 bool Dataplane::add_flow(const packet::Flow& flow) {
   return parts_->tables.add_flow(flow);
 }

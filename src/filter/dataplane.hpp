@@ -64,8 +64,6 @@ class Dataplane {
   /// Throws Error, leaving the present version in force, if the new one passes rules::Capacity.
   void commit(rules::Version version);
   [[nodiscard]] rules::Version enforced_version() const;
-  /// Visits the rules in force, in no order.
-  void for_each_rule(const std::function<void(const rules::Rule&)>& visit) const;
 
   /// Adding a flow twice, or removing an absent one, does nothing. False if the table is full, or if the flow
   /// is not to a service.

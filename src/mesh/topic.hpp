@@ -8,11 +8,11 @@ namespace seawall::mesh {
 enum class Topic : std::uint8_t {
   // Numbers below 8 belong to the transport itself.
   tunnel = 8,         ///< Clients' packets and their replies.
-  directory = 9,      ///< Opened and closed flows.
-  gateways = 10,      ///< Cookie keys, room for new connections, and who is dead.
-  rules = 11,         ///< Staged versions and snapshots.
+  directory = 9,      ///< Opened and closed flows, and cookie keys.
+  gateways = 10,      ///< Room for new connections, and who is dead.
+  rules = 11,         ///< Stored versions and snapshots.
   lease = 12,         ///< Releases, and proofs that a site lacks none.
-  abuse = 13,         ///< Sources that a gateway wants blocked.
+  abuse = 13,         ///< Sources that a gateway wants blocked, and those that it must spare.
   cap = 14,           ///< Shares of an origin's cap.
   ledger = 15,        ///< Claims and stored answers.
   load = 16,          ///< What sites measure.

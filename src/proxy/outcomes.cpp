@@ -30,8 +30,7 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
      "A request with this key may have been carried out. Its answer was lost."},
     {"key_answer_withheld", 409, false,
      "A request with this key was carried out. Repeat its original credentials, even if they have expired, "
-     "to "
-     "read its answer, unless that was too long to keep."},
+     "to read its answer, unless that was too long to keep."},
     {"key_mismatch", 422, false, "This key was used for a different request."},
     {"outcome_unknown", 502, true,
      "The service gave no valid answer. The request may have been carried out."},

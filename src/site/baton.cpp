@@ -1,6 +1,6 @@
 #include "site/baton.hpp"
 
-#include "announce/keeper.hpp"
+#include "announce/channel.hpp"
 #include "site/handover.pb.h"
 
 namespace seawall::site {

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "announce/keeper.hpp"
+#include "announce/channel.hpp"
 #include "base/error.hpp"
 
 namespace seawall::announce {

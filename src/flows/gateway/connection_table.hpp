@@ -1,9 +1,8 @@
 // The life of each connection at its gateway.
 //
-//            bare ACK                 data, or the answer to a probe
-//   (none) ───────────▶ silent ─────────────────────────────────────▶ open ──release()──▶ lingering ──▶
-//   (none)
-//      └──────────────────────────── data ────────────────────────────▲
+//           bare ACK          data, or a probe's answer        release()
+//   (none) ──────────▶ silent ────────────────────────▶ open ───────────▶ lingering ──▶ (none)
+//      └────────────────────── data ─────────────────────▲
 //
 // A silent handshake may be a forgery, so it gets no socket and no place in the directory. A lingering flow
 // has no owner any more, but stays in the directory until its client knows that it is over.

@@ -41,7 +41,6 @@ struct History {
   void record(const Levers& levers, Instant now);
 
   [[nodiscard]] const Epoch& newest() const { return epochs.back(); }
-  [[nodiscard]] const Epoch& epoch(EpochNumber number) const { return epochs[number - oldest]; }
   /// The newest epoch that had begun by then, or else the oldest that is remembered.
   [[nodiscard]] EpochNumber epoch_at(Instant time) const;
 
