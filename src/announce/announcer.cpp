@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "announce/bird_config.hpp"
+#include "announce/channel.hpp"
 #include "announce/farewells.hpp"
 #include "announce/keeper.pb.h"
 #include "base/error.hpp"
 #include "base/process.hpp"
-#include "announce/channel.hpp"
 
 namespace seawall::announce {
 

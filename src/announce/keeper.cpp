@@ -8,8 +8,8 @@
 #include <ctime>
 
 #include "announce/bird.hpp"
-#include "base/error.hpp"
 #include "announce/channel.hpp"
+#include "base/error.hpp"
 
 namespace seawall::announce {
 namespace {
