@@ -171,7 +171,8 @@ class World:
 
     def settling(self, site: int, start: float, end: float) -> bool:
         """Whether a withdrawal of that site may still have been on its way, which takes up to 30 s."""
-        return any(not a["announced"] and max(0, start - 31) < a["t"] < end for a in self.announcements[site])
+        return any(max(0, start - 31) < a["t"] < end and not self.announcing(site, a["t"])
+                   for a in self.announcements[site])
 
     def whole(self, each: Record) -> bool:
         """Whether both probes of that round that no rule covers were answered."""
