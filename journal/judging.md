@@ -134,3 +134,10 @@ missing. The report counts these timeouts under their own name.
 | A drained gateway, and one that no site can reach, counted towards the live caps | False accusation |
 | My first mend of that took a gateway for stopped all through its drain, which can last minutes, and so hid a partition meanwhile. The lab now records when the process leaves | Both |
 | Two partitions of one node could be paired with each other's ends | Either |
+
+### A held key
+
+A gateway that is cut off in mid-claim answers 409 `key_held`, since a 503 would promise a free key. At first the check called that a used-up key
+whenever a 503 had come before, and then only if the ledger had been in trouble at the 503. `rule-failures.toml` still gave 22 of them. In the five
+examples the 503 was for the cap, and the retry's own claim met the loss of the majority. A retry that finds an earlier claim gets `key_running`
+or `key_outcome_lost`, so those are what the check now looks for. This one distinction rests on the product's own word in `Seawall-Status`.

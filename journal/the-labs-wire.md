@@ -79,7 +79,8 @@ Over a quarter of the wire's samples were in waking and being woken, and 7% in `
 | A thread for 60 idle sites, not 15, and a nap after every turn that read anything | Each thread woke a thousand times a second, however little it carried |
 | One routing rule by socket mark | There had been one rule for each client behind a small MTU, and the kernel walks them in turn |
 
-The next run at 1:100 was valid, with 99.58% on time. The older lab with nearly the same product collapsed after 60 s.
+The next run at 1:100 was valid, with 99.58% on time. The older lab with nearly the same product collapsed after 60 s. But that is one run each, and the
+machine later proved to vary: an hour on, an idle site took 0.022 of a core on it, and 300 sites no longer came up.
 
 | Guess | What happened |
 | --- | --- |

@@ -155,8 +155,7 @@ class CapCheck {
       // A gateway that is cut off in mid-claim cannot free the key, and may say so. It has not refused.
       const bool conflict = attempt->status == 409 || attempt->status == 422;
       said_held |= attempt->reason == "key_held";
-      const bool held = attempt->status == 409 && said_held && ledger_was_disturbed(*attempt) &&
-                        (refusal == nullptr || could_free_key(*refusal));
+      const bool held = attempt->status == 409 && said_held && ledger_was_disturbed(*attempt);
       if (never_passed_on && conflict && !held) {
         report(refusal != nullptr ? "refusal used up the key" : "conflict on an unused key",
                fmt::format("had never been passed on, yet try {} got {}", attempt->number, attempt->status));
@@ -170,15 +169,6 @@ class CapCheck {
     return std::ranges::any_of(run_.health.gateway_troubled, [&](const Spans& troubled) {
       return troubled.touches(attempt.sent, attempt.at);
     });
-  }
-
-  /// Then a held key is the retry's own doing, and not what the refusal left behind.
-  [[nodiscard]] bool could_free_key(const Attempt& refusal) const {
-    const Span around{refusal.at - 1s, refusal.at + 1s};
-    return run_.health.ledger_majority.covers(around.from, around.until) &&
-           std::ranges::none_of(run_.health.gateways, [&](const GatewayHealth& gateway) {
-             return gateway.failing.touches(around.from, around.until);
-           });
   }
 
   /// Demand is counted twice: as clients sent it, and as it reached the mesh, which differs after an outage.

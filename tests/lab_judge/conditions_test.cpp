@@ -376,7 +376,7 @@ TEST(Cap, AnUnusedKeyMayBeHeldOnlyWhileAGatewayIsInTrouble) {
   EXPECT_THAT(judge(409, 15), IsEmpty());
   EXPECT_THAT(judge(409, 15, 10, "key_outcome_lost"), ElementsAre("cap: conflict on an unused key"));
   EXPECT_THAT(judge(409, 31), ElementsAre("cap: conflict on an unused key"));
-  EXPECT_THAT(judge(503, 15), ElementsAre("cap: refusal used up the key"));
+  EXPECT_THAT(judge(503, 15, 10, "key_running"), ElementsAre("cap: refusal used up the key"));
   EXPECT_THAT(judge(503, 15, 14), IsEmpty()) << "the retry's own claim was cut off";
 }
 
