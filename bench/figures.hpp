@@ -2,12 +2,17 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <ctime>
 #include <nlohmann/json.hpp>
 #include <string>
 
 namespace seawall::bench {
+
+/// The product's log would otherwise go to stdout too.
+inline const bool kLogsToStderr = (spdlog::set_default_logger(spdlog::stderr_logger_mt("bench")), true);
 
 class Figures {
  public:
