@@ -18,6 +18,7 @@ using world::FieldReader;
 
 constexpr uint8_t kFormat = 1;
 constexpr uint8_t kWithdrawn = 255;
+constexpr size_t kWholeBytes = 1472;  // what UDP carries on a 1,500-byte path
 constexpr int kStopCheckMs = 100;
 constexpr int kBufferBytes = 32 << 20;
 constexpr Duration kGoneAfter = 10s;
@@ -73,7 +74,7 @@ TrunkSockets TrunkSockets::open(std::vector<Endpoint> machines, int machine, Ins
   TrunkSockets sockets{std::move(machines), bound_socket(SOCK_DGRAM, own)};
   set_option(sockets.datagrams, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes);
   set_option(sockets.datagrams, SOL_SOCKET, SO_SNDBUFFORCE, kBufferBytes);
-  // A full-sized packet and its label do not fit a 1,500-byte path, so they cross in two fragments.
+  // On a path of under 1,500 bytes even a piece must be fragmented.
   set_option(sockets.datagrams, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
   if (machine == 0) {
     sockets.configuration = bound_socket(SOCK_STREAM, own);
@@ -142,10 +143,17 @@ Bytes Trunk::begin(Kind kind) const {
   return datagram;
 }
 
-void Trunk::send(int machine, ByteView datagram) const {
-  const sockaddr_in to = to_address(sockets_.machines[machine]);
-  ::sendto(sockets_.datagrams.get(), datagram.data(), datagram.size(), MSG_DONTWAIT,
-           reinterpret_cast<const sockaddr*>(&to), sizeof to);
+void Trunk::send(int machine, ByteView datagram) {
+  const auto transmit = [this, to = to_address(sockets_.machines[machine])](ByteView bytes) {
+    ::sendto(sockets_.datagrams.get(), bytes.data(), bytes.size(), MSG_DONTWAIT,
+             reinterpret_cast<const sockaddr*>(&to), sizeof to);
+  };
+  if (datagram.size() <= kWholeBytes) return transmit(datagram);
+  for (const Bytes& piece : cut_into_pieces(datagram, next_cut_++)) {
+    Bytes labelled = begin(Kind::piece);
+    labelled.insert(labelled.end(), piece.begin(), piece.end());
+    transmit(labelled);
+  }
 }
 
 void Trunk::ship(int machine, world::Port to, ByteView packet) {
@@ -215,6 +223,8 @@ void Trunk::handle(int machine, ByteView datagram, world::World& world) {
     handle_report(machine, fields.rest(), world);
   } else if (kind == Kind::clock && machine == 0) {
     handle_clock(fields.rest());
+  } else if (kind == Kind::piece) {
+    if (const auto whole = peers_[machine].joiner.add(fields.rest())) handle(machine, *whole, world);
   }
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "lab/run/absences.hpp"
+#include "lab/run/pieces.hpp"
 
 namespace seawall::lab::run {
 
@@ -43,16 +44,17 @@ class Trunk {
   [[nodiscard]] bool others_are_finished(Instant now);
 
  private:
-  enum class Kind : std::uint8_t { packet, report, clock };
+  enum class Kind : std::uint8_t { packet, report, clock, piece };
 
   struct Peer {
     std::atomic<Instant> heard{};
     std::atomic<bool> finished = false;
     std::atomic<std::uint64_t> newest_report = 0;
+    Joiner joiner;  // the receiving thread's
   };
 
   [[nodiscard]] Bytes begin(Kind kind) const;
-  void send(int machine, ByteView datagram) const;
+  void send(int machine, ByteView datagram);
   void receive_until(const std::stop_token& stop, world::World& world);
   void handle(int machine, ByteView datagram, world::World& world);
   void handle_report(int machine, ByteView fields, world::World& world);
@@ -64,6 +66,8 @@ class Trunk {
   std::uint64_t fingerprint_;
   std::vector<Peer> peers_;
   Absences absences_;
+  /// From the clock, so that the numbers go on rising when a machine rejoins.
+  std::atomic<std::uint64_t> next_cut_ = Clock::now().time_since_epoch().count();
   bool finished_ = false;
   Instant next_reading_;
 
