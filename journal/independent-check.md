@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-The lab's judge grew up beside the product and could share its blind spots. So a model that had read only the brief
+The lab's judge grew up beside the product and could share its blind spots. So a model that had read only the requirements
 and the docs wrote a second client, application and judge, in [tests/independent](../tests/independent). It uses the lab
 as the world, and none of its checks.
 
@@ -34,7 +34,7 @@ The schedules found no violation on that commit. Single `curl` requests to an ap
 | An error page in UTF-16 showed the application's address | Replaced, and the schedules ask for one |
 | The README promised hidden addresses without exception, but the body of a 2xx answer passes untouched | Still so, and the README's limits say it |
 
-Two more things were seen, which break no promise of the brief:
+Two more things were seen, which break none of the five promises:
 
 - On 6112c99, in a run that killed gateways, 10 of the 15 keys left at `key_outcome_lost` had never reached an application.
   [ledger.md](../docs/ledger.md#limits) allows that, and each needs an operator.

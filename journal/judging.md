@@ -90,7 +90,7 @@ shift of every time onto another machine's clock.
 
 ## The excuses were reviewed, and most were taken back
 
-A second reader held each excuse above against the promises' own words, and found five weaker than them. Each had a true
+A second model held each excuse above against the promises' own words, and found five weaker than them. Each had a true
 story behind it, but each would also have hidden a real fault.
 
 | Excuse | Outcome |

@@ -11,7 +11,7 @@ namespace seawall::config {
 class TomlTable;
 
 struct FilterSettings {
-  /// Connections in the whole mesh, since every site knows them all. Each takes 13 bytes.
+  /// Connections in the whole mesh, since every site knows them all. Each takes 14 bytes.
   std::uint32_t flows = 4'500'000;
   /// Rules and limits are counted and not enforced.
   bool count_only = false;
