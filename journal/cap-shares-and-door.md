@@ -145,3 +145,18 @@ nobody served. What is free is a client outside the door. A strained gateway now
 
 The door at first went on widening for a second after lateness had returned, and the delay overshot to 1.8 s. It now shuts at once while
 it is still opening.
+
+On real packets this keeps 17,000 to 22,000 answers a second where 30,000 can be carried, but the median wait stayed over 5 s in the 24 s
+measured, where the model settles under 1.5 s. There the clients and sites share the gateway's cores, and we have not found out whose queue it is.
+
+## A false siege
+
+With a harder flood, `faults-handshakes` gave 152, 55 and 94 needless refusals on three seeds. We suspected the waiting room, but the bodies
+were those of `slow_down`. When the flood ended, clean clients worked off their backlog, the cap was tight for a few seconds, and the siege that
+this began went on for a minute at 40% load. A backlog and a flood look alike until one of them ends. So a siege now refuses only while the
+whole mesh is busy, or after a ban has proved it, or once an address has been hasty 60 times without a pause. The same three seeds then had none.
+
+We also let suspects that had waited 2 s join the surplus lane while the mesh had room. In `bots` on seed 3 the bots then took 9.5% of the origins'
+work, and established clients were 97.5% on time, so suspects now only wait longer. Blaming that lane was mostly wrong: without it the figures were
+8.2% and 98.6%, and from before any of this, 7.4% and 99.2%, one run each. On that seed a few of the 200 bots are never banned (196 were, in the first of these runs), and they go
+on opening connections. We have not found how they escape.

@@ -179,6 +179,13 @@ std::uint32_t Admission::share_rps() const {
   return gate_->governor.share().total();
 }
 
+bool Admission::mesh_is_busy() const {
+  return gate_->governor.door().mesh_is_busy();
+}
+void Admission::count_refusal() {
+  gate_->governor.count_refusal();
+}
+
 bool Admission::under_pressure() const {
   return gate_->governor.waiting() > 0 || gate_->governor.door().closed();
 }

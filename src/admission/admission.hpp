@@ -69,6 +69,10 @@ class Admission {
   void on_room(std::function<void(flows::Room)> handler);
   /// Whether requests are waiting for permits, or the door is shut.
   [[nodiscard]] bool under_pressure() const;
+  /// Whether the origins together are granting or refusing 90% of their caps.
+  [[nodiscard]] bool mesh_is_busy() const;
+  /// A request was refused without asking for a permit.
+  void count_refusal();
   /// The requests a second that this gateway may send at present.
   [[nodiscard]] std::uint32_t share_rps() const;
 

@@ -48,6 +48,7 @@ class Door {
   [[nodiscard]] flows::Room room() const { return room_; }
   /// Some or all new connections are turned away.
   [[nodiscard]] bool closed() const { return room_.bearable < 1; }
+  [[nodiscard]] bool mesh_is_busy() const { return mesh_is_busy_; }
   /// This origin is full, and so is the mesh: waiting will not help every request.
   [[nodiscard]] bool overloaded() const { return closed() && mesh_is_busy_; }
   /// The share of answers after which the connection should close, so that its client lands at another

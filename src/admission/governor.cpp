@@ -180,6 +180,7 @@ std::vector<std::pair<NodeId, Report>> Governor::tick(Instant now) {
   const Surroundings loads = survey(own, now);
   door_.update(loads, tick);
   waiting_.set_overloaded(door_.overloaded());
+  waiting_.set_mesh_is_busy(door_.mesh_is_busy());
 
   std::vector<std::pair<NodeId, Report>> reports;
   reports.reserve(peers_.size());

@@ -32,6 +32,7 @@ class Governor {
   /// Calls back once, now or from serve_one(). A granted permit ends with finish() or return_unused().
   void request(const IpAddress& source, Standing standing, OnPermit on_permit, Instant now);
   void finish(Instant now) { pool_.finish(now); }
+  void count_refusal() { ++decisions_; }
   void return_unused() { pool_.return_unused(); }
   void set_connections(std::uint32_t count) { connections_ = count; }
 

@@ -58,7 +58,7 @@ OnPermit WaitingRoom::pop_next(Instant now) {
 
 Instant WaitingRoom::deadline(Lane lane) const {
   if (lanes_[lane].empty()) return Instant::max();
-  const bool brief = lane == suspects || (overloaded_ && lane != fresh);
+  const bool brief = lane == suspects ? mesh_is_busy_ : overloaded_ && lane != fresh;
   return lanes_[lane].front().since + (brief ? kBriefWait : kLongestWait);
 }
 

@@ -29,6 +29,8 @@ class WaitingRoom {
   /// A passing burst is waited out, in order. Under lasting overload a long queue would make every answer
   /// late, so requests that are late already stand by for a lull, and are refused sooner.
   void set_overloaded(bool overloaded) { overloaded_ = overloaded; }
+  /// Suspects are refused sooner then, whatever the door does.
+  void set_mesh_is_busy(bool busy) { mesh_is_busy_ = busy; }
 
   /// Each returns an empty function if there is no such request.
   OnPermit pop_next(Instant now);
@@ -58,6 +60,7 @@ class WaitingRoom {
 
   std::array<std::deque<Waiter>, 5> lanes_;
   bool overloaded_ = false;
+  bool mesh_is_busy_ = false;
   unsigned turn_ = 0;
   absl::flat_hash_map<IpAddress, std::uint32_t> in_front_lanes_;
 };

@@ -16,7 +16,7 @@ constexpr double kNearlyUsedUp = 0.75;
 
 }  // namespace
 
-BotWatch::BotWatch(node::Node& node, const admission::Admission& admission, Handlers handlers)
+BotWatch::BotWatch(node::Node& node, admission::Admission& admission, Handlers handlers)
     : node_(node),
       admission_(admission),
       handlers_(std::move(handlers)),
@@ -71,8 +71,12 @@ proxy::Treatment BotWatch::on_question(Instant now, const proxy::wire::Question&
   const IpAddress source = IpAddress::from_bytes(as_bytes(question.client_address()));
   if (handlers_.is_protected(source)) return proxy::Treatment::normal;
   const auto manner = static_cast<proxy::Manner>(question.manner());
+  sources_.set_mesh_is_busy(admission_.mesh_is_busy());
   const proxy::Treatment treatment = sources_.on_request(now, source, manner, question.certified());
-  return treatment == proxy::Treatment::slow_down && only_counts() ? proxy::Treatment::spare_only : treatment;
+  if (treatment != proxy::Treatment::slow_down) return treatment;
+  if (only_counts()) return proxy::Treatment::spare_only;
+  admission_.count_refusal();
+  return treatment;
 }
 
 void BotWatch::on_offence(Instant now, const proxy::wire::Offence& offence) {

@@ -17,7 +17,7 @@ class BotWatch {
     std::function<void(const IpAddress& source, Duration lifetime)> on_ban;
   };
 
-  BotWatch(node::Node& node, const admission::Admission& admission, Handlers handlers);
+  BotWatch(node::Node& node, admission::Admission& admission, Handlers handlers);
 
   proxy::Treatment on_question(Instant now, const proxy::wire::Question& question);
   void on_offence(Instant now, const proxy::wire::Offence& offence);
@@ -35,7 +35,7 @@ class BotWatch {
   [[nodiscard]] bool only_counts() const { return node_.config().filter.count_only; }
 
   node::Node& node_;
-  const admission::Admission& admission_;
+  admission::Admission& admission_;
   Handlers handlers_;
   proxy::Sources sources_;
   std::uint64_t bans_ = 0;

@@ -107,6 +107,16 @@ TEST_P(AtEachSize, SuspectsGetOnlyWhatIsLeftAndLeaveTheDoorOpen) {
   EXPECT_GT(alone->granted, 0.7 * cap * to_seconds(span));
 }
 
+TEST(Suspects, WaitLongerWhileTheMeshHasRoom) {
+  Origins origins(3, 1, 1200);
+  origins.offer(0, 900, 30s);
+  origins.time.run_for(10s);
+  const auto suspects = origins.offer(0, 550, 1s, Standing::suspect);
+  origins.time.run_for(10s);
+  EXPECT_GT(suspects->granted, 450);
+  EXPECT_EQ(suspects->refused, 0);
+}
+
 TEST(Door, ASlowApplicationShutsIt) {
   Origins origins(1, 2, 1200);
   origins.service_s = 0.8;

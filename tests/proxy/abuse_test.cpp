@@ -64,6 +64,16 @@ class Abuse : public testing::Test {
   std::vector<Client> clients;
 };
 
+TEST_F(Abuse, WhileTheMeshHasRoomABacklogIsNotRefusedButAFloodIsStillBanned) {
+  sources.set_mesh_is_busy(false);
+  add_crowd();
+  run(5s, true);
+  EXPECT_TRUE(sources.under_siege(now));
+  for (const Client& client : clients) EXPECT_EQ(client.slowed, 0);
+  run(15s, true);
+  EXPECT_TRUE(banned(100));
+}
+
 TEST_F(Abuse, ACrowdOfFloodersIsBannedAfterAFewRequestsEachAndTheBanExpires) {
   add_crowd();
   run(10s, true);

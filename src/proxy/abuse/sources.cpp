@@ -13,7 +13,8 @@ constexpr Duration kTimeToVouch = 600ms;
 constexpr size_t kMaxInquiries = 10'000;
 constexpr size_t kCrowd = 4;
 constexpr Duration kCrowdWindow = 30s;
-constexpr Duration kSiege = 60s;  // after the last sign of it
+constexpr Duration kSiege = 60s;     // after the last sign of it
+constexpr int kLongestBacklog = 60;  // requests
 constexpr float kPatienceThatProtects = 2.5;
 constexpr float kOffencesThatBan = 7.5;
 constexpr Duration kFirstBan = 5min;  // it doubles with each repeat
@@ -56,6 +57,7 @@ Treatment Sources::on_request(Instant now, const IpAddress& address, Manner mann
   source.first_request = std::min(source.first_request, now);
   if (manner == Manner::patient)
     source.patience += source.counted ? 0.2 : 1;  // a lost packet pauses a bot too
+  if (manner == Manner::patient) source.hasty_run = 0;
   source.has_past = has_past(now, source);
   const bool has_paused = source.patience >= 0.5;
   const bool tight = now < pressure_until_;
@@ -70,7 +72,9 @@ Treatment Sources::on_request(Instant now, const IpAddress& address, Manner mann
   if (manner != Manner::hasty && !relentless) return Treatment::normal;
   if (source.has_past) return under_siege(now) ? Treatment::spare_only : Treatment::normal;
   on_hasty_stranger(now, address, source);
-  return under_siege(now) ? Treatment::slow_down : Treatment::spare_only;
+  source.hasty_run = std::min(source.hasty_run + 1, kLongestBacklog);
+  const bool may_refuse = mesh_is_busy_ || now < proven_until_ || source.hasty_run == kLongestBacklog;
+  return under_siege(now) && may_refuse ? Treatment::slow_down : Treatment::spare_only;
 }
 
 void Sources::add_busy_regular(Instant now, const IpAddress& address) {
@@ -121,7 +125,7 @@ std::optional<Duration> Sources::on_offence(Instant now, const IpAddress& addres
   source->offences = 0;
   source->counted = false;
   // Slowing the crowd down relieves the cap, so a siege lasts for as long as new flooders keep coming.
-  if (ending == Ending::flooding) siege_until_ = now + kSiege;
+  if (ending == Ending::flooding) siege_until_ = proven_until_ = now + kSiege;
   source->banned_until = now + ban;
   return ban;
 }

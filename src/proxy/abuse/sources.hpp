@@ -2,8 +2,10 @@
 //
 // One hasty stranger may be a new merchant, so it may use whatever capacity is spare. A crowd of hasty
 // strangers while the cap is tight is a siege. Then each is told to slow down, and is banned only for
-// ignoring that. A client that works off a backlog looks the same for a while, so an address with a past,
-// here or at another gateway, is no stranger. Nor is one banned while it also carries patient clients.
+// ignoring that. Until one has been, the crowd may be clients catching up after an outage, so it is refused
+// only while the whole mesh is busy. A client that works off a backlog looks the same for a while, so an
+// address with a past, here or at another gateway, is no stranger. Nor is one banned while it also carries
+// patient clients.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -33,6 +35,7 @@ class Sources {
   Treatment on_request(Instant now, const IpAddress& address, Manner manner, bool vouched);
   /// The cap is nearly used up, and requests are waiting for it.
   void on_pressure(Instant now) { pressure_until_ = now + 10s; }
+  void set_mesh_is_busy(bool busy) { mesh_is_busy_ = busy; }
   /// Returns for how long the source is banned, if this is one offence too many.
   std::optional<Duration> on_offence(Instant now, const IpAddress& address, Ending ending);
 
@@ -63,6 +66,7 @@ class Sources {
     float patience = 0;  // recent patient requests; this and the next fade
     float offences = 0;
     std::uint8_t bans = 0;
+    std::uint8_t hasty_run = 0;  // requests since it last paused
     bool regular = false;
     bool listed = false;  // among the busy regulars
     bool has_past = false;
@@ -80,6 +84,8 @@ class Sources {
   std::deque<Instant> crowd_;  // when the last few strangers turned hasty
   Instant pressure_until_;
   Instant siege_until_;
+  Instant proven_until_;  // a flooder has been banned
+  bool mesh_is_busy_ = true;
 };
 
 }  // namespace seawall::proxy
