@@ -13,6 +13,8 @@ Verdict judge(Finding& finding, const Key& key, std::string_view binding, const 
   if (finding.won) return Verdict::proceed;
   const Attempt* rival = leading_attempt(finding.record);
   if (rival == nullptr) return finding.lingers ? Verdict::held : Verdict::unavailable;
+  // Without a majority, a bare claim may never have won, or may have been released.
+  if (rival->state() == CLAIMED && !finding.majority_heard) return Verdict::unavailable;
   if (!Keyring::same_content(rival->binding(), binding)) return Verdict::mismatch;
   if (rival->state() < DONE) return is_running(*rival, is_alive) ? Verdict::running : Verdict::outcome_lost;
   if (rival->state() == ANSWERED_ELSEWHERE) return Verdict::running;  // a later retry will get it

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/recovery.hpp"
+#include "ledger/verdict.hpp"
 #include "mesh/mesh.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
@@ -127,6 +128,16 @@ TEST(Owner, RepeatsAReleaseToAVoterThatWasAwayWhenItAsked) {
   owner.handle_session({2});
   owner.flush();
   EXPECT_EQ(releases, 1);
+}
+
+TEST(Verdict, ABareClaimIsNoConflictWithoutAMajority) {
+  const Keyring keyring({});
+  const auto alive = [](std::uint64_t) { return true; };
+  Finding finding;
+  finding.record.add_attempts()->set_state(CLAIMED);
+  EXPECT_EQ(judge(finding, {}, "", keyring, alive), Verdict::unavailable);
+  finding.majority_heard = true;
+  EXPECT_EQ(judge(finding, {}, "", keyring, alive), Verdict::running);
 }
 
 TEST(Owner, HoldsClaimsBackFromSilentVotersAndStillEndsThemAll) {
