@@ -94,8 +94,11 @@ class Judge:
         attempts = group(self.h["send"], "id")
         for answer in self.h["answer"]:
             earlier = [s for s in attempts[answer["id"]] if s["t"] < answer["t"]]
-            if answer["own"] in ("key_outcome_lost", "outcome_unknown", "application_timeout"):
-                self.expect(self.world.faults("gateway", earlier[0]["t"], answer["t"]), "1 outcome lost in peace", answer)
+            if answer["own"] in ("key_outcome_lost", "key_held", "outcome_unknown", "application_timeout"):
+                faults = self.world.faults("gateway", earlier[0]["t"], answer["t"])
+                self.expect(faults, "1 outcome lost in peace", answer)
+            if answer["own"] == "key_held":
+                self.expect(answer["attempt"] not in self.received, "3 refused but received", answer)
             if answer["own"] == "key_mismatch":
                 self.expect(len({s["body"] for s in earlier}) > 1, "1 false mismatch", answer)
 
