@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxNameLength = 40;
 constexpr size_t kMaxSites = 1000;
+constexpr size_t kMaxGateways = 32;  // a SYN cookie has five bits to name one
 constexpr size_t kMaxControllers = 7;
 constexpr std::int64_t kMaxAsn = 0xffff'fffe;
 
@@ -85,6 +86,9 @@ class MeshParser {
     if (mesh_.sites.size() > kMaxSites) root.require("site").fail(fmt::format("is limited to {}", kMaxSites));
     if (mesh_.controllers.size() > kMaxControllers) {
       root.require("controller").fail(fmt::format("is limited to {}", kMaxControllers));
+    }
+    if (mesh_.gateways().size() > kMaxGateways) {
+      root.require("origin").fail(fmt::format("is limited to {} gateways in all", kMaxGateways));
     }
     read_users(root);
     if (const auto ports = root.find("ports")) read_ports(TomlTable(*ports));

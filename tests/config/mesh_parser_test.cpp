@@ -54,5 +54,20 @@ TEST(MeshParser, NamesTheLineAndTheCause) {
   }
 }
 
+TEST(MeshParser, RefusesMoreGatewaysThanACookieCanName) {
+  const auto with_gateways = [](int count) {
+    std::string more;
+    for (int i = 2; i < count; ++i) {
+      more += fmt::format("[[origin.gateway]]\nname = \"more-{0}\"\naddress = \"10.0.1.{0}\"\n", i);
+    }
+    return parse_mesh_config(
+        example("[[origin.gateway]]\nname = \"dub-1", more + "[[origin.gateway]]\nname = \"dub-1"),
+        "mesh.toml");
+  };
+  EXPECT_EQ(with_gateways(32).gateways().size(), 32);
+  EXPECT_THAT([&] { with_gateways(33); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("limited to 32 gateways")));
+}
+
 }  // namespace
 }  // namespace seawall::config
