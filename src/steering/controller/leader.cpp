@@ -101,9 +101,10 @@ void Leader::tick(Instant now) {
         planning_->guard([this, began = now](const Outcome<Proposal>& outcome) {
           if (!outcome.value) spdlog::error("steering: planning failed: {}", outcome.error);
           const Proposal proposal = outcome.value.value_or(Proposal{});
-          spdlog::info("steering: found {} changes in {:.2f} s, for misses of {:.1f}% rather than {:.1f}%",
-                       proposal.changes.size(), to_seconds(Clock::now() - began),
-                       100 * proposal.with_changes.missed_share, 100 * proposal.without_changes.missed_share);
+          spdlog::log(proposal.changes.empty() ? spdlog::level::debug : spdlog::level::info,
+                      "steering: found {} changes in {:.2f} s, for misses of {:.1f}% rather than {:.1f}%",
+                      proposal.changes.size(), to_seconds(Clock::now() - began),
+                      100 * proposal.with_changes.missed_share, 100 * proposal.without_changes.missed_share);
           helm_->adopt(proposal, Clock::now());
           if (helm_->revision() != written_revision_) commit();
         }));
