@@ -177,7 +177,9 @@ void Trunk::tick(world::World& world, Instant now) {
     append_number<uint64_t>(stamped, to_number(Clock::now()));
     send(machine, stamped);
     const Instant heard = peers_[machine].heard;
-    if (heard != Instant() && !peers_[machine].finished) absences_.observe(machine, heard, now, world);
+    // Before time zero a machine that is busy starting its nodes is no fault.
+    if (heard != Instant() && !peers_[machine].finished && now >= zero())
+      absences_.observe(machine, heard, now, world);
   }
 
   const std::scoped_lock lock(clock_mutex_);

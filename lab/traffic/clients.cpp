@@ -92,7 +92,7 @@ void Clients::send_closing(size_t slot, Instant due) {
   const auto found = slots_.find(slot);
   if (found == slots_.end()) return;
   if (found->second->link->is_open())
-    send({due, slot, found->second->host, kClosingRequests + slot, 1, Purpose::closing});
+    send({due, slot, found->second->host, kClosingRequests + found->second->id, 1, Purpose::closing});
   retire(slot);
 }
 
