@@ -103,3 +103,18 @@ Thirty more were drawn at random. What they broke in the lab:
 In the product they found hangs on a lossy backhaul, where the tunnel lost every repeat of a segment; a refusal whose key stayed claimed;
 and several needless refusals and short uses of a small cap. With timeouts of 1 s and 6 s, overloaded or paused sites lose over 5% of
 the connections that move. No mesh could keep that promise there, and the check was left as the promise has it.
+
+## Fragments between machines
+
+A full-sized packet and the trunk's label do not fit a 1,500-byte path, and the trunk first left that to IP fragments.
+On links that both duplicated and reordered packets, one origin then stopped winning claims about 15 s into a burst, in
+three runs of three, with 799 refusals in one. Its etcd lost its quorum too, while small tunnelled packets crossed as usual.
+
+The first guess was a collapse in the mesh's ordered messages. But the replay window drops a duplicate before that code
+sees it, so duplicates could not matter there. What the victims shared was their size. The machine's `ReasmFails` stood at
+944,349, against at most 27,285 elsewhere: a duplicate fragment that arrives after its packet is whole starts a new
+reassembly, which holds memory for 30 s, and the kernel allows 4 MB.
+
+Raising `ipfrag_high_thresh` would change the host, which the lab never does. The trunk now cuts and joins packets
+itself, and forgets the oldest unfinished one. The same bursts then gave no refusal. The product's own packets fit
+1,500 bytes, so it meets this only on a backhaul with a smaller MTU.
