@@ -100,7 +100,8 @@ rocksdb::DBOptions database_options(size_t buffer_bytes) {
   options.allow_concurrent_memtable_write = false;
   options.allow_fallocate = false;
   options.track_and_verify_wals_in_manifest = true;
-  options.max_total_wal_size = 8 * buffer_bytes;
+  // The index fills slowly, and until it is flushed no write-ahead file can go.
+  options.max_total_wal_size = 2 * buffer_bytes;
   options.max_background_jobs = 4;
   options.max_open_files = 2000;
   options.bytes_per_sync = 1 << 20;  // a flush must not queue megabytes ahead of a commit's sync
