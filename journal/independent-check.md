@@ -4,7 +4,103 @@ The lab's judge grew up beside the product and could share its blind spots. So a
 and the docs wrote a second client, application and judge, in [tests/independent](../tests/independent). It uses the lab
 as the world, and none of its checks.
 
-## What was run
+## The last run
+
+Each run had 6 sites, 3 origins with a cap of 120, and clients in 10 networks, and took three to four minutes. On one machine,
+the 12 schedules other than `machines.txt` and `chaos.py` 5, 13, 21 and 22 ran two at a time on 8-core virtual machines. The four
+machines had 4 cores each and an MTU of 1,500. Under `machines.txt` they lost power with their unsynced writes, singly and
+together, and were paused and partitioned, also one way; in the harder of two such plans their links also lost, duplicated and reordered packets.
+The other schedules bring the lab's own faults.
+
+The last commit, 559203f, came too late for the whole set on four machines. It got the harder plan and `cap.txt`. 7bad0ac differs from it
+only in how soon the ledger flushes its write-ahead log, and got both plans and six schedules. Every run was made once.
+
+| Cases | One machine, 559203f, 16 runs | Four, 559203f, 2 runs | Four, 7bad0ac, 8 runs | Violations |
+| --- | --- | --- | --- | --- |
+| 1. Acknowledged requests | 266,491 | 62,554 | 147,750 | 0 |
+| 1. Keys sent more than once | 14,829 | 2,449 | 7,939 | 0 |
+| 1. Pipelined pairs | 36,843 | 8,616 | 20,735 | 0 |
+| 2. SYNs owed a drop | 430,345 | 53,428 | 240,236 | 0 |
+| 2. Open connections stopped by a rule | 4,139 | 542 | 2,449 | 0 |
+| 2. Listings searched for a lost rule | 1,790 | 254 | 1,078 | 0 |
+| 3. Receipts in the busiest second | 120 | 120 | 120 | 0 |
+| 3. Refusals | 47,605 | 18,306 | 18,420 | 0 |
+| 3. Accepted connections | 56,484 | 10,493 | 29,752 | 0 |
+| 3. Spans of 5 s with excess demand | 96 | 36 | 23 | **3**, on one machine |
+| 4. Packets scanned | 3,988,478 | 893,723 | 2,224,004 | 0 |
+| 4. Answers in which the application named its address | 12,233 | 3,065 | 6,584 | 0 |
+| 5. Connections that moved or whose site was hit | 8,853 | 1,073 | 5,611 | 0, and none was lost |
+| 5. Connections reset | 3,626 | 794 | 2,706 | 0 late or groundless |
+
+- **The cap was not used in full.** In `cap.txt`, three overlapping spans between 68 and 76 s used 94.6 to 94.7% of the caps, where 95%
+  is promised. Every gateway was in order and refusing. The machine was busy, and clients stalled for up to 0.7 s then, but the cause
+  is not known. That schedule passed on 7bad0ac, and on four machines.
+- In four of these runs a client stalled for 1 s or more, which the judge fails: `cap.txt` (at 101 s), `quorum.txt` and `chaos.py 21` on one
+  machine, and `cap.txt` on four with 7bad0ac. Their cases are in the table, and their timing is weaker evidence. In one run a clock jump fell while its
+  machine had no power, and was not carried out.
+- 61 SYNs that were owed a drop passed at a site that had withdrawn. The promise covers only announcing sites.
+- One connection on 7bad0ac timed out while its client's probes found no working path, which is no hang.
+- The same 16 runs on one machine with 7bad0ac had 267,215 acknowledged requests and 9,191 cases of survival, and no violation
+  once the judge knew [how long a drain lasts](#where-the-second-judge-was-wrong).
+- `doctor.py` altered one record in 29 ways, and the judge named each.
+
+## What the second round added
+
+The first round, at the end of this page, ran on one machine and left out whole clauses: the 5 s limit on resets, needless
+refusals, use of the cap, lost rules and unacknowledged writes. It also excused any reset near a fault of *any* gateway. The
+judge now checks those clauses. It excuses a reset only if the connection's own gateway ended or was silent for about 3 s, and
+a timeout only if the client was retransmitting while its own probes found no service. Full disks, killed workers, BIRDs and
+etcds, reloads, handovers, plain HTTP, clients without timestamps and random schedules were new too.
+
+The check uses `seawall-lab node` everywhere, so one machine and several take the same path. The lab does not start until its
+own application has answered it, so the check's application sits behind two further services.
+
+## What the second round found
+
+Before the last run there were 32 runs on one machine, one in three namespaces and 14 on four machines, while the product was changing.
+
+**Hangs after a real power cut.** On 77f2deb, the three machines with the origins and four of the six sites lost power
+together, and with it their unsynced writes. 54 open connections then got no reset in 80 s, on paths that worked, and one more
+hung in its handshake. The two sites that had stayed up knew those connections and probed them. But the clients' routes led to
+restarted sites, which knew nothing and dropped their packets. The lab's `power_off` keeps unsynced writes, so no run on one
+machine had shown it. Gateways now sync `flows.log` every second and take ended runs back from sites. The same cut on b21d974
+gave no hang.
+
+**A collapse that was the lab's.** With links that both duplicated and reordered packets, one origin's gateways won no claim for
+13 s and refused about 1,000 requests, in three runs of three. Either impairment alone did nothing. Small tunnelled requests and
+the check's beacons crossed the same links on time, so the checker blamed the mesh's ordered messages. That was wrong. The
+lab's trunk sent full-sized packets as IP fragments, and late duplicates filled the receiving kernel's reassembly memory, so only
+large packets died. The trunk now cuts packets itself. On 9198129 the same links gave no such refusal, where there had been 799.
+
+**A slow return of etcd**, seen once and not explained. On c102ffa, a controller whose etcd was killed still had no vote 20 s later.
+A second such kill then left rule writes without a leader for 14 s. One etcd panicked during that recovery, and rejoined by itself.
+
+Failures on a machine that other work had overloaded, which show nothing either way:
+
+- `disks.txt` gave 360 needless refusals. A restarted gateway took 22 s to begin running, while another lab on that machine also stood still for 16 s,
+  so two origins lacked a voter where the judge counted one. Later runs of it gave none.
+- Two runs left the cap unused for 5 and 16 spans, one had 6 needless refusals, and one had a reset after 5.3 s. In each, the clients
+  themselves stalled for about 2 to 5 s. The judge now fails a run in which a client stalls for 1 s.
+
+## Where the second judge was wrong
+
+- It called 18 resets late. Each client's first packet had reached a site that lost power within 2 s, and the reset came within 3 s
+  of its return. A path must now work for the whole 5 s. The model that mended the hangs read this change and agreed, and the 54 hangs
+  are still reported.
+- In `chaos.py 13` it reported the caps unused, down to 90.6%. One gateway was draining all that time, for 95 s, and the judge had
+  ended the drain at the schedule's 15 s. [promises.md](../docs/promises.md) leaves a draining gateway out of the live caps, and so does
+  the judge now. The fact remains that an origin with a draining gateway did not reach its cap, while the sibling refused requests.
+- It reported a stale site just after a paused machine woke. The site's own neighbours had its withdrawal; only the first machine's copy
+  of the routes showed it announcing. The judge now believes the neighbours.
+- It took the last packet heard for a connection's last sign of life, but sites probe the connections of dead gateways. So it
+  missed the gateway's fault, and called the resets groundless.
+- It reported a silent site where a past withdrawal was still on its way through the internet, and where the client itself had stalled.
+  The first cure excused far too much, which `doctor.py` showed.
+- It flagged the sites' ICMP errors, which come from the public address, as leaks.
+
+## The first round
+
+### What was run
 
 Seven schedules of about three minutes, with 70 events in all, on commit eb32471. Each had 5 sites, 3 origins with a cap
 of 120, and clients in 10 networks. Sites, gateways and controllers were killed, paused, cut off and powered off, and came
@@ -23,7 +119,7 @@ side on a shared 32-core machine. Nothing here shows 60 sites or 50,000 rule cha
 - Four bytes of TCP header or ciphertext matched an address four times. The judge puts that down to chance.
 - `doctor.py` altered one record in 17 ways, and the judge named each.
 
-## What it found
+### What it found
 
 The schedules found no violation on that commit. Single `curl` requests to an application with
 22 odd answers found these on 44a8a91:
@@ -41,7 +137,7 @@ Two more things were seen, which break none of the five promises:
 - On 44a8a91, the slowest of 5,540 `ledger_unavailable` answers took 5.1 s from the client's sending, where ledger.md says 4 s.
   That includes the path and any upload, which the record cannot separate.
 
-## A repeat on 250fef1
+### A repeat on 250fef1
 
 The same seven schedules gave 98,719 acknowledged requests, 161,856 SYNs owed a drop, a busiest second of 120 and 1,420,156
 scanned packets, with no violation of the first four promises. Survival was 3,104 of 3,115 cases, and at least 95% in each event.
@@ -51,9 +147,9 @@ just after its site lost power. Probes show that their networks then had no serv
 the kill of every site, and a spell with no route. TCP's doubling waits fit those gaps. The lab saw one retransmission find
 no route at 49 s, and the other client's request arrived, once, at 81 s. The remaining retransmissions were not recorded, so
 the cause is inferred. If it is right, [promises.md](../docs/promises.md#5-connections-survive) counts these as lost but not
-as hangs. This judge is stricter and was left so, which means that `sites.txt` can fail in this way.
+as hangs. The judge of that time was stricter. It now records each retransmission and draws the same line.
 
-## Where the judge was wrong
+### Where the judge was wrong
 
 - It first reported a stale site: for a second after a partition healed, a site passed SYNs by rules 15 s old. The neighbours'
   record showed that it had withdrawn, and it announced only after catching up. The promise covers announcing sites, so the

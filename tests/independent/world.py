@@ -99,6 +99,9 @@ class World:
                     outages.append(Outage(node, fault["action"], began, partial=bool(fault["from"])))
                 elif begun := [o for o in outages if (o.node, o.action, o.end) == (node, fault["action"], FOREVER)]:
                     begun[0].end = fault["t"]
+        for left in (o for o in outages if o.action == "exit"):  # A drain goes on until its process has left.
+            drains = [o.start for o in outages if (o.node, o.action) == (left.node, "drain") and o.start < left.start]
+            left.action, left.start = "drain", max(drains, default=left.start)
         return outages
 
     def chores(self) -> list[Outage]:
