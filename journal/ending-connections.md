@@ -77,3 +77,14 @@ price of a disk write in every handshake.
 The first lab run with gateway faults reported 476 late resets. The history showed two causes, neither in the
 product. The machine was overloaded, and the lab's clients noticed resets seconds after their kernels had stopped
 retransmitting. And with overlapping faults, the check started its clock at another gateway's outage.
+
+## The hang that remains
+
+One of the soaks had one hang among 7,766 cases, with its gateway alive throughout. Its link lost about three packets in
+four, and its first request had taken 47 s. The client sent two segments of its sixth request. The first arrived at last, and
+the second was not seen again in the 45 s before the client gave up. Its answers to the gateway's probes did arrive, so the
+gateway knew that bytes were missing. That fits a retransmission timer stretched by the earlier losses, which a nudge cannot
+shorten; the client's timer itself was not recorded.
+
+The gateway could reset a client that stays silent on bytes that it has admitted to sending. That would keep the letter of
+the promise, and would also end connections that were about to recover. It has not been tried.
