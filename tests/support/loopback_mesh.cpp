@@ -1,5 +1,8 @@
 #include "tests/support/loopback_mesh.hpp"
 
+#include <sys/socket.h>
+#include <sys/un.h>
+
 #include <boost/asio/io_context.hpp>
 #include <thread>
 
@@ -10,8 +13,21 @@
 namespace seawall::test {
 namespace {
 
-std::string describe(const MeshShape& shape) {
-  std::uint32_t next_address = (127U << 24) | (1U << 23) | (secret_number() & 0x7ffc00);
+/// Returns the first of 1,024 loopback addresses that no other test has. The abstract name that `claim` is
+/// bound to keeps them for as long as it is open.
+std::uint32_t claim_addresses(const UniqueFd& claim) {
+  while (true) {
+    const std::uint32_t first = (127U << 24) | (1U << 23) | (secret_number() & 0x7ffc00);
+    sockaddr_un name{.sun_family = AF_UNIX};
+    fmt::format_to(&name.sun_path[1], "seawall-test-{}", first);
+    const int result = ::bind(claim.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name);
+    if (result != 0 && errno == EADDRINUSE) continue;
+    check_errno(result, "claim loopback addresses");
+    return first;
+  }
+}
+
+std::string describe(const MeshShape& shape, std::uint32_t next_address) {
   const auto member = [&](std::string_view table, std::string_view role, int index) {
     return fmt::format("[[{}]]\nname = '{}-{}'\naddress = '{}'\n", table, role, index,
                        IpAddress::from_v4(++next_address).to_string());
@@ -49,8 +65,8 @@ interface = 'uplink'
 
 }  // namespace
 
-LoopbackMesh::LoopbackMesh(const MeshShape& shape) {
-  write_file(description(), describe(shape));
+LoopbackMesh::LoopbackMesh(const MeshShape& shape) : claim_(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)) {
+  write_file(description(), describe(shape, claim_addresses(claim_)));
   identity::provision(description(), profiles());
 }
 

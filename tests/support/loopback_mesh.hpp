@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/unique_fd.hpp"
 #include "node/node.hpp"
 
 namespace seawall::test {
@@ -35,6 +36,7 @@ class LoopbackMesh {
                                                  std::vector<std::string> arguments) const;
 
  private:
+  UniqueFd claim_;
   TempDirectory folder_;
 };
 
