@@ -135,3 +135,11 @@ scenario's 60 sites there were four misses in 52,333, and each was behind anothe
 Sites now spill to where it costs least, and a pipeline's keys are claimed together.
 With 12 sites that took 99.75% to 99.89%. With 60 it is 99.989%, four requests short of the target. What is left is first requests of
 clients whom BGP sends 200 ms away, some of them in the first seconds, when the opening rush has left only the farthest origin wanting more.
+
+## A disk that had not levelled off
+
+In a soak with keys kept for five minutes, the fullest gateway's disk still grew at half an hour, from 150 MB at the middle to 235 and
+271 MB. One look at a running gateway showed a write-ahead file larger than its tables, and the limit on such files was 512 MB, so
+the guess was that they piled up while the index's buffer filled. The limit is now 128 MB. Throughput at 40,000 requests a second
+did not change, and neither did the growth: the next soak ended at 239 MB. So the guess was wrong, and no log of 512 MB was ever seen.
+The next suspect is expired tables that wait in level 0 for a compaction. That has not been checked.
