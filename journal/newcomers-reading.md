@@ -33,7 +33,6 @@ No file in `src/` or `lab/` has over 350 lines. The formatter had broken one dia
 
 | What | Why |
 | --- | --- |
-| `Workers` in `base` is a thread pool, while a gateway's and the lab's workers are processes | It should be `ThreadPool`. A file that uses it was being changed for a fault at the time |
 | `Door`, `Verdict`, `Roster`, `Leader` and `History` each name two or more things | Each is right in its own namespace, and they seldom meet in one file |
 | `site/site.cpp` holds the lease gate's wiring, the farewell and the handover | They share state, and a split would trade 250 readable lines for hooks |
 | The ledger keeps runs as bare integers, and `Front` does so with connections | They go straight into protocol buffers. A type would add a conversion at each use |

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "admission/admission.hpp"
-#include "base/workers.hpp"
+#include "base/thread_pool.hpp"
 #include "node/node.hpp"
 #include "proxy/abuse/sources.hpp"
 #include "proxy/worker.pb.h"
@@ -45,7 +45,7 @@ class BotWatch {
   bool nearly_used_up_ = false;
   Path file_;
   std::set<IpAddress> saved_;
-  Workers disk_;
+  ThreadPool disk_;
   Ticker measuring_;
   Ticker inquiring_;
   Ticker saving_;

@@ -82,8 +82,8 @@ class ControllerEnd::Shell {
   }
 
  private:
-  Workers editing_;
-  Workers compacting_;
+  ThreadPool editing_;
+  ThreadPool compacting_;
   ControllerLogic logic_;
   api::Routes routes_;
   Ticker ticker_;

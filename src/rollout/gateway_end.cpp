@@ -108,7 +108,7 @@ class GatewayEnd::Shell {
 
   mesh::Mesh& mesh_;
   Path partners_file_;
-  Workers thread_;
+  ThreadPool thread_;
   GatewayLogic logic_;
   wire::Abusers abusers_;
   Ticker ticker_;

@@ -27,8 +27,8 @@ class EtcdStore final : public Store {
   void keep_house(std::uint64_t revision);
 
   node::Node& node_;
-  Workers readers_;
-  Workers writers_;  // apart from the readers, so that neither can starve the other
+  ThreadPool readers_;
+  ThreadPool writers_;  // apart from the readers, so that neither can starve the other
   Member member_;
   std::optional<Term> term_;
   bool is_claiming_ = false;

@@ -35,7 +35,7 @@ Member::Member(node::Node& node, Force force)
     : node_(node),
       data_(node.directories().state / "etcd"),
       sockets_(make_folder(node.directories().runtime / "etcd")),
-      workers_(node.loop(), 1),
+      thread_(node.loop(), 1),
       bridge_(node, sockets_),
       own_{node.self().id, Phase::waiting, read_log_position(data_)},
       last_unstalled_(Clock::now()),
@@ -153,7 +153,7 @@ void Member::rejoin(const EtcdClient& peer) {
     }
     return peer.add_learner(self);
   };
-  workers_.run(replace_old_self, [this](const Outcome<std::vector<EtcdMember>>& members) {
+  thread_.run(replace_old_self, [this](const Outcome<std::vector<EtcdMember>>& members) {
     is_busy_ = false;
     if (!members.value) {
       spdlog::debug("cannot rejoin the store yet: {}", members.error);
@@ -186,7 +186,7 @@ void Member::inspect(Instant now) {
     found.status.reset();
     return found;
   };
-  workers_.run(look, [this](Outcome<Inspection> outcome) {
+  thread_.run(look, [this](Outcome<Inspection> outcome) {
     is_busy_ = false;
     adopt(std::move(outcome.value).value_or(Inspection{}));
   });

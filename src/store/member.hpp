@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/process.hpp"
-#include "base/workers.hpp"
+#include "base/thread_pool.hpp"
 #include "node/node.hpp"
 #include "store/bridge.hpp"
 #include "store/entrance.hpp"
@@ -54,7 +54,7 @@ class Member {
   node::Node& node_;
   Path data_;
   Path sockets_;
-  Workers workers_;  // declared first, so that a call in progress fails fast once what follows is gone
+  ThreadPool thread_;  // declared first, so that a call in progress fails fast once what follows is gone
   Bridge bridge_;
   std::optional<Process> etcd_;
   Standing own_;

@@ -24,7 +24,8 @@ std::shared_ptr<const Atlas> load_atlas(const config::SteeringSettings& settings
 }  // namespace
 
 ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
-    : services_{node, store, Workers(node.loop(), 2), Workers(node.loop(), 1), std::make_shared<Atlas>()},
+    : services_{node, store, ThreadPool(node.loop(), 2), ThreadPool(node.loop(), 1),
+                std::make_shared<Atlas>()},
       ticker_(node.loop(), 1s, [this](Instant now) { tick(now); }) {
   try {
     services_.atlas = load_atlas(node.config().steering, node.directories().config);

@@ -2,7 +2,7 @@
 // No order leaves before the state that it comes from has been stored under this term.
 #pragma once
 
-#include "base/workers.hpp"
+#include "base/thread_pool.hpp"
 #include "node/node.hpp"
 #include "steering/helm.hpp"
 #include "steering/wire.hpp"
@@ -16,8 +16,8 @@ constexpr std::string_view kStateKey = "steering/state";
 struct Services {
   node::Node& node;
   store::Store& store;
-  Workers planners;
-  Workers writer;
+  ThreadPool planners;
+  ThreadPool writer;
   std::shared_ptr<const Atlas> atlas;
 };
 

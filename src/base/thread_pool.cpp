@@ -1,16 +1,16 @@
-#include "base/workers.hpp"
+#include "base/thread_pool.hpp"
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
 namespace seawall {
 
-Workers::Workers(Loop& loop, size_t thread_count)
+ThreadPool::ThreadPool(Loop& loop, size_t thread_count)
     : loop_(loop), pool_(std::make_unique<asio::thread_pool>(thread_count)) {}
 
-Workers::~Workers() = default;
+ThreadPool::~ThreadPool() = default;
 
-void Workers::start(std::function<void()> task) {
+void ThreadPool::start(std::function<void()> task) {
   asio::post(*pool_, std::move(task));
 }
 

@@ -22,11 +22,11 @@ struct Outcome {
   std::string error;
 };
 
-class Workers {
+class ThreadPool {
  public:
-  Workers(Loop& loop, size_t thread_count);
+  ThreadPool(Loop& loop, size_t thread_count);
   /// Waits for work that has begun. No `done` is called afterwards.
-  ~Workers();
+  ~ThreadPool();
 
   /// Runs `work` on a thread, and then `done(Outcome)` on the loop.
   template <class Work, class Done>
