@@ -71,8 +71,8 @@ proxy::Treatment BotWatch::on_question(Instant now, const proxy::wire::Question&
   const IpAddress source = IpAddress::from_bytes(as_bytes(question.client_address()));
   if (handlers_.is_protected(source)) return proxy::Treatment::normal;
   const auto manner = static_cast<proxy::Manner>(question.manner());
-  sources_.set_mesh_is_busy(admission_.mesh_is_busy());
-  const proxy::Treatment treatment = sources_.on_request(now, source, manner, question.certified());
+  const proxy::Treatment treatment = sources_.on_request(
+      now, source, manner, {.certified = question.certified(), .mesh_is_busy = admission_.mesh_is_busy()});
   if (treatment != proxy::Treatment::slow_down) return treatment;
   if (only_counts()) return proxy::Treatment::spare_only;
   admission_.count_refusal();

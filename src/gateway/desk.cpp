@@ -58,7 +58,7 @@ void Desk::on_question(proxy::WorkerId worker, const wire::Question& question, a
                                      relief.close, question.long_body() ? uploads_ : nullptr};
   if (!question.has_keyed()) return ask_permit(id, opened);
   const auto forecast = forecasts_.find(id);
-  if (forecast == forecasts_.end() || forecast->second.request != question.keyed().SerializeAsString()) {
+  if (forecast == forecasts_.end() || keyed_request(forecast->second.foretold) != keyed_request(question)) {
     forecasts_.erase(id);
     claim(id, question);
   } else if (forecast->second.claim) {
@@ -77,7 +77,7 @@ void Desk::claim(CaseId id, const wire::Question& question) {
 void Desk::on_forecast(proxy::WorkerId worker, const wire::Question& forecast) {
   if (admission_.room().bearable < 1) return;  // it may well be refused
   const CaseId id(worker, forecast.ticket());
-  forecasts_[id].request = forecast.keyed().SerializeAsString();
+  forecasts_[id].foretold = forecast;
   ledger_.claim(keyed_request(forecast), lifetime_.guard([this, id](ledger::Decision decision) {
     on_early_claim(id, std::move(decision));
   }));

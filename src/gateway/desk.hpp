@@ -49,7 +49,7 @@ class Desk {
   };
 
   struct Forecast {
-    std::string request;  ///< Serialised, to be compared with the question's.
+    proxy::wire::Question foretold;
     std::optional<ledger::Claim> claim;
     std::optional<proxy::wire::Question> question;  ///< If it came before the ledger's verdict.
   };

@@ -23,6 +23,8 @@ struct KeyedRequest {
   std::string_view method;
   std::string_view target;
   std::string_view body;  ///< The decoded body, or a digest of it if that is how the proxy always passes it.
+
+  bool operator==(const KeyedRequest&) const = default;
 };
 
 enum class Verdict : std::uint8_t {

@@ -48,7 +48,8 @@ class Abuse : public testing::Test {
       client.pace = Pace(now);  // it reconnects
       return;
     }
-    const Treatment treatment = sources.on_request(now, client.source, manner, false);
+    const Treatment treatment =
+        sources.on_request(now, client.source, manner, {.mesh_is_busy = mesh_is_busy});
     const bool slowed = treatment == Treatment::slow_down;
     const Duration wait = treatment == Treatment::spare_only ? wait_for_spare : Duration();
     ++(slowed ? client.slowed : client.served);
@@ -60,12 +61,13 @@ class Abuse : public testing::Test {
 
   Instant now = Instant() + 1h;
   Duration wait_for_spare{};
+  bool mesh_is_busy = true;
   Sources sources;
   std::vector<Client> clients;
 };
 
 TEST_F(Abuse, WhileTheMeshHasRoomABacklogIsNotRefusedButAFloodIsStillBanned) {
-  sources.set_mesh_is_busy(false);
+  mesh_is_busy = false;
   add_crowd();
   run(5s, true);
   EXPECT_TRUE(sources.under_siege(now));
@@ -106,8 +108,7 @@ TEST_F(Abuse, StragglersOfASiegeGetTwoRequestsEachAndItEndsAfterThem) {
 }
 
 TEST_F(Abuse, BacklogsOfClientsWithAPastHereOrElsewhereAreNoSiege) {
-  for (int source = 1; source <= 10; ++source)
-    sources.on_request(now, address(source), Manner::ordinary, false);
+  for (int source = 1; source <= 10; ++source) sources.on_request(now, address(source), Manner::ordinary, {});
   now += 100s;
   EXPECT_TRUE(sources.can_vouch_for(now, address(1)));
   for (int source = 1; source <= 20; ++source) add(source, 100ms);

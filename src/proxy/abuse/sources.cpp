@@ -50,7 +50,8 @@ Sources::Source* Sources::touch(Instant now, const IpAddress& address) {
   return &source;
 }
 
-Treatment Sources::on_request(Instant now, const IpAddress& address, Manner manner, bool vouched) {
+Treatment Sources::on_request(Instant now, const IpAddress& address, Manner manner,
+                              Circumstances circumstances) {
   Source untracked;
   Source* found = touch(now, address);
   Source& source = found != nullptr ? *found : untracked;
@@ -62,7 +63,8 @@ Treatment Sources::on_request(Instant now, const IpAddress& address, Manner mann
   const bool has_paused = source.patience >= 0.5;
   const bool tight = now < pressure_until_;
   const bool has_history = now - source.first_request >= kRegularAfter && source.bans == 0;
-  if (vouched || (has_history && !under_siege(now) && (has_paused || !tight))) source.regular = true;
+  if (circumstances.certified || (has_history && !under_siege(now) && (has_paused || !tight)))
+    source.regular = true;
   if (source.regular) {
     if (manner == Manner::hasty && !source.listed) add_busy_regular(now, address);
     return Treatment::normal;
@@ -73,7 +75,8 @@ Treatment Sources::on_request(Instant now, const IpAddress& address, Manner mann
   if (source.has_past) return under_siege(now) ? Treatment::spare_only : Treatment::normal;
   on_hasty_stranger(now, address, source);
   source.hasty_run = std::min(source.hasty_run + 1, kLongestBacklog);
-  const bool may_refuse = mesh_is_busy_ || now < proven_until_ || source.hasty_run == kLongestBacklog;
+  const bool may_refuse =
+      circumstances.mesh_is_busy || now < proven_until_ || source.hasty_run == kLongestBacklog;
   return under_siege(now) && may_refuse ? Treatment::slow_down : Treatment::spare_only;
 }
 

@@ -27,15 +27,18 @@ enum class Treatment : std::uint8_t {
   slow_down,   ///< Refuse it at once.
 };
 
+struct Circumstances {
+  bool certified = false;  ///< The client has shown a certificate.
+  bool mesh_is_busy = false;
+};
+
 class Sources {
  public:
   static constexpr size_t kMaxSources = size_t{1} << 20;
 
-  /// `vouched`: the client has a certificate.
-  Treatment on_request(Instant now, const IpAddress& address, Manner manner, bool vouched);
+  Treatment on_request(Instant now, const IpAddress& address, Manner manner, Circumstances circumstances);
   /// The cap is nearly used up, and requests are waiting for it.
   void on_pressure(Instant now) { pressure_until_ = now + 10s; }
-  void set_mesh_is_busy(bool busy) { mesh_is_busy_ = busy; }
   /// Returns for how long the source is banned, if this is one offence too many.
   std::optional<Duration> on_offence(Instant now, const IpAddress& address, Ending ending);
 
@@ -85,7 +88,6 @@ class Sources {
   Instant pressure_until_;
   Instant siege_until_;
   Instant proven_until_;  // a flooder has been banned
-  bool mesh_is_busy_ = true;
 };
 
 }  // namespace seawall::proxy
