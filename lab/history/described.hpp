@@ -3,6 +3,7 @@
 
 #include <boost/describe.hpp>
 #include <boost/mp11.hpp>
+#include <boost/pfr/tuple_size.hpp>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <vector>
@@ -30,6 +31,8 @@ concept Parsable = requires { T::parse(std::string_view()); };
 template <class Struct, class Visit>
 void for_each_field(Struct& value, const Visit& visit) {
   using Members = boost::describe::describe_members<std::remove_const_t<Struct>, boost::describe::mod_public>;
+  static_assert(boost::mp11::mp_size<Members>() == boost::pfr::tuple_size_v<std::remove_const_t<Struct>>,
+                "BOOST_DESCRIBE_STRUCT leaves out a field, which would silently keep its default");
   boost::mp11::mp_for_each<Members>([&](auto member) { visit(member.name, value.*member.pointer); });
 }
 

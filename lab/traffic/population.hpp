@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/describe.hpp>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct Host {
   bool small_mtu = false;  ///< The world gives this address a 1,280-byte path.
   Duration direct_round_trip{};
 };
+BOOST_DESCRIBE_STRUCT(Host, (), (address, network, timestamps, small_mtu, direct_round_trip))
 
 class Population {
  public:

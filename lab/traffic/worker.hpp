@@ -9,8 +9,6 @@ namespace seawall::lab::traffic {
 /// Retries and replacements need as many descriptors again, and all stay under the usual limit of 20,000.
 constexpr size_t kConnectionsPerWorker = 6000;
 
-BOOST_DESCRIBE_STRUCT(Host, (), (address, network, timestamps, small_mtu))
-
 struct WorkerPlan {
   std::string scenario;  ///< In TOML.
   double scale = 1;

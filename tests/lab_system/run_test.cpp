@@ -30,6 +30,10 @@ void expect_every_promise_kept(const Path& out) {
   EXPECT_EQ(report["valid"], true);
   EXPECT_GT(report["answered"], 0.99);
   EXPECT_GT(report["flood"]["filtered_pps"], 15'000);
+  // The application takes 2 ms of the difference. The rest is the round trip to the nearest origin.
+  EXPECT_GT(report["established_connections"]["wait_ms"]["p50"].get<double>() -
+                report["added_wait_ms"]["p50"].get<double>(),
+            12);
   for (const auto& [name, promise] : report["promises"].items()) {
     EXPECT_GT(promise["cases"], 0) << name;
     EXPECT_EQ(promise["violations"], 0) << name;
