@@ -12,23 +12,30 @@ std::optional<double> scaled(std::optional<double> value, double scale) {
   return value ? std::optional(*value / scale) : std::nullopt;
 }
 
-/// Each `demand` event, and the return to what it replaced.
+/// Demand goes back to what the latest event that is still in force asks for. If that one began after
+/// `ending`, it has had its way already.
+DemandChange end_of(const scenario::Event& ending, const scenario::Scenario& scenario, double scale) {
+  DemandChange change{ending.at_s + *ending.for_s, ending.ramp_s};
+  std::optional<double> rps = scenario.clients.rps;
+  std::optional<double> connections = scenario.clients.connections;
+  for (const scenario::Event& other : scenario.events) {
+    const bool later = &other > &ending;
+    if (other.for_s && other.at_s + *other.for_s <= change.at_s) continue;
+    if (later && other.at_s >= change.at_s) break;
+    if (other.rps) rps = later ? std::nullopt : other.rps;
+    if (other.connections) connections = later ? std::nullopt : other.connections;
+  }
+  if (ending.rps) change.rps = scaled(rps, scale);
+  if (ending.connections) change.connections = scaled(connections, scale);
+  return change;
+}
+
 std::vector<DemandChange> demand_changes(const scenario::Scenario& scenario, double scale) {
   std::vector<DemandChange> changes;
   for (const scenario::Event& event : scenario.events) {
     if (event.action != scenario::Action::demand) continue;
-    DemandChange undo{event.at_s + event.for_s.value_or(0), event.ramp_s, scenario.clients.rps / scale,
-                      scenario.clients.connections / scale};
-    std::ranges::sort(changes, {}, &DemandChange::at_s);
-    for (const DemandChange& earlier : changes) {
-      if (earlier.at_s > event.at_s) break;
-      if (earlier.rps) undo.rps = earlier.rps;
-      if (earlier.connections) undo.connections = earlier.connections;
-    }
-    if (!event.rps) undo.rps.reset();
-    if (!event.connections) undo.connections.reset();
     changes.push_back({event.at_s, event.ramp_s, scaled(event.rps, scale), scaled(event.connections, scale)});
-    if (event.for_s) changes.push_back(undo);
+    if (event.for_s) changes.push_back(end_of(event, scenario, scale));
   }
   return changes;
 }

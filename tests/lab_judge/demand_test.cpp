@@ -113,6 +113,20 @@ TEST(Schedule, DemandRampsUpAndComesBack) {
   EXPECT_EQ(std::ranges::count(all, 0, &Arrival::requests), 1000);
 }
 
+TEST(Schedule, OfOverlappingDemandsTheLaterCountsAndBothEnd) {
+  const std::vector<Arrival> all = arrivals({}, R"(event = [
+    { at_s = 10, do = "demand", rps = 600000, for_s = 30 },
+    { at_s = 25, do = "demand", rps = 100000, for_s = 35 },
+    { at_s = 70, do = "demand", rps = 500000 },
+    { at_s = 80, do = "demand", rps = 200000, for_s = 10 }])");
+  EXPECT_NEAR(rate(all, 10, 25), 600, 25);
+  EXPECT_NEAR(rate(all, 25, 40), 100, 25);
+  EXPECT_NEAR(rate(all, 40, 60), 100, 25);
+  EXPECT_NEAR(rate(all, 60, 70), 300, 25);
+  EXPECT_NEAR(rate(all, 80, 90), 200, 25);
+  EXPECT_NEAR(rate(all, 90, 100), 500, 25);
+}
+
 TEST(Population, SharesOfClientsLackTimestampsOrHaveASmallPath) {
   EXPECT_NEAR(share_of_clients({"clients.nat_share=0"}, [](const Host& host) { return !host.timestamps; }),
               0.3, 0.02);
