@@ -8,13 +8,13 @@
 #include "base/error.hpp"
 #include "config/mesh_config.hpp"
 #include "config/toml_table.hpp"
+#include "filter/cookie.hpp"
 
 namespace seawall::config {
 namespace {
 
 constexpr size_t kMaxNameLength = 40;
 constexpr size_t kMaxSites = 1000;
-constexpr size_t kMaxGateways = 32;  // a SYN cookie has five bits to name one
 constexpr size_t kMaxControllers = 7;
 constexpr std::int64_t kMaxAsn = 0xffff'fffe;
 
@@ -87,8 +87,8 @@ class MeshParser {
     if (mesh_.controllers.size() > kMaxControllers) {
       root.require("controller").fail(fmt::format("is limited to {}", kMaxControllers));
     }
-    if (mesh_.gateways().size() > kMaxGateways) {
-      root.require("origin").fail(fmt::format("is limited to {} gateways in all", kMaxGateways));
+    if (mesh_.gateways().size() > filter::kGatewaySlots) {
+      root.require("origin").fail(fmt::format("is limited to {} gateways in all", filter::kGatewaySlots));
     }
     read_users(root);
     if (const auto ports = root.find("ports")) read_ports(TomlTable(*ports));

@@ -127,6 +127,23 @@ TEST_F(Connections, OfARestartedGatewayAreResetThoughTheirLastAcknowledgementsWe
   EXPECT_TRUE(was_reset(made.client));
 }
 
+TEST(RecentFlows, KnowWhereTheRepliesOfTheLatestConnectionEnd) {
+  RecentFlows recent;
+  const Bytes data(100);
+  const auto end_after = [&](std::uint32_t sequence, std::uint8_t flags, ByteView payload) {
+    recent.note_reply({.sequence = sequence, .flags = flags, .payload = payload}, RunId{1}, 0);
+    std::optional<std::uint32_t> end;
+    recent.for_each([&](const packet::Flow&, const RecentFlows::Sighting& seen) { end = seen.sent; });
+    return end;
+  };
+  recent.note({}, {RunId{1}, 5000}, 5001, 0, Instant());
+  EXPECT_EQ(end_after(1'000'000, packet::kAck, data), 1'000'100);
+  EXPECT_EQ(end_after(5001, packet::kAck, data), 1'000'100) << "a retransmission from far behind";
+  EXPECT_EQ(end_after(1'000'100, packet::kFin, {}), 1'000'101);
+  recent.note({}, {RunId{1}, 999'000}, 999'001, 0, Instant());
+  EXPECT_EQ(end_after(999'001, packet::kAck, data), 999'101) << "a new connection on the same ports";
+}
+
 TEST_F(Connections, OfARetiredGatewayAreResetAtOnce) {
   const Call made = call();
   gateways[0]->logic.publisher().retire(now);

@@ -1,6 +1,7 @@
 #include "flows/gateway/connection_table.hpp"
 
 #include "flows/segments.hpp"
+#include "flows/sequence.hpp"
 
 namespace seawall::flows {
 namespace {
@@ -97,8 +98,7 @@ void ConnectionTable::handle_handshake(WayIn way, ByteView ip, const packet::Tcp
     if (known != flows_.end() && known->second.cookie == handshake.cookie.value()) return;
     return router_.reply(way, reset_to_client(handshake.flow, segment.acknowledgement));
   }
-  const bool speaks = !segment.payload.empty() || (segment.flags & packet::kFin) != 0;
-  if (!speaks && keep_waiting(handshake, way, now)) return;
+  if (is_bare(segment) && keep_waiting(handshake, way, now)) return;
   silent_.erase(handshake.flow);
   adopt(handshake, way, ip, segment, now);
 }

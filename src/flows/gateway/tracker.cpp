@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "flows/sequence.hpp"
+
 namespace seawall::flows {
 namespace {
 
@@ -14,22 +16,6 @@ constexpr std::uint32_t kAcknowledgementSlack = 1U << 16;
 constexpr Duration kLingerOnceTold = 70s;
 /// Outlasts the longest gap between retransmissions, 120 s, and leaves an idle client time to ask.
 constexpr Duration kLingerUntold = 300s;
-
-bool is_between(std::uint32_t number, std::uint32_t first, std::uint32_t last) {
-  return number - first <= last - first;
-}
-
-bool is_after(std::uint32_t number, std::uint32_t mark) {
-  return static_cast<std::int32_t>(number - mark) > 0;
-}
-
-void advance(std::uint32_t& mark, std::uint32_t number) {
-  if (is_after(number, mark)) mark = number;
-}
-
-std::uint32_t end_of(const packet::TcpPacket& segment) {
-  return segment.sequence + segment.payload.size() + ((segment.flags & packet::kFin) != 0 ? 1 : 0);
-}
 
 }  // namespace
 
@@ -62,7 +48,7 @@ bool Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
     return false;
   }
   last_sent_ = now;
-  const bool repeats = end_of(segment) != segment.sequence && is_after(sent_, segment.sequence);
+  const bool repeats = !is_bare(segment) && is_after(sent_, segment.sequence);
   we_finished_ |= (segment.flags & packet::kFin) != 0;
   advance(sent_, end_of(segment));
   advance(received_, segment.acknowledgement);

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "flows/directory/directory.hpp"
+#include "flows/sequence.hpp"
 #include "flows/tunnel.hpp"
 
 namespace seawall::flows {
@@ -17,6 +18,7 @@ class RecentFlows {
   struct Sighting {
     RunId run;
     Link link = kAnyLink;
+    std::optional<std::uint32_t> cookie;
     std::optional<std::uint32_t> acknowledged;
     /// The end of the replies. It is ahead if the client's last acknowledgements were lost.
     std::optional<std::uint32_t> sent;
@@ -24,18 +26,22 @@ class RecentFlows {
   };
 
   /// True at most once a second for each flow.
-  bool note(const packet::Flow& flow, RunId run, std::uint32_t acknowledgement, Link link, Instant now) {
-    Sighting& sighting = see(flow, run, link);
+  bool note(const packet::Flow& flow, const Claim& claim, std::uint32_t acknowledgement, Link link,
+            Instant now) {
+    Sighting& sighting = see(flow, claim.run, link);
+    const bool ports_were_reused = sighting.cookie && sighting.cookie != claim.cookie;
+    if (ports_were_reused) sighting.sent.reset();
+    sighting.cookie = claim.cookie;
     sighting.acknowledged = acknowledgement;
     const bool is_news = now - sighting.reported >= 1s;
     if (is_news) sighting.reported = now;
     return is_news;
   }
 
-  void note_reply(const packet::Flow& flow, RunId run, std::uint32_t end, Link link) {
-    constexpr std::uint32_t kOldestRetransmission = 1U << 18;
-    Sighting& sighting = see(flow, run, link);
-    if (!sighting.sent || *sighting.sent - end > kOldestRetransmission) sighting.sent = end;
+  void note_reply(const packet::TcpPacket& reply, RunId run, Link link) {
+    if (is_bare(reply)) return;
+    Sighting& sighting = see(reply.outbound_flow(), run, link);
+    if (!sighting.sent || is_after(end_of(reply), *sighting.sent)) sighting.sent = end_of(reply);
   }
 
   void tick(Instant now) {

@@ -47,7 +47,6 @@ void Roster::refresh(Instant now) {
   const size_t slots_before = slots_.size();
   slots_.clear();
   for (const config::Gateway* gateway : config_.gateways()) {
-    if (slots_.size() == filter::kGatewaySlots) break;
     Entry& entry = entries_[gateway->id];
     if (is_reachable(mesh_, gateway->id)) entry.accusers.clear();
     entry.declared_dead = quorum_accuses(entry, now);

@@ -93,8 +93,8 @@ void SiteLogic::deliver(const Claim& claim, const Frame& frame, const packet::Tc
   send_frame(mesh_, directory_.find_run(claim.run)->gateway, frame);
   if (acknowledges && (frame.kind == Frame::Kind::handshake || segment.payload.empty())) {
     // It proves no client yet, or may only answer a probe, so steering is not told.
-    recent_.note(flow, claim.run, segment.acknowledgement, frame.link, Instant());
-  } else if (acknowledges && recent_.note(flow, claim.run, segment.acknowledgement, frame.link, now)) {
+    recent_.note(flow, claim, segment.acknowledgement, frame.link, Instant());
+  } else if (acknowledges && recent_.note(flow, claim, segment.acknowledgement, frame.link, now)) {
     on_arrival_({IpAddress::from_v4(flow.client), frame.link});
   }
 }
@@ -149,9 +149,7 @@ void SiteLogic::send_reply(RunId sender, const Frame& frame, const packet::TcpPa
     return;
   }
   ++counts_.replies;
-  if (!segment.payload.empty())
-    recent_.note_reply(segment.outbound_flow(), sender, segment.sequence + segment.payload.size(),
-                       frame.link);
+  recent_.note_reply(segment, sender, frame.link);
   if (segment.ip.ttl == kReplyTtl) return edge_.send(frame.ip, frame.link);
   Bytes copy(frame.ip.begin(), frame.ip.end());
   reinterpret_cast<packet::Ipv4Header*>(copy.data())->ttl = kReplyTtl;
