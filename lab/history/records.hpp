@@ -172,9 +172,10 @@ struct ClientPacket {
   Fate fate = Fate::delivered;
   bool syn = false;
   std::uint32_t sequence = 0;
-  std::uint32_t bytes = 0;  ///< Of data.
+  std::uint32_t bytes = 0;            ///< Of data.
+  std::uint32_t acknowledgement = 0;  ///< 0 if it bears none.
 };
-BOOST_DESCRIBE_STRUCT(ClientPacket, (), (at, client, site, fate, syn, sequence, bytes))
+BOOST_DESCRIBE_STRUCT(ClientPacket, (), (at, client, site, fate, syn, sequence, bytes, acknowledgement))
 
 /// `dictated`: in header bits that the sender cannot choose. `cookie`: the sequence number or timestamp of
 /// the service's SYN-ACK. `telling`: anywhere else.

@@ -37,6 +37,7 @@ void Boundary::on_client(int site, history::Fate fate, ByteView packet) {
     record.syn = (tcp->flags & packet::kSyn) != 0;
     record.sequence = tcp->sequence;
     record.bytes = tcp->payload.size();
+    if ((tcp->flags & packet::kAck) != 0) record.acknowledgement = tcp->acknowledgement;
   } else if (const std::optional<packet::TooBig> error = packet::parse_too_big(packet)) {
     flow = error->flow;
   }

@@ -103,6 +103,8 @@ class Link::State : public std::enable_shared_from_this<State> {
     record_.at = Clock::now();
     record_.ending = ending;
     record_.bytes_acked = bytes_acked(socket_.native_handle());
+    if (ending == Ending::timeout && record_.detail.empty())
+      record_.detail = describe_timer(socket_.native_handle());
     return record_;
   }
 

@@ -36,6 +36,13 @@ void bind_to(int fd, const Endpoint& endpoint) {
               "bind to " + endpoint.to_string());
 }
 
+tcp_info info_of(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  check_errno(getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size), "read a socket's state");
+  return info;
+}
+
 }  // namespace
 
 InNamespace::InNamespace(const Path& network_namespace) : home_(open_namespace("/proc/thread-self/ns/net")) {
@@ -80,10 +87,14 @@ Endpoint local_endpoint(int fd) {
 }
 
 std::uint64_t bytes_acked(int fd) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  check_errno(getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size), "read a socket's state");
-  return std::max<std::uint64_t>(info.tcpi_bytes_acked, 1) - 1;  // the SYN counts as a byte
+  return std::max<std::uint64_t>(info_of(fd).tcpi_bytes_acked, 1) - 1;  // the SYN counts as a byte
+}
+
+std::string describe_timer(int fd) {
+  const tcp_info info = info_of(fd);
+  return fmt::format("timer {} ms, round trip {} ms, doublings {}, expiries {}, segments out {}",
+                     info.tcpi_rto / 1000, info.tcpi_rtt / 1000, info.tcpi_backoff, info.tcpi_retransmits,
+                     info.tcpi_unacked);
 }
 
 }  // namespace seawall::lab::traffic

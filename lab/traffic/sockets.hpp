@@ -32,5 +32,7 @@ int connect_to(int fd, const Endpoint& peer);
 Endpoint local_endpoint(int fd);
 /// How much of what was written the peer has acknowledged.
 std::uint64_t bytes_acked(int fd);
+/// The state of its retransmission timer, for people.
+std::string describe_timer(int fd);
 
 }  // namespace seawall::lab::traffic
