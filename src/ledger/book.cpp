@@ -85,7 +85,7 @@ void Book::set_settled_layout(std::uint64_t layout) {
   head_changed_ = true;
 }
 
-void Book::age(Instant now) {
+bool Book::age(Instant now) {
   const auto in_ms = [](Duration span) { return static_cast<std::uint64_t>(span / 1ms); };
   head_.set_running_ms(in_ms(now - running_since_));
   auto& ages = *head_.mutable_ages();
@@ -93,17 +93,18 @@ void Book::age(Instant now) {
     head_.set_first_entry(ages[0].entry());
     ages.erase(ages.begin());
   }
-  if (ages.empty() || head_.running_ms() - ages.rbegin()->running_ms() >= in_ms(retention_ / kAgeSteps)) {
-    Head::Age& step = *ages.Add();
-    step.set_running_ms(head_.running_ms());
-    step.set_entry(head_.next_entry());
-  }
+  if (!ages.empty() && head_.running_ms() - ages.rbegin()->running_ms() < in_ms(retention_ / kAgeSteps))
+    return false;
+  Head::Age& step = *ages.Add();
+  step.set_running_ms(head_.running_ms());
+  step.set_entry(head_.next_entry());
+  return true;
 }
 
 void Book::commit(Instant now) {
   if (head_changed_ || !new_entries_.empty() || now - last_commit_ >= kIdleCommitPeriod) {
-    age(now);
-    Commit commit{.first_entry = head_.first_entry()};
+    const bool begins_age_step = age(now);
+    Commit commit{.first_entry = head_.first_entry(), .begins_age_step = begins_age_step};
     for (const Entry& entry : new_entries_) {
       commit.entries.emplace_back(head_.next_entry(), entry.SerializeAsString());
       head_.set_next_entry(head_.next_entry() + 1);

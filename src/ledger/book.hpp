@@ -43,7 +43,8 @@ class Book {
   };
 
   Cached& load(const Key& key);
-  void age(Instant now);
+  /// Returns whether a new step of age begins.
+  bool age(Instant now);
 
   Disk& disk_;
   Duration retention_;

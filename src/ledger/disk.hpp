@@ -22,6 +22,8 @@ struct Commit {
   std::vector<std::pair<Key, std::string>> records;
   /// Entries below this number, and records whose attempts all lie in those, are no longer needed.
   std::uint64_t first_entry = 0;
+  /// What was written before this commit will expire earlier, so the two are best kept in different files.
+  bool begins_age_step = false;
 };
 
 class Disk {

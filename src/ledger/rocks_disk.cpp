@@ -14,7 +14,6 @@
 #include <atomic>
 #include <bit>
 
-#include "base/time.hpp"
 #include "base/unique_fd.hpp"
 #include "ledger/ledger.pb.h"
 
@@ -102,6 +101,7 @@ rocksdb::DBOptions database_options(size_t buffer_bytes) {
   options.track_and_verify_wals_in_manifest = true;
   // The index fills slowly, and until it is flushed no write-ahead file can go.
   options.max_total_wal_size = 2 * buffer_bytes;
+  options.max_manifest_file_size = 4 << 20;  // it gains a line at every flush, and by default grows to 1 GB
   options.max_background_jobs = 4;
   options.max_open_files = 2000;
   options.bytes_per_sync = 1 << 20;  // a flush must not queue megabytes ahead of a commit's sync
@@ -119,8 +119,15 @@ rocksdb::ColumnFamilyOptions family_options(size_t buffer_bytes) {
   return options;
 }
 
+/// The log's tables never overlap, so they are never rewritten, and each is deleted whole.
+rocksdb::ColumnFamilyOptions log_options(size_t buffer_bytes) {
+  rocksdb::ColumnFamilyOptions options = family_options(buffer_bytes);
+  options.level0_file_num_compaction_trigger = 1;  // DeleteFilesInRange passes over level 0
+  return options;
+}
+
 /// Nearly every look-up is for a key that is not there, which the filters answer from memory.
-rocksdb::ColumnFamilyOptions index_options(size_t buffer_bytes, const Expiry& expiry) {
+rocksdb::ColumnFamilyOptions index_options(size_t buffer_bytes, Duration retention, const Expiry& expiry) {
   rocksdb::ColumnFamilyOptions options = family_options(buffer_bytes / 2);
   rocksdb::BlockBasedTableOptions table;
   table.whole_key_filtering = false;  // the prefix is the whole key
@@ -131,6 +138,8 @@ rocksdb::ColumnFamilyOptions index_options(size_t buffer_bytes, const Expiry& ex
   options.memtable_factory.reset(
       rocksdb::NewHashLinkListRepFactory(options.write_buffer_size / 128, 0, 0, false));
   options.compaction_filter = &expiry;
+  // When traffic falls, new keys no longer push compaction through the old ones.
+  options.periodic_compaction_seconds = retention / 1s;
   return options;
 }
 
@@ -153,10 +162,10 @@ struct RocksDisk::Database {
     if (!status.ok()) throw DiskError("{}", status.ToString());
   }
 
-  rocksdb::Status open(const Path& directory) {
+  rocksdb::Status open(const Path& directory, Duration retention) {
     const std::vector<rocksdb::ColumnFamilyDescriptor> families{
-        {rocksdb::kDefaultColumnFamilyName, index_options(buffer_bytes, expiry)},
-        {"log", family_options(buffer_bytes)}};
+        {rocksdb::kDefaultColumnFamilyName, index_options(buffer_bytes, retention, expiry)},
+        {"log", log_options(buffer_bytes)}};
     std::vector<rocksdb::ColumnFamilyHandle*> handles;
     rocksdb::DB* opened = nullptr;
     rocksdb::Status status =
@@ -175,10 +184,27 @@ struct RocksDisk::Database {
     check(status);
     return value;
   }
+
+  /// Left alone, buffers are flushed when they are full, which at a low rate is long after their keys have
+  /// expired. Until then they hold memory, and keep the write-ahead files.
+  void begin_flush() {
+    rocksdb::FlushOptions options;
+    options.wait = false;
+    options.allow_write_stall = true;  // or else it waits here until there would be none
+    const rocksdb::Status status = db->Flush(options, {index.get(), log.get()});
+    if (!status.IsTryAgain()) check(status);  // which means that it is behind with earlier ones
+  }
+
+  void expire_below(std::uint64_t first_entry) {
+    expiry.first_entry = first_entry;
+    const std::string first_kept = entry_key(first_entry);
+    const rocksdb::Slice end(first_kept);
+    check(rocksdb::DeleteFilesInRange(db.get(), log.get(), nullptr, &end, /*include_end=*/false));
+  }
 };
 
-RocksDisk::RocksDisk(Path directory, bool has_copies)
-    : directory_(std::move(directory)), has_copies_(has_copies) {}
+RocksDisk::RocksDisk(Path directory, bool has_copies, Duration retention)
+    : directory_(std::move(directory)), has_copies_(has_copies), retention_(retention) {}
 RocksDisk::~RocksDisk() = default;
 
 std::optional<std::string> RocksDisk::open() {
@@ -189,14 +215,14 @@ std::optional<std::string> RocksDisk::open() {
   const std::uint64_t capacity = std::filesystem::space(directory_, ignored).capacity;
   database_->buffer_bytes = std::clamp<std::uint64_t>(capacity / 128, 256 << 10, 64 << 20);
 
-  if (status.ok()) status = database_->open(directory_);
+  if (status.ok()) status = database_->open(directory_, retention_);
   if (has_copies_ && (status.IsCorruption() || status.IsPathNotFound())) {
     const Path aside = directory_.string() + ".damaged";
     spdlog::error("the ledger is damaged ({}); moving it to {} and starting afresh", status.ToString(),
                   aside.string());
     std::filesystem::remove_all(aside, ignored);
     std::filesystem::rename(directory_, aside, ignored);
-    status = database_->open(directory_);
+    status = database_->open(directory_, retention_);
   }
   database_->check(status);
   if (!has_copies_)
@@ -209,14 +235,13 @@ std::optional<std::string> RocksDisk::read_record(const Key& key) {
 }
 
 std::optional<std::string> RocksDisk::read_entry(std::uint64_t number) {
+  if (number < database_->expiry.first_entry) return std::nullopt;
   return database_->get(*database_->log, entry_key(number));
 }
 
 void RocksDisk::commit(const Commit& commit) {
   Database& database = *database_;
-  const bool expires = commit.first_entry > database.expiry.first_entry;
-  const std::string log_start = entry_key(0);
-  const std::string log_kept = entry_key(commit.first_entry);
+  if (commit.begins_age_step) database.begin_flush();
 
   rocksdb::WriteBatch batch;
   database.check(batch.Put(database.index.get(), kHeadKey, commit.head));
@@ -224,19 +249,14 @@ void RocksDisk::commit(const Commit& commit) {
     database.check(batch.Put(database.index.get(), as_text(key), record));
   for (const auto& [number, entry] : commit.entries)
     database.check(batch.Put(database.log.get(), entry_key(number), entry));
-  if (expires)
-    database.check(batch.DeleteRange(database.log.get(), entry_key(database.expiry.first_entry), log_kept));
   rocksdb::WriteOptions options;
   options.sync = true;
   database.check(database.db->Write(options, &batch));
   if (database.last_commit) database.last_commit->note(database.db->GetLatestSequenceNumber());
 
-  if (!expires) return;
-  database.expiry.first_entry = commit.first_entry;
-  const rocksdb::Slice begin(log_start);
-  const rocksdb::Slice end(log_kept);
-  database.check(rocksdb::DeleteFilesInRange(database.db.get(), database.log.get(), &begin, &end,
-                                             /*include_end=*/false));
+  // A table that was being moved is passed over, so this is repeated even if nothing more has expired.
+  if (commit.first_entry > database.expiry.first_entry || commit.begins_age_step)
+    database.expire_below(commit.first_entry);
 }
 
 std::uint64_t RocksDisk::size_bytes() const {

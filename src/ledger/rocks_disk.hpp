@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/files.hpp"
+#include "base/time.hpp"
 #include "ledger/disk.hpp"
 
 namespace seawall::ledger {
@@ -12,7 +13,7 @@ class RocksDisk final : public Disk {
  public:
   /// With `has_copies`, a damaged database is set aside and a new one begun, which the other voters will
   /// fill.
-  RocksDisk(Path directory, bool has_copies);
+  RocksDisk(Path directory, bool has_copies, Duration retention);
   ~RocksDisk() override;
 
   std::optional<std::string> open() override;
@@ -28,6 +29,7 @@ class RocksDisk final : public Disk {
 
   Path directory_;
   bool has_copies_;
+  Duration retention_;
   std::unique_ptr<Database> database_;
 };
 

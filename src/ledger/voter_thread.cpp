@@ -12,7 +12,7 @@ constexpr Duration kCommitPeriod = 2ms;
 
 VoterThread::VoterThread(NodeId self, Layout layout, const Path& directory, Duration retention,
                          std::function<void(Letters)> send)
-    : disk_(directory, layout.seat_count() > 1),
+    : disk_(directory, layout.seat_count() > 1, retention),
       voter_(self, secret_number(), std::move(layout), disk_, retention),
       send_(std::move(send)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}

@@ -42,12 +42,12 @@ class RottenDisk : public testing::Test {
 
 TEST_F(RottenDisk, DamageThatOnlyAReadFindsIsSetAsideToo) {
   {
-    RocksDisk disk(directory, true);
+    RocksDisk disk(directory, true, 1h);
     fill(disk);
     disk.open();  // moves the commits into tables
   }
   flip_a_bit_in(largest_file(".sst"));
-  RocksDisk disk(directory, true);
+  RocksDisk disk(directory, true, 1h);
   ASSERT_EQ(disk.open(), "99");
   ASSERT_THROW(read_everything(disk), DiskError);
   EXPECT_EQ(disk.open(), std::nullopt);
@@ -56,11 +56,11 @@ TEST_F(RottenDisk, DamageThatOnlyAReadFindsIsSetAsideToo) {
 
 TEST_F(RottenDisk, WithoutCopiesItNeverGoesBackToAnEarlierCommit) {
   {
-    RocksDisk disk(directory, false);
+    RocksDisk disk(directory, false, 1h);
     fill(disk);
   }
   flip_a_bit_in(largest_file(".log"));
-  RocksDisk disk(directory, false);
+  RocksDisk disk(directory, false, 1h);
   EXPECT_THROW(disk.open(), DiskError);
   EXPECT_THROW(disk.open(), DiskError);
   remove(directory / "last-commit");
@@ -69,12 +69,12 @@ TEST_F(RottenDisk, WithoutCopiesItNeverGoesBackToAnEarlierCommit) {
 
 TEST_F(RottenDisk, ACommitTornByAPowerCutIsNoDamage) {
   {
-    RocksDisk disk(directory, false);
+    RocksDisk disk(directory, false, 1h);
     fill(disk);
   }
   const Path log = largest_file(".log");
   write_file(log, read_file(log) + std::string("torn\x40\0\1", 7) + std::string(100, '\0'));
-  EXPECT_EQ(RocksDisk(directory, false).open(), "99");
+  EXPECT_EQ(RocksDisk(directory, false, 1h).open(), "99");
 }
 
 }  // namespace

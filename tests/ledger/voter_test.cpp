@@ -46,7 +46,7 @@ class LoneVoter {
 
 TEST(Voter, KeepsAKeyForItsRetentionInRunningTime) {
   const TempDirectory folder;
-  RocksDisk disk(folder.path(), false);
+  RocksDisk disk(folder.path(), false, 1h);
   LoneVoter voter(disk);
   EXPECT_EQ(voter.claim('a'), Vote::YES);
   voter.run_for(30min);
@@ -91,7 +91,7 @@ std::string votes_as_a_disk_fills(const Path& folder) {
   check_errno(unshare(CLONE_NEWNS), "make a mount namespace");
   check_errno(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make mounts private");
   check_errno(mount("tmpfs", folder.c_str(), "tmpfs", 0, "size=16m"), "mount a small file system");
-  RocksDisk disk(folder / "ledger", false);
+  RocksDisk disk(folder / "ledger", false, 1h);
   LoneVoter voter(disk);
   std::string votes;
   const auto vote_on = [&](char key) {
@@ -123,7 +123,7 @@ TEST(VoterDeathTest, RocksDbResumesAfterItsFileSystemWasFull) {
 TEST(Voter, WithoutCopiesItNeverDiscardsADamagedDisk) {
   const TempDirectory folder;
   write_file(folder.path() / "CURRENT", "rubbish");
-  RocksDisk disk(folder.path(), false);
+  RocksDisk disk(folder.path(), false, 1h);
   EXPECT_EQ(LoneVoter(disk).claim('a'), Vote::ABSTAIN);
 }
 
