@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
-#include "config/toml_table.hpp"
 #include "lab/world/host/lab_directory.hpp"
 #include "lab/world/host/sandbox.hpp"
 
@@ -64,8 +63,7 @@ run::LabOptions Launch::load() const {
                           .program = program.empty()
                                          ? fs::read_symlink("/proc/self/exe").replace_filename("seawall")
                                          : fs::absolute(program),
-                          .settings = settings.empty() ? "" : read_file(settings)};
-  config::parse_toml(options.settings, settings);
+                          .settings = {settings.empty() ? "" : read_file(settings), settings}};
   if (std::isnan(scale) || scale < 1 || scale > kMostScale)
     throw InputError("--scale must be from 1 to {:.0f}", kMostScale);
   if (options.policy == model::PolicyName::oracle)
@@ -73,6 +71,7 @@ run::LabOptions Launch::load() const {
   if (::access(options.program.c_str(), X_OK) != 0) {
     throw InputError("cannot run {}: build it with `make`", options.program.string());
   }
+  run::check_mesh(options);
   return options;
 }
 

@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "lab/model/model.hpp"
 #include "lab/run/stage.hpp"
-#include "lab/world/mesh/description.hpp"
+#include "lab/traffic/schedule.hpp"
 
 namespace seawall::lab::run {
 namespace {
@@ -15,10 +15,11 @@ constexpr Duration kStartPatience = 120s;
 constexpr Duration kClientPatience = 300s;
 constexpr Duration kModelPatience = 120s;
 
-/// The product's tables are sized for the whole mission by default, and the lab holds dozens of sites.
-std::string table_sizes(const traffic::Population& population) {
+std::vector<world::Settings> mesh_settings(const LabOptions& options) {
+  // The product's tables are sized for the whole mission by default, and the lab holds dozens of sites.
   constexpr size_t kSpareFlows = 500'000;
-  return fmt::format("\n[filter]\nflows = {}\n", population.clients().size() + kSpareFlows);
+  const size_t flows = 2 * traffic::peak_connections(options.scenario, options.scale) + kSpareFlows;
+  return {{Steersman::settings()}, {fmt::format("filter.flows = {}", flows)}, options.settings};
 }
 
 std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layout,
@@ -59,6 +60,10 @@ const NetworkNamespace* running_controller(world::World& world) {
 
 }  // namespace
 
+void check_mesh(const LabOptions& options) {
+  with_settings(describe_mesh(world::Layout(options.scenario, options.scale)), mesh_settings(options));
+}
+
 Lab::Lab(LabOptions options)
     : options_(std::move(options)),
       layout_(options_.scenario, options_.scale, options_.placement),
@@ -87,8 +92,7 @@ Lab::~Lab() {
 
 world::NodeOptions Lab::prepare_nodes() {
   if (options_.placement.machine == 0) {
-    initialise_mesh(layout_, options_.program,
-                    {Steersman::settings(), table_sizes(population_), options_.settings});
+    initialise_mesh(layout_, options_.program, mesh_settings(options_));
     if (trunk_) trunk_->offer_configuration();
   } else {
     trunk_->fetch_configuration();

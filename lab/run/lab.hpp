@@ -13,6 +13,7 @@
 #include "lab/run/usage.hpp"
 #include "lab/world/events/director.hpp"
 #include "lab/world/events/watchdog.hpp"
+#include "lab/world/mesh/description.hpp"
 
 namespace seawall::lab::run {
 
@@ -22,7 +23,7 @@ struct LabOptions {
   model::PolicyName policy = model::PolicyName::planner;
   Path out;                  ///< For the history and the logs.
   Path program;              ///< `seawall`
-  std::string settings;      ///< TOML that is added to mesh.toml.
+  world::Settings settings;  ///< The user's.
   bool interactive = false;  ///< Any event may come, and not only the scenario's.
   DashboardDoor dashboard;
 
@@ -33,6 +34,9 @@ struct LabOptions {
   Path disks;            ///< If given, the nodes' disks are here, and outlive the lab.
   bool rejoins = false;  ///< This machine lost power during the run, which has gone on.
 };
+
+/// Throws InputError if `seawall init` would refuse the mesh, with the user's settings.
+void check_mesh(const LabOptions& options);
 
 class Lab {
  public:

@@ -1,4 +1,6 @@
 // Reads mesh.toml, and refuses a mesh that could not work.
+#include "config/mesh_parser.hpp"
+
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -6,8 +8,6 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "config/mesh_config.hpp"
-#include "config/toml_table.hpp"
 #include "filter/cookie.hpp"
 
 namespace seawall::config {
@@ -245,8 +245,11 @@ class MeshParser {
 
 MeshConfig parse_mesh_config(std::string_view text, const std::string& file_name) {
   const toml::table document = parse_toml(text, file_name);
-  TomlTable root(document);
-  return MeshParser(Path(file_name).parent_path()).parse(root);
+  return read_mesh_config(TomlTable(document), Path(file_name).parent_path());
+}
+
+MeshConfig read_mesh_config(TomlTable root, const Path& folder) {
+  return MeshParser(folder).parse(root);
 }
 
 }  // namespace seawall::config

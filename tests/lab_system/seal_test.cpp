@@ -94,10 +94,14 @@ INSTANTIATE_TEST_SUITE_P(By, Interrupted, testing::Values(SIGINT, SIGKILL),
                          [](const auto& signal) { return ::sigabbrev_np(signal.param); });
 
 TEST_F(LabTest, BadInputExitsWithTwoAndStartsNothing) {
+  write_file(file("settings.toml"), "[filter]\n\nflows = 'many'\n");
   const std::vector<std::pair<Words, std::string>> cases{
       {{"run", scenario(), "--out", file("out"), "--scale", "0"}, "--scale must be"},
       {{"run", scenario(), "--out", file("out"), "--set", "sites.cuont=3"}, "cuont"},
       {{"run", scenario(), "--out", file("out"), "--policy", "oracle"}, "`seawall-lab model` only"},
+      {{"run", scenario(), "--out", file("out"), "--settings", file("settings.toml")},
+       "settings.toml:3: filter.flows"},
+      {{"run", scenario(), "--out", file("out"), "--set", "origins.gateways=11"}, "limited to 32 gateways"},
       {{"run", file("absent.toml"), "--out", file("out")}, "absent.toml"},
       {{"node", scenario(), "--out", file("out"), "--machines", "127.0.0.1:7", "--machine", "0", "--start",
         "5"},

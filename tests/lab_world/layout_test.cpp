@@ -38,7 +38,7 @@ TEST(Description, TakesSettingsForATableThatTheLabSetsToo) {
   const SmallWorld world;
   const std::string text =
       with_settings(describe_mesh(world.layout),
-                    {"[filter]\nflows = 70000", "name = \"other\"\n[filter]\ncount_only = true"});
+                    {{"[filter]\nflows = 70000"}, {"name = \"other\"\n[filter]\ncount_only = true"}});
   const config::MeshConfig mesh = config::parse_mesh_config(text, "mesh.toml");
   EXPECT_EQ(mesh.name, "other");
   EXPECT_EQ(mesh.filter.flows, 70000);

@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "base/process.hpp"
-#include "config/toml_table.hpp"
+#include "config/mesh_parser.hpp"
 #include "lab/internet/public_map.hpp"
 
 namespace seawall::lab::world {
@@ -63,12 +63,13 @@ std::string describe_origin(const Layout& layout, const Station& application) {
   return text;
 }
 
-void overlay(toml::table& base, const toml::table& top) {
-  for (const auto& [key, value] : top) {
+/// Nodes are moved, because a copy forgets where it came from.
+void overlay(toml::table& base, toml::table& top) {
+  for (auto&& [key, value] : top) {
     if (toml::table* below = base[key].as_table(); below != nullptr && value.is_table()) {
       overlay(*below, *value.as_table());
     } else {
-      base.insert_or_assign(key, value);
+      value.visit([&](auto& node) { base.insert_or_assign(key, std::move(node)); });
     }
   }
 }
@@ -95,13 +96,17 @@ std::string describe_mesh(const Layout& layout) {
   return text;
 }
 
-std::string with_settings(const std::string& description, const std::vector<std::string>& settings) {
+std::string with_settings(const std::string& description, const std::vector<Settings>& settings) {
   toml::table mesh = config::parse_toml(description, "the lab's description");
-  for (const std::string& text : settings) overlay(mesh, config::parse_toml(text, "the settings"));
+  for (const auto& [text, file] : settings) {
+    toml::table top = config::parse_toml(text, file);
+    overlay(mesh, top);
+  }
+  config::read_mesh_config(config::TomlTable(mesh), mesh_directory());
   return (std::ostringstream() << mesh << '\n').str();
 }
 
-void initialise_mesh(const Layout& layout, const Path& program, const std::vector<std::string>& settings) {
+void initialise_mesh(const Layout& layout, const Path& program, const std::vector<Settings>& settings) {
   const scenario::Scenario& scenario = layout.scenario;
   std::filesystem::create_directories(mesh_directory());
   make_certificate("service-ca", "Seawall lab CA", {"-addext", "keyUsage=critical,keyCertSign"});

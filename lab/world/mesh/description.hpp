@@ -31,9 +31,14 @@ inline Path config_of(const std::string& name) {
 
 std::string describe_mesh(const Layout& layout);
 
-/// The description with each of `settings`, which are TOML, laid over it in turn.
-std::string with_settings(const std::string& description, const std::vector<std::string>& settings);
+/// TOML whose keys are laid over those of the description.
+struct Settings {
+  std::string text;
+  std::string file = "the lab's own settings";  ///< For errors.
+};
 
-void initialise_mesh(const Layout& layout, const Path& program, const std::vector<std::string>& settings);
+/// Lays each over the description in turn. Throws InputError, naming the file and line of a bad setting.
+std::string with_settings(const std::string& description, const std::vector<Settings>& settings);
+void initialise_mesh(const Layout& layout, const Path& program, const std::vector<Settings>& settings);
 
 }  // namespace seawall::lab::world
