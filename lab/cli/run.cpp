@@ -4,6 +4,7 @@
 #include "lab/cli/commands.hpp"
 #include "lab/cli/launch.hpp"
 #include "lab/run/demo_size.hpp"
+#include "lab/traffic/worker.hpp"
 
 namespace seawall::lab::cli {
 namespace {

@@ -54,13 +54,13 @@ lab::report::Second Clientele::play(const LossOf& loss_of, const OnArrival& on_a
     }
     connections_.resize(std::max(connections_.size(), arrival.slot + 1));
     Connection& connection = connections_[arrival.slot];
-    if (arrival.closes_last) connection = open(arrival.host);
+    if (arrival.retires_connection) connection = open(arrival.host);
     recent_requests_[connection.network] += arrival.requests;
     second.due += arrival.requests;
 
     retransmit(connection, arrival.at_s + 0.5, loss_of, on_arrival);
     if (connection.retry_at_s) continue;
-    const double late = late_share(loss_of(connection), arrival.closes_last);
+    const double late = late_share(loss_of(connection), arrival.retires_connection);
     second.on_time += arrival.requests * (1 - late);
     if (random_.chance(late)) {
       connection.stuck_since_s = arrival.at_s;

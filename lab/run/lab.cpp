@@ -194,8 +194,7 @@ void Lab::start_clients() {
   traffic_->prepare();
   wait_for(
       [&] {
-        return fmt::format("the first rules and the clients ({} connected)",
-                           traffic_->progress().connections);
+        return fmt::format("the first rules and the clients ({} connected)", traffic_->totals().connections);
       },
       kClientPatience, [&] { return traffic_->is_ready(); });
   clients_ = Clients::connected;
@@ -237,7 +236,7 @@ void Lab::play_until(Instant end) {
     if (const Instant now = Clock::now(); now >= next_line) {
       next_line += 1s;
       progress_.show(fmt::format("{:4.0f} s  {}", to_seconds(now - zero_),
-                                 progress_.describe(world_, traffic_->progress(), now)),
+                                 progress_.describe(world_, traffic_->totals(), now)),
                      now);
     }
   }
@@ -256,7 +255,7 @@ void Lab::finish() {
       kStartPatience + from_seconds(2 * (clients.timeout_s + 5) * (clients.retries + 1));
   const auto last_requests = [&] {
     return fmt::format("the last requests, on {} connections; each try may take {:g} s",
-                       traffic_->progress().connections, clients.timeout_s);
+                       traffic_->totals().connections, clients.timeout_s);
   };
   wait_for(last_requests, patience, [&] { return clients_ != Clients::playing || traffic_->is_finished(); });
   if (trunk_) {

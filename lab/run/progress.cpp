@@ -33,7 +33,7 @@ void Progress::show(const std::string& text, Instant now) {
   }
 }
 
-std::string Progress::describe(world::World& world, const traffic::Progress& traffic, Instant now) {
+std::string Progress::describe(world::World& world, const traffic::Totals& traffic, Instant now) {
   recent_.emplace_back(now, traffic);
   if (recent_.size() > kRecentSamples + 1) recent_.pop_front();
   const auto& [since, before] = recent_.front();

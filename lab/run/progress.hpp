@@ -16,7 +16,7 @@ class Progress {
   void show(const std::string& text, Instant now);
 
   /// The changing line of a scenario that is playing. Call it about once a second.
-  std::string describe(world::World& world, const traffic::Progress& traffic, Instant now);
+  std::string describe(world::World& world, const traffic::Totals& traffic, Instant now);
 
  private:
   void erase();
@@ -24,7 +24,7 @@ class Progress {
   bool terminal_ = ::isatty(STDOUT_FILENO) == 1;
   bool showing_ = false;
   Instant next_print_ = Clock::now() + 5s;
-  std::deque<std::pair<Instant, traffic::Progress>> recent_;
+  std::deque<std::pair<Instant, traffic::Totals>> recent_;
 };
 
 }  // namespace seawall::lab::run

@@ -77,8 +77,8 @@ traffic::Stage stage_of(world::World& world, const Path& out) {
   const world::Layout& layout = world.layout();
   traffic::Stage stage{.out = out,
                        .worker_command = {"/proc/self/exe", "worker"},
-                       .machine = layout.placement.machine % layout.placement.witnesses,
-                       .machines = layout.placement.witnesses,
+                       .witness = layout.placement.machine % layout.placement.witnesses,
+                       .witnesses = layout.placement.witnesses,
                        .service = layout.service(),
                        .server_name = std::string(world::kServerName),
                        .service_ca = world::service_ca(),

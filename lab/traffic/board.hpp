@@ -22,7 +22,6 @@ struct Board {
   std::atomic<std::uint64_t> openings_left;
   std::atomic<std::uint64_t> due;
   std::atomic<std::uint64_t> on_time;
-  std::atomic<std::uint64_t> refused;
 };
 
 class SharedBoard {

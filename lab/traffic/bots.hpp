@@ -6,7 +6,7 @@
 
 #include "base/random.hpp"
 #include "lab/history/recorder.hpp"
-#include "lab/traffic/link.hpp"
+#include "lab/traffic/http_connection.hpp"
 
 namespace seawall::lab::traffic {
 
@@ -14,7 +14,7 @@ namespace seawall::lab::traffic {
 class Bots {
  public:
   /// Opens `connections_per_s` at the attack's full intensity, and holds at most `max_connections`.
-  Bots(const scenario::Attack& attack, double connections_per_s, std::vector<Host> hosts,
+  Bots(const scenario::Attack& attack, double connections_per_s, std::vector<SourceHost> hosts,
        size_t max_connections, Random random, Dialer& dialer, history::Recorder& recorder);
   ~Bots();
 
@@ -22,7 +22,7 @@ class Bots {
 
  private:
   struct Bot {
-    std::unique_ptr<Link> link;
+    std::unique_ptr<HttpConnection> http;
     IpAddress address;
     std::string unsent;
     double next_byte_s = 0;
@@ -34,7 +34,7 @@ class Bots {
 
   scenario::Attack attack_;
   double connections_per_s_;
-  std::vector<Host> hosts_;
+  std::vector<SourceHost> hosts_;
   size_t max_connections_;
   Random random_;
   Dialer& dialer_;

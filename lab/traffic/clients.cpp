@@ -36,8 +36,8 @@ struct Clients::Payment {
 struct Clients::Session {
   std::uint64_t id = 0;
   size_t slot = 0;
-  Host host;
-  std::unique_ptr<Link> link;
+  SourceHost host;
+  std::unique_ptr<HttpConnection> http;
   std::vector<PaymentPtr> waiting;
   std::vector<PaymentPtr> written;
   int next_position = 0;
@@ -56,7 +56,7 @@ Clients::Clients(const scenario::Scenario& scenario, Dialer& dialer, const LeakS
 
 Clients::~Clients() {
   for (const auto& [id, session] : sessions_) {
-    history::Connection record = session->link->record(Ending::closed);
+    history::Connection record = session->http->record(Ending::closed);
     record.id = id;
     recorder_.add(std::move(record));
   }
@@ -91,7 +91,7 @@ void Clients::retire(size_t slot) {
 void Clients::send_closing(size_t slot, Instant due) {
   const auto found = slots_.find(slot);
   if (found == slots_.end()) return;
-  if (found->second->link->is_open())
+  if (found->second->http->is_open())
     send({due, slot, found->second->host, kClosingRequests + found->second->id, 1, Purpose::closing});
   retire(slot);
 }
@@ -117,12 +117,12 @@ void Clients::sweep(Instant now) {
   for (Session* session : expired) close(*session, Ending::timeout);
 }
 
-Clients::Session& Clients::open(size_t slot, const Host& host) {
+Clients::Session& Clients::open(size_t slot, const SourceHost& host) {
   const std::uint64_t id = next_connection_++;
   Session& session = *(sessions_[id] = std::make_unique<Session>(Session{id, slot, host}));
-  session.link = std::make_unique<Link>(
+  session.http = std::make_unique<HttpConnection>(
       dialer_, host,
-      Link::Handlers{
+      HttpConnection::Handlers{
           .on_open = [this, &session] { write_waiting(session); },
           .on_response = [this, &session](const Response& response) { on_response(session, response); },
           .on_end = [this, &session](Ending ending) { close(session, ending); }});
@@ -130,7 +130,7 @@ Clients::Session& Clients::open(size_t slot, const Host& host) {
   return session;
 }
 
-Clients::Session& Clients::session_of(size_t slot, const Host& host) {
+Clients::Session& Clients::session_of(size_t slot, const SourceHost& host) {
   if (const auto found = slots_.find(slot); found != slots_.end()) return *found->second;
   return *(slots_[slot] = &open(slot, host));
 }
@@ -138,20 +138,20 @@ Clients::Session& Clients::session_of(size_t slot, const Host& host) {
 void Clients::enqueue(Session& session, const PaymentPtr& payment) {
   payment->started = payment->sent = Clock::now();
   payment->position = -1;
-  payment->new_connection = !session.link->is_open();
+  payment->new_connection = !session.http->is_open();
   session.waiting.push_back(payment);
 }
 
 void Clients::write_waiting(Session& session) {
   if (session.retired && session.waiting.empty() && session.written.empty())
     return close(session, Ending::closed);
-  while (session.link->is_open() && !session.waiting.empty() &&
+  while (session.http->is_open() && !session.waiting.empty() &&
          (session.written.empty() || session.waiting.front()->order.requests > 1)) {
     Payment& payment = *session.written.emplace_back(session.waiting.front());
     session.waiting.erase(session.waiting.begin());
     payment.sent = Clock::now();
     payment.position = session.next_position++;
-    session.link->write(payment.request.text(dialer_.destination().server_name, payment.attempt));
+    session.http->write(payment.request.text(dialer_.destination().server_name, payment.attempt));
   }
 }
 
@@ -171,11 +171,11 @@ void Clients::close(Session& session, Ending ending) {
   if (const auto found = slots_.find(session.slot); found != slots_.end() && found->second == &session)
     slots_.erase(found);
   --board_.connections;
-  history::Connection record = session.link->record(ending);
+  history::Connection record = session.http->record(ending);
   record.id = session.id;
   recorder_.add(std::move(record));
 
-  Response partial = session.link->partial_response();
+  Response partial = session.http->partial_response();
   for (const PaymentPtr& payment : session.written)
     conclude(session, payment, ending, std::exchange(partial, {}));
   for (const PaymentPtr& payment : session.waiting) {
@@ -197,7 +197,6 @@ void Clients::conclude(const Session& session, const PaymentPtr& payment, Ending
       answer.nonce, static_cast<std::uint32_t>(response.body.size()),
       !response.answer || response.body == answer.body(response.body.size()), response.reason});
   if (response.status != 0) scan(response);
-  if (ending == Ending::refused || response.status == 503) ++board_.refused;
 
   const Purpose purpose = payment->order.purpose;
   const int retries = purpose == Purpose::scheduled ? settings_.retries

@@ -10,8 +10,8 @@
 
 #include "lab/history/recorder.hpp"
 #include "lab/traffic/board.hpp"
+#include "lab/traffic/http_connection.hpp"
 #include "lab/traffic/leak_scanner.hpp"
-#include "lab/traffic/link.hpp"
 
 namespace seawall::lab::traffic {
 
@@ -21,7 +21,7 @@ class Clients {
   struct Order {
     Instant due;
     size_t slot = 0;
-    Host host;
+    SourceHost host;
     std::uint64_t first_request = 0;
     int requests = 1;
     history::Purpose purpose = history::Purpose::scheduled;
@@ -49,8 +49,8 @@ class Clients {
   struct Session;
   using PaymentPtr = std::shared_ptr<Payment>;
 
-  Session& open(size_t slot, const Host& host);
-  Session& session_of(size_t slot, const Host& host);
+  Session& open(size_t slot, const SourceHost& host);
+  Session& session_of(size_t slot, const SourceHost& host);
   void enqueue(Session& session, const PaymentPtr& payment);
   void write_waiting(Session& session);
   void on_response(Session& session, const Response& response);

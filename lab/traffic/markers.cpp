@@ -19,10 +19,10 @@ constexpr size_t kWritesKept = 160;
 
 }  // namespace
 
-Markers::Markers(const Prefix& space, int machine, int machines) {
-  count_ = ((1U << (32 - space.length())) - kConnectionAddresses) / machines;
-  first_ = space.address().v4() + kConnectionAddresses + machine * count_;
-  if (machine == 0)
+Markers::Markers(const Prefix& space, int witness, int witnesses) {
+  count_ = ((1U << (32 - space.length())) - kConnectionAddresses) / witnesses;
+  first_ = space.address().v4() + kConnectionAddresses + witness * count_;
+  if (witness == 0)
     connections_ = {IpAddress::from_v4(space.address().v4() + 1),
                     IpAddress::from_v4(space.address().v4() + 2)};
 }
@@ -39,17 +39,17 @@ void Markers::mark_first(history::RuleWrite& write) {
   const std::scoped_lock lock(mutex_);
   for (size_t index = 0; index < kFirstMarkers; ++index) {
     write.markers.push_back(add_fresh());
-    resting_[index % 2 * 2].push_back({write.markers.back().marker, Instant()});
+    resting_[index % 2 == 0 ? to_free : to_remove].push_back({write.markers.back().marker, Instant()});
   }
 }
 
 void Markers::mark(history::RuleWrite& write) {
   const std::scoped_lock lock(mutex_);
   write.markers.push_back(add_fresh());
-  for (size_t step = 0; step < resting_.size(); ++step) {
+  for (const Step step : {to_free, to_block_again, to_remove}) {
     if (resting_[step].empty() || resting_[step].front().until > write.submitted) continue;
-    write.markers.push_back(
-        {resting_[step].front().marker, step == 2 ? Edit::remove : Edit::replace, step == 1});
+    write.markers.push_back({resting_[step].front().marker, step == to_remove ? Edit::remove : Edit::replace,
+                             step == to_block_again});
     resting_[step].pop_front();
   }
   make_beacon(write);
@@ -90,10 +90,8 @@ void Markers::on_acknowledged(const history::RuleWrite& write) {
   }
   for (const MarkerChange& change : kept.markers) {
     if (change.edit == Edit::remove) continue;
-    resting_[change.edit == Edit::add ? 0
-             : change.drops           ? 2
-                                      : 1]
-        .push_back({change.marker, write.at + kRest});
+    const Step next = change.edit == Edit::add ? to_free : change.drops ? to_remove : to_block_again;
+    resting_[next].push_back({change.marker, write.at + kRest});
   }
 }
 

@@ -24,8 +24,8 @@ struct Beacon {
 /// Shared by the threads that write rules and the one that probes.
 class Markers {
  public:
-  /// Takes the machine's share of `space`, a /16.
-  Markers(const Prefix& space, int machine, int machines);
+  /// Takes this witness's share of `space`, a /16.
+  Markers(const Prefix& space, int witness, int witnesses);
 
   /// A source that no rule ever covers.
   [[nodiscard]] IpAddress control() const { return address(0); }
@@ -45,6 +45,9 @@ class Markers {
   std::optional<Beacon> latest_beacon();
 
  private:
+  /// After its add, a marker goes through these in turn, and rests before each.
+  enum Step : std::uint8_t { to_free, to_block_again, to_remove };
+
   struct Resting {
     IpAddress marker;
     Instant until;
@@ -61,7 +64,7 @@ class Markers {
 
   std::mutex mutex_;
   std::uint32_t added_ = 0;
-  std::array<std::deque<Resting>, 3> resting_;  // by the step that comes next: free, block again, remove
+  std::array<std::deque<Resting>, 3> resting_;  // by the Step that comes next
   std::optional<Instant> next_toggle_ = Instant();
   size_t toggles_ = 0;
   std::deque<history::RuleWrite> acknowledged_;

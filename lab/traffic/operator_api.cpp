@@ -16,7 +16,7 @@ constexpr Duration kTimeoutPerMegabyte = 2s;
 /// for each call.
 class Controllers {
  public:
-  explicit Controllers(const Stage& stage) : network_namespace_(stage.operator_namespace) {
+  explicit Controllers(const Stage& stage) : network_(open_namespace(stage.operator_namespace)) {
     const Path file = stage.operator_config / identity::files::kMesh;
     const config::MeshConfig mesh = config::parse_mesh_config(read_file(file), file);
     for (const config::Controller& controller : mesh.controllers) {
@@ -25,7 +25,13 @@ class Controllers {
   }
 
   http::Response post(const http::Query& query, const std::string& body) {
-    const InNamespace inside(network_namespace_);
+    http::Response response;
+    network_.visit([&] { response = post_from_here(query, body); });
+    return response;
+  }
+
+ private:
+  http::Response post_from_here(const http::Query& query, const std::string& body) {
     if (!chosen_) chosen_ = choose();
     if (!chosen_) return {.status = 0};
     http::Response response =
@@ -35,7 +41,6 @@ class Controllers {
     return response;
   }
 
- private:
   std::optional<size_t> choose() {
     for (size_t i = 0; i < clients_.size(); ++i) {
       if (clients_[i].send({"GET", "/v1/rules/version"}, kQuestionTimeout).status == 200) return i;
@@ -43,7 +48,7 @@ class Controllers {
     return std::nullopt;
   }
 
-  Path network_namespace_;
+  NetworkNamespace network_;
   std::vector<http::Client> clients_;
   std::optional<size_t> chosen_;
 };

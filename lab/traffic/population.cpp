@@ -17,7 +17,7 @@ class AddressBook {
   AddressBook(std::span<const SourceNetwork> networks, Random& random)
       : networks_(networks), random_(random) {}
 
-  Host take(const internet::Weighted& weights) {
+  SourceHost take(const internet::Weighted& weights) {
     for (int tries = 0; !weights.empty() && tries < 10'000; ++tries) {
       const size_t network = weights.draw(random_);
       const Prefix& prefix = networks_[network].prefix;
@@ -51,12 +51,12 @@ Population::Population(const scenario::Scenario& scenario, double scale,
   const internet::Weighted client_weights =
       weigh(networks, [](const SourceNetwork& network) { return network.client_weight; });
   const size_t peak = peak_connections(scenario, scale);
-  std::optional<Host> nat;
+  std::optional<SourceHost> nat;
   size_t behind_nat = 0;
   for (size_t index = 0; index < 2 * peak; ++index) {
     const bool shared = random.chance(scenario.clients.nat_share);
     const bool joins = shared && nat && ++behind_nat % kClientsBehindOneNat != 0;
-    Host host = joins ? *nat : book.take(client_weights);
+    SourceHost host = joins ? *nat : book.take(client_weights);
     if (!joins) {  // the world knows both by address
       host.small_mtu = random.chance(scenario.clients.small_mtu_share);
       host.timestamps = !random.chance(scenario.clients.no_timestamps_share);
@@ -68,7 +68,7 @@ Population::Population(const scenario::Scenario& scenario, double scale,
   }
 
   for (size_t index = 0; index < scenario.attacks.size(); ++index) {
-    std::vector<Host>& bots = bots_.emplace_back();
+    std::vector<SourceHost>& bots = bots_.emplace_back();
     if (scenario.attacks[index].connections_per_s <= 0) continue;
     const internet::Weighted weights =
         weigh(networks, [&](const SourceNetwork& network) { return network.bot_weights.at(index); });
@@ -77,7 +77,7 @@ Population::Population(const scenario::Scenario& scenario, double scale,
   }
 }
 
-const Host* Population::find_client(std::uint32_t address) const {
+const SourceHost* Population::find_client(std::uint32_t address) const {
   const auto found = by_address_.find(address);
   return found == by_address_.end() ? nullptr : &clients_[found->second];
 }

@@ -12,14 +12,17 @@
 
 namespace seawall::lab::traffic {
 
-struct Host {
+struct SourceHost {
   IpAddress address;
   int network = 0;
   bool timestamps = true;
   bool small_mtu = false;  ///< The world gives this address a 1,280-byte path.
   Duration direct_round_trip{};
+
+  /// Which of the machines that run clients has its sockets, and so gets its packets.
+  [[nodiscard]] int witness(int witnesses) const { return static_cast<int>(address.v4() % witnesses); }
 };
-BOOST_DESCRIBE_STRUCT(Host, (), (address, network, timestamps, small_mtu, direct_round_trip))
+BOOST_DESCRIBE_STRUCT(SourceHost, (), (address, network, timestamps, small_mtu, direct_round_trip))
 
 class Population {
  public:
@@ -27,14 +30,14 @@ class Population {
 
   /// One for each connection at peak demand, and as many again to replace them. A NAT address appears many
   /// times.
-  [[nodiscard]] const std::vector<Host>& clients() const { return clients_; }
-  [[nodiscard]] const std::vector<Host>& bots(size_t attack) const { return bots_.at(attack); }
+  [[nodiscard]] const std::vector<SourceHost>& clients() const { return clients_; }
+  [[nodiscard]] const std::vector<SourceHost>& bots(size_t attack) const { return bots_.at(attack); }
   /// The clean client at an address, or null.
-  [[nodiscard]] const Host* find_client(std::uint32_t address) const;
+  [[nodiscard]] const SourceHost* find_client(std::uint32_t address) const;
 
  private:
-  std::vector<Host> clients_;
-  std::vector<std::vector<Host>> bots_;
+  std::vector<SourceHost> clients_;
+  std::vector<std::vector<SourceHost>> bots_;
   absl::flat_hash_map<std::uint32_t, size_t> by_address_;
 };
 

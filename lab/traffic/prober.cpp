@@ -36,7 +36,7 @@ Prober::Prober(const Stage& stage, Dialer& dialer, Markers& markers, history::Re
       dialer_(dialer),
       markers_(markers),
       recorder_(recorder),
-      random_(stage.machine, "probes"),
+      random_(stage.witness, "probes"),
       answers_(kProbesInFlight) {
   for (const int site : stage.local_sites) sites_.push_back({.index = site});
   for (const IpAddress& marker : markers.connections()) connections_.emplace_back().marker = marker;
@@ -65,18 +65,19 @@ void Prober::tick(Instant now) {
 }
 
 void Prober::keep_open(Connection& connection, Instant now) {
-  if (now < connection.next_dial || (connection.link && connection.answered)) return;
+  if (now < connection.next_dial || (connection.http && connection.answered)) return;
   connection.next_dial = now + 5s;
   connection.answered = false;
   const std::string request =
       fmt::format("GET / HTTP/1.1\r\nHost: {}\r\n\r\n", dialer_.destination().server_name);
-  Link::Handlers handlers{.on_open = [&connection, request] { connection.link->write(request); },
-                          .on_response = [&connection](const Response&) { connection.answered = true; },
-                          .on_end = [&connection](history::Ending) { connection.link.reset(); }};
+  HttpConnection::Handlers handlers{
+      .on_open = [&connection, request] { connection.http->write(request); },
+      .on_response = [&connection](const Response&) { connection.answered = true; },
+      .on_end = [&connection](history::Ending) { connection.http.reset(); }};
   // Without timestamps, which a probe would have to keep up with.
-  connection.link = std::make_unique<Link>(dialer_, Host{.address = connection.marker, .timestamps = false},
-                                           std::move(handlers));
-  connection.port = connection.link->record(history::Ending::closed).client.port;
+  connection.http = std::make_unique<HttpConnection>(
+      dialer_, SourceHost{.address = connection.marker, .timestamps = false}, std::move(handlers));
+  connection.port = connection.http->record(history::Ending::closed).client.port;
 }
 
 void Prober::probe_all(Site& site, Instant now) {
@@ -87,7 +88,7 @@ void Prober::probe_all(Site& site, Instant now) {
   if (const std::optional<Beacon> beacon = markers_.latest_beacon())
     markers.insert(markers.end(), {beacon->freed, beacon->blocked});
   for (const Connection& connection : connections_) {
-    if (connection.link && connection.answered) markers.push_back(connection.marker);
+    if (connection.http && connection.answered) markers.push_back(connection.marker);
   }
   if (!markers.empty()) send_round(site.index, markers);
 }

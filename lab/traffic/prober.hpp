@@ -9,7 +9,7 @@
 #include <deque>
 
 #include "lab/history/recorder.hpp"
-#include "lab/traffic/link.hpp"
+#include "lab/traffic/http_connection.hpp"
 #include "lab/traffic/markers.hpp"
 #include "packet/packet.hpp"
 
@@ -42,7 +42,7 @@ class Prober {
   };
   struct Connection {
     IpAddress marker;
-    std::unique_ptr<Link> link;
+    std::unique_ptr<HttpConnection> http;
     Instant next_dial;
     std::uint16_t port = 0;
     bool answered = false;

@@ -95,18 +95,13 @@ void RuleChurn::append_markers(Batch& batch) {
   }
 }
 
-namespace {
-
-template <class Rule>
-void append_line(std::string& body, std::string_view verb, const Rule& rule) {
+void RuleChurn::append_line(std::string& body, std::string_view verb, const LiveRule& rule) {
   const auto out = std::back_inserter(body);
   fmt::format_to(out, "{} {}.{}.{}.{}/{}", verb, rule.address >> 24, rule.address >> 16 & 255,
                  rule.address >> 8 & 255, rule.address & 255, rule.length);
   if (rule.udp_port != 0) fmt::format_to(out, " proto udp sport {}", rule.udp_port);
   body += '\n';
 }
-
-}  // namespace
 
 void RuleChurn::append_change(std::string& body) {
   const bool replaces = !live_.empty() && random_.below(3) == 0;

@@ -47,6 +47,7 @@ class RuleChurn {
   void append_markers(Batch& batch);
   void append_change(std::string& body);
   void append_new_rule(std::string& body);
+  static void append_line(std::string& body, std::string_view verb, const LiveRule& rule);
   void submit(const PostChanges& post, Batch batch);
   /// Returns false if it was stopped instead.
   bool pause(Duration length);

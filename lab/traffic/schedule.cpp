@@ -101,7 +101,7 @@ void Schedule::follow_demand(double now_s) {
 // A client connects because it has a request, so new connections use up requests and never add to the rate.
 void Schedule::step(double now_s, std::vector<Arrival>& arrivals) {
   const size_t wanted = std::min<size_t>(std::ceil(connections_.at(now_s)), slots_.size());
-  while (live_ > wanted) arrivals.push_back({.at_s = now_s, .slot = --live_, .closes_last = true});
+  while (live_ > wanted) arrivals.push_back({.at_s = now_s, .slot = --live_, .retires_connection = true});
 
   const double rps = rps_.at(now_s);
   until_request_ -= rps * kStepSeconds;

@@ -28,8 +28,8 @@ struct DemandChange {
 struct Arrival {
   double at_s = 0;
   size_t slot = 0;
-  size_t host = 0;           ///< In Population::clients().
-  bool closes_last = false;  ///< The slot's connection so far has reached the end of its life.
+  size_t host = 0;                  ///< In Population::clients().
+  bool retires_connection = false;  ///< The slot's connection so far has reached the end of its life.
   std::uint64_t first_request = 0;
   int requests = 0;  ///< More than one is a pipelined burst. None: demand has no more use for the slot.
 };

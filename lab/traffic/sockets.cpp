@@ -1,100 +1,69 @@
 #include "lab/traffic/sockets.hpp"
 
-#include <fcntl.h>
-#include <linux/tcp.h>
-#include <sched.h>
+#include <boost/asio/ip/udp.hpp>
 
+#include "base/asio_address.hpp"
 #include "base/error.hpp"
 
 namespace seawall::lab::traffic {
 namespace {
 
-UniqueFd open_namespace(const Path& path) {
-  return UniqueFd(check_errno(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open a network namespace"));
-}
-
-UniqueFd socket_in(const Path& network_namespace, int type) {
-  const InNamespace inside(network_namespace);
-  return UniqueFd(check_errno(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "make a socket"));
-}
-
-sockaddr_in to_sockaddr(const Endpoint& endpoint) {
-  return {
-      .sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr = {htonl(endpoint.address.v4())}};
-}
+using SocketAddress = boost::asio::ip::udp::endpoint;  // which serves for any protocol
 
 void enable(int fd, int level, int option) {
   const int on = 1;
   check_errno(setsockopt(fd, level, option, &on, sizeof on), "set a socket option");
 }
 
-void bind_to(int fd, const Endpoint& endpoint) {
-  enable(fd, IPPROTO_IP, IP_FREEBIND);
-  enable(fd, IPPROTO_TCP, TCP_NODELAY);
-  const sockaddr_in address = to_sockaddr(endpoint);
-  check_errno(bind(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address),
-              "bind to " + endpoint.to_string());
-}
-
-tcp_info info_of(int fd) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  check_errno(getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size), "read a socket's state");
-  return info;
+/// `option` is enabled first.
+UniqueFd bound_stream_socket(const Path& network_namespace, const Endpoint& own, int level, int option) {
+  UniqueFd fd = open_namespace(network_namespace).open_socket(SOCK_STREAM);
+  enable(fd.get(), level, option);
+  enable(fd.get(), IPPROTO_IP, IP_FREEBIND);
+  enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
+  if (bind_to(fd.get(), own) != 0) check_errno(-1, "bind to " + own.to_string());
+  return fd;
 }
 
 }  // namespace
 
-InNamespace::InNamespace(const Path& network_namespace) : home_(open_namespace("/proc/thread-self/ns/net")) {
-  check_errno(setns(open_namespace(network_namespace).get(), CLONE_NEWNET), "enter a network namespace");
-}
-
-InNamespace::~InNamespace() {
-  if (setns(home_.get(), CLONE_NEWNET) != 0) std::abort();
+NetworkNamespace open_namespace(const Path& file) {
+  std::optional<NetworkNamespace> network = NetworkNamespace::open(file);
+  if (!network) check_errno(-1, "open the network namespace " + file.string());
+  return std::move(*network);
 }
 
 UniqueFd listen_on(const Path& network_namespace, const Endpoint& endpoint) {
-  UniqueFd fd = socket_in(network_namespace, SOCK_STREAM);
-  enable(fd.get(), SOL_SOCKET, SO_REUSEADDR);
-  bind_to(fd.get(), endpoint);
+  UniqueFd fd = bound_stream_socket(network_namespace, endpoint, SOL_SOCKET, SO_REUSEADDR);
   check_errno(listen(fd.get(), SOMAXCONN), "listen");
   return fd;
 }
 
 UniqueFd datagram_socket_to(const Path& network_namespace, const Endpoint& peer) {
-  UniqueFd fd = socket_in(network_namespace, SOCK_DGRAM);
+  UniqueFd fd = open_namespace(network_namespace).open_socket(SOCK_DGRAM);
   if (connect_to(fd.get(), peer) != 0) check_errno(-1, "reach " + peer.to_string());
   return fd;
 }
 
 UniqueFd stream_socket_from(const Path& network_namespace, const IpAddress& source) {
-  UniqueFd fd = socket_in(network_namespace, SOCK_STREAM);
-  enable(fd.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
-  bind_to(fd.get(), {source, 0});
-  return fd;
+  return bound_stream_socket(network_namespace, {source, 0}, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
 }
 
 int connect_to(int fd, const Endpoint& peer) {
-  const sockaddr_in address = to_sockaddr(peer);
-  return connect(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 ? 0 : errno;
+  const auto address = to_asio<SocketAddress>(peer);
+  return connect(fd, address.data(), address.size()) == 0 ? 0 : errno;
+}
+
+int bind_to(int fd, const Endpoint& own) {
+  const auto address = to_asio<SocketAddress>(own);
+  return bind(fd, address.data(), address.size()) == 0 ? 0 : errno;
 }
 
 Endpoint local_endpoint(int fd) {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  check_errno(getsockname(fd, reinterpret_cast<sockaddr*>(&address), &size), "read a socket's address");
-  return {IpAddress::from_v4(ntohl(address.sin_addr.s_addr)), ntohs(address.sin_port)};
-}
-
-std::uint64_t bytes_acked(int fd) {
-  return std::max<std::uint64_t>(info_of(fd).tcpi_bytes_acked, 1) - 1;  // the SYN counts as a byte
-}
-
-std::string describe_timer(int fd) {
-  const tcp_info info = info_of(fd);
-  return fmt::format("timer {} ms, round trip {} ms, doublings {}, expiries {}, segments out {}",
-                     info.tcpi_rto / 1000, info.tcpi_rtt / 1000, info.tcpi_backoff, info.tcpi_retransmits,
-                     info.tcpi_unacked);
+  SocketAddress address;
+  socklen_t size = address.capacity();
+  check_errno(getsockname(fd, address.data(), &size), "read a socket's address");
+  return from_asio(address);
 }
 
 }  // namespace seawall::lab::traffic

@@ -5,21 +5,12 @@
 
 #include "base/address.hpp"
 #include "base/files.hpp"
-#include "base/unique_fd.hpp"
+#include "base/network_namespace.hpp"
 
 namespace seawall::lab::traffic {
 
-/// Moves the calling thread into a network namespace for as long as this lives.
-class InNamespace {
- public:
-  explicit InNamespace(const Path& network_namespace);
-  InNamespace(const InNamespace&) = delete;
-  InNamespace& operator=(const InNamespace&) = delete;
-  ~InNamespace();
-
- private:
-  UniqueFd home_;
-};
+/// Throws if it is gone.
+NetworkNamespace open_namespace(const Path& file);
 
 /// All three are non-blocking.
 UniqueFd listen_on(const Path& network_namespace, const Endpoint& endpoint);
@@ -27,12 +18,9 @@ UniqueFd datagram_socket_to(const Path& network_namespace, const Endpoint& peer)
 /// Bound to `source`, and not yet connected.
 UniqueFd stream_socket_from(const Path& network_namespace, const IpAddress& source);
 
-/// Returns 0, or errno. A non-blocking stream socket gives EINPROGRESS.
+/// Both return 0, or errno. A non-blocking stream socket gives EINPROGRESS.
 int connect_to(int fd, const Endpoint& peer);
+int bind_to(int fd, const Endpoint& own);
 Endpoint local_endpoint(int fd);
-/// How much of what was written the peer has acknowledged.
-std::uint64_t bytes_acked(int fd);
-/// The state of its retransmission timer, for people.
-std::string describe_timer(int fd);
 
 }  // namespace seawall::lab::traffic

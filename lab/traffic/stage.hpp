@@ -33,8 +33,8 @@ struct Stage {
   Path out;  ///< The run's directory.
   /// Runs traffic::worker_main() on the file name that is appended: {"/proc/self/exe", "worker"}.
   std::vector<std::string> worker_command;
-  int machine = 0;  ///< On several machines each has its share of the clients and of the rules.
-  int machines = 1;
+  int witness = 0;  ///< Which of the machines that share the clients and the rules this is.
+  int witnesses = 1;
 
   Endpoint service;
   std::string server_name;  ///< As in the service's certificate.

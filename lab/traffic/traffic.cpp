@@ -25,7 +25,7 @@ struct Traffic::Parts {
 
   Boundary boundary{stage, scenario.clients.tls, static_cast<size_t>(scenario.sites.count), population,
                     recorder};
-  Markers markers{stage.markers, stage.machine, stage.machines};
+  Markers markers{stage.markers, stage.witness, stage.witnesses};
 
   // A receipt's time is evidence, so the applications have a thread to themselves.
   LoopThread serving{recorder};
@@ -60,10 +60,10 @@ Traffic::~Traffic() {
 void Traffic::prepare() {
   Parts& parts = *parts_;
   const Stage& stage = parts.stage;
-  const scenario::Rules share{parts.scenario.rules.initial / stage.machines,
-                              parts.scenario.rules.changes_per_s / stage.machines};
+  const scenario::Rules share{parts.scenario.rules.initial / stage.witnesses,
+                              parts.scenario.rules.changes_per_s / stage.witnesses};
   parts.churn.emplace(
-      share, stage.rule_space, Random(parts.scenario.seed + stage.machine, "rules"),
+      share, stage.rule_space, Random(parts.scenario.seed + stage.witness, "rules"),
       [&stage] { return connect_to_controllers(stage); }, parts.markers, parts.recorder);
   parts.workers.emplace(parts.scenario, parts.scale, parts.population, stage);
   parts.probing.call([&parts] {
@@ -107,10 +107,10 @@ bool Traffic::is_finished() {
   return parts.finished = true;
 }
 
-Progress Traffic::progress() const {
+Totals Traffic::totals() const {
   if (!parts_->workers) return {};
   const Board& board = parts_->workers->board();
-  return {board.connections, board.due, board.on_time, board.refused,
+  return {board.connections, board.due, board.on_time,
           parts_->churn->acknowledged_changes() - parts_->initial_changes};
 }
 
@@ -127,10 +127,10 @@ void Traffic::change_demand(std::optional<double> rps, std::optional<double> con
   ++board.demand_change_count;
 }
 
-void Traffic::set_service_time(int origin, double median_ms, double p99_ms) {
+void Traffic::set_service_time(int origin, scenario::Spread service_ms) {
   parts_->serving.call([&] {
-    parts_->service_ms.at(origin) = {median_ms, p99_ms};
-    if (auto& application = parts_->applications[origin]) application->set_service_time({median_ms, p99_ms});
+    parts_->service_ms.at(origin) = service_ms;
+    if (auto& application = parts_->applications[origin]) application->set_service_time(service_ms);
   });
 }
 

@@ -12,12 +12,11 @@
 
 namespace seawall::lab::traffic {
 
-/// Totals so far, for the progress line.
-struct Progress {
+/// So far, for the progress line.
+struct Totals {
   std::uint64_t connections = 0;  ///< Open now.
   std::uint64_t due = 0;          ///< Scheduled requests that are answered, or more than a second old.
   std::uint64_t on_time = 0;
-  std::uint64_t refused = 0;
   std::uint64_t rule_changes = 0;  ///< Acknowledged.
 };
 
@@ -44,10 +43,10 @@ class Traffic {
 
   // At any time, from the thread that makes the calls above:
 
-  [[nodiscard]] Progress progress() const;
+  [[nodiscard]] Totals totals() const;
   /// For a `demand` that is not in the scenario, in full-size units.
   void change_demand(std::optional<double> rps, std::optional<double> connections, Duration ramp);
-  void set_service_time(int origin, double median_ms, double p99_ms);
+  void set_service_time(int origin, scenario::Spread service_ms);
   /// Stopping closes the application's connections, as a power cut does.
   void set_application_running(int origin, bool running);
   /// Probes a site much more often for a while: call it just before any fault there is done or undone.
@@ -64,8 +63,5 @@ class Traffic {
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
-
-/// The whole of a process that holds clients or bots. Returns its exit code.
-int worker_main(const Path& plan);
 
 }  // namespace seawall::lab::traffic

@@ -8,7 +8,6 @@
 #include "lab/history/described.hpp"
 #include "lab/traffic/bots.hpp"
 #include "lab/traffic/clients.hpp"
-#include "lab/traffic/traffic.hpp"
 
 namespace seawall::lab::traffic {
 namespace {
@@ -30,7 +29,7 @@ class Worker {
         scanner_(plan.hidden, plan.destination.service, scenario_.clients.tls),
         schedule_(scenario_, plan.scale),
         clients_(scenario_, dialer_, scanner_, recorder, *board_,
-                 (plan.worker * plan.machines + plan.machine) * kConnectionsOfOneWorker + 1),
+                 (plan.worker * plan.witnesses + plan.witness) * kConnectionsOfOneWorker + 1),
         round_rps_(round_rps(scenario_, plan.scale)),
         ticker_(loop, kTickPeriod, [this](Instant now) { tick(now); }) {
     for (size_t attack = 0; attack < plan.bots.size(); ++attack) add_bots(attack, recorder);
@@ -39,12 +38,12 @@ class Worker {
  private:
   void add_bots(size_t index, history::Recorder& recorder) {
     const scenario::Attack& attack = scenario_.attacks[index];
-    std::vector<Host> hosts;
+    std::vector<SourceHost> hosts;
     std::ranges::copy_if(plan_.bots[index], std::back_inserter(hosts),
-                         [&](const Host& host) { return plan_.is_local(host); });
+                         [&](const SourceHost& host) { return plan_.is_local(host); });
     if (hosts.empty() || plan_.worker < plan_.client_workers) return;
     const double share = static_cast<double>(hosts.size()) / plan_.bots[index].size() / plan_.bot_workers;
-    const Random random(scenario_.seed, fmt::format("bots {} {} {}", index, plan_.machine, plan_.worker));
+    const Random random(scenario_.seed, fmt::format("bots {} {} {}", index, plan_.witness, plan_.worker));
     bots_.emplace_back(attack, share * attack.connections_per_s / plan_.scale, std::move(hosts),
                        kConnectionsPerWorker / plan_.bots.size(), random, dialer_, recorder);
   }
@@ -73,10 +72,10 @@ class Worker {
   // This round alone waits for answers. It is not scored, and a storm of handshakes would only feed itself.
   void open_connections(Instant now) {
     const double most_unfinished =
-        1 + kOpeningWindowSeconds * round_rps_ / plan_.client_workers / plan_.machines;
+        1 + kOpeningWindowSeconds * round_rps_ / plan_.client_workers / plan_.witnesses;
     for (; opened_ < initial_connections(scenario_, plan_.scale) && turn_of(opened_, started_) <= now;
          ++opened_) {
-      const Host& host = plan_.clients[opened_];
+      const SourceHost& host = plan_.clients[opened_];
       if (!owns(opened_) || !plan_.is_local(host)) continue;
       if (clients_.unfinished() >= most_unfinished) {
         started_ += now - turn_of(opened_, started_);
@@ -93,8 +92,8 @@ class Worker {
     for (const Arrival& arrival : schedule_.advance(until_s)) {
       slots_used_ = std::max(slots_used_, arrival.slot + 1);
       if (!owns(arrival.slot)) continue;
-      if (arrival.closes_last) clients_.retire(arrival.slot);
-      const Host& host = plan_.clients[arrival.host];
+      if (arrival.retires_connection) clients_.retire(arrival.slot);
+      const SourceHost& host = plan_.clients[arrival.host];
       if (arrival.requests == 0 || !plan_.is_local(host)) continue;
       clients_.send(
           {zero + from_seconds(arrival.at_s), arrival.slot, host, arrival.first_request, arrival.requests});

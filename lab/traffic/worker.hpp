@@ -2,7 +2,7 @@
 // This is all that one of them is told.
 #pragma once
 
-#include "lab/traffic/link.hpp"
+#include "lab/traffic/http_connection.hpp"
 
 namespace seawall::lab::traffic {
 
@@ -16,26 +16,26 @@ struct WorkerPlan {
   std::string board;
   Destination destination;
   std::vector<IpAddress> hidden;
-  std::vector<Host> clients;
-  std::vector<std::vector<Host>> bots;  ///< By attack.
-  int machine = 0;
-  int machines = 1;
+  std::vector<SourceHost> clients;
+  std::vector<std::vector<SourceHost>> bots;  ///< By attack.
+  int witness = 0;
+  int witnesses = 1;
   size_t worker = 0;
-  size_t client_workers =
-      1;  ///< These come first. Bots have workers of their own, so that they delay no client.
+  /// These come first. Bots have workers of their own, so that they delay no client.
+  size_t client_workers = 1;
   size_t bot_workers = 0;
 
-  /// The world sends the answers for an address to this machine.
-  [[nodiscard]] bool is_local(const Host& host) const {
-    return static_cast<int>(host.address.v4() % machines) == machine;
-  }
+  [[nodiscard]] bool is_local(const SourceHost& host) const { return host.witness(witnesses) == witness; }
 };
 BOOST_DESCRIBE_STRUCT(WorkerPlan, (),
-                      (scenario, scale, out, board, destination, hidden, clients, bots, machine, machines,
+                      (scenario, scale, out, board, destination, hidden, clients, bots, witness, witnesses,
                        worker, client_workers, bot_workers))
 
 /// The rate of the opening and of the closing requests: as fast as the origins can take them with room to
 /// spare.
 double round_rps(const scenario::Scenario& scenario, double scale);
+
+/// The whole of a process that holds clients or bots. Returns its exit code.
+int worker_main(const Path& plan);
 
 }  // namespace seawall::lab::traffic

@@ -14,28 +14,28 @@ constexpr Duration kPatience = 30s;
 constexpr double kHandshakesPerWorker = 100;
 constexpr double kMostBotWorkers = 8;
 
-size_t client_workers(const scenario::Scenario& scenario, double scale, int machines) {
+size_t client_workers(const scenario::Scenario& scenario, double scale, int witnesses) {
   const double for_descriptors =
-      static_cast<double>(peak_connections(scenario, scale)) / kConnectionsPerWorker / machines;
-  const double for_speed = std::min(round_rps(scenario, scale) / kHandshakesPerWorker / machines,
+      static_cast<double>(peak_connections(scenario, scale)) / kConnectionsPerWorker / witnesses;
+  const double for_speed = std::min(round_rps(scenario, scale) / kHandshakesPerWorker / witnesses,
                                     std::thread::hardware_concurrency() / 2.0);
   return std::ceil(std::max({1.0, for_descriptors, for_speed}));
 }
 
-size_t bot_workers(const scenario::Scenario& scenario, double scale, int machines) {
+size_t bot_workers(const scenario::Scenario& scenario, double scale, int witnesses) {
   double connections = 0;
   for (const scenario::Attack& attack : scenario.attacks) {
     connections += attack.connections_per_s / scale *
                    std::max(0.0, std::min(attack.end_s, scenario.duration_s) - attack.start_s);
   }
-  return std::ceil(std::min(connections / kConnectionsPerWorker / machines, kMostBotWorkers));
+  return std::ceil(std::min(connections / kConnectionsPerWorker / witnesses, kMostBotWorkers));
 }
 
 }  // namespace
 
 Workers::Workers(const scenario::Scenario& scenario, double scale, const Population& population,
                  const Stage& stage)
-    : board_(directory_.path() / "board"), log_(stage.out / "workers.log") {
+    : board_(directory_.path() / "board"), log_(stage.out / "logs/workers.log") {
   WorkerPlan plan{.scenario = to_toml(scenario),
                   .scale = scale,
                   .out = stage.out,
@@ -43,16 +43,16 @@ Workers::Workers(const scenario::Scenario& scenario, double scale, const Populat
                   .destination = destination_of(stage, scenario.clients.tls),
                   .hidden = stage.hidden,
                   .clients = population.clients(),
-                  .machine = stage.machine,
-                  .machines = stage.machines,
-                  .client_workers = client_workers(scenario, scale, stage.machines),
-                  .bot_workers = bot_workers(scenario, scale, stage.machines)};
+                  .witness = stage.witness,
+                  .witnesses = stage.witnesses,
+                  .client_workers = client_workers(scenario, scale, stage.witnesses),
+                  .bot_workers = bot_workers(scenario, scale, stage.witnesses)};
   for (size_t attack = 0; attack < scenario.attacks.size(); ++attack)
     plan.bots.push_back(population.bots(attack));
 
   const size_t slots = initial_connections(scenario, scale);
   openings_ = std::ranges::count_if(std::span(plan.clients).first(slots),
-                                    [&](const Host& host) { return plan.is_local(host); });
+                                    [&](const SourceHost& host) { return plan.is_local(host); });
   board_->openings_left = last_left_ = openings_;
   patience_until_ = Clock::now() + kPatience;
 

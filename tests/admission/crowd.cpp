@@ -34,7 +34,7 @@ void Crowd::run_for(Duration span) {
     if (rooms_.size() > kTicksToReachSites) rooms_.pop_front();
     for (const lab::traffic::Arrival& arrival : schedule_.advance(to_seconds(elapsed + kTickPeriod))) {
       origins.time.at(zero_ + from_seconds(arrival.at_s), [this, arrival] {
-        if (arrival.closes_last) clients_[arrival.slot] = {};
+        if (arrival.retires_connection) clients_[arrival.slot] = {};
         for (int i = 0; i < arrival.requests; ++i) send({arrival.slot});
       });
     }

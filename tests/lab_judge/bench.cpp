@@ -1,26 +1,13 @@
 #include "bench.hpp"
 
-#include <fcntl.h>
 #include <linux/if_ether.h>
-
-#include <future>
+#include <sched.h>
 
 #include "base/process.hpp"
 #include "lab/history/described.hpp"
 
 namespace seawall::lab::test {
 namespace {
-
-UniqueFd fresh_namespace() {
-  return std::async(std::launch::async,
-                    [] {
-                      check_errno(unshare(CLONE_NEWNET), "make a network namespace (run as root)");
-                      run_checked({{"ip", "link", "set", "lo", "up"}});
-                      run_checked({{"ip", "route", "add", "local", "default", "dev", "lo"}});
-                      return UniqueFd(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
-                    })
-      .get();
-}
 
 scenario::Scenario plain_scenario(const scenario::Overrides& settings) {
   scenario::Overrides all{"clients.tls=false", "clients.retries=0", "origins.leaky_share=0"};
@@ -66,11 +53,10 @@ std::vector<std::string> violations(const report::Report& report) {
 }
 
 Bench::Bench(Flaw flaw, const scenario::Overrides& settings)
-    : scenario(plain_scenario(settings)),
-      population(scenario, 10'000, source_networks()),
-      namespace_(fresh_namespace()) {
-  const Path place = fmt::format("/proc/self/fd/{}", namespace_.get());
-  inside_.emplace(place);
+    : scenario(plain_scenario(settings)), population(scenario, 10'000, source_networks()) {
+  const Path place = fmt::format("/proc/self/fd/{}", namespace_.fd());
+  namespace_.configure({"route add local default dev lo"});
+  check_errno(setns(namespace_.fd(), CLONE_NEWNET), "enter the bench's namespace");
   stage = {.service = {address("203.0.113.10"), 443},
            .server_name = "pay.test",
            .service_ca = scenario.clients.tls ? make_certificate(directory.path()) : Path(),
@@ -101,6 +87,7 @@ Bench::~Bench() {
   clients_.reset();
   application.reset();
   loop.poll();  // lets go of a connection that was just being accepted, on which the gateway would wait
+  setns(home_.fd(), CLONE_NEWNET);
 }
 
 void Bench::read_packets() {

@@ -61,8 +61,8 @@ class Bench {
  private:
   void read_packets();
 
-  UniqueFd namespace_;
-  std::optional<traffic::InNamespace> inside_;
+  NetworkNamespace home_ = NetworkNamespace::current();
+  NetworkNamespace namespace_ = NetworkNamespace::create();
   UniqueFd capture_;
   std::optional<ReadWatch> capture_watch_;
   std::optional<traffic::LeakScanner> scanner_;

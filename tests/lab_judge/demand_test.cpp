@@ -8,7 +8,7 @@ namespace seawall::lab::test {
 namespace {
 
 using traffic::Arrival;
-using traffic::Host;
+using traffic::SourceHost;
 
 constexpr double kScale = 1000;
 
@@ -73,16 +73,16 @@ TEST(Schedule, ConnectionSkewFavoursSomeButKeepsTheirRequestsASecondApart) {
   EXPECT_NEAR(rate(skewed, 0, 100), 300, 6);
   std::map<size_t, double> last_s;
   for (const Arrival& arrival : skewed) {
-    if (!arrival.closes_last && last_s.contains(arrival.slot))
+    if (!arrival.retires_connection && last_s.contains(arrival.slot))
       ASSERT_GE(arrival.at_s - last_s[arrival.slot], 1);
     last_s[arrival.slot] = arrival.at_s;
   }
 }
 
 TEST(Schedule, LifetimeSetsHowOftenConnectionsAreReplaced) {
-  EXPECT_NEAR(std::ranges::count(arrivals({}), true, &Arrival::closes_last), 4000.0 * 100 / 300, 120);
-  EXPECT_NEAR(std::ranges::count(arrivals({"clients.lifetime_s=50"}), true, &Arrival::closes_last), 8000,
-              300);
+  EXPECT_NEAR(std::ranges::count(arrivals({}), true, &Arrival::retires_connection), 4000.0 * 100 / 300, 120);
+  EXPECT_NEAR(std::ranges::count(arrivals({"clients.lifetime_s=50"}), true, &Arrival::retires_connection),
+              8000, 300);
 }
 
 TEST(Schedule, PipeliningSendsBurstsOfTwoToFourAtTheSameRate) {
@@ -128,13 +128,14 @@ TEST(Schedule, OfOverlappingDemandsTheLaterCountsAndBothEnd) {
 }
 
 TEST(Population, SharesOfClientsLackTimestampsOrHaveASmallPath) {
-  EXPECT_NEAR(share_of_clients({"clients.nat_share=0"}, [](const Host& host) { return !host.timestamps; }),
-              0.3, 0.02);
-  EXPECT_EQ(
-      share_of_clients({"clients.no_timestamps_share=0"}, [](const Host& host) { return !host.timestamps; }),
-      0);
+  EXPECT_NEAR(
+      share_of_clients({"clients.nat_share=0"}, [](const SourceHost& host) { return !host.timestamps; }), 0.3,
+      0.02);
+  EXPECT_EQ(share_of_clients({"clients.no_timestamps_share=0"},
+                             [](const SourceHost& host) { return !host.timestamps; }),
+            0);
   EXPECT_NEAR(share_of_clients({"clients.small_mtu_share=0.5", "clients.nat_share=0"},
-                               [](const Host& host) { return host.small_mtu; }),
+                               [](const SourceHost& host) { return host.small_mtu; }),
               0.5, 0.02);
 }
 
@@ -142,7 +143,7 @@ TEST(Population, NatClientsShareAnAddressWithAHundredOthers) {
   const scenario::Scenario scenario = scenario_with({"clients.nat_share=0.25"});
   const traffic::Population population(scenario, kScale, source_networks());
   std::map<IpAddress, int> clients_at;
-  for (const Host& host : population.clients()) {
+  for (const SourceHost& host : population.clients()) {
     ++clients_at[host.address];
     ASSERT_EQ(host.timestamps, population.find_client(host.address.v4())->timestamps);
   }
@@ -156,8 +157,8 @@ TEST(Population, ClientsFollowTheNetworksWeights) {
   std::vector<traffic::SourceNetwork> networks = source_networks();
   networks[7].client_weight = 255;
   const traffic::Population population(scenario_with({"clients.nat_share=0"}), kScale, networks);
-  EXPECT_NEAR(std::ranges::count(population.clients(), 7, &Host::network), 4000, 150);
-  for (const Host& host : population.clients())
+  EXPECT_NEAR(std::ranges::count(population.clients(), 7, &SourceHost::network), 4000, 150);
+  for (const SourceHost& host : population.clients())
     ASSERT_TRUE(networks[host.network].prefix.contains(host.address));
 }
 
@@ -166,7 +167,7 @@ TEST(Population, BotsHaveAddressesOfTheirOwnInTheAttacksNetworks) {
       scenario_with({}, "[[attack]]\nconnections_per_s = 1\nbot_addresses = 70000"), kScale,
       source_networks());
   ASSERT_EQ(population.bots(0).size(), 70);
-  for (const Host& bot : population.bots(0)) {
+  for (const SourceHost& bot : population.bots(0)) {
     EXPECT_LT(bot.network, 10);
     EXPECT_EQ(population.find_client(bot.address.v4()), nullptr);
   }

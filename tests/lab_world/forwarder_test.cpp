@@ -34,12 +34,12 @@ struct InstantWire : Outlet {
     return std::exchange(delivery, std::nullopt);
   }
 
-  std::optional<Delivery> from_client(const traffic::Host& client, std::uint16_t id = 0) {
+  std::optional<Delivery> from_client(const traffic::SourceHost& client, std::uint16_t id = 0) {
     return carry(clients_port(client.timestamps),
                  packet::build_tcp({.ip = {client.address.v4(), kServiceAddress, 64, id}}));
   }
 
-  std::optional<Delivery> to_client(const traffic::Host& client, size_t bytes) {
+  std::optional<Delivery> to_client(const traffic::SourceHost& client, size_t bytes) {
     const Bytes payload(bytes - 40);
     return carry({PortKind::link, 0},
                  packet::build_tcp({.ip = {kServiceAddress, client.address.v4()}, .payload = payload}));
@@ -74,7 +74,7 @@ struct InstantWire : Outlet {
   Turn turn{conditions, random, *this};
   Duration delay{};
   std::optional<Delivery> delivery;
-  const traffic::Host& client = world.population.clients().front();
+  const traffic::SourceHost& client = world.population.clients().front();
   const StationIndex gateway = world.layout.with_role(Role::gateway).front();
   const StationIndex application = world.layout.with_role(Role::application).front();
 };
@@ -95,7 +95,7 @@ TEST(Forwarder, AClientsPacketFollowsItsRouteAndTakesTheDistance) {
 TEST(Forwarder, CarriesAsManyBotsAsAnAttackHasAddresses) {
   InstantWire wire({}, "[[attack]]\nconnections_per_s = 1000\nbot_addresses = 70000");
   std::set<IpAddress> carried;
-  for (const traffic::Host& bot : wire.world.population.bots(0)) {
+  for (const traffic::SourceHost& bot : wire.world.population.bots(0)) {
     if (wire.from_client(bot) && wire.to_client(bot, 100)) carried.insert(bot.address);
   }
   EXPECT_EQ(carried.size(), 70);
@@ -115,7 +115,7 @@ TEST(Forwarder, AFullLinkDropsCleanPacketsButNotBgp) {
 TEST(Forwarder, SomeClientsAlternateBetweenTwoSites) {
   for (const double flip_share : {0.0, 0.2}) {
     InstantWire wire({"internet.flip_share=" + std::to_string(flip_share), "clients.nat_share=0"});
-    const auto site = [&](const traffic::Host& host, int id) {
+    const auto site = [&](const traffic::SourceHost& host, int id) {
       return wire.world.layout.topology.links[wire.from_client(host, id)->port.index].site;
     };
     const auto& clients = wire.world.population.clients();

@@ -191,7 +191,7 @@ void Effects::change_service_times() {
     }
   }
   for (int origin = 0; const scenario::Spread& spread : service_ms)
-    traffic_.set_service_time(origin++, spread.median, spread.p99);
+    traffic_.set_service_time(origin++, spread);
 }
 
 void Effects::change_applications() {

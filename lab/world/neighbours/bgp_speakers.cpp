@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "lab/traffic/sockets.hpp"
 
 namespace seawall::lab::world {
 namespace {
@@ -23,9 +24,7 @@ BgpSpeakers::BgpSpeakers(const Layout& layout, const NetworkNamespace& routers, 
       held_(layout.topology.links.size()) {
   const int on = 1;
   ::setsockopt(listener_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  const sockaddr_in any{.sin_family = AF_INET, .sin_port = htons(kBgpPort)};
-  check_errno(::bind(listener_.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any),
-              "bind BGP's port");
+  if (traffic::bind_to(listener_.get(), {IpAddress(), kBgpPort}) != 0) check_errno(-1, "bind BGP's port");
   check_errno(::listen(listener_.get(), SOMAXCONN), "listen for BGP");
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -50,10 +49,7 @@ void BgpSpeakers::run(const std::stop_token& stop) {
 }
 
 void BgpSpeakers::add_peer(UniqueFd socket) {
-  sockaddr_in own{};
-  socklen_t size = sizeof own;
-  if (::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &size) != 0) return;
-  const auto link = layout_.link_at(ntohl(own.sin_addr.s_addr));
+  const auto link = layout_.link_at(traffic::local_endpoint(socket.get()).address.v4());
   if (!link) return;
   const BgpPeering peering{layout_.topology.networks[layout_.topology.links[*link].neighbour].asn, kMeshAsn,
                            Layout::neighbour_address(*link), layout_.service().address};

@@ -54,8 +54,8 @@ packet::EthernetHeader frame_header(LinkIndex link, std::uint16_t ether_type) {
 
 Forwarder::Forwarder(const Layout& layout, const traffic::Population& population, Taps taps)
     : layout_(layout), taps_(std::move(taps)), tallies_(layout.topology.links.size()) {
-  const auto add_all = [&](const std::vector<traffic::Host>& hosts) {
-    for (const auto& host : hosts) add_outsider(host, host.address.v4() % layout.placement.witnesses);
+  const auto add_all = [&](const std::vector<traffic::SourceHost>& hosts) {
+    for (const auto& host : hosts) add_outsider(host, host.witness(layout.placement.witnesses));
   };
   add_all(population.clients());
   for (size_t attack = 0; attack < layout.scenario.attacks.size(); ++attack) add_all(population.bots(attack));
@@ -65,7 +65,7 @@ Forwarder::Forwarder(const Layout& layout, const traffic::Population& population
   }
 }
 
-void Forwarder::add_outsider(const traffic::Host& host, int machine) {
+void Forwarder::add_outsider(const traffic::SourceHost& host, int machine) {
   Random random(layout_.scenario.seed ^ (std::uint64_t{host.address.v4()} << 32), "flips");
   outsiders_.try_emplace(host.address.v4(), Outsider{static_cast<NetworkIndex>(host.network),
                                                      clients_port(host.timestamps), machine, host.small_mtu,

@@ -75,7 +75,7 @@ class Forwarder {
     bool flips = false;
   };
 
-  void add_outsider(const traffic::Host& host, int machine);
+  void add_outsider(const traffic::SourceHost& host, int machine);
   [[nodiscard]] std::optional<Outsider> outsider_at(std::uint32_t address) const;
   [[nodiscard]] Duration delay_between(NetworkIndex network, SiteIndex site) const;
   void leave_site(LinkIndex link, ByteView frame, const Turn& turn);

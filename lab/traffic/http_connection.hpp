@@ -48,16 +48,16 @@ class Dialer {
   [[nodiscard]] const Destination& destination() const { return destination_; }
 
  private:
-  friend class Link;
+  friend class HttpConnection;
 
   Loop& loop_;
   Destination destination_;
   std::shared_ptr<ssl_ctx_st> tls_;
 };
 
-class Link {
+class HttpConnection {
  public:
-  /// They are called from the loop, never from a method, and may destroy the link.
+  /// They are called from the loop, never from a method, and may destroy the connection.
   struct Handlers {
     std::function<void()> on_open = [] {};
     std::function<void(const Response&)> on_response = [](const Response&) {};
@@ -65,10 +65,10 @@ class Link {
   };
   enum class Depth { tcp_only, full };
 
-  Link(Dialer& dialer, const Host& host, Handlers handlers, Depth depth = Depth::full);
-  Link(const Link&) = delete;
-  Link& operator=(const Link&) = delete;
-  ~Link();
+  HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth = Depth::full);
+  HttpConnection(const HttpConnection&) = delete;
+  HttpConnection& operator=(const HttpConnection&) = delete;
+  ~HttpConnection();
 
   /// Only after on_open.
   void write(std::string_view bytes);

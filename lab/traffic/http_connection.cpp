@@ -1,4 +1,4 @@
-#include "lab/traffic/link.hpp"
+#include "lab/traffic/http_connection.hpp"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -12,6 +12,7 @@
 
 #include "base/error.hpp"
 #include "lab/traffic/sockets.hpp"
+#include "lab/traffic/tcp_state.hpp"
 
 namespace seawall::lab::traffic {
 namespace {
@@ -65,7 +66,7 @@ Dialer::Dialer(Loop& loop, Destination destination) : loop_(loop), destination_(
   SSL_CTX_set_options(tls_.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
 }
 
-class Link::State : public std::enable_shared_from_this<State> {
+class HttpConnection::State : public std::enable_shared_from_this<State> {
  public:
   State(Loop& loop, UniqueFd fd, Handlers handlers)
       : socket_(loop, fd.release()), handlers_(std::move(handlers)) {}
@@ -236,7 +237,7 @@ class Link::State : public std::enable_shared_from_this<State> {
   bool ended_ = false;
 };
 
-Link::Link(Dialer& dialer, const Host& host, Handlers handlers, Depth depth) {
+HttpConnection::HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth) {
   const Destination& destination = dialer.destination_;
   const Path place =
       host.timestamps ? destination.clients_namespace : destination.clients_without_timestamps_namespace;
@@ -250,23 +251,23 @@ Link::Link(Dialer& dialer, const Host& host, Handlers handlers, Depth depth) {
   state_->dial(destination.service);
 }
 
-Link::~Link() {
+HttpConnection::~HttpConnection() {
   state_->close();
 }
 
-void Link::write(std::string_view bytes) {
+void HttpConnection::write(std::string_view bytes) {
   state_->write(bytes);
 }
 
-bool Link::is_open() const {
+bool HttpConnection::is_open() const {
   return state_->is_open();
 }
 
-Response Link::partial_response() const {
+Response HttpConnection::partial_response() const {
   return state_->partial_response();
 }
 
-history::Connection Link::record(Ending ending) const {
+history::Connection HttpConnection::record(Ending ending) const {
   return state_->record(ending);
 }
 
