@@ -119,7 +119,8 @@ void add_pin_commands(CLI::App& steering, Context& context, const std::shared_pt
 }
 
 void add_plan_commands(CLI::App& steering, Context& context, const std::shared_ptr<Arguments>& given) {
-  CLI::App* save = steering.add_subcommand("export", "Write out the plan, and what the planner has learnt");
+  CLI::App* save =
+      steering.add_subcommand("export", "Write out the plan, mode, pins, drains and what was learnt");
   save->add_option("FILE", given->word, "Standard output if left out");
   save->callback([&context, given] {
     const std::string text = context.call("GET", "/v1/steering/plan").dump() + "\n";

@@ -36,6 +36,18 @@ Decision::Change by_name(const LeverChange& change, const Layout& layout) {
           std::string(to_string(change.to)), change.reason};
 }
 
+/// An old file must not bring back a site that is under repair, or wake a planner that was told to rest.
+void take_overrides(State& state, const State& imported) {
+  static_assert(Mode::automatic < Mode::advise && Mode::advise < Mode::frozen);
+  state.mode = std::max(state.mode, imported.mode);
+  for (size_t link = 0; link < state.pins.size(); ++link) {
+    if (!state.pins[link]) state.pins[link] = imported.pins[link];
+  }
+  for (size_t site = 0; site < state.drained.size(); ++site) {
+    if (imported.drained[site]) state.drained[site] = true;
+  }
+}
+
 }  // namespace
 
 Helm::Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> atlas,
@@ -236,6 +248,7 @@ void Helm::import(State imported, Instant now) {
   next.plan = imported.plan;
   next.posture = imported.posture;
   next.shaping_tries_left = imported.shaping_tries_left;
+  take_overrides(next, imported);
   if (imported.plan != imported.posture) next.overloaded_at = now;
   if (imported.clients.total_activity() > state_.clients.total_activity()) {
     // What was learnt elsewhere goes before what is announced here now. Our own flaps are the ones that

@@ -39,6 +39,7 @@ class Helm {
   /// Without a lever, unpins.
   void pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, bool force, Instant now);
   void drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now);
+  /// Adds the mode, pins and drains that come with the plan, and lifts none that were set here.
   void import(State imported, Instant now);
   void reshape();
 

@@ -103,6 +103,43 @@ void read_learnt(const json& learnt, State& state, const Layout& layout, Instant
   }
 }
 
+/// What the operator has set. The mode is left out while it is that of the config.
+void write_overrides(json& document, const State& state, const Layout& layout) {
+  if (state.mode) document["mode"] = config::to_string(*state.mode);
+  document["pins"] = json::object();
+  for (size_t link = 0; link < state.pins.size(); ++link) {
+    if (state.pins[link]) document["pins"][layout.link_name(link)] = to_string(*state.pins[link]);
+  }
+  document["drained"] = json::array();
+  for (size_t site = 0; site < state.drained.size(); ++site) {
+    if (state.drained[site]) document["drained"].push_back(layout.sites[site].name);
+  }
+}
+
+void read_overrides(const json& document, State& state, const Layout& layout) {
+  if (document.contains("mode"))
+    state.mode = config::parse_steering_mode(document.at("mode").get<std::string>());
+  for_each_link(document.value("pins", json::object()), layout, [&](LinkIndex link, const json& lever) {
+    state.pins[link] = parse_lever(lever.get<std::string>());
+  });
+  for (const std::string& name : document.value("drained", std::vector<std::string>{})) {
+    if (const auto site = layout.find_site(name)) state.drained[*site] = true;
+  }
+}
+
+void check_names(const json& exported, const Layout& layout) {
+  for (const char* part : {"plan", "posture", "pins"}) {
+    for (const auto& [name, lever] : exported.value(part, json::object_t{})) {
+      if (!layout.find_link(name))
+        throw InputError("the plan names \"{}\", which is no SITE/NEIGHBOUR of this mesh", name);
+    }
+  }
+  for (const std::string& name : exported.value("drained", std::vector<std::string>{})) {
+    if (!layout.find_site(name))
+      throw InputError("the plan drains \"{}\", which is no site of this mesh", name);
+  }
+}
+
 State read_plan(const json& document, const Layout& layout, Instant now) {
   if (!document.is_object() || document.value("format", 0) != kFormat || !document.contains("plan")) {
     throw InputError("this is not a steering plan of format {}", kFormat);
@@ -112,6 +149,7 @@ State read_plan(const json& document, const Layout& layout, Instant now) {
   state.posture = read_levers(document.value("posture", document.at("plan")), layout);
   state.shaping_tries_left = std::clamp(document.value("shaping_tries_left", 0), 0, kShapingTries);
   if (document.contains("learnt")) read_learnt(document.at("learnt"), state, layout, now);
+  read_overrides(document, state, layout);
   return state;
 }
 
@@ -142,22 +180,19 @@ Levers State::orders(const Layout& layout) const {
 }
 
 json export_plan(const State& state, const Layout& layout, Instant now) {
-  return {{"format", kFormat},
-          {"plan", write_levers(state.plan, layout)},
-          {"posture", write_levers(state.posture, layout)},
-          {"shaping_tries_left", state.shaping_tries_left},
-          {"learnt", write_learnt(state, layout, now)}};
+  json exported{{"format", kFormat},
+                {"plan", write_levers(state.plan, layout)},
+                {"posture", write_levers(state.posture, layout)},
+                {"shaping_tries_left", state.shaping_tries_left},
+                {"learnt", write_learnt(state, layout, now)}};
+  write_overrides(exported, state, layout);
+  return exported;
 }
 
 State read_exported_plan(const json& exported, const Layout& layout, Instant now) {
   try {
     State state = read_plan(exported, layout, now);
-    for (const json& levers : {exported.at("plan"), exported.value("posture", json::object())}) {
-      for (const auto& [name, lever] : levers.get_ref<const json::object_t&>()) {
-        if (!layout.find_link(name))
-          throw InputError("the plan names \"{}\", which is no SITE/NEIGHBOUR of this mesh", name);
-      }
-    }
+    check_names(exported, layout);
     return state;
   } catch (const json::exception& error) {
     throw InputError("this is not a steering plan: {}", error.what());
@@ -166,15 +201,6 @@ State read_exported_plan(const json& exported, const Layout& layout, Instant now
 
 json save_state(const State& state, const Layout& layout, Instant now) {
   json saved = export_plan(state, layout, now);
-  if (state.mode) saved["mode"] = config::to_string(*state.mode);
-  saved["pins"] = json::object();
-  for (size_t link = 0; link < state.pins.size(); ++link) {
-    if (state.pins[link]) saved["pins"][layout.link_name(link)] = to_string(*state.pins[link]);
-  }
-  saved["drained"] = json::array();
-  for (size_t site = 0; site < state.drained.size(); ++site) {
-    if (state.drained[site]) saved["drained"].push_back(layout.sites[site].name);
-  }
   saved["reluctance"] = state.reluctance;
   if (state.overloaded_at) saved["overload_age_s"] = age_of(*state.overloaded_at, now);
   saved["hold_down_s"] = to_seconds(state.hold_down);
@@ -195,13 +221,6 @@ std::string dump_within(json saved, size_t max_bytes) {
 
 State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
-  if (saved.contains("mode")) state.mode = config::parse_steering_mode(saved.at("mode").get<std::string>());
-  for_each_link(saved.at("pins"), layout, [&](LinkIndex link, const json& lever) {
-    state.pins[link] = parse_lever(lever.get<std::string>());
-  });
-  for (const json& name : saved.at("drained")) {
-    if (const auto site = layout.find_site(name.get<std::string>())) state.drained[*site] = true;
-  }
   state.reluctance = saved.at("reluctance");
   if (saved.contains("overload_age_s")) state.overloaded_at = read_age(saved.at("overload_age_s"), now);
   state.hold_down = from_seconds(saved.at("hold_down_s"));

@@ -71,9 +71,9 @@ std::string dump_within(nlohmann::json saved, size_t max_bytes);
 /// Leaves out the sites and links that the layout lacks. Throws InputError for another format.
 State load_state(const nlohmann::json& saved, const Layout& layout, Instant now);
 
-/// The plan and what was learnt, without the operator's mode, pins and drains.
+/// The plan, what was learnt, and the operator's mode, pins and drains.
 nlohmann::json export_plan(const State& state, const Layout& layout, Instant now);
-/// Throws InputError if the document is no plan, or names a link that the layout lacks.
+/// Throws InputError if the document is no plan, or names a site or link that the layout lacks.
 State read_exported_plan(const nlohmann::json& exported, const Layout& layout, Instant now);
 
 nlohmann::json describe(const Decision& decision, Instant now);

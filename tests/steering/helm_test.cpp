@@ -215,10 +215,49 @@ TEST_F(HelmTest, StoredStateSurvivesTheRetirementOfASite) {
               ElementsAre(Lever::prepend_1, Lever::announce, Lever::announce, Lever::announce));
 }
 
+TEST_F(HelmTest, AnExportedPlanBringsBackTheModePinsAndDrains) {
+  helm->pin({2}, Lever::prepend_1, false, now);
+  helm->drain({0}, true, false, now);
+  helm->set_mode(Mode::advise);
+  const Levers before = orders();
+  const nlohmann::json exported = export_plan(helm->state(), *layout, now);
+
+  take_over(State(*layout, now));
+  run_for(2s);
+  helm->import(read_exported_plan(exported, *layout, now), now);
+  EXPECT_EQ(orders(), before);
+  EXPECT_THAT(helm->state().drained, ElementsAre(true, false, false));
+  EXPECT_EQ(helm->mode(), Mode::advise);
+}
+
+TEST_F(HelmTest, AnOlderPlanLiftsNothingThatWasSetSince) {
+  helm->set_mode(Mode::automatic);
+  helm->pin({2}, Lever::prepend_1, false, now);
+  const nlohmann::json exported = export_plan(helm->state(), *layout, now);
+  helm->pin({2, 3}, Lever::prepend_2, false, now);
+  helm->drain({0}, true, false, now);
+  helm->set_mode(Mode::frozen);
+  const Levers before = orders();
+
+  helm->import(read_exported_plan(exported, *layout, now), now);
+  EXPECT_EQ(orders(), before);
+  EXPECT_EQ(helm->mode(), Mode::frozen);
+}
+
+TEST_F(HelmTest, RefusesAPlanWhoseDrainsWouldLeaveNoRoute) {
+  helm->drain({0}, true, false, now);
+  const nlohmann::json plan{{"format", 1}, {"plan", nlohmann::json::object()}, {"drained", {"s1", "s2"}}};
+  EXPECT_THROW(helm->import(read_exported_plan(plan, *layout, now), now), InputError);
+  EXPECT_THAT(helm->state().drained, ElementsAre(true, false, false));
+}
+
 TEST_F(HelmTest, RefusesPlansThatAreNotForThisMesh) {
   for (const char* text :
        {R"([])", R"({"format": 2, "plan": {}})", R"({"format": 1, "plan": {"s9/a": "withdraw"}})",
         R"({"format": 1, "plan": {"s0/a": "louder"}})", R"({"format": 1, "plan": 3})",
+        R"({"format": 1, "plan": {}, "pins": {"s9/a": "withdraw"}})",
+        R"({"format": 1, "plan": {}, "drained": ["s9"]})", R"({"format": 1, "plan": {}, "drained": "s0"})",
+        R"({"format": 1, "plan": {}, "mode": "asleep"})",
         R"({"format": 1, "plan": {}, "learnt": {"epochs": [], "networks": []}})"}) {
     EXPECT_THROW(read_exported_plan(nlohmann::json::parse(text), *layout, now), InputError) << text;
   }
