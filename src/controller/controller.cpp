@@ -3,6 +3,7 @@
 #include "admission/notary.hpp"
 #include "controller/call_routing.hpp"
 #include "controller/dashboard.hpp"
+#include "controller/heap_trimmer.hpp"
 #include "controller/status_board.hpp"
 #include "flows/witness.hpp"
 #include "ledger/controller_end.hpp"
@@ -14,6 +15,7 @@ namespace seawall::controller {
 
 void run(const node::Directories& directories, store::Force force) {
   node::Node node(config::Role::controller, directories);
+  const HeapTrimmer heap_trimmer(node.loop());
   store::EtcdStore store(node, force);
   const StatusBoard status_board(node, store);
   flows::TickingWitness witness(node.loop(), node.mesh(), node.config());

@@ -1,0 +1,1 @@
+seawall_tests(controller_tests controller proxy_support)
