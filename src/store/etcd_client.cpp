@@ -13,6 +13,8 @@ using http::Json;
 
 constexpr Duration kLocalTimeout = 1s;
 constexpr Duration kQuorumTimeout = 10s;
+/// Raft silently drops a change of members that meets another or an election, so these are soon tried again.
+constexpr Duration kMembershipTimeout = 3s;
 
 /// The JSON mapping writes 64-bit numbers as text, and leaves out zeros.
 std::uint64_t number(const Json& object, const char* key) {
@@ -101,20 +103,20 @@ void EtcdClient::compact(std::uint64_t revision) const {
 }
 
 std::vector<EtcdMember> EtcdClient::members() const {
-  return to_members(post("cluster/member/list", Json::object(), kQuorumTimeout));
+  return to_members(post("cluster/member/list", Json::object(), kMembershipTimeout));
 }
 
 std::vector<EtcdMember> EtcdClient::add_learner(const std::string& controller) const {
   const Json learner{{"peerURLs", Json::array({socket_url(controller, Door::peer)})}, {"isLearner", true}};
-  return to_members(post("cluster/member/add", learner, kQuorumTimeout));
+  return to_members(post("cluster/member/add", learner, kMembershipTimeout));
 }
 
 void EtcdClient::promote(MemberId member) const {
-  post("cluster/member/promote", {{"ID", std::to_string(member.value)}}, kQuorumTimeout);
+  post("cluster/member/promote", {{"ID", std::to_string(member.value)}}, kMembershipTimeout);
 }
 
 void EtcdClient::remove(MemberId member) const {
-  post("cluster/member/remove", {{"ID", std::to_string(member.value)}}, kQuorumTimeout);
+  post("cluster/member/remove", {{"ID", std::to_string(member.value)}}, kMembershipTimeout);
 }
 
 }  // namespace seawall::store

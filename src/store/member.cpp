@@ -44,7 +44,7 @@ Member::Member(node::Node& node, Force force)
   if (force == Force::yes) {
     spdlog::warn("taking this disk as the whole store; changes that only other controllers held are lost");
     commit_whole_log(data_);
-    start_etcd({node.self().name}, {"--force-new-cluster"});
+    start_etcd({node.self().name}, Start::forced);
   }
 }
 
@@ -131,12 +131,12 @@ void Member::enter(Instant now) {
     case Entrance::found:
       spdlog::info("founding the store");
       remove_all(data_);
-      start_etcd(everyone, {"--initial-cluster-state=new"});
+      start_etcd(everyone, Start::founding);
       own_.phase = Phase::founding;
       return;
     case Entrance::resume:
       spdlog::info("resuming the store from this disk");
-      return start_etcd(everyone, {"--initial-cluster-state=existing"});
+      return start_etcd(everyone, Start::existing);
     case Entrance::rejoin:
       return rejoin(serving_peer(now).value());
   }
@@ -144,9 +144,13 @@ void Member::enter(Instant now) {
 
 void Member::rejoin(const EtcdClient& peer) {
   is_busy_ = true;
-  // etcd has room for one learner, so one that died half way must give up its place.
   const auto replace_old_self = [peer, self = node_.self().name, all = standings(Clock::now())] {
-    for (const EtcdMember& member : peer.members()) {
+    const std::vector<EtcdMember> members = peer.members();
+    // The others believe in a dead leader until their election, and what they pass on to it is lost.
+    const auto leader = std::ranges::find(members, peer.status().leader, &EtcdMember::id);
+    if (leader == members.end() || leader->controller == self) throw Error("it has no new leader");
+    // etcd has room for one learner, so one that died half way must give up its place.
+    for (const EtcdMember& member : members) {
       const auto standing = std::ranges::find(all, config::node_id(member.controller), &Standing::controller);
       const bool is_absent = standing != all.end() && standing->phase == Phase::absent;
       if (member.controller == self || (member.is_learner && is_absent)) peer.remove(member.id);
@@ -162,15 +166,19 @@ void Member::rejoin(const EtcdClient& peer) {
     }
     spdlog::info("rejoining the store, without a vote until this controller has caught up");
     std::vector<std::string> cluster;
-    for (const EtcdMember& member : *members.value) cluster.push_back(member.controller);
+    for (const EtcdMember& member : *members.value) {
+      cluster.push_back(member.controller);
+      if (member.controller == node_.self().name) joined_as_ = member.id;
+    }
     remove_all(data_);
-    start_etcd(cluster, {"--initial-cluster-state=existing"});
+    start_etcd(cluster, Start::existing);
   });
 }
 
 void Member::inspect(Instant now) {
   is_busy_ = true;
-  const auto look = [own = client(), peer = serving_peer(now), known = members_, data = data_] {
+  const auto look = [own = client(), peer = serving_peer(now), known = members_, data = data_,
+                     joined_as = joined_as_] {
     Inspection found{.status = try_call([&] { return own.status(); }), .members = known};
     if (found.status && found.status->leader != MemberId{} && !found.status->is_learner) {
       const bool knows_leader = std::ranges::count(known, found.status->leader, &EtcdMember::id) > 0;
@@ -179,9 +187,16 @@ void Member::inspect(Instant now) {
     }
     if (!peer) {
       found.log = read_log_position(data);
-    } else if (found.status) {
-      found.was_removed = std::ranges::count(peer->members(), found.status->id, &EtcdMember::id) == 0;
-      if (found.status->is_learner && !found.was_removed) peer->promote(found.status->id);
+    } else if (const std::optional<MemberId> id = found.status ? found.status->id : joined_as) {
+      // A new member answers no call until it has applied its own entry in the log. If that came inside a
+      // snapshot, it notices only after 8 s. Its vote need not wait for that.
+      const std::vector<EtcdMember> members = peer->members();
+      const auto own_entry = std::ranges::find(members, *id, &EtcdMember::id);
+      found.was_removed = own_entry == members.end();
+      if (!found.was_removed && own_entry->is_learner) {
+        peer->promote(*id);
+        spdlog::info("this controller has its vote again");
+      }
     }
     found.status.reset();
     return found;
@@ -202,38 +217,22 @@ void Member::adopt(Inspection inspection) {
   if (status_ || own_.phase == Phase::serving) own_.phase = status_ ? Phase::serving : Phase::running;
 }
 
-void Member::start_etcd(const std::vector<std::string>& cluster, std::vector<std::string> flags) {
+void Member::start_etcd(const std::vector<std::string>& cluster, Start start) {
   const std::string& self = node_.self().name;
   for (const Door door : {Door::peer, Door::client}) remove(sockets_ / socket_name(self, door));
-  std::vector<std::string> peers;
-  peers.reserve(cluster.size());
-  for (const std::string& name : cluster) peers.push_back(name + "=" + socket_url(name, Door::peer));
-  flags.insert(
-      flags.begin(),
-      {"etcd", "--name=" + self, "--data-dir=" + data_.string(),
-       "--listen-peer-urls=" + socket_url(self, Door::peer),
-       "--initial-advertise-peer-urls=" + socket_url(self, Door::peer),
-       "--listen-client-urls=" + socket_url(self, Door::client),
-       "--advertise-client-urls=" + socket_url(self, Door::client),
-       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-       "--initial-cluster-token=" + node_.config().name,
-       // Five round trips of the longest path on Earth.
-       "--heartbeat-interval=100", "--election-timeout=1500", "--pre-vote",
-       // It would refuse a learner, which has no vote, until every voter has been up for 5 s.
-       "--strict-reconfig-check=false", "--snapshot-count=500", "--max-txn-ops=1024",
-       fmt::format("--max-request-bytes={}", kMaxWriteBytes + (1 << 20)),
-       fmt::format("--quota-backend-bytes={}", std::uint64_t{8} << 30), "--logger=zap", "--log-level=error"});
-  // etcd keeps its last 5,000 writes in memory, and by default as much again in garbage. It would take
-  // a web proxy's address from the environment, even for a Unix socket.
-  etcd_.emplace(Command{.arguments = std::move(flags),
-                        .environment = {"NOTIFY_SOCKET=", "GOMAXPROCS=4", "GOGC=30", "NO_PROXY=*"},
-                        .before_exec = [this] { std::ignore = ::chdir(sockets_.c_str()); }});
+  etcd_.emplace(prepare_etcd({.mesh = node_.config().name,
+                              .self = self,
+                              .cluster = cluster,
+                              .start = start,
+                              .data = data_,
+                              .sockets = sockets_}));
   own_.phase = Phase::running;
 }
 
 void Member::stop_etcd() {
   etcd_.reset();
   status_.reset();
+  joined_as_.reset();
   own_ = {own_.controller, Phase::waiting, read_log_position(data_)};
 }
 

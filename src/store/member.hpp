@@ -7,6 +7,7 @@
 #include "store/bridge.hpp"
 #include "store/entrance.hpp"
 #include "store/etcd_client.hpp"
+#include "store/etcd_command.hpp"
 
 namespace seawall::store {
 
@@ -48,7 +49,7 @@ class Member {
   void rejoin(const EtcdClient& peer);
   void inspect(Instant now);
   void adopt(Inspection inspection);
-  void start_etcd(const std::vector<std::string>& cluster, std::vector<std::string> flags);
+  void start_etcd(const std::vector<std::string>& cluster, Start start);
   void stop_etcd();
 
   node::Node& node_;
@@ -59,6 +60,7 @@ class Member {
   std::optional<Process> etcd_;
   Standing own_;
   std::optional<MemberStatus> status_;
+  std::optional<MemberId> joined_as_;
   std::vector<EtcdMember> members_;
   std::map<config::NodeId, Heard> heard_;
   Instant last_unstalled_;

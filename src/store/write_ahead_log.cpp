@@ -13,6 +13,7 @@ namespace {
 constexpr std::int64_t kEntryRecord = 2;
 constexpr std::int64_t kStateRecord = 3;
 constexpr std::int64_t kChecksumRecord = 4;
+constexpr std::int64_t kSnapshotRecord = 5;
 
 // A frame is a little-endian word, then a record padded to whole words. The word has the record's length in
 // its low 56 bits, and the padding's in its top byte.
@@ -47,6 +48,7 @@ std::uint32_t extend_checksum(std::uint32_t so_far, std::string_view data) {
 /// What a file holds, up to its first bad record.
 struct Scan {
   LogPosition last;
+  LogPosition snapshot;  ///< One from the leader stands for entries that this log never held.
   wire::WalState state;
   std::uint32_t checksum = 0;
   size_t end = 0;
@@ -67,6 +69,8 @@ Scan scan(ByteView file) {
     }
     if (wire::WalEntry entry; record->type() == kEntryRecord && entry.ParseFromString(record->data()))
       found.last = {entry.term(), entry.index()};
+    if (wire::WalSnapshot mark; record->type() == kSnapshotRecord && mark.ParseFromString(record->data()))
+      found.snapshot = std::max(found.snapshot, {mark.term(), mark.index()});
     if (record->type() == kStateRecord) found.state.ParseFromString(record->data());
     found.checksum = record->checksum();
     found.end = next;
@@ -86,10 +90,13 @@ std::set<Path, std::greater<>> newest_first(const Path& data_directory) {
 }  // namespace
 
 LogPosition read_log_position(const Path& data_directory) {
+  LogPosition end;
   for (const Path& file : newest_first(data_directory)) {
-    if (const LogPosition last = scan(as_bytes(read_file(file))).last; last != LogPosition{}) return last;
+    const Scan found = scan(as_bytes(read_file(file)));
+    end = std::max({end, found.last, found.snapshot});
+    if (found.last != LogPosition{}) break;
   }
-  return {};
+  return end;
 }
 
 void commit_whole_log(const Path& data_directory) {

@@ -4,6 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include "http/client.hpp"
 #include "store/sockets.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
@@ -28,6 +29,9 @@ class EtcdStoreTest : public testing::Test {
 
   static std::string name_of(int index) { return "controller-" + std::to_string(index); }
   node::Directories folders(int index) { return mesh.directories(name_of(index)); }
+  Path socket_of(int index) {
+    return folders(index).runtime / "etcd" / socket_name(name_of(index), Door::client);
+  }
   void start(int index, Force force = Force::no) {
     running[index] = std::make_unique<Controller>(folders(index), force);
   }
@@ -80,6 +84,30 @@ class EtcdStoreTest : public testing::Test {
     return values.value_or("no answer");
   }
 
+  /// Rewrites one key, several writes at a time.
+  void churn(int writes, size_t bytes) {
+    constexpr int kAtOnce = 10;
+    for (int committed = 0; committed < writes;) {
+      ASSERT_TRUE(run_until([&] { return leader() >= 0; }));
+      EtcdStore& store = running.at(leader())->store;
+      int answered = 0;
+      for (int i = 0; i < kAtOnce; ++i) {
+        store.write(*store.term(), {.puts = {{"/churn", std::string(bytes, 'x')}}}, [&](bool result) {
+          committed += result ? 1 : 0;
+          ++answered;
+        });
+      }
+      ASSERT_TRUE(run_until([&] { return answered == kAtOnce; }));
+    }
+  }
+
+  double heap_bytes(int index) {
+    constexpr std::string_view kMetric = "\ngo_memstats_heap_alloc_bytes ";
+    const std::string text =
+        http::Client(socket_of(index)).send({.method = "GET", .path = "/metrics"}, 10s).body;
+    return std::stod(text.substr(text.find(kMetric) + kMetric.size()));
+  }
+
   test::LoopbackMesh mesh{{.controllers = 3}};
   std::map<int, std::unique_ptr<Controller>> running;
   int frozen = -1;
@@ -113,6 +141,36 @@ TEST_F(EtcdStoreTest, EachControllerInTurnRejoinsWithAnEmptyDisk) {
     ASSERT_TRUE(all_serve());
   }
   EXPECT_EQ(get(0, "/k"), "kept");
+}
+
+TEST_F(EtcdStoreTest, ARestartedLeaderDoesNotWaitOnItsDeadSelf) {
+  const int restarted = leader();
+  const EtcdClient witness(socket_of((restarted + 1) % 3));
+  const MemberId old_id = EtcdClient(socket_of(restarted)).status().id;
+  running.erase(restarted);
+  start(restarted);
+  ASSERT_TRUE(run_until([&] { return leader() >= 0; }));
+  const auto is_replaced = [&] {
+    return std::ranges::count(witness.members(), old_id, &EtcdMember::id) == 0;
+  };
+  EXPECT_TRUE(run_until(is_replaced, 5s));
+  EXPECT_TRUE(all_serve());
+}
+
+TEST_F(EtcdStoreTest, MemoryHoldsOnlyRecentWritesAndAMemberThatMissedMoreCatchesUp) {
+  constexpr int kWrites = 2000;
+  constexpr size_t kBytes = 40'000;
+  const int writer = leader();
+  frozen = (writer + 1) % 3;
+  const double before = heap_bytes(writer);
+  churn(kWrites, kBytes);
+  put("/k", "missed");
+  EXPECT_LT(heap_bytes((writer + 2) % 3) - before, 0.75 * kWrites * kBytes);
+
+  const int laggard = std::exchange(frozen, -1);
+  std::string seen;
+  for (int attempt = 0; attempt < 10 && seen != "missed" && all_serve(); ++attempt) seen = get(laggard, "/k");
+  EXPECT_EQ(seen, "missed");
 }
 
 TEST_F(EtcdStoreTest, AnOldDiskAndALaggardCannotOutvoteTheOnlyCopyOfAWrite) {
@@ -154,7 +212,7 @@ TEST_F(EtcdStoreTest, ALearnerThatDiedDoesNotKeepOthersOut) {
   running.clear();
   start(survivor, Force::yes);
   ASSERT_TRUE(all_serve());
-  const EtcdClient etcd(folders(survivor).runtime / "etcd" / socket_name(name_of(survivor), Door::client));
+  const EtcdClient etcd(socket_of(survivor));
   ASSERT_EQ(etcd.add_learner(name_of((survivor + 1) % 3)).size(), 2);
 
   start((survivor + 2) % 3);
