@@ -94,6 +94,8 @@ void GatewayEnd::collect(node::Metrics& metrics) const {
   metrics.counter("gateway_probes_total", "Probes sent to such connections.", stalls.counts().probes);
   metrics.counter("gateway_nudges_total", "Times that a client was told of a lost segment.",
                   stalls.counts().nudges);
+  metrics.counter("gateway_stall_resets_total", "Connections that were reset for making no progress.",
+                  stalls.counts().hopeless);
   metrics.counter("gateway_stray_packets_total", "Packets that fitted no connection.", counts.strays);
 }
 

@@ -2,6 +2,7 @@
 // minutes for its last retransmission.
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "flows/segments.hpp"
 #include "tests/flows/rig.hpp"
@@ -98,6 +99,27 @@ TEST_F(Stalls, EndForAnAnswerOnKernelsThatCannotCapTheirBackoff) {
   };
   say(made.server.socket, "answer");
   EXPECT_TRUE(comes_out_of([&] { return made.client.get(); }));
+}
+
+TEST_F(Stalls, LeaveNoDoubledTimerBehindAFirstSegmentThatCameLate) {
+  outside.set("ipv4/tcp_timestamps", "0");
+  const Call unheard = call();
+  route = [](const auto&) { return std::nullopt; };
+  gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
+  advance(10s);  // its unanswered probes show that the link is full
+  route = [left = 3](const TcpPacket& segment) mutable {
+    const bool passes = segment.flags == packet::kSyn || (!segment.payload.empty() && left-- <= 0);
+    return passes ? std::optional<size_t>(0) : std::nullopt;
+  };
+  const UniqueFd client = dial();
+  say(client, "hello");
+  tcp_info info{};
+  ASSERT_TRUE(eventually([&] {
+    socklen_t size = sizeof info;
+    return ::getsockopt(client.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_unacked == 0;
+  }));
+  EXPECT_EQ(info.tcpi_total_retrans, 3);
+  EXPECT_EQ(info.tcpi_backoff, 0);
 }
 
 TEST_F(Stalls, CostAnIdleConnectionNothingInPeace) {

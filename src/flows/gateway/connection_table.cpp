@@ -1,5 +1,6 @@
 #include "flows/gateway/connection_table.hpp"
 
+#include "flows/patience.hpp"
 #include "flows/segments.hpp"
 #include "flows/sequence.hpp"
 
@@ -8,9 +9,8 @@ namespace {
 
 constexpr Duration kFirstWait = 1s;
 constexpr Duration kLongestWait = 32s;
-/// A silent handshake is probed after 1, 3, 7, 15, 31 and 63 s, and given up after 95, while its key still
-/// holds.
-constexpr int kMostProbes = 6;
+/// A client that never speaks cannot confirm its reset.
+constexpr int kResetsForTheSilent = 3;
 constexpr size_t kMostSilent = size_t{1} << 18;
 constexpr int kMostPacketsInATurn = 2048;
 
@@ -52,7 +52,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.way = way;
     known->second.tracker.note_inbound(*segment);
-    stalls_.note_heard(known->first, known->second, now);
+    stalls_.note_heard(known->first, known->second, *segment, now);
     stack_.write(frame.ip);
   } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
     handle_handshake(way, frame.ip, *segment, now);
@@ -75,10 +75,9 @@ void ConnectionTable::handle_stale_frame(NodeId sender, const Frame& frame, Inst
 void ConnectionTable::handle_stray(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now) {
   if (const auto found = silent_.find(segment.inbound_flow()); found != silent_.end()) {
     const Handshake handshake = found->second.handshake;
-    if ((segment.flags & (packet::kAck | packet::kRst)) == packet::kAck &&
+    if (found->second.resets == 0 && (segment.flags & (packet::kAck | packet::kRst)) == packet::kAck &&
         segment.acknowledgement == handshake.cookie.value() + 1 &&
         segment.sequence - handshake.client_isn - 2 < filter::kServerWindow) {
-      silent_.erase(found);
       return adopt(handshake, way, ip, segment, now);
     }
   }
@@ -99,18 +98,17 @@ void ConnectionTable::handle_handshake(WayIn way, ByteView ip, const packet::Tcp
     return router_.reply(way, reset_to_client(handshake.flow, segment.acknowledgement));
   }
   if (is_bare(segment) && keep_waiting(handshake, way, now)) return;
-  silent_.erase(handshake.flow);
   adopt(handshake, way, ip, segment, now);
 }
 
 bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instant now) {
   const auto found = silent_.find(handshake.flow);
   if (found != silent_.end() && found->second.handshake.cookie.value() == handshake.cookie.value()) {
-    return found->second.probes == 0;
+    return !found->second.probed;
   }
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
   if (silent_reminders_.size() < kMostSilent) {
-    silent_.insert_or_assign(handshake.flow, Silent{handshake, way});
+    silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now});
     silent_reminders_.emplace(now + kFirstWait,
                               Reminder{handshake.flow, handshake.cookie.value(), kFirstWait});
   }
@@ -120,6 +118,7 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
 void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
                             const packet::TcpPacket& first, Instant now) {
   const packet::Flow& flow = handshake.flow;
+  const auto silent = silent_.extract(flow);
   if (flows_.contains(flow)) evict(flow, now);
   const auto service = std::ranges::find(config_.services, service_of(flow), &config::Service::endpoint);
   const Caller caller{client_of(flow), static_cast<size_t>(service - config_.services.begin()), way.site};
@@ -133,7 +132,9 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   const std::uint32_t cookie = handshake.cookie.value();
   Tracker tracker(cookie, handshake.client_isn, now);
   tracker.note_inbound(first);
-  stalls_.note_heard(flow, flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second, now);
+  FlowState& state = flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second;
+  if (silent.empty()) stalls_.note_late_start(flow, state, first);
+  stalls_.note_heard(flow, state, first, now);
   open_.emplace(id, flow);
   publisher_.open(flow, cookie);
   stack_.write(ip);
@@ -146,13 +147,34 @@ void ConnectionTable::refuse(const Handshake& handshake, WayIn way) {
   router_.reply(way, reset_to_client(handshake.flow, handshake.cookie.value() + 1));
 }
 
-// The client has finished a new handshake on these ports, so it has forgotten the old connection.
-void ConnectionTable::evict(const packet::Flow& flow, Instant now) {
+// The socket's owner sees a reset too, and its own release() then finds nothing to do.
+void ConnectionTable::abort(const packet::Flow& flow, Instant now) {
+  end_socket(flow, now);
+  FlowState& state = flows_.at(flow);
+  state.tracker.note_our_reset(now);
+  send_reset(flow, state);
+  release(state.id, now);
+}
+
+// The client takes a reset only at its exact number, and may have had more than we saw it acknowledge. If it
+// is between the two, its answer draws the right one from the kernel.
+void ConnectionTable::send_reset(const packet::Flow& flow, const FlowState& state) {
+  router_.reply(state.way, reset_to_client(flow, state.tracker.sent()));
+  if (state.tracker.awaits_acknowledgement())
+    router_.reply(state.way, reset_to_client(flow, state.tracker.acknowledged()));
+}
+
+void ConnectionTable::end_socket(const packet::Flow& flow, Instant now) {
   // If the first reset is a little behind, the kernel answers it with the exact number.
   for (int attempt = 0; attempt < 2; ++attempt) {
     stack_.write(reset_from_client(flow, flows_.at(flow).tracker.received()));
     pump(now);
   }
+}
+
+// The client has finished a new handshake on these ports, so it has forgotten the old connection.
+void ConnectionTable::evict(const packet::Flow& flow, Instant now) {
+  end_socket(flow, now);
   forget(flow);
 }
 
@@ -195,51 +217,58 @@ void ConnectionTable::release(FlowId id, Instant now) {
 
 void ConnectionTable::tick(Instant now) {
   router_.reconsider();
-  stalls_.tick(now);
+  for (const packet::Flow& flow : stalls_.tick(now)) abort(flow, now);
   const auto revisit_due = [now](auto& reminders, const auto& revisit) {
     while (!reminders.empty() && reminders.begin()->first <= now) {
-      Reminder reminder = reminders.begin()->second;
+      const Reminder reminder = reminders.begin()->second;
       reminders.erase(reminders.begin());
-      if (!revisit(reminder)) continue;
-      reminder.wait = std::min(2 * reminder.wait, kLongestWait);
-      reminders.emplace(now + reminder.wait, reminder);
+      if (const std::optional<Duration> wait = revisit(reminder))
+        reminders.emplace(now + *wait, Reminder{reminder.flow, reminder.cookie, *wait});
     }
   };
-  revisit_due(silent_reminders_, [&](const Reminder& reminder) { return revisit_silent(reminder); });
+  revisit_due(silent_reminders_, [&](const Reminder& reminder) { return revisit_silent(reminder, now); });
   revisit_due(lingering_reminders_,
               [&](const Reminder& reminder) { return revisit_lingering(reminder, now); });
 }
 
-bool ConnectionTable::revisit_silent(const Reminder& reminder) {
+std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder, Instant now) {
   const auto found = silent_.find(reminder.flow);
-  if (found == silent_.end() || found->second.handshake.cookie.value() != reminder.cookie) return false;
-  auto& [handshake, way, probes] = found->second;
-  if (++probes <= kMostProbes) {
-    router_.reply(way, probe_to_client(reminder.flow, reminder.cookie, handshake.client_isn + 1));
-    return true;
+  if (found == silent_.end() || found->second.handshake.cookie.value() != reminder.cookie)
+    return std::nullopt;
+  Silent& silent = found->second;
+  if (!silent.probed || now - silent.since < kStallPatience) {
+    silent.probed = true;
+    router_.reply(silent.way,
+                  probe_to_client(reminder.flow, reminder.cookie, silent.handshake.client_isn + 1));
+    return kFirstWait;
   }
-  ++counts_.never_spoke;
-  keys_.spend(handshake);
-  router_.reply(way, reset_to_client(reminder.flow, reminder.cookie + 1));
+  if (silent.resets == 0) {
+    ++counts_.never_spoke;
+    keys_.spend(silent.handshake);
+  }
+  router_.reply(silent.way, reset_to_client(reminder.flow, reminder.cookie + 1));
+  if (++silent.resets < kResetsForTheSilent) return kFirstWait;
   silent_.erase(found);
-  return false;
+  return std::nullopt;
 }
 
-bool ConnectionTable::revisit_lingering(const Reminder& reminder, Instant now) {
+std::optional<Duration> ConnectionTable::revisit_lingering(const Reminder& reminder, Instant now) {
   const auto found = flows_.find(reminder.flow);
-  if (found == flows_.end() || found->second.cookie != reminder.cookie) return false;
+  if (found == flows_.end() || found->second.cookie != reminder.cookie) return std::nullopt;
   const FlowState& state = found->second;
   if (state.tracker.is_over(now)) {
     // A socket in TIME_WAIT would keep the client from using these ports again.
     stack_.write(reset_from_client(reminder.flow, state.tracker.received()));
     forget(reminder.flow);
-    return false;
+    return std::nullopt;
   }
-  // Either answer settles it: a reset confirms ours, and an ACK draws another from the kernel.
+  // The reset needs nothing from the way in, which may be full. Either answer to the probe settles it: a
+  // reset confirms ours, and an ACK draws another from the kernel.
   if (state.tracker.reset_is_unconfirmed()) {
+    send_reset(reminder.flow, state);
     router_.reply(state.way, probe_to_client(reminder.flow, reminder.cookie, state.tracker.received()));
   }
-  return true;
+  return std::min(2 * reminder.wait, kLongestWait);
 }
 
 }  // namespace seawall::flows

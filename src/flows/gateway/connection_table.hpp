@@ -54,9 +54,11 @@ class ConnectionTable {
   struct Silent {
     Handshake handshake;
     WayIn way;
-    int probes = 0;
+    Instant since;
+    bool probed = false;
+    int resets = 0;
   };
-  /// A time to look at a silent or lingering flow again. Each wait is twice the last.
+  /// A time to look at a silent or lingering flow again.
   struct Reminder {
     packet::Flow flow;
     std::uint32_t cookie = 0;
@@ -68,11 +70,14 @@ class ConnectionTable {
   bool keep_waiting(const Handshake& handshake, WayIn way, Instant now);
   void adopt(const Handshake& handshake, WayIn way, ByteView ip, const packet::TcpPacket& first, Instant now);
   void refuse(const Handshake& handshake, WayIn way);
+  void abort(const packet::Flow& flow, Instant now);
+  void send_reset(const packet::Flow& flow, const FlowState& state);
+  void end_socket(const packet::Flow& flow, Instant now);
   void evict(const packet::Flow& flow, Instant now);
   void forget(const packet::Flow& flow);
-  /// Each returns whether to look again.
-  bool revisit_silent(const Reminder& reminder);
-  bool revisit_lingering(const Reminder& reminder, Instant now);
+  /// Each returns how long to wait before looking again, if at all.
+  std::optional<Duration> revisit_silent(const Reminder& reminder, Instant now);
+  std::optional<Duration> revisit_lingering(const Reminder& reminder, Instant now);
 
   const config::MeshConfig& config_;
   KeyRing& keys_;

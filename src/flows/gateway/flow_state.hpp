@@ -10,7 +10,12 @@
 namespace seawall::flows {
 
 struct FlowState {
-  /// The StallWatch's part.
+  /// What has come from the client since the StallWatch last looked.
+  struct News {
+    bool anything = false;
+    bool data = false;
+    bool all_clear = false;
+  };
   enum class Care : std::uint8_t { none, watched, given_up };
 
   FlowId id;
@@ -18,7 +23,8 @@ struct FlowState {
   WayIn way;
   Tracker tracker;
   Care care = Care::none;
-  bool heard = false;  ///< Since the StallWatch last looked.
+  bool is_nudged = false;
+  News news;
 };
 
 using FlowStates = absl::flat_hash_map<packet::Flow, FlowState>;

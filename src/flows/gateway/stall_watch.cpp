@@ -7,14 +7,15 @@
 namespace seawall::flows {
 namespace {
 
-/// Linux answers one probe in 500 ms.
-constexpr Duration kVisitPeriod = 600ms;
+/// Linux answers one probe in 500 ms. This is every third tick, even if that comes a little early.
+constexpr Duration kVisitPeriod = 550ms;
 /// Two minutes, the longest that TCP waits between tries.
-constexpr int kMostVisits = 200;
-/// With more flows than this allows, each is visited less often.
+constexpr int kMostSilences = 200;
+/// With more flows than these allow, each is seen to less often.
 constexpr size_t kMostVisitsInATick = 2000;
-/// TCP gets over a single loss by itself.
-constexpr int kFirstNudge = 2;
+constexpr size_t kMostNudgesInATick = 2000;
+/// As many doublings as fit into a client's timeout.
+constexpr int kNudgesForALateStart = 8;
 
 constexpr Duration kSweepPeriod = 2s;
 constexpr double kWeightOfAPacket = 1.0 / 8;
@@ -32,11 +33,23 @@ constexpr size_t kLargestSlice = 4000;
 
 }  // namespace
 
-void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, Instant now) {
+void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment,
+                            Instant now) {
   if (state.care == FlowState::Care::given_up) state.care = FlowState::Care::none;
-  state.heard = true;
   if (losses_.contains(state.way)) weigh(state.way, 0);
   if (state.tracker.misses_bytes()) watch(flow, state, now);
+  state.news.anything = true;
+  state.news.data |= !segment.payload.empty();
+  state.news.all_clear |= state.tracker.is_all_clear(segment);
+}
+
+// The segment may be a late retransmission. Without timestamps its ACK measures no round trip, so the client
+// would keep the doubled timer for its next loss, and by then nudges no longer shorten it.
+void StallWatch::note_late_start(const packet::Flow& flow, const FlowState& state,
+                                 const packet::TcpPacket& first) {
+  const auto loss = losses_.find(state.way);
+  if (first.options.timestamps || loss == losses_.end() || loss->second <= kTroubledLoss) return;
+  for (int count = 0; count < kNudgesForALateStart; ++count) nudge(flow, state);
 }
 
 void StallWatch::note_retransmission(const packet::Flow& flow, FlowState& state, Instant now) {
@@ -53,15 +66,16 @@ void StallWatch::weigh(WayIn way, double loss) {
 void StallWatch::watch(const packet::Flow& flow, FlowState& state, Instant now) {
   if (state.care != FlowState::Care::none || state.tracker.has_ended()) return;
   state.care = FlowState::Care::watched;
-  state.heard = false;
-  visits_.push_back({.due = now + kVisitPeriod,
-                     .flow = flow,
-                     .id = state.id,
-                     .received = state.tracker.received(),
-                     .acknowledged = state.tracker.acknowledged()});
+  state.news = {};
+  visits_.push_back({now + kVisitPeriod, flow, state.id, Stall(state.tracker, now)});
 }
 
-void StallWatch::tick(Instant now) {
+FlowState* StallWatch::find(const packet::Flow& flow, FlowId id) const {
+  const auto found = flows_.find(flow);
+  return found != flows_.end() && found->second.id == id ? &found->second : nullptr;
+}
+
+std::vector<packet::Flow> StallWatch::tick(Instant now) {
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
     if (site.reachable && site.id == mesh::principal_of(site.id)) {
       reachable_.insert(site.id);
@@ -71,22 +85,25 @@ void StallWatch::tick(Instant now) {
     }
   }
   if (now >= next_sweep_) sweep(now);
+  std::vector<packet::Flow> hopeless;
   for (size_t count = 0; count < kMostVisitsInATick && !visits_.empty() && visits_.front().due <= now;
        ++count, visits_.pop_front()) {
-    const Visit visit = visits_.front();
-    const auto found = flows_.find(visit.flow);
-    if (found == flows_.end() || found->second.id != visit.id) continue;
-    FlowState& state = found->second;
-    if (visit.number > kMostVisits) {
-      state.care = FlowState::Care::given_up;
-      state.tracker.forget_missing_bytes();
-    } else if (attend(visit, state)) {
-      visits_.push_back({now + kVisitPeriod, visit.flow, visit.id, visit.number + 1, state.tracker.received(),
-                         state.tracker.acknowledged()});
-    } else {
-      state.care = FlowState::Care::none;
+    Visit visit = visits_.front();
+    FlowState* state = find(visit.flow, visit.id);
+    if (state == nullptr) continue;
+    const Outcome outcome = attend(visit, *state, now);
+    if (outcome == Outcome::come_again) {
+      visit.due = now + kVisitPeriod;
+      ++visit.number;
+      visits_.push_back(visit);
+      continue;
     }
+    state->care = outcome == Outcome::unheard ? FlowState::Care::given_up : FlowState::Care::none;
+    if (outcome == Outcome::hopeless) hopeless.push_back(visit.flow);
   }
+  counts_.hopeless += hopeless.size();
+  nudge_clients();
+  return hopeless;
 }
 
 void StallWatch::sweep(Instant now) {
@@ -109,24 +126,45 @@ void StallWatch::sweep(Instant now) {
   suspects_.clear();
 }
 
-bool StallWatch::attend(const Visit& visit, FlowState& state) {
-  const Tracker& tracker = state.tracker;
-  if (tracker.has_ended()) return false;
-  const bool heard = std::exchange(state.heard, false);
-  if (!heard) {
-    ++counts_.probes;
-    if (visit.number > 1) weigh(state.way, 1);
-    router_.reply(state.way, probe_to_client(visit.flow, tracker.acknowledged() - 1, tracker.received()));
-  }
-  if (tracker.misses_bytes() && tracker.received() == visit.received && visit.number >= kFirstNudge) {
-    ++counts_.nudges;
-    router_.nudge(state.way, segment_from_client(visit.flow, packet::kAck, tracker.received()));
-  }
-  const bool answer_is_stuck =
-      tracker.awaits_acknowledgement() && tracker.acknowledged() == visit.acknowledged;
-  if (answer_is_stuck && heard)
+StallWatch::Outcome StallWatch::attend(Visit& visit, FlowState& state, Instant now) {
+  Tracker& tracker = state.tracker;
+  if (tracker.has_ended()) return Outcome::well;
+  const FlowState::News news = std::exchange(state.news, {});
+  // The client's own word outranks a gap that a forged segment made, once it can no longer be an overtaken
+  // ACK.
+  if (news.all_clear && !news.data && visit.stall.client_needs_nudging()) tracker.forget_missing_bytes();
+  visit.stall.look(tracker, news, now);
+  if (visit.stall.is_hopeless(now)) return Outcome::hopeless;
+  if (news.anything && !tracker.misses_bytes() && !visit.stall.answer_is_stuck()) return Outcome::well;
+
+  visit.silences = news.anything ? 0 : visit.silences + 1;
+  if (visit.silences > kMostSilences) return Outcome::unheard;
+  if (!news.anything && visit.number > 1) weigh(state.way, 1);
+  ++counts_.probes;
+  router_.reply(state.way, probe_to_client(visit.flow, tracker.acknowledged() - 1, tracker.received()));
+  if (visit.stall.client_needs_nudging() && !std::exchange(state.is_nudged, true))
+    nudged_.emplace_back(visit.flow, visit.id);
+  if (visit.stall.answer_is_stuck() && news.anything)
     stack_.write(nudge_about(segment_to_client(visit.flow, packet::kAck, tracker.acknowledged(), 0)));
-  return !heard || tracker.misses_bytes() || answer_is_stuck;
+  return Outcome::come_again;
+}
+
+// A tick is no longer than the shortest retransmission timer, so each doubling is undone before it counts.
+void StallWatch::nudge_clients() {
+  for (size_t left = std::min(nudged_.size(), kMostNudgesInATick); left > 0; --left, nudged_.pop_front()) {
+    const auto [flow, id] = nudged_.front();
+    FlowState* state = find(flow, id);
+    if (state == nullptr) continue;
+    state->is_nudged = state->tracker.misses_bytes() && !state->tracker.has_ended();
+    if (!state->is_nudged) continue;
+    nudge(flow, *state);
+    nudged_.emplace_back(flow, id);
+  }
+}
+
+void StallWatch::nudge(const packet::Flow& flow, const FlowState& state) {
+  ++counts_.nudges;
+  router_.nudge(state.way, segment_from_client(flow, packet::kAck, state.tracker.received()));
 }
 
 }  // namespace seawall::flows

@@ -39,22 +39,32 @@ void Tracker::note_inbound(const packet::TcpPacket& segment) {
   advance(acknowledged_, segment.acknowledgement);
   advance(client_sent_, end_of(segment));
   if (!is_after(segment.sequence, arrived_)) advance(arrived_, end_of(segment));
+  client_window_is_open_ = segment.window != 0;
   client_finished_ |= (segment.flags & packet::kFin) != 0;
 }
 
 bool Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
   if ((segment.flags & packet::kRst) != 0) {
-    if (!std::exchange(we_reset_, true)) last_sent_ = now;
+    note_our_reset(now);
     return false;
   }
   last_sent_ = now;
   const bool repeats = !is_bare(segment) && is_after(sent_, segment.sequence);
+  our_window_is_open_ = segment.window != 0;
   we_finished_ |= (segment.flags & packet::kFin) != 0;
   advance(sent_, end_of(segment));
   advance(received_, segment.acknowledgement);
   advance(arrived_, received_);
   advance(client_sent_, received_);
   return repeats;
+}
+
+void Tracker::note_our_reset(Instant now) {
+  if (!std::exchange(we_reset_, true)) last_sent_ = now;
+}
+
+bool Tracker::is_all_clear(const packet::TcpPacket& segment) const {
+  return is_bare(segment) && segment.sequence == arrived_;
 }
 
 bool Tracker::is_over(Instant now) const {

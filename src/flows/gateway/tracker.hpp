@@ -26,15 +26,22 @@ class Tracker {
   void note_inbound(const packet::TcpPacket& segment);
   /// True if it is a retransmission.
   bool note_outbound(const packet::TcpPacket& segment, Instant now);
+  void note_our_reset(Instant now);
 
   /// The next sequence number that the gateway has said it expects.
   [[nodiscard]] std::uint32_t received() const { return received_; }
   /// The next sequence number that the client has said it expects.
   [[nodiscard]] std::uint32_t acknowledged() const { return acknowledged_; }
+  /// The end of all that the gateway has sent.
+  [[nodiscard]] std::uint32_t sent() const { return sent_; }
   [[nodiscard]] bool awaits_acknowledgement() const { return acknowledged_ != sent_; }
-  /// The client's sequence numbers show that it has sent bytes which have not come.
-  [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_; }
+  /// The client's sequence numbers show that it has sent bytes which have not come, and there is room for
+  /// them.
+  [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_ && our_window_is_open_; }
+  /// Whether a segment from the client says that all it has sent has come.
+  [[nodiscard]] bool is_all_clear(const packet::TcpPacket& segment) const;
   void forget_missing_bytes() { client_sent_ = arrived_; }
+  [[nodiscard]] bool client_has_room() const { return client_window_is_open_; }
   /// Either end has reset the connection, or the client has all that we will ever send.
   [[nodiscard]] bool has_ended() const { return we_reset_ || client_reset_ || is_told(); }
   /// We sent a reset, and have no sign that it arrived.
@@ -51,6 +58,8 @@ class Tracker {
   std::uint32_t received_;
   std::uint32_t arrived_;  // without a gap; ahead of received_ while the kernel delays its acknowledgement
   std::uint32_t client_sent_;
+  bool our_window_is_open_ = true;
+  bool client_window_is_open_ = true;
   bool we_finished_ = false;
   bool we_reset_ = false;
   bool client_finished_ = false;

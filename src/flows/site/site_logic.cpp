@@ -1,15 +1,16 @@
 #include "flows/site/site_logic.hpp"
 
 #include "flows/directory/copies.hpp"
+#include "flows/patience.hpp"
 #include "flows/segments.hpp"
 
 namespace seawall::flows {
 namespace {
 
-/// Outlasts the wait for a verdict on a gateway that never confirms.
-constexpr Duration kProvisionalLife = 10s;
+/// Outlasts the wait for a verdict on a gateway that never confirms, and a gateway's for a silent handshake.
+constexpr Duration kProvisionalLife = kStallPatience + 2s;
 /// Outlasts the longest gap between retransmissions, 120 s.
-constexpr int kMostRenewals = 12;
+constexpr int kMostRenewals = 5;
 constexpr size_t kMostProvisional = size_t{1} << 20;
 /// How long a starting site waits for gateways that do not answer.
 constexpr Duration kRollCall = 3s;

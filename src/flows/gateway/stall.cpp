@@ -1,0 +1,56 @@
+#include "flows/gateway/stall.hpp"
+
+#include "flows/patience.hpp"
+
+namespace seawall::flows {
+namespace {
+
+constexpr int kLooksBeforeNudging = 2;
+/// Time in which the gateway was paused or too busy to help does not count by itself.
+constexpr int kLeastLooks = 5;
+/// A client whose data has just come sends the rest at once, and again when nudged. If it answers probes for
+/// this long and sends nothing, its own timer holds it back. With the looks' delay, this is under 5 s.
+constexpr Duration kPatienceOnAClearPath = 3400ms;
+constexpr int kMostSilencesOnAClearPath = 1;
+
+}  // namespace
+
+bool Stall::Standstill::is_too_long(Instant now) const {
+  return looks >= kLeastLooks && now - since >= kStallPatience;
+}
+
+void Stall::look(const Tracker& tracker, FlowState::News news, Instant now) {
+  heard_ = news.anything;
+  if (news.data) {
+    data_came_ = now;
+    silences_ = 0;
+  } else if (!heard_) {
+    ++silences_;
+  }
+
+  if (tracker.misses_bytes() && tracker.received() == inbound_.mark) {
+    ++inbound_.looks;
+  } else {
+    inbound_ = {tracker.received(), now};
+  }
+
+  // Silence says nothing here: the client may have its answer, and only its acknowledgements be lost.
+  answer_is_stuck_ = tracker.awaits_acknowledgement() && tracker.acknowledged() == outbound_.mark;
+  if (!answer_is_stuck_ || !tracker.client_has_room()) {
+    outbound_ = {tracker.acknowledged(), now};
+  } else if (heard_ && outbound_.looks++ == 0) {
+    outbound_.since = now;
+  }
+}
+
+bool Stall::client_needs_nudging() const {
+  return inbound_.looks >= kLooksBeforeNudging;
+}
+
+bool Stall::is_hopeless(Instant now) const {
+  const bool holds_back = data_came_ && now - *data_came_ >= kPatienceOnAClearPath &&
+                          silences_ <= kMostSilencesOnAClearPath && inbound_.looks >= kLeastLooks;
+  return holds_back || inbound_.is_too_long(now) || (heard_ && outbound_.is_too_long(now));
+}
+
+}  // namespace seawall::flows
