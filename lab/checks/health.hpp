@@ -12,6 +12,9 @@ namespace seawall::lab::checks {
 
 /// From its next packet reaching a working site, a connection that cannot go on has this long to be told.
 constexpr Duration kResetDeadline = 5s;
+/// While the lab loses its packets, a connection may yet recover. It has this long from the packet that shows
+/// that it has stopped.
+constexpr Duration kStandstillDeadline = 25s;
 
 /// A fault from when it was done until it was undone.
 struct Outage {

@@ -83,6 +83,13 @@ std::optional<int> other_site(Packets packets) {
   return std::nullopt;
 }
 
+const char* describe(Excuse excuse) {
+  constexpr std::array kTexts = {"timed out, and nothing arrived once its next bytes were lost",
+                                 "timed out, and no packet with its cookie arrived",
+                                 "timed out too soon after it was heard or made progress"};
+  return kTexts.at(static_cast<size_t>(excuse));
+}
+
 class SurvivalCheck {
  public:
   SurvivalCheck(const Run& run, report::Report& report)
@@ -217,9 +224,9 @@ class SurvivalCheck {
       findings_.add_cases("timed out");
       report("hang", "timed out, though its packets reached a working site");
     } else if (connection.ending == Ending::timeout) {
-      figures_.timed_out_unheard += lacked_bytes(run_, story) ? 1 : 0;
-      findings_.add_cases(lacked_bytes(run_, story) ? "timed out, and every copy of its next bytes was lost"
-                                                    : "timed out within 5 s of its packets' arrival");
+      const Excuse excuse = excuse_for_timeout(run_, story);
+      ++(excuse == Excuse::unheard ? figures_.timed_out_unheard : figures_.timed_out_heard);
+      findings_.add_cases(describe(excuse));
     }
     if (connection.ending != Ending::reset) return;
     if (connection.bytes_acked > 0 || story.last_answer()) {  // or else it is a refusal

@@ -1,6 +1,8 @@
 #include "lab/checks/waits.hpp"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 namespace seawall::lab::checks {
 namespace {
@@ -13,6 +15,10 @@ bool holds(const ClientPacket& packet, std::uint32_t byte) {
   return byte - packet.sequence < packet.bytes;
 }
 
+bool is_after(std::uint32_t number, std::uint32_t mark) {
+  return static_cast<std::int32_t>(number - mark) > 0;
+}
+
 class Wait {
  public:
   Wait(const Run& run, const ConnectionStory& story) : run_(run), story_(story), end_(story.connection->at) {
@@ -22,16 +28,12 @@ class Wait {
 
   /// Packets before `since` do not count.
   [[nodiscard]] Duration length(Instant since) const {
-    const auto waiting = std::ranges::find_if(
-        story_.attempts, [](const Attempt* attempt) { return attempt->ending != Ending::answered; });
-    if (waiting == story_.attempts.end()) return {};
-    const Attempt& attempt = **waiting;
+    const Attempt* attempt = waiting_attempt();
+    if (attempt == nullptr) return {};
     const Instant answered = story_.last_answer().value_or(story_.connection->dialled);
-    since = std::max(since, (attempt.position < 0 ? answered : attempt.sent) - run_.history.clock_error);
+    since = std::max(since, (attempt->position < 0 ? answered : attempt->sent) - run_.history.clock_error);
 
-    Instant from = path_worked_from(since);
-    if (const history::Receipt* receipt = run_.story_of(attempt).receipt_of(attempt))
-      from = std::max(from, receipt->at + receipt->service);
+    Instant from = std::max(path_worked_from(since), answer_ready());
     from = std::max(std::min(from, first_ignored(since)), answered);
     return std::max(end_ - from - run_.history.clock_error, Duration());
   }
@@ -88,14 +90,96 @@ class Wait {
   /// The first packet that arrived and was owed an ACK or a reset, but got neither; or kNever. What became
   /// of later packets excuses nothing.
   [[nodiscard]] Instant first_ignored(Instant since) const {
-    const auto found = std::ranges::find_if(story_.packets, [&](const ClientPacket* packet) {
-      return packet->at >= since && !packet->syn && arrived(*packet) &&
-             ((holds_next_byte(*packet) && came_in_order(*packet)) || gateway_was_gone(*packet));
+    const ClientPacket* first = first_arrival(since, [this](const ClientPacket& packet) {
+      return (holds_next_byte(packet) && came_in_order(packet)) || gateway_was_gone(packet);
     });
-    return found == story_.packets.end() ? kNever : (*found)->at;
+    return first != nullptr ? first->at : kNever;
+  }
+
+  /// When a packet arrived that showed the connection standing where it ended, or kNever. What became of
+  /// later packets excuses nothing.
+  [[nodiscard]] Instant standstill_shown() const {
+    const Instant since = gateway_failed() + kResetDeadline;
+    if (!next_byte_never_arrived()) {
+      const ClientPacket* first =
+          first_arrival(std::max({since, last_progress(), last_read(), answer_ready()}));
+      return first != nullptr ? first->at : kNever;
+    }
+    const auto shows_gap = [this](const ClientPacket& packet) {
+      return is_after(packet.sequence, *next_byte_);
+    };
+    if (story_.connection->bytes_acked > 0) {
+      const ClientPacket* first = first_arrival(since, shows_gap);
+      return first != nullptr ? std::max(first->at, last_progress()) : kNever;
+    }
+    // So far only the site that saw the cookie can tell this client from a flood.
+    const ClientPacket* cookie = cookie_arrival(since);
+    if (cookie == nullptr) return kNever;
+    const ClientPacket* first = first_arrival(cookie->at, [&](const ClientPacket& packet) {
+      return packet.site == cookie->site && shows_gap(packet);
+    });
+    return first != nullptr && first->at - cookie->at < kStandstillDeadline ? first->at : cookie->at;
+  }
+
+  [[nodiscard]] Excuse excuse() const {
+    if (!next_byte_never_arrived()) return Excuse::too_late;
+    const auto first_loss = std::ranges::find_if(
+        story_.packets, [this](const ClientPacket* packet) { return holds_next_byte(*packet); });
+    if (first_arrival((*first_loss)->at) == nullptr) return Excuse::unheard;
+    return story_.connection->bytes_acked == 0 && cookie_arrival(kAlways) == nullptr ? Excuse::no_cookie
+                                                                                     : Excuse::too_late;
   }
 
  private:
+  [[nodiscard]] const Attempt* waiting_attempt() const {
+    const auto found = std::ranges::find_if(
+        story_.attempts, [](const Attempt* attempt) { return attempt->ending != Ending::answered; });
+    return found == story_.attempts.end() ? nullptr : *found;
+  }
+
+  /// When the application finished the answer that the client was waiting for, or kAlways.
+  [[nodiscard]] Instant answer_ready() const {
+    const Attempt* attempt = waiting_attempt();
+    const history::Receipt* receipt =
+        attempt != nullptr ? run_.story_of(*attempt).receipt_of(*attempt) : nullptr;
+    return receipt != nullptr ? receipt->at + receipt->service : kAlways;
+  }
+
+  /// The last arrival of bytes that were then acknowledged.
+  [[nodiscard]] Instant last_progress() const {
+    Instant last = kAlways;
+    for (const ClientPacket* packet : story_.packets) {
+      if (packet->fate == history::Fate::delivered && was_acknowledged(*packet)) last = packet->at;
+    }
+    return last;
+  }
+
+  /// The last sign that more of an answer had reached the client.
+  [[nodiscard]] Instant last_read() const {
+    Instant last = story_.last_answer().value_or(kAlways);
+    std::uint32_t acknowledged = 0;
+    for (const ClientPacket* packet : story_.packets) {
+      if (packet->acknowledgement != 0 &&
+          std::exchange(acknowledged, packet->acknowledgement) != packet->acknowledgement)
+        last = std::max(last, packet->at);
+    }
+    return last;
+  }
+
+  /// After the SYN.
+  [[nodiscard]] const ClientPacket* first_arrival(
+      Instant since, const std::function<bool(const ClientPacket&)>& counts = {}) const {
+    const auto found = std::ranges::find_if(story_.packets, [&](const ClientPacket* packet) {
+      return packet->at >= since && !packet->syn && arrived(*packet) && (!counts || counts(*packet));
+    });
+    return found == story_.packets.end() ? nullptr : *found;
+  }
+
+  /// For a connection with nothing acknowledged. A cookie holds only with the first sequence number.
+  [[nodiscard]] const ClientPacket* cookie_arrival(Instant since) const {
+    return first_arrival(since, [this](const ClientPacket& packet) { return packet.sequence == next_byte_; });
+  }
+
   /// The site must go on working for as long as it has to answer.
   [[nodiscard]] bool arrived(const ClientPacket& packet) const {
     return packet.fate == history::Fate::delivered &&
@@ -127,8 +211,7 @@ class Wait {
   }
 
   [[nodiscard]] bool was_acknowledged(const ClientPacket& packet) const {
-    return next_byte_ && packet.bytes > 0 &&
-           static_cast<std::int32_t>(*next_byte_ - packet.sequence - packet.bytes) >= 0;
+    return next_byte_ && packet.bytes > 0 && !is_after(packet.sequence + packet.bytes, *next_byte_);
   }
 
   const Run& run_;
@@ -149,10 +232,16 @@ Duration last_wait(const Run& run, const ConnectionStory& story) {
 bool hung(const Run& run, const ConnectionStory& story) {
   if (story.connection->ending != Ending::timeout || !story.was_established()) return false;
   const Wait wait(run, story);
+  if (story.connection->at - wait.standstill_shown() - run.history.clock_error > kStandstillDeadline)
+    return true;
   const Duration length = wait.length(kAlways);
   const Duration since_failure = story.connection->at - wait.gateway_failed();
   return length > kResetDeadline &&
          (since_failure > kResetDeadline || length - since_failure > kResetDeadline);
+}
+
+Excuse excuse_for_timeout(const Run& run, const ConnectionStory& story) {
+  return Wait(run, story).excuse();
 }
 
 bool lacked_bytes(const Run& run, const ConnectionStory& story) {

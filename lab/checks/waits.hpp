@@ -9,6 +9,9 @@ namespace seawall::lab::checks {
 /// From the packet that the mesh owed an answer or a reset for, until the connection ended.
 Duration last_wait(const Run& run, const ConnectionStory& story);
 bool hung(const Run& run, const ConnectionStory& story);
+/// Why a timeout that is no hang had no reset.
+enum class Excuse : std::uint8_t { unheard, no_cookie, too_late };
+Excuse excuse_for_timeout(const Run& run, const ConnectionStory& story);
 /// Whether the lab lost every copy of the first byte that was never acknowledged.
 bool lacked_bytes(const Run& run, const ConnectionStory& story);
 /// For a connection that never opened.

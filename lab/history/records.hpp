@@ -163,8 +163,8 @@ BOOST_DESCRIBE_STRUCT(NodeUsage, (),
 /// `lost`: a full link or a small MTU dropped it. `delivered`: it reached the site's device, dead or alive.
 BOOST_DEFINE_ENUM_CLASS(Fate, delivered, lost, no_route)
 
-/// A clean client's SYN or segment with data. Its bare ACKs, and ICMP errors about its path, only if they or
-/// the packet before them were lost.
+/// A clean client's SYN or segment with data. Its bare ACKs, and ICMP errors about its path, only if they
+/// were lost, or follow a SYN or a loss.
 struct ClientPacket {
   Instant at;
   Endpoint client;

@@ -70,11 +70,12 @@ struct Connections {
   std::uint64_t site_failed = 0;  ///< Of `moved`.
   std::uint64_t site_failed_survived = 0;
   std::uint64_t opened = 0;
-  std::uint64_t timed_out_unheard = 0;  ///< Not hung: the lab lost every copy of their next bytes.
+  std::uint64_t timed_out_unheard = 0;  ///< Not hung: nothing arrived once their next bytes had been lost.
+  std::uint64_t timed_out_heard = 0;    ///< Not hung: packets arrived, but too late or with no cookie.
 };
 BOOST_DESCRIBE_STRUCT(Connections, (),
                       (moved, moved_survived, reset, hung, site_failed, site_failed_survived, opened,
-                       timed_out_unheard))
+                       timed_out_unheard, timed_out_heard))
 
 struct Refusals {
   std::uint64_t at_syn = 0;

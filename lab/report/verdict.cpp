@@ -46,9 +46,9 @@ std::string figure_rows(const Report& report) {
     text += row("Connections",
                 fmt::format("{} moved, of which {} survived; {} reset, {} hung", connections->moved,
                             connections->moved_survived, connections->reset, connections->hung));
-    if (connections->timed_out_unheard > 0) {
-      text += row("", fmt::format("{} timed out with no reset, but every copy of their next bytes was lost",
-                                  connections->timed_out_unheard));
+    if (connections->timed_out_unheard + connections->timed_out_heard > 0) {
+      text += row("", fmt::format("{} timed out unheard, and {} were heard too late or without a cookie",
+                                  connections->timed_out_unheard, connections->timed_out_heard));
     }
   }
   if (const auto& refusals = report.refusals) {

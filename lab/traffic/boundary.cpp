@@ -18,7 +18,7 @@ Boundary::Boundary(const Stage& stage, bool encrypted, size_t sites, const Popul
       population_(population),
       recorder_(recorder),
       scanned_(sites),
-      last_was_lost_(size_t{1} << 20) {}
+      next_is_awaited_(size_t{1} << 20) {}
 
 void Boundary::on_leaving(int site, ByteView packet) {
   scanned_[site].packets.fetch_add(1, std::memory_order_relaxed);
@@ -43,9 +43,10 @@ void Boundary::on_client(int site, history::Fate fate, ByteView packet) {
   }
   if (population_.find_client(flow.client) == nullptr) return;
   const bool lost = fate != history::Fate::delivered;
-  const bool follows_loss =
-      last_was_lost_[absl::HashOf(flow.client, flow.client_port) % last_was_lost_.size()].exchange(lost);
-  if (!record.syn && record.bytes == 0 && !lost && !follows_loss) return;
+  const bool is_awaited =
+      next_is_awaited_[absl::HashOf(flow.client, flow.client_port) % next_is_awaited_.size()].exchange(
+          lost || record.syn);
+  if (!record.syn && record.bytes == 0 && !lost && !is_awaited) return;
   record.client = {IpAddress::from_v4(flow.client), flow.client_port};
   recorder_.add(record);
 }

@@ -30,7 +30,7 @@ class Boundary {
   history::Recorder& recorder_;
   std::vector<Count> scanned_;  // by site, so that the wire's threads do not share a cache line
   std::array<std::atomic<std::uint64_t>, 3> leaks_{};  // by position
-  std::vector<std::atomic<bool>> last_was_lost_;       // by a hash of the connection
+  std::vector<std::atomic<bool>> next_is_awaited_;     // after a SYN or a loss; by a hash of the connection
 };
 
 }  // namespace seawall::lab::traffic

@@ -249,6 +249,67 @@ TEST(Survival, ALossExcusesOnlyAConnectionThatWasWaitingForThoseBytes) {
   }
 }
 
+/// A segment, with its sequence number counted from the first byte.
+struct Sent {
+  double at_s;
+  bool arrives;
+  std::uint32_t offset;
+  std::uint32_t bytes = 0;
+  int site = 0;
+  std::uint32_t acknowledgement = 1;
+};
+
+/// A connection opens at 10 s and times out, with one more packet lost just before.
+report::Report timeout_after(std::vector<Sent> packets, std::uint32_t acked, double timeout_s) {
+  Story story;
+  const Endpoint client{address("240.0.0.1"), 5000};
+  story.add(history::Request{.at = at(10), .id = 1});
+  story.add(history::ClientPacket{at(10), client, 0, history::Fate::delivered, true, 999});
+  packets.push_back({timeout_s - 1, false, acked, 0, 0, packets.back().acknowledgement});
+  for (const Sent& sent : packets) {
+    story.add(history::ClientPacket{at(sent.at_s), client, sent.site,
+                                    sent.arrives ? history::Fate::delivered : history::Fate::lost, false,
+                                    1000 + sent.offset, sent.bytes, sent.acknowledgement});
+  }
+  story.add(history::Attempt{at(timeout_s), at(11), 1, 0, 1, 0, true, Ending::timeout});
+  story.add(history::Connection{at(timeout_s), at(10), at(10.1), 1, client, Ending::timeout, acked});
+  return story.judge();
+}
+
+void expect_hang_from(double deadline_s, const std::vector<Sent>& packets, std::uint32_t acked) {
+  const report::Report before = timeout_after(packets, acked, deadline_s - 0.1);
+  EXPECT_THAT(violations(before), IsEmpty());
+  EXPECT_EQ(before.connections->timed_out_heard, 1);
+  EXPECT_EQ(timeout_after(packets, acked, deadline_s + 0.1).connections->hung, 1);
+}
+
+TEST(Survival, ATimeoutIsAHang25SecondsAfterABareAckShowedThatBytesWereLost) {
+  expect_hang_from(45, {{11, true, 0, 80}, {12, false, 80, 20}, {20, true, 100}, {30, true, 100}}, 80);
+}
+
+TEST(Survival, ProgressGivesAStalledConnectionAnother25Seconds) {
+  expect_hang_from(55, {{11, false, 0, 80}, {11, false, 80, 20}, {20, true, 100}, {30, true, 0, 80}}, 80);
+}
+
+TEST(Survival, AHandshakeWhoseAckArrivedMayNotTimeOut) {
+  expect_hang_from(35.5, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80, 0, 1}}, 0);
+  expect_hang_from(45, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80}}, 0);
+}
+
+TEST(Survival, AnAnswerThatStandsStillIsAHangWhateverIsLostLater) {
+  expect_hang_from(45, {{11, true, 0, 80}, {20, true, 80, 0, 0, 500}, {30, true, 80, 0, 0, 500}}, 80);
+}
+
+TEST(Survival, ATimeoutIsExcusedIfNothingCouldTellTheMeshOfTheStall) {
+  const report::Report unheard = timeout_after({{11, true, 0, 80}, {12, false, 80, 20}}, 80, 90);
+  EXPECT_THAT(violations(unheard), IsEmpty());
+  EXPECT_EQ(unheard.connections->timed_out_unheard, 1);
+
+  const report::Report no_cookie = timeout_after({{11, false, 0, 80}, {12, true, 80}}, 0, 90);
+  EXPECT_THAT(violations(no_cookie), IsEmpty());
+  EXPECT_EQ(no_cookie.connections->timed_out_heard, 1);
+}
+
 TEST(Resources, ShowTheLargestNodeInEachTenthAndTheMeanRates) {
   Story story;
   for (int second = 0; second < 120; second += 4) {
