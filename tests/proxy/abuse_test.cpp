@@ -1,10 +1,15 @@
 // Bots and clients on virtual time.
 #include <gtest/gtest.h>
 
+#include "base/random.hpp"
 #include "proxy/abuse/sources.hpp"
 
 namespace seawall::proxy {
 namespace {
+
+std::uint32_t no_loss() {
+  return 0;
+}
 
 IpAddress address(int number) {
   return IpAddress::from_v4(0xc6336400 + number);
@@ -20,6 +25,9 @@ class Abuse : public testing::Test {
     Pace pace{due};
     int served = 0;
     int slowed = 0;
+    std::uint32_t losses = 0;
+    /// When its next request is due. Requests that are overdue follow each other by `gap`.
+    std::function<Instant(int sent)> schedule;
   };
 
   size_t add(int source, Duration gap, bool heeds_retry_after = false) {
@@ -40,12 +48,21 @@ class Abuse : public testing::Test {
     }
   }
 
+  /// A fresh bot every ten seconds keeps it up.
+  void run_siege(Duration length) {
+    for (int bot = 0; bot < length / 10s; ++bot) {
+      add(200 + bot, 100ms);
+      run(10s, true);
+    }
+  }
+
   void request(Client& client) {
     client.due = now + client.gap;
-    const Manner manner = client.pace.on_request(now, false);
+    const Manner manner = client.pace.on_request(now, false, [&] { return client.losses; });
     if (manner == Manner::defiant) {
       sources.on_offence(now, client.source, Ending::flooding);
       client.pace = Pace(now);  // it reconnects
+      client.losses = 0;
       return;
     }
     const Treatment treatment =
@@ -55,6 +72,11 @@ class Abuse : public testing::Test {
     ++(slowed ? client.slowed : client.served);
     client.pace.on_answer(now + wait, slowed);
     client.due = slowed && client.heeds_retry_after ? now + 1s : client.due + wait;
+    if (client.schedule) client.due = std::max(client.due, client.schedule(client.served + client.slowed));
+    for (Duration timeout = client.gap + 250ms; random.chance(loss); timeout *= 2) {
+      client.due += std::min<Duration>(timeout, 4s);  // the gateway's nudges undo further doublings
+      ++client.losses;
+    }
   }
 
   bool banned(int source) { return sources.is_banned(now, address(source)); }
@@ -62,6 +84,8 @@ class Abuse : public testing::Test {
   Instant now = Instant() + 1h;
   Duration wait_for_spare{};
   bool mesh_is_busy = true;
+  double loss = 0;
+  Random random{1};
   Sources sources;
   std::vector<Client> clients;
 };
@@ -92,6 +116,54 @@ TEST_F(Abuse, WaitingForSparePermitsDoesNotDisguiseABot) {
   add_crowd();
   run(15s, true);
   for (const Client& bot : clients) EXPECT_TRUE(sources.is_banned(now, bot.source));
+}
+
+TEST_F(Abuse, LostPacketsDoNotDisguiseABot) {
+  for (const double share : {0.05, 0.15, 0.25}) {
+    loss = share;
+    sources = {};
+    clients.clear();
+    for (int bot = 0; bot < 50; ++bot) add(bot, 250ms);
+    run_siege(280s);
+    int served = 0;
+    for (int bot = 0; bot < 50; ++bot) {
+      EXPECT_TRUE(banned(bot)) << "at a loss of " << loss << ", after " << clients[bot].served
+                               << " answers and " << clients[bot].slowed << " refusals";
+      served += clients[bot].served;
+    }
+    EXPECT_LT(served / 50, 60) << "at a loss of " << loss;
+  }
+}
+
+TEST_F(Abuse, StrangersThatCatchUpOverALossyPathInASiegeAreNotBanned) {
+  loss = 0.15;
+  add_crowd();
+  run(3s, true);
+  for (int source = 1; source <= 50; ++source) {  // each has a request a second, and is that many behind
+    clients[add(source, 250ms)].schedule = [first = now - source * 1s](int sent) {
+      return first + sent * 1s;
+    };
+  }
+  run_siege(200s);
+  EXPECT_TRUE(sources.under_siege(now));
+  for (int source = 1; source <= 50; ++source) EXPECT_FALSE(banned(source)) << source;
+}
+
+TEST_F(Abuse, ABusyNewcomerOnALossyPathThatHeedsRetryAfterIsNotBanned) {
+  loss = 0.15;
+  add_crowd();
+  add(1, 10ms, true);
+  run(60s, true);
+  EXPECT_FALSE(banned(1));
+}
+
+TEST_F(Abuse, OnACleanPathPausesBetweenBurstsAreBelieved) {
+  add_crowd();
+  const size_t merchant = add(1, 50ms);
+  clients[merchant].schedule = [first = now](int sent) { return first + sent / 20 * 2s; };
+  run(60s, true);
+  EXPECT_GT(clients[merchant].slowed, 120);
+  EXPECT_FALSE(banned(1));
 }
 
 TEST_F(Abuse, StragglersOfASiegeGetTwoRequestsEachAndItEndsAfterThem) {
@@ -190,17 +262,17 @@ TEST_F(Abuse, RepeatedTricklingOrSilenceEarnsABanThatDoubles) {
 TEST_F(Abuse, TheBacklogAfterAStallAndShortPipelinesAreNotHaste) {
   Pace pace(now);
   now += 60s;
-  for (int i = 0; i < 60; ++i) EXPECT_NE(pace.on_request(now, false), Manner::hasty);
+  for (int i = 0; i < 60; ++i) EXPECT_NE(pace.on_request(now, false, no_loss), Manner::hasty);
   for (int burst = 0; burst < 500; ++burst) {
     now += 1s;
-    for (int i = 0; i < 4; ++i) EXPECT_NE(pace.on_request(now, i > 0), Manner::hasty);
+    for (int i = 0; i < 4; ++i) EXPECT_NE(pace.on_request(now, i > 0, no_loss), Manner::hasty);
   }
 }
 
 TEST_F(Abuse, AnEndlessPipelineIsHaste) {
   Pace pace(now);
-  for (int i = 0; i < 30; ++i) pace.on_request(now, true);
-  EXPECT_EQ(pace.on_request(now, true), Manner::hasty);
+  for (int i = 0; i < 30; ++i) pace.on_request(now, true, no_loss);
+  EXPECT_EQ(pace.on_request(now, true, no_loss), Manner::hasty);
 }
 
 TEST_F(Abuse, TricklingIsToldFromAStalledPathAndASlowLink) {

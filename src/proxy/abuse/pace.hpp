@@ -2,6 +2,8 @@
 // one NAT address apart from one bot.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 
 #include "base/time.hpp"
@@ -18,20 +20,29 @@ enum class Manner : std::uint8_t {
 
 class Pace {
  public:
+  /// The connection's retransmissions so far. It is seldom called, so it may cost a system call.
+  using CountLosses = absl::FunctionRef<std::uint32_t()>;
+
   explicit Pace(Instant opened) : last_request_(opened) {}
 
   /// `pipelined`: the request was sent before the last one had its answer.
-  Manner on_request(Instant now, bool pipelined);
+  Manner on_request(Instant now, bool pipelined, CountLosses count_losses);
   void on_answer(Instant now, bool told_to_slow_down);
 
  private:
+  void on_pause(CountLosses count_losses);
+
   Instant last_request_;
   Instant last_answer_ = Instant::max();
   float credit_ = 5;  // requests; it grows while a path is down, so the backlog afterwards is not haste
+  std::uint32_t pauses_ = 0;
   std::uint8_t burst_ = 0;
   std::uint8_t defiances_ = 0;
-  std::uint8_t unpaused_ = 0;
+  std::uint8_t excess_ = 0;    // hasty requests since the last pause that was believed
+  std::uint8_t unpaused_ = 0;  // requests in a row, as is the next
+  std::uint8_t paused_ = 0;
   Manner manner_ = Manner::ordinary;
+  bool doubted_ = false;  // its last pause may have been a lost packet
   bool told_to_slow_down_ = false;
 };
 

@@ -12,8 +12,19 @@
 #include <array>
 
 namespace seawall::proxy {
+namespace {
 
 constexpr int kReadsPerTurn = 16;
+
+/// All zeros if the kernel will not say.
+tcp_info tcp_info_of(const UniqueFd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
 
 void InputBuffer::append(std::string_view bytes) {
   bytes_.erase(0, std::exchange(start_, 0));
@@ -198,10 +209,11 @@ bool Stream::is_quiet() {
 }
 
 bool Stream::was_reset() const {
-  if (!closing_) return false;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  return getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_state == TCP_CLOSE;
+  return closing_ && tcp_info_of(socket_).tcpi_state == TCP_CLOSE;
+}
+
+std::uint32_t Stream::retransmissions() const {
+  return tcp_info_of(socket_).tcpi_total_retrans;
 }
 
 bool Stream::is_closing() const {

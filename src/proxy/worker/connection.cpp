@@ -99,7 +99,8 @@ Task<std::optional<Ending>> Connection::await_request() {
 }
 
 Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
-  const Manner manner = pace_.on_request(Clock::now(), pipelined);
+  const Manner manner =
+      pace_.on_request(Clock::now(), pipelined, [this] { return client_.retransmissions(); });
   if (manner == Manner::defiant) co_return Ending::flooding;
   if (!pipelined || refused_behind_ == kMaxRefusedBehind) waited_in_vain_.reset();
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
