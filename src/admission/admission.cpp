@@ -169,6 +169,9 @@ bool Admission::should_move_client() {
 void Admission::set_connections(std::uint32_t count) {
   gate_->governor.set_connections(count);
 }
+void Admission::set_withdrawn(bool withdrawn) {
+  gate_->governor.set_withdrawn(withdrawn);
+}
 flows::Room Admission::room() const {
   return gate_->governor.door().room();
 }
@@ -180,7 +183,7 @@ std::uint32_t Admission::share_rps() const {
 }
 
 bool Admission::mesh_is_busy() const {
-  return gate_->governor.door().mesh_is_busy();
+  return gate_->governor.door().outlook().mesh_is_busy;
 }
 void Admission::count_refusal() {
   gate_->governor.count_refusal();

@@ -43,7 +43,7 @@ class Permit {
 /// Use it from the loop's thread only.
 class Admission {
  public:
-  /// Gets a permit, or nothing after a brief wait: then answer 503 with Retry-After.
+  /// Gets a permit, or nothing after a wait: then answer 503 with Retry-After.
   using OnDecision = std::function<void(std::optional<Permit>)>;
 
   explicit Admission(node::Node& node);
@@ -62,6 +62,8 @@ class Admission {
 
   /// How many client connections are open. It lets new ones be spread before their requests show.
   void set_connections(std::uint32_t count);
+  /// This gateway wants no clients, whatever its load. Other origins then do not count on its room.
+  void set_withdrawn(bool withdrawn);
 
   /// The door. It closes early, so serve a handshake that arrives all the same.
   [[nodiscard]] flows::Room room() const;

@@ -6,6 +6,7 @@
 
 #include "admission/average.hpp"
 #include "admission/cap.pb.h"
+#include "admission/outlook.hpp"
 #include "flows/room.hpp"
 
 namespace seawall::admission {
@@ -19,9 +20,14 @@ struct Load {
   double steady_demand = 0;
   double connections = 0;
   double new_connections = 0;
+  double waiting = 0;
+  double in_flight = 0;
+  double spare = 0;  ///< Of a mesh: the permits that nobody asks or waits for, origin by origin.
   bool has_room = false;
+  bool takes_clients = false;
 
   void add(const Report& report);
+  void add_origin(const Load& origin);
 };
 
 /// What one gateway saw since its last tick. Rates are in permits a second, as in a Report.
@@ -30,14 +36,13 @@ struct Tick {
   double share = 0;
   double established_demand = 0;
   double fresh_demand = 0;
-  double backlog = 0;         ///< Requests that are waiting now, without suspects.
   double widest_opening = 1;  ///< 0 while the gateway is under Strain.
 };
 
 struct Surroundings {
   Load gateway;
   Load origin;
-  Load mesh;  ///< Every gateway that is being heard.
+  Load mesh;  ///< This origin, and every other that is being heard and takes clients.
   int live_origins = 1;
 };
 
@@ -48,16 +53,15 @@ class Door {
   [[nodiscard]] flows::Room room() const { return room_; }
   /// Some or all new connections are turned away.
   [[nodiscard]] bool closed() const { return room_.bearable < 1; }
-  [[nodiscard]] bool mesh_is_busy() const { return mesh_is_busy_; }
-  /// This origin is full, and so is the mesh: waiting will not help every request.
-  [[nodiscard]] bool overloaded() const { return closed() && mesh_is_busy_; }
+  [[nodiscard]] Outlook outlook() const { return outlook_; }
   /// The share of answers after which the connection should close, so that its client lands at another
   /// origin.
   [[nodiscard]] double moving_share() const { return moving_share_; }
 
  private:
   bool is_full(const Surroundings& loads, Duration elapsed);
-  double share_that_fits(const Load& origin, const Tick& tick);
+  double share_that_fits(const Surroundings& loads, const Tick& tick);
+  [[nodiscard]] Outlook::Queue foresee_queue(const Surroundings& loads) const;
   double share_to_move(const Surroundings& loads, const Tick& tick);
 
   std::array<Average, 3> origin_load_{{{0.1}, {1.5}, {7.5}}};
@@ -69,7 +73,8 @@ class Door {
 
   flows::Room room_;
   bool rationing_ = false;
-  bool mesh_is_busy_ = false;
+  bool mesh_is_full_ = false;  ///< No origin has room worth moving to.
+  Outlook outlook_;
   double moving_share_ = 0;
 };
 

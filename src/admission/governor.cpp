@@ -1,13 +1,13 @@
 #include "admission/governor.hpp"
 
 #include <algorithm>
-#include <set>
 
 namespace seawall::admission {
 namespace {
 
 constexpr double kHeadroom = 1.15;
 constexpr double kBorrowAboveLoad = 0.75;
+constexpr double kRecallPerSecond = 0.03;  // of the home share
 
 }  // namespace
 
@@ -43,7 +43,8 @@ void Governor::request(const IpAddress& source, Standing standing, OnPermit on_p
   const bool suspect = standing == Standing::suspect;
   ++arrivals_of(standing);
   if (!suspect && waiting_.count() == 0 && share_.allows_another(pool_)) return decide(on_permit, true);
-  if (!waiting_.enter(source, standing, on_permit, share_.total(), now)) return decide(on_permit, false);
+  if (!waiting_.enter(source, standing, on_permit, share_.total(), door_.outlook(), now))
+    return decide(on_permit, false);
   ++counters_.waited;
 }
 
@@ -64,13 +65,21 @@ bool Governor::should_move_client() {
 
 // Permits taken in a bunch come free in a bunch a second later, for as long as there is a queue. In between,
 // even the first in line would find none. So the queue is served at an even pace, a little above the share.
+// But a permit that waits for the pace is lost to the cap, so a bunch whose gap makes nobody late, as after a
+// stall, is spread only a little each second.
+Instant Governor::next_turn() const {
+  const bool has_rested = pool_.held() + pool_.resting() < share_.total();
+  return std::max(bunch_pace_.next, has_rested ? Instant() : std::min(queue_pace_.next, pool_.next_rested()));
+}
+
 OnPermit Governor::pop_next(Instant now) {
   if (!share_.allows_another(pool_)) return {};
   const double share = share_.total();
   if (waiting_.count() > 0) {
-    if (now < queue_pace_.next) return {};
-    queue_pace_.step(kHeadroom * share, now);
-    return waiting_.pop_next(now);
+    if (now < next_turn()) return {};
+    if (now >= queue_pace_.next) queue_pace_.step(kHeadroom * share, now);
+    bunch_pace_.step(kHeadroom * share, now);
+    return waiting_.pop_next(door_.outlook(), now);
   }
   if (waiting_.suspect_count() == 0 || now < suspect_pace_.next) return {};
   const double spare = share - kHeadroom * std::max(demand_.value, steady_demand_.value);
@@ -82,17 +91,17 @@ bool Governor::serve_one(Instant now) {
   advance(now);
   OnPermit next = pop_next(now);
   const bool granted = static_cast<bool>(next);
-  if (!granted) next = waiting_.pop_overdue(now);
+  if (!granted) next = waiting_.pop_overdue(door_.outlook(), now);
   if (!next) return false;
   decide(next, granted);
   return true;
 }
 
 std::optional<Instant> Governor::next_wake() const {
-  const auto overdue = waiting_.next_overdue();
+  const auto overdue = waiting_.next_overdue(door_.outlook());
   if (!overdue) return std::nullopt;
   if (share_.allows_another(pool_))
-    return std::min(*overdue, (waiting_.count() > 0 ? queue_pace_ : suspect_pace_).next);
+    return std::min(*overdue, waiting_.count() > 0 ? next_turn() : suspect_pace_.next);
   return std::min(*overdue, pool_.next_free().value_or(*overdue));
 }
 
@@ -105,13 +114,13 @@ Tick Governor::measure(Duration elapsed) {
                   .share = static_cast<double>(share_.total()),
                   .established_demand = take_rate(arrivals_of(Standing::established)) + pool_.in_flight(),
                   .fresh_demand = take_rate(arrivals_of(Standing::fresh)),
-                  .backlog = static_cast<double>(waiting_.count()),
                   .widest_opening = strain_.opening()};
   demand_.add(tick.established_demand + tick.fresh_demand, elapsed);
   steady_demand_.add(tick.established_demand + tick.fresh_demand, elapsed);
   established_demand_.add(tick.established_demand, elapsed);
   suspect_demand_.add(take_rate(arrivals_of(Standing::suspect)), elapsed);
   decided_.add(take_rate(decisions_) + pool_.in_flight(), elapsed);
+  in_flight_.add(pool_.in_flight(), elapsed);
   settled_connections_.add(connections_, elapsed);
   return tick;
 }
@@ -123,7 +132,10 @@ Report Governor::own_report(Instant now) const {
   report.set_home(share_.home());
   report.set_demand(demand_.value);
   report.set_established_demand(established_demand_.value);
-  report.set_has_room(door_.room().wanted > 0 && !door_.closed());
+  report.set_has_room(door_.room().wanted > 0 && !door_.closed() && !withdrawn_);
+  report.set_withdrawn(withdrawn_);
+  report.set_waiting(waiting_.count());
+  report.set_in_flight(in_flight_.value);
   report.set_decided(decided_.value);
   report.set_steady_demand(steady_demand_.value);
   report.set_connections(connections_);
@@ -134,34 +146,45 @@ Report Governor::own_report(Instant now) const {
 Surroundings Governor::survey(const Report& own, Instant now) const {
   Surroundings loads;
   loads.gateway.add(own);
-  loads.origin = loads.mesh = loads.gateway;
-  std::set<size_t> origins{origin_};
+  std::map<size_t, Load> origins{{origin_, loads.gateway}};
   for (const auto& [id, peer] : peers_) {
-    if (!peer.is_live(now)) continue;
-    loads.mesh.add(peer.report);
-    if (peer.origin == origin_) loads.origin.add(peer.report);
-    origins.insert(peer.origin);
+    if (peer.is_live(now)) origins[peer.origin].add(peer.report);
   }
+  std::erase_if(origins,
+                [this](const auto& item) { return item.first != origin_ && !item.second.takes_clients; });
+  for (const auto& [index, origin] : origins) loads.mesh.add_origin(origin);
+  loads.origin = origins.at(origin_);
   loads.live_origins = static_cast<int>(origins.size());
   return loads;
 }
 
-// A lender keeps enough to be no more loaded than its origin as a whole. What it can spare beyond that goes
-// to its siblings in proportion to what they ask.
+// A lender keeps enough to be no more loaded than its origin as a whole. One that takes no more clients needs
+// nothing in hand.
+double Governor::permits_to_keep(const Load& origin) const {
+  const double origin_load = std::clamp(origin.steady_demand / origin.home, kBorrowAboveLoad, 0.97);
+  if (withdrawn_) return need(std::min(demand_.value, steady_demand_.value)) / origin_load;
+  const double wanted = need(steady_demand_.value);
+  // A brief loan ties a permit up for longer than the borrower has it, so a full gateway lends out no lull.
+  const double margin = door_.closed() ? std::sqrt(wanted) / 2 : 0;
+  return std::max(wanted / origin_load + margin, share_.home() / 10.0);
+}
+
+// What a lender can spare goes to its siblings in proportion to what they ask. Nobody can use a permit for a
+// second after its loan ends, so what siblings are queueing for is called in slowly, unless a second's work
+// waits here.
 void Governor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, const Load& origin, Instant now) {
   const double home = share_.home();
   if (home == 0) return;
-  const double need = steady_demand_.value + suspect_demand_.value + waiting();
-  const double origin_load = std::clamp(origin.steady_demand / origin.home, kBorrowAboveLoad, 0.97);
-  // A brief loan ties a permit up for longer than the borrower has it, so a full gateway lends out no lull.
-  const double margin = door_.closed() ? std::sqrt(need) / 2 : 0;
-  const double spare = std::max(0.0, home - std::max({need / origin_load + margin, home / 10, 1.0}));
-  const double wants = std::max(0.0, need / kBorrowAboveLoad - home);
+  double spare = std::max(0.0, home - std::max(permits_to_keep(origin), 1.0));
+  if (origin.waiting > waiting_.count() && waiting_.count() < home)
+    spare = std::max(spare, on_loan_ - kRecallPerSecond * home * to_seconds(kTickPeriod));
+  const double wants = std::max(0.0, need(steady_demand_.value) / kBorrowAboveLoad - home);
 
   double asked = 0;
   for (const auto& [id, peer] : peers_) {
     if (peer.origin == origin_ && peer.is_live(now)) asked += peer.report.wants();
   }
+  double lent = 0;
   for (auto& [id, report] : reports) {
     const Peer& peer = peers_.at(id);
     if (peer.origin != origin_) continue;
@@ -170,7 +193,9 @@ void Governor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, const 
     const auto offer = static_cast<std::uint32_t>(peer.report.wants() * std::min(1.0, spare / asked));
     report.set_loan(share_.lend(id, offer, pool_.held(), now));
     report.set_loan_since_ns(peer.report.sent_at_ns());
+    lent += report.loan() + 1;  // rounding must not speed up the recall
   }
+  on_loan_ = std::min(spare, lent);
 }
 
 std::vector<std::pair<NodeId, Report>> Governor::tick(Instant now) {
@@ -179,8 +204,6 @@ std::vector<std::pair<NodeId, Report>> Governor::tick(Instant now) {
   const Report own = own_report(now);
   const Surroundings loads = survey(own, now);
   door_.update(loads, tick);
-  waiting_.set_overloaded(door_.overloaded());
-  waiting_.set_mesh_is_busy(door_.mesh_is_busy());
 
   std::vector<std::pair<NodeId, Report>> reports;
   reports.reserve(peers_.size());
@@ -192,7 +215,7 @@ std::vector<std::pair<NodeId, Report>> Governor::tick(Instant now) {
 void Governor::handle_report(NodeId from, const Report& report, Instant now) {
   const auto peer = peers_.find(from);
   const bool sane = std::isfinite(report.demand() + report.decided() + report.established_demand() +
-                                  report.steady_demand() + report.new_connections());
+                                  report.steady_demand() + report.new_connections() + report.in_flight());
   if (peer == peers_.end() || report.format() != kFormat || !sane) return;
   peer->second.report = report;
   peer->second.heard = now;

@@ -35,6 +35,7 @@ class Governor {
   void count_refusal() { ++decisions_; }
   void return_unused() { pool_.return_unused(); }
   void set_connections(std::uint32_t count) { connections_ = count; }
+  void set_withdrawn(bool withdrawn) { withdrawn_ = withdrawn; }
 
   /// As for Strain.
   Relief relieve(Duration lag);
@@ -64,23 +65,28 @@ class Governor {
     [[nodiscard]] bool is_live(Instant now) const { return heard && now - *heard < 1s && report.home() > 0; }
   };
 
-  /// Spaces events evenly, and makes up for a timer that fires late.
+  /// Spaces events evenly, and makes up for as much lost time as `slack`.
   struct Pace {
+    Duration slack = 50ms;  ///< Enough for a timer that fires late.
     Instant next;
 
     void step(double per_second, Instant now) {
-      next = std::max(next, now - 50ms) + from_seconds(1 / per_second);
+      next = std::max(next, now - slack) + from_seconds(1 / per_second);
     }
   };
 
   void advance(Instant now);
   void decide(const OnPermit& on_permit, bool granted);
+  /// When a free permit may go to the queue.
+  [[nodiscard]] Instant next_turn() const;
   OnPermit pop_next(Instant now);
 
   std::uint32_t& arrivals_of(Standing standing) { return arrivals_.at(static_cast<size_t>(standing)); }
   Tick measure(Duration elapsed);
   [[nodiscard]] Report own_report(Instant now) const;
   [[nodiscard]] Surroundings survey(const Report& own, Instant now) const;
+  [[nodiscard]] double need(double demand) const { return demand + suspect_demand_.value + waiting(); }
+  [[nodiscard]] double permits_to_keep(const Load& origin) const;
   void add_loans(std::vector<std::pair<NodeId, Report>>& reports, const Load& origin, Instant now);
 
   NodeId self_;
@@ -93,18 +99,22 @@ class Governor {
   Door door_;
   Strain strain_;
   Pace queue_pace_;
+  Pace bunch_pace_{.slack = 250ms};
   Pace suspect_pace_;
 
   Instant last_tick_;
   std::array<std::uint32_t, 3> arrivals_{};
   std::uint32_t decisions_ = 0;
   std::uint32_t connections_ = 0;
+  bool withdrawn_ = false;
   Average demand_{0.5};
   Average established_demand_{2};
   Average decided_{1};
+  Average in_flight_{1};
   Average steady_demand_{2};
   Average suspect_demand_{2};
   Average settled_connections_{60};
+  double on_loan_ = 0;
   double moves_owed_ = 0;
   Counters counters_;
 };

@@ -13,7 +13,7 @@
 
 namespace seawall::admission {
 
-/// By then a gateway that has lost its sites has no request left waiting.
+/// By then a gateway that hears no other node has no request left waiting.
 constexpr Duration kStakeMemory = 15s;
 
 /// The stakes that one node has heard. A silent gateway keeps its stake for as long as it is in `config`.

@@ -8,15 +8,22 @@ namespace {
 constexpr Duration kPromptWait = 450ms;
 constexpr Duration kYielding = 1500ms;
 constexpr Duration kBriefWait = 2s;
-constexpr Duration kLongestWait = 5s;
+constexpr Duration kUsualWait = 5s;
+constexpr Duration kPatientWait = 12s;  // a request holds its key for as long as it waits
 
 }  // namespace
 
+Duration WaitingRoom::longest_wait(Lane lane, Outlook outlook) {
+  if (lane == suspects) return outlook.mesh_is_busy ? kBriefWait : kUsualWait;
+  if (outlook.queue == Outlook::Queue::passing) return kPatientWait;
+  return outlook.queue == Outlook::Queue::overloaded && lane != fresh ? kBriefWait : kUsualWait;
+}
+
 bool WaitingRoom::enter(const IpAddress& source, Standing standing, OnPermit& on_permit, std::uint32_t share,
-                        Instant now) {
+                        Outlook outlook, Instant now) {
   const std::uint32_t quota = std::max(4U, share / 20);
-  const size_t lane_limit =
-      size_t{share} * ((standing == Standing::suspect ? kBriefWait : kLongestWait) / 1s) + 256;
+  const Duration work = standing == Standing::suspect ? kBriefWait : longest_wait(fresh, outlook);
+  const size_t lane_limit = size_t{share} * (work / 1s) + 256;
 
   Lane lane = standing == Standing::established ? established : fresh;
   const auto waiting = in_front_lanes_.find(source);
@@ -43,11 +50,11 @@ bool WaitingRoom::has_waited(Lane lane, Duration span, Instant now) const {
 
 // First requests yield to established ones, then take every other turn, and then all: a client that the door
 // has let in gets its answer. The surplus has one turn in sixteen.
-OnPermit WaitingRoom::pop_next(Instant now) {
+OnPermit WaitingRoom::pop_next(Outlook outlook, Instant now) {
   for (; has_waited(established, kPromptWait, now); lanes_[established].pop_front())
     lanes_[standby].push_back(std::move(lanes_[established].front()));
   ++turn_;
-  const Lane first = overloaded_ ? established : standby;
+  const Lane first = outlook.queue == Outlook::Queue::overloaded ? established : standby;
   const bool for_fresh = has_waited(fresh, turn_ % 2 == 1 ? kYielding : 2 * kYielding, now);
   const Lane favoured = for_fresh ? fresh : turn_ % 16 == 0 ? surplus : first;
   for (const Lane lane : {favoured, first, standby, established, fresh}) {
@@ -56,23 +63,21 @@ OnPermit WaitingRoom::pop_next(Instant now) {
   return pop(surplus);
 }
 
-Instant WaitingRoom::deadline(Lane lane) const {
-  if (lanes_[lane].empty()) return Instant::max();
-  const bool brief = lane == suspects ? mesh_is_busy_ : overloaded_ && lane != fresh;
-  return lanes_[lane].front().since + (brief ? kBriefWait : kLongestWait);
+Instant WaitingRoom::deadline(Lane lane, Outlook outlook) const {
+  return lanes_[lane].empty() ? Instant::max() : lanes_[lane].front().since + longest_wait(lane, outlook);
 }
 
-OnPermit WaitingRoom::pop_overdue(Instant now) {
+OnPermit WaitingRoom::pop_overdue(Outlook outlook, Instant now) {
   for (const Lane lane : {standby, established, fresh, surplus, suspects}) {
-    if (deadline(lane) <= now) return pop(lane);
+    if (deadline(lane, outlook) <= now) return pop(lane);
   }
   return {};
 }
 
-std::optional<Instant> WaitingRoom::next_overdue() const {
+std::optional<Instant> WaitingRoom::next_overdue(Outlook outlook) const {
   Instant first = Instant::max();
   for (const Lane lane : {standby, established, fresh, surplus, suspects})
-    first = std::min(first, deadline(lane));
+    first = std::min(first, deadline(lane, outlook));
   return first == Instant::max() ? std::nullopt : std::optional(first);
 }
 

@@ -3,6 +3,9 @@
 // Within a lane that order is first come, first served. Taking turns by address would give a merchant, or a
 // hundred clients behind one address, no more than one idle client gets. Instead, whatever a source has
 // waiting beyond a twentieth of the share moves to a later lane.
+//
+// A passing burst is waited out, in order. Under lasting overload a long queue would make every answer late,
+// so requests that are late already stand by for a lull, and are refused sooner.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +15,7 @@
 #include <functional>
 #include <optional>
 
+#include "admission/outlook.hpp"
 #include "admission/standing.hpp"
 #include "base/address.hpp"
 #include "base/time.hpp"
@@ -24,20 +28,14 @@ class WaitingRoom {
  public:
   /// False if the request's lane is full; `on_permit` is then left alone.
   bool enter(const IpAddress& source, Standing standing, OnPermit& on_permit, std::uint32_t share,
-             Instant now);
-
-  /// A passing burst is waited out, in order. Under lasting overload a long queue would make every answer
-  /// late, so requests that are late already stand by for a lull, and are refused sooner.
-  void set_overloaded(bool overloaded) { overloaded_ = overloaded; }
-  /// Suspects are refused sooner then, whatever the door does.
-  void set_mesh_is_busy(bool busy) { mesh_is_busy_ = busy; }
+             Outlook outlook, Instant now);
 
   /// Each returns an empty function if there is no such request.
-  OnPermit pop_next(Instant now);
+  OnPermit pop_next(Outlook outlook, Instant now);
   OnPermit pop_suspect() { return pop(suspects); }
-  OnPermit pop_overdue(Instant now);
+  OnPermit pop_overdue(Outlook outlook, Instant now);
 
-  [[nodiscard]] std::optional<Instant> next_overdue() const;
+  [[nodiscard]] std::optional<Instant> next_overdue(Outlook outlook) const;
   [[nodiscard]] size_t suspect_count() const { return lanes_[suspects].size(); }
   /// Without suspects.
   [[nodiscard]] size_t count() const {
@@ -54,13 +52,12 @@ class WaitingRoom {
     OnPermit on_permit;
   };
 
+  static Duration longest_wait(Lane lane, Outlook outlook);
   OnPermit pop(Lane lane);
-  [[nodiscard]] Instant deadline(Lane lane) const;
+  [[nodiscard]] Instant deadline(Lane lane, Outlook outlook) const;
   [[nodiscard]] bool has_waited(Lane lane, Duration span, Instant now) const;
 
   std::array<std::deque<Waiter>, 5> lanes_;
-  bool overloaded_ = false;
-  bool mesh_is_busy_ = false;
   unsigned turn_ = 0;
   absl::flat_hash_map<IpAddress, std::uint32_t> in_front_lanes_;
 };

@@ -150,9 +150,12 @@ void Front::tick(Instant now) {
   desk_.tick(now);
   admission_.set_connections(crew_.connections());
   flows::Room room = admission_.room();
-  if (drain_ || !desk_.can_claim()) room.wanted = 0;
-  if (!can_serve || has_reached(Drain::Stage::shutting) || fullness >= kNearlyFullShare || !crew_.has_room())
-    room = {};
+  const bool shut =
+      !can_serve || has_reached(Drain::Stage::shutting) || fullness >= kNearlyFullShare || !crew_.has_room();
+  const bool withdrawn = shut || drain_ || !desk_.can_claim();
+  if (withdrawn) room.wanted = 0;
+  if (shut) room.bearable = 0;
+  admission_.set_withdrawn(withdrawn);
   handlers_.on_room(room);
 
   if (on_drained_ && has_reached(Drain::Stage::over)) std::exchange(on_drained_, nullptr)();

@@ -59,5 +59,59 @@ TEST_P(AtEachShape, ABurstAtOneOriginIsWaitedOutWhileTheOthersHaveRoom) {
   }
 }
 
+/// Three origins of two gateways, the last of them distant.
+Crowd distant_mesh(int seed, std::string_view rest, double scale) {
+  return {
+      scenario::parse_scenario(fmt::format("seed = {}\n{}", seed, rest), "test"), scale, {35ms, 55ms, 125ms}};
+}
+
+double refusals(const Crowd& crowd) {
+  return crowd.established->refused + crowd.fresh->refused + crowd.fresh->turned_away;
+}
+
+TEST(UnevenOrigins, ARushOfConnectionsIsEvenedOutBeforeAnyoneIsRefused) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    Crowd crowd = distant_mesh(seed, "clients = { rps = 316000, connections = 600000 }", 100);
+    crowd.origins.service_s = 0.02;
+    crowd.rush(2880);
+    crowd.run_for(20s);
+    EXPECT_EQ(refusals(crowd), 0) << seed;
+    EXPECT_LT(crowd.late, 0.04 * crowd.established->granted) << seed;
+  }
+}
+
+TEST(UnevenOrigins, NobodyIsRefusedThoughEveryClientIsAtOneOrigin) {
+  for (const std::string_view clients : {"clients = { rps = 300000, connections = 600000 }",
+                                         "clients = { rps = 270000, connections = 20000000 }"}) {
+    Crowd crowd = distant_mesh(1, clients, 200);
+    crowd.gather_at(0);
+    crowd.run_for(30s);
+    EXPECT_GT(crowd.established->late, 0) << clients;
+    EXPECT_EQ(refusals(crowd), 0) << clients;
+  }
+}
+
+TEST(ExcessDemand, ADrainingGatewaysShareIsUsedByItsSibling) {
+  for (int seed = 1; seed <= 4; ++seed) {
+    Crowd crowd = distant_mesh(seed, "clients = { rps = 800000, connections = 900000 }", 1000);
+    crowd.run_for(10s);
+    for (const size_t gateway : {0, 2, 4}) crowd.origins.gateways[gateway]->draining = true;
+    crowd.run_for(30s);
+    EXPECT_GT(crowd.worst_use(), 0.95) << seed;
+    EXPECT_LT(crowd.worst_use(), 1) << seed;
+  }
+}
+
+TEST(ExcessDemand, ThePaceAddsLittleToWhatAStallCosts) {
+  Crowd crowd = distant_mesh(1, "clients = { rps = 800000, connections = 900000 }", 1000);
+  crowd.run_for(10s);
+  for (int stall = 0; stall < 8; ++stall) {
+    crowd.origins.stalled_until = crowd.origins.time.now() + 300ms;
+    crowd.run_for(2500ms);
+  }
+  EXPECT_GT(crowd.worst_use(), 0.95);
+  EXPECT_LT(crowd.worst_use(), 1);
+}
+
 }  // namespace
 }  // namespace seawall::admission

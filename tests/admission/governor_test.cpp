@@ -139,6 +139,32 @@ TEST(Door, MovesClientsOnlyToWhereThereIsRoom) {
   EXPECT_EQ(moving_share(1500, 1200), 0);
 }
 
+/// The first of two origins is asked for twice its cap for 8 s, and its clients do not move.
+double refused_in_a_long_queue(const std::function<void(Origins&)>& prepare) {
+  Origins origins(2, 1, 600);
+  prepare(origins);
+  const auto tally = origins.offer(0, 1200, 8s);
+  origins.time.run_for(20s);
+  return tally->refused;
+}
+
+TEST(Waiting, OutlastsALongQueueOnlyIfItsClientsHaveSomewhereToGo) {
+  EXPECT_EQ(refused_in_a_long_queue([](Origins&) {}), 0);
+  EXPECT_GT(refused_in_a_long_queue([](Origins& all) { all.gateways[1]->governor.set_withdrawn(true); }),
+            3000);
+  EXPECT_GT(refused_in_a_long_queue([](Origins& all) { all.gateways[1]->dead = true; }), 3000);
+  EXPECT_GT(refused_in_a_long_queue([](Origins& all) { all.offer(1, 600, 20s); }), 3000);
+}
+
+TEST(Waiting, EndsSoonBehindAStuckApplication) {
+  Origins origins(2, 1, 600);
+  origins.stalled_until = origins.time.now() + 60s;
+  const auto tally = origins.offer(0, 500, 3s);
+  origins.time.run_for(8100ms);
+  EXPECT_GT(tally->refused, 800);
+  EXPECT_EQ(origins.gateways[0]->governor.waiting(), 0);
+}
+
 TEST(Door, SpreadsConnectionsThatHaveSentNothingYet) {
   Origins origins(3, 1, 120);
   std::array<std::uint32_t, 3> connections{};

@@ -49,7 +49,8 @@ class Origins {
       if (then) then(granted);
       if (!granted) return;
       tally->late += time.now() - asked > 500ms ? 1 : 0;
-      time.after(from_seconds(random.exponential(service_s)), [=, this, &governor] {
+      const Instant begun = std::max(time.now(), stalled_until);
+      time.at(begun + from_seconds(random.exponential(service_s)), [=, this, &governor] {
         governor.finish(time.now());
         schedule(gateway);
       });
@@ -63,11 +64,13 @@ class Origins {
     Governor governor;
     Instant wake = Instant::max();
     bool dead = false;
+    bool draining = false;
   };
 
   test::VirtualTime time;
   Random random;
   double service_s = 0.004;
+  Instant stalled_until;  ///< The applications answer nothing before this.
   std::vector<std::unique_ptr<Gateway>> gateways;
   int ticks_all_closed = 0;
 
