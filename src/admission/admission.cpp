@@ -189,6 +189,10 @@ void Admission::count_refusal() {
   gate_->governor.count_refusal();
 }
 
+void Admission::set_lending(bool lending) {
+  gate_->governor.set_lending(lending);
+}
+
 bool Admission::under_pressure() const {
   return gate_->governor.waiting() > 0 || gate_->governor.door().closed();
 }

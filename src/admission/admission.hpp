@@ -25,7 +25,8 @@ namespace seawall::admission {
 class Gate;
 
 /// The right to send one request, health checks included. Destroy it once the application must have received
-/// the request or never will: when the request is written and its answer begins, or the attempt is over.
+/// the request or never will: when the request is written and its answer begins, or the application has read
+/// on.
 class Permit {
  public:
   explicit Permit(std::weak_ptr<Gate> gate) : gate_(std::move(gate)) {}
@@ -35,6 +36,8 @@ class Permit {
 
   /// No byte was sent, so another request may have the permit at once.
   void return_unused();
+  /// For several owners, the last of which gives it up.
+  std::shared_ptr<Permit> shared() && { return std::make_shared<Permit>(std::move(*this)); }
 
  private:
   std::weak_ptr<Gate> gate_;
@@ -75,6 +78,8 @@ class Admission {
   [[nodiscard]] bool mesh_is_busy() const;
   /// A request was refused without asking for a permit.
   void count_refusal();
+  /// Whether siblings may borrow from this gateway.
+  void set_lending(bool lending);
   /// The requests a second that this gateway may send at present.
   [[nodiscard]] std::uint32_t share_rps() const;
 

@@ -28,6 +28,7 @@ class Governor {
   void reconfigure(const config::MeshConfig& config, Instant now);
   /// What the Allotment allows.
   void set_ceiling(std::uint32_t permits) { share_.set_ceiling(permits); }
+  void set_lending(bool lending) { share_.set_lending(lending); }
 
   /// Calls back once, now or from serve_one(). A granted permit ends with finish() or return_unused().
   void request(const IpAddress& source, Standing standing, OnPermit on_permit, Instant now);

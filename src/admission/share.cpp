@@ -50,6 +50,7 @@ void Share::advance(Instant now) {
 }
 
 std::uint32_t Share::lend(NodeId borrower, std::uint32_t wanted, std::uint32_t held, Instant now) {
+  if (!is_lending_) return 0;
   const std::uint32_t idle = own() - std::min(own(), held);
   const std::uint32_t permits = std::min(wanted, lent_.with(borrower) + idle);
   lent_.add(borrower, permits, now + kLoanTerm + kCoolingTime);

@@ -35,6 +35,7 @@ class Share {
   void set_home(std::uint32_t home, Instant now);
   /// The home is no more than this, from the next advance().
   void set_ceiling(std::uint32_t ceiling) { ceiling_ = ceiling; }
+  void set_lending(bool lending) { is_lending_ = lending; }
   void advance(Instant now);
 
   /// Lends as much of `wanted` as is safe while `held` permits are in use here, and returns how much.
@@ -73,6 +74,7 @@ class Share {
   std::uint32_t ripe_home_ = 0;
   std::uint32_t next_home_ = 0;
   Instant starts_at_;
+  bool is_lending_ = true;
   Loans lent_;
   Loans borrowed_;
 };

@@ -43,8 +43,8 @@ Refusal refusal_for(ledger::Verdict verdict) {
 
 }  // namespace
 
-Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, Outbox outbox)
-    : admission_(admission), ledger_(ledger), outbox_(std::move(outbox)) {}
+Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Outbox outbox)
+    : admission_(admission), ledger_(ledger), limbo_(limbo), outbox_(std::move(outbox)) {}
 
 void Desk::on_question(proxy::WorkerId worker, const wire::Question& question, admission::Standing standing) {
   const CaseId id(worker, question.ticket());
@@ -172,6 +172,8 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
   if (report.outcome() == wire::Report::UNSENT) {
     if (permit) permit->return_unused();
     if (claim) claim->mark_unsent();
+  } else if (permit && report.outcome() == wire::Report::LOST) {
+    limbo_.hold(std::move(*permit).shared(), Endpoint::parse(report.application()).value());
   } else if (claim && report.has_answer()) {
     claim->complete(report.answer());
   } else if (claim && report.outcome() == wire::Report::ANSWERED) {
@@ -184,6 +186,9 @@ void Desk::on_death(proxy::WorkerId worker) {
   for (auto entry = cases_.begin(); entry != cases_.end();) {
     const auto here = entry++;
     if (here->first.first == worker) orphans.push_back(std::move(cases_.extract(here).mapped()));
+  }
+  for (Case& orphan : orphans) {
+    if (orphan.permit) limbo_.hold_for_all(std::move(*orphan.permit).shared());
   }
 }
 

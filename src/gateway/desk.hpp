@@ -10,6 +10,7 @@
 #include "admission/admission.hpp"
 #include "ledger/ledger.hpp"
 #include "proxy/crew.hpp"
+#include "proxy/limbo.hpp"
 
 namespace seawall::gateway {
 
@@ -18,7 +19,7 @@ class Desk {
   /// Gives the next message to a worker, or null if it has died.
   using Outbox = std::function<proxy::wire::ToWorker*(proxy::WorkerId)>;
 
-  Desk(admission::Admission& admission, ledger::Ledger& ledger, Outbox outbox);
+  Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Outbox outbox);
 
   void on_question(proxy::WorkerId worker, const proxy::wire::Question& question,
                    admission::Standing standing);
@@ -28,7 +29,7 @@ class Desk {
   /// For a question that is not worth a claim or a permit.
   void refuse(proxy::WorkerId worker, const proxy::wire::Question& question, proxy::Refusal refusal);
   void on_report(proxy::WorkerId worker, const proxy::wire::Report& report);
-  /// Any of its requests may have arrived.
+  /// Any of its requests may have arrived, or may yet.
   void on_death(proxy::WorkerId worker);
 
   /// False while keyed requests would fare better at another gateway.
@@ -64,6 +65,7 @@ class Desk {
 
   admission::Admission& admission_;
   ledger::Ledger& ledger_;
+  proxy::Limbo& limbo_;
   Outbox outbox_;
   absl::flat_hash_map<CaseId, Case> cases_;                         // only those of live workers
   std::shared_ptr<const bool> uploads_ = std::make_shared<bool>();  // counts long bodies by its owners

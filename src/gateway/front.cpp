@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admission/permit_pool.hpp"
 #include "base/error.hpp"
 #include "gateway/setup.hpp"
 
@@ -35,7 +36,8 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
             {.on_message = std::bind_front(&Front::on_message, this),
              .on_death = [this](proxy::WorkerId worker) { desk_.on_death(worker); },
              .on_closed = handlers_.on_closed}),
-      desk_(admission, ledger, [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
+      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime),
+      desk_(admission, ledger, limbo_, [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
       ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
       ticket_rotation_(node.loop(), [this](Instant) {
         try {
@@ -66,14 +68,15 @@ void Front::reload() {
     throw Error("keeping the present certificates and applications: {}", error.what());
   }
   service_names_ = names_of_services(node_.config());
+  limbo_.reconfigure(crew_.setup());
   check_health(crew_.setup());
 }
 
 void Front::check_health(const wire::Setup& setup) {
-  health_.emplace(node_.loop(), setup, [this](std::function<void(proxy::HealthChecks::Permit)> decide) {
+  health_.emplace(node_.loop(), setup, limbo_, [this](std::function<void(proxy::SharedPermit)> decide) {
     admission_.request(node_.self().address, Standing::established,
                        [decide = std::move(decide)](std::optional<admission::Permit> permit) {
-                         decide(permit ? std::make_shared<admission::Permit>(std::move(*permit)) : nullptr);
+                         decide(permit ? std::move(*permit).shared() : nullptr);
                        });
   });
 }
@@ -144,8 +147,10 @@ void Front::tick(Instant now) {
     wire::Conditions::Sick& sick = *conditions.add_sick_applications();
     sick.set_service(finding.service);
     sick.set_endpoint(finding.application.to_string());
+    sick.set_barred(finding.barred);
   }
   crew_.set_conditions(conditions);
+  admission_.set_lending(!limbo_.doubts_previous_run());
 
   desk_.tick(now);
   admission_.set_connections(crew_.connections());

@@ -51,8 +51,9 @@ class Front {
   Handlers handlers_;
   std::vector<std::string> service_names_;  // those that the workers know
   BotWatch bots_;
-  std::optional<proxy::HealthChecks> health_;
   proxy::Crew crew_;
+  proxy::Limbo limbo_;
+  std::optional<proxy::HealthChecks> health_;
   Desk desk_;
   std::optional<Drain> drain_;
   std::function<void()> on_drained_;

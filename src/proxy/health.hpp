@@ -5,25 +5,25 @@
 #include <memory>
 
 #include "base/loop.hpp"
+#include "proxy/limbo.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::proxy {
 
 class HealthChecks {
  public:
-  /// Lets one request be sent, and is dropped once its answer has begun. Null is a refusal.
-  using Permit = std::shared_ptr<void>;
-  /// Calls back once. A GET counts against the origin's cap like any other request.
-  using AskPermit = std::function<void(std::function<void(Permit)>)>;
+  /// Calls back once, with null for a refusal. A GET counts against the origin's cap like any other request.
+  using AskPermit = std::function<void(std::function<void(SharedPermit)>)>;
 
   struct Finding {
     std::string service;
     Endpoint application;
     bool healthy = true;
+    bool barred = false;  ///< By the Limbo. It is then not healthy either.
   };
 
   /// An application counts as healthy until it has failed twice in a row.
-  HealthChecks(Loop& loop, const wire::Setup& setup, AskPermit ask_permit);
+  HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, AskPermit ask_permit);
   ~HealthChecks();
 
   [[nodiscard]] std::vector<Finding> findings() const;
@@ -32,9 +32,11 @@ class HealthChecks {
   struct Target;
 
   Task<> watch(Target& target);
-  /// Nothing if the cap had no room for the check.
+  /// Nothing if the check could not be sent.
   Task<std::optional<bool>> check(Target& target);
+  void hold_unanswered(Target& target);
 
+  Limbo& limbo_;
   AskPermit ask_permit_;
   Poller poller_;
   std::vector<std::shared_ptr<Target>> targets_;

@@ -160,6 +160,73 @@ TEST_F(Front, WithItsApplicationDownAnOriginUsesNoKeyAndWantsNoClients) {
   EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
 }
 
+class FrozenApplication : public Front {
+ protected:
+  static constexpr size_t kCap = 10;
+
+  ~FrozenApplication() override { application.stop(); }
+
+  /// Has gateway 0 send all that it may to an application that reads none of it.
+  void pile_up(const std::string& extra_toml = "") {
+    start(kCap, extra_toml);
+    application.handle([this](Peer& peer, const Answer&) {
+      const std::scoped_lock lock(mutex);
+      receipt_times.push_back(Clock::now());
+      return peer.send(answer_text(200, ""));
+    });
+    application.freeze();
+    press_until([&] { return nodes[0]->status()["cap"]["granted"] >= kCap; });
+  }
+
+  /// Each request is a new client's, from a new address.
+  void press_until(const std::function<bool()>& condition) {
+    Instant next;
+    ASSERT_TRUE(run_until(nodes, [&] {
+      if (Clock::now() > next) {
+        next = Clock::now() + 50ms;
+        clients.emplace_back(connect(0, clients.size() << 8)).send(kGet);
+      }
+      return condition();
+    }));
+  }
+
+  void expect_cap_kept_on_waking() {
+    const Instant waking = Clock::now() + 3500ms;
+    press_until([&] { return Clock::now() > waking; });
+    application.thaw();
+    press_until([&] { return application.receipts().size() > 3 * kCap; });
+    const std::scoped_lock lock(mutex);
+    for (size_t i = kCap; i < receipt_times.size(); ++i)
+      EXPECT_GT(receipt_times[i] - receipt_times[i - kCap], 1s) << i;
+  }
+
+  std::vector<Peer> clients;
+  std::mutex mutex;
+  std::vector<Instant> receipt_times;
+};
+
+TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterRequestsHaveTimedOut) {
+  pile_up("[gateway]\napplication_timeout_s = 1\n");
+  expect_cap_kept_on_waking();
+}
+
+TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterAWorkerHasDied) {
+  pile_up();
+  for (const pid_t worker : gateways[0]->front.crew().pids()) kill(worker, SIGKILL);
+  ASSERT_TRUE(run_until(nodes, [&] {
+    return gateways[0]->front.crew().connections() == 0 && gateways[0]->front.crew().has_room();
+  }));
+  expect_cap_kept_on_waking();
+}
+
+TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterItsGatewayHasRestarted) {
+  pile_up();
+  gateways[0].reset();
+  gateways[0] = std::make_unique<Gateway>(mesh->directories("gateway-0"));
+  nodes[0] = &gateways[0]->node;
+  expect_cap_kept_on_waking();
+}
+
 TEST_F(Front, ACrowdOfFloodersIsBannedButForTheProtectedOne) {
   start(200);
   std::vector<std::jthread> bots;

@@ -230,7 +230,8 @@ TEST(HealthChecks, FollowTheApplicationAndTakeAPermitForEachRequest) {
   Loop loop;
   size_t asked = 0;
   size_t granted = 0;
-  const proxy::HealthChecks checks(loop, setup, [&](const auto& decide) {
+  proxy::Limbo limbo(loop, setup, 0s);
+  const proxy::HealthChecks checks(loop, setup, limbo, [&](const auto& decide) {
     decide(++asked == 1 ? nullptr : std::make_shared<size_t>(++granted));
   });
   const auto becomes = [&](bool healthy) {
@@ -239,11 +240,40 @@ TEST(HealthChecks, FollowTheApplicationAndTakeAPermitForEachRequest) {
       return checks.findings().at(0).healthy == healthy;
     });
   };
+  ASSERT_TRUE(becomes(true));
   ASSERT_TRUE(becomes(false));
   status = 204;
   ASSERT_TRUE(becomes(true));
   EXPECT_EQ(application.receipts().size(), granted);
   EXPECT_EQ(application.receipts()[0].head.target, "/ready");
+}
+
+TEST(HealthChecks, StopAtAFrozenApplicationAndKeepTheirPermitsUntilItReads) {
+  Application application;
+  wire::Setup setup = plain_setup({application.endpoint()});
+  setup.mutable_services(0)->set_health_path("/ready");
+  Loop loop;
+  std::vector<std::weak_ptr<void>> permits;
+  proxy::Limbo limbo(loop, setup, 0s);
+  const proxy::HealthChecks checks(loop, setup, limbo, [&](const auto& decide) {
+    if (permits.empty()) application.freeze();
+    const auto permit = std::make_shared<bool>();
+    permits.emplace_back(permit);
+    decide(permit);
+  });
+  const auto soon = [&](const auto& condition) {
+    return eventually([&] {
+      loop.poll();
+      return condition();
+    });
+  };
+  ASSERT_TRUE(soon([&] { return !permits.empty() && checks.findings().at(0).barred; }));
+  const size_t sent = permits.size();
+  loop.run_for(4s);
+  EXPECT_EQ(permits.size(), sent);
+  EXPECT_FALSE(permits[0].expired());
+  application.thaw();
+  EXPECT_TRUE(soon([&] { return permits[0].expired() && checks.findings().at(0).healthy; }));
 }
 
 }  // namespace

@@ -179,6 +179,7 @@ Application::Application(const Identity* tls)
           peers_.push_back(peer);
           threads_.emplace_back([this, peer] {
             serve(*peer);
+            frozen_.wait(true);
             shutdown(peer->fd(), SHUT_RDWR);
           });
         }
@@ -188,7 +189,13 @@ Application::~Application() {
   stop();
 }
 
+void Application::thaw() {
+  frozen_ = false;
+  frozen_.notify_all();
+}
+
 void Application::stop() {
+  thaw();
   listener_.stop();
   if (acceptor_.joinable()) acceptor_.join();
   for (const auto& peer : peers_) shutdown(peer->fd(), SHUT_RDWR);
@@ -202,6 +209,7 @@ void Application::serve(Peer& peer) {
   lock.unlock();
   if (raw_handler) return raw_handler(peer);
   while (const auto request = peer.read_request()) {
+    frozen_.wait(true);
     lock.lock();
     receipts_.push_back(*request);
     const Handler handler = handler_;

@@ -90,6 +90,9 @@ class Application {
 
   void handle(Handler handler);
   void handle_raw(RawHandler handler);
+  /// Until thaw() it receives nothing and closes nothing, though its kernel accepts connections and bytes.
+  void freeze() { frozen_ = true; }
+  void thaw();
   /// Connections are refused from now on.
   void stop();
 
@@ -107,6 +110,7 @@ class Application {
   RawHandler raw_handler_;
   std::vector<proxy::Answer> receipts_;
   std::atomic<int> connections_ = 0;
+  std::atomic<bool> frozen_ = false;
   std::vector<std::shared_ptr<Peer>> peers_;
   std::vector<std::jthread> threads_;
   std::jthread acceptor_;

@@ -127,7 +127,7 @@ Task<Exchange::Next> Exchange::forward() {
   std::optional<Pool::Lease> lease;
   co_await service_->pool.take(fiber_, lease);
   if (!lease) co_return co_await refuse({Refusal::no_application});
-  ticket_.mark_sent();
+  ticket_.mark_sent(lease->application());
   Call call(context_, fiber_, *lease, request_);
   if (const auto trouble = co_await call.send_and_read_head()) {
     lease.reset();

@@ -50,7 +50,8 @@ Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional
 
 Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried) {
   const auto rank = [&](const Member& member) {
-    return std::tuple(std::ranges::count(tried, &member), member.sick, now < member.avoid_until, member.busy);
+    return std::tuple(std::ranges::count(tried, &member), member.health, now < member.avoid_until,
+                      member.busy);
   };
   Member* best = &members_[++turn_ % members_.size()];
   for (Member& member : members_) {
@@ -73,6 +74,7 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease) {
   while (tried.size() < std::min(members_.size(), kMaxAttempts)) {
     const Instant now = Clock::now();
     Member& member = choose(now, tried);
+    if (member.health == Health::barred) co_return;
     std::unique_ptr<Stream> stream = take_resting(member, now);
     if (!stream && connections() < max_connections_) {
       const Lease while_connecting(member, nullptr);
@@ -88,8 +90,8 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease) {
   }
 }
 
-void Pool::set_sick(const std::vector<Endpoint>& sick) {
-  for (Member& member : members_) member.sick = std::ranges::count(sick, member.endpoint) > 0;
+void Pool::set_health(std::map<Endpoint, Health> health) {
+  for (Member& member : members_) member.health = health[member.endpoint];
 }
 
 void Pool::close_stale(Instant now) {

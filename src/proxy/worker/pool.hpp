@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -23,6 +24,8 @@ class Pool {
   struct Member;
 
  public:
+  enum class Health : std::uint8_t { well, sick, barred };
+
   /// The use of one connection for one request. Unless it is given back, the connection closes.
   class Lease {
    public:
@@ -32,6 +35,7 @@ class Pool {
     ~Lease();
 
     Stream& stream() { return *stream_; }
+    [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
     /// After a whole exchange. `idle_timeout` is what the application's Keep-Alive field says, if anything.
     void give_back(std::optional<Duration> idle_timeout);
 
@@ -43,10 +47,12 @@ class Pool {
   Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
        size_t max_connections);
 
-  /// Tries the least busy healthy application first, and then the others. Leaves `lease` empty if all fail.
+  /// Tries the least busy healthy application first, and then the others that are not barred. Leaves `lease`
+  /// empty if all fail.
   Task<> take(Fiber& fiber, std::optional<Lease>& lease);
 
-  void set_sick(const std::vector<Endpoint>& sick);
+  /// Those that are left out are well.
+  void set_health(std::map<Endpoint, Health> health);
   void close_stale(Instant now);
   [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
 
@@ -57,7 +63,7 @@ class Pool {
   };
   struct Member {
     Endpoint endpoint;
-    bool sick = false;
+    Health health = Health::well;
     Instant avoid_until;
     size_t busy = 0;
     std::deque<Resting> resting;  // the newest is last, and is taken first

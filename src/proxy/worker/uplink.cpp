@@ -55,8 +55,9 @@ void Ticket::report_answered(std::optional<std::string> stored) {
 
 void Ticket::close() {
   if (ruling_.ticket() == 0) uplink_.waiting_.erase(number_);
-  if (std::exchange(owes_report_, false))
-    uplink_.report(number_, sent_ ? wire::Report::LOST : wire::Report::UNSENT);
+  if (!std::exchange(owes_report_, false)) return;
+  wire::Report& report = uplink_.report(number_, sent_to_ ? wire::Report::LOST : wire::Report::UNSENT);
+  if (sent_to_) report.set_application(sent_to_->to_string());
 }
 
 }  // namespace seawall::proxy

@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "base/address.hpp"
 #include "proxy/io/task.hpp"
 #include "proxy/worker.pb.h"
 
@@ -56,7 +57,7 @@ class Ticket {
   [[nodiscard]] bool has_ruling() const { return ruling_.ticket() != 0; }
 
   /// Call before the first byte goes to the application.
-  void mark_sent() { sent_ = true; }
+  void mark_sent(const Endpoint& application) { sent_to_ = application; }
   /// The answer has begun, and the rest is yet to come.
   void report_received();
   /// `stored` is the answer for the ledger, if there is a claim and the answer is short enough.
@@ -72,7 +73,7 @@ class Ticket {
   std::uint64_t number_ = 0;
   wire::Ruling ruling_;
   bool owes_report_ = false;
-  bool sent_ = false;
+  std::optional<Endpoint> sent_to_;
 };
 
 }  // namespace seawall::proxy

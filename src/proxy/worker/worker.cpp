@@ -108,11 +108,13 @@ void Worker::set_up(const wire::Setup& setup) {
 
 void Worker::apply_conditions() {
   for (const auto& [name, service] : services_) {
-    std::vector<Endpoint> sick;
-    for (const auto& application : context_.conditions.sick_applications()) {
-      if (application.service() == name) sick.push_back(Endpoint::parse(application.endpoint()).value());
+    std::map<Endpoint, Pool::Health> health;
+    for (const auto& sick : context_.conditions.sick_applications()) {
+      if (sick.service() != name) continue;
+      health[Endpoint::parse(sick.endpoint()).value()] =
+          sick.barred() ? Pool::Health::barred : Pool::Health::sick;
     }
-    service->pool.set_sick(sick);
+    service->pool.set_health(std::move(health));
   }
   for (const Seat& seat : seats_) {
     if (seat.connection) seat.connection->fiber().wake();
