@@ -4,15 +4,16 @@
 #include <CLI/CLI.hpp>
 
 #include "base/files.hpp"
-#include "lab/world/exit_code.hpp"
+#include "lab/report/exit_code.hpp"
 
 namespace seawall::lab::cli {
 
 /// Makes `action`, which returns the exit code, what the command does.
 void on_command(CLI::App& command, std::function<int()> action);
 
-/// run, demo and node, and the hidden worker.
+/// run, demo and requirements, and the hidden worker.
 void add_run(CLI::App& app);
+void add_node(CLI::App& app);
 /// up and down.
 void add_up(CLI::App& app);
 /// exec, ctl, do and show. `passed_on` is what follows "--".

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "lab/world/host/lab_directory.hpp"
+#include "lab/world/host/machine.hpp"
 #include "lab/world/host/sandbox.hpp"
 
 namespace seawall::lab::cli {
@@ -34,6 +35,19 @@ void add_lab_option(CLI::App& command, std::string& name) {
   command.add_option("--lab", name, "Which lab, when several run side by side")
       ->envname("SEAWALL_LAB")
       ->capture_default_str();
+}
+
+std::shared_ptr<Launch> add_launch(CLI::App& command) {
+  auto launch = std::make_shared<Launch>();
+  launch->lab = fmt::format("run-{}", ::getpid());
+  launch->add_options(command);
+  command.add_option("--lab", launch->lab, "A name by which exec, ctl and show can reach it while it runs");
+  return launch;
+}
+
+void add_file_and_out(CLI::App& command, Launch& launch) {
+  command.add_option("FILE", launch.file, "The scenario")->required();
+  command.add_option("--out", launch.out, "Where the history, the logs and the report go")->required();
 }
 
 void Launch::add_options(CLI::App& command) {
@@ -84,7 +98,6 @@ int Launch::start(run::LabOptions options, const std::function<int(run::Lab&)>& 
   return world::run_sealed(directory.path(), [&] {
     spdlog::set_default_logger(spdlog::basic_logger_mt("lab", options.out / "logs/lab.log"));
     spdlog::flush_on(spdlog::level::info);
-    // It is never destroyed: the end of this process takes all of it down at once.
     return script(*new run::Lab(std::move(options)));
   });
 }

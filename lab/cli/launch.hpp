@@ -29,6 +29,10 @@ struct Launch {
   [[nodiscard]] int start(run::LabOptions options, const std::function<int(run::Lab&)>& script) const;
 };
 
+/// For a command that plays one scenario. Its lab is named after the process.
+std::shared_ptr<Launch> add_launch(CLI::App& command);
+void add_file_and_out(CLI::App& command, Launch& launch);
+
 /// The option that says which lab a command means.
 void add_lab_option(CLI::App& command, std::string& name);
 

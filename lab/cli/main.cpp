@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   CLI::App app("A sealed stand-in for the internet, which tests Seawall from the outside.", "seawall-lab");
   app.require_subcommand(1);
   add_run(app);
+  add_node(app);
   add_model(app);
   add_check(app);
   add_up(app);

@@ -81,8 +81,8 @@ int watch_start(pid_t lab, const UniqueFd& output, const UniqueFd& ready, const 
 
 int bring_up(const Up& up) {
   run::LabOptions options = options_for(up);
-  ::close_range(STDERR_FILENO + 1, ~0U,
-                0);  // The lab outlives the caller, so it must hold none of its files.
+  // The lab outlives the caller, so it must hold none of its files.
+  ::close_range(STDERR_FILENO + 1, ~0U, 0);
   const UniqueFd output(check_errno(::memfd_create("output", MFD_CLOEXEC), "hold the lab's output"));
   const UniqueFd ready(check_errno(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd"));
   sigset_t interrupts;

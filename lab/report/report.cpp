@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "lab/history/described.hpp"
+#include "lab/report/exit_code.hpp"
 
 namespace seawall::embedded {
 std::string_view report_page();
@@ -62,13 +63,13 @@ void write_report(const Report& report, const Path& directory) {
 }
 
 int exit_code(const Report& report) {
-  if (!report.valid) return 3;
+  if (!report.valid) return kInvalidRun;
   bool broken = false;
   if (report.promises) {
     history::for_each_field(*report.promises,
                             [&](const char*, const Promise& promise) { broken |= promise.violations > 0; });
   }
-  return broken ? 1 : 0;
+  return broken ? kPromiseBroken : kPromisesKept;
 }
 
 }  // namespace seawall::lab::report

@@ -237,7 +237,7 @@ void write_report(const Report& report, const Path& directory);
 /// The verdict for a terminal: the score, a line for each promise, and the evidence of what was broken.
 std::string verdict_text(const Report& report);
 
-/// 0: valid and no promise broken. 1: a promise broken. 3: an invalid run.
+/// One of those in exit_code.hpp. An invalid run says nothing about the promises.
 int exit_code(const Report& report);
 
 }  // namespace seawall::lab::report

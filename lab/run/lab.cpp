@@ -37,8 +37,8 @@ std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layo
 
 /// The same scenario and seed with no steering, and with an all-knowing planner.
 void record_modelled_scores(const world::Layout& layout, history::Recorder& recorder) try {
-  constexpr double kLongestModelledS =
-      600;  // beyond it, the oracle would hold up the verdict for many minutes
+  // Beyond it, the oracle would hold up the verdict for many minutes.
+  constexpr double kLongestModelledS = 600;
   if (layout.placement.machine != 0 || layout.scenario.attacks.empty()) return;
   if (layout.scenario.duration_s > kLongestModelledS) return;
   for (const auto policy : {model::PolicyName::fixed, model::PolicyName::oracle}) {
@@ -85,18 +85,9 @@ Lab::Lab(LabOptions options)
   if (trunk_) trunk_->connect(world_);
 }
 
-Lab::~Lab() {
-  if (trunk_) trunk_->disconnect();
-  world_.wire().stop();
-}
-
 world::NodeOptions Lab::prepare_nodes() {
-  if (options_.placement.machine == 0) {
-    initialise_mesh(layout_, options_.program, mesh_settings(options_));
-    if (trunk_) trunk_->offer_configuration();
-  } else {
-    trunk_->fetch_configuration();
-  }
+  if (options_.placement.machine == 0) initialise_mesh(layout_, options_.program, mesh_settings(options_));
+  if (trunk_) trunk_->share_mesh_directory();
   if (!options_.disks.empty())
     std::filesystem::create_directory_symlink(options_.disks, world::inside("disks"));
   const bool clock_jumps = std::ranges::any_of(options_.scenario.events, [](const scenario::Event& event) {
@@ -158,6 +149,15 @@ std::vector<std::string> Lab::silent_sites() {
   return names;
 }
 
+void Lab::play_scenario() {
+  introduce();
+  start_mesh();
+  start_clients();
+  begin();
+  play_until(zero_ + from_seconds(options_.scenario.duration_s));
+  finish();
+}
+
 void Lab::introduce() {
   const scenario::Scenario& played = options_.scenario;
   say(fmt::format("{} at 1:{:g}, seed {}, policy {}: {} sites, {} origins, {} controllers, {} networks",
@@ -167,8 +167,8 @@ void Lab::introduce() {
 
 void Lab::start_mesh() {
   if (options_.rejoins) {
-    for (const Instant end = Clock::now() + 1s; Clock::now() < end;)
-      tick();  // to hear what the others announce
+    // To hear what the others announce.
+    for (const Instant end = Clock::now() + 1s; Clock::now() < end;) tick();
     return world_.end_start_up();
   }
   wait_for(

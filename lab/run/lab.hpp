@@ -9,7 +9,7 @@
 #include "lab/run/dashboard_door.hpp"
 #include "lab/run/progress.hpp"
 #include "lab/run/steersman.hpp"
-#include "lab/run/trunk.hpp"
+#include "lab/run/trunk/trunk.hpp"
 #include "lab/run/usage.hpp"
 #include "lab/world/events/director.hpp"
 #include "lab/world/events/watchdog.hpp"
@@ -41,7 +41,8 @@ void check_mesh(const LabOptions& options);
 class Lab {
  public:
   explicit Lab(LabOptions options);
-  ~Lab();
+  /// The end of its process takes all of it down at once.
+  ~Lab() = delete;
 
   /// Says what is about to run.
   void introduce();
@@ -57,8 +58,9 @@ class Lab {
   void play_until(Instant end);
   /// Follows the open requests to their outcome, and seals the history.
   void finish();
+  /// All of those steps, for a run that is to be judged.
+  void play_scenario();
 
-  [[nodiscard]] const scenario::Scenario& scenario() const { return options_.scenario; }
   [[nodiscard]] Instant zero() const { return zero_; }
   void say(std::string_view text) { progress_.say(text); }
 

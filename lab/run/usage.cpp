@@ -48,12 +48,6 @@ std::vector<Task> tasks_in(const Path& directory) {
   return tasks;
 }
 
-/// Names the host that a process is on.
-Path host_of(const Path& process) {
-  std::error_code gone;
-  return fs::read_symlink(process / "ns/pid", gone);
-}
-
 void read_backhaul(const Path& process, history::NodeUsage& usage) {
   std::ifstream devices(process / "net/dev");
   for (std::string line; std::getline(devices, line);) {
@@ -81,13 +75,13 @@ struct Metered {
 void record_usage(const std::vector<Metered>& nodes, history::Recorder& recorder) {
   std::map<Path, history::NodeUsage> by_host;
   for (const Task& process : tasks_in("/proc")) {
-    history::NodeUsage& usage = by_host[host_of(process.directory)];
+    history::NodeUsage& usage = by_host[world::process_tree_of(process.directory)];
     usage.memory_bytes += process.resident_bytes;
     usage.descriptors += list(process.directory / "fd").size();
     usage.cpu_s += process.cpu_s;
   }
   for (const auto& [node, process, disk] : nodes) {
-    history::NodeUsage usage = by_host[host_of(process)];
+    history::NodeUsage usage = by_host[world::process_tree_of(process)];
     usage.at = Clock::now();
     usage.node = node;
     read_backhaul(process, usage);

@@ -15,7 +15,8 @@ IpAddress backhaul_address(std::uint32_t second, std::uint32_t third, std::uint3
 
 history::Node Station::recorded() const {
   using Kind = history::NodeKind;
-  return {role == Role::site ? Kind::site : role == Role::gateway ? Kind::gateway : Kind::controller, index};
+  constexpr std::array kByRole{Kind::site, Kind::gateway, Kind::controller, Kind::origin, Kind::none};
+  return {kByRole.at(static_cast<size_t>(role)), index};
 }
 
 Layout::Layout(const scenario::Scenario& scenario, double scale, Placement placement)

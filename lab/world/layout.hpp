@@ -42,7 +42,7 @@ struct Station {
 
   /// Whether it runs `seawall`.
   [[nodiscard]] bool is_node() const { return role <= Role::controller; }
-  /// How the history names that node.
+  /// How the history names it. An application stands for its origin.
   [[nodiscard]] history::Node recorded() const;
 };
 
@@ -107,8 +107,8 @@ class Layout {
   std::vector<Station> stations_;
   absl::flat_hash_map<std::uint32_t, StationIndex> by_address_;
   NetworkIndex home_network_;
-  std::vector<std::pair<std::uint32_t, std::uint32_t>>
-      ends_;  // Of each network, packed for the flood's sake.
+  /// Each network's first and last address, packed for the flood's sake.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> ends_;
 };
 
 std::string origin_name(int origin);

@@ -52,8 +52,8 @@ void Outside::set_up_clients(bool timestamps) {
   const NetworkNamespace& network = clients(timestamps);
   network.set("ipv4/tcp_timestamps", timestamps ? "1" : "0");
   network.set("ipv4/tcp_no_metrics_save", "1");  // These are many hosts, which learn nothing from each other.
-  network.set("ipv4/conf/all/accept_local",
-              "1");  // Spares each arriving packet a walk through the rules below.
+  // Spares each arriving packet a walk through the rules below.
+  network.set("ipv4/conf/all/accept_local", "1");
   UniqueFd device = network.add_device("internet", Framing::ip);
   auto lines = bring_up("internet", "192.0.2.1/32");
   lines.push_back(fmt::format("route add local {} dev lo", kSourceNetworks));

@@ -9,6 +9,10 @@ using scenario::Action;
 using scenario::Disk;
 using scenario::NodeKind;
 
+// The history's enumerations list the scenario's values in the same order.
+static_assert(static_cast<int>(history::NodeKind::controller) == 1 + static_cast<int>(NodeKind::controller));
+static_assert(static_cast<int>(history::Action::clock) == static_cast<int>(Action::clock));
+
 history::Node recorded(Victim victim) {
   return {static_cast<history::NodeKind>(1 + static_cast<int>(victim.kind)), victim.index};
 }
@@ -127,8 +131,7 @@ void Effects::change_backhaul(const Incident& incident) {
                         .loss = event.action == Action::partition ? 1 : event.loss,
                         .delay = from_seconds(event.delay_ms / 1000)};
   for (StationIndex station = 0; event.from.empty() && station < layout_.stations().size(); ++station) {
-    // Nodes that are cut off together still reach each other. Degraded ones each have a backhaul of their
-    // own.
+    // Nodes that are cut off together still reach each other. Degraded ones each have their own backhaul.
     const bool spared = event.action == Action::partition && incident.stations.contains(station);
     if (layout_.stations()[station].is_node() && !spared) impairment.to.insert(station);
   }

@@ -105,9 +105,9 @@ packet::TcpPacket Forge::segment(const packet::Ip& ip, std::uint8_t flags, Rando
 
 Bytes Forge::tcp(const packet::Ip& ip, std::uint8_t flags, size_t bytes, Random& random) const {
   packet::TcpPacket tcp = segment(ip, flags, random);
-  const size_t option_bytes = (tcp.options.mss ? 12 : 0) + (!tcp.options.timestamps ? 0
-                                                            : tcp.options.mss       ? 8
-                                                                                    : 12);
+  const bool opens = tcp.options.mss.has_value();
+  const size_t timestamp_bytes = opens ? 8 : 12;  // In a SYN they take the place of some padding.
+  const size_t option_bytes = (opens ? 12 : 0) + (tcp.options.timestamps ? timestamp_bytes : 0);
   tcp.payload = filler(bytes, kIpBytes + sizeof(packet::TcpHeader) + option_bytes);
   if (flags == kAck && !tcp.payload.empty()) tcp.flags |= packet::kPsh;
   return packet::build_tcp(tcp);

@@ -63,18 +63,19 @@ Process Host::start(Command command) const {
 }
 
 std::vector<pid_t> Host::processes() const {
-  std::error_code gone;
-  const auto tree_of = [&](const Path& process) {
-    return std::filesystem::read_symlink(process / "ns/pid", gone);
-  };
-  const Path tree = tree_of(fmt::format("/proc/{}", init_pid()));
+  const Path tree = process_tree_of(fmt::format("/proc/{}", init_pid()));
   std::vector<pid_t> found;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     pid_t pid = 0;
     if (!absl::SimpleAtoi(entry.path().filename().string(), &pid) || pid == init_pid()) continue;
-    if (tree_of(entry.path()) == tree) found.push_back(pid);
+    if (process_tree_of(entry.path()) == tree) found.push_back(pid);
   }
   return found;
+}
+
+Path process_tree_of(const Path& process) {
+  std::error_code gone;
+  return std::filesystem::read_symlink(process / "ns/pid", gone);
 }
 
 Process start_beside(const Path& process, Command command) {

@@ -27,6 +27,9 @@ class Host {
   Process init_;
 };
 
+/// Equal for the processes of one host. `process` is a directory under /proc; one that is gone gives nothing.
+Path process_tree_of(const Path& process);
+
 /// Starts a command in the namespaces of another process. `process` is that one's directory under /proc.
 Process start_beside(const Path& process, Command command);
 

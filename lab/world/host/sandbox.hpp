@@ -14,9 +14,6 @@ inline Path inside(const Path& name = {}) {
   return Path("/run/lab") / name;
 }
 
-/// Throws an Error that names the privilege, kernel feature or program that this machine lacks.
-void check_requirements();
-
 /// Runs `lab` sealed, in a child, and returns its exit code once nothing of it is left. SIGINT, SIGTERM or
 /// SIGHUP ends it at once, for 128 plus the signal. So does this process's death. Call before any thread
 /// starts.

@@ -62,8 +62,8 @@ Bytes SflowAgents::datagram(LinkIndex link, const Agent& agent, Duration uptime)
   Bytes counters;
   append_words(counters, {kPort, kEthernet});
   append_number<uint64_t>(counters, layout_.topology.links[link].capacity_gbps * 1e9 / layout_.scale);
-  append_words(counters,
-               {kFullDuplex, kUp, 0, 0, 0, 0, 0, 0, 0, 0});  // The lab does not count what comes in.
+  append_words(counters, {kFullDuplex, kUp});
+  append_words(counters, {0, 0, 0, 0, 0, 0, 0, 0});  // The lab does not count what comes in.
   append_number<uint64_t>(counters, agent.sent.bytes);
   append_words(counters, {wrapped(agent.sent.packets), 0, 0, wrapped(agent.discarded), 0, 0});
 

@@ -1,8 +1,8 @@
 #include "lab/world/wire/wire.hpp"
 
-#include <sched.h>
-
 #include <numeric>
+
+#include "lab/world/host/machine.hpp"
 
 namespace seawall::lab::world {
 namespace {
@@ -42,11 +42,6 @@ std::vector<size_t> deal_sites(const Layout& layout, size_t lanes) {
 }
 
 }  // namespace
-
-int usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 Wire::Wire(const Layout& layout, const traffic::Population& population, Taps taps, const Ship& ship,
            const std::shared_ptr<const Conditions>& conditions)

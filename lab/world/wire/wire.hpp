@@ -39,7 +39,4 @@ class Wire {
   std::vector<std::unique_ptr<Lane>> lanes_;
 };
 
-/// How many cores this process may use.
-int usable_cores();
-
 }  // namespace seawall::lab::world

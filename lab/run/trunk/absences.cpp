@@ -1,4 +1,4 @@
-#include "lab/run/absences.hpp"
+#include "lab/run/trunk/absences.hpp"
 
 #include <spdlog/spdlog.h>
 
@@ -32,18 +32,16 @@ void Absences::observe(int machine, Instant last_heard, Instant now, world::Worl
 }
 
 void Absences::record_faults(int machine, Instant at, bool undone) {
-  using history::NodeKind;
-  using world::Role;
+  if (layout_.placement.machine != 0) return;
   for (const world::Station& station : layout_.stations()) {
-    const NodeKind kind = station.role == Role::site          ? NodeKind::site
-                          : station.role == Role::application ? NodeKind::origin
-                          : station.role == Role::controller  ? NodeKind::controller
-                                                              : NodeKind::none;
-    if (layout_.placement.machine != 0 || station.machine != machine || kind == NodeKind::none) continue;
+    // Gateways go with their origin, which its application stands for.
+    if (station.machine != machine || station.role == world::Role::gateway ||
+        station.role == world::Role::console)
+      continue;
     recorder_.add(history::Fault{.at = at,
                                  .action = history::Action::power_off,
                                  .undone = undone,
-                                 .target = {kind, station.index},
+                                 .target = station.recorded(),
                                  .detail = fmt::format("machine {} was silent", machine)});
   }
 }

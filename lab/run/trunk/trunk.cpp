@@ -1,12 +1,13 @@
-#include "lab/run/trunk.hpp"
+#include "lab/run/trunk/trunk.hpp"
 
-#include <netinet/in.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include "base/error.hpp"
-#include "lab/world/mesh/description.hpp"
+#include <boost/asio/ip/udp.hpp>
+
+#include "base/asio_address.hpp"
+#include "lab/run/trunk/transfer.hpp"
 #include "lab/world/wire/big_endian.hpp"
+#include "mesh/wire.hpp"
 
 namespace seawall::lab::run {
 namespace {
@@ -15,45 +16,12 @@ using std::uint64_t;
 using std::uint8_t;
 using world::append_number;
 using world::FieldReader;
+using SocketAddress = boost::asio::ip::udp::endpoint;
 
 constexpr uint8_t kFormat = 1;
 constexpr uint8_t kWithdrawn = 255;
-constexpr size_t kWholeBytes = 1472;  // what UDP carries on a 1,500-byte path
-constexpr int kStopCheckMs = 100;
-constexpr int kBufferBytes = 32 << 20;
 constexpr Duration kGoneAfter = 10s;
 constexpr Duration kReadingPeriod = 2s;
-
-sockaddr_in to_address(const Endpoint& endpoint) {
-  return {
-      .sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr = {htonl(endpoint.address.v4())}};
-}
-
-int call_with(int (*call)(int, const sockaddr*, socklen_t), const UniqueFd& socket,
-              const Endpoint& endpoint) {
-  const sockaddr_in address = to_address(endpoint);
-  return call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
-}
-
-template <class Value>
-void set_option(const UniqueFd& socket, int level, int name, Value value) {
-  ::setsockopt(socket.get(), level, name, &value, sizeof value);
-}
-
-UniqueFd bound_socket(int type, const Endpoint& own) {
-  UniqueFd socket(check_errno(::socket(AF_INET, type | SOCK_CLOEXEC, 0), "open a socket"));
-  if (type == SOCK_STREAM) set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  set_option(socket, SOL_SOCKET, SO_SNDTIMEO, timeval{.tv_sec = 5});
-  if (call_with(::bind, socket, own) != 0) {
-    throw InputError("cannot use {} as this machine's address: {}", own.to_string(), std::strerror(errno));
-  }
-  return socket;
-}
-
-bool is_readable(const UniqueFd& socket) {
-  pollfd wait{.fd = socket.get(), .events = POLLIN};
-  return ::poll(&wait, 1, kStopCheckMs) > 0;
-}
 
 uint64_t to_number(Instant instant) {
   return instant.time_since_epoch().count();
@@ -63,31 +31,7 @@ Instant to_instant(uint64_t number) {
   return Instant(Duration(number));
 }
 
-Path archive() {
-  return world::inside("mesh.tar");
-}
-
 }  // namespace
-
-TrunkSockets TrunkSockets::open(std::vector<Endpoint> machines, int machine, Instant deadline) {
-  const Endpoint own = machines.at(machine);
-  TrunkSockets sockets{std::move(machines), bound_socket(SOCK_DGRAM, own)};
-  set_option(sockets.datagrams, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes);
-  set_option(sockets.datagrams, SOL_SOCKET, SO_SNDBUFFORCE, kBufferBytes);
-  // On a path of under 1,500 bytes even a piece must be fragmented.
-  set_option(sockets.datagrams, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
-  if (machine == 0) {
-    sockets.configuration = bound_socket(SOCK_STREAM, own);
-    check_errno(::listen(sockets.configuration.get(), SOMAXCONN), "listen for the other machines");
-    return sockets;
-  }
-  for (; Clock::now() < deadline; std::this_thread::sleep_for(250ms)) {
-    sockets.configuration = bound_socket(SOCK_STREAM, {own.address, 0});
-    if (call_with(::connect, sockets.configuration, sockets.machines.front()) == 0) return sockets;
-  }
-  throw Error("the first machine, {}, did not answer before the start time",
-              sockets.machines.front().to_string());
-}
 
 Trunk::Trunk(TrunkSockets sockets, const world::Layout& layout, std::string_view description, Instant zero,
              history::Recorder& recorder)
@@ -99,44 +43,16 @@ Trunk::Trunk(TrunkSockets sockets, const world::Layout& layout, std::string_view
       absences_(layout, recorder),
       zero_(zero) {}
 
-void Trunk::offer_configuration() {
-  run_checked(
-      {.arguments = {"tar", "-C", world::inside(), "-czf", archive(), world::mesh_directory().filename()}});
-  const std::string offer = std::string(as_text(begin(Kind::packet))) + read_file(archive());
-  server_ = std::jthread([this, offer](const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      if (!is_readable(sockets_.configuration)) continue;
-      sockaddr_in from{};
-      socklen_t size = sizeof from;
-      const UniqueFd asker(
-          ::accept4(sockets_.configuration.get(), reinterpret_cast<sockaddr*>(&from), &size, SOCK_CLOEXEC));
-      const auto is_asker = [&](const Endpoint& machine) {
-        return machine.address.v4() == ntohl(from.sin_addr.s_addr);
-      };
-      if (std::ranges::any_of(sockets_.machines, is_asker))
-        ::send(asker.get(), offer.data(), offer.size(), MSG_NOSIGNAL);
-    }
-  });
+void Trunk::share_mesh_directory() {
+  const std::string label(as_text(header(Kind::packet)));
+  if (layout_.placement.machine == 0) {
+    server_ = offer_mesh_directory(sockets_, label);
+  } else {
+    fetch_mesh_directory(sockets_, label);
+  }
 }
 
-void Trunk::fetch_configuration() {
-  set_option(sockets_.configuration, SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = 60});
-  std::string offer;
-  std::array<char, 65536> buffer{};
-  while (const ssize_t bytes = check_errno(::read(sockets_.configuration.get(), buffer.data(), buffer.size()),
-                                           "get the mesh's keys from the first machine")) {
-    offer.append(buffer.data(), bytes);
-  }
-  const Bytes expected = begin(Kind::packet);
-  if (!offer.starts_with(as_text(expected))) {
-    throw InputError(
-        "the first machine runs something else: give all the same scenario, options and start time");
-  }
-  write_file(archive(), offer.substr(expected.size()), 0600);
-  run_checked({.arguments = {"tar", "-C", world::inside(), "-xzf", archive()}});
-}
-
-Bytes Trunk::begin(Kind kind) const {
+Bytes Trunk::header(Kind kind) const {
   Bytes datagram{kFormat};
   append_number<uint64_t>(datagram, fingerprint_);
   datagram.push_back(static_cast<uint8_t>(kind));
@@ -144,13 +60,13 @@ Bytes Trunk::begin(Kind kind) const {
 }
 
 void Trunk::send(int machine, ByteView datagram) {
-  const auto transmit = [this, to = to_address(sockets_.machines[machine])](ByteView bytes) {
-    ::sendto(sockets_.datagrams.get(), bytes.data(), bytes.size(), MSG_DONTWAIT,
-             reinterpret_cast<const sockaddr*>(&to), sizeof to);
+  const auto transmit = [this, to = to_asio<SocketAddress>(sockets_.machines[machine])](ByteView bytes) {
+    ::sendto(sockets_.datagrams.get(), bytes.data(), bytes.size(), MSG_DONTWAIT, to.data(), to.size());
   };
-  if (datagram.size() <= kWholeBytes) return transmit(datagram);
+  // The path between machines is taken to carry what the mesh itself expects of one.
+  if (datagram.size() <= mesh::wire::kMaxPacketBytes) return transmit(datagram);
   for (const Bytes& piece : cut_into_pieces(datagram, next_cut_++)) {
-    Bytes labelled = begin(Kind::piece);
+    Bytes labelled = header(Kind::piece);
     labelled.insert(labelled.end(), piece.begin(), piece.end());
     transmit(labelled);
   }
@@ -158,7 +74,7 @@ void Trunk::send(int machine, ByteView datagram) {
 
 void Trunk::ship(int machine, world::Port to, ByteView packet) {
   if (Clock::now() - peers_[machine].heard.load() > kGoneAfter) return;
-  Bytes datagram = begin(Kind::packet);
+  Bytes datagram = header(Kind::packet);
   datagram.push_back(static_cast<uint8_t>(to.kind));
   append_number<std::uint32_t>(datagram, to.index);
   datagram.insert(datagram.end(), packet.begin(), packet.end());
@@ -166,7 +82,7 @@ void Trunk::ship(int machine, world::Port to, ByteView packet) {
 }
 
 void Trunk::tick(world::World& world, Instant now) {
-  Bytes report = begin(Kind::report);
+  Bytes report = header(Kind::report);
   report.push_back(finished_ ? 1 : 0);
   const auto links = layout_.links_on(layout_.placement.machine);
   for (const auto link : links) report.push_back(world.routing().announcements()[link].value_or(kWithdrawn));
@@ -198,12 +114,11 @@ void Trunk::receive_until(const std::stop_token& stop, world::World& world) {
   set_option(sockets_.datagrams, SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_usec = kStopCheckMs * 1000});
   Bytes buffer(65536);
   while (!stop.stop_requested()) {
-    sockaddr_in from{};
-    socklen_t size = sizeof from;
-    const ssize_t bytes = ::recvfrom(sockets_.datagrams.get(), buffer.data(), buffer.size(), 0,
-                                     reinterpret_cast<sockaddr*>(&from), &size);
-    const auto sender = std::ranges::find(
-        sockets_.machines, Endpoint{IpAddress::from_v4(ntohl(from.sin_addr.s_addr)), ntohs(from.sin_port)});
+    SocketAddress from;
+    socklen_t size = from.capacity();
+    const ssize_t bytes =
+        ::recvfrom(sockets_.datagrams.get(), buffer.data(), buffer.size(), 0, from.data(), &size);
+    const auto sender = std::ranges::find(sockets_.machines, from_asio(from));
     if (bytes <= 0 || sender == sockets_.machines.end()) continue;
     try {
       handle(static_cast<int>(sender - sockets_.machines.begin()), ByteView(buffer).first(bytes), world);
@@ -238,7 +153,7 @@ void Trunk::handle_report(int machine, ByteView report, world::World& world) {
   const ByteView announced = fields.take(links.size());
   const auto sent = fields.number<uint64_t>();
   if (layout_.placement.machine == 0) {
-    Bytes clock = begin(Kind::clock);
+    Bytes clock = header(Kind::clock);
     for (const uint64_t time : {sent, to_number(now), to_number(zero())})
       append_number<uint64_t>(clock, time);
     send(machine, clock);

@@ -6,20 +6,11 @@
 // order.
 #pragma once
 
-#include "lab/run/absences.hpp"
-#include "lab/run/pieces.hpp"
+#include "lab/run/trunk/absences.hpp"
+#include "lab/run/trunk/pieces.hpp"
+#include "lab/run/trunk/sockets.hpp"
 
 namespace seawall::lab::run {
-
-/// A trunk's sockets on the host's network, which must be opened before the lab is sealed.
-struct TrunkSockets {
-  std::vector<Endpoint> machines;
-  UniqueFd datagrams;
-  UniqueFd configuration;  ///< The first machine listens, and the others are connected to it.
-
-  /// Waits until `deadline` for the first machine.
-  static TrunkSockets open(std::vector<Endpoint> machines, int machine, Instant deadline);
-};
 
 class Trunk {
  public:
@@ -27,12 +18,10 @@ class Trunk {
   Trunk(TrunkSockets sockets, const world::Layout& layout, std::string_view description, Instant zero,
         history::Recorder& recorder);
 
-  /// The mesh's keys are made once, on the first machine, which hands its mesh directory to the others.
-  void offer_configuration();
-  void fetch_configuration();
+  /// The first machine offers it from now on, and any other fetches it.
+  void share_mesh_directory();
 
   void connect(world::World& world);
-  void disconnect() { receiver_ = {}; }
   /// Any thread may call it.
   void ship(int machine, world::Port to, ByteView packet);
   void tick(world::World& world, Instant now);
@@ -53,7 +42,7 @@ class Trunk {
     Joiner joiner;  // the receiving thread's
   };
 
-  [[nodiscard]] Bytes begin(Kind kind) const;
+  [[nodiscard]] Bytes header(Kind kind) const;
   void send(int machine, ByteView datagram);
   void receive_until(const std::stop_token& stop, world::World& world);
   void handle(int machine, ByteView datagram, world::World& world);

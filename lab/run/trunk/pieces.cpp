@@ -1,4 +1,4 @@
-#include "lab/run/pieces.hpp"
+#include "lab/run/trunk/pieces.hpp"
 
 #include "lab/world/wire/big_endian.hpp"
 
