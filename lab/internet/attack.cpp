@@ -44,4 +44,10 @@ std::vector<AttackSource> attack_sources(const Topology& topology, const scenari
   return sources;
 }
 
+const std::vector<AttackSource>& AttackWaves::sources_at(double at_s) {
+  if (const int wave = attack_wave(attack_, at_s); std::exchange(wave_, wave) != wave)
+    sources_ = attack_sources(topology_, attack_, seed_, number_, wave);
+  return sources_;
+}
+
 }  // namespace seawall::internet

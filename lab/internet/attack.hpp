@@ -20,4 +20,23 @@ int attack_wave(const scenario::Attack& attack, double at_s);
 std::vector<AttackSource> attack_sources(const Topology& topology, const scenario::Attack& attack,
                                          std::uint64_t seed, size_t number, int wave);
 
+/// Follows one attack from wave to wave.
+class AttackWaves {
+ public:
+  /// The topology must outlive this.
+  AttackWaves(const Topology& topology, scenario::Attack attack, std::uint64_t seed, size_t number)
+      : topology_(topology), attack_(std::move(attack)), seed_(seed), number_(number) {}
+
+  [[nodiscard]] const scenario::Attack& attack() const { return attack_; }
+  const std::vector<AttackSource>& sources_at(double at_s);
+
+ private:
+  const Topology& topology_;
+  scenario::Attack attack_;
+  std::uint64_t seed_;
+  size_t number_;
+  int wave_ = -1;
+  std::vector<AttackSource> sources_;
+};
+
 }  // namespace seawall::internet

@@ -1,4 +1,4 @@
-// The seven regions, and how networks and sites are spread over them.
+// The seven regions, the places in them, and the delay between two places.
 #pragma once
 
 #include <array>
@@ -31,7 +31,10 @@ Region random_region(Random& random);
 Presence random_presence(Region region, Random& random);
 bool is_present(const Network& network, Region region);
 
-/// Gives a graph of networks its sites, and their links to it.
-void add_sites(Topology& topology, const scenario::Scenario& scenario);
+/// Where origins and controllers of that region are.
+Location region_centre(Region region);
+
+/// Light in fibre, on a path a quarter longer than the great circle, plus 1 ms.
+Duration one_way_delay(Location from, Location to);
 
 }  // namespace seawall::internet

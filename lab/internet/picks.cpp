@@ -9,6 +9,10 @@ namespace seawall::internet {
 using scenario::NodeKind;
 using scenario::Pick;
 
+Random random_for_event(std::uint64_t seed, size_t number) {
+  return Random(seed, "event " + std::to_string(number));
+}
+
 std::vector<int> pick_nodes(const scenario::Target& target, const scenario::Scenario& scenario,
                             const Topology& topology, int leader,
                             const std::function<double(int index)>& score, Random& random) {

@@ -9,6 +9,9 @@
 
 namespace seawall::internet {
 
+/// What the picks of one event draw from. `number` is its place in the scenario.
+Random random_for_event(std::uint64_t seed, size_t number);
+
 /// Indexes among the nodes of the target's kind. `score` ranks them for `busiest` and `hottest`.
 std::vector<int> pick_nodes(const scenario::Target& target, const scenario::Scenario& scenario,
                             const Topology& topology, int leader,

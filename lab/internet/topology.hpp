@@ -79,10 +79,4 @@ Topology generate_topology(const scenario::Scenario& scenario);
 /// Takes networks and links from a real AS graph, and makes up what that lacks: places, clients and sites.
 Topology topology_from(const std::vector<asmap::AsLink>& links, const scenario::Scenario& scenario);
 
-/// Where origins and controllers of that region are.
-Location region_centre(Region region);
-
-/// Light in fibre, on a path a quarter longer than the great circle, plus 1 ms.
-Duration one_way_delay(Location from, Location to);
-
 }  // namespace seawall::internet

@@ -98,7 +98,7 @@ std::vector<double> Clientele::request_shares() const {
   return shares;
 }
 
-Rate Clientele::per_request() const {
+internet::Rate Clientele::per_request() const {
   constexpr double kHeaderBytes = 66;
   constexpr double kMeanOverMedian = 1.6;
   const scenario::Clients& clients = scenario_.clients;

@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "lab/model/demand.hpp"
+#include "lab/internet/links.hpp"
 #include "lab/report/score.hpp"
 #include "lab/traffic/population.hpp"
 #include "lab/traffic/schedule.hpp"
@@ -36,7 +36,7 @@ class Clientele {
   /// By network: its share of the last minute's requests.
   [[nodiscard]] std::vector<double> request_shares() const;
   /// What one request puts on a link, with its acknowledgements.
-  [[nodiscard]] Rate per_request() const;
+  [[nodiscard]] internet::Rate per_request() const;
 
  private:
   [[nodiscard]] Connection open(size_t host);

@@ -41,7 +41,7 @@ void Control::on_arrival(internet::NetworkIndex network, internet::LinkIndex lin
       {sources_[network], static_cast<steering::LinkIndex>(link), 1});
 }
 
-void Control::tick(double now_s, const Links& links, const Health& health) {
+void Control::tick(double now_s, const internet::Links& links, const Health& health) {
   const Instant now = instant_of(now_s);
   if (health.leader != leader_) change_leader(health.leader, now);
   for (internet::SiteIndex site = 0; site < topology_.sites.size(); ++site) {
@@ -72,12 +72,13 @@ void Control::tick(double now_s, const Links& links, const Health& health) {
   }
 }
 
-steering::SiteReport Control::measure(internet::SiteIndex site, const Links& links, Instant now) {
+steering::SiteReport Control::measure(internet::SiteIndex site, const internet::Links& links, Instant now) {
   std::vector<steering::Received> totals;
   const double error = std::exp(counter_biases_[site] + kDiscardNoise * random_.normal());
   for (const internet::LinkIndex link : topology_.sites[site].links) {
     Counters& counters = counters_[link];
-    const Rate passed = links.offered[link] * (links.pass[link] * std::exp(kOwnNoise * random_.normal()));
+    const internet::Rate passed =
+        links.offered[link] * (links.pass[link] * std::exp(kOwnNoise * random_.normal()));
     counters.received.packets += std::llround(passed.packets_per_s);
     counters.received.bytes += std::llround(passed.bits_per_s / 8);
     counters.sent += passed.packets_per_s;

@@ -5,8 +5,8 @@
 #include <deque>
 #include <functional>
 
+#include "lab/internet/links.hpp"
 #include "lab/model/faults.hpp"
-#include "lab/model/links.hpp"
 #include "steering/helm.hpp"
 #include "steering/site/load_meter.hpp"
 
@@ -27,7 +27,7 @@ class Control {
   /// A client's request has reached a site.
   void on_arrival(internet::NetworkIndex network, internet::LinkIndex link);
   /// Ends a second. A plan that is begun in one second is sent in the next.
-  void tick(double now_s, const Links& links, const Health& health);
+  void tick(double now_s, const internet::Links& links, const Health& health);
 
   /// By link: what each site was last told.
   [[nodiscard]] const steering::Levers& orders() const { return orders_; }
@@ -41,7 +41,7 @@ class Control {
     std::deque<steering::Sent> on_their_way;
   };
 
-  steering::SiteReport measure(internet::SiteIndex site, const Links& links, Instant now);
+  steering::SiteReport measure(internet::SiteIndex site, const internet::Links& links, Instant now);
   void change_leader(std::optional<int> leader, Instant now);
 
   const internet::Topology& topology_;

@@ -29,14 +29,15 @@ double too_slow_share(scenario::Spread service_ms) {
 
 Faults::Faults(const scenario::Scenario& scenario, const internet::Topology& topology,
                internet::Routing& routing)
-    : scenario_(scenario), topology_(topology), routing_(routing), random_(scenario.seed) {}
+    : scenario_(scenario), topology_(topology), routing_(routing) {}
 
 Health Faults::advance(double now_s, const Standings& standings) {
   for (; next_event_ < scenario_.events.size() && scenario_.events[next_event_].at_s <= now_s;
        ++next_event_) {
     const scenario::Event& event = scenario_.events[next_event_];
-    random_ = Random(scenario_.seed, fmt::format("event {}", next_event_));
-    Incident incident{&event, pick_all(event.targets, standings), pick_all(event.from, standings)};
+    Random random = internet::random_for_event(scenario_.seed, next_event_);
+    Incident incident{&event, pick_all(event.targets, standings, random),
+                      pick_all(event.from, standings, random)};
     if (event.action == Action::shift)
       incident.shifted = routing_.shift(event.share, standings.connections_by_network);
     incidents_.push_back(std::move(incident));
@@ -59,14 +60,14 @@ Health Faults::advance(double now_s, const Standings& standings) {
 }
 
 std::set<Faults::Node> Faults::pick_all(const std::vector<scenario::Target>& targets,
-                                        const Standings& standings) {
+                                        const Standings& standings, Random& random) const {
   std::set<Node> nodes;
   const int gateways = scenario_.origins.gateways;
   for (const scenario::Target& target : targets) {
     const auto& by_site =
         target.pick == Pick::busiest ? standings.connections_by_site : standings.flood_by_site;
     const auto score = [&](int index) { return target.kind == NodeKind::site ? by_site[index] : 0; };
-    for (const int index : internet::pick_nodes(target, scenario_, topology_, leader_, score, random_)) {
+    for (const int index : internet::pick_nodes(target, scenario_, topology_, leader_, score, random)) {
       if (target.kind != NodeKind::origin) nodes.emplace(target.kind, index);
       for (int gateway = 0; target.kind == NodeKind::origin && gateway < gateways; ++gateway) {
         nodes.emplace(NodeKind::gateway, index * gateways + gateway);

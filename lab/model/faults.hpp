@@ -53,7 +53,8 @@ class Faults {
     std::vector<internet::NetworkIndex> shifted;
   };
 
-  std::set<Node> pick_all(const std::vector<scenario::Target>& targets, const Standings& standings);
+  std::set<Node> pick_all(const std::vector<scenario::Target>& targets, const Standings& standings,
+                          Random& random) const;
   /// For how long the node has been stopped or wholly cut off.
   [[nodiscard]] std::optional<double> down_for(Node node, double now_s) const;
   [[nodiscard]] bool cut_from_all(Node node, scenario::NodeKind kind) const;
@@ -66,7 +67,6 @@ class Faults {
   const scenario::Scenario& scenario_;
   const internet::Topology& topology_;
   internet::Routing& routing_;
-  Random random_;
   size_t next_event_ = 0;
   std::vector<Incident> incidents_;
   int leader_ = 0;

@@ -1,6 +1,8 @@
 #include "lab/model/model.hpp"
 
+#include "lab/internet/geography.hpp"
 #include "lab/model/clientele.hpp"
+#include "lab/model/flood.hpp"
 #include "lab/model/mesh.hpp"
 #include "lab/model/oracle.hpp"
 #include "lab/model/peacetime.hpp"
@@ -12,6 +14,8 @@ namespace {
 
 using internet::kNoLink;
 using internet::LinkIndex;
+using internet::Links;
+using internet::Rate;
 using Connection = Clientele::Connection;
 
 /// Steps a second at a time. Peacetime runs on negative times.

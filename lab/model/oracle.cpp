@@ -28,7 +28,7 @@ ZoneIndex nearest_zone(const Layout& layout, Location location) {
 }  // namespace
 
 Proposal propose_knowing_all(const Situation& situation, const internet::Topology& topology,
-                             const internet::Policy& policy, const std::vector<Rate>& rates,
+                             const internet::Policy& policy, const std::vector<internet::Rate>& rates,
                              const std::vector<double>& client_shares) {
   Worlds worlds{true_graph(policy, topology.links.size())};
   for (internet::NetworkIndex network = 0; network < topology.networks.size(); ++network) {

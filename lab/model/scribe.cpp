@@ -35,8 +35,8 @@ void Scribe::note_change(double now_s, internet::LinkIndex link, internet::Annou
        fmt::format("{}: {}", topology_.links[link].name, to_string(to_lever(to)))});
 }
 
-void Scribe::note_second(const Health& health, const Links& links, report::Second second, double flood_pps,
-                         double moved_connections) {
+void Scribe::note_second(const Health& health, const internet::Links& links, report::Second second,
+                         double flood_pps, double moved_connections) {
   seconds_.push_back(second);
   report_.timeline.flood_pps.push_back(flood_pps);
   report_.timeline.moves.push_back(moved_connections);

@@ -1,8 +1,8 @@
 // Keeps the record of a modelled run, second by second.
 #pragma once
 
+#include "lab/internet/links.hpp"
 #include "lab/model/faults.hpp"
-#include "lab/model/links.hpp"
 #include "lab/report/score.hpp"
 
 namespace seawall::model {
@@ -15,8 +15,8 @@ class Scribe {
 
   /// Call it before the change takes effect.
   void note_change(double now_s, internet::LinkIndex link, internet::Announcement to);
-  void note_second(const Health& health, const Links& links, lab::report::Second second, double flood_pps,
-                   double moved_connections);
+  void note_second(const Health& health, const internet::Links& links, lab::report::Second second,
+                   double flood_pps, double moved_connections);
 
   [[nodiscard]] lab::report::Report finish() const;
 

@@ -1,1 +1,1 @@
-seawall_library(lab_run lab_world lab_checks lab_report)
+seawall_library(lab_run lab_world lab_checks lab_report model)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "config/mesh_config.hpp"
+#include "lab/internet/geography.hpp"
 #include "lab/world/mesh/description.hpp"
 
 namespace seawall::lab::run {

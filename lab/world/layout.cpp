@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "lab/internet/geography.hpp"
+
 namespace seawall::lab::world {
 namespace {
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/random.hpp"
+#include "lab/internet/geography.hpp"
 #include "lab/internet/public_map.hpp"
 
 namespace seawall::internet {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "lab/internet/attack.hpp"
+#include "lab/internet/geography.hpp"
 #include "lab/internet/policy.hpp"
 #include "lab/internet/public_map.hpp"
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/internet/geography.hpp"
 #include "lab/world/wire/backhaul.hpp"
 #include "tests/lab_world/small_world.hpp"
 

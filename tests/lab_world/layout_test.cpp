@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "config/mesh_config.hpp"
+#include "lab/internet/geography.hpp"
 #include "lab/world/events/targets.hpp"
 #include "lab/world/mesh/description.hpp"
 #include "tests/lab_world/small_world.hpp"

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lab/internet/picks.hpp"
+
 namespace seawall::lab::world {
 namespace {
 
@@ -73,7 +75,7 @@ void Director::tick(Instant now) {
 }
 
 Random Director::random_for(const Incident& incident) const {
-  return Random(layout_.scenario.seed, fmt::format("event {}", incident.number));
+  return internet::random_for_event(layout_.scenario.seed, incident.number);
 }
 
 void Director::copy_disks(const Incident& incident) {

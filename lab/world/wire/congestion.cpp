@@ -1,6 +1,6 @@
 #include "lab/world/wire/congestion.hpp"
 
-#include "lab/model/links.hpp"
+#include "lab/internet/links.hpp"
 
 namespace seawall::lab::world {
 namespace {
@@ -17,7 +17,9 @@ Congestion::Congestion(const Layout& layout, const traffic::Population& populati
       totals_(layout.topology.links.size()) {}
 
 void Congestion::add_attack(const scenario::Attack& attack, double zero_s) {
-  floods_.push_back({attack, zero_s, std::make_shared<Forge>(layout_, population_, attack)});
+  floods_.push_back({{layout_.topology, attack, layout_.scenario.seed, floods_.size()},
+                     zero_s,
+                     std::make_shared<Forge>(layout_, population_, attack)});
 }
 
 std::vector<LinkCondition> Congestion::update(double now_s, const std::vector<internet::Route>& routes,
@@ -27,14 +29,14 @@ std::vector<LinkCondition> Congestion::update(double now_s, const std::vector<in
 
   std::vector<LinkCondition> links(rates_.size());
   for (LinkRates& rates : rates_) rates.flood = {};
-  for (size_t number = 0; number < floods_.size(); ++number) route_flood(number, now_s, routes, links);
+  for (Flood& flood : floods_) route_flood(flood, now_s, routes, links);
 
-  std::vector<model::Rate> full_size;
+  std::vector<internet::Rate> full_size;
   for (const LinkRates& rates : rates_) {
     const Volume offered = (rates.clean + rates.flood) * layout_.scale;
     full_size.push_back({offered.bytes * 8, offered.packets});
   }
-  const model::Links limited(layout_.topology, std::move(full_size));
+  const internet::Links limited(layout_.topology, std::move(full_size));
   utilisation_ = limited.utilisation;
   for (LinkIndex link = 0; link < links.size(); ++link) {
     links[link].pass = rates_[link].pass = limited.pass[link];
@@ -58,19 +60,14 @@ void Congestion::account(double span_s, const std::vector<Volume>& clean) {
   }
 }
 
-void Congestion::route_flood(size_t number, double now_s, const std::vector<internet::Route>& routes,
+void Congestion::route_flood(Flood& flood, double now_s, const std::vector<internet::Route>& routes,
                              std::vector<LinkCondition>& links) {
-  Flood& flood = floods_[number];
+  const scenario::Attack& attack = flood.waves.attack();
   const double at_s = now_s - flood.zero_s;
-  const Volume rate = Volume{flood.attack.mpps * 1e6, flood.attack.gbps * 1e9 / 8} *
-                      (flood.attack.intensity(at_s) / layout_.scale);
+  const Volume rate =
+      Volume{attack.mpps * 1e6, attack.gbps * 1e9 / 8} * (attack.intensity(at_s) / layout_.scale);
   if (rate.packets <= 0) return;
-  if (const int wave = internet::attack_wave(flood.attack, at_s); std::exchange(flood.wave, wave) != wave) {
-    flood.sources =
-        internet::attack_sources(layout_.topology, flood.attack, layout_.scenario.seed, number, wave);
-  }
-
-  for (const internet::AttackSource& source : flood.sources) {
+  for (const internet::AttackSource& source : flood.waves.sources_at(at_s)) {
     const LinkIndex link = routes[source.network].link;
     if (link == internet::kNoLink || source.share <= 0) continue;
     auto& streams = links[link].flood;

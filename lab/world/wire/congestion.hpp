@@ -48,11 +48,9 @@ class Congestion {
 
  private:
   struct Flood {
-    scenario::Attack attack;
+    internet::AttackWaves waves;
     double zero_s = 0;
     std::shared_ptr<const Forge> forge;
-    int wave = -1;
-    std::vector<internet::AttackSource> sources;
   };
 
   struct LinkRates {
@@ -63,7 +61,7 @@ class Congestion {
   };
 
   void account(double span_s, const std::vector<Volume>& clean);
-  void route_flood(size_t number, double now_s, const std::vector<internet::Route>& routes,
+  void route_flood(Flood& flood, double now_s, const std::vector<internet::Route>& routes,
                    std::vector<LinkCondition>& links);
 
   const Layout& layout_;

@@ -1,5 +1,7 @@
 #include "lab/world/wire/forwarder.hpp"
 
+#include "lab/internet/geography.hpp"
+
 namespace seawall::lab::world {
 namespace {
 

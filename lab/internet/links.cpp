@@ -1,24 +1,24 @@
-#include "lab/model/links.hpp"
+#include "lab/internet/links.hpp"
 
-namespace seawall::model {
+namespace seawall::internet {
 
-Links::Links(const internet::Topology& topology, std::vector<Rate> offered_by_link)
+Links::Links(const Topology& topology, std::vector<Rate> offered_by_link)
     : offered(std::move(offered_by_link)), pass(offered.size()) {
-  for (const internet::Site& site : topology.sites) {
+  for (const Site& site : topology.sites) {
     const auto fullness = [&](Rate rate) {
       return std::max(rate.bits_per_s / (site.capacity_gbps * 1e9),
                       rate.packets_per_s / (site.capacity_mpps * 1e6));
     };
     Rate all;
     Rate past_links;
-    for (const internet::LinkIndex link : site.links) {
+    for (const LinkIndex link : site.links) {
       pass[link] = 1 / std::max(1.0, offered[link].bits_per_s / (topology.links[link].capacity_gbps * 1e9));
       all += offered[link];
       past_links += offered[link] * pass[link];
     }
-    for (const internet::LinkIndex link : site.links) pass[link] /= std::max(1.0, fullness(past_links));
+    for (const LinkIndex link : site.links) pass[link] /= std::max(1.0, fullness(past_links));
     utilisation.push_back(fullness(all));
   }
 }
 
-}  // namespace seawall::model
+}  // namespace seawall::internet

@@ -1,0 +1,27 @@
+// What full links and filters do to packets.
+#pragma once
+
+#include "lab/internet/topology.hpp"
+
+namespace seawall::internet {
+
+struct Rate {
+  double bits_per_s = 0;
+  double packets_per_s = 0;
+
+  Rate& operator+=(Rate other) {
+    return *this = {bits_per_s + other.bits_per_s, packets_per_s + other.packets_per_s};
+  }
+  Rate operator*(double factor) const { return {bits_per_s * factor, packets_per_s * factor}; }
+};
+
+struct Links {
+  /// Takes what each link is offered.
+  Links(const Topology& topology, std::vector<Rate> offered_by_link);
+
+  std::vector<Rate> offered;
+  std::vector<double> pass;         ///< By link: the share of packets, clean or not, that get through.
+  std::vector<double> utilisation;  ///< By site.
+};
+
+}  // namespace seawall::internet
