@@ -1,11 +1,10 @@
-// The native filter on frames in memory, and the cost of writing rules.
+// The native filter on frames in memory.
 #include <sched.h>
 
 #include <future>
 
 #include "bench/filter/parts.hpp"
 #include "experiments/af_xdp/batch_filter.hpp"
-#include "filter/kernel/xdp_filter.hpp"
 
 namespace seawall::bench {
 namespace {
@@ -66,13 +65,6 @@ void check_batched_answers(NativeFilter& filter, const Flood& flood) {
   });
 }
 
-/// In millions a second of this thread's processor time.
-double rate_of(double count, const std::function<void()>& work) {
-  const double before = thread_cpu_seconds();
-  work();
-  return count / (thread_cpu_seconds() - before) / 1e6;
-}
-
 double rate_on_all_cores(NativeFilter& filter, const Flood& flood) {
   constexpr int kPasses = 16;
   cpu_set_t allowed;
@@ -108,27 +100,6 @@ void measure_native(Workload& workload, Figures& figures) {
               "million packets/s");
   figures.at_least("native filter, million packets/s a core", rates[0], 50);
   figures.at_least("native filter, million packets/s on all cores", rates[2], 900);
-}
-
-void measure_rule_writes(Workload& workload, Figures& figures) {
-  constexpr size_t kPerVersion = 12'500;
-  constexpr size_t kVersions = 200;
-  filter::XdpFilter filter(kFullSize);
-  filter::Tables& tables = filter.tables();
-  Churn churn;
-  const auto load = [&] {
-    tables.rules().reset();
-    commit(tables, workload.rules());
-    expect_count("rules", tables.rules().used().rules, kRules);
-  };
-  const auto change = [&] {
-    for (size_t version = 0; version < kVersions; ++version) commit(tables, churn.next(kPerVersion));
-  };
-  const auto rates = compare({{"loading", [&] { return rate_of(kRules, load); }},
-                              {"changing", [&] { return rate_of(kPerVersion * kVersions, change); }}},
-                             "million rules/s");
-  figures.at_most("seconds to load a million rules into the filter", 1 / rates[0], 1);
-  figures.at_least("million rule changes/s into the filter, one core", rates[1], 0.25);
 }
 
 }  // namespace seawall::bench

@@ -43,6 +43,13 @@ inline std::vector<double> compare(const std::vector<Contender>& contenders, std
   return medians;
 }
 
+/// In millions a second of this thread's processor time.
+inline double rate_of(double count, const std::function<void()>& work) {
+  const double before = thread_cpu_seconds();
+  work();
+  return count / (thread_cpu_seconds() - before) / 1e6;
+}
+
 inline void expect_count(std::string_view what, uint64_t counted, uint64_t expected) {
   if (counted != expected)
     throw Error("wrong answers: {} {}, and there should be {}", counted, what, expected);

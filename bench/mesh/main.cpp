@@ -25,7 +25,8 @@ double nanoseconds_per_packet(size_t burst, double bulk_share = 0) {
   node::Node site(config::Role::site, files.directories("site-0"));
   node::Node gateway(config::Role::gateway, files.directories("gateway-0"));
   const config::NodeId gateway_id = gateway.self().id;
-  test::run_until({&site, &gateway}, [&] { return site.mesh().find_peer(gateway_id) != nullptr; });
+  if (!test::run_until({&site, &gateway}, [&] { return site.mesh().find_peer(gateway_id) != nullptr; }))
+    throw Error("the site never reached the gateway");
 
   Random random(burst);
   const auto packets = draw_packets(4096, bulk_share, random);

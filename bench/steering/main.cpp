@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "bench/figures.hpp"
+#include "bench/pick_parts.hpp"
 #include "lab/model/model.hpp"
 #include "tests/support/paths.hpp"
 
@@ -70,18 +71,18 @@ class Bench {
   explicit Bench(Options options) : options_(std::move(options)) {}
 
   void run() {
-    for (const auto& [name, part] : {std::pair("internet", &Bench::internet),
-                                     {"mission", &Bench::mission},
-                                     {"cold-start", &Bench::cold_start},
-                                     {"regional", &Bench::regional},
-                                     {"pulses", &Bench::pulses},
-                                     {"overwhelmed", &Bench::overwhelmed},
-                                     {"quiet", &Bench::quiet},
-                                     {"hardships", &Bench::hardships},
-                                     {"rest", &Bench::rest},
-                                     {"size", &Bench::size}}) {
-      if (options_.only.empty() || options_.only.contains(name)) (this->*part)();
-    }
+    const auto parts = pick_parts<void (Bench::*)()>({{"internet", &Bench::internet},
+                                                      {"mission", &Bench::mission},
+                                                      {"cold-start", &Bench::cold_start},
+                                                      {"regional", &Bench::regional},
+                                                      {"pulses", &Bench::pulses},
+                                                      {"overwhelmed", &Bench::overwhelmed},
+                                                      {"quiet", &Bench::quiet},
+                                                      {"hardships", &Bench::hardships},
+                                                      {"rest", &Bench::rest},
+                                                      {"size", &Bench::size}},
+                                                     options_.only);
+    for (const auto part : parts) (this->*part)();
     figures_.print();
   }
 
@@ -252,7 +253,7 @@ class Bench {
 }  // namespace
 }  // namespace seawall::bench
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   seawall::bench::Options options;
   CLI::App app("Steering in the lab's model, over many seeds");
   app.add_option("--seeds", options.seeds)->check(CLI::PositiveNumber)->capture_default_str();
@@ -261,4 +262,7 @@ int main(int argc, char** argv) {
   app.add_option("--only", options.only, "Some parts, such as mission, hardships or size");
   CLI11_PARSE(app, argc, argv);
   seawall::bench::Bench(options).run();
+} catch (const std::exception& error) {
+  fmt::print(stderr, "bench-steering: {}\n", error.what());
+  return 1;
 }

@@ -1,0 +1,1 @@
+seawall_tests(bench_tests base)
