@@ -1,9 +1,9 @@
 # Reading it as a newcomer
 
 A model that had not seen the code read the README and `docs/architecture.md`, and then followed a packet, a request, a rule
-and an announcement through `src/`. It read those paths and the shared folders. Of the rest, the planner and most of `lab/` and
-`bench/` included, it read little beyond each header's opening comment. The question was whether one can go forward without
-doubling back.
+and an announcement through `src/`. It read those paths and the shared folders. Of the rest, the planner included, it read little
+beyond each header's opening comment. The question was whether one can go forward without doubling back. A second model later read
+all of `lab/` and `bench/`: see the last section.
 
 ## Where the reader had to double back
 
@@ -36,4 +36,30 @@ No file in `src/` or `lab/` has over 350 lines. The formatter had broken one dia
 | `Door`, `Verdict`, `Roster`, `Leader` and `History` each name two or more things | Each is right in its own namespace, and they seldom meet in one file |
 | `site/site.cpp` holds the lease gate's wiring, the farewell and the handover | They share state, and a split would trade 250 readable lines for hooks |
 | The ledger keeps runs as bare integers, and `Front` does so with connections | They go straight into protocol buffers. A type would add a conversion at each use |
-| `seawall init` accepts more than 32 gateways, and sites send connections only to the first 32 | It should refuse them. That changes behaviour, also for the lab's largest scenarios, so for now the configuration page states it |
+
+## The lab and the benchmarks
+
+A packet, a request and a rule each read straight through, but no page named their files. `docs/lab.md` now does. Reading found these faults:
+
+| Fault | How it showed | Change |
+| --- | --- | --- |
+| `added_wait_ms` never subtracted the direct round trip. The list of fields that a worker is sent lacked it | Every request in a history had `"direct":0`. In a run of 6 sites the figure was 4 ms under the whole wait, and is now 31 ms under | The field is sent. A described struct that omits a field no longer compiles |
+| The end of a `demand` event restored what held at its start | With two that overlap, 600 requests a second went on for good where 300 were due | The latest in force counts, as in the model. No shipped scenario has two |
+| A bad `--settings` value was found only inside the seal | Of 28 retyped copies of a file, 4 gave exit code 3 and a line of the generated `mesh.toml`. The last run's results were gone by then | It is checked first, and gives 2 with the user's file and line |
+| A misspelt part of a benchmark | It printed `[]` and exited with 0 | Refused |
+| `workers.log` lay outside `logs/` | A new run did not clear it, so an error could quote an earlier run | Moved |
+
+Of 29 retyped copies of a scenario, none was misread, and the 6 that were refused named their line.
+
+| Kind | Finds |
+| --- | --- |
+| Written twice | Entering a namespace, socket addresses, following an attack's waves, seeding an event's picks, the largest datagram, the exit codes, which machine has a client, a station's name in the history. A search for repeated lines found none of them |
+| Two jobs in a file | `trunk.cpp`, `cli/run.cpp`, `sandbox.cpp`, `topology.cpp`, `geography.cpp`, `bench/filter/native.cpp` |
+| Misleading names | The traffic's `Link`, `Host` and `Progress` each met a namesake. A stage's `machines` were only the witnesses. `model/demand.hpp` held the flood |
+| Dead | A count of refusals, and the destructor of a lab, which is never destroyed |
+
+Fifteen modelled runs gave the same files before and after, byte for byte. Left as they are:
+
+- The model and the application have the 99th percentile's z-score as 2.326 and 2.3263. One constant would change seeded results.
+- The model ends a `demand` at once where it works out the load on links, while its clients ramp down.
+- An empty scenario file runs the defaults, since a file names only what differs from them.
