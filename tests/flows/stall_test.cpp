@@ -33,6 +33,18 @@ class Stalls : public Rig {
     });
   }
 
+  static tcp_info info_of(const UniqueFd& socket) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    EXPECT_EQ(::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+    return info;
+  }
+
+  tcp_info once_acknowledged(const UniqueFd& socket) {
+    EXPECT_TRUE(eventually([&] { return info_of(socket).tcpi_unacked == 0; }));
+    return info_of(socket);
+  }
+
   const StallWatch::Counts& counts() { return gateways[0]->logic.connections().stalls().counts(); }
 };
 
@@ -113,13 +125,25 @@ TEST_F(Stalls, LeaveNoDoubledTimerBehindAFirstSegmentThatCameLate) {
   };
   const UniqueFd client = dial();
   say(client, "hello");
-  tcp_info info{};
-  ASSERT_TRUE(eventually([&] {
-    socklen_t size = sizeof info;
-    return ::getsockopt(client.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_unacked == 0;
-  }));
+  const tcp_info info = once_acknowledged(client);
   EXPECT_EQ(info.tcpi_total_retrans, 3);
   EXPECT_EQ(info.tcpi_backoff, 0);
+}
+
+TEST_F(Stalls, LeaveNoDoubledTimerBehindASegmentThatWasMissed) {
+  outside.set("ipv4/tcp_timestamps", "0");
+  const Call made = call();
+  bool is_full = true;
+  route = [&is_full](const TcpPacket& segment) {
+    return is_full && !segment.payload.empty() ? std::nullopt : std::optional<size_t>(0);
+  };
+  say(made.client, "pay");
+  gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
+  advance(6s);
+  ASSERT_GT(counts().nudges, 0);
+  ASSERT_TRUE(eventually([&] { return info_of(made.client).tcpi_backoff > 0; }));  // no tick comes meanwhile
+  is_full = false;
+  EXPECT_EQ(once_acknowledged(made.client).tcpi_backoff, 0);
 }
 
 TEST_F(Stalls, CostAnIdleConnectionNothingInPeace) {

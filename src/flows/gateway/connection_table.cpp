@@ -133,7 +133,7 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   Tracker tracker(cookie, handshake.client_isn, now);
   tracker.note_inbound(first);
   FlowState& state = flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second;
-  if (silent.empty()) stalls_.note_late_start(flow, state, first);
+  if (silent.empty()) stalls_.note_late_start(flow, state, first, now);
   stalls_.note_heard(flow, state, first, now);
   open_.emplace(id, flow);
   publisher_.open(flow, cookie);

@@ -14,8 +14,8 @@ constexpr int kMostSilences = 200;
 /// With more flows than these allow, each is seen to less often.
 constexpr size_t kMostVisitsInATick = 2000;
 constexpr size_t kMostNudgesInATick = 2000;
-/// As many doublings as fit into a client's timeout.
-constexpr int kNudgesForALateStart = 8;
+/// That fit into a client's timeout.
+constexpr int kMostDoublings = 8;
 
 constexpr Duration kSweepPeriod = 2s;
 constexpr double kWeightOfAPacket = 1.0 / 8;
@@ -38,18 +38,24 @@ void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const pa
   if (state.care == FlowState::Care::given_up) state.care = FlowState::Care::none;
   if (losses_.contains(state.way)) weigh(state.way, 0);
   if (state.tracker.misses_bytes()) watch(flow, state, now);
+  if (state.is_nudged && !state.news.data) unwind_timer(flow, state, segment);
   state.news.anything = true;
   state.news.data |= !segment.payload.empty();
   state.news.all_clear |= state.tracker.is_all_clear(segment);
 }
 
+void StallWatch::note_late_start(const packet::Flow& flow, const FlowState& state,
+                                 const packet::TcpPacket& first, Instant now) {
+  if (now < unrest_until_ || losses_.contains(state.way)) unwind_timer(flow, state, first);
+}
+
 // The segment may be a late retransmission. Without timestamps its ACK measures no round trip, so the client
 // would keep the doubled timer for its next loss, and by then nudges no longer shorten it.
-void StallWatch::note_late_start(const packet::Flow& flow, const FlowState& state,
-                                 const packet::TcpPacket& first) {
-  const auto loss = losses_.find(state.way);
-  if (first.options.timestamps || loss == losses_.end() || loss->second <= kTroubledLoss) return;
-  for (int count = 0; count < kNudgesForALateStart; ++count) nudge(flow, state);
+void StallWatch::unwind_timer(const packet::Flow& flow, const FlowState& state,
+                              const packet::TcpPacket& segment) {
+  if (segment.options.timestamps || segment.payload.empty() || segment.sequence != state.tracker.received())
+    return;
+  for (int count = 0; count < kMostDoublings; ++count) nudge(flow, state);
 }
 
 void StallWatch::note_retransmission(const packet::Flow& flow, FlowState& state, Instant now) {

@@ -28,10 +28,11 @@ class StallWatch {
 
   /// Visits a flow until its client has been heard from and neither end lacks bytes.
   void watch(const packet::Flow& flow, FlowState& state, Instant now);
-  /// Call after the flow's tracker has seen a segment from the client.
+  /// Call after the flow's tracker has seen a segment from the client, and before the kernel does.
   void note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment, Instant now);
   /// Call before a connection's first segment is acknowledged, if the handshake's own ACK never came.
-  void note_late_start(const packet::Flow& flow, const FlowState& state, const packet::TcpPacket& first);
+  void note_late_start(const packet::Flow& flow, const FlowState& state, const packet::TcpPacket& first,
+                       Instant now);
   void note_retransmission(const packet::Flow& flow, FlowState& state, Instant now);
   /// The site has been down or cut off, so its clients may have sent into the void.
   void suspect(mesh::NodeId site) {
@@ -58,6 +59,7 @@ class StallWatch {
   void sweep(Instant now);
   Outcome attend(Visit& visit, FlowState& state, Instant now);
   void nudge_clients();
+  void unwind_timer(const packet::Flow& flow, const FlowState& state, const packet::TcpPacket& segment);
   void nudge(const packet::Flow& flow, const FlowState& state);
   void weigh(WayIn way, double loss);
 
