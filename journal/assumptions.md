@@ -32,7 +32,7 @@ In the tables, a path is one in the dependency's own tree. A number in the verdi
 | The log is not compacted under a learner that is being sent a snapshot | `inflightSnapshots`, same file | Holds |
 | The 8 GiB quota is never reached | `etcdserver/api/v3rpc/quota.go` | Likely, as revisions are compacted every 10 s. Nothing of ours would clear the alarm |
 | The log's framing, record types and checksums | `wal/encoder.go`, `wal/decoder.go` | Hold. A torn last record could count as an entry, and now cannot |
-| Our flags exist in 3.5 and 3.6 | `server/etcdmain/config.go`, `server/embed/config.go` | The nine that tune or force it do |
+| Our settings exist in 3.5 and 3.6 | `server/etcdmain/config.go`, `server/embed/config.go` | The nine that tune or force it do. The number of writes kept in memory has another name there, so we give both |
 
 ## BIRD
 

@@ -72,7 +72,7 @@ the check's beacons crossed the same links on time, so the checker blamed the me
 lab's trunk sent full-sized packets as IP fragments, and late duplicates filled the receiving kernel's reassembly memory, so only
 large packets died. The trunk now cuts packets itself. On 9198129 the same links gave no such refusal, where there had been 799.
 
-**A slow return of etcd**, seen once and not explained. On c102ffa, a controller whose etcd was killed still had no vote 20 s later.
+**A slow return of etcd**, since [explained and mended](etcd-behind-the-mesh.md#coming-back-took-22-s), but for the panic, which has not come again. On c102ffa, a controller whose etcd was killed still had no vote 20 s later.
 A second such kill then left rule writes without a leader for 14 s. One etcd panicked during that recovery, and rejoined by itself.
 
 Failures on a machine that other work had overloaded, which show nothing either way:
