@@ -3,10 +3,11 @@
 // majority waits for a real sync. The third, to spare that disk, keeps its own in memory.
 //
 // Afterwards a sample of the keys is retried at another origin, and each must get the answer that was stored.
-//
-//   bench-ledger [REQUESTS_PER_S [SECONDS [GATEWAYS_AT_EACH_ORIGIN]]]
+#include <rocksdb/env.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include <CLI/CLI.hpp>
 #include <future>
 #include <thread>
 
@@ -114,6 +115,23 @@ void check_sample(Gateway& elsewhere, int width, std::uint64_t count) {
   }
 }
 
+/// RocksDB's threads belong to the process. Each voter gets as many as it would have in one of its own.
+void add_threads_for(int voters) {
+  rocksdb::Env& process = *rocksdb::Env::Default();
+  for (const auto pool : {rocksdb::Env::HIGH, rocksdb::Env::LOW})
+    process.SetBackgroundThreads(voters * process.GetBackgroundThreads(pool), pool);
+}
+
+double process_cpu_seconds() {
+  return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+}
+
+int usable_cores() {
+  cpu_set_t allowed;
+  check_errno(::sched_getaffinity(0, sizeof allowed, &allowed), "count the cores");
+  return CPU_COUNT(&allowed);
+}
+
 Result measure(double rps, double seconds, int width) {
   const test::LoopbackMesh files({.sites = 1, .origins = kOrigins, .gateways_per_origin = width});
   const TempDirectory memory("/dev/shm");
@@ -123,7 +141,12 @@ Result measure(double rps, double seconds, int width) {
     if (i >= 2 * width) directories.state = memory.path() / std::to_string(i);
     gateways.push_back(std::make_unique<Gateway>(directories));
   }
-  while (!std::ranges::all_of(gateways, &Gateway::is_ready)) std::this_thread::sleep_for(100ms);
+  for (const Instant limit = Clock::now() + 60s; !std::ranges::all_of(gateways, &Gateway::is_ready);) {
+    if (Clock::now() > limit) throw Error("the voters were not all voting after a minute");
+    std::this_thread::sleep_for(100ms);
+  }
+  add_threads_for(kOrigins * width);
+  const double cpu_before_s = process_cpu_seconds();
 
   const auto count = static_cast<std::uint64_t>(rps / width * seconds);
   std::vector<std::future<Result>> running(width);
@@ -136,7 +159,7 @@ Result measure(double rps, double seconds, int width) {
     total.loop_cpu_s += part.loop_cpu_s;
     total.refused += part.refused;
   }
-  total.all_cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  total.all_cpu_s = process_cpu_seconds() - cpu_before_s;
   std::ranges::sort(total.waits_ms);
   std::this_thread::sleep_for(1s);
   if (total.refused == 0) check_sample(*gateways.back(), width, count);
@@ -148,10 +171,17 @@ Result measure(double rps, double seconds, int width) {
 int main(int argc, char** argv) {
   spdlog::set_level(spdlog::level::off);
   // The three origins need 16 cores between them. A smaller machine is offered that part of the target.
-  const double part = std::min(1.0, std::thread::hardware_concurrency() / 16.0);
-  const double rps = argc > 1 ? std::stod(argv[1]) : part * kTargetRps * 1.02;
-  const Result result = measure(rps, argc > 2 ? std::stod(argv[2]) : 10,
-                                argc > 3 ? std::stoi(argv[3]) : static_cast<int>(std::ceil(4 * part)));
+  const double part = std::min(1.0, usable_cores() / 16.0);
+  double rps = part * kTargetRps * 1.02;
+  double seconds = 10;
+  int width = static_cast<int>(std::ceil(4 * part));
+  CLI::App app("Measures one origin's keyed requests through the ledger.");
+  app.add_option("rate", rps, "Requests offered a second")->check(CLI::Range(100, 1'000'000));
+  app.add_option("seconds", seconds)->check(CLI::Range(1, 3600));
+  app.add_option("gateways", width, "At each origin")->check(CLI::Range(1, 10));
+  CLI11_PARSE(app, argc, argv);
+
+  const Result result = measure(rps, seconds, width);
   const auto count = static_cast<double>(result.waits_ms.size());
   const double won = count - result.refused;
   const auto wait_ms = [&](double share) {
