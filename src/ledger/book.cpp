@@ -1,22 +1,33 @@
 #include "ledger/book.hpp"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 
 namespace seawall::ledger {
 namespace {
 
-constexpr std::uint32_t kFormat = 1;
+/// A release that knows only the first would miss keys while the index lags, so it must refuse such a disk.
+constexpr std::uint32_t kIndexedFormat = 1;
+constexpr std::uint32_t kFormat = 2;
 constexpr size_t kEntryBytes = 64 << 10;  // a replay reads one whole entry
-constexpr size_t kUpdateOverheadBytes = 80;
-constexpr int kAgeSteps = 32;  // keys outlive the retention by up to one step
+constexpr int kAgeSteps = 32;             // keys outlive the retention by up to one step
 constexpr int kMaxRunStarts = 32;
 constexpr Duration kIdleCommitPeriod = 5s;
 
-template <class Message>
-Message parse_stored(const std::string& bytes) {
-  Message message;
-  if (!message.ParseFromString(bytes)) throw DiskError("a stored {} is damaged", message.GetTypeName());
-  return message;
+void parse_stored(std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    throw DiskError("a stored {} is damaged", message.GetTypeName());
+}
+
+/// Adds to the bytes of an Entry, which saves building one.
+void append_update(std::string& entry, const Update& update) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr std::uint8_t kUpdatesTag = Entry::kUpdatesFieldNumber << 3 | 2;
+  std::array<std::uint8_t, 6> header{kUpdatesTag};
+  const auto* end = CodedOutputStream::WriteVarint32ToArray(update.ByteSizeLong(), &header[1]);
+  entry.append(as_text(ByteView(header.data(), end)));
+  update.AppendToString(&entry);
 }
 
 }  // namespace
@@ -24,9 +35,10 @@ Message parse_stored(const std::string& bytes) {
 Book::Book(Disk& disk, std::uint64_t run, Duration retention, Instant now)
     : disk_(disk), retention_(retention) {
   head_.set_format(kFormat);
-  if (const auto stored = disk.open()) head_ = parse_stored<Head>(*stored);
-  if (head_.format() != kFormat) {
-    throw DiskError("it is stored in format {}, and this release reads format {}", head_.format(), kFormat);
+  if (const auto stored = disk.open()) parse_stored(*stored, head_);
+  if (head_.format() != kFormat && head_.format() != kIndexedFormat) {
+    throw DiskError("it is stored in format {}, and this release reads up to format {}", head_.format(),
+                    kFormat);
   }
   running_since_ = now - std::chrono::milliseconds(head_.running_ms());
 
@@ -35,24 +47,50 @@ Book::Book(Disk& disk, std::uint64_t run, Duration retention, Instant now)
   Mark& start = *starts.Add();
   start.set_run(run);
   start.set_entry(head_.next_entry());
+  replay_unindexed();
 }
 
-Book::Cached& Book::load(const Key& key) {
-  const auto [slot, is_new] = records_.try_emplace(key);
-  if (const auto stored = is_new ? disk_.read_record(key) : std::nullopt) {
-    slot->second.record = parse_stored<Record>(*stored);
-    auto& attempts = *slot->second.record.mutable_attempts();
-    const auto expired = [&](const Attempt& attempt) { return attempt.entry() < head_.first_entry(); };
-    attempts.erase(std::remove_if(attempts.begin(), attempts.end(), expired), attempts.end());
+// The index has some of these updates already, and merging one again changes nothing.
+void Book::replay_unindexed() {
+  const std::uint64_t first = std::max(head_.first_entry(), head_.next_entry() - head_.unindexed_entries());
+  for (std::uint64_t number = first; number < head_.next_entry(); ++number) {
+    const Entry entry = read_entry(number);
+    for (const Update& update : entry.updates()) {
+      if (const auto key = parse_key(update.key())) index(*key, update.attempt(), number);
+    }
   }
-  return slot->second;
+}
+
+Record& Book::load(const Key& key) {
+  if (std::exchange(loaded_key_, key) == key) return loaded_;
+  loaded_.Clear();
+  if (const auto fresh = fresh_.find(key)) {
+    parse_stored(*fresh, loaded_);
+  } else if (const auto stored = disk_.read_record(key)) {
+    parse_stored(*stored, loaded_);
+  }
+  auto& attempts = *loaded_.mutable_attempts();
+  const auto expired = [&](const Attempt& attempt) { return attempt.entry() < head_.first_entry(); };
+  attempts.erase(std::remove_if(attempts.begin(), attempts.end(), expired), attempts.end());
+  return loaded_;
+}
+
+bool Book::index(const Key& key, const Attempt& attempt, std::uint64_t entry) {
+  Record& record = load(key);
+  Attempt* changed = merge_attempt(record, attempt);
+  if (changed == nullptr) return false;
+  changed->set_entry(entry);
+  fresh_.put(key, record, entry);
+  return true;
 }
 
 Entry Book::read_entry(std::uint64_t number) {
-  if (number >= head_.next_entry()) return new_entries_.at(number - head_.next_entry());
-  const auto stored = disk_.read_entry(number);
+  const std::optional<std::string> stored =
+      number < head_.next_entry() ? disk_.read_entry(number) : new_entries_.at(number - head_.next_entry());
   if (!stored) throw DiskError("entry {} of the log is missing", number);
-  return parse_stored<Entry>(*stored);
+  Entry entry;
+  parse_stored(*stored, entry);
+  return entry;
 }
 
 std::string Book::answer(const Key& key, const Attempt& attempt) {
@@ -64,18 +102,11 @@ std::string Book::answer(const Key& key, const Attempt& attempt) {
   throw DiskError("entry {} of the log lacks an answer", attempt.entry());
 }
 
-void Book::apply(const Key& key, Update& update) {
-  Cached& cached = load(key);
-  Attempt* changed = merge_attempt(cached.record, update.attempt());
-  if (changed == nullptr) return;
-  if (new_entries_.empty() || last_entry_bytes_ >= kEntryBytes) {
-    new_entries_.emplace_back();
-    last_entry_bytes_ = 0;
-  }
-  cached.changed = true;
-  changed->set_entry(head_.next_entry() + new_entries_.size() - 1);
-  last_entry_bytes_ += update.answer().size() + kUpdateOverheadBytes;
-  *new_entries_.back().add_updates() = std::move(update);
+void Book::apply(const Key& key, const Update& update) {
+  const bool fits = !new_entries_.empty() && new_entries_.back().size() < kEntryBytes;
+  if (!index(key, update.attempt(), head_.next_entry() + new_entries_.size() - (fits ? 1 : 0))) return;
+  if (!fits) new_entries_.emplace_back().reserve(kEntryBytes * 5 / 4);
+  append_update(new_entries_.back(), update);
 }
 
 void Book::set_settled_layout(std::uint64_t layout) {
@@ -102,23 +133,29 @@ bool Book::age(Instant now) {
 }
 
 void Book::commit(Instant now) {
-  if (head_changed_ || !new_entries_.empty() || now - last_commit_ >= kIdleCommitPeriod) {
-    const bool begins_age_step = age(now);
-    Commit commit{.first_entry = head_.first_entry(), .begins_age_step = begins_age_step};
-    for (const Entry& entry : new_entries_) {
-      commit.entries.emplace_back(head_.next_entry(), entry.SerializeAsString());
-      head_.set_next_entry(head_.next_entry() + 1);
-    }
-    for (const auto& [key, cached] : records_) {
-      if (cached.changed) commit.records.emplace_back(key, cached.record.SerializeAsString());
-    }
-    commit.head = head_.SerializeAsString();
-    disk_.commit(commit);
-    head_changed_ = false;
-    last_commit_ = now;
+  if (!head_changed_ && new_entries_.empty() && now - last_commit_ < kIdleCommitPeriod) return;
+  const bool begins_age_step = age(now);
+  loaded_key_.reset();  // some of its attempts may have expired
+  Commit commit{.records = fresh_.take_due(now),
+                .first_entry = head_.first_entry(),
+                .begins_age_step = begins_age_step};
+  for (std::string& entry : new_entries_) {
+    commit.entries.emplace_back(head_.next_entry(), std::move(entry));
+    head_.set_next_entry(head_.next_entry() + 1);
   }
   new_entries_.clear();
-  records_.clear();
+  head_.set_unindexed_entries(head_.next_entry() - fresh_.oldest_entry().value_or(head_.next_entry()));
+  head_.set_format(head_.unindexed_entries() == 0 ? kIndexedFormat : kFormat);
+  commit.head = head_.SerializeAsString();
+  disk_.commit(commit);
+  head_changed_ = false;
+  last_commit_ = now;
+}
+
+void Book::commit_whole_index(Instant now) {
+  fresh_.hurry();
+  head_changed_ = true;
+  commit(now);
 }
 
 // If this disk is an old copy, it ends the mark's run early, and later runs have used the numbers since.

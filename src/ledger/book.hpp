@@ -3,12 +3,13 @@
 // Answers, which are most of the bytes, are written only to the log, in order, and leave it by whole files.
 // The log is also what another voter reads to catch up. Age is counted in this voter's running time, so
 // neither a jump of the wall clock nor a long outage makes it forget early.
+//
+// A commit makes the log durable, and the index follows within seconds. Opening replays the difference.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include "base/time.hpp"
 #include "ledger/disk.hpp"
+#include "ledger/fresh_records.hpp"
 #include "ledger/record.hpp"
 
 namespace seawall::ledger {
@@ -19,13 +20,15 @@ class Book {
   Book(Disk& disk, std::uint64_t run, Duration retention, Instant now);
 
   /// These see updates that are not yet committed. The reference lasts until the next call.
-  const Record& record(const Key& key) { return load(key).record; }
+  const Record& record(const Key& key) { return load(key); }
   std::string answer(const Key& key, const Attempt& attempt);
 
-  /// Takes the update's content if it is news.
-  void apply(const Key& key, Update& update);
+  /// Logs the update if it is news.
+  void apply(const Key& key, const Update& update);
   /// Makes every change durable, with one sync. Without changes it only saves the age now and then.
   void commit(Instant now);
+  /// A commit that leaves nothing to replay.
+  void commit_whole_index(Instant now);
 
   [[nodiscard]] const Head& head() const { return head_; }
   void set_settled_layout(std::uint64_t layout);
@@ -37,12 +40,10 @@ class Book {
   Entry read_entry(std::uint64_t number);
 
  private:
-  struct Cached {
-    Record record;
-    bool changed = false;
-  };
-
-  Cached& load(const Key& key);
+  Record& load(const Key& key);
+  /// Returns whether the attempt, which that entry holds, was news.
+  bool index(const Key& key, const Attempt& attempt, std::uint64_t entry);
+  void replay_unindexed();
   /// Returns whether a new step of age begins.
   bool age(Instant now);
 
@@ -53,9 +54,10 @@ class Book {
   Instant running_since_;  ///< When it would have started, had it never stopped.
   Instant last_commit_;
 
-  absl::flat_hash_map<Key, Cached> records_;
-  std::vector<Entry> new_entries_;
-  size_t last_entry_bytes_ = 0;
+  FreshRecords fresh_;
+  std::optional<Key> loaded_key_;
+  Record loaded_;
+  std::vector<std::string> new_entries_;  ///< Serialised.
 };
 
 }  // namespace seawall::ledger

@@ -17,9 +17,11 @@ class DiskError : public Error {
 };
 
 struct Commit {
+  using Records = std::vector<std::pair<Key, std::string>>;
+
   std::string head;
   std::vector<std::pair<std::uint64_t, std::string>> entries;
-  std::vector<std::pair<Key, std::string>> records;
+  Records records;
   /// Entries below this number, and records whose attempts all lie in those, are no longer needed.
   std::uint64_t first_entry = 0;
   /// What was written before this commit will expire earlier, so the two are best kept in different files.

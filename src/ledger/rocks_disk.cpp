@@ -6,7 +6,6 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
-#include <rocksdb/memtablerep.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
@@ -133,10 +132,8 @@ rocksdb::ColumnFamilyOptions index_options(size_t buffer_bytes, Duration retenti
   table.whole_key_filtering = false;  // the prefix is the whole key
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  // Keys are random and never scanned, and the default skip list spends most of a commit on cache misses.
   options.prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(sizeof(Key)));
-  options.memtable_factory.reset(
-      rocksdb::NewHashLinkListRepFactory(options.write_buffer_size / 128, 0, 0, false));
+  options.memtable_prefix_bloom_size_ratio = 0.02;
   options.compaction_filter = &expiry;
   // When traffic falls, new keys no longer push compaction through the old ones.
   options.periodic_compaction_seconds = retention / 1s;

@@ -6,7 +6,8 @@ namespace {
 constexpr size_t kMaxPageBytes = 8 << 20;  // of log read; claims wait meanwhile
 constexpr int kMaxPageEntries = 4096;
 constexpr size_t kGentlePageBytes = 128 << 10;
-constexpr int kGentlePages = 64;  // a long way behind, a gentle page is this part of what is left
+constexpr int kGentlePages = 64;             // a long way behind, a gentle page is this part of what is left
+constexpr size_t kParsingBytes = 256 << 10;  // a longer message takes the rest from the heap
 constexpr Duration kAnnouncementPeriod = 1s;
 constexpr Duration kReopenPause = 1s;
 
@@ -20,9 +21,14 @@ Reply reply_to(const Batch& batch) {
 }  // namespace
 
 Voter::Voter(NodeId self, std::uint64_t run, Layout layout, Disk& disk, Duration retention)
-    : self_(self), run_(run), layout_(std::move(layout)), disk_(disk), retention_(retention) {}
+    : self_(self),
+      run_(run),
+      layout_(std::move(layout)),
+      disk_(disk),
+      retention_(retention),
+      parsing_space_(kParsingBytes) {}
 
-Voter::Output Voter::step(std::vector<Input> inputs, Instant now) {
+Voter::Output Voter::step(const std::vector<Input>& inputs, Instant now) {
   Output output;
   try {
     if (!book_ && now >= next_open_) open_book(now);
@@ -38,12 +44,21 @@ Voter::Output Voter::step(std::vector<Input> inputs, Instant now) {
   }
 
   output = {};
-  for (const Input& input : inputs) {
-    if (!input.message.has_batch()) continue;
-    Reply& reply = output.replies.emplace_back(input.from, reply_to(input.message.batch())).second;
-    for (const Ask& ask : input.message.batch().asks()) reply.add_votes()->set_number(ask.attempt().number());
-  }
+  parse_each(inputs, [&](NodeId from, const ToVoter& message) {
+    if (!message.has_batch()) return;
+    Reply& reply = output.replies.emplace_back(from, reply_to(message.batch())).second;
+    for (const Ask& ask : message.batch().asks()) reply.add_votes()->set_number(ask.attempt().number());
+  });
   return output;
+}
+
+void Voter::close(Instant now) {
+  try {
+    if (book_) book_->commit_whole_index(now);
+  } catch (const DiskError& error) {
+    disk_error_ = error.what();
+  }
+  book_.reset();
 }
 
 // A disk that failed may come back with less than it had, so each opening is a new run.
@@ -55,21 +70,36 @@ void Voter::open_book(Instant now) {
   answer_recovery_.emplace(self_, layout_, book_->head(), ~run_);
 }
 
+// One at a time and in the same memory, so that a long backlog costs no more for each key than a short one.
+void Voter::parse_each(const std::vector<Input>& inputs, const std::function<void(NodeId, ToVoter&)>& use) {
+  for (const auto& [from, bytes] : inputs) {
+    google::protobuf::Arena arena(parsing_space_.data(), parsing_space_.size());
+    ToVoter& message = *google::protobuf::Arena::CreateMessage<ToVoter>(&arena);
+    if (message.ParseFromString(bytes)) use(from, message);
+  }
+}
+
 // Gossip is handled after the commit. So a vote is either in the log that a recovering voter is given, or it
 // carries a view that names that voter's new run.
-void Voter::work(std::vector<Input>& inputs, Output& output, Instant now) {
+void Voter::work(const std::vector<Input>& inputs, Output& output, Instant now) {
   full_ = !disk_.has_room();
-  for (auto& [from, message] : inputs) {
-    if (message.has_batch()) output.replies.emplace_back(from, answer_batch(*message.mutable_batch()));
+  std::vector<std::pair<NodeId, ToVoter>> after_commit;
+  parse_each(inputs, [&](NodeId from, ToVoter& message) {
+    if (message.has_batch()) {
+      output.replies.emplace_back(from, answer_batch(message.batch()));
+      return;
+    }
     if (message.gossip().has_page()) {
       merged_updates_ += message.gossip().page().updates_size();
-      apply(*message.mutable_gossip()->mutable_page()->mutable_updates());
+      apply(message.gossip().page().updates());
+      message.mutable_gossip()->mutable_page()->clear_updates();
     }
-  }
+    after_commit.emplace_back(from, message);
+  });
   if (recovery_->done()) save_marks(now);
   book_->commit(now);
 
-  for (const auto& [from, message] : inputs) {
+  for (const auto& [from, message] : after_commit) {
     if (message.has_gossip()) handle_gossip(from, message.gossip(), output, now);
     if (message.body_case() == ToVoter::BODY_NOT_SET && layout_.members().contains(from)) {
       pull_again(from);
@@ -84,19 +114,19 @@ void Voter::work(std::vector<Input>& inputs, Output& output, Instant now) {
   }
 }
 
-void Voter::apply(google::protobuf::RepeatedPtrField<Update>& updates) {
-  for (Update& update : updates) {
+void Voter::apply(const google::protobuf::RepeatedPtrField<Update>& updates) {
+  for (const Update& update : updates) {
     const auto key = parse_key(update.key());
     if (key && State_IsValid(update.attempt().state())) book_->apply(*key, update);
   }
 }
 
-Reply Voter::answer_batch(Batch& batch) {
-  apply(*batch.mutable_updates());
+Reply Voter::answer_batch(const Batch& batch) {
+  apply(batch.updates());
   Reply reply = reply_to(batch);
   reply.set_stored(true);
   if (batch.asks().empty()) return reply;
-  for (Ask& ask : *batch.mutable_asks()) cast_vote(ask, batch.layout() == layout_.id(), *reply.add_votes());
+  for (const Ask& ask : batch.asks()) cast_vote(ask, batch.layout() == layout_.id(), *reply.add_votes());
   for (const auto& [node, run] : view_) {
     VoterRun& known = *reply.add_view();
     known.set_node(node.value);
@@ -105,7 +135,7 @@ Reply Voter::answer_batch(Batch& batch) {
   return reply;
 }
 
-void Voter::cast_vote(Ask& ask, bool same_layout, Vote& vote) {
+void Voter::cast_vote(const Ask& ask, bool same_layout, Vote& vote) {
   vote.set_number(ask.attempt().number());
   const auto key = parse_key(ask.key());
   if (!key) return;
@@ -124,11 +154,10 @@ void Voter::cast_vote(Ask& ask, bool same_layout, Vote& vote) {
   if (rival != nullptr || over) return vote.set_kind(Vote::NO);
   if (ask.only_look()) return vote.set_kind(Vote::YES);
   if (full_) return;
-  Update claim;
-  claim.set_key(ask.key());
-  *claim.mutable_attempt() = ask.attempt();
-  claim.mutable_attempt()->set_state(CLAIMED);
-  book_->apply(*key, claim);
+  claim_.set_key(ask.key());
+  *claim_.mutable_attempt() = ask.attempt();
+  claim_.mutable_attempt()->set_state(CLAIMED);
+  book_->apply(*key, claim_);
   vote.set_kind(Vote::YES);
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "ledger/book.hpp"
 #include "ledger/recovery.hpp"
@@ -15,10 +16,10 @@ constexpr Duration kVoterTick = 500ms;
 
 class Voter {
  public:
-  /// A message without a body says that a new session has begun with its sender.
+  /// An empty message says that a new session has begun with its sender.
   struct Input {
     NodeId from;
-    ToVoter message;
+    std::string message;  ///< A serialised ToVoter.
   };
 
   struct Output {
@@ -42,15 +43,18 @@ class Voter {
   Voter& operator=(const Voter&) = delete;
 
   /// All inputs share one commit. `now` is read after they arrived.
-  Output step(std::vector<Input> inputs, Instant now);
+  Output step(const std::vector<Input>& inputs, Instant now);
+  /// Optional, after the last step: the next start then has nothing to replay.
+  void close(Instant now);
   [[nodiscard]] Status status() const;
 
  private:
   void open_book(Instant now);
-  void work(std::vector<Input>& inputs, Output& output, Instant now);
-  void apply(google::protobuf::RepeatedPtrField<Update>& updates);
-  Reply answer_batch(Batch& batch);
-  void cast_vote(Ask& ask, bool same_layout, Vote& vote);
+  void parse_each(const std::vector<Input>& inputs, const std::function<void(NodeId, ToVoter&)>& use);
+  void work(const std::vector<Input>& inputs, Output& output, Instant now);
+  void apply(const google::protobuf::RepeatedPtrField<Update>& updates);
+  Reply answer_batch(const Batch& batch);
+  void cast_vote(const Ask& ask, bool same_layout, Vote& vote);
 
   void handle_gossip(NodeId from, const Gossip& gossip, Output& output, Instant now);
   Gossip& add_gossip(NodeId to, Output& output) const;
@@ -79,6 +83,10 @@ class Voter {
   Instant next_open_;
   std::string disk_error_;
   bool full_ = false;
+
+  /// Kept, so that their memory is used again.
+  Update claim_;
+  std::vector<char> parsing_space_;
 
   std::map<NodeId, std::uint64_t> view_;
   std::deque<HeardMark> heard_marks_;

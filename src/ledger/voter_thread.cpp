@@ -33,15 +33,11 @@ VoterThread::Status VoterThread::status() const {
 
 void VoterThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "ledger");
-  Letters arrivals;
+  std::vector<Voter::Input> arrivals;
   Instant next_status;
   Cadence commits(kCommitPeriod);
   while (!stop.stop_requested() || !arrivals.empty()) {
-    std::vector<Voter::Input> inputs;
-    for (const auto& [from, bytes] : std::exchange(arrivals, {})) {
-      if (!inputs.emplace_back(from).message.ParseFromString(bytes)) inputs.pop_back();
-    }
-    const Voter::Output output = voter_.step(std::move(inputs), Clock::now());
+    const Voter::Output output = voter_.step(std::exchange(arrivals, {}), Clock::now());
 
     Letters letters;
     for (const auto& [to, reply] : output.replies) letters.emplace_back(to, wrap(Kind::reply, reply));
@@ -58,6 +54,7 @@ void VoterThread::run(const std::stop_token& stop) {
     arrivals.swap(inbox_);
     commits.beat(Clock::now());
   }
+  voter_.close(Clock::now());
 }
 
 void VoterThread::publish_status() {

@@ -37,7 +37,7 @@ class VoterThread {
 
   mutable std::mutex mutex_;
   std::condition_variable_any arrived_;
-  Letters inbox_;  ///< Bounded by the owners' outboxes.
+  std::vector<Voter::Input> inbox_;  ///< Bounded by the owners' outboxes.
   Status status_;
   std::jthread thread_;
 };

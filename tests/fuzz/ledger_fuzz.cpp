@@ -33,7 +33,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
     if (auto message = mesh::decode<ToVoter>(as_bytes(bytes))) {
       if (message->has_batch()) message->mutable_batch()->set_layout(layout.id());
       if (message->has_gossip()) message->mutable_gossip()->set_layout(layout.id());
-      voter.step({{from, *message}}, now);
+      voter.step({{from, message->SerializeAsString()}}, now);
       if (!voter.status().disk_error.empty()) std::abort();  // no message may spoil the disk
     }
     if (auto reply = mesh::decode<Reply>(as_bytes(bytes))) {

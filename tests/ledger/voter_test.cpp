@@ -28,7 +28,7 @@ class LoneVoter {
     Ask& ask = *message.mutable_batch()->add_asks();
     ask.set_key(std::string(sizeof(Key), key));
     ask.mutable_attempt()->set_number(++attempts_);
-    return voter_->step({{kSelf, message}}, now).replies.at(0).second.votes(0).kind();
+    return voter_->step({{kSelf, message.SerializeAsString()}}, now).replies.at(0).second.votes(0).kind();
   }
 
   void run_for(Duration span) {

@@ -96,7 +96,7 @@ void Cluster::serve(size_t gateway) {
 
 void Cluster::send_to_voter(size_t from, size_t to, const ToVoter& message) {
   network.send_message(from, to, [=, this] {
-    processes_[to]->inbox.push_back({id_of(from), message});
+    processes_[to]->inbox.push_back({id_of(from), message.SerializeAsString()});
     step_voter(to);
   });
 }
