@@ -59,11 +59,12 @@ class Wait {
     return from;
   }
 
-  [[nodiscard]] bool next_byte_never_arrived() const {
+  /// Copies from before `since` do not count as arrivals.
+  [[nodiscard]] bool next_byte_never_arrived(Instant since = kAlways) const {
     bool sent = false;
     for (const ClientPacket* packet : story_.packets) {
       if (!holds_next_byte(*packet)) continue;
-      if (arrived(*packet)) return false;
+      if (packet->at >= since && arrived(*packet)) return false;
       sent = true;
     }
     return sent;
@@ -99,10 +100,11 @@ class Wait {
   /// When a packet arrived that showed the connection standing where it ended, or kNever. What became of
   /// later packets excuses nothing.
   [[nodiscard]] Instant standstill_shown() const {
-    const Instant since = gateway_failed() + kResetDeadline;
-    if (!next_byte_never_arrived()) {
+    const Instant known = first_cookie();
+    const Instant since = std::max(known, gateway_failed() + kResetDeadline);
+    if (!next_byte_never_arrived(known)) {
       const ClientPacket* first =
-          first_arrival(std::max({since, last_progress(), last_read(), answer_ready()}));
+          first_arrival(std::max({since, last_progress() + 1ns, last_read(), answer_ready()}));
       return first != nullptr ? first->at : kNever;
     }
     const auto shows_gap = [this](const ClientPacket& packet) {
@@ -122,12 +124,11 @@ class Wait {
   }
 
   [[nodiscard]] Excuse excuse() const {
-    if (!next_byte_never_arrived()) return Excuse::too_late;
+    if (!next_byte_never_arrived(first_cookie())) return Excuse::too_late;
     const auto first_loss = std::ranges::find_if(
         story_.packets, [this](const ClientPacket* packet) { return holds_next_byte(*packet); });
     if (first_arrival((*first_loss)->at) == nullptr) return Excuse::unheard;
-    return story_.connection->bytes_acked == 0 && cookie_arrival(kAlways) == nullptr ? Excuse::no_cookie
-                                                                                     : Excuse::too_late;
+    return first_cookie() == kNever ? Excuse::no_cookie : Excuse::too_late;
   }
 
  private:
@@ -175,7 +176,17 @@ class Wait {
     return found == story_.packets.end() ? nullptr : *found;
   }
 
-  /// For a connection with nothing acknowledged. A cookie holds only with the first sequence number.
+  /// Until then its packets look like a flood's. A cookie holds only with the first sequence number.
+  [[nodiscard]] Instant first_cookie() const {
+    if (!next_byte_) return kAlways;
+    const auto found = std::ranges::find_if(story_.packets, [this](const ClientPacket* packet) {
+      return packet->fate == history::Fate::delivered &&
+             packet->sequence == story_.packets.front()->sequence + 1;
+    });
+    return found == story_.packets.end() ? kNever : (*found)->at;
+  }
+
+  /// For a connection with nothing acknowledged.
   [[nodiscard]] const ClientPacket* cookie_arrival(Instant since) const {
     return first_arrival(since, [this](const ClientPacket& packet) { return packet.sequence == next_byte_; });
   }

@@ -288,12 +288,17 @@ TEST(Survival, ATimeoutIsAHang25SecondsAfterABareAckShowedThatBytesWereLost) {
 }
 
 TEST(Survival, ProgressGivesAStalledConnectionAnother25Seconds) {
-  expect_hang_from(55, {{11, false, 0, 80}, {11, false, 80, 20}, {20, true, 100}, {30, true, 0, 80}}, 80);
+  expect_hang_from(
+      55, {{10.5, true, 0}, {11, false, 0, 80}, {11, false, 80, 20}, {20, true, 100}, {30, true, 0, 80}}, 80);
 }
 
 TEST(Survival, AHandshakeWhoseAckArrivedMayNotTimeOut) {
   expect_hang_from(35.5, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80, 0, 1}}, 0);
   expect_hang_from(45, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80}}, 0);
+}
+
+TEST(Survival, ASegmentThatCameBeforeAnyCookieShowedNothing) {
+  expect_hang_from(65, {{11, false, 0, 80}, {12, true, 80, 20}, {30, true, 0, 80}, {40, true, 100}}, 80);
 }
 
 TEST(Survival, AnAnswerThatStandsStillIsAHangWhateverIsLostLater) {
