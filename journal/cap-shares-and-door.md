@@ -120,6 +120,71 @@ requests arrived at once, and two origins ran at their caps for longer than the 
 been judged from arrivals, which a burst inflates. It is now judged from what the origins together are really doing, and below 90%
 a request waits up to 5 s.
 
+## A rush of connections
+
+On separate machines, 20,000 clients connected in two seconds and then asked for 83% of the caps. With one origin distant, the two near ones stayed at their
+caps for 15 s and refused 48 requests. A lab with the same delays showed a full origin moving hardly anybody for 7 s. We gave the model the opening
+rush, and made it hold each request back until the one before it was answered, as real clients do. Its traces then showed three faults.
+
+- Moves waited for an average over 3 s to climb from an idle start past 92%. The one fast path needed a second's work waiting, which never comes
+  when each connection has one request in the queue and sends no more.
+- Once clients did move, the mesh worked off the backlog at over 90%. That counted as overload, which cut the wait to 2 s and stopped the moves. The cure caused the refusals.
+- Unanswered requests counted towards that 90%, so with answers of 40 ms it began at 86.5%.
+
+| Option | What came of it |
+| --- | --- |
+| Place connections by capacity during a rush | Not built. Every start is a rush and connections last 300 s, so two clients in three would stay at a farther origin |
+| Drop the allowance for old reports, so that doors close sooner | Halved the late answers in the model. But its reports take 1 ms, so we did not believe it |
+| Limit what the last gateway with room may want | No fewer refusals over 80 seeds, and more late answers in a rush |
+| Judge an origin as a whole, and its gateways more loosely | Kept. Siblings had been closing in turn, each doubling the other's intake |
+| Move clients in proportion to the backlog | Kept. From two deviations of backlog it moved four times as many clients in an ordinary run; from three, no more than before |
+| Refuse only when no origin has spare permits, and otherwise wait | Kept. This is what makes the refusals impossible, since a full mesh is by definition over 90% |
+
+The wait was 20 s at first. The ledger's simulation failed at once: a waiting request holds its key, and a retry 15 s after the last fault found it
+taken. It is 12 s. A longer wait also needed two guards. An origin that takes no clients had always counted as room, so gateways now report that. And
+behind a stuck application nobody gets the answer that would move them, so the wait stays 5 s there.
+
+The model has three origins 35, 55 and 125 ms away, and runs for 30 s. Each row is the mean of 8 seeds.
+
+| Case | Refused before | After | Answers late before | After |
+| --- | --- | --- | --- | --- |
+| A rush of 10,000, then 5,000 requests/s, 83% of the caps | 0 | 0 | 7.2% | 0.6% |
+| The same with answers of 40 ms | 73 | 0 | 8.2% | 0.8% |
+| 88% of the caps, answers of 20 ms | 678 | 0 | 8.2% | 0.9% |
+| A rush of 20,000 at the full rate of the caps, then 1,500 requests/s | 334 | 0 | 11.1% | 6.5% |
+| All of 20,000 connections at one origin, 1,500 requests/s | 5,063 | 0 | 38.6% | 47.2% |
+| The same at a fifth of the size | 1,082 | 46 | 40.7% | 48.7% |
+| No distant origin, the mission's clients at 1:1000, for 100 s | 0 | 0 | 1.1% | 0.5% |
+
+The opening requests are not counted, and the late shares are of answered requests. The 46 fall where catching up fills every origin at once, which no gateway can tell from overload.
+
+## Permits that nobody used
+
+The independent check had seen spans at 94.6% with no known cause, and 90.6% beside a draining gateway.
+
+**Stalls.** In a record of its clients, cut into tenths of a second, both gateways of an origin sent nothing for 0.2 to 0.4 s while requests had waited 2 s.
+The gap came back a second later, and after it they sent exactly 7 a tenth: the pace. So the machine stalled, the permits came back in a bunch, and spreading
+that bunch delayed every permit behind it. We had expected lulls or loans.
+
+| In the model, a stall of 0.3 s every 5 s | Cap used | Prompt answers, of the cap |
+| --- | --- | --- |
+| Strict pace | 97.0% | 81% |
+| A permit rests 50 ms at most | 97.1% | 81% |
+| 20 ms (chosen) | 98.2% | 82% |
+| No pace | 99.6% | 71% |
+
+A rest of 20 ms alone let one greedy source starve the others, since the first bunch of a flood is a whole share and its gap then lasted. So bunches over
+a quarter of the share are still paced strictly. Stalls still cost something, and under a sliding window they must.
+
+**Drains.** We guessed that the draining gateway kept a tenth of its share, and it did, but lending that gained under half a point. Its loan rose and fell with
+each handful of newcomers, and each fall loses those permits for a second. Having the borrower hand permits back would avoid that, but the cap's safety would
+then rest on a message. Instead loans shrink slowly while the borrower has a queue, and a draining gateway leaves newcomers to its sibling. In the model the worst span of such an origin
+went from 77% to 97.5%. Under the independent check's clients, origins with a draining gateway had received as little as 87 of 120 a second
+and now mostly 114 to 120.
+
+**Small shares.** With a share of 4 the reserve was 4 requests, which a lull often outlasts. With 8, no seed of 100 had a span under 95%, where 7 had, and with five origins
+of three gateways none where 14 had. It costs a fifth of the prompt answers at that size, so shares of 12 and more keep their reserve.
+
 ## Files that differ
 
 A gateway that is added before its siblings reload has no session with them, and cannot tell that from their being dead.
