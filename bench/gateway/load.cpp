@@ -9,6 +9,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
 #include <list>
+#include <numeric>
 #include <thread>
 
 #include "base/asio_address.hpp"
@@ -77,6 +78,12 @@ struct Served {
   Task<> task = serve();
 };
 
+void* shared_memory(size_t bytes) {
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  check_errno(memory == MAP_FAILED ? -1 : 0, "map shared memory");
+  return memory;
+}
+
 /// One process's share of the clients.
 class Crowd {
  public:
@@ -94,18 +101,14 @@ class Crowd {
         client.task = live(client, (clients_.size() - 1) * demand_.processes + index_);
         client.task.start();
       }
-      poller_.poll(20ms);
-      if (const Instant now = Clock::now(); now > next_sweep_) {
-        for (Client& client : clients_) client.fiber.wake_if_due(now);
-        next_sweep_ = now + 500ms;
-      }
+      take_turn(20ms);
     }
     Instant last = Clock::now();
     double due = demand_.rate > 0 ? 0 : count;
-    for (std::uint64_t asked = 0;; poller_.poll(1ms)) {
+    for (std::uint64_t asked = 0;; take_turn(asked + 1 <= due ? 0ms : 1ms)) {
       const Instant now = Clock::now();
       due += to_seconds(now - std::exchange(last, now)) * board_.rate / demand_.processes;
-      for (; asked < static_cast<std::uint64_t>(due); ++asked) {
+      for (const auto end = std::min<std::uint64_t>(due, asked + kBegunPerTurn); asked < end; ++asked) {
         Client& client = clients_[asked % count];
         ++client.owed;
         client.fiber.wake();
@@ -115,12 +118,23 @@ class Crowd {
 
  private:
   static constexpr int kConnectingAtOnce = 16;
+  /// Well under what a turn can finish. A process that is short of CPU then offers less, where it would
+  /// leave answers unread and count that as the gateway's delay.
+  static constexpr int kBegunPerTurn = 48;
 
   struct Client {
     Fiber fiber;
     int owed = 0;
     Task<> task;
   };
+
+  void take_turn(Duration patience) {
+    poller_.poll(patience);
+    if (const Instant now = Clock::now(); now > next_sweep_) {
+      for (Client& client : clients_) client.fiber.wake_if_due(now);
+      next_sweep_ = now + 500ms;
+    }
+  }
 
   /// 100.(64 + site).0.0/16 is routed through that site.
   UniqueFd dial(size_t number) const {
@@ -145,7 +159,8 @@ class Crowd {
     co_return stream.has_value();
   }
 
-  /// A client that is told to close connects again for its next request, and is refused if it cannot.
+  /// A client that is told to close connects again for its next request, and if it cannot, all that it has to
+  /// ask is refused.
   Task<> live(Client& client, size_t number) {
     std::optional<proxy::Stream> stream;
     while (!co_await connect_once(client, number, stream)) co_await client.fiber.wait(Clock::now());
@@ -156,7 +171,7 @@ class Crowd {
       while (client.owed == 0) co_await client.fiber.wait(Fiber::kNever);
       if (demand_.rate > 0) --client.owed;
       if (!stream && !co_await connect_once(client, number, stream)) {
-        ++board_.refused;
+        board_.refused += demand_.rate > 0 ? 1 + std::exchange(client.owed, 0) : 1;
       } else if (!co_await ask(stream, demand_.keyed)) {
         co_return;
       }
@@ -247,8 +262,7 @@ void run_application() {
 }
 
 Clients::Clients(const NetworkNamespace& network, const Demand& demand, const std::string& authority)
-    : board_(new(mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0))
-                 Board()) {
+    : board_(new(shared_memory(sizeof(Board))) Board()) {
   set_rate(demand.rate);
   for (int index = 0; index < demand.processes; ++index) {
     children_.start(network, [&] { Crowd(*board_, demand, index, authority).run(); });
@@ -289,12 +303,12 @@ Clients::Tally Clients::measure(Duration length) {
   std::this_thread::sleep_for(length);
   Tally tally{board_->right, board_->refused, board_->wrong, to_seconds(Clock::now() - began)};
   tally.connections = open();
+  // A client that is refused at the SYN has no wait, so there are fewer of these than outcomes.
+  std::vector<double> waited_up_to(board_->waits.begin(), board_->waits.end());
+  std::partial_sum(waited_up_to.begin(), waited_up_to.end(), waited_up_to.begin());
   const auto wait_ms = [&](double share) {
-    size_t bucket = 0;
-    for (double seen = 0; bucket < kBuckets && seen < share * (tally.right + tally.refused); ++bucket) {
-      seen += board_->waits[bucket];
-    }
-    return to_milliseconds(kBucket * bucket);
+    const auto bucket = std::ranges::lower_bound(waited_up_to, share * waited_up_to.back());
+    return to_milliseconds(kBucket * (bucket - waited_up_to.begin() + 1));
   };
   tally.wait_p50_ms = wait_ms(0.5);
   tally.wait_p99_ms = wait_ms(0.99);

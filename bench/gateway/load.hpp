@@ -45,10 +45,10 @@ class Clients {
  public:
   struct Tally {
     std::uint64_t right = 0;
-    std::uint64_t refused = 0;  ///< Answered with 503.
+    std::uint64_t refused = 0;  ///< At the SYN, or with 503.
     std::uint64_t wrong = 0;    ///< Anything else, a broken connection included.
     double seconds = 0;
-    double wait_p50_ms = 0;
+    double wait_p50_ms = 0;  ///< Of the requests that were sent. Like the next, 5 s at most.
     double wait_p99_ms = 0;
     size_t connections = 0;  ///< Open at the end.
   };

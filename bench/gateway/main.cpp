@@ -1,5 +1,6 @@
 // The cost of a TLS request through a site, the tunnel and a gateway, beside wireguard-go and HAProxy; and
 // one origin with many connections and the ledger on. docs/gateway.md has the figures.
+#include <fmt/ranges.h>
 #include <sched.h>
 #include <sys/mount.h>
 
@@ -22,17 +23,25 @@ struct Measured {
 Measured measure(const std::string& name, const Testbed& testbed, Clients& clients, Duration length) {
   const auto before = testbed.cpu_seconds();
   const Clients::Tally tally = clients.measure(length);
-  if (tally.wrong > 0 || tally.right == 0)
-    throw Error("{}: {} right answers, {} refusals and {} wrong", name, tally.right, tally.refused,
-                tally.wrong);
+  auto spent = testbed.cpu_seconds();
+  for (auto& [kind, seconds] : spent) seconds -= before.at(kind);
+  if (tally.wrong > 0 || tally.right == 0) {
+    // Every node has timers, so one that spent nothing was not running.
+    throw Error(
+        "{}: {} right answers, {} refusals and {} wrong in {:.1f} s, with {} connections open; seconds of "
+        "CPU: {}",
+        name, tally.right, tally.refused, tally.wrong, tally.seconds, tally.connections, spent);
+  }
   double total = 0;
   std::string parts;
-  for (const auto& [kind, seconds] : testbed.cpu_seconds()) {
-    total += seconds - before.at(kind);
-    parts += fmt::format(" {} {:.1f}", kind, (seconds - before.at(kind)) / tally.right * 1e6);
+  for (const auto& [kind, seconds] : spent) {
+    total += seconds;
+    parts += fmt::format(" {} {:.1f}", kind, seconds / tally.right * 1e6);
   }
-  fmt::print(stderr, "{}: {:.0f} requests/s, {} refused, wait p50 {:.2f} p99 {:.2f} ms; µs of CPU each:{}\n",
-             name, tally.right / tally.seconds, tally.refused, tally.wait_p50_ms, tally.wait_p99_ms, parts);
+  fmt::print(stderr,
+             "{}: {:.0f} requests/s, {:.0f} refused/s, wait p50 {:.2f} p99 {:.2f} ms; µs of CPU each:{}\n",
+             name, tally.right / tally.seconds, tally.refused / tally.seconds, tally.wait_p50_ms,
+             tally.wait_p99_ms, parts);
   return {tally, tally.right / total};
 }
 
@@ -109,7 +118,6 @@ Clients::Tally climb(const Testbed& testbed, Clients& clients, double top_rate, 
     if (tally.refused > 0 || tally.right < 0.97 * rate * tally.seconds || tally.wait_p99_ms > 1000) break;
     carried = tally;
   }
-  if (carried.right == 0) carried.wait_p99_ms = 1000;
   return carried;
 }
 
@@ -136,16 +144,36 @@ void load_one_origin(Figures& figures, Demand demand, Testbed::MeshSize size, Du
   figures.at_least("one origin: connections", tally.connections, 1'300'000);
   figures.at_least("one origin: keyed requests/s", std::round(tally.right / tally.seconds / 1000) * 1000,
                    120'000);
-  figures.at_most("one origin: p99 wait in ms, ledger included", tally.wait_p99_ms, 10);
+  if (tally.right > 0) figures.at_most("one origin: p99 wait in ms, ledger included", tally.wait_p99_ms, 10);
   figures.at_most("one origin: KB an idle connection, kernel included",
                   (user_bytes + kernel_bytes_per_socket()) / 1000, 20);
+}
+
+cpu_set_t own_cores() {
+  cpu_set_t cores;
+  check_errno(sched_getaffinity(0, sizeof cores, &cores), "list this process's cores");
+  return cores;
+}
+
+/// Returns cores that this process, and all that it starts from now on, stay off.
+cpu_set_t set_cores_aside(int count) {
+  cpu_set_t kept = own_cores();
+  if (count >= CPU_COUNT(&kept)) throw Error("--gateway-cores leaves no core for the clients");
+  cpu_set_t aside{};
+  for (int core = 0; CPU_COUNT(&aside) < count; ++core) {
+    if (CPU_ISSET(core, &kept)) CPU_SET(core, &aside);
+    CPU_CLR(core, &kept);
+  }
+  check_errno(sched_setaffinity(0, sizeof kept, &kept), "give up cores");
+  return aside;
 }
 
 /// The mission's origin needs 32 cores and 80 GB here, with its clients, sites and voters. A smaller machine
 /// gets that part of it.
 std::pair<Demand, Testbed::MeshSize> size_for_this_machine() {
   const double memory_bytes = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  const double part = std::min({1.0, std::thread::hardware_concurrency() / 32.0, memory_bytes / 80e9});
+  const cpu_set_t cores = own_cores();
+  const double part = std::min({1.0, CPU_COUNT(&cores) / 32.0, memory_bytes / 80e9});
   const auto count = [&](int whole) { return static_cast<int>(std::ceil(part * whole)); };
   return {{.sites = count(6),
            .connections = static_cast<size_t>(part * 1'300'000),
@@ -161,6 +189,7 @@ int main(int argc, char** argv) {
   using namespace seawall;
   std::string only;
   int seconds = 2;
+  int gateway_cores = 0;
   auto [demand, size] = bench::size_for_this_machine();
   CLI::App app("Measures the gateway. The full size of one origin is --connections 1300000 --rate 120000.");
   app.add_option("--only", only)->check(CLI::IsMember({"small", "large", "origin"}));
@@ -171,6 +200,8 @@ int main(int argc, char** argv) {
   app.add_option("--keyed", demand.keyed);
   app.add_option("--sites", demand.sites)->check(CLI::Range(1, 16));
   app.add_option("--gateways", size.gateways, "At each origin")->check(CLI::Range(1, 10));
+  app.add_option("--gateway-cores", gateway_cores, "Gives the one origin's gateways this many, to themselves")
+      ->check(CLI::Range(1, CPU_SETSIZE));
   CLI11_PARSE(app, argc, argv);
 
   try {
@@ -181,7 +212,10 @@ int main(int argc, char** argv) {
     bench::Figures figures;
     if (only.empty() || only == "small") bench::compare(figures, 400, 600, seconds * 1s);
     if (only.empty() || only == "large") bench::compare(figures, 4000, 16'000, seconds * 1s);
-    if (only.empty() || only == "origin") bench::load_one_origin(figures, demand, size, 3 * seconds * 1s);
+    if (only.empty() || only == "origin") {
+      if (gateway_cores > 0) size.cores = bench::set_cores_aside(gateway_cores);
+      bench::load_one_origin(figures, demand, size, 3 * seconds * 1s);
+    }
     figures.print();
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

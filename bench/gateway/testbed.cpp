@@ -99,7 +99,10 @@ void Testbed::start_seawall(MeshSize size) {
   start("controller", origin_, node("controller", "controller"));
   for (int origin = 0; origin < size.origins; ++origin) {
     for (int gateway = 0; gateway < size.gateways; ++gateway) {
-      start(origin == 0 ? "gateway" : "voter", origin_, node(gateway_name(origin, gateway), "gateway"));
+      Command command = node(gateway_name(origin, gateway), "gateway");
+      if (origin == 0 && size.cores)
+        command.before_exec = [cores = *size.cores] { sched_setaffinity(0, sizeof cores, &cores); };
+      start(origin == 0 ? "gateway" : "voter", origin_, command);
     }
   }
   for (size_t i = 0; i < sites_.size(); ++i)

@@ -6,6 +6,8 @@
 //                    the kernel       HAProxy, application
 #pragma once
 
+#include <sched.h>
+
 #include <map>
 #include <string>
 
@@ -21,6 +23,8 @@ class Testbed {
     int origins = 1;  ///< Only the first serves. The others vote, the third with its ledger in memory.
     int gateways = 1;
     int workers = 1;
+    /// If set, the serving gateways and their workers run only on these.
+    std::optional<cpu_set_t> cores;
   };
 
   Testbed(int sites, int application_processes);
