@@ -224,4 +224,4 @@ whole mesh is busy, or after a ban has proved it, or once an address has been ha
 We also let suspects that had waited 2 s join the surplus lane while the mesh had room. In `bots` on seed 3 the bots then took 9.5% of the origins'
 work, and established clients were 97.5% on time, so suspects now only wait longer. Blaming that lane was mostly wrong: without it the figures were
 8.2% and 98.6%, and from before any of this, 7.4% and 99.2%, one run each. On that seed a few of the 200 bots are never banned (196 were, in the first of these runs), and they go
-on opening connections. We have not found how they escape.
+on opening connections. [Their lost packets passed for pauses](telling-bots-from-merchants.md#lost-packets-passed-for-pauses).

@@ -43,7 +43,30 @@ hundred requests a backlog is a bot. Two things differ: it has a past somewhere,
 others about each hasty stranger before it counts it, and a ban takes 60 ignored refusals instead of 3. The wait is nearly
 free, because a refused request takes no permit.
 
+## Lost packets passed for pauses
+
+On seed 3 the bots took 7.3% of the origins' work, against 1.2% on other seeds. We suspected vouching, and logged each request's manner and each
+address's record at every gateway. Seven bots were never banned, all in one network, and that run has one site full throughout. They had a round trip of 0.25 s, and one
+request in seven came over 0.7 s after the last answer, at the gaps of TCP's retransmissions. Each such "pause" cleared the count of ignored refusals, so none of their connections
+was ever reset, and together the pauses made the address look like a NAT with patient clients. Vouching came only at the end: three became regulars where a siege had lapsed.
+
+A short gap proves haste, but a long one proves nothing. The difficulty is that a clean client behind the same link has a backlog and the same gaps.
+
+| Option | Result |
+| --- | --- |
+| A longer pause | Backoff has no upper bound, and a client with a request a second would never pause |
+| Let a pause forgive one refusal, or a few | Not tried. A clean client whose path barely keeps up ignores refusals without end, and would be banned |
+| Doubt every pause of a hasty connection | Not tried. On a clean path it would ban a new merchant that sends in bursts |
+| Doubt them only on a connection with retransmissions, and keep only as many refusals on the record as there were hasty requests | All bots banned, but the seven only after 37 to 77 s, with half their requests served meanwhile: 3.9% of the work, and established clients 99.28% on time |
+| Also go on refusing such a connection after a doubted pause, once five refusals are on its record (chosen) | 1.8% and 99.85%, where the old rule gave 7.3% and 98.63%. One run each, on a busy machine |
+
+The hasty requests are what makes this safe. A connection earns credit while its path is down, so a client within the rate is hasty for at most the
+backlog that it began with. Serving doubted requests last, instead of refusing them, would repeat the second version above: the wait would earn the bot credit.
+
+On virtual time, 50 bots at 15% loss were all left unbanned by the old rule, with 350 answers each in 280 s. Now all are banned, after about 12. At 25% it takes about 43.
+With backoff unbounded, one of the 50 was then never refused at all. It had sent for 30 s without being hasty, which is a past, so it is only served last.
+
 ## What still gets through
 
-Bots that behave for 30 s, pause now and then, or use a connection for each request. They get a fair share and no more.
+Bots that behave for 30 s, pause now and then, use a connection for each request, or lose so many packets that they stay within the rate. They get a fair share and no more.
 Telling them apart needs the application's knowledge of accounts.
