@@ -78,13 +78,56 @@ The first lab run with gateway faults reported 476 late resets. The history show
 product. The machine was overloaded, and the lab's clients noticed resets seconds after their kernels had stopped
 retransmitting. And with overlapping faults, the check started its clock at another gateway's outage.
 
-## The hang that remains
+## Connections that stand still
 
 One of the soaks had one hang among 7,766 cases, with its gateway alive throughout. Its link lost about three packets in
-four, and its first request had taken 47 s. The client sent two segments of its sixth request. The first arrived at last, and
-the second was not seen again in the 45 s before the client gave up. Its answers to the gateway's probes did arrive, so the
-gateway knew that bytes were missing. That fits a retransmission timer stretched by the earlier losses, which a nudge cannot
-shorten; the client's timer itself was not recorded.
+four. The client sent two segments of a request. The first arrived at last, and the second was not seen again in the 45 s
+before the client gave up, though its answers to probes showed the gateway that bytes were missing. About 16 more timed out in
+each soak, and the check excused them because every copy of their next bytes was lost.
 
-The gateway could reset a client that stays silent on bytes that it has admitted to sending. That would keep the letter of
-the promise, and would also end connections that were about to recover. It has not been tried.
+`scenarios/full-link.toml` crowds such cases together, and the lab now records the timer of a client that times out. That gave
+four causes. Which of the first two the soak met is not known.
+
+| Cause | Evidence | Now |
+| --- | --- | --- |
+| A doubled timer outlives the loss that made it | Timers of 48 and 58 s with no expiry since the last progress, mostly just after a late ClientHello. Without timestamps the ACK of a retransmission measures nothing, and Linux ignores nudges until the timer has run out again | Eight nudges go out *before* that ACK, while they still work. Otherwise a reset |
+| The client's BBR paces it to one segment every 3 or 4 s | Evenly spaced segments on a clear path, with a short timer and nothing outstanding. It fits BBR's taking the loss for a policer | A reset if bytes are missing. Otherwise still open |
+| Bad luck | Up to 95 retransmissions of one segment, all lost | Nudges every 200 ms in place of 600, and a reset |
+| The site forgot a silent handshake after 10 s, and dropped the answers to the gateway's later probes | Answers that arrived at a site and drew nothing | The site outlasts the gateway's wait, which ends in a reset |
+
+### How long to wait
+
+`full-link.toml --policy static`, seed 1, one run each, four at a time on 8 busy cores. All were judged by the stricter check. The
+rows of 4 and 10 s, and the first of 20, unwound timers only on links judged troubled, which missed many.
+
+| Reset after | Hung | Reset | Timed out, excused | Answered at all | On time |
+| --- | --- | --- | --- | --- | --- |
+| Never | 36 | 1 | 339 | 100.00% | 11.6% |
+| 4 s | 0 | 2,019 | 593 | 99.23% | 10.1% |
+| 10 s | 0 | 375 | 349 | 99.99% | 11.1% |
+| 20 s | 1, paced by BBR | 62 | 336 | 100.00% | 11.0% |
+| 20 s, as it is now | 0 | 36 | 325 | 100.00% | 11.0% |
+| 30 s | 0 | 13 | 305 | 100.00% | 8.0% |
+
+The last run had a reset that came after 5.3 s. Three segments had reached the site and were never acknowledged, in the burst
+after the flood; why is not known. On six sites that lost from 18 to 88%, with two shifts, 92.7% of moved connections survived with no
+resets, 74% at 4 s, 81% at 10 s and 94.2% with the present code. With 60 sites, `overwhelmed.toml` went from 2,498 of 2,498 to
+2,497 of 2,503, and from 90.6% on time to 90.8%, in one run each with few rule changes.
+
+I had expected an early reset to help, since a retry has a fresh timer. It does the opposite. A retry has to get a SYN and then a cookie through
+with nobody to nudge it, so resetting at 4 s made more timeouts than never resetting. The promise's 5 s therefore cannot hold for every connection
+that stalls. 30 s would save a few more connections than 20 s, but would widen by half what the check must excuse.
+
+The 4 s rule for a clear path needs data to have just arrived. Without that condition it would reset every client that ignores nudges and
+sent into a dead site, since such a client answers probes long before its next try.
+
+A gap used to be harmless, but now leads to a reset, and a forged segment need only fall within 32 MB of the right number to make one. So the
+gateway keeps probing, and believes a client that names the exact number.
+
+### What remains
+
+Over nine in ten of the excused timeouts are new connections with no byte acknowledged, and most were never heard after their SYN. Only state for each SYN
+could reach them.
+
+The paced client hung in three runs, once in each, one of them on the old code. Each time it had sent over 70 KB of requests. It keeps getting answers, and
+a gateway cannot tell it from a slow uploader. The lab's clients use the host's congestion control, which was BBR.

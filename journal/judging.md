@@ -121,6 +121,13 @@ their request had been lost. A packet did arrive, so the letter of the promise c
 will give up, and resetting all such connections would lose those that recover. Bare ACKs had never counted, and still do not while bytes are
 missing. The report counts these timeouts under their own name.
 
+That excuse was later cut down to 25 s, once the gateway [reset such connections](ending-connections.md#connections-that-stand-still). The new rule was
+added beside the old ones, so it can only find more. Its first version took a second segment for a sign of the stall even if no cookie had come
+before it, although the filter must drop that one.
+
+One accusation is known to be too harsh, and was left. A cut between two origins counts their gateways as out, though every site reaches them. A client that
+times out behind a full link meanwhile is then said to have been owed a reset.
+
 | Also found | Direction |
 | --- | --- |
 | A reset before any byte was acknowledged could be any time late | Too weak |

@@ -52,7 +52,7 @@ run of two, so that is fair evidence and no proof.
 A nudge does nothing until the client's timer has run out once since its last progress. One client kept a
 12 s timer from earlier losses, and sat through it. Another, in a run without steering, got its first segment through
 after 47 s, lost its second, and then sent nothing for 28 s on a clean path, until it gave up. It probably had no round-trip sample, so
-its timer stayed doubled. Only a reset would have moved it, and a gateway cannot tell it from a client that is about to send.
+its timer stayed doubled. Such a client is now [unwound or reset](ending-connections.md#connections-that-stand-still).
 
 What is left is mostly new connections whose every packet after the SYN is lost. Nothing knows of them, which is the
 price of cookies.
