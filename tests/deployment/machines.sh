@@ -35,6 +35,8 @@ boot() {
   ) </dev/null >"$scratch/$1/boot.log" 2>&1 &
   disown
   wait_until "$1 boots" find_init "$1" $!
+  # A container has no udev, which on Debian makes this node so.
+  on "$1" sh -c 'rm /dev/net/tun && mknod -m 666 /dev/net/tun c 10 200'
 }
 
 find_init() {
