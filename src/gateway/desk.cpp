@@ -134,7 +134,7 @@ void Desk::on_permit(CaseId id, std::optional<admission::Permit> permit) {
   }
   if (!permit) {
     const bool held = found->second.claim && !found->second.claim->can_release();
-    return refuse(id, held ? Refusal::key_held : Refusal::over_cap);
+    return refuse(id, held ? Refusal::key_held : Refusal::over_cap, admission_.should_move_client());
   }
   found->second.permit = std::move(permit);
   if (found->second.claim) found->second.claim->mark_sent();
@@ -148,10 +148,12 @@ void Desk::refuse(proxy::WorkerId worker, const wire::Question& question, Refusa
   refuse({worker, question.ticket()}, refusal);
 }
 
-void Desk::refuse(CaseId id, Refusal refusal) {
+void Desk::refuse(CaseId id, Refusal refusal, bool move_on) {
   cases_.erase(id);  // which frees its key
   forecasts_.erase(id);
-  rule(id).set_refusal(static_cast<std::uint32_t>(refusal));
+  wire::Ruling& ruling = rule(id);
+  ruling.set_refusal(static_cast<std::uint32_t>(refusal));
+  ruling.set_move_on(move_on);
 }
 
 wire::Ruling& Desk::rule(CaseId id) {

@@ -60,7 +60,7 @@ class Desk {
   void on_claim(CaseId id, ledger::Decision decision);
   void ask_permit(CaseId id, const Case& open_case);
   void on_permit(CaseId id, std::optional<admission::Permit> permit);
-  void refuse(CaseId id, proxy::Refusal refusal);
+  void refuse(CaseId id, proxy::Refusal refusal, bool move_on = false);
   proxy::wire::Ruling& rule(CaseId id);
 
   admission::Admission& admission_;

@@ -157,6 +157,9 @@ TEST_F(Front, WithItsApplicationDownAnOriginUsesNoKeyAndWantsNoClients) {
   application.stop();
   EXPECT_EQ(ask(0, charge("5 EUR")), "no_application");
   EXPECT_EQ(ask(1, charge("6 EUR")), "no_application");
+  Peer client = connect(0);
+  EXPECT_THAT(meanwhile([&] { return client.ask(kGet); })->head.find("Connection"),
+              testing::Pointee(std::string("close")));
   EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
 }
 
@@ -204,6 +207,18 @@ class FrozenApplication : public Front {
   std::mutex mutex;
   std::vector<Instant> receipt_times;
 };
+
+TEST_F(FrozenApplication, LosesTheClientsThatAreRefusedToOtherOrigins) {
+  pile_up();
+  const Instant backed_up = Clock::now() + 2s;
+  press_until([&] { return Clock::now() > backed_up; });
+  Peer client = connect(0);
+  auto answer = std::async(std::launch::async, [&] { return client.ask(kGet); });
+  press_until([&] { return answer.wait_for(0s) == std::future_status::ready; });
+  const auto refusal = answer.get();
+  ASSERT_EQ(outcome(refusal), "over_cap");
+  EXPECT_THAT(refusal->head.find("Connection"), testing::Pointee(std::string("close")));
+}
 
 TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterRequestsHaveTimedOut) {
   pile_up("[gateway]\napplication_timeout_s = 1\n");

@@ -56,6 +56,7 @@ Task<Exchange::Next> Exchange::serve() {
     co_await fiber_.wait(Fiber::kNever);
   }
   const wire::Ruling& ruling = *co_await ticket_.ruling();
+  move_on_ = ruling.move_on();
   if (ruling.has_replay()) co_return co_await replay(ruling.replay());
   if (ruling.has_refusal()) {
     const auto refusal = static_cast<Refusal>(ruling.refusal());
@@ -63,7 +64,6 @@ Task<Exchange::Next> Exchange::serve() {
     if (for_shortage && (held_back || Clock::now() - asked >= kLongWait)) waited_in_vain_ = refusal;
     co_return co_await refuse({refusal});
   }
-  move_on_ = ruling.move_on();
   co_return co_await forward();
 }
 
@@ -126,7 +126,10 @@ Task<Exchange::Next> Exchange::forward() {
   if (client_.was_reset()) co_return Ending::broken;
   std::optional<Pool::Lease> lease;
   co_await service_->pool.take(fiber_, lease);
-  if (!lease) co_return co_await refuse({Refusal::no_application});
+  if (!lease) {
+    move_on_ = true;  // so that the retry can reach another origin
+    co_return co_await refuse({Refusal::no_application});
+  }
   ticket_.mark_sent(lease->application());
   Call call(context_, fiber_, *lease, request_);
   if (const auto trouble = co_await call.send_and_read_head()) {
