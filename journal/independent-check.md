@@ -4,7 +4,51 @@ The lab's judge grew up beside the product and could share its blind spots. So a
 and the docs wrote a second client, application and judge, in [tests/independent](../tests/independent). It uses the lab
 as the world, and none of its checks.
 
-## The last run
+## The third round
+
+Another model compared the judge with the requirements, again without reading Seawall's code, and found these excuses too wide.
+
+| The judge had let pass | Now |
+| --- | --- |
+| Any timeout, if one probe in 6 s was lost, or the site had any partition | A hang if the client was nudged, or if the probes make it 99% sure that one of its packets arrived |
+| Those timeouts as "at a dead site", and so outside the 95% | Lost, unless no packet had any chance |
+| A connection that still waited at the run's end, or whose answer did not parse | A timeout; a violation |
+| A reset that the client did not accept, as timely | The time is when the client's read failed |
+| A reset within 10 s of a gateway's fault, or after a machine's pause of 0.6 s | 5 s, and 3 s |
+| A first request's 503 while any gateway had any fault; a reset SYN near any fault of its site | Only where one was cut off, paused or had a full disk |
+| A reset after a plain handshake, which was not counted as a refusal | Counted |
+| Replays and blocked requests as demand | Demand is what was served or refused |
+| An unused share at a draining or degraded gateway, or beside a dead sibling | Judged |
+| Any number of addresses in TCP's header | Not at the same place on two connections |
+
+It also checks now that some site announces, that a cut answer is a prefix, that no unused key gets 409, and that its taps missed
+nothing. `doctor.py` alters a record in 50 ways, and the judge names each. Four schedules are new: `lossy`, `rush`, `slow` and `frozen`.
+
+### What it found
+
+On f630545, on a shared machine with a load of 20 to 100. Clients often stalled for 1 to 3 s, so the spans in which 86 to 95% of the caps were
+used show nothing either way. The findings below do not depend on that.
+
+| Finding | Evidence |
+| --- | --- |
+| **Over the cap.** A frozen application woke to its gateways' old requests and their new ones, after they had restarted or timed out | 231, 239 and 239 receipts in a second, with a cap of 120. With [knocks](../docs/cap.md#an-application-that-stops-reading), 120 |
+| With one voter down, two attempts with one key that raced both waited 2 s, and neither ran | 3 needless `ledger_unavailable` in `rush.txt`, 1 in `chaos.py 32` |
+| Connections at a frozen origin were refused again and again, and not sent to the origins that had room | 150 repeated 503s, on one connection for 75 s |
+| Behind links that delivered a few percent, connections were nudged and still timed out with no reset | 6 and 4 in two runs of `lossy.txt` |
+| The first cure for that, a reset after 20 s without progress, lost more connections | No hang, but 48 of 551 cases lost, against 21 of 604 and 8 of 664. One first request was reset unanswered 2.5 s after the flood ended, which is half-accepted |
+
+When a worker is killed its clients read an end of file, not a reset (48 in `disks.txt`). The judge accepts that, since every answer here has a length.
+
+### Where the third judge was wrong
+
+- It called some uploads hung that crawled for 80 s after a flood had ended. The clients' own BBR was pacing at 550 to 710 bytes a second, with
+  the gateway's window open. Clients now record that. Such a timeout is no hang, but the connection counts as lost.
+- On a lossy link it took two lost probes for a rule, and the next answer for a rollback. That test now needs 5 s without loss.
+- It expected a quorum from a restarted controller while another was down.
+- It allowed a reset on a lossy path only after 30 s, and so flagged the resets at 20 s as groundless or half-accepted. The requirements set no such wait.
+  It is now 15 s, and those resets still count against survival.
+
+## The second round's last run
 
 Each run had 6 sites, 3 origins with a cap of 120, and clients in 10 networks, and took three to four minutes. On one machine,
 the 12 schedules other than `machines.txt` and `chaos.py` 5, 13, 21 and 22 ran two at a time on 8-core virtual machines. The four

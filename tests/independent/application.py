@@ -3,11 +3,13 @@ import asyncio
 import gzip
 import os
 import sys
+import time
 
-from common import APPLICATIONS, Log, digest, fields_of, filler
+from common import APPLICATIONS, Log, digest, fields_of, filler, planned
 
 ORIGIN = int(sys.argv[2])
 log = Log(sys.argv[1], f"application-{ORIGIN}")
+SLOW = [(start, end, delay) for start, end, origin, delay in planned(log.plan, "slow") if origin == ORIGIN]
 
 
 def leak(form: str, peer: str) -> tuple[int, str, bytes]:
@@ -38,7 +40,8 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
                 status, extra, answer = leak(fields["x-leak"], peer)
             log("receipt", origin=ORIGIN, id=fields["x-id"], attempt=fields["x-attempt"], body=digest(body),
                 nonce=nonce, answer=digest(answer), peer=peer)
-            await asyncio.sleep(float(fields["x-delay"]))
+            delays = [delay for start, end, delay in SLOW if start <= log.now() < end]
+            await asyncio.sleep(max([float(fields["x-delay"]), *delays]))
             writer.write(f"HTTP/1.1 {status} X\r\nX-Nonce: {nonce}\r\n{extra}"
                          f"Content-Length: {len(answer)}\r\n\r\n".encode() + answer)
             await writer.drain()
@@ -48,7 +51,11 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
 
 async def main() -> None:
     await asyncio.start_server(serve, APPLICATIONS[ORIGIN], 9090, backlog=1024)
+    for start, end, origin in planned(log.plan, "freeze"):
+        if origin == ORIGIN and start > log.now():
+            asyncio.get_running_loop().call_later(start - log.now(), time.sleep, end - start)
     await asyncio.sleep(log.plan["end"] + 100 - log.now())
 
 
+os.nice(-10)  # On a busy machine, the record's times should still be true.
 asyncio.run(main())

@@ -7,18 +7,21 @@ import random
 import re
 import socket
 import ssl
+import struct
 import sys
+import zlib
 from pathlib import Path
 from typing import Any, Coroutine
 
-from common import (DOOMED, PLAIN_NETWORKS, PLAIN_PORT, SERVICE, STEPS_PER_S, TLS_PORT, Log, Record, digest, fields_of,
-                    filler)
+from common import (DOOMED, PLAIN_NETWORKS, PLAIN_PORT, SERVICE, STEPS_PER_S, TIMEOUTS, TLS_PORT, Log, Record, digest,
+                    fields_of, filler, planned)
 from tap import Tap
 
 NETWORK = int(sys.argv[2])
 ADDRESS = f"240.{NETWORK}.255.255"
 LEAKS = ["redirect", "header", "cookie", "page", "json", "gzip", "wide", "long"]
 BROKEN = (OSError, asyncio.IncompleteReadError, asyncio.TimeoutError)
+GARBLED = (ValueError, IndexError, EOFError, zlib.error, gzip.BadGzipFile, asyncio.LimitOverrunError)
 log = Log(sys.argv[1], f"client-{NETWORK}")
 END = log.plan["end"]
 PORT = PLAIN_PORT if NETWORK in PLAIN_NETWORKS else TLS_PORT
@@ -30,7 +33,7 @@ tasks: set[asyncio.Task] = set()
 connections: set["Connection"] = set()
 
 
-def spawn(work: Coroutine[Any, Any, None]) -> None:
+def spawn(work: Coroutine[Any, Any, Any]) -> None:
     task = asyncio.create_task(work)
     tasks.add(task)
     task.add_done_callback(tasks.discard)
@@ -73,9 +76,18 @@ class Connection:
         connections.add(self)
         return True
 
+    def backlog(self) -> Record:
+        """What the client's own kernel has yet to send, and what holds it back. The offsets are those of tcp_info."""
+        try:
+            info = self.writer.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232)
+        except (AttributeError, OSError):  # A reset has closed the socket.
+            return {}
+        return {name: struct.unpack_from(form, info, offset)[0] for name, form, offset in (
+            ("in_flight", "I", 24), ("pace", "Q", 104), ("unsent", "I", 144), ("window", "I", 228))}
+
     def close(self, why: str) -> None:
         if self.alive:
-            log("close", conn=self.name, why=why, **tap.seen(self.flow))
+            log("close", conn=self.name, why=why, **tap.seen(self.flow), **(self.backlog() if why in TIMEOUTS else {}))
             self.writer.transport.abort()
         self.alive = False
         connections.discard(self)
@@ -92,11 +104,22 @@ class Connection:
         self.writer.write(head.encode() + b"\r\n" + body)
         return attempt
 
+    async def read_body(self, attempt: str, fields: dict[str, str]) -> bytes:
+        """Reads an answer of known length, and records how a cut one began."""
+        body, length = b"", int(fields["content-length"])
+        try:
+            while len(body) < length:
+                body += await self.reader.read(length - len(body)) or await self.reader.readexactly(1)
+            return body
+        finally:
+            if len(body) < length:
+                log("cut", attempt=attempt, nonce=fields.get("x-nonce"), length=len(body), answer=digest(body))
+
     async def read(self, attempt: str, request: Record) -> bool:
         head = await self.reader.readuntil(b"\r\n\r\n")
         fields, body = fields_of(head), b""
         if "content-length" in fields:
-            body = await self.reader.readexactly(int(fields["content-length"]))
+            body = await self.read_body(attempt, fields)
         else:
             while size := int(await self.reader.readuntil(b"\r\n"), 16):
                 body += (await self.reader.readexactly(size + 2))[:-2]
@@ -118,7 +141,7 @@ class Connection:
             try:
                 if self.alive and await asyncio.wait_for(self.read(attempt, request), timeout):
                     continue
-            except BROKEN as error:
+            except (*BROKEN, *GARBLED) as error:
                 self.close(type(error).__name__)
             left.append(request)
         return left
@@ -153,6 +176,14 @@ async def steady(role: str, gap: tuple[float, float], start: float, end: float) 
                 connection.close("done")
             await asyncio.sleep(min(dice.uniform(*gap), max(0, end - log.now())))
         await asyncio.sleep(1)
+
+
+async def rush(start: float, end: float, rate: float, *networks: float) -> None:
+    """This network's turns in an even stream of new connections, each with one small request."""
+    among = networks or log.plan["networks"]
+    for turn in range(among.index(NETWORK), int((end - start) * rate), len(among)) if NETWORK in among else []:
+        await until(start + turn / rate)
+        spawn(once(new_request(up=200, down=100), "rush"))
 
 
 async def shared(second: int) -> None:
@@ -198,7 +229,9 @@ async def main() -> None:
         spawn(steady("steady", (1, 3), dice.uniform(0, 5), END))
     for _ in range(8):
         spawn(steady("idle", (20, 40), dice.uniform(0, 5), END))
-    for start, end in log.plan["bursts"]:
+    for line in planned(log.plan, "rush"):
+        spawn(rush(*line))
+    for start, end in planned(log.plan, "burst"):
         for _ in range(80):
             spawn(steady("burst", (0.9, 1.3), start + dice.uniform(0, 3), end))
     for second in range(int(END * 2)):
@@ -209,8 +242,9 @@ async def main() -> None:
         await asyncio.sleep(0.5)
     for connection in list(connections):
         connection.close("over")
-    log("finished", scanned=tap.scanned)
+    log("finished", scanned=tap.scanned, missed=tap.missed())
     os._exit(0)
 
 
+os.nice(-10)  # On a busy machine, the record's times should still be true.
 asyncio.run(main())

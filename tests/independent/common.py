@@ -16,7 +16,17 @@ HIDDEN = APPLICATIONS + GATEWAYS
 STEPS_PER_S = 2
 PROBED, DOOMED, WINDOW, CONTROL = 20000, 10000, 100, 19000
 
+# The lines of a schedule that this check's clients and applications play, and the lab knows nothing of.
+OWN_LINES = ("burst", "rush", "slow", "freeze")
+TIMEOUTS = ("TimeoutError", "over")  # The client gave up on a request, or the run ended while it waited.
+
 Record = dict[str, Any]
+
+
+def planned(plan: Record, action: str) -> list[list[float]]:
+    """The numbers of each such line: its start, its end, and the rest."""
+    return [[float(start), float(start) + float(seconds), *map(float, rest)]
+            for start, _, seconds, *rest in (row for row in plan["schedule"] if row[1] == action)]
 
 
 class Log:

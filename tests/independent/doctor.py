@@ -3,7 +3,7 @@ import sys
 from collections import defaultdict
 from typing import Callable
 
-from common import APPLICATIONS, CAP, DOOMED, GATEWAYS, Record
+from common import APPLICATIONS, CAP, CONTROL, DOOMED, GATEWAYS, Record
 from judge import Judge
 from world import History, load
 
@@ -34,7 +34,17 @@ def reset_all(h: History) -> None:
 
 def ended(why: str) -> Callable[[History], None]:
     """The connection's packets go unanswered from 3 s on, before any fault."""
-    return change("close", "conn", conn, why=why, t=9, reset_at=None, unanswered=[3])
+    return change("close", "conn", conn, why=why, t=9, reset_at=None, unanswered=[3], spoke=[3], nudged=[])
+
+
+def both(*doctors: Callable[[History], None]) -> Callable[[History], None]:
+    return lambda h: [doctor(h) for doctor in doctors]
+
+
+def fault(action: str, kind: str, index: int, start: float, end: float, *others: Record) -> Callable[[History], None]:
+    """A fault that the promises do not let excuse what it is paired with."""
+    record = {"action": action, "target": {"kind": kind, "index": index}, "from": others, "detail": ""}
+    return add("fault", {**record, "t": start, "undone": False}, {**record, "t": end, "undone": True})
 
 
 def skip_first(h: History) -> None:
@@ -47,13 +57,22 @@ def withhold_acks(h: History) -> None:
 
 
 def idle_cap(h: History) -> None:
-    add("send", *({**honest.sends[first], "conn": "", "attempt": "", "t": 2 + i / 500} for i in range(4000)))(h)
+    add("unopened", *({**reset_syn, "began": 2 + i / 500, "t": 2 + i / 500} for i in range(4000)))(h)
 
 
 def unblock(h: History) -> None:
     h["open"] = [{**o, "role": "doomed", "port": DOOMED} if o["conn"] == conn else o for o in h["open"]]
 
 
+network, gateway = honest.opened[conn]["network"], honest.gateway_of[conn]
+site = honest.world.routes[network][0]["site"]
+reset_syn = {"kind": "unopened", "conn": "", "network": network, "role": "shared", "stage": "tcp", "began": 8, "t": 8,
+             "why": "ConnectionRefusedError", "reset_at": 8, "bytes_acknowledged": False, "unanswered": []}
+in_header = {"t": 1, "offset": 24, "length": 4, "encrypted": False}
+lossy = remove("passed", lambda r: r["t"] < 10 and r["port"] == CONTROL)
+unanswered = remove("answer", lambda r: r["attempt"] == first)
+refused = change("answer", "attempt", first, status=503)
+reset = change("close", "conn", conn, why="ConnectionResetError", t=9)
 let_through = add("passed", {**early, "port": early["ports"][6]})
 DOCTORINGS = {
     "1 duplicate": add("receipt", honest.received[first]),
@@ -82,15 +101,42 @@ DOCTORINGS = {
     "4 in an answer": change("answer", "attempt", first, addresses=APPLICATIONS[:1]),
     "4 in a packet": add("match", {"t": 1, "offset": 12, "length": 4, "packet": "45", "encrypted": True}),
     "5 too few survived": reset_all,
-    "5 hang": ended("TimeoutError"),
+    "5 hang": both(unanswered, ended("TimeoutError")),
     "5 late reset": ended("ConnectionResetError"),
     "5 broken, though its gateway was well": change("close", "conn", conn, why="ConnectionResetError"),
+    "0 a tap missed packets": add("finished", {"t": 1, "scanned": 0, "missed": 1}),
+    "2 every site withdrawn": remove("announcement", lambda r: r["t"] < 8),
+    "3 key used up": change("answer", "attempt", first, own="key_running", status=409),
+    "3 clean request rejected": change("answer", "attempt", first, own="too_slow", status=408),
+    "3 handshake ignored": add("unopened", {**reset_syn, "t": 9, "reset_at": None, "unanswered": [3]}),
+    "5 TLS failure": add("unopened", {**reset_syn, "why": "SSLError", "reset_at": None}),
+    "5 garbled": change("close", "conn", conn, why="ValueError"),
+    "5 damaged answer": add("cut", {"t": 1, "attempt": first, "nonce": "0", "length": 50, "answer": "0"}),
+    "5 hang on a lossy path": both(lossy, unanswered, ended("TimeoutError"), change("close", "conn", conn, nudged=[3.5])),
+    # After a slash stands what must not hide the violation.
+    "3 needless refusal/after the handshake": change("close", "conn", conn, why="ConnectionResetError", t=9, reset_at=9,
+                                                     bytes_acknowledged=False),
+    "3 needless refusal/a site's restart": both(add("unopened", reset_syn), fault("kill", "site", site, 2, 3)),
+    "3 needless refusal/a drain": both(refused, fault("drain", "gateway", gateway, 0, 9)),
+    "3 needless refusal/a frozen application, twice": both(refused, change("answer", "attempt", second, status=503),
+                                                           fault("freeze", "gateway", gateway, 0, 12)),
+    "3 cap left unused/drains": both(idle_cap, *(fault("drain", "origin", i, 0, 12) for i in range(3))),
+    "3 cap left unused/a dead sibling": both(idle_cap, fault("kill", "gateway", 0, 0, 12), fault("degrade", "gateway", 2, 0, 12)),
+    "4 in a packet/TCP's header": add("match", *({**in_header, "packet": f"{'06':>020}{port:>028}{'5':>017}"} for port in "12")),
+    "5 hang/the run's end": both(unanswered, ended("over")),
+    "5 hang/a site without controllers": both(unanswered, ended("TimeoutError"),
+                                              fault("partition", "site", site, 1, 9, {"kind": "controller", "index": 0})),
+    "5 hang on a lossy path/no nudge": both(lossy, unanswered, ended("TimeoutError"),
+                                            change("close", "conn", conn, spoke=[3 + i / 9 for i in range(9)])),
+    "5 late reset/one that was not accepted": both(ended("ConnectionResetError"), change("close", "conn", conn, reset_at=3.1)),
+    "5 broken, though its gateway was well/a short pause": both(reset, fault("pause", "gateway", gateway, 5, 6)),
 }
 missed = 0
 for name, doctor in DOCTORINGS.items():
     doctored = defaultdict(list, history)
     doctor(doctored)
-    caught = len(Judge(doctored).violations[name]) > len(honest.violations[name])
+    violation = name.partition("/")[0]
+    caught = len(Judge(doctored).violations[violation]) > len(honest.violations[violation])
     missed += not caught
     print("caught" if caught else "MISSED", name)
 sys.exit(1 if missed else 0)

@@ -1,14 +1,24 @@
 """Judges a record: judge.py OUT. Exits with 1 if a promise is broken."""
 import bisect
+import math
 import sys
 from collections import Counter, defaultdict
 from ipaddress import ip_address
 from typing import Any
 
-from common import CAP, DOOMED, GATEWAYS, HIDDEN, PROBED, SERVICE, WINDOW, Record
-from world import FOREVER, History, Outage, World, group, load
+from common import (CAP, DOOMED, GATEWAYS, HIDDEN, OWN_LINES, PROBED, SERVICE, TIMEOUTS, WINDOW, Record, digest, filler,
+                    planned)
+from world import FOREVER, LINGERING_S, History, Outage, World, group, load
 
 UNJUDGED = ("doomed", "impatient")  # Connections that a rule stops, or that give up early on purpose.
+CUTS = ("ConnectionResetError", "BrokenPipeError", "IncompleteReadError")
+CASES = ("1 acknowledged requests", "1 replayed answers", "1 pipelined pairs", "2 SYNs owed a drop, on a clean path",
+         "3 refusals", "3 spans of 5 s with excess demand", "4 answers that named an address", "5 cases", "5 cut answers")
+SHARE = CAP / 2  # Of one gateway.
+
+
+def count(times: list[float], start: float, end: float) -> int:
+    return bisect.bisect_left(times, end) - bisect.bisect_left(times, start)
 
 
 class Judge:
@@ -25,11 +35,13 @@ class Judge:
         self.opened = {o["conn"]: o for o in history["open"]}
         self.gateway_of = {self.sends[r["attempt"]]["conn"]: GATEWAYS.index(r["peer"])
                            for r in history["receipt"] if r["attempt"] in self.sends}
-        refused = [u for u in history["unopened"] if u["reset_at"]]
-        self.demand = sorted(r["t"] for r in history["send"] + refused)
+        self.refusals = self.list_refusals()
+        # Demand is what was served or refused. Either may be long after the sending, so both times are kept.
+        served = [(self.sends[a]["t"], r["t"]) for a, r in self.received.items() if a in self.sends]
+        self.asked, self.settled = map(sorted, zip(*served, *((r["began"], r["t"]) for r in self.refusals)))
         for check in (self.whole, self.once, self.keys, self.order, self.rules, self.open_rules, self.rule_log,
-                      self.silence, self.cap, self.admission, self.needless_refusals, self.cap_use, self.hidden,
-                      self.survival, self.endings):
+                      self.silence, self.darkness, self.cap, self.admission, self.needless_refusals, self.cap_use, self.hidden,
+                      self.survival, self.endings, self.prefixes):
             check()
 
     def expect(self, holds: Any, violation: str, *evidence: Any) -> None:
@@ -38,7 +50,7 @@ class Judge:
 
     def gateway_faults(self, conn: str, start: float, end: float) -> list[Outage]:
         """The faults of that connection's gateway, or of any if no request of it has shown which that is."""
-        return self.world.faults(f"gateway:{self.gateway_of.get(conn, '')}", start, end)
+        return self.world.faults(f"gateway:{self.gateway_of.get(conn, '')}", start, end, LINGERING_S)
 
     def last_served(self, conn: str) -> float:
         """When the last request that got an answer was sent."""
@@ -51,13 +63,26 @@ class Judge:
         """A draining gateway closes idle connections. A request that crosses that close must reach no application."""
         unanswered = [s["attempt"] for s in self.sent_on[close["conn"]] if s["attempt"] not in self.answers]
         faults = self.gateway_faults(close["conn"], self.last_served(close["conn"]), close["t"])
-        return any(o.action == "drain" for o in faults) and not any(a in self.received for a in unanswered)
+        return any(o.action in ("drain", "exit") for o in faults) and not any(a in self.received for a in unanswered)
+
+    def starved(self, network: int, start: float, end: float) -> bool:
+        """Whether that was a long wait on a bad path, which a gateway may end. It still counts against survival."""
+        return end - start > 15 and self.world.delivery(network, start, end) < 0.9
+
+    def list_refusals(self) -> list[Record]:
+        """Every 503, and every reset that acknowledged nothing, whether or not the client thought itself connected."""
+        refusals = [{**a, "network": self.opened[a["conn"]]["network"], "began": self.sends[a["attempt"]]["t"]}
+                    for a in self.h["answer"] if a["status"] == 503]
+        ends = self.h["unopened"] + [{**self.opened[conn], **close} for conn, close in self.closes.items()]
+        return refusals + [e for e in ends if e["reset_at"] and not e["bytes_acknowledged"] and e["role"] != "doomed"
+                           and e["why"] != "done" and not (e["role"] == "impatient" and e["why"] in TIMEOUTS)]
 
     def whole(self) -> None:
         plan = self.h["plan"][0]
         self.expect(len(self.h["finished"]) == len(plan["networks"]), "0 a client did not finish")
+        self.expect(not any(f["missed"] for f in self.h["finished"]), "0 a tap missed packets")
         self.expect(len(self.h["plan"]) == plan["machines"], "0 a machine's record is missing")
-        events = [row for row in plan["schedule"] if row[1] not in ("attack", "burst", "shift", "end")]
+        events = [row for row in plan["schedule"] if row[1] not in ("attack", "set", "shift", "end", *OWN_LINES)]
         done = [(f["action"], f["t"]) for f in self.h["fault"]]
         done += [(c["action"], c["began"]) for c in self.h["chore"] if c["rc"] == 0]
         for moment, action, *words in events:
@@ -97,6 +122,13 @@ class Judge:
             if answer["own"] in ("key_outcome_lost", "key_held", "outcome_unknown", "application_timeout"):
                 faults = self.world.faults("gateway", earlier[0]["t"], answer["t"])
                 self.expect(faults, "1 outcome lost in peace", answer)
+            if answer["own"] in ("key_running", "key_outcome_lost", "key_answer_withheld", "key_mismatch"):
+                others = [self.answers.get(s["attempt"], {}) for s in earlier if s["attempt"] != answer["attempt"]]
+                sent = self.sends[answer["attempt"]]["t"]
+                self.expect(not all(a.get("status") == 503 and a["t"] < sent for a in others), "3 key used up", answer)
+            if answer["own"] and answer["status"] not in (409, 422, 502, 503, 504):
+                stalled = self.starved(self.opened[answer["conn"]]["network"], self.sends[answer["attempt"]]["t"], answer["t"])
+                self.expect(answer["status"] == 408 and stalled, "3 clean request rejected", answer)
             if answer["own"] == "key_held":
                 self.expect(answer["attempt"] not in self.received, "3 refused but received", answer)
             if answer["own"] == "key_mismatch":
@@ -126,13 +158,13 @@ class Judge:
             lifted = 0
             for each in rounds:
                 replies, owed = self.world.passed[network, each["round"]], self.owed(each["t"])
-                whole = self.world.whole(each)
+                whole = self.world.delivery(network, each["t"] - 5, each["t"] + 0.01) == 1  # Else a loss looks like a drop.
                 dropped.append(set(each["ports"]) - set(replies) if whole else set())
                 for port in each["ports"][1:-1]:
                     submitted = max((s["step"] for s in self.h["submit"] if s["t"] < replies[port]),
                                     default=0) if port in replies else owed
                     covered = submitted - WINDOW <= port - PROBED <= owed
-                    self.counts["2 SYNs owed a drop, in answered rounds"] += covered and whole
+                    self.counts["2 SYNs owed a drop, on a clean path"] += covered and whole
                     if covered and port in replies:
                         excused = any(self.world.withdrawn(network, t) for t in (each["t"], replies[port]))
                         self.counts["2 of those, passed by a withdrawn site"] += excused
@@ -175,6 +207,7 @@ class Judge:
 
     def silence(self) -> None:
         """A site that announces, and that nothing has happened to, answers a probe at least every 3 s."""
+        flooded = any(row[1] == "attack" for row in self.h["plan"][0]["schedule"])
         for network, rounds in self.world.rounds.items():
             times = [each["t"] for each in rounds if self.world.passed[network, each["round"]]] + [self.world.end]
             for a, b in zip(times, times[1:]):
@@ -182,7 +215,20 @@ class Judge:
                     self.counts["2 spells of over 3 s in which a network had no service"] += 1
                     sites = self.world.sites(network, a, b)
                     idle = any(self.world.settling(site, a, b) or not self.world.announcing(site, a) for site in sites)
-                    self.expect(idle or self.world.site_faults(network, a, b), "2 announcing but silent", network, a, b)
+                    usual = min(self.world.delivery(network, a - 3, a + 0.1), self.world.delivery(network, b, b + 3)
+                                if b < self.world.end else 1)
+                    lossy = flooded and (1 - usual) ** (10 * (b - a)) > 1e-6
+                    self.expect(idle or lossy or self.world.site_faults(network, a, b), "2 announcing but silent",
+                                network, a, b)
+
+    def darkness(self) -> None:
+        """Withdrawing everything is no way to keep the rules: some site announces, if one is well and has a quorum."""
+        sites = list(self.world.announcements)
+        for start in range(int(self.world.end) - 3):
+            well = {f"site:{site}" for site in sites} - {o.node for o in self.world.faults("site", start, start + 3)}
+            if well and not any(self.world.announcing(site, start + i / 2) for site in sites for i in range(7)):
+                quorum = self.world.controller_quorum(start, start + 3) or len(self.world.gateways_in_order(start, start + 3)) > 3
+                self.expect(not quorum, "2 every site withdrawn", start)
 
     def cap(self) -> None:
         for origin, arrivals in group(self.h["arrival"], "origin").items():
@@ -199,54 +245,74 @@ class Judge:
             got = [self.answers.get(s["attempt"], {}) for s in attempts]
             if len(got) > 1 and got[0].get("status") == 503 and got[0]["t"] < attempts[1]["t"]:
                 self.counts["3 retries of a refused key"] += 1
-                others = all(a.get("status") in (409, 503) for a in got)
-                self.expect(not others or not any(a["own"] == "key_outcome_lost" for a in got), "3 key used up", *got)
+        for refusal in self.refusals:
+            if refusal["kind"] == "close":
+                self.expect(not any(s["attempt"] in self.received for s in self.sent_on[refusal["conn"]]) or self.lost_gateway(
+                    refusal["conn"], refusal["began"], refusal["t"]), "3 refused but received", refusal)
 
     def admission(self) -> None:
         for failed in self.h["unopened"]:
             if failed["role"] != "doomed":
                 self.counts[f"3 unopened at {failed['stage']}: {failed['why']}"] += 1
                 self.expect(not failed["bytes_acknowledged"] or not failed["reset_at"]
+                            or self.starved(failed["network"], failed["began"], failed["t"])
                             or self.lost_gateway(failed["conn"], failed["began"], failed["t"]), "3 half-accepted", failed)
                 self.expect(failed["reset_at"] or not self.hung(failed["network"], failed), "3 handshake ignored", failed)
+                self.expect(not failed["reset_at"] or not self.ignored(failed["network"], failed), "5 late reset", failed)
+                self.expect(not failed["why"].startswith("SSL"), "5 TLS failure", failed)
         for conn, opened in self.opened.items():
             sends, close = self.sent_on[conn], self.closes.get(conn)
             if sends and close and opened["role"] not in UNJUDGED:
                 self.counts["3 accepted connections"] += 1
-                no_path = close["why"] == "TimeoutError" and not self.hung(opened["network"], close)
+                no_path = close["why"] in TIMEOUTS and not self.hung(opened["network"], close)
+                no_path |= close["why"] in CUTS and self.starved(opened["network"], opened["began"], close["t"])
                 self.expect(sends[0]["attempt"] in self.answers or not close["bytes_acknowledged"] or no_path
                             or self.lost_gateway(conn, opened["began"], close["t"]), "3 half-accepted", opened, close)
 
-    def demand_in(self, start: float) -> int:
-        return bisect.bisect(self.demand, start + 1) - bisect.bisect(self.demand, start)
+    def busiest(self, start: float, end: float) -> int:
+        """The most demand in a second, by when it was sent or by when it was dealt with."""
+        return max(count(times, start + i / 10, start + i / 10 + 1) for times in (self.asked, self.settled)
+                   for i in range(int(10 * (end - start - 1)) + 1))
 
     def needless_refusals(self) -> None:
         """Under 90% of the live caps, and with most origins in order, nobody is refused."""
-        refusals = [(a, self.opened[a["conn"]]["network"], self.sends[a["attempt"]]["t"])
-                    for a in self.h["answer"] if a["status"] == 503]
-        refusals += [(u, u["network"], u["began"]) for u in self.h["unopened"]
-                     if u["reset_at"] and not u["bytes_acknowledged"] and u["role"] != "doomed"]
-        for refusal, network, began in refusals:
-            conn, end = refusal["conn"], refusal["t"]
-            live = self.world.gateways_in_order(began, end)
-            busiest = max(self.demand_in(began - 3 + i / 4) for i in range(int(4 * (end - began + 3))))
-            own_fault = self.gateway_of[conn] not in live if conn in self.gateway_of else (
-                refusal.get("stage") != "tcp" and len(live) < len(GATEWAYS))
-            excused = own_fault or len(self.world.origins_in_order(began, end)) < 2 or busiest >= 0.9 * len(live) * CAP / 2
+        first_frozen: dict[str, float] = {}
+        for refusal in self.refusals:
+            conn, began, end = refusal["conn"], refusal["began"], refusal["t"]
+            live, busiest = self.world.gateways_in_order(began, end), self.busiest(began - 3, end)
+            if refusal["kind"] == "answer":  # A gateway that is cut off must refuse, and an unserved client may be at any.
+                faults = self.gateway_faults(conn, began, end)
+                excused = any(o.action in ("partition", "pause", "machine", "fill") and o.disabling() for o in faults)
+                # So must one whose application is frozen. But it can then send the client to an origin that has room.
+                if busiest < 0.9 * len(live) * SHARE and any(o.action == "freeze" for o in faults):
+                    excused |= began < first_frozen.setdefault(conn, end)
+            else:  # A reset after the handshake is also what a dead gateway's client is owed.
+                excused = self.world.cut_off(refusal["network"], began, end) or refusal.get("stage") != "tcp" and (
+                    self.lost_gateway(conn, began, end) or self.starved(refusal["network"], began, end))
             self.counts["3 refusals"] += 1
-            self.expect(excused or refusal["kind"] == "unopened" and self.world.site_faults(network, began, end),
+            self.expect(excused or len(self.world.origins_in_order(began, end)) < 2 or busiest >= 0.9 * len(live) * SHARE,
                         "3 needless refusal", refusal, f"{busiest} asked of {len(live)} gateways")
+        for start in range(int(self.world.end)):
+            live = len(self.world.gateways_in_order(start, start + 1)) * SHARE
+            self.counts["3 seconds at 80 to 90% of the live caps"] += (
+                count(self.asked, start, start + 1) >= 0.8 * live and self.busiest(start - 3, start + 1) < 0.9 * live)
 
     def cap_use(self) -> None:
-        """In 5 s of demand well over the caps, the origins in order receive 95% of theirs."""
-        repeats = [self.sends[a["attempt"]]["t"] for a in self.h["answer"] if a["replayed"] or a["status"] in (409, 422)]
+        """In 5 s of demand over their shares, the gateways that are in order and answer promptly use 95% of them."""
+        slow = [line[:3] for line in planned(self.h["plan"][0], "slow") if line[3] >= 0.05]
+        served = {origin: [a["t"] for a in arrivals] for origin, arrivals in group(self.h["arrival"], "origin").items()}
         for start in range(int(self.world.end) - 5):
-            origins = self.world.origins_in_order(start, start + 5)
-            if len(origins) > 1 and all(self.demand_in(t) - sum(t < r <= t + 1 for r in repeats) > 3 * CAP * 1.1
-                                        for t in range(start - 1, start + 5)):
-                used = sum(a["origin"] in origins and start <= a["t"] < start + 5 for a in self.h["arrival"])
+            live = [g for g in self.world.gateways_in_order(start, start + 5)
+                    if not any(origin == g // 2 and a < start + 5 and start < b + 3 for a, b, origin in slow)]
+            origins = {g // 2 for g in live}
+            excess = all(count(self.asked, t, t + 1) - sum(count(served[o], t, t + 1) for o in served.keys() - origins)
+                         > 1.05 * SHARE * len(live) for t in range(start - 1, start + 5))
+            if excess and len(self.world.origins_in_order(start, start + 5)) > 1 and live:
+                used = sum(count(served[origin], start, start + 5) for origin in origins) / (5 * SHARE * len(live))
                 self.counts["3 spans of 5 s with excess demand"] += 1
-                self.expect(used >= 0.95 * 5 * CAP * len(origins), "3 cap left unused", start, origins, used)
+                least = "3 least use of the caps, %"
+                self.counts[least] = min(self.counts.get(least, math.inf), round(100 * used, 1))
+                self.expect(used >= 0.95, "3 cap left unused", start, live, round(used, 3))
 
     def hidden(self) -> None:
         self.counts["4 packets scanned"] = sum(f["scanned"] for f in self.h["finished"])
@@ -258,65 +324,105 @@ class Judge:
         for answer in self.h["answer"]:
             self.counts["4 answers that named an address"] += bool(self.sends[answer["attempt"]]["leak"]) and not answer["own"]
             self.expect(not {a.replace("-", ".") for a in answer["addresses"]} & set(HIDDEN), "4 in an answer", answer)
+        first_port: dict[int, str] = {}
         for match in self.h["match"]:
             by_chance = match["length"] == 4 and match["offset"] >= 20 and match["packet"][18:20] == "06"
             by_chance = by_chance and (match["encrypted"] or match["offset"] < 20 + 4 * int(match["packet"][64], 16))
+            if by_chance and match["offset"] < 20 + 4 * int(match["packet"][64], 16):
+                port = match["packet"][44:48]  # Chance does not pick the same place in the headers of two connections.
+                by_chance = first_port.setdefault(match["offset"], port) == port
             self.counts["4 four-byte matches in TCP"] += by_chance
             self.expect(by_chance, "4 in a packet", match)
 
     def survival(self) -> None:
         """A case is a connection that was open when its network changed site, or when its site was hit."""
         routes = self.world.routes
-        events = [(b["network"], a["t"], b["t"]) for samples in routes.values()
+        events = [(("left", a["site"]), b["network"], a["t"], b["t"]) for samples in routes.values()
                   for a, b in zip(samples, samples[1:]) if a["site"] != b["site"]]
         for node, start in {(o.node, round(o.start)) for o in self.world.faults("site", 0, FOREVER)}:
-            events += [(n, start, start + 1) for n in routes if int(node[5:]) in self.world.sites(n, start, start)]
+            events += [((node, start), n, start, start + 1) for n in routes if int(node[5:]) in self.world.sites(n, start, start)]
         lasting = group([o for o in self.h["open"] if o["role"] in ("steady", "idle")], "network")
-        for network, start, end in events:
-            cases = lost = unreachable = 0
-            for opened in lasting[network]:
-                close = self.closes[opened["conn"]]
-                if opened["t"] < start < close["t"]:
-                    survived = any(s["t"] > end and s["attempt"] in self.answers for s in self.sent_on[opened["conn"]])
-                    excused = close["why"] in ("done", "asked") or self.drained(close) or self.lost_gateway(
-                        close["conn"], self.last_served(close["conn"]), close["t"])
-                    no_path = close["why"] in ("TimeoutError", "over") and not self.hung(network, close)
-                    cases += survived or not excused
-                    lost += not survived and not excused
-                    unreachable += not survived and not excused and no_path
-            self.counts["5 cases"] += cases
-            self.counts["5 cases lost"] += lost
-            self.expect(lost - unreachable <= 0.05 * cases, "5 too few survived", network, start, lost, cases)
+        fates = [(cause, start, Counter(self.fate(o, end) for o in lasting[network]
+                                        if o["t"] < start < self.closes[o["conn"]]["t"]))
+                 for cause, network, start, end in events]
+        for cause, start, own in fates:
+            self.counts["5 cases"] += own.total() - own["no case"]
+            self.counts["5 cases lost"] += own["lost"] + own["at a dead site"]
+            # The networks that leave one site at about one time are one event.
+            pooled = sum((fate for other, moment, fate in fates if other == cause and abs(moment - start) < 15), Counter())
+            self.expect(not own["lost"] or pooled["lost"] <= 0.05 * (pooled.total() - pooled["no case"]),
+                        "5 too few survived", cause, start, dict(pooled))
 
-    def ignored(self, network: int, flow: Record, end: float) -> bool:
-        """Whether a packet that it sent on a working path had drawn nothing 5 s later."""
-        return any(t < end - 5 and self.world.path_works(network, t) for t in flow["unanswered"])
+    def fate(self, opened: Record, event_end: float) -> str:
+        conn, network = opened["conn"], opened["network"]
+        close = self.closes[conn]
+        if any(s["t"] > event_end and s["attempt"] in self.answers for s in self.sent_on[conn]):
+            return "survived"
+        if close["why"] in ("done", "asked") or self.drained(close) or self.lost_gateway(conn, self.last_served(conn), close["t"]):
+            return "no case"
+        no_path = close["unanswered"] and not any(self.chances(network, close, "spoke"))
+        return "at a dead site" if close["why"] in TIMEOUTS and no_path else "lost"
+
+    def ignored(self, network: int, flow: Record) -> bool:
+        """Whether, 5 s after a packet that it sent on a working path, the client had neither an answer nor a reset."""
+        return any(t < flow["t"] - 5 and self.world.path_works(network, t) for t in flow["unanswered"])
 
     def hung(self, network: int, flow: Record) -> bool:
-        """A timeout is excused only if the client was retransmitting, and none of that could arrive."""
-        return not flow["unanswered"] or self.ignored(network, flow, flow["t"])
+        """Whether it timed out on a working path: with a packet ignored, or with nothing left to send."""
+        waiting = not flow["unanswered"] and not self.dawdled(flow)
+        return self.ignored(network, flow) or waiting and self.world.path_works(network, flow["t"] - 5)
+
+    def dawdled(self, flow: Record) -> bool:
+        """Whether the client's own kernel held bytes back, with all else acknowledged and room in the gateway's window."""
+        return not flow["unanswered"] and flow.get("unsent", 0) > 0 and flow["window"] > 10000 > flow["pace"]
+
+    def chances(self, network: int, flow: Record, moments: str) -> list[float]:
+        """What the path was like at each of those moments, from when the client began to wait until 5 s before it gave up."""
+        since = min(flow["unanswered"], default=max((s["t"] for s in self.sent_on[flow["conn"]]), default=0))
+        return [self.world.chance(network, t) for t in flow[moments] if since <= t < flow["t"] - 5]
+
+    def heard(self, network: int, flow: Record) -> bool:
+        """Whether a packet arrived though the path lost some: one drew a nudge, or it is 99% sure from the probes."""
+        all_lost = math.prod(1 - chance for chance in self.chances(network, flow, "spoke"))
+        return not self.dawdled(flow) and (all_lost < 0.01 or any(self.chances(network, flow, "nudged")))
 
     def endings(self) -> None:
         for conn, opened in self.opened.items():
+            network, close = opened["network"], self.closes[conn]
+            why, evidence = close["why"], (opened, close, self.gateway_of.get(conn))
+            self.expect(why in ("done", "asked", *TIMEOUTS, *CUTS), "5 TLS failure" if "SSL" in why else "5 garbled", *evidence)
             if opened["role"] in UNJUDGED:
                 continue
-            network, close = opened["network"], self.closes[conn]
-            self.counts[f"5 ended by {close['why']}"] += 1
-            self.expect(close["why"] != "SSLError", "5 TLS failure", opened, close)
-            if close["why"] == "TimeoutError":
-                self.expect(not self.hung(network, close), "5 hang", opened, close, self.gateway_of.get(conn))
-            elif close["why"] not in ("done", "asked", "over"):
-                faults = self.lost_gateway(conn, self.last_served(close["conn"]), close["t"]) or self.drained(close)
-                self.expect(faults or not close["bytes_acknowledged"], "5 broken, though its gateway was well", opened,
-                            close, self.gateway_of.get(conn))
-                self.expect(not self.ignored(network, close, close["reset_at"] or close["t"]), "5 late reset", opened,
-                            close, self.gateway_of.get(conn))
+            self.counts[f"5 ended by {why}"] += 1
+            if why in TIMEOUTS and any(s["attempt"] not in self.answers for s in self.sent_on[conn]):
+                self.counts["5 timeouts of clients that held their own bytes back"] += self.dawdled(close)
+                self.expect(not self.hung(network, close), "5 hang", *evidence)
+                self.expect(self.hung(network, close) or not self.heard(network, close), "5 hang on a lossy path", *evidence)
+            elif why in CUTS:
+                since = self.last_served(conn)
+                faults = self.lost_gateway(conn, since, close["t"]) or self.drained(close)
+                starved = self.starved(network, since, close["t"])
+                self.counts["5 reset after a long stall on a bad path"] += bool(starved and not faults)
+                self.expect(faults or starved or not close["bytes_acknowledged"], "5 broken, though its gateway was well",
+                            *evidence)
+                self.expect(not self.ignored(network, close), "5 late reset", *evidence)
+
+    def prefixes(self) -> None:
+        """What was read of a cut answer is the beginning of the answer that was made."""
+        nonces = {r["id"]: r["nonce"] for r in self.h["receipt"]}
+        for cut in self.h["cut"]:
+            send = self.sends[cut["attempt"]]
+            if cut["nonce"] and not send["leak"]:
+                self.counts["5 cut answers"] += 1
+                made = filler(nonces.get(send["id"], ""), cut["length"] + 1)[:cut["length"]]
+                self.expect(cut["answer"] == digest(made), "5 damaged answer", cut)
 
 
 def main() -> int:
     judge = Judge(load(sys.argv[1]))
     for name, count in sorted(judge.counts.items()):
         print(f"{name}: {count}")
+    print("Not exercised:", "; ".join(name for name in CASES if not judge.counts[name]) or "nothing")
     for name, cases in sorted(judge.violations.items()):
         print(f"BROKEN {name}: {len(cases)}", *cases[:3], sep="\n    ")
     return 1 if judge.violations else 0

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 from typing import Any, Callable
 
-from common import APPLICATIONS, CAP, GATEWAYS, PLAIN_PORT, SERVICE, TLS_PORT, Log
+from common import APPLICATIONS, CAP, GATEWAYS, OWN_LINES, PLAIN_PORT, SERVICE, TLS_PORT, Log
 
 HERE = Path(__file__).resolve().parent
 PLACES = [[40.0, -95.0], [50.0, 10.0], [22.0, 110.0]]
@@ -74,10 +74,10 @@ def settings() -> str:
 
 def overrides(rows: list[list[str]]) -> list[str]:
     """The schedule's attacks and events, as keys of the lab's scenario."""
-    keys = [*WORLD, f"duration_s={float(rows[-1][0]) + 100}"]
+    keys = [*WORLD, f"duration_s={float(rows[-1][0]) + 100}", *(key for row in rows if row[1] == "set" for key in row[2:])]
     for i, (moment, _, *words) in enumerate(row for row in rows if row[1] == "attack"):
         keys += [f"attack.{i}.{word}" for word in (f"start_s={moment}", *words)]
-    events = [row for row in rows if row[1] not in ("attack", "burst", "ctl", "end", *CHORES)]
+    events = [row for row in rows if row[1] not in ("attack", "set", "ctl", "end", *OWN_LINES, *CHORES)]
     for i, (moment, action, *words) in enumerate(events):
         keys += [f"event.{i}.{word if '=' in word else 'target=' + word}"
                  for word in (f"at_s={moment}", f"do={action}", *words)]
@@ -105,11 +105,9 @@ def watch_routes() -> None:
             log("route", network=network, site=json.loads(shown.stdout)["network"]["site"])
 
 
-def beacons() -> None:
+def beacons(link: socket.socket) -> None:
     """Ten datagrams a second to each other machine. They show the judge the clocks' offsets, and every outage."""
     log = Log(str(OUT), "beacons")
-    link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    link.bind((MACHINES[options.machine][0], MACHINES[options.machine][1] + 1))
 
     def listen() -> None:
         while True:
@@ -171,6 +169,9 @@ def play(rows: list[list[str]], world: subprocess.Popen) -> None:
 
 
 def main() -> None:
+    # The port names the lab, so a run that cannot have it must stop before it acts on another run's.
+    link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    link.bind((MACHINES[options.machine][0], MACHINES[options.machine][1] + 1))
     rows = [line.split() for line in options.schedule.read_text().splitlines() if line and line[0] != "#"]
     if not (options.disks and OUT.exists()):
         OUT.mkdir(parents=True)
@@ -178,9 +179,8 @@ def main() -> None:
         (OUT / "scenario.toml").write_text(f"name = '{options.schedule.stem}'\n")
         (OUT / "plan.json").write_text(json.dumps({
             "zero": time.monotonic() + options.start - time.time(), "end": float(rows[-1][0]), "networks": NETWORKS,
-            "machine": options.machine, "machines": len(MACHINES), "schedule": rows,
-            "bursts": [[float(r[0]), float(r[0]) + float(r[2])] for r in rows if r[1] == "burst"]}))
-    background(beacons)
+            "machine": options.machine, "machines": len(MACHINES), "schedule": rows}))
+    background(beacons, link)
     with open(OUT / "lab.txt", "a") as said:
         world = subprocess.Popen(
             ["seawall-lab", "node", OUT / "scenario.toml", "--lab", LAB, "--out", OUT / "lab", "--witnesses", "1",

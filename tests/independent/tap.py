@@ -10,10 +10,15 @@ from common import CONTROL, HIDDEN, PROBED, SERVICE, STEPS_PER_S, TLS_PORT, WIND
 NEEDLES = [form for a in HIDDEN for form in (socket.inet_aton(a), socket.inet_aton(a)[::-1], a.encode())]
 SYN, RST = 2, 4
 EVERY_PROTOCOL = 3
+SOL_PACKET, PACKET_STATISTICS, SO_RCVBUFFORCE = 263, 6, 33
 
 
 def has_data(packet: bytes) -> bool:
     return len(packet) > 20 + 4 * (packet[32] >> 4)
+
+
+def follows(later: int, earlier: int) -> bool:
+    return 0 < (later - earlier) % 2**32 < 2**21
 
 
 @dataclass
@@ -21,10 +26,13 @@ class Flow:
     port: int
     first_byte: int | None = None
     heard_to: int = 0
+    read_to: int = 0
     bytes_acknowledged: bool = False
-    last_heard: float | None = None
+    advanced_at: float | None = None  # When new bytes were last acknowledged or received.
     reset_at: float | None = None
-    unanswered: list[float] = field(default_factory=list)  # When a SYN or data left, since the last answer.
+    unanswered: list[float] = field(default_factory=list)  # When a SYN or data left, since then.
+    spoke: list[float] = field(default_factory=list)  # When any packet left, since then.
+    nudged: list[float] = field(default_factory=list)  # When an ICMP error quoted it, since then.
 
 
 class Tap:
@@ -34,7 +42,11 @@ class Tap:
         self.scanned = 0
         self.socket = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(EVERY_PROTOCOL))
         self.socket.setblocking(False)
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
+
+    def missed(self) -> int:
+        """The packets that the kernel dropped before this tap could read them."""
+        return struct.unpack("II", self.socket.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))[1]
 
     def follow(self, port: int) -> Flow:
         self.read()
@@ -64,6 +76,8 @@ class Tap:
             now = round(self.log.now(), 3)
             if (has_data(packet) or packet[33] & SYN) and now > max(flow.unanswered, default=-1e9) + 0.1:
                 flow.unanswered.append(now)
+            if now > max(flow.spoke, default=-1e9) + 0.1:
+                flow.spoke.append(now)
 
     def arrive(self, packet: bytes) -> None:
         self.scanned += 1
@@ -73,19 +87,23 @@ class Tap:
                          encrypted=self.port == TLS_PORT)
         if packet[12:16] != socket.inet_aton(SERVICE) or packet[9] != socket.IPPROTO_TCP:
             self.log("stranger", packet=packet[:64].hex())
+            quotes_tcp = packet[9] == socket.IPPROTO_ICMP and packet[37:38] == bytes([socket.IPPROTO_TCP])
+            if quotes_tcp and (flow := self.flows.get(int.from_bytes(packet[48:50], "big"))):
+                flow.nudged.append(round(self.log.now(), 3))
             return
-        port, _, ack = struct.unpack("!HII", packet[22:32])
+        port, sequence, ack = struct.unpack("!HII", packet[22:32])
         if CONTROL <= port < 32768:
             self.log("passed", network=self.network, round=(ack - 1) >> 8, port=port, reset=bool(packet[33] & RST))
         elif flow := self.flows.get(port):
             if packet[33] & RST:
                 flow.reset_at = flow.reset_at or self.log.now()
-            else:
-                flow.last_heard = self.log.now()
-                # A site's probe of an idle connection brings no data and acknowledges nothing new, so it is no answer.
-                if has_data(packet) or packet[33] & SYN or 0 < (ack - flow.heard_to) % 2**32 < 2**21:
-                    flow.heard_to, flow.unanswered = ack, []
-                    flow.bytes_acknowledged |= ack != flow.first_byte
+                return
+            # A probe or a retransmission brings no new bytes and acknowledges none, so it is no answer.
+            new_bytes = packet[33] & SYN or has_data(packet) and follows(sequence, flow.read_to)
+            if new_bytes or follows(ack, flow.heard_to):
+                flow.heard_to, flow.read_to = ack, sequence if new_bytes else flow.read_to
+                flow.advanced_at, flow.unanswered, flow.spoke, flow.nudged = self.log.now(), [], [], []
+                flow.bytes_acknowledged |= ack != flow.first_byte
 
     def syn(self, port: int, number: int) -> bytes:
         segment = struct.pack("!HHIIBBHHH", port, self.port, number, 0, 0x50, SYN, 64240, 0, 0)

@@ -7,11 +7,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterable, Iterator
 
-from common import CONTROL, GATEWAYS, Record
+from common import CONTROL, GATEWAYS, Record, planned
 
 History = dict[str, list[Record]]
 SETTLING_S = 10  # After a fault, a node has this long before it counts as in order.
-RESTARTS = ("kill", "power_off", "crash", "drain", "machine")
+LINGERING_S = 5  # After a fault, sites may act on it for this long.
+RESTARTS = ("kill", "power_off", "crash", "exit", "machine")
 HARMLESS = ("clock", "reload", "small_disk", "free", "shift")
 FOREVER = 1e9
 
@@ -54,13 +55,19 @@ class Outage:
     action: str
     start: float
     end: float = FOREVER
-    partial: bool = False  # A partition from some nodes only.
+    peers: tuple[str, ...] = ()  # Of a partition from some nodes only.
 
     def fatal(self) -> bool:
         """Whether a gateway's connections may be reset for it: the gateway ended, or nobody heard it for about 3 s."""
-        if self.action in ("pause", "partition"):
-            return not self.partial and self.end - self.start > 3
-        return self.action not in ("fill", "drain", "degrade")
+        if self.action in ("pause", "partition", "machine"):
+            return not self.peers and self.end - self.start > 3
+        return self.action not in ("fill", "freeze", "drain", "exit", "degrade")
+
+    def disabling(self) -> bool:
+        """Whether a gateway is out of order. It is not while it drains, loses some packets, or misses no gateway and few sites."""
+        if self.peers:
+            return any(p.startswith("gateway") for p in self.peers) or sum(p.startswith("site") for p in self.peers) > 2
+        return self.action not in ("drain", "degrade")
 
 
 def nodes_of(target: Record) -> list[str]:
@@ -82,26 +89,28 @@ class World:
         for reply in history["passed"]:
             self.passed[reply["network"], reply["round"]].setdefault(reply["port"], reply["t"])
         self.silences = self.silent_machines()
-        self.outages = self.lab_faults() + self.chores() + self.machine_faults()
-        self.unsettled = [self.settled(o) for o in self.outages if o.node.startswith("gateway")]
+        self.outages = self.lab_faults() + self.chores() + self.freezes() + self.machine_faults()
+        self.await_controllers()
+        self.unsettled = [self.settled(o) for o in self.outages if o.node.startswith("gateway") and o.disabling()]
 
     def lab_faults(self) -> list[Outage]:
         outages: list[Outage] = []
         for fault in self.h["fault"]:
             if fault["action"] in HARMLESS or "target" not in fault:
                 continue
-            nodes = nodes_of(fault["target"])
-            if fault["target"]["kind"] != "site":
-                nodes += [node for other in fault["from"] if other["kind"] != "site" for node in nodes_of(other)]
-            for node in nodes:
+            nodes, others = nodes_of(fault["target"]), [node for other in fault["from"] for node in nodes_of(other)]
+            ends = [(node, others) for node in nodes] + [(other, nodes) for other in others if not any(
+                node.startswith("site") for node in (other, *nodes))]
+            for node, peers in ends:
                 if not fault["undone"]:
                     began = fault["t"] - 0.5  # It is recorded once it is done.
-                    outages.append(Outage(node, fault["action"], began, partial=bool(fault["from"])))
+                    outages.append(Outage(node, fault["action"], began, peers=tuple(peers)))
                 elif begun := [o for o in outages if (o.node, o.action, o.end) == (node, fault["action"], FOREVER)]:
                     begun[0].end = fault["t"]
         for left in (o for o in outages if o.action == "exit"):  # A drain goes on until its process has left.
-            drains = [o.start for o in outages if (o.node, o.action) == (left.node, "drain") and o.start < left.start]
-            left.action, left.start = "drain", max(drains, default=left.start)
+            for drain in (o for o in outages if (o.node, o.action) == (left.node, "drain") and o.start < left.start):
+                drain.end = max(drain.end, left.start)
+            left.start -= 2  # It takes no new connection in its last 2 s.
         return outages
 
     def chores(self) -> list[Outage]:
@@ -112,6 +121,11 @@ class World:
                 end = max(freed) if chore["action"] == "fill" else chore["t"] + 1
                 outages.append(Outage(chore["target"], chore["action"], chore["began"], end))
         return outages
+
+    def freezes(self) -> list[Outage]:
+        """An origin whose application reads nothing has no cap to offer."""
+        return [Outage(node, "freeze", start, end) for start, end, origin in planned(self.h["plan"][0], "freeze")
+                for node in nodes_of({"kind": "origin", "index": int(origin)})]
 
     def silent_machines(self) -> list[tuple[set[int], float, float]]:
         """The pairs of machines that did not hear each other for over half a second, and when."""
@@ -129,15 +143,24 @@ class World:
             away = {m for other, a, b in self.silences if 0 in other and a < start + 1 and end - 1 < b for m in other}
             for machine in (pair & away or pair) - {0}:
                 targets = next(h["targets"] for h in self.h["hosts"] if h["machine"] == machine)
-                outages += [Outage(node, "machine", start, end) for node in targets]
+                restarted = sum(h["machine"] == machine and h["t"] < end + 30 for h in self.h["hosts"]) > sum(
+                    h["machine"] == machine and h["t"] < start for h in self.h["hosts"])
+                outages += [Outage(node, "power_off" if restarted else "machine", start, end) for node in targets]
         return outages
+
+    def await_controllers(self) -> None:
+        """A restarted controller cannot tell that its disk is old, so it has no vote while another is still away."""
+        outages = [o for o in self.outages if o.node.startswith("controller") and o.action != "degrade"]
+        for restart in (o for o in outages if o.action in RESTARTS):
+            restart.end = max(o.end for o in outages if o.start <= restart.end <= o.end)
 
     def settled(self, outage: Outage) -> Outage:
         """A restarted gateway needs the controllers' quorum, and the other origins' voters, before it can settle."""
         end = outage.end
         while outage.action in RESTARTS and end < self.end + 100 and (
                 not self.controller_quorum(end, end + SETTLING_S) or any(
-                    o.node.startswith("gateway") and o.start < end + SETTLING_S and end < o.end for o in self.outages)):
+                    o.node.startswith("gateway") and o.disabling() and o.start < end + SETTLING_S and end < o.end
+                    for o in self.outages)):
             end += 0.5
         return Outage(outage.node, outage.action, outage.start, end + SETTLING_S)
 
@@ -145,7 +168,7 @@ class World:
         return [o for o in self.outages if o.node.startswith(kind) and o.start <= end and start <= o.end + settling]
 
     def controller_quorum(self, start: float, end: float) -> bool:
-        return len({o.node for o in self.faults("controller", start, end)}) < 2
+        return len({o.node for o in self.faults("controller", start, end) if o.action != "degrade"}) < 2
 
     def gateways_in_order(self, start: float, end: float) -> set[int]:
         return set(range(len(GATEWAYS))) - {int(o.node[8:]) for o in self.unsettled if o.start <= end and start <= o.end}
@@ -160,9 +183,9 @@ class World:
         first, last = (bisect.bisect(samples, moment, key=lambda r: r["t"]) for moment in (start, end))
         return {r["site"] for r in samples[max(0, first - 1):last + 1]}
 
-    def site_faults(self, network: int, start: float, end: float) -> list[Outage]:
+    def site_faults(self, network: int, start: float, end: float, settling: float = SETTLING_S) -> list[Outage]:
         sites = {f"site:{site}" for site in self.sites(network, start, end)}
-        return [o for o in self.faults("site", start, end) if o.node in sites]
+        return [o for o in self.faults("site", start, end, settling) if o.node in sites]
 
     def announcing(self, site: int, moment: float) -> bool:
         return any({a["neighbour"]: a["announced"] for a in self.announcements[site] if a["t"] <= moment}.values())
@@ -177,15 +200,25 @@ class World:
         return any(max(0, start - 31) < a["t"] < end and not self.announcing(site, a["t"])
                    for a in self.announcements[site])
 
-    def whole(self, each: Record) -> bool:
-        """Whether both probes of that round that no rule covers were answered."""
-        return {CONTROL, CONTROL + 1} <= set(self.passed[each["network"], each["round"]])
+    def delivery(self, network: int, start: float, end: float) -> float:
+        """The share of that network's probes, of those that no rule covers, that were answered."""
+        rounds = self.rounds[network]
+        first, last = (bisect.bisect(rounds, moment, key=lambda r: r["t"]) for moment in (start, end))
+        answered = sum(port in self.passed[network, each["round"]]
+                       for each in rounds[first:last] for port in (CONTROL, CONTROL + 1))
+        return answered / max(1, 2 * (last - first))
+
+    def cut_off(self, network: int, start: float, end: float) -> bool:
+        """Whether that network's site may have reached no quorum. Sites relay, so a partition from some nodes is not that."""
+        faults = self.site_faults(network, start, end, LINGERING_S)
+        quorum = self.controller_quorum(start, end) or len(self.gateways_in_order(start, end)) > 3
+        return not quorum or any(o.action in ("partition", "machine") and not o.peers for o in faults)
+
+    def chance(self, network: int, moment: float) -> float:
+        """How likely a packet sent then was to reach a site that had a quorum, and that lasted 5 s."""
+        if self.cut_off(network, moment, moment + 5):
+            return 0
+        return min(self.delivery(network, moment - 1, moment + 1), self.delivery(network, moment + 1, moment + 5))
 
     def path_works(self, network: int, moment: float) -> bool:
-        """Whether that network's probes were all answered from 1 s before to 5 s after, by a site with a quorum."""
-        rounds = self.rounds[network]
-        first, last = (bisect.bisect(rounds, moment + shift, key=lambda r: r["t"]) for shift in (-1, 5))
-        faults = self.site_faults(network, moment, moment + 5)
-        cut_off = any(o.action in ("partition", "degrade", "machine") for o in faults)
-        quorum = self.controller_quorum(moment, moment + 5) or len(self.gateways_in_order(moment, moment + 5)) > 3
-        return last > first and all(map(self.whole, rounds[first:last])) and quorum and not cut_off
+        return self.chance(network, moment) == 1
