@@ -211,8 +211,21 @@ nobody served. What is free is a client outside the door. A strained gateway now
 The door at first went on widening for a second after lateness had returned, and the delay overshot to 1.8 s. It now shuts at once while
 it is still opening.
 
-On real packets this keeps 17,000 to 22,000 answers a second where 30,000 can be carried, but the median wait stayed over 5 s in the 24 s
-measured, where the model settles under 1.5 s. There the clients and sites share the gateway's cores, and we have not found out whose queue it is.
+On real packets the benchmark then reported a median wait over 5 s, where the model settles under 1.5 s. Most of that was the benchmark's. Its percentiles counted
+clients that were refused at the SYN, which have no wait, so once those were half of all outcomes the median ran off the end of the histogram. And its clients, short of
+CPU themselves, began more in each turn than they finished. We asked the kernel, for one answer in 16, how long it had lain in the client's socket.
+Each row is one run with 45,000 offered, on 8 cores of a busy machine.
+
+| Benchmark | Median wait | Part of the mean wait spent unread at the client | Answers a second |
+| --- | --- | --- | --- |
+| As it was, at a busier time | "over 5 s", with a mean of 2.0 s | 35% | 6,100 |
+| Percentiles of the waits alone | 1.6 s | 67% | 9,500 |
+| Clients also begin at most 48 requests in a turn, and a refused one gives up its backlog | 0.41 s | 7% | 12,200 |
+
+What remains is the gateway's, and by design: it lies in the workers' queues and the tunnel socket, around the 0.4 s at which closing begins. With a core to itself the
+gateway gave 0.55 s. We changed nothing in it. Two things could be better. The tunnel socket's lag is the time since it was last empty, which overstates the wait,
+so the first closings overshoot: 15,000 connections fell to 1,700 before they rose to about 4,000. And in one run before the clients were mended, in which other work left the
+whole benchmark only a small part of its cores, waits did exceed 5 s while the gateways were still closing connections.
 
 ## A false siege
 
