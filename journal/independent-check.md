@@ -37,6 +37,9 @@ used show nothing either way. The findings below do not depend on that.
 | Behind links that delivered a few percent, connections were nudged and still timed out with no reset | 6 and 4 in two runs of `lossy.txt` |
 | The first cure for that, a reset after 20 s without progress, lost more connections | No hang, but 48 of 551 cases lost, against 21 of 604 and 8 of 664. One first request was reset unanswered 2.5 s after the flood ended, which is half-accepted |
 
+With applications that answered in 35 ms, 10 spans in `slow.txt` used 91.4 to 94.7% of the caps, and no client stalled then. The permits allow
+96.6% at best. The machine was busy, and the applications' true answer times were not recorded.
+
 When a worker is killed its clients read an end of file, not a reset (48 in `disks.txt`). The judge accepts that, since every answer here has a length.
 
 ### Where the third judge was wrong
