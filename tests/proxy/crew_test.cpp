@@ -68,9 +68,8 @@ TEST(Crew, AnApplicationOverTlsMustProveItsName) {
     setup.mutable_services(0)->set_application_name(name);
     setup.mutable_services(0)->set_application_ca(identity.certificate);
     Rig rig(setup);
-    Peer client = rig.connect();
-    EXPECT_EQ(status_of(client.ask(kGet)), status);
-    EXPECT_EQ(status_of(client.ask(kGet)), status);
+    EXPECT_EQ(status_of(rig.connect().ask(kGet)), status);
+    EXPECT_EQ(status_of(rig.connect().ask(kGet)), status);
   }
   EXPECT_EQ(application.receipts().size(), 2);
 }
