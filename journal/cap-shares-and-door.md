@@ -158,6 +158,18 @@ The model has three origins 35, 55 and 125 ms away, and runs for 30 s. Each row 
 
 The opening requests are not counted, and the late shares are of answered requests. The 46 fall where catching up fills every origin at once, which no gateway can tell from overload.
 
+On real packets we gave the lab's wire those delays and ran both versions side by side, on a busy machine: 2,400 clients, 1,250 requests/s, which is 87% of the
+caps, and answers of 20 ms. On two seeds, on time rose from 85.4% and 87.6% to 97.4% and 98.5%, and 503s fell from 338 and 271 to 4 and 13. The judge called none of them needless, before or
+after, since demand passed 90% in those seconds. The runs on separate machines were not repeated. Other scenarios, once each with 6 to 12 sites and few rule changes, lost nothing:
+
+| On time | Before | After |
+| --- | --- | --- |
+| `quiet` | 99.44% | 99.55% |
+| `mission` at 1:2000, for 120 s | 99.28% | 99.42% |
+| `over-cap`, with a small flood | 78.8% | 79.0% |
+| `bots`, for 120 s, with a small flood | 94.4% | 95.8% |
+| `faults-overlap` at 1:2000, with a small flood | 89.5% | 89.7% |
+
 ## Permits that nobody used
 
 The independent check had seen spans at 94.6% with no known cause, and 90.6% beside a draining gateway.
@@ -179,8 +191,9 @@ a quarter of the share are still paced strictly. Stalls still cost something, an
 **Drains.** We guessed that the draining gateway kept a tenth of its share, and it did, but lending that gained under half a point. Its loan rose and fell with
 each handful of newcomers, and each fall loses those permits for a second. Having the borrower hand permits back would avoid that, but the cap's safety would
 then rest on a message. Instead loans shrink slowly while the borrower has a queue, and a draining gateway leaves newcomers to its sibling. In the model the worst span of such an origin
-went from 77% to 97.5%. Under the independent check's clients, origins with a draining gateway had received as little as 87 of 120 a second
-and now mostly 114 to 120.
+went from 77% to 97.5%. Under the independent check's clients, origins with a draining gateway went from 92.0% of their caps over 26 s
+to 97.6%, in one run each. `cap.txt` then passed with 36 spans. But in that drain's run 5 spans of 58 were still under 95%, where 11 of 54 had been. The machine was so
+overloaded that clients stalled for over a second in both, and the spans we looked into held repeated stalls.
 
 **Small shares.** With a share of 4 the reserve was 4 requests, which a lull often outlasts. With 8, no seed of 100 had a span under 95%, where 7 had, and with five origins
 of three gateways none where 14 had. It costs a fifth of the prompt answers at that size, so shares of 12 and more keep their reserve.
