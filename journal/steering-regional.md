@@ -97,6 +97,26 @@ changes, so it is done only when 3% of requests are already late.
 On the 24 seeds kept for reporting, `regional` came to 96.15 / 93.2. So the worst seed still misses 94. With seeds a point apart, that takes a
 mean near 96.7, and we did not go back to tune on those seeds.
 
+## A second look at the worst seeds
+
+Of seeds 1 to 48, two were under 94. We printed every plan's forecast beside what followed.
+
+- **Seed 24 slept through the ramp.** Neighbours' counters come 2 s late, and the ramp was taken to be over. The planner saw 0.2% of misses at 24 s, changed
+  nothing and rested for 10 s, while 14% were late. A rest now ends once the load is 1.3 times what the plan was made for. That seed went from 92.6 to 94.2.
+- **Seed 19 was not helped by its later plans.** From 56 s on, each promised 0.7 to 2.8 points, and misses went from 7% to 10%. So we tried making the planner
+  wary of harm that it would cause, against harm that is already there. That was worse, so we also tried the opposite.
+
+| Seeds 1 to 48 | Mean | Worst | Changes |
+| --- | --- | --- | --- |
+| Before | 96.17 | 92.2 | 72 |
+| Ending an outgrown rest, which we kept | 96.20 | 92.2 | 72 |
+| That, and new harm at a site priced 1.6 times | 95.98 | 92.6 | 46.5 |
+| That, and new harm priced 0.75 times | 96.27 | 93.3 | 94 |
+| That, and load attributed from 24 samples over 2 minutes, in 30 rounds | 96.21 | 92.8 | 69.5 |
+
+The bolder price gains no more than the noise, for 30% more changes. On seeds 101 to 124 the change that we kept moves no published figure of `regional`, `mission`
+(with and without sFlow), `cold-start` or `pulses`. **The worst seed is still 93.2.** Forecasts that stay rosy plan after plan point at the worlds' routes, and not at prices.
+
 ## CAIDA's graph
 
 We suspected the lab's placement, and then the limits on effort. It was a trap in the search. A real transit peers with thousands of networks, and

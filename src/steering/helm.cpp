@@ -18,6 +18,7 @@ constexpr double kArrivalsBeforeShaping = 100;
 constexpr Duration kRestAfterChanges = 15s;
 constexpr Duration kRestAfterNone = 10s;
 constexpr Duration kRestAfterRamp = 6s;  // A plan for a flood that was still growing is a first guess.
+constexpr double kOutgrownAt = 1.3;      // Times the load that a plan was made for.
 constexpr double kReluctancePerChange = 0.01;
 constexpr int kLongestRampTicks = 8;
 constexpr double kUrgentMisses = 0.03;  // Past this, the wait for a flood to stop growing is halved.
@@ -88,6 +89,7 @@ std::optional<Situation> Helm::tick(Instant now) {
   if (!goal || (goal == Goal::shape && !in_touch)) return std::nullopt;
   planning_ = true;
   planned_on_ramp_ = loads_.ramping();
+  planned_for_bps_ = loads_.newest().total_bits_per_s();
   ++situations_made_;
   proposal_is_stale_ = false;
   return situation(*goal, now);
@@ -136,7 +138,9 @@ void Helm::wear_on(Instant now) {
 }
 
 std::optional<Goal> Helm::goal_due(Instant now) const {
-  if (now < rest_until_) return std::nullopt;
+  // Neighbours' counters come late, so a flood that fills links can seem to have stopped growing.
+  const bool outgrown = loads_.newest().total_bits_per_s() > kOutgrownAt * planned_for_bps_;
+  if (now < rest_until_ && (!outgrown || now < shortest_rest_until_)) return std::nullopt;
   if (lacks_routes(now)) return Goal::relieve;
   if (overloaded_for_ > 0) {
     const double misses = measured().missed_share;
@@ -173,6 +177,7 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
   if (!shaping) rest_until_ = now + (proposal.changes.empty() ? kRestAfterNone : kRestAfterChanges);
   if (!shaping && planned_on_ramp_) rest_until_ = now + kRestAfterRamp;
   if (advice) rest_until_ = now + settling_;
+  shortest_rest_until_ = proposal.changes.empty() ? now : advice ? rest_until_ : now + kRestAfterRamp;
   if (shaping && !advice) {
     state_.shaping_tries_left = std::max(0, state_.shaping_tries_left - (proposal.changes.empty() ? 1 : 2));
     ++revision_;

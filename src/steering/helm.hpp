@@ -94,6 +94,8 @@ class Helm {
   int jumped_for_ = 0;
   std::optional<double> usual_misses_;
   Instant rest_until_;
+  Instant shortest_rest_until_;  // If the flood outgrows the last plan.
+  double planned_for_bps_ = 0;
   std::optional<Instant> restored_at_;
   std::uint64_t situations_made_ = 0;
   bool planning_ = false;

@@ -63,6 +63,19 @@ class HelmTest : public testing::Test {
   bool cut_off = false;
 };
 
+TEST_F(HelmTest, PlansAgainAtOnceIfAFloodOutgrowsWhatItChoseToAbsorb) {
+  gbps_at_s0 = 11;
+  std::optional<Situation> situation;
+  for (int ticks = 0; ticks < 10 && !situation; ++ticks) situation = tick();
+  ASSERT_TRUE(situation);
+  helm->adopt({.goal = Goal::relieve}, now);
+  EXPECT_FALSE(tick());
+
+  gbps_at_s0 = 18;
+  run_for(3s);
+  EXPECT_FALSE(is_plain());
+}
+
 TEST_F(HelmTest, AbsorbsASpikeAndShedsASustainedOverloadWithReasonsAndAnOutcome) {
   flood_for(1s);
   run_for(20s);
