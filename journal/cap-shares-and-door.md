@@ -195,6 +195,10 @@ went from 77% to 97.5%. Under the independent check's clients, origins with a dr
 to 97.6%, in one run each. `cap.txt` then passed with 36 spans. But in that drain's run 5 spans of 58 were still under 95%, where 11 of 54 had been. The machine was so
 overloaded that clients stalled for over a second in both, and the spans we looked into held repeated stalls.
 
+**Slow answers, still open.** With answers of 35 ms the independent check saw spans of 91.4 to 94.7% on a busy machine. In the model no permit idles: the mean is 96.5% at 35 ms and 95.6% at 45 ms,
+which is `1 / (1 + T)`. But a permit's round is no longer a second, so a span of 5 s holds a bunch four times or five. The worst span is 95.6% at 20 ms, 93.0% at 35 ms and 92.3% at 45 ms, with caps of 60.
+The strict pace gave 95.3% and 93.9% for the last two, so the rest of 20 ms costs something here. We kept it, since stalls are what real runs showed and neither pace holds at 45 ms.
+
 **Small shares.** With a share of 4 the reserve was 4 requests, which a lull often outlasts. With 8, no seed of 100 had a span under 95%, where 7 had, and with five origins
 of three gateways none where 14 had. It costs a fifth of the prompt answers at that size, so shares of 12 and more keep their reserve.
 
