@@ -15,6 +15,8 @@ constexpr Duration kResetDeadline = 5s;
 /// While the lab loses its packets, a connection may yet recover. It has this long from the packet that shows
 /// that it has stopped.
 constexpr Duration kStandstillDeadline = 25s;
+/// One whose bytes were lost also has this long from their first sending, since its client waits for 80 s.
+constexpr Duration kLostBytesDeadline = 70s;
 
 /// A fault from when it was done until it was undone.
 struct Outage {

@@ -123,11 +123,17 @@ class Wait {
     return first != nullptr && first->at - cookie->at < kStandstillDeadline ? first->at : cookie->at;
   }
 
+  /// When it should have been reset at the latest, or about kNever.
+  [[nodiscard]] Instant standstill_deadline() const {
+    const Instant deadline = standstill_shown() + kStandstillDeadline;
+    const bool only_shook_hands = story_.connection->bytes_acked == 0 && adoption() == kAlways;
+    if (!next_byte_never_arrived(first_cookie()) || only_shook_hands) return deadline;
+    return std::max(deadline, std::max({first_copy().at, last_read(), adoption()}) + kLostBytesDeadline);
+  }
+
   [[nodiscard]] Excuse excuse() const {
     if (!next_byte_never_arrived(first_cookie())) return Excuse::too_late;
-    const auto first_loss = std::ranges::find_if(
-        story_.packets, [this](const ClientPacket* packet) { return holds_next_byte(*packet); });
-    if (first_arrival((*first_loss)->at) == nullptr) return Excuse::unheard;
+    if (first_arrival(first_copy().at) == nullptr) return Excuse::unheard;
     return first_cookie() == kNever ? Excuse::no_cookie : Excuse::too_late;
   }
 
@@ -136,6 +142,23 @@ class Wait {
     const auto found = std::ranges::find_if(
         story_.attempts, [](const Attempt* attempt) { return attempt->ending != Ending::answered; });
     return found == story_.attempts.end() ? nullptr : *found;
+  }
+
+  /// Of the next byte, which must have been sent.
+  [[nodiscard]] const ClientPacket& first_copy() const {
+    return **std::ranges::find_if(story_.packets,
+                                  [this](const ClientPacket* packet) { return holds_next_byte(*packet); });
+  }
+
+  /// When a gateway could first take the connection on, or kAlways. A bare handshake is not enough.
+  [[nodiscard]] Instant adoption() const {
+    const ClientPacket* cookie = first_arrival(first_cookie());
+    if (cookie == nullptr) return kAlways;
+    const ClientPacket* first = first_arrival(cookie->at, [cookie](const ClientPacket& packet) {
+      const bool passes = packet.site == cookie->site || packet.sequence == cookie->sequence;
+      return passes && (packet.bytes > 0 || &packet != cookie);
+    });
+    return first != nullptr && first->at - cookie->at < kStandstillDeadline ? first->at : kAlways;
   }
 
   /// When the application finished the answer that the client was waiting for, or kAlways.
@@ -243,8 +266,7 @@ Duration last_wait(const Run& run, const ConnectionStory& story) {
 bool hung(const Run& run, const ConnectionStory& story) {
   if (story.connection->ending != Ending::timeout || !story.was_established()) return false;
   const Wait wait(run, story);
-  if (story.connection->at - wait.standstill_shown() - run.history.clock_error > kStandstillDeadline)
-    return true;
+  if (story.connection->at - run.history.clock_error > wait.standstill_deadline()) return true;
   const Duration length = wait.length(kAlways);
   const Duration since_failure = story.connection->at - wait.gateway_failed();
   return length > kResetDeadline &&

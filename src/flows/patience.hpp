@@ -5,8 +5,7 @@
 
 namespace seawall::flows {
 
-/// A connection or a handshake that makes no progress for this long is reset. It is a quarter of the timeout
-/// of payment SDKs, and long enough for a nudged client to get through a link that loses nine packets in ten.
+/// The least that a connection or a handshake may go without progress before it is reset.
 constexpr Duration kStallPatience = 20s;
 
 }  // namespace seawall::flows

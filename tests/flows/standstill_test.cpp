@@ -55,9 +55,23 @@ TEST_F(Standstills, EndWithin5SecondsIfAClientOnAClearPathSitsOnHalfARequest) {
   EXPECT_EQ(sites[0]->logic.directory().size(), 0);
 }
 
-// A stack that ignores nudges needs that time for its own next try.
-TEST_F(Standstills, AreBorneLongerIfNothingOfTheRequestHasCome) {
+TEST_F(Standstills, AreBorneForAsLongAsTheClientCanBeSureToWait) {
   const Call made = call();
+  advance(10min);
+  suspect_the_site();
+  advance(4s);  // the client answers a probe, so its request begins later
+  lose_data();
+  say(made.client, "pay");
+  gateways[0]->logic.connections().stalls().suspect(sites[1]->mesh.self());
+  advance(55s);
+  EXPECT_FALSE(was_reset(made.client));
+  advance(12s);
+  EXPECT_TRUE(was_reset(made.client));
+}
+
+TEST_F(Standstills, AreBorneFor20SecondsIfTheRequestMayBeOld) {
+  const Call made = call();
+  advance(10min);
   lose_data();
   say(made.client, "pay");
   suspect_the_site();
@@ -69,6 +83,7 @@ TEST_F(Standstills, AreBorneLongerIfNothingOfTheRequestHasCome) {
 
 TEST_F(Standstills, EndThoughTheWayInIsFullAndTheFirstResetsAreLost) {
   const Call made = call();
+  advance(10min);
   leave_gap(made.client);
   lose_all();
   ASSERT_TRUE(carries(made.server.socket, made.client, "an answer whose ACK is lost"));
@@ -136,7 +151,7 @@ TEST_F(Standstills, AreNotInferredFromAForgedSegment) {
   forged.sequence += 1'000'000;
   forged.payload = payload;
   inject(0, packet::build_tcp(forged));
-  advance(1min);
+  advance(2min);
   EXPECT_GT(gateways[0]->logic.connections().stalls().counts().nudges, 0) << "the forgery must have fitted";
   EXPECT_TRUE(converses(made));
 }
@@ -149,10 +164,11 @@ TEST(Stall, IsNoneWhileTheReceiverHasNoRoom) {
       const Bytes data(inbound ? 0 : 100);
       tracker.note_outbound({.sequence = 1000, .acknowledgement = 2000, .window = window, .payload = data},
                             now);
-      tracker.note_inbound({.sequence = inbound ? 2100U : 2000U, .acknowledgement = 1000, .window = window});
+      tracker.note_inbound({.sequence = inbound ? 2100U : 2000U, .acknowledgement = 1000, .window = window},
+                           Instant());
       Stall stall(tracker, now);
-      for (int second = 0; second < 60; ++second) stall.look(tracker, {.anything = true}, now += 1s);
-      EXPECT_EQ(stall.is_hopeless(now), window > 0);
+      for (int second = 0; second < 70; ++second) stall.look(tracker, {.anything = true}, now += 1s);
+      EXPECT_EQ(stall.is_hopeless(tracker, now), window > 0);
     }
   }
 }
@@ -160,22 +176,22 @@ TEST(Stall, IsNoneWhileTheReceiverHasNoRoom) {
 TEST(Stall, IsNoneWhileBytesKeepComingHoweverSlowly) {
   Instant now;
   Tracker tracker(999, 1999, now);
-  tracker.note_inbound({.sequence = 50'000, .acknowledgement = 1000});
+  tracker.note_inbound({.sequence = 50'000, .acknowledgement = 1000}, Instant());
   Stall stall(tracker, now);
   for (std::uint32_t second = 1; second < 120; ++second) {
     const bool data = second % 15 == 0;
     if (data) tracker.note_outbound({.sequence = 1000, .acknowledgement = 2000 + second}, now);
     stall.look(tracker, {.anything = data, .data = data}, now += 1s);
-    EXPECT_FALSE(stall.is_hopeless(now));
+    EXPECT_FALSE(stall.is_hopeless(tracker, now));
   }
 }
 
 TEST(Stall, DoesNotCountThePauseOfItsGateway) {
   Tracker tracker(999, 1999, Instant());
-  tracker.note_inbound({.sequence = 2100, .acknowledgement = 1000});
+  tracker.note_inbound({.sequence = 2100, .acknowledgement = 1000}, Instant());
   Stall stall(tracker, Instant());
-  stall.look(tracker, {}, Instant(1min));
-  EXPECT_FALSE(stall.is_hopeless(Instant(1min)));
+  stall.look(tracker, {}, Instant(2min));
+  EXPECT_FALSE(stall.is_hopeless(tracker, Instant(2min)));
 }
 
 }  // namespace

@@ -283,22 +283,26 @@ void expect_hang_from(double deadline_s, const std::vector<Sent>& packets, std::
   EXPECT_EQ(timeout_after(packets, acked, deadline_s + 0.1).connections->hung, 1);
 }
 
-TEST(Survival, ATimeoutIsAHang25SecondsAfterABareAckShowedThatBytesWereLost) {
-  expect_hang_from(45, {{11, true, 0, 80}, {12, false, 80, 20}, {20, true, 100}, {30, true, 100}}, 80);
+TEST(Survival, ATimeoutIsAHang70SecondsAfterBytesWereLostIfABareAckShowedIt) {
+  expect_hang_from(82, {{11, true, 0, 80}, {12, false, 80, 20}, {20, true, 100}, {30, true, 100}}, 80);
+}
+
+TEST(Survival, AStallThatShowsLateGets25Seconds) {
+  expect_hang_from(95, {{11, true, 0, 80}, {12, false, 80, 20}, {70, true, 100}, {80, true, 100}}, 80);
 }
 
 TEST(Survival, ProgressGivesAStalledConnectionAnother25Seconds) {
   expect_hang_from(
-      55, {{10.5, true, 0}, {11, false, 0, 80}, {11, false, 80, 20}, {20, true, 100}, {30, true, 0, 80}}, 80);
+      95, {{10.5, true, 0}, {11, false, 0, 80}, {11, false, 80, 20}, {20, true, 100}, {70, true, 0, 80}}, 80);
 }
 
 TEST(Survival, AHandshakeWhoseAckArrivedMayNotTimeOut) {
   expect_hang_from(35.5, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80, 0, 1}}, 0);
-  expect_hang_from(45, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80}}, 0);
+  expect_hang_from(90, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80}}, 0);
 }
 
 TEST(Survival, ASegmentThatCameBeforeAnyCookieShowedNothing) {
-  expect_hang_from(65, {{11, false, 0, 80}, {12, true, 80, 20}, {30, true, 0, 80}, {40, true, 100}}, 80);
+  expect_hang_from(115, {{11, false, 0, 80}, {12, true, 80, 20}, {30, true, 0, 80}, {90, true, 100}}, 80);
 }
 
 TEST(Survival, AnAnswerThatStandsStillIsAHangWhateverIsLostLater) {

@@ -51,7 +51,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   if (known != flows_.end() &&
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.way = way;
-    known->second.tracker.note_inbound(*segment);
+    known->second.tracker.note_inbound(*segment, now);
     stalls_.note_heard(known->first, known->second, *segment, now);
     stack_.write(frame.ip);
   } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
@@ -131,7 +131,7 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   const FlowId id = last_id_ = last_id_.next();
   const std::uint32_t cookie = handshake.cookie.value();
   Tracker tracker(cookie, handshake.client_isn, now);
-  tracker.note_inbound(first);
+  tracker.note_inbound(first, now);
   FlowState& state = flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second;
   if (silent.empty()) stalls_.note_late_start(flow, state, first, now);
   stalls_.note_heard(flow, state, first, now);

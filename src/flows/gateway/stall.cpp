@@ -5,6 +5,8 @@
 namespace seawall::flows {
 namespace {
 
+/// Payment SDKs wait 80 s. The rest is for what a request may have spent unseen, such as on its SYNs.
+constexpr Duration kPatienceWithARequest = 65s;
 constexpr int kLooksBeforeNudging = 2;
 /// Time in which the gateway was paused or too busy to help does not count by itself.
 constexpr int kLeastLooks = 5;
@@ -47,10 +49,11 @@ bool Stall::client_needs_nudging() const {
   return inbound_.looks >= kLooksBeforeNudging;
 }
 
-bool Stall::is_hopeless(Instant now) const {
+bool Stall::is_hopeless(const Tracker& tracker, Instant now) const {
   const bool holds_back = data_came_ && now - *data_came_ >= kPatienceOnAClearPath &&
                           silences_ <= kMostSilencesOnAClearPath && inbound_.looks >= kLeastLooks;
-  return holds_back || inbound_.is_too_long(now) || (heard_ && outbound_.is_too_long(now));
+  const bool runs_out = inbound_.is_too_long(now) && now - tracker.last_in_step() >= kPatienceWithARequest;
+  return holds_back || runs_out || (heard_ && outbound_.is_too_long(now));
 }
 
 }  // namespace seawall::flows

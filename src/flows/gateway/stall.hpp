@@ -17,7 +17,7 @@ class Stall {
   /// Nothing more was acknowledged since the last look, though something is outstanding.
   [[nodiscard]] bool answer_is_stuck() const { return answer_is_stuck_; }
   /// As of the last look. The client is then better served by a reset than by its own timeout.
-  [[nodiscard]] bool is_hopeless(Instant now) const;
+  [[nodiscard]] bool is_hopeless(const Tracker& tracker, Instant now) const;
 
  private:
   /// One direction's time without progress.

@@ -140,7 +140,7 @@ StallWatch::Outcome StallWatch::attend(Visit& visit, FlowState& state, Instant n
   // ACK.
   if (news.all_clear && !news.data && visit.stall.client_needs_nudging()) tracker.forget_missing_bytes();
   visit.stall.look(tracker, news, now);
-  if (visit.stall.is_hopeless(now)) return Outcome::hopeless;
+  if (visit.stall.is_hopeless(tracker, now)) return Outcome::hopeless;
   if (news.anything && !tracker.misses_bytes() && !visit.stall.answer_is_stuck()) return Outcome::well;
 
   visit.silences = news.anything ? 0 : visit.silences + 1;

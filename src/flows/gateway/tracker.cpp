@@ -31,7 +31,7 @@ bool Tracker::surely_fits(const packet::TcpPacket& segment) const {
   return fits(segment) && (is_overtaken || is_between(segment.acknowledgement, acknowledged_, sent_));
 }
 
-void Tracker::note_inbound(const packet::TcpPacket& segment) {
+void Tracker::note_inbound(const packet::TcpPacket& segment, Instant now) {
   if ((segment.flags & packet::kRst) != 0) {
     client_reset_ |= is_between(segment.sequence, received_ - 1, received_ + kAcknowledgementSlack);
     return;
@@ -39,6 +39,7 @@ void Tracker::note_inbound(const packet::TcpPacket& segment) {
   advance(acknowledged_, segment.acknowledgement);
   advance(client_sent_, end_of(segment));
   if (!is_after(segment.sequence, arrived_)) advance(arrived_, end_of(segment));
+  if (is_all_clear(segment)) last_in_step_ = now;
   client_window_is_open_ = segment.window != 0;
   client_finished_ |= (segment.flags & packet::kFin) != 0;
 }
@@ -56,6 +57,7 @@ bool Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
   advance(received_, segment.acknowledgement);
   advance(arrived_, received_);
   advance(client_sent_, received_);
+  if (!is_bare(segment) && !repeats && !misses_bytes()) last_in_step_ = now;
   return repeats;
 }
 

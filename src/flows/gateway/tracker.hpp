@@ -15,7 +15,8 @@ class Tracker {
         received_(client_isn + 1),
         arrived_(received_),
         client_sent_(received_),
-        last_sent_(now) {}
+        last_sent_(now),
+        last_in_step_(now) {}
 
   /// Whether a segment from the client can belong to this connection.
   [[nodiscard]] bool fits(const packet::TcpPacket& segment) const;
@@ -23,7 +24,7 @@ class Tracker {
   /// each other, so a new connection on the same ports would often pass fits().
   [[nodiscard]] bool surely_fits(const packet::TcpPacket& segment) const;
   /// Takes a segment that fits.
-  void note_inbound(const packet::TcpPacket& segment);
+  void note_inbound(const packet::TcpPacket& segment, Instant now);
   /// True if it is a retransmission.
   bool note_outbound(const packet::TcpPacket& segment, Instant now);
   void note_our_reset(Instant now);
@@ -40,6 +41,9 @@ class Tracker {
   [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_ && our_window_is_open_; }
   /// Whether a segment from the client says that all it has sent has come.
   [[nodiscard]] bool is_all_clear(const packet::TcpPacket& segment) const;
+  /// When the client last said so, or was last sent something new with no bytes known to be missing. A
+  /// request that is stuck now began later.
+  [[nodiscard]] Instant last_in_step() const { return last_in_step_; }
   void forget_missing_bytes() { client_sent_ = arrived_; }
   [[nodiscard]] bool client_has_room() const { return client_window_is_open_; }
   /// Either end has reset the connection, or the client has all that we will ever send.
@@ -65,6 +69,7 @@ class Tracker {
   bool client_finished_ = false;
   bool client_reset_ = false;
   Instant last_sent_;
+  Instant last_in_step_;
 };
 
 }  // namespace seawall::flows
