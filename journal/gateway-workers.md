@@ -55,3 +55,17 @@ repeat is read to its end before it is replayed, and gets 422 if the rest differ
 
 Reading the design back as an attacker showed that such an upload holds its permit at the client's pace, so 60 slow
 uploads could stop a gateway with a share of 60. They are now limited to a quarter of the share.
+
+## A silence that did not come back
+
+On a busy machine `bench-gateway` once got no answer in a spell of 2 s. We could not make it happen again, and do not know its cause.
+
+| What we tried | What we saw |
+| --- | --- |
+| Six benchmarks at once on 8 cores of a busy machine: 150 spells of ours, with small and large requests | The longest gap between answers was 0.1 s, and the peers' was the same |
+| Freezing the site, the main process, the worker, or all of them and the controller, for 0.4, 1.2 and 1.9 s | Each silence was as long as the freeze, within 40 ms, with no refusal. So neither the lease, nor backoff, nor shedding stretches a short stall |
+| Freezing the controller alone | No silence |
+| Tracing the site's and the main process's threads and the worker for 14 s, reads aside | No file was opened, written or synced, so a busy disk does not hold them up |
+
+What fits is that some process on the path did not run for those 2 s. A spell without answers now reports its real length and the CPU time of each kind of process,
+which would show that.
