@@ -66,6 +66,9 @@ backlog that it began with. Serving doubted requests last, instead of refusing t
 On virtual time, 50 bots at 15% loss were all left unbanned by the old rule, with 350 answers each in 280 s. Now all are banned, after about 12. At 25% it takes about 43.
 With backoff unbounded, one of the 50 was then never refused at all. It had sent for 30 s without being hasty, which is a past, so it is only served last.
 
+A false refusal of another kind remains. On seed 1 a new client pipelined three bursts, each under 0.7 s after the last answer, and got one `slow_down` by the rule for a third
+request in a row. The old rule's run of seed 3 had one `slow_down` for a clean client too. Sparing the first few would widen every bot's allowance, and we have not measured by how much.
+
 ## What still gets through
 
 Bots that behave for 30 s, pause now and then, use a connection for each request, or lose so many packets that they stay within the rate. They get a fair share and no more.
