@@ -78,7 +78,7 @@ In the tables, a path is one in the dependency's own tree. A number in the verdi
 | `track_and_verify_wals_in_manifest` guards the log | Same file | Only logs that are closed |
 | Damage shows when the database is opened | Run | **Fault 10** |
 | Opening again after a failed sync makes what it finds durable | `avoid_flush_during_recovery`, same file | Holds. The log is flushed into new tables |
-| `DeleteFilesInRange` removes only what has expired | `include/rocksdb/convenience.h` | Holds. It may leave some, which the range deletion covers |
+| `DeleteFilesInRange` removes only what has expired | `include/rocksdb/convenience.h` | Holds. It passes over level 0, so the log's tables are moved out of that at once |
 | It resumes after a full disk | `tests/ledger/voter_test.cpp`, ours | Holds |
 
 ## The kernel's TCP and UDP

@@ -142,4 +142,60 @@ In a soak with keys kept for five minutes, the fullest gateway's disk still grew
 271 MB. One look at a running gateway showed a write-ahead file larger than its tables, and the limit on such files was 512 MB, so
 the guess was that they piled up while the index's buffer filled. The limit is now 128 MB. Throughput at 40,000 requests a second
 did not change, and neither did the growth: the next soak ended at 239 MB. So the guess was wrong, and no log of 512 MB was ever seen.
-The next suspect is expired tables that wait in level 0 for a compaction. That has not been checked.
+
+Then we listed the files, every 30 s in a soak with six sites, and drove one voter through two hours of virtual time at the same rate. About 30 MB were live.
+
+| What held the rest | Why |
+| --- | --- |
+| Write-ahead files, sampled at 22 to 97 MB | Buffers were flushed only when full, which took minutes. One file of 78 MB stayed after the log's flush, because the index had not had its own |
+| Tables, up to 139 MB | Each covered ten minutes, and `DeleteFilesInRange` passes over level 0. They stayed until four had gathered |
+| `flows.log`, the manifest, options | Under 0.1 MB together. There is no preallocation and no LOG file |
+
+So it was a sawtooth whose period was longer than the soak. Every limit was in bytes, and expiry is in time. Now each of the 32 steps of age flushes both
+buffers, so a table of the log holds one step, and it leaves level 0 at once. The range deletions went too: they made tables overlap, so that compaction rewrote answers.
+
+| | Before | After |
+| --- | --- | --- |
+| One voter on virtual time: disk; memory | 82 to 164 MB; 94 to 160 MB | 31 to 33 MB; 40 to 48 MB |
+| The small soak's last tenth: a gateway's disk; memory | 235 MB; 218 MB | 50 MB; 146 MB |
+
+The new test found a fault in the fix. A flush that is asked for while writes are stopped returns "try again", which we took for a failed disk.
+
+Compaction drops expired records only where new ones push it, so the index's tables are also compacted once they are a retention old. We considered compacting a
+slice of the keys at each step, but that would rewrite a small index 32 times a retention. After 6 million keys and then silence, with a retention of 150 s, 8 GB fell to 1 MB in 180 s.
+
+Merged keys still count afresh. Keeping their age would need it on the wire, and a log that expires out of order.
+
+## A rate that did not last
+
+`bench-ledger` carried 118,000 keys a second for 10 s, and 28,300 over two minutes. We had blamed the disk. It takes 2 GB/s, and the voters waited for it under 5% of the time.
+CPU time by thread showed RocksDB's one flush thread at a whole core, with writes stalled behind it. That had two causes.
+
+- RocksDB's threads belong to the process, so the benchmark's six voters shared one. No deployed voter does. The benchmark now gives each its own, and **that alone is most of the
+  gain**: the old code then carries all of 40,000 a second for two minutes.
+- The index's hash table had only moved the skip list's cost. A flush builds one from it, in random order, with two versions of each key. That was a quarter of a voter's CPU time.
+
+| Option | Why not, or what it did |
+| --- | --- |
+| Our own log files, written once | Not built. It halves the bytes written, and those were not the limit |
+| The whole index in memory | Not built. Over a gigabyte for an hour at full rate, and a slow start |
+| Our own memtable | Not built. It needs RocksDB's private headers |
+| Records wait in memory, and a sweep writes them in order | Chosen. The log has them already. The flush's samples in RocksDB fell from 8,708 to 416, and most keys are written once |
+
+The sweep first took 1 s. Under overload an answer comes later than that, so keys cost more just when there was least to spare. It takes 4 s. The price is a
+second stored format, since an earlier release would miss the keys that only the log has. Messages are also parsed one at a time now, in an arena.
+
+Old and new ran in turn on 8 cores, both with the mended benchmark and 80,000 offered. The machine's load was between 20 and 160.
+
+| Claimed a second | Old | New |
+| --- | --- | --- |
+| 4 gateways an origin, 50 s | 54,500; 58,300; 54,000 | 79,500; 79,000; 75,800 |
+| CPU for each key | 141; 119; 119 µs | 92; 86; 73 µs |
+| 2 gateways, 120 s | 51,300; 74,500; 67,900 | 75,400; 80,000; **52,900** |
+| CPU for each key | 117; 101; 108 µs | 84; 80; 102 µs |
+
+A fourth run like the bad one gave 60,400, with both owners' loops busy 98% of the time and the voters half idle. Once a loop is full, some votes are read too late and are
+wasted. That is open. At 40,000 offered, in one run each, the new code used less CPU (97 µs against 131) and had the longer waits (a median of 15 ms against 7).
+
+One voter at 30,000 keys a second of virtual time, with 18 million stored, levelled off at 11 to 14 µs a key on its thread and 12 to 16 µs in flushes and compaction. An hour's
+108 million keys have not been tried.

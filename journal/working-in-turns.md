@@ -73,4 +73,4 @@ its writes to the TUN device. That caps a gateway at 25,000 a second at best, an
 about 15 µs on every key of the whole mesh, a quarter of it in RocksDB and as much in protocol buffers and malloc.
 
 Every figure above lasted seconds. The one run of two minutes, made last, carried 28,300 of 40,000 claims a second, and a repeat on a busy machine 24,800.
-That should be looked into first.
+The cause is in [the ledger's journal](ledger-claims.md#a-rate-that-did-not-last).
