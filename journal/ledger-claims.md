@@ -116,6 +116,13 @@ An origin 3 s from the others could never win a claim, since the window was 3 s.
 that, seed 674 of the simulation left a key used up. A trace showed an older fault: the release went only to the one voter that had been asked,
 and that voter came back with a disk from between the claim and the release. Releases now go to every seat.
 
+## A split vote
+
+With one origin dead, two attempts with one key came through the other two within 80 ms. Each had its own origin's yes. Both waited for the other's release, gave up together,
+tried again together, and got 503 after 2.1 s. A random pause would only have made that rarer. Attempts now have an order, by their owner's run: in a split the lower yields at once,
+and the higher keeps asking for up to 3 s. Yielding is an ordinary release, so the argument for safety is the same. Neither yields while a third vote may still come, since a dead
+gateway's claim at one voter would then block a key that two others could grant.
+
 ## Keys that were never sent
 
 In one run 22 of the 39 keys that a killed gateway left in doubt had not reached the application, because a claim takes far longer than

@@ -22,6 +22,14 @@ void learn(Finding& finding, const Vote& vote) {
   }
 }
 
+/// Any order would do, so long as all owners use the same.
+bool is_outranked(const Attempt& own, const Record& others) {
+  const auto rank = [](const Attempt& attempt) { return std::pair(attempt.owner_run(), attempt.number()); };
+  return std::ranges::any_of(others.attempts(), [&](const Attempt& other) {
+    return other.state() == CLAIMED && rank(other) > rank(own);
+  });
+}
+
 }  // namespace
 
 Owner::Owner(std::uint64_t run, Layout layout, Links links)
@@ -158,6 +166,16 @@ bool Owner::awaits_votes(const Poll& poll) const {
       poll.ballots, [&](const Ballot& ballot) { return ballot.awaited && links_.reachable(ballot.voter); });
 }
 
+// The voters within reach are a majority, and are divided between this attempt and others.
+bool Owner::is_split(const Poll& poll) const {
+  const auto votes = [&](Vote::Kind kind) {
+    return static_cast<size_t>(std::ranges::count(poll.ballots, kind, &Ballot::vote));
+  };
+  const Attempt* rival = leading_attempt(poll.finding.record);
+  return rival != nullptr && rival->state() == CLAIMED && votes(Vote::NO) < layout_.majority() &&
+         votes(Vote::YES) + votes(Vote::NO) >= layout_.majority();
+}
+
 bool Owner::is_slow(const Poll& poll, Instant now) {
   return now - poll.began >= kSlow;
 }
@@ -182,7 +200,11 @@ void Owner::review(std::uint64_t number, Instant now) {
     // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
     const bool news_may_follow = rival != nullptr && !is_slow(poll, now) &&
                                  (rival->state() == CLAIMED || rival->state() == ANSWERED_ELSEWHERE);
-    if ((worth_asking_again && !tired) || news_may_follow) return;
+    // Attempts that split the vote would wait for each other, and give up together. So all but one yield at
+    // once.
+    const bool waits = is_split(poll) ? !tired && !is_outranked(poll.ticket.attempt, poll.finding.record)
+                                      : (worth_asking_again && !tired) || news_may_follow;
+    if (waits) return;
   }
   if (heard || tired) failing_[shard] = !heard;
 

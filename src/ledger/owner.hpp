@@ -116,6 +116,7 @@ class Owner {
   [[nodiscard]] bool usable(NodeId voter);
   [[nodiscard]] static bool counts(const Ballot& ballot, const Poll& poll);
   [[nodiscard]] bool awaits_votes(const Poll& poll) const;
+  [[nodiscard]] bool is_split(const Poll& poll) const;
   [[nodiscard]] static bool is_slow(const Poll& poll, Instant now);
   void review(std::uint64_t number, Instant now);
   void finish(Poll poll, bool won);

@@ -79,6 +79,16 @@ class Mesh {
     return std::move(*result);
   }
 
+  /// Gateways 0 and 1 claim at the same moment.
+  std::vector<Decision> claim_at_two(const KeyedRequest& request) {
+    std::vector<Decision> results;
+    for (const size_t index : {0, 1})
+      gateways_[index]->ledger.claim(request,
+                                     [&](Decision decision) { results.push_back(std::move(decision)); });
+    await([&] { return results.size() == 2; });
+    return results;
+  }
+
   /// Retries as a client does, while the verdict is one that passes.
   Decision claim(size_t index, const KeyedRequest& request) {
     for (int tries = 0;; ++tries) {
@@ -214,6 +224,17 @@ TEST(Ledger, ARetryIsNotToldThatARefusedRequestIsRunning) {
   ASSERT_EQ(mesh.state_of("k"), "running");
   EXPECT_EQ(mesh.claim_once(0, mesh.payment("k")).verdict, Verdict::unavailable);
   EXPECT_EQ(mesh.claim_once(1, mesh.payment("k")).verdict, Verdict::unavailable);
+}
+
+TEST(Ledger, OneOfTwoRivalsRunsWhileTheThirdOriginIsDead) {
+  Mesh mesh(3, 1);
+  mesh.stop(2);
+  for (int key = 0; key < 20; ++key) {
+    std::vector<Verdict> verdicts;
+    for (const Decision& decision : mesh.claim_at_two(mesh.payment(std::to_string(key))))
+      verdicts.push_back(decision.verdict);
+    ASSERT_THAT(verdicts, testing::UnorderedElementsAre(Verdict::proceed, Verdict::running)) << key;
+  }
 }
 
 TEST(Ledger, ARestartFreesTheKeysOfRequestsThatWereNeverSent) {

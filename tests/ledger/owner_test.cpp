@@ -33,8 +33,24 @@ class OneClaim : public testing::Test {
     owner.handle_reply({voter}, reply, now);
   }
 
+  /// The third voter is dead, and the second has said yes to an attempt of that run.
+  void split_vote_with(std::uint64_t rival_run) {
+    third_is_up = false;
+    say_yes(0, {1, 1, 1});
+    Reply no;
+    no.set_owner_run(kRun);
+    Vote& vote = *no.add_votes();
+    vote.set_number(1);
+    vote.set_kind(Vote::NO);
+    vote.mutable_record()->add_attempts()->set_owner_run(rival_run);
+    owner.handle_reply({1}, no, now);
+  }
+
   Instant now{1h};
-  Owner owner{kRun, layout_of(mesh_of(3, 1)), {[](NodeId) { return true; }, [](NodeId, std::string_view) {}}};
+  bool third_is_up = true;
+  Owner owner{kRun,
+              layout_of(mesh_of(3, 1)),
+              {[this](NodeId id) { return id.value != 2 || third_is_up; }, [](NodeId, std::string_view) {}}};
   std::optional<bool> won;
 };
 
@@ -73,6 +89,25 @@ TEST_F(OneClaim, WaitsForAReleaseThatItHasOvertaken) {
   say_yes(0, {1, 1, 1});
   say_yes(1, {1, 1, 1});
   EXPECT_EQ(won, true);
+}
+
+TEST_F(OneClaim, YieldsASplitVoteAtOnceToAHigherAttempt) {
+  split_vote_with(kRun + 1);
+  EXPECT_EQ(won, false);
+}
+
+TEST_F(OneClaim, OutlastsALowerAttemptInASplitVote) {
+  split_vote_with(kRun - 1);
+  owner.tick(now += 2s);
+  EXPECT_FALSE(won.has_value());
+  say_yes(1, {1, 1, 1});
+  EXPECT_EQ(won, true);
+}
+
+TEST_F(OneClaim, GivesUpASplitVoteIfTheOtherNeverYields) {
+  split_vote_with(kRun - 1);
+  owner.tick(now += 3s);
+  EXPECT_EQ(won, false);
 }
 
 TEST_F(OneClaim, DoesNotWinAfterItsWindow) {
