@@ -97,7 +97,7 @@ four causes. Which of the first two the soak met is not known.
 
 ### How long to wait
 
-`full-link.toml --policy static`, seed 1, one run each, four at a time on 8 busy cores. All were judged by the stricter check. The
+`full-link.toml --policy static`, seed 1, one run each, four at a time on 8 busy cores. The check gave every stall 25 s. The
 rows of 4 and 10 s, and the first of 20, unwound timers only on links judged troubled, which missed many.
 
 | Reset after | Hung | Reset | Timed out, excused | Answered at all | On time |
@@ -106,20 +106,27 @@ rows of 4 and 10 s, and the first of 20, unwound timers only on links judged tro
 | 4 s | 0 | 2,019 | 593 | 99.23% | 10.1% |
 | 10 s | 0 | 375 | 349 | 99.99% | 11.1% |
 | 20 s | 1, paced by BBR | 62 | 336 | 100.00% | 11.0% |
-| 20 s, as it is now | 0 | 36 | 325 | 100.00% | 11.0% |
+| 20 s, unwinding as now | 0 | 36 | 325 | 100.00% | 11.0% |
 | 30 s | 0 | 13 | 305 | 100.00% | 8.0% |
+| 20 s, and 65 s from last being in step | 0 | 14 | 318 | 100.00% | 12.7% |
 
-The last run had a reset that came after 5.3 s. Three segments had reached the site and were never acknowledged, in the burst
+The last row is the present code, three at a time, and is judged by the final check, which finds 19 hangs in the first row.
+The run at 30 s had a reset that came after 5.3 s, under the 4 s rule described below. Three segments had reached the site and were never acknowledged, in the burst
 after the flood; why is not known. On six sites that lost from 18 to 88%, with two shifts, 92.7% of moved connections survived with no
-resets, 74% at 4 s, 81% at 10 s and 94.2% with the present code. With 60 sites, `overwhelmed.toml` went from 2,498 of 2,498 to
+resets, 74% at 4 s, 81% at 10 s and 94.2% at 20 s. The final code gave 90.4% with only 11 resets, so unheard timeouts decide that
+figure and it is noisy. With 60 sites and 20 s, `overwhelmed.toml` went from 2,498 of 2,498 to
 2,497 of 2,503, and from 90.6% on time to 90.8%, in one run each with few rule changes.
 
 I had expected an early reset to help, since a retry has a fresh timer. It does the opposite. A retry has to get a SYN and then a cookie through
 with nobody to nudge it, so resetting at 4 s made more timeouts than never resetting. The promise's 5 s therefore cannot hold for every connection
-that stalls. 30 s would save a few more connections than 20 s, but would widen by half what the check must excuse.
+that stalls.
 
-The 4 s rule for a clear path needs data to have just arrived. Without that condition it would reset every client that ignores nudges and
-sent into a dead site, since such a client answers probes long before its next try.
+I first chose 20 s. The independent check's `lossy.txt`, whose worst paths deliver 1 to 6%, then lost 48 of 551 cases, against 8 of 664 and 21 of 604
+with no resets. Survival is the main promise, so the gateway now uses all the time that it knows the client to have. It then lost 20 of 669.
+
+Until last there was one more rule, aimed at the soak's case: a reset 4 s after a client's last data, if bytes were still missing and it answered
+nearly every probe. In `lossy.txt` that ended three connections on paths that were fairly good, one of them while it was retransmitting. Three runs without it had no hang and no
+late reset, so it went. If the soak's case comes again, it gets a reset before its timeout, but not within 5 s.
 
 A gap used to be harmless, but now leads to a reset, and a forged segment need only fall within 32 MB of the right number to make one. So the
 gateway keeps probing, and believes a client that names the exact number.

@@ -121,7 +121,7 @@ their request had been lost. A packet did arrive, so the letter of the promise c
 will give up, and resetting all such connections would lose those that recover. Bare ACKs had never counted, and still do not while bytes are
 missing. The report counts these timeouts under their own name.
 
-That excuse was later cut down to 25 s, once the gateway [reset such connections](ending-connections.md#connections-that-stand-still). The new rule was
+That excuse was later given a deadline, once the gateway [reset such connections](ending-connections.md#connections-that-stand-still). The new rule was
 added beside the old ones, so it can only find more. Its first version took a second segment for a sign of the stall even if no cookie had come
 before it, although the filter must drop that one.
 

@@ -43,12 +43,12 @@ class Standstills : public Rig {
   void suspect_the_site() { gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self()); }
 };
 
-TEST_F(Standstills, EndWithin5SecondsIfAClientOnAClearPathSitsOnHalfARequest) {
+TEST_F(Standstills, EndBeforeTheTimeoutOfAClientThatSitsOnHalfARequest) {
   const Call made = call();
   leave_gap(made.client);
-  advance(3s);
+  advance(60s);
   EXPECT_FALSE(was_reset(made.client));
-  advance(1600ms);
+  advance(7s);
   EXPECT_TRUE(was_reset(made.client));
   EXPECT_TRUE(was_reset(made.server.socket));
   advance(5s);
@@ -167,7 +167,7 @@ TEST(Stall, IsNoneWhileTheReceiverHasNoRoom) {
       tracker.note_inbound({.sequence = inbound ? 2100U : 2000U, .acknowledgement = 1000, .window = window},
                            Instant());
       Stall stall(tracker, now);
-      for (int second = 0; second < 70; ++second) stall.look(tracker, {.anything = true}, now += 1s);
+      for (int second = 0; second < 70; ++second) stall.look(tracker, true, now += 1s);
       EXPECT_EQ(stall.is_hopeless(tracker, now), window > 0);
     }
   }
@@ -181,7 +181,7 @@ TEST(Stall, IsNoneWhileBytesKeepComingHoweverSlowly) {
   for (std::uint32_t second = 1; second < 120; ++second) {
     const bool data = second % 15 == 0;
     if (data) tracker.note_outbound({.sequence = 1000, .acknowledgement = 2000 + second}, now);
-    stall.look(tracker, {.anything = data, .data = data}, now += 1s);
+    stall.look(tracker, data, now += 1s);
     EXPECT_FALSE(stall.is_hopeless(tracker, now));
   }
 }
@@ -190,7 +190,7 @@ TEST(Stall, DoesNotCountThePauseOfItsGateway) {
   Tracker tracker(999, 1999, Instant());
   tracker.note_inbound({.sequence = 2100, .acknowledgement = 1000}, Instant());
   Stall stall(tracker, Instant());
-  stall.look(tracker, {}, Instant(2min));
+  stall.look(tracker, false, Instant(2min));
   EXPECT_FALSE(stall.is_hopeless(tracker, Instant(2min)));
 }
 

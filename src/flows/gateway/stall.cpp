@@ -10,10 +10,6 @@ constexpr Duration kPatienceWithARequest = 65s;
 constexpr int kLooksBeforeNudging = 2;
 /// Time in which the gateway was paused or too busy to help does not count by itself.
 constexpr int kLeastLooks = 5;
-/// A client whose data has just come sends the rest at once, and again when nudged. If it answers probes for
-/// this long and sends nothing, its own timer holds it back. With the looks' delay, this is under 5 s.
-constexpr Duration kPatienceOnAClearPath = 3400ms;
-constexpr int kMostSilencesOnAClearPath = 1;
 
 }  // namespace
 
@@ -21,14 +17,8 @@ bool Stall::Standstill::is_too_long(Instant now) const {
   return looks >= kLeastLooks && now - since >= kStallPatience;
 }
 
-void Stall::look(const Tracker& tracker, FlowState::News news, Instant now) {
-  heard_ = news.anything;
-  if (news.data) {
-    data_came_ = now;
-    silences_ = 0;
-  } else if (!heard_) {
-    ++silences_;
-  }
+void Stall::look(const Tracker& tracker, bool heard, Instant now) {
+  heard_ = heard;
 
   if (tracker.misses_bytes() && tracker.received() == inbound_.mark) {
     ++inbound_.looks;
@@ -50,10 +40,8 @@ bool Stall::client_needs_nudging() const {
 }
 
 bool Stall::is_hopeless(const Tracker& tracker, Instant now) const {
-  const bool holds_back = data_came_ && now - *data_came_ >= kPatienceOnAClearPath &&
-                          silences_ <= kMostSilencesOnAClearPath && inbound_.looks >= kLeastLooks;
   const bool runs_out = inbound_.is_too_long(now) && now - tracker.last_in_step() >= kPatienceWithARequest;
-  return holds_back || runs_out || (heard_ && outbound_.is_too_long(now));
+  return runs_out || (heard_ && outbound_.is_too_long(now));
 }
 
 }  // namespace seawall::flows

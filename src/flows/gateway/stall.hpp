@@ -1,7 +1,7 @@
 // Judges, from one look at a connection to the next, whether it has stalled and whether it is past saving.
 #pragma once
 
-#include "flows/gateway/flow_state.hpp"
+#include "flows/gateway/tracker.hpp"
 
 namespace seawall::flows {
 
@@ -10,7 +10,8 @@ class Stall {
   Stall(const Tracker& tracker, Instant now)
       : inbound_{tracker.received(), now}, outbound_{tracker.acknowledged(), now} {}
 
-  void look(const Tracker& tracker, FlowState::News news, Instant now);
+  /// `heard`: anything has come from the client since the last look.
+  void look(const Tracker& tracker, bool heard, Instant now);
 
   /// The same bytes from the client have been missing for longer than TCP needs to mend a single loss.
   [[nodiscard]] bool client_needs_nudging() const;
@@ -33,8 +34,6 @@ class Stall {
   Standstill outbound_;
   bool answer_is_stuck_ = false;
   bool heard_ = false;
-  std::optional<Instant> data_came_;
-  int silences_ = 0;  // looks since then that found no answer
 };
 
 }  // namespace seawall::flows

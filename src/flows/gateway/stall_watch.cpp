@@ -139,7 +139,7 @@ StallWatch::Outcome StallWatch::attend(Visit& visit, FlowState& state, Instant n
   // The client's own word outranks a gap that a forged segment made, once it can no longer be an overtaken
   // ACK.
   if (news.all_clear && !news.data && visit.stall.client_needs_nudging()) tracker.forget_missing_bytes();
-  visit.stall.look(tracker, news, now);
+  visit.stall.look(tracker, news.anything, now);
   if (visit.stall.is_hopeless(tracker, now)) return Outcome::hopeless;
   if (news.anything && !tracker.misses_bytes() && !visit.stall.answer_is_stuck()) return Outcome::well;
 

@@ -10,6 +10,7 @@
 #include <deque>
 #include <set>
 
+#include "flows/gateway/flow_state.hpp"
 #include "flows/gateway/stall.hpp"
 #include "flows/gateway/tcp_stack.hpp"
 
