@@ -12,6 +12,8 @@ constexpr Duration kLongestWait = 32s;
 /// A client that never speaks cannot confirm its reset.
 constexpr int kResetsForTheSilent = 3;
 constexpr size_t kMostSilent = size_t{1} << 18;
+/// Not counting the first probe of each, or a flood of bare handshakes would be answered twentyfold.
+constexpr size_t kMostSilentProbesInASecond = 10'000;
 constexpr int kMostPacketsInATurn = 2048;
 
 Handshake handshake_of(const packet::TcpPacket& first) {
@@ -240,7 +242,7 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
     silent.probed = true;
     router_.reply(silent.way,
                   probe_to_client(reminder.flow, reminder.cookie, silent.handshake.client_isn + 1));
-    return kFirstWait;
+    return kFirstWait * (1 + silent_.size() / kMostSilentProbesInASecond);
   }
   if (silent.resets == 0) {
     ++counts_.never_spoke;
