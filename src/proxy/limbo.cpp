@@ -117,7 +117,9 @@ void Limbo::hold(SharedPermit permit, const Endpoint& application) {
 }
 
 void Limbo::hold_for_all(const SharedPermit& permit) {
-  for (const auto& [application, knocker] : knockers_) knocker->hold(permit);
+  for (const auto& [application, knocker] : knockers_) {
+    if (!knocker->doubts_previous_run()) knocker->hold(permit);  // or it has been sent nothing
+  }
 }
 
 bool Limbo::bars(const Endpoint& application) const {
