@@ -4,19 +4,18 @@
 #include <functional>
 #include <utility>
 
+#include "flows/sequence.hpp"
+
 namespace seawall::lab::checks {
 namespace {
 
+using flows::is_after;
 using history::Attempt;
 using history::ClientPacket;
 using history::Ending;
 
 bool holds(const ClientPacket& packet, std::uint32_t byte) {
   return byte - packet.sequence < packet.bytes;
-}
-
-bool is_after(std::uint32_t number, std::uint32_t mark) {
-  return static_cast<std::int32_t>(number - mark) > 0;
 }
 
 class Wait {
