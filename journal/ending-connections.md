@@ -126,7 +126,8 @@ with no resets. Survival is the main promise, so the gateway now uses all the ti
 
 Until last there was one more rule, aimed at the soak's case: a reset 4 s after a client's last data, if bytes were still missing and it answered
 nearly every probe. In `lossy.txt` that ended three connections on paths that were fairly good, one of them while it was retransmitting. Three runs without it had no hang and no
-late reset, so it went. If the soak's case comes again, it gets a reset before its timeout, but not within 5 s.
+late reset, so it went. If the soak's case comes again, it gets a reset before its timeout, but not within 5 s. One run of `lossy.txt` on the
+present code lost 27 of 721, with seven single moves under 95%, and had one timeout that its judge calls a hang.
 
 A gap used to be harmless, but now leads to a reset, and a forged segment need only fall within 32 MB of the right number to make one. So the
 gateway keeps probing, and believes a client that names the exact number.
