@@ -59,7 +59,7 @@ class Admission {
   /// order, except that no source may crowd out the others. If the client has left, return the permit unused.
   void request(const IpAddress& source, Standing standing, OnDecision on_decision);
 
-  /// Ask once for each refusal, and each request of an established client. True means: close its connection
+  /// Ask once for each request of an established client. True means: close its connection
   /// after the answer, because another origin has more room.
   bool should_move_client();
 

@@ -134,7 +134,9 @@ void Desk::on_permit(CaseId id, std::optional<admission::Permit> permit) {
   }
   if (!permit) {
     const bool held = found->second.claim && !found->second.claim->can_release();
-    return refuse(id, held ? Refusal::key_held : Refusal::over_cap, admission_.should_move_client());
+    const bool room_elsewhere =
+        !admission_.mesh_is_busy() && found->second.standing != admission::Standing::suspect;
+    return refuse(id, held ? Refusal::key_held : Refusal::over_cap, room_elsewhere);
   }
   found->second.permit = std::move(permit);
   if (found->second.claim) found->second.claim->mark_sent();

@@ -205,6 +205,18 @@ TEST_P(Exchanges, RequestsBehindOneThatWaitedInVainDoNotWaitAgain) {
   EXPECT_TRUE(eventually([&] { return client.ask(post("4")).value().head.status == 200; }));
 }
 
+TEST_P(Exchanges, ARefusalThatMovesItsClientClosesAfterTheLastRequestBehindIt) {
+  rig.judge_with([](const Question& question, Ruling& ruling) {
+    ruling.set_refusal(static_cast<int>(Refusal::over_cap));
+    ruling.set_move_on(question.first_on_connection());
+  });
+  Peer client = connect();
+  client.send(post("1") + post("2"));
+  EXPECT_EQ(client.read_answer().value().head.find("Connection"), nullptr);
+  EXPECT_EQ(field(client.read_answer(), "Connection"), "close");
+  EXPECT_EQ(client.read_to_end(), Io::closed);
+}
+
 TEST_P(Exchanges, NothingIsCarriedOutBehindARefusalThatTheClientMayNotRead) {
   std::latch closed(1);
   rig.judge_with([&](const Question& question, Ruling& ruling) {

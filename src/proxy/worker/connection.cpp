@@ -105,10 +105,11 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   if (!pipelined || refused_behind_ == kMaxRefusedBehind) waited_in_vain_.reset();
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
   Exchange exchange(context_, service_, fiber_, client_, client_address_,
-                    {!used_, manner, waited_in_vain_, last_was_refused_}, lookahead_);
+                    {!used_, manner, waited_in_vain_, last_was_refused_, owes_move_}, lookahead_);
   const Exchange::Next next = co_await exchange.run();
   used_ = true;
   last_was_refused_ = exchange.was_refused();
+  owes_move_ = exchange.owes_move();
   waited_in_vain_ = exchange.waited_in_vain();
   idle_since_ = Clock::now();
   pace_.on_answer(idle_since_, exchange.told_to_slow_down());

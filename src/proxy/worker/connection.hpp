@@ -49,6 +49,7 @@ class Connection {
   bool used_ = false;
   bool banned_ = false;
   bool last_was_refused_ = false;
+  bool owes_move_ = false;
   std::optional<Refusal> waited_in_vain_;
   std::uint8_t refused_behind_ = 0;
   Instant idle_since_ = Clock::now();

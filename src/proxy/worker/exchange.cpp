@@ -56,7 +56,7 @@ Task<Exchange::Next> Exchange::serve() {
     co_await fiber_.wait(Fiber::kNever);
   }
   const wire::Ruling& ruling = *co_await ticket_.ruling();
-  move_on_ = ruling.move_on();
+  move_on_ |= ruling.move_on();
   if (ruling.has_replay()) co_return co_await replay(ruling.replay());
   if (ruling.has_refusal()) {
     const auto refusal = static_cast<Refusal>(ruling.refusal());

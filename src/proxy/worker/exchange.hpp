@@ -19,6 +19,7 @@ class Exchange {
     /// It has already waited, behind a request that waited in vain and got this.
     std::optional<Refusal> waited_behind;
     bool follows_refusal = false;
+    bool owes_move = false;
   };
 
   Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
@@ -27,6 +28,8 @@ class Exchange {
   Task<Next> run();
   [[nodiscard]] bool told_to_slow_down() const { return outcome_ == to_string(Refusal::slow_down); }
   [[nodiscard]] bool was_refused() const { return refused_; }
+  /// Whether a refusal would have closed the connection, but for the requests behind it.
+  [[nodiscard]] bool owes_move() const { return refused_ && move_on_; }
   /// The 503, if this request had to wait for it.
   [[nodiscard]] std::optional<Refusal> waited_in_vain() const { return waited_in_vain_; }
 
@@ -62,7 +65,7 @@ class Exchange {
   HeldBytes held_answer_;
   bool keyed_ = false;
   std::string key_;
-  bool move_on_ = false;
+  bool move_on_ = history_.owes_move;
   bool refused_ = false;
   std::optional<Refusal> waited_in_vain_;
   Next next_;
