@@ -70,10 +70,17 @@ reset_syn = {"kind": "unopened", "conn": "", "network": network, "role": "shared
              "why": "ConnectionRefusedError", "reset_at": 8, "bytes_acknowledged": False, "unanswered": []}
 in_header = {"t": 1, "offset": 24, "length": 4, "encrypted": False}
 lossy = remove("passed", lambda r: r["t"] < 10 and r["port"] == CONTROL)
+always_lossy = remove("passed", lambda r: r["port"] == CONTROL)
 unanswered = remove("answer", lambda r: r["attempt"] == first)
 refused = change("answer", "attempt", first, status=503)
 reset = change("close", "conn", conn, why="ConnectionResetError", t=9)
 let_through = add("passed", {**early, "port": early["ports"][6]})
+roll_back = add("passed", *({**r, "port": r["ports"][6]} for r in late[::4]))
+all_acknowledged = both(ended("TimeoutError"), change("close", "conn", conn, unanswered=[]))
+long_wait = both(remove("answer", lambda r: r["conn"] == conn and r["t"] > 6),
+                 change("close", "conn", conn, why="ConnectionResetError", t=30))
+stalled_handshake = {**reset_syn, "stage": "tls", "why": "ConnectionResetError", "t": 28, "reset_at": 28}
+peace = remove("fault", lambda r: True)
 DOCTORINGS = {
     "1 duplicate": add("receipt", honest.received[first]),
     "1 lost": remove("receipt", lambda r: r["attempt"] == first),
@@ -84,7 +91,7 @@ DOCTORINGS = {
     "1 outcome lost in peace": change("answer", "attempt", first, own="key_outcome_lost"),
     "1 false mismatch": change("answer", "attempt", first, own="key_mismatch"),
     "2 stale site": let_through,
-    "2 rollback": add("passed", *({**r, "port": r["ports"][6]} for r in late[::4])),
+    "2 rollback": roll_back,
     "2 lifted rule enforced": remove("passed", lambda r: r["port"] in {each["ports"][-2] for each in late}),
     "2 version reused": change("ack", "step", history["ack"][5]["step"], version=1),
     "2 blocked connection served": unblock,
@@ -113,6 +120,18 @@ DOCTORINGS = {
     "5 garbled": change("close", "conn", conn, why="ValueError"),
     "5 damaged answer": add("cut", {"t": 1, "attempt": first, "nonce": "0", "length": 50, "answer": "0"}),
     "5 hang on a lossy path": both(lossy, unanswered, ended("TimeoutError"), change("close", "conn", conn, nudged=[3.5])),
+    "5 hang with nothing unanswered, on a lossy path": both(lossy, unanswered, all_acknowledged),
+    "5 hang while the client's kernel held bytes back": both(unanswered, all_acknowledged, change(
+        "close", "conn", conn, unsent=9000, window=60000, pace=600)),
+    "5 broken on a lossy path, though its gateway was well": both(always_lossy, long_wait),
+    "3 half-accepted on a lossy path": both(always_lossy, add("unopened", {**stalled_handshake, "bytes_acknowledged": True})),
+    "3 needless refusal on a lossy path": both(always_lossy, peace, add("unopened", stalled_handshake)),
+    "3 clean request rejected on a lossy path": both(always_lossy, change(
+        "answer", "attempt", first, own="too_slow", status=408, t=25)),
+    "3 handshake ignored with nothing unanswered, on a lossy path": both(lossy, add("unopened", {**reset_syn, "reset_at": None})),
+    "2 announcing but silent on a lossy path": remove("passed", lambda r: r["t"] < 10 and (
+        2 < r["t"] < 6 or r["port"] != CONTROL or r["round"] % 4)),
+    "2 rollback on a lossy path": both(roll_back, remove("passed", lambda r: r["port"] == CONTROL and r["round"] % 20 == 0)),
     # After a slash stands what must not hide the violation.
     "3 needless refusal/after the handshake": change("close", "conn", conn, why="ConnectionResetError", t=9, reset_at=9,
                                                      bytes_acknowledged=False),

@@ -6,8 +6,8 @@ from collections import Counter, defaultdict
 from ipaddress import ip_address
 from typing import Any
 
-from common import (CAP, DOOMED, GATEWAYS, HIDDEN, OWN_LINES, PROBED, SERVICE, TIMEOUTS, WINDOW, Record, digest, filler,
-                    planned)
+from common import (CAP, CONTROL, DOOMED, GATEWAYS, HIDDEN, OWN_LINES, PROBED, SERVICE, TIMEOUTS, WINDOW, Record, digest,
+                    filler, planned)
 from world import FOREVER, LINGERING_S, History, Outage, World, group, load
 
 UNJUDGED = ("doomed", "impatient")  # Connections that a rule stops, or that give up early on purpose.
@@ -15,6 +15,7 @@ CUTS = ("ConnectionResetError", "BrokenPipeError", "IncompleteReadError")
 CASES = ("1 acknowledged requests", "1 replayed answers", "1 pipelined pairs", "2 SYNs owed a drop, on a clean path",
          "3 refusals", "3 spans of 5 s with excess demand", "4 answers that named an address", "5 cases", "5 cut answers")
 SHARE = CAP / 2  # Of one gateway.
+LOSSY = " on a lossy path"
 
 
 def count(times: list[float], start: float, end: float) -> int:
@@ -65,9 +66,9 @@ class Judge:
         faults = self.gateway_faults(close["conn"], self.last_served(close["conn"]), close["t"])
         return any(o.action in ("drain", "exit") for o in faults) and not any(a in self.received for a in unanswered)
 
-    def starved(self, network: int, start: float, end: float) -> bool:
-        """Whether that was a long wait on a bad path, which a gateway may end. It still counts against survival."""
-        return end - start > 15 and self.world.delivery(network, start, end) < 0.9
+    def path(self, network: int, start: float, end: float) -> str:
+        """What a violation's name adds if a tenth of that network's probes were lost meanwhile. It excuses nothing."""
+        return LOSSY if end - start > 1 and self.world.delivery(network, start, end) < 0.9 else ""
 
     def list_refusals(self) -> list[Record]:
         """Every 503, and every reset that acknowledged nothing, whether or not the client thought itself connected."""
@@ -127,8 +128,8 @@ class Judge:
                 sent = self.sends[answer["attempt"]]["t"]
                 self.expect(not all(a.get("status") == 503 and a["t"] < sent for a in others), "3 key used up", answer)
             if answer["own"] and answer["status"] not in (409, 422, 502, 503, 504):
-                stalled = self.starved(self.opened[answer["conn"]]["network"], self.sends[answer["attempt"]]["t"], answer["t"])
-                self.expect(answer["status"] == 408 and stalled, "3 clean request rejected", answer)
+                path = self.path(self.opened[answer["conn"]]["network"], self.sends[answer["attempt"]]["t"], answer["t"])
+                self.expect(False, "3 clean request rejected" + path, answer)
             if answer["own"] == "key_held":
                 self.expect(answer["attempt"] not in self.received, "3 refused but received", answer)
             if answer["own"] == "key_mismatch":
@@ -158,13 +159,15 @@ class Judge:
             lifted = 0
             for each in rounds:
                 replies, owed = self.world.passed[network, each["round"]], self.owed(each["t"])
-                whole = self.world.delivery(network, each["t"] - 5, each["t"] + 0.01) == 1  # Else a loss looks like a drop.
+                whole = {CONTROL, CONTROL + 1} <= set(replies)
+                # A lost probe looks like a dropped one.
+                path = LOSSY if self.world.delivery(network, each["t"] - 5, each["t"] + 0.01) < 1 else ""
                 dropped.append(set(each["ports"]) - set(replies) if whole else set())
                 for port in each["ports"][1:-1]:
                     submitted = max((s["step"] for s in self.h["submit"] if s["t"] < replies[port]),
                                     default=0) if port in replies else owed
                     covered = submitted - WINDOW <= port - PROBED <= owed
-                    self.counts["2 SYNs owed a drop, on a clean path"] += covered and whole
+                    self.counts["2 SYNs owed a drop, on a clean path"] += covered and not path
                     if covered and port in replies:
                         excused = any(self.world.withdrawn(network, t) for t in (each["t"], replies[port]))
                         self.counts["2 of those, passed by a withdrawn site"] += excused
@@ -172,13 +175,13 @@ class Judge:
                     if len(dropped) > 2 and port in dropped[-2] & dropped[-3] and port - PROBED >= submitted - WINDOW:
                         self.counts["2 SYNs after two drops"] += 1
                         moved = port in replies and len(self.world.sites(network, each["t"] - 2, each["t"] + 2)) > 1
-                        self.expect(port not in replies or moved, "2 rollback", each, port)
+                        self.expect(port not in replies or moved, "2 rollback" + path, each, port)
                 if not whole:
                     lifted = 0  # On a full link a missing answer shows nothing.
                 elif each["ports"][-2] - PROBED < owed - WINDOW:
                     self.counts["2 SYNs owed a pass"] += 1
                     lifted = 0 if each["ports"][-2] in replies else lifted + 1
-                    self.expect(lifted < 4 or self.world.withdrawn(network, each["t"]), "2 lifted rule enforced", each)
+                    self.expect(lifted < 4 or self.world.withdrawn(network, each["t"]), "2 lifted rule enforced" + path, each)
 
     def open_rules(self) -> None:
         for opened in self.h["open"]:
@@ -207,7 +210,6 @@ class Judge:
 
     def silence(self) -> None:
         """A site that announces, and that nothing has happened to, answers a probe at least every 3 s."""
-        flooded = any(row[1] == "attack" for row in self.h["plan"][0]["schedule"])
         for network, rounds in self.world.rounds.items():
             times = [each["t"] for each in rounds if self.world.passed[network, each["round"]]] + [self.world.end]
             for a, b in zip(times, times[1:]):
@@ -215,11 +217,8 @@ class Judge:
                     self.counts["2 spells of over 3 s in which a network had no service"] += 1
                     sites = self.world.sites(network, a, b)
                     idle = any(self.world.settling(site, a, b) or not self.world.announcing(site, a) for site in sites)
-                    usual = min(self.world.delivery(network, a - 3, a + 0.1), self.world.delivery(network, b, b + 3)
-                                if b < self.world.end else 1)
-                    lossy = flooded and (1 - usual) ** (10 * (b - a)) > 1e-6
-                    self.expect(idle or lossy or self.world.site_faults(network, a, b), "2 announcing but silent",
-                                network, a, b)
+                    path = self.path(network, max(0, a - 3), a) or self.path(network, b, min(b + 3, self.world.end))
+                    self.expect(idle or self.world.site_faults(network, a, b), "2 announcing but silent" + path, network, a, b)
 
     def darkness(self) -> None:
         """Withdrawing everything is no way to keep the rules: some site announces, if one is well and has a quorum."""
@@ -254,20 +253,21 @@ class Judge:
         for failed in self.h["unopened"]:
             if failed["role"] != "doomed":
                 self.counts[f"3 unopened at {failed['stage']}: {failed['why']}"] += 1
+                path = self.path(failed["network"], failed["began"], failed["t"])
                 self.expect(not failed["bytes_acknowledged"] or not failed["reset_at"]
-                            or self.starved(failed["network"], failed["began"], failed["t"])
-                            or self.lost_gateway(failed["conn"], failed["began"], failed["t"]), "3 half-accepted", failed)
-                self.expect(failed["reset_at"] or not self.hung(failed["network"], failed), "3 handshake ignored", failed)
+                            or self.lost_gateway(failed["conn"], failed["began"], failed["t"]), "3 half-accepted" + path, failed)
+                self.expect(failed["reset_at"] or not self.hung(failed["network"], failed),
+                            "3 handshake ignored" + self.manner(failed["network"], failed), failed)
                 self.expect(not failed["reset_at"] or not self.ignored(failed["network"], failed), "5 late reset", failed)
                 self.expect(not failed["why"].startswith("SSL"), "5 TLS failure", failed)
         for conn, opened in self.opened.items():
             sends, close = self.sent_on[conn], self.closes.get(conn)
             if sends and close and opened["role"] not in UNJUDGED:
                 self.counts["3 accepted connections"] += 1
-                no_path = close["why"] in TIMEOUTS and not self.hung(opened["network"], close)
-                no_path |= close["why"] in CUTS and self.starved(opened["network"], opened["began"], close["t"])
+                no_path = close["why"] == "TimeoutError" and not self.hung(opened["network"], close)
+                path = self.path(opened["network"], opened["began"], close["t"])
                 self.expect(sends[0]["attempt"] in self.answers or not close["bytes_acknowledged"] or no_path
-                            or self.lost_gateway(conn, opened["began"], close["t"]), "3 half-accepted", opened, close)
+                            or self.lost_gateway(conn, opened["began"], close["t"]), "3 half-accepted" + path, opened, close)
 
     def busiest(self, start: float, end: float) -> int:
         """The most demand in a second, by when it was sent or by when it was dealt with."""
@@ -287,11 +287,12 @@ class Judge:
                 if busiest < 0.9 * len(live) * SHARE and any(o.action == "freeze" for o in faults):
                     excused |= began < first_frozen.setdefault(conn, end)
             else:  # A reset after the handshake is also what a dead gateway's client is owed.
-                excused = self.world.cut_off(refusal["network"], began, end) or refusal.get("stage") != "tcp" and (
-                    self.lost_gateway(conn, began, end) or self.starved(refusal["network"], began, end))
+                excused = self.world.cut_off(refusal["network"], began, end) or (
+                    refusal.get("stage") != "tcp" and self.lost_gateway(conn, began, end))
             self.counts["3 refusals"] += 1
             self.expect(excused or len(self.world.origins_in_order(began, end)) < 2 or busiest >= 0.9 * len(live) * SHARE,
-                        "3 needless refusal", refusal, f"{busiest} asked of {len(live)} gateways")
+                        "3 needless refusal" + self.path(refusal["network"], began, end), refusal,
+                        f"{busiest} asked of {len(live)} gateways")
         for start in range(int(self.world.end)):
             live = len(self.world.gateways_in_order(start, start + 1)) * SHARE
             self.counts["3 seconds at 80 to 90% of the live caps"] += (
@@ -368,13 +369,16 @@ class Judge:
         return any(t < flow["t"] - 5 and self.world.path_works(network, t) for t in flow["unanswered"])
 
     def hung(self, network: int, flow: Record) -> bool:
-        """Whether it timed out on a working path: with a packet ignored, or with nothing left to send."""
-        waiting = not flow["unanswered"] and not self.dawdled(flow)
-        return self.ignored(network, flow) or waiting and self.world.path_works(network, flow["t"] - 5)
+        """Whether it timed out with a packet ignored on a working path, or with every packet acknowledged."""
+        return not flow["unanswered"] or self.ignored(network, flow)
 
-    def dawdled(self, flow: Record) -> bool:
-        """Whether the client's own kernel held bytes back, with all else acknowledged and room in the gateway's window."""
-        return not flow["unanswered"] and flow.get("unsent", 0) > 0 and flow["window"] > 10000 > flow["pace"]
+    def manner(self, network: int, flow: Record) -> str:
+        """What the name of a hang adds, unless the client was waiting for the mesh on a working path."""
+        if flow["unanswered"]:
+            return "" if self.ignored(network, flow) else LOSSY
+        if flow.get("unsent", 0) > 0 and flow["window"] > 10000 > flow["pace"]:
+            return " while the client's kernel held bytes back"
+        return "" if self.world.path_works(network, flow["t"] - 5) else " with nothing unanswered," + LOSSY
 
     def chances(self, network: int, flow: Record, moments: str) -> list[float]:
         """What the path was like at each of those moments, from when the client began to wait until 5 s before it gave up."""
@@ -384,7 +388,7 @@ class Judge:
     def heard(self, network: int, flow: Record) -> bool:
         """Whether a packet arrived though the path lost some: one drew a nudge, or it is 99% sure from the probes."""
         all_lost = math.prod(1 - chance for chance in self.chances(network, flow, "spoke"))
-        return not self.dawdled(flow) and (all_lost < 0.01 or any(self.chances(network, flow, "nudged")))
+        return all_lost < 0.01 or any(self.chances(network, flow, "nudged"))
 
     def endings(self) -> None:
         for conn, opened in self.opened.items():
@@ -395,16 +399,13 @@ class Judge:
                 continue
             self.counts[f"5 ended by {why}"] += 1
             if why in TIMEOUTS and any(s["attempt"] not in self.answers for s in self.sent_on[conn]):
-                self.counts["5 timeouts of clients that held their own bytes back"] += self.dawdled(close)
-                self.expect(not self.hung(network, close), "5 hang", *evidence)
-                self.expect(self.hung(network, close) or not self.heard(network, close), "5 hang on a lossy path", *evidence)
+                self.expect(not self.hung(network, close) and not self.heard(network, close),
+                            "5 hang" + self.manner(network, close), *evidence)
             elif why in CUTS:
                 since = self.last_served(conn)
                 faults = self.lost_gateway(conn, since, close["t"]) or self.drained(close)
-                starved = self.starved(network, since, close["t"])
-                self.counts["5 reset after a long stall on a bad path"] += bool(starved and not faults)
-                self.expect(faults or starved or not close["bytes_acknowledged"], "5 broken, though its gateway was well",
-                            *evidence)
+                self.expect(faults or not close["bytes_acknowledged"],
+                            f"5 broken{self.path(network, since, close['t'])}, though its gateway was well", *evidence)
                 self.expect(not self.ignored(network, close), "5 late reset", *evidence)
 
     def prefixes(self) -> None:
