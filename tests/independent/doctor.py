@@ -60,6 +60,14 @@ def idle_cap(h: History) -> None:
     add("unopened", *({**reset_syn, "began": 2 + i / 500, "t": 2 + i / 500} for i in range(4000)))(h)
 
 
+def lose_two(h: History) -> None:
+    """Every network leaves one site at 6 s, and two connections of one network end there."""
+    add("route", *({"network": n, "site": 99, "t": 6} for n in honest.world.routes))(h)
+    two = [o["conn"] for o in h["open"] if (o["network"], o["role"]) == (network, "steady")][:2]
+    remove("answer", lambda r: r["conn"] in two and r["t"] > 6)(h)
+    both(*(change("close", "conn", each, why="ConnectionResetError", t=9) for each in two))(h)
+
+
 def unblock(h: History) -> None:
     h["open"] = [{**o, "role": "doomed", "port": DOOMED} if o["conn"] == conn else o for o in h["open"]]
 
@@ -108,6 +116,7 @@ DOCTORINGS = {
     "4 in an answer": change("answer", "attempt", first, addresses=APPLICATIONS[:1]),
     "4 in a packet": add("match", {"t": 1, "offset": 12, "length": 4, "packet": "45", "encrypted": True}),
     "5 too few survived": reset_all,
+    "5 too few survived in one network": lose_two,
     "5 hang": both(unanswered, ended("TimeoutError")),
     "5 late reset": ended("ConnectionResetError"),
     "5 broken, though its gateway was well": change("close", "conn", conn, why="ConnectionResetError"),

@@ -22,6 +22,10 @@ def count(times: list[float], start: float, end: float) -> int:
     return bisect.bisect_left(times, end) - bisect.bisect_left(times, start)
 
 
+def enough_survived(fates: Counter) -> bool:
+    return fates["lost"] <= 0.05 * (fates.total() - fates["no case"])
+
+
 class Judge:
     def __init__(self, history: History) -> None:
         self.h = history
@@ -285,7 +289,9 @@ class Judge:
                 excused = any(o.action in ("partition", "pause", "machine", "fill") and o.disabling() for o in faults)
                 # So must one whose application is frozen. But it can then send the client to an origin that has room.
                 if busiest < 0.9 * len(live) * SHARE and any(o.action == "freeze" for o in faults):
-                    excused |= began < first_frozen.setdefault(conn, end)
+                    first = began < first_frozen.setdefault(conn, end)
+                    self.counts["3 first refusals at a frozen application, excused"] += first
+                    excused |= first
             else:  # A reset after the handshake is also what a dead gateway's client is owed.
                 excused = self.world.cut_off(refusal["network"], began, end) or (
                     refusal.get("stage") != "tcp" and self.lost_gateway(conn, began, end))
@@ -351,8 +357,10 @@ class Judge:
             self.counts["5 cases lost"] += own["lost"] + own["at a dead site"]
             # The networks that leave one site at about one time are one event.
             pooled = sum((fate for other, moment, fate in fates if other == cause and abs(moment - start) < 15), Counter())
-            self.expect(not own["lost"] or pooled["lost"] <= 0.05 * (pooled.total() - pooled["no case"]),
-                        "5 too few survived", cause, start, dict(pooled))
+            if own["lost"] and not enough_survived(pooled):
+                self.expect(False, "5 too few survived", cause, start, dict(pooled))
+            else:
+                self.expect(enough_survived(own), "5 too few survived in one network", cause, start, dict(own))
 
     def fate(self, opened: Record, event_end: float) -> str:
         conn, network = opened["conn"], opened["network"]
