@@ -4,6 +4,71 @@ The lab's judge grew up beside the product and could share its blind spots. So a
 and the docs wrote a second client, application and judge, in [tests/independent](../tests/independent). It uses the lab
 as the world, and none of its checks.
 
+## The last run
+
+A model that had not read Seawall's code ran the check on commit 2265bae. It ran the 16 schedules other than `machines.txt`, and
+`chaos.py` 13, 32, 41 and 42, once each. Each run had 6 sites, 3 origins with a cap of 120, and clients in 10 networks. They ran
+three at a time on one 32-core AMD EPYC virtual machine, on 8 cores each. All 220 events were carried out, no client stalled for 1 s, and no tap missed a packet.
+
+**17 runs had no violation. `slow.txt`, `frozen.txt` and `lossy.txt` failed.** Promises 3 and 5 are broken there.
+
+| Promise | Cases | Violations |
+| --- | --- | --- |
+| 1. Exactly once, in order | 387,365 acknowledged requests; 17,781 keys sent more than once; 24,073 replayed answers; 50,413 pipelined pairs | 0 |
+| 2. Rules | 5,695 acknowledged writes; 530,376 SYNs owed a drop and 152,906 owed a pass; 4,889 open connections stopped; 2,441 listings | No stale site, rollback or lost rule. **23** reports in `lossy.txt`, which lost probes explain |
+| 3. The cap | The busiest second had 120 receipts | 0 |
+| 3. Refusal | 96,614 refusals; 93,964 accepted connections | **30** in `frozen.txt`, **5** in `lossy.txt` |
+| 3. Use of the cap | 294 spans of 5 s with excess demand | **2** in `slow.txt` |
+| 4. Hidden origins | 5,632,249 packets scanned; 17,912 answers in which the application named its address; 20,280 knocks at gateways | 0 |
+| 5. Survival | 9,331 cases. 20 of the 500 in `lossy.txt` were lost, and none of the other 8,831 | **10** in `lossy.txt` |
+| 5. Clean endings | 3,624 connections cut, and 39 timed out | **8** hangs and **5** resets in `lossy.txt` |
+
+### Each violation
+
+In `lossy.txt` the flood is four and then eight times all sites' capacity, so no steering can clear the links.
+
+| Run | Violation | What the record shows | Cause |
+| --- | --- | --- | --- |
+| `slow` | 2 spans with the cap unused | 1,709 receipts of 1,800, where 1,710 are owed, early in a burst with answers of 35 ms | Seawall's. A [known limit](../docs/cap.md#limits) |
+| `frozen` | 30 needless refusals | 28 connections at an origin that was frozen for 82 s waited 5 s and got 503, with a close. Demand was 79 to 190 a second, and the other origins had caps of 240 | Seawall's design. A request cannot leave its connection's origin |
+| `lossy` | 22 silent sites | A network's probes got no answer for 3.6 to 11.3 s. The site's links passed 3 to 10% of the flood then | The full links. The judge cannot tell that from a silent site |
+| `lossy` | 1 lifted rule enforced | One probe went missing in four rounds, while 44% of those that no rule covered did. It was answered before and after | The same |
+| `lossy` | 4 needless refusals | No byte of the TLS hello was acknowledged, and a reset came 20 s after the SYN-ACK. The paths delivered 1 to 27% | The links, and Seawall's [reset of a stalled handshake](../docs/connections.md#stalls) |
+| `lossy` | 1 handshake ignored | The hello was sent 10 times in 80 s, and drew nothing. By the probes, the chance that all were lost is 0.5% | Probably the links, since a run has thousands of handshakes. Its packets' fates were not recorded |
+| `lossy` | 5 resets with the gateway well | A request had waited 61 to 78 s, and made no progress for 20 s or more. The paths had delivered 1 to 27%. One had been clear for 10 s, but its client sent nothing again | Seawall's reset of a stalled connection, which comes in place of a hang |
+| `lossy` | 8 hangs | Large uploads were still advancing when their clients gave up at 80 s, with 22 to 139 kB unsent. Five clients paced themselves at 156 to 2,977 bytes a second, four of them on a path that had cleared | The loss and the clients' own TCP. Seawall does not reset a slow sender, a [known limit](../docs/connections.md#limits) |
+| `lossy` | 10 reports of too few survivors | 80 to 94.7% survived. Three reports are of one event. 14 connections were lost: those 5 and 8, and one that was never heard | As above |
+
+The judge excused these:
+
+- 31 more requests and 32 TLS handshakes timed out in `lossy.txt`, as did 437 SYNs in three runs. It could not show that any of their packets arrived.
+- 4 SYNs that were owed a drop passed at a site that had withdrawn.
+- Four bytes of ciphertext or TCP header matched an address 5 times.
+- 47 of the cut connections read an end of file, not a reset.
+
+### The judge's strictness
+
+The model compared the judge with the second round's, clause by clause. Four places were still looser, and it closed them. For each, `doctor.py`
+now has an altered record that the judge had missed.
+
+| The judge had let pass | Now |
+| --- | --- |
+| Unacknowledged writes after a controller restarted while another was down | It counts as in order after 10 s |
+| A refusal, if earlier requests were *served* in a bunch | Demand counts when it was sent |
+| An unused cap, if a gateway that was out of order served and made up the sum | Origins that no fault touched are also judged alone |
+| A refused key that ended as lost, if a 409 `key_held` came between | A violation |
+
+The records showed three more excuses that the requirements do not give. These went too, and the table above counts the result.
+
+| The judge had let pass | Violations added |
+| --- | --- |
+| A connection's first 503 at a frozen application | 30. `frozen.txt` had passed |
+| A timeout of an upload that was advancing, if one packet was in flight. It counted as "at a dead site" | 3 hangs, and 5 reports of too few survivors |
+| A handshake's timeout on a lossy path, however likely it was that a packet arrived | 1 |
+
+The second round's judge also read all 20 records. It reported more only during a freeze, or while an application took 1.5 s, which it
+does not know of. `doctor.py` altered the record of `sites.txt` in 67 ways, and the judge named each.
+
 ## The third round
 
 Another model compared the judge with the requirements, again without reading Seawall's code, and found these excuses too wide.
@@ -22,7 +87,7 @@ Another model compared the judge with the requirements, again without reading Se
 | Any number of addresses in TCP's header | Not at the same place on two connections |
 
 It also checks now that some site announces, that a cut answer is a prefix, that no unused key gets 409, and that its taps missed
-nothing. `doctor.py` alters a record in 50 ways, and the judge names each. Four schedules are new: `lossy`, `rush`, `slow` and `frozen`.
+nothing. `doctor.py` altered a record in 50 ways, and the judge named each. Four schedules were new: `lossy`, `rush`, `slow` and `frozen`.
 
 ### What it found
 
@@ -42,14 +107,19 @@ With applications that answered in 35 ms, 10 spans in `slow.txt` used 91.4 to 94
 
 When a worker is killed its clients read an end of file, not a reset (48 in `disks.txt`). The judge accepts that, since every answer here has a length.
 
-### Where the third judge was wrong
+### Where the third judge was loosened
 
-- It called some uploads hung that crawled for 80 s after a flood had ended. The clients' own BBR was pacing at 550 to 710 bytes a second, with
-  the gateway's window open. Clients now record that. Such a timeout is no hang, but the connection counts as lost.
-- On a lossy link it took two lost probes for a rule, and the next answer for a rollback. That test now needs 5 s without loss.
-- It expected a quorum from a restarted controller while another was down.
-- It allowed a reset on a lossy path only after 30 s, and so flagged the resets at 20 s as groundless or half-accepted. The requirements set no such wait.
-  It is now 15 s, and those resets still count against survival.
+After runs had failed, the third round took these reports for the judge's own errors, and excused them. That was wrong: the requirements give
+no such excuses. All have since been removed. A violation's name now says what the circumstances were, and the run fails.
+
+| The failure | The excuse that was added, and is gone |
+| --- | --- |
+| Uploads crawled for 80 s after a flood had ended. The clients' own BBR was pacing at 550 to 710 bytes a second, with the gateway's window open | Such a timeout was no hang |
+| Resets after 20 s on a lossy path were reported as groundless or half-accepted | The judge had allowed them after 30 s, and then allowed them after 15 s |
+| On a lossy link, two lost probes looked like a rule, and the next answer like a rollback | That test needed 5 s without loss |
+| The judge expected a quorum from a restarted controller while another was down | Such a controller had no vote |
+
+That judge also excused a silent site under a flood, and judged survival only over all the networks that an event hit.
 
 ## The second round's last run
 
@@ -95,7 +165,7 @@ only in how soon the ledger flushes its write-ahead log, and got both plans and 
 
 The first round, at the end of this page, ran on one machine and left out whole clauses: the 5 s limit on resets, needless
 refusals, use of the cap, lost rules and unacknowledged writes. It also excused any reset near a fault of *any* gateway. The
-judge now checks those clauses. It excuses a reset only if the connection's own gateway ended or was silent for about 3 s, and
+second judge checked those clauses. It excused a reset only if the connection's own gateway ended or was silent for about 3 s, and
 a timeout only if the client was retransmitting while its own probes found no service. Full disks, killed workers, BIRDs and
 etcds, reloads, handovers, plain HTTP, clients without timestamps and random schedules were new too.
 
@@ -135,8 +205,8 @@ Failures on a machine that other work had overloaded, which show nothing either 
   of its return. A path must now work for the whole 5 s. The model that mended the hangs read this change and agreed, and the 54 hangs
   are still reported.
 - In `chaos.py 13` it reported the caps unused, down to 90.6%. One gateway was draining all that time, for 95 s, and the judge had
-  ended the drain at the schedule's 15 s. [promises.md](../docs/promises.md) leaves a draining gateway out of the live caps, and so does
-  the judge now. The fact remains that an origin with a draining gateway did not reach its cap, while the sibling refused requests.
+  ended the drain at the schedule's 15 s. [promises.md](../docs/promises.md) leaves a draining gateway out of the live caps, and the judge
+  was changed to do so too, until the third round. The fact remains that an origin with a draining gateway did not reach its cap, while the sibling refused requests.
 - It reported a stale site just after a paused machine woke. The site's own neighbours had its withdrawal; only the first machine's copy
   of the routes showed it announcing. The judge now believes the neighbours.
 - It took the last packet heard for a connection's last sign of life, but sites probe the connections of dead gateways. So it

@@ -34,7 +34,7 @@ def reset_all(h: History) -> None:
 
 def ended(why: str) -> Callable[[History], None]:
     """The connection's packets go unanswered from 3 s on, before any fault."""
-    return change("close", "conn", conn, why=why, t=9, reset_at=None, unanswered=[3], spoke=[3], nudged=[])
+    return change("close", "conn", conn, why=why, t=9, reset_at=None, advanced_at=2, unanswered=[3], spoke=[3], nudged=[])
 
 
 def both(*doctors: Callable[[History], None]) -> Callable[[History], None]:
@@ -68,6 +68,14 @@ def lose_two(h: History) -> None:
     both(*(change("close", "conn", each, why="ConnectionResetError", t=9) for each in two))(h)
 
 
+def retried(*replies: tuple[int, str]) -> Callable[[History], None]:
+    """A new key, sent once a second, gets those answers."""
+    names = [{"id": "doctored", "attempt": f"doctored-{i}"} for i in range(len(replies))]
+    return both(add("send", *({**honest.sends[first], **name, "t": i} for i, name in enumerate(names))),
+                add("answer", *({**honest.answers[first], **names[i], "t": i + 0.5, "status": status, "own": own}
+                                for i, (status, own) in enumerate(replies))))
+
+
 def unblock(h: History) -> None:
     h["open"] = [{**o, "role": "doomed", "port": DOOMED} if o["conn"] == conn else o for o in h["open"]]
 
@@ -75,7 +83,8 @@ def unblock(h: History) -> None:
 network, gateway = honest.opened[conn]["network"], honest.gateway_of[conn]
 site = honest.world.routes[network][0]["site"]
 reset_syn = {"kind": "unopened", "conn": "", "network": network, "role": "shared", "stage": "tcp", "began": 8, "t": 8,
-             "why": "ConnectionRefusedError", "reset_at": 8, "bytes_acknowledged": False, "unanswered": []}
+             "why": "ConnectionRefusedError", "reset_at": 8, "bytes_acknowledged": False, "advanced_at": None,
+             "unanswered": [], "spoke": [], "nudged": []}
 in_header = {"t": 1, "offset": 24, "length": 4, "encrypted": False}
 lossy = remove("passed", lambda r: r["t"] < 10 and r["port"] == CONTROL)
 always_lossy = remove("passed", lambda r: r["port"] == CONTROL)
@@ -135,9 +144,12 @@ DOCTORINGS = {
     "5 broken on a lossy path, though its gateway was well": both(always_lossy, long_wait),
     "3 half-accepted on a lossy path": both(always_lossy, add("unopened", {**stalled_handshake, "bytes_acknowledged": True})),
     "3 needless refusal on a lossy path": both(always_lossy, peace, add("unopened", stalled_handshake)),
+    "3 needless refusal, the first at a frozen application": both(refused, fault("freeze", "gateway", gateway, 0, 12)),
     "3 clean request rejected on a lossy path": both(always_lossy, change(
         "answer", "attempt", first, own="too_slow", status=408, t=25)),
     "3 handshake ignored with nothing unanswered, on a lossy path": both(lossy, add("unopened", {**reset_syn, "reset_at": None})),
+    "3 handshake ignored on a lossy path": both(lossy, add("unopened", {
+        **reset_syn, "t": 9, "reset_at": None, "unanswered": [3], "spoke": [3 + i / 9 for i in range(9)]})),
     "2 announcing but silent on a lossy path": remove("passed", lambda r: r["t"] < 10 and (
         2 < r["t"] < 6 or r["port"] != CONTROL or r["round"] % 4)),
     "2 rollback on a lossy path": both(roll_back, remove("passed", lambda r: r["port"] == CONTROL and r["round"] % 20 == 0)),
@@ -150,12 +162,22 @@ DOCTORINGS = {
                                                            fault("freeze", "gateway", gateway, 0, 12)),
     "3 cap left unused/drains": both(idle_cap, *(fault("drain", "origin", i, 0, 12) for i in range(3))),
     "3 cap left unused/a dead sibling": both(idle_cap, fault("kill", "gateway", 0, 0, 12), fault("degrade", "gateway", 2, 0, 12)),
+    "3 cap left unused/a gateway that serves while out of order": both(
+        idle_cap, fault("pause", "gateway", 0, 0, 1), remove("arrival", lambda r: r["t"] < 12),
+        add("arrival", *({"origin": o, "t": i / rate} for o, rate in enumerate((119, 105, 105)) for i in range(12 * rate)))),
+    "3 needless refusal/receipts in a bunch": both(add("unopened", reset_syn), lambda h: h.update(
+        receipt=[{**r, "t": 7.5} if r["t"] < 7.5 else r for r in h["receipt"]])),
+    "3 key used up/a held key between": retried((503, "over_cap"), (409, "key_held"), (409, "key_outcome_lost")),
+    "2 not acknowledged/a controller's restart beside a dead one": both(
+        withhold_acks, fault("kill", "controller", 0, 1, 500), fault("kill", "controller", 1, 2, 3)),
     "4 in a packet/TCP's header": add("match", *({**in_header, "packet": f"{'06':>020}{port:>028}{'5':>017}"} for port in "12")),
     "5 hang/the run's end": both(unanswered, ended("over")),
     "5 hang/a site without controllers": both(unanswered, ended("TimeoutError"),
                                               fault("partition", "site", site, 1, 9, {"kind": "controller", "index": 0})),
     "5 hang on a lossy path/no nudge": both(lossy, unanswered, ended("TimeoutError"),
                                             change("close", "conn", conn, spoke=[3 + i / 9 for i in range(9)])),
+    "5 hang while the client's kernel held bytes back/one packet in flight": both(unanswered, ended("TimeoutError"), change(
+        "close", "conn", conn, advanced_at=8, unanswered=[8.5], spoke=[8.5], unsent=9000, window=60000, pace=600)),
     "5 late reset/one that was not accepted": both(ended("ConnectionResetError"), change("close", "conn", conn, reset_at=3.1)),
     "5 broken, though its gateway was well/a short pause": both(reset, fault("pause", "gateway", gateway, 5, 6)),
 }

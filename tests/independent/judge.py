@@ -41,9 +41,8 @@ class Judge:
         self.gateway_of = {self.sends[r["attempt"]]["conn"]: GATEWAYS.index(r["peer"])
                            for r in history["receipt"] if r["attempt"] in self.sends}
         self.refusals = self.list_refusals()
-        # Demand is what was served or refused. Either may be long after the sending, so both times are kept.
-        served = [(self.sends[a]["t"], r["t"]) for a, r in self.received.items() if a in self.sends]
-        self.asked, self.settled = map(sorted, zip(*served, *((r["began"], r["t"]) for r in self.refusals)))
+        # Demand is what was served or refused, at the time of its sending.
+        self.asked = sorted([self.sends[a]["t"] for a in self.received if a in self.sends] + [r["began"] for r in self.refusals])
         for check in (self.whole, self.once, self.keys, self.order, self.rules, self.open_rules, self.rule_log,
                       self.silence, self.darkness, self.cap, self.admission, self.needless_refusals, self.cap_use, self.hidden,
                       self.survival, self.endings, self.prefixes):
@@ -78,9 +77,9 @@ class Judge:
         """Every 503, and every reset that acknowledged nothing, whether or not the client thought itself connected."""
         refusals = [{**a, "network": self.opened[a["conn"]]["network"], "began": self.sends[a["attempt"]]["t"]}
                     for a in self.h["answer"] if a["status"] == 503]
-        ends = self.h["unopened"] + [{**self.opened[conn], **close} for conn, close in self.closes.items()]
-        return refusals + [e for e in ends if e["reset_at"] and not e["bytes_acknowledged"] and e["role"] != "doomed"
-                           and e["why"] != "done" and not (e["role"] == "impatient" and e["why"] in TIMEOUTS)]
+        closes = [{**self.opened[conn], **close} for conn, close in self.closes.items() if close["why"] != "done"]
+        ends = self.h["unopened"] + [c for c in closes if not (c["role"] == "impatient" and c["why"] in TIMEOUTS)]
+        return refusals + [e for e in ends if e["reset_at"] and not e["bytes_acknowledged"] and e["role"] != "doomed"]
 
     def whole(self) -> None:
         plan = self.h["plan"][0]
@@ -248,6 +247,8 @@ class Judge:
             got = [self.answers.get(s["attempt"], {}) for s in attempts]
             if len(got) > 1 and got[0].get("status") == 503 and got[0]["t"] < attempts[1]["t"]:
                 self.counts["3 retries of a refused key"] += 1
+                never_ran = all(a.get("status") in (409, 503) for a in got)
+                self.expect(not never_ran or not any(a["own"] == "key_outcome_lost" for a in got), "3 key used up", *got)
         for refusal in self.refusals:
             if refusal["kind"] == "close":
                 self.expect(not any(s["attempt"] in self.received for s in self.sent_on[refusal["conn"]]) or self.lost_gateway(
@@ -260,8 +261,8 @@ class Judge:
                 path = self.path(failed["network"], failed["began"], failed["t"])
                 self.expect(not failed["bytes_acknowledged"] or not failed["reset_at"]
                             or self.lost_gateway(failed["conn"], failed["began"], failed["t"]), "3 half-accepted" + path, failed)
-                self.expect(failed["reset_at"] or not self.hung(failed["network"], failed),
-                            "3 handshake ignored" + self.manner(failed["network"], failed), failed)
+                hung = self.hung(failed["network"], failed) or self.heard(failed["network"], failed)
+                self.expect(failed["reset_at"] or not hung, "3 handshake ignored" + self.manner(failed["network"], failed), failed)
                 self.expect(not failed["reset_at"] or not self.ignored(failed["network"], failed), "5 late reset", failed)
                 self.expect(not failed["why"].startswith("SSL"), "5 TLS failure", failed)
         for conn, opened in self.opened.items():
@@ -274,9 +275,8 @@ class Judge:
                             or self.lost_gateway(conn, opened["began"], close["t"]), "3 half-accepted" + path, opened, close)
 
     def busiest(self, start: float, end: float) -> int:
-        """The most demand in a second, by when it was sent or by when it was dealt with."""
-        return max(count(times, start + i / 10, start + i / 10 + 1) for times in (self.asked, self.settled)
-                   for i in range(int(10 * (end - start - 1)) + 1))
+        """The most demand in a second."""
+        return max(count(self.asked, start + i / 10, start + i / 10 + 1) for i in range(int(10 * (end - start - 1)) + 1))
 
     def needless_refusals(self) -> None:
         """Under 90% of the live caps, and with most origins in order, nobody is refused."""
@@ -284,21 +284,19 @@ class Judge:
         for refusal in self.refusals:
             conn, began, end = refusal["conn"], refusal["began"], refusal["t"]
             live, busiest = self.world.gateways_in_order(began, end), self.busiest(began - 3, end)
+            manner = self.path(refusal["network"], began, end)
             if refusal["kind"] == "answer":  # A gateway that is cut off must refuse, and an unserved client may be at any.
                 faults = self.gateway_faults(conn, began, end)
                 excused = any(o.action in ("partition", "pause", "machine", "fill") and o.disabling() for o in faults)
-                # So must one whose application is frozen. But it can then send the client to an origin that has room.
-                if busiest < 0.9 * len(live) * SHARE and any(o.action == "freeze" for o in faults):
-                    first = began < first_frozen.setdefault(conn, end)
-                    self.counts["3 first refusals at a frozen application, excused"] += first
-                    excused |= first
+                frozen = busiest < 0.9 * len(live) * SHARE and any(o.action == "freeze" for o in faults)
+                if frozen and began < first_frozen.setdefault(conn, end):
+                    manner = ", the first at a frozen application"
             else:  # A reset after the handshake is also what a dead gateway's client is owed.
                 excused = self.world.cut_off(refusal["network"], began, end) or (
                     refusal.get("stage") != "tcp" and self.lost_gateway(conn, began, end))
             self.counts["3 refusals"] += 1
             self.expect(excused or len(self.world.origins_in_order(began, end)) < 2 or busiest >= 0.9 * len(live) * SHARE,
-                        "3 needless refusal" + self.path(refusal["network"], began, end), refusal,
-                        f"{busiest} asked of {len(live)} gateways")
+                        "3 needless refusal" + manner, refusal, f"{busiest} asked of {len(live)} gateways")
         for start in range(int(self.world.end)):
             live = len(self.world.gateways_in_order(start, start + 1)) * SHARE
             self.counts["3 seconds at 80 to 90% of the live caps"] += (
@@ -315,7 +313,11 @@ class Judge:
             excess = all(count(self.asked, t, t + 1) - sum(count(served[o], t, t + 1) for o in served.keys() - origins)
                          > 1.05 * SHARE * len(live) for t in range(start - 1, start + 5))
             if excess and len(self.world.origins_in_order(start, start + 5)) > 1 and live:
-                used = sum(count(served[origin], start, start + 5) for origin in origins) / (5 * SHARE * len(live))
+                # A gateway that is not yet in order may serve all the same, which must not hide what other origins leave unused.
+                untouched = [g for g in live if g ^ 1 in live and not any(
+                    self.world.faults(f"gateway:{each}", start, start + 5) for each in (g, g ^ 1))]
+                used = min(sum(count(served[origin], start, start + 5) for origin in {g // 2 for g in gateways})
+                           / (5 * SHARE * len(gateways)) for gateways in (live, untouched if len(untouched) > 2 else live))
                 self.counts["3 spans of 5 s with excess demand"] += 1
                 least = "3 least use of the caps, %"
                 self.counts[least] = min(self.counts.get(least, math.inf), round(100 * used, 1))
@@ -369,7 +371,7 @@ class Judge:
             return "survived"
         if close["why"] in ("done", "asked") or self.drained(close) or self.lost_gateway(conn, self.last_served(conn), close["t"]):
             return "no case"
-        no_path = close["unanswered"] and not any(self.chances(network, close, "spoke"))
+        no_path = not self.hung(network, close) and not any(self.chances(network, close, "spoke"))
         return "at a dead site" if close["why"] in TIMEOUTS and no_path else "lost"
 
     def ignored(self, network: int, flow: Record) -> bool:
@@ -377,15 +379,17 @@ class Judge:
         return any(t < flow["t"] - 5 and self.world.path_works(network, t) for t in flow["unanswered"])
 
     def hung(self, network: int, flow: Record) -> bool:
-        """Whether it timed out with a packet ignored on a working path, or with every packet acknowledged."""
-        return not flow["unanswered"] or self.ignored(network, flow)
+        """Whether it timed out with a packet ignored on a working path, or while its packets were being acknowledged."""
+        return not flow["unanswered"] or self.ignored(network, flow) or (flow["advanced_at"] or -FOREVER) > flow["t"] - 5
 
     def manner(self, network: int, flow: Record) -> str:
         """What the name of a hang adds, unless the client was waiting for the mesh on a working path."""
-        if flow["unanswered"]:
-            return "" if self.ignored(network, flow) else LOSSY
+        if self.ignored(network, flow):
+            return ""
         if flow.get("unsent", 0) > 0 and flow["window"] > 10000 > flow["pace"]:
             return " while the client's kernel held bytes back"
+        if flow["unanswered"]:
+            return LOSSY
         return "" if self.world.path_works(network, flow["t"] - 5) else " with nothing unanswered," + LOSSY
 
     def chances(self, network: int, flow: Record, moments: str) -> list[float]:

@@ -90,7 +90,6 @@ class World:
             self.passed[reply["network"], reply["round"]].setdefault(reply["port"], reply["t"])
         self.silences = self.silent_machines()
         self.outages = self.lab_faults() + self.chores() + self.freezes() + self.machine_faults()
-        self.await_controllers()
         self.unsettled = [self.settled(o) for o in self.outages if o.node.startswith("gateway") and o.disabling()]
 
     def lab_faults(self) -> list[Outage]:
@@ -147,12 +146,6 @@ class World:
                     h["machine"] == machine and h["t"] < start for h in self.h["hosts"])
                 outages += [Outage(node, "power_off" if restarted else "machine", start, end) for node in targets]
         return outages
-
-    def await_controllers(self) -> None:
-        """A restarted controller cannot tell that its disk is old, so it has no vote while another is still away."""
-        outages = [o for o in self.outages if o.node.startswith("controller") and o.action != "degrade"]
-        for restart in (o for o in outages if o.action in RESTARTS):
-            restart.end = max(o.end for o in outages if o.start <= restart.end <= o.end)
 
     def settled(self, outage: Outage) -> Outage:
         """A restarted gateway needs the controllers' quorum, and the other origins' voters, before it can settle."""
