@@ -69,6 +69,47 @@ The records showed three more excuses that the requirements do not give. These w
 The second round's judge also read all 20 records. It reported more only during a freeze, or while an application took 1.5 s, which it
 does not know of. `doctor.py` altered the record of `sites.txt` in 67 ways, and the judge named each.
 
+### On separate machines
+
+Another model that had not read Seawall's code ran the same commit and judge on four AMD EPYC virtual machines. One had 8 cores and the clients.
+The others had 4 cores and an origin each. Sites and controllers were spread over them. The machines' network is a tunnel that uses their cores,
+with an MTU of 1,500. Each of six runs was made once. All 37 scheduled events were carried out, no client stalled for 1 s, and no tap missed a packet.
+
+| Run | Faults of the machines |
+| --- | --- |
+| `machines.txt` | 4 power cuts that dropped unsynced writes: of one origin's machine, of two, and of all three. 2 pauses. 4 partitions, two of them one way |
+| `machines.txt`, harder | 6 power cuts: two of all three, and others during a partition, a pause, a burst and a recovery. 3 pauses. 5 partitions, two of them one way. Links lost 2% of packets, duplicated 2% and reordered 5% |
+| `rush.txt` | The origins' machines sent everything 35, 55 and 125 ms late, on top of the lab's delays |
+| `cap.txt`, `origins.txt`, `sites.txt` | None but the schedule's |
+
+**Five runs had no violation. The harder one failed, with 3 reports of a rollback.** Lost probes explain all three.
+
+| Promise | Cases | Violations |
+| --- | --- | --- |
+| 1. Exactly once, in order | 136,588 acknowledged requests; 6,880 keys sent more than once; 8,674 replayed answers; 16,161 pipelined pairs | 0 |
+| 2. Rules | 1,722 acknowledged writes; 159,948 SYNs owed a drop and 49,813 owed a pass; 1,685 open connections stopped; 798 listings | **3** in the harder run |
+| 3. The cap | The busiest second had 120 receipts | 0 |
+| 3. Refusal | 26,105 refusals; 44,621 accepted connections | 0 |
+| 3. Use of the cap | 64 spans of 5 s with excess demand. The least use was 98.2% | 0 |
+| 4. Hidden origins | 1,955,496 packets scanned; 6,337 answers in which the application named its address; 7,098 knocks at gateways | 0 |
+| 5. Survival | 4,479 cases, and none was lost | 0 |
+| 5. Clean endings | 3,178 connections reset, and none timed out | 0 |
+
+In each report a probe went missing twice running and was then answered. In two, no rule for that port had been submitted yet.
+In the third, the next port down was answered both times, and the same rule covers it. So the cause is the links' loss.
+
+The judge excused these:
+
+- 886 requests got 503 `ledger_unavailable`. 835 were under `machines.txt`, where most origins were often out of order, so those runs say little about needless refusals.
+  The other 51 were in `rush.txt`, when a gateway restarted while another origin was dead. Nobody was refused during its rushes.
+- 125 SYNs timed out, 118 of them in the harder run. After its last power cut the machines returned over 14 s, and no site announced until all were back.
+  A rule write waited 23.7 s then, and each network had no route for about 20 s.
+- 19 SYNs that were owed a drop passed at a site that had withdrawn.
+- Four bytes of ciphertext or TCP header matched an address 3 times.
+
+The judge has a blind spot here. After one partition, the first machine recorded a withdrawal just after two sites had announced again.
+The judge took them for withdrawn for 16 s, and would have excused a stale rule there. Without such withdrawals, both records of `machines.txt` give the same verdicts.
+
 ## The third round
 
 Another model compared the judge with the requirements, again without reading Seawall's code, and found these excuses too wide.
