@@ -139,3 +139,7 @@ could reach them.
 
 The paced client hung in three runs, once in each, one of them on the old code. Each time it had sent over 70 KB of requests. It keeps getting answers, and
 a gateway cannot tell it from a slow uploader. The lab's clients use the host's congestion control, which was BBR.
+
+It came again in both of the last two runs, at 158 and 316 bytes a second. We considered resetting a request that has trickled for 20 s, and did not build it.
+It would have come before those two timeouts. But it would still be later than the promised 5 s, and it would end slow uploads that were going to finish.
+Nor can any fixed wait be early enough: one client's 80 s began at 63 s, in its own queue, and the gateway last answered it at about 109 s.

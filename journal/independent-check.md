@@ -102,7 +102,8 @@ The judge excused these:
 
 - 886 requests got 503 `ledger_unavailable`. 835 were under `machines.txt`, where most origins were often out of order, so those runs say little about needless refusals.
   The other 51 were in `rush.txt`, when a gateway restarted while another origin was dead. Nobody was refused during its rushes.
-- 125 SYNs timed out, 118 of them in the harder run. After its last power cut the machines returned over 14 s, and no site announced until all were back.
+- 125 SYNs timed out, 118 of them in the harder run. After its last power cut the machines returned over 14 s, and no site announced until all were back,
+  since a store that has lost its quorum [waits for every controller](etcd-behind-the-mesh.md#old-disks).
   A rule write waited 23.7 s then, and each network had no route for about 20 s.
 - 19 SYNs that were owed a drop passed at a site that had withdrawn.
 - Four bytes of ciphertext or TCP header matched an address 3 times.
