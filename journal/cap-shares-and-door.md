@@ -170,6 +170,9 @@ after, since demand passed 90% in those seconds. The runs on separate machines w
 | `bots`, for 120 s, with a small flood | 94.4% | 95.8% |
 | `faults-overlap` at 1:2000, with a small flood | 89.5% | 89.7% |
 
+`quiet` at 1:100 on an idle 32-core machine had missed its target of 99.99%, with 28 late requests where 26 are allowed. After this and the ledger's
+changes it had 8. That is one run each, on different machines, so the cause is not shown.
+
 ## Permits that nobody used
 
 The independent check had seen spans at 94.6% with no known cause, and 90.6% beside a draining gateway.
