@@ -261,8 +261,8 @@ class Judge:
                 path = self.path(failed["network"], failed["began"], failed["t"])
                 self.expect(not failed["bytes_acknowledged"] or not failed["reset_at"]
                             or self.lost_gateway(failed["conn"], failed["began"], failed["t"]), "3 half-accepted" + path, failed)
-                hung = self.hung(failed["network"], failed) or self.heard(failed["network"], failed)
-                self.expect(failed["reset_at"] or not hung, "3 handshake ignored" + self.manner(failed["network"], failed), failed)
+                self.expect(failed["reset_at"] or self.unreachable(failed["network"], failed),
+                            "3 handshake ignored" + self.manner(failed["network"], failed), failed)
                 self.expect(not failed["reset_at"] or not self.ignored(failed["network"], failed), "5 late reset", failed)
                 self.expect(not failed["why"].startswith("SSL"), "5 TLS failure", failed)
         for conn, opened in self.opened.items():
@@ -284,18 +284,18 @@ class Judge:
         for refusal in self.refusals:
             conn, began, end = refusal["conn"], refusal["began"], refusal["t"]
             live, busiest = self.world.gateways_in_order(began, end), self.busiest(began - 3, end)
+            had_room = busiest < 0.9 * len(live) * SHARE
             manner = self.path(refusal["network"], began, end)
             if refusal["kind"] == "answer":  # A gateway that is cut off must refuse, and an unserved client may be at any.
                 faults = self.gateway_faults(conn, began, end)
                 excused = any(o.action in ("partition", "pause", "machine", "fill") and o.disabling() for o in faults)
-                frozen = busiest < 0.9 * len(live) * SHARE and any(o.action == "freeze" for o in faults)
-                if frozen and began < first_frozen.setdefault(conn, end):
+                if had_room and any(o.action == "freeze" for o in faults) and began < first_frozen.setdefault(conn, end):
                     manner = ", the first at a frozen application"
             else:  # A reset after the handshake is also what a dead gateway's client is owed.
                 excused = self.world.cut_off(refusal["network"], began, end) or (
                     refusal.get("stage") != "tcp" and self.lost_gateway(conn, began, end))
             self.counts["3 refusals"] += 1
-            self.expect(excused or len(self.world.origins_in_order(began, end)) < 2 or busiest >= 0.9 * len(live) * SHARE,
+            self.expect(excused or len(self.world.origins_in_order(began, end)) < 2 or not had_room,
                         "3 needless refusal" + manner, refusal, f"{busiest} asked of {len(live)} gateways")
         for start in range(int(self.world.end)):
             live = len(self.world.gateways_in_order(start, start + 1)) * SHARE
@@ -306,6 +306,11 @@ class Judge:
         """In 5 s of demand over their shares, the gateways that are in order and answer promptly use 95% of them."""
         slow = [line[:3] for line in planned(self.h["plan"][0], "slow") if line[3] >= 0.05]
         served = {origin: [a["t"] for a in arrivals] for origin, arrivals in group(self.h["arrival"], "origin").items()}
+
+        def use(gateways: list[int], start: int) -> float:
+            receipts = sum(count(served[origin], start, start + 5) for origin in {g // 2 for g in gateways})
+            return receipts / (5 * SHARE * len(gateways))
+
         for start in range(int(self.world.end) - 5):
             live = [g for g in self.world.gateways_in_order(start, start + 5)
                     if not any(origin == g // 2 and a < start + 5 and start < b + 3 for a, b, origin in slow)]
@@ -316,8 +321,9 @@ class Judge:
                 # A gateway that is not yet in order may serve all the same, which must not hide what other origins leave unused.
                 untouched = [g for g in live if g ^ 1 in live and not any(
                     self.world.faults(f"gateway:{each}", start, start + 5) for each in (g, g ^ 1))]
-                used = min(sum(count(served[origin], start, start + 5) for origin in {g // 2 for g in gateways})
-                           / (5 * SHARE * len(gateways)) for gateways in (live, untouched if len(untouched) > 2 else live))
+                used = use(live, start)
+                if len(untouched) > 2:
+                    used = min(used, use(untouched, start))
                 self.counts["3 spans of 5 s with excess demand"] += 1
                 least = "3 least use of the caps, %"
                 self.counts[least] = min(self.counts.get(least, math.inf), round(100 * used, 1))
@@ -402,6 +408,10 @@ class Judge:
         all_lost = math.prod(1 - chance for chance in self.chances(network, flow, "spoke"))
         return all_lost < 0.01 or any(self.chances(network, flow, "nudged"))
 
+    def unreachable(self, network: int, flow: Record) -> bool:
+        """Whether none of its packets may have arrived, which alone excuses a timeout."""
+        return not self.hung(network, flow) and not self.heard(network, flow)
+
     def endings(self) -> None:
         for conn, opened in self.opened.items():
             network, close = opened["network"], self.closes[conn]
@@ -411,8 +421,7 @@ class Judge:
                 continue
             self.counts[f"5 ended by {why}"] += 1
             if why in TIMEOUTS and any(s["attempt"] not in self.answers for s in self.sent_on[conn]):
-                self.expect(not self.hung(network, close) and not self.heard(network, close),
-                            "5 hang" + self.manner(network, close), *evidence)
+                self.expect(self.unreachable(network, close), "5 hang" + self.manner(network, close), *evidence)
             elif why in CUTS:
                 since = self.last_served(conn)
                 faults = self.lost_gateway(conn, since, close["t"]) or self.drained(close)
