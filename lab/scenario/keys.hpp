@@ -15,6 +15,11 @@ constexpr Range kConnections{0, 1e9};
 constexpr Range kServiceMs{0, 600'000};
 constexpr Range kBodyBytes{1, 64 << 20};
 
+/// Stands in for the field of a key that the lab cannot play yet, and which may only have its default.
+struct OnlyDefault {
+  double value = 0;
+};
+
 void visit_keys(Scenario& scenario, auto& key) {
   key("name", scenario.name);
   key("seed", scenario.seed, {0, 0x1p63});
@@ -28,6 +33,9 @@ void visit_keys(Internet& internet, auto& key) {
   key("damping_share", internet.damping_share, kShare);
   key("ignore_prepend_share", internet.ignore_prepend_share, kShare);
   key("map_error", internet.map_error, kShare);
+  key("distant_damping_share", OnlyDefault{0});
+  key("flowspec_share", OnlyDefault{0});
+  key("flowspec_rules", OnlyDefault{100});
   key("flip_share", internet.flip_share, kShare);
 }
 
@@ -35,6 +43,7 @@ void visit_keys(Sites& sites, auto& key) {
   key("count", sites.count, {1, 1000});
   key("capacity_gbps", sites.capacity_gbps, {0.001, 1e6});
   key("capacity_mpps", sites.capacity_mpps, {0.001, 1e6});
+  key("machines", OnlyDefault{1});
   key("link_share", sites.link_share, {0.01, 1});
   key("backhaul_loss", sites.backhaul_loss, kShare);
   key("backhaul_shared", sites.backhaul_shared);
@@ -47,6 +56,7 @@ void visit_keys(Origins& origins, auto& key) {
   key("cap_rps", origins.cap_rps, {1, kRate.max});
   key("service_ms", origins.service_ms, kServiceMs);
   key("leaky_share", origins.leaky_share, kShare);
+  key("declined_share", origins.declined_share, kShare);
 }
 
 void visit_keys(Clients& clients, auto& key) {
@@ -65,6 +75,13 @@ void visit_keys(Clients& clients, auto& key) {
   key("keyed_share", clients.keyed_share, kShare);
   key("retries", clients.retries, {0, 100});
   key("tls", clients.tls);
+}
+
+void visit_keys(Merchants& merchants, auto& key) {
+  key("start_s", merchants.start_s, kTime);
+  key("count", merchants.count, {1, 1000});
+  key("rps", merchants.rps, kRate);
+  key("rps_per_connection", merchants.rps_per_connection, {0.001, 1e6});
 }
 
 void visit_keys(Rules& rules, auto& key) {
@@ -87,6 +104,8 @@ void visit_keys(Attack& attack, auto& key) {
   key("vectors", attack.vectors);
   key("pulse_s", attack.pulse, kSpan);
   key("move_every_s", attack.move_every_s, kTime);
+  key("aim_every_s", OnlyDefault{0});
+  key("reserve", OnlyDefault{2});
   key("connections_per_s", attack.connections_per_s, kRate);
   key("bot_addresses", attack.bot_addresses, {1, kConnections.max});
   key("bot_behaviour", attack.bot_behaviour);
@@ -119,6 +138,7 @@ void visit_keys(Event& event, auto& key) {
       return key("offset_s", event.offset_s, {-1e10, 1e10});
     case Action::pause:
     case Action::drain:
+    case Action::remove:
       return;
   }
 }

@@ -40,7 +40,8 @@ class Override {
   void apply(toml::table& table, std::span<const std::string> path) const {
     const std::string& key = path.front();
     if (path.size() == 1) return assign(table, key, value_);
-    if (!table.contains(key)) assign(table, key, key == "attack" || key == "event" ? "[]" : "{}");
+    const bool has_entries = key == "merchants" || key == "attack" || key == "event";
+    if (!table.contains(key)) assign(table, key, has_entries ? "[]" : "{}");
     if (auto* entries = table[key].as_array()) return apply_to_entries(*entries, key, path.subspan(1));
     if (!table[key].is_table()) throw InputError("{}: {} has no keys of its own", origin_, key);
     apply(*table[key].as_table(), path.subspan(1));

@@ -28,6 +28,13 @@ class KeyReader {
     if (const auto value = table_.find(key)) read(*value, field);
   }
 
+  void operator()(std::string_view key, OnlyDefault only) {
+    const auto value = table_.find(key);
+    if (value && value->number(0, kConnections.max) != only.value) {
+      value->fail(fmt::format("must be {}: the lab cannot play any other value yet", only.value));
+    }
+  }
+
  private:
   static void read(const TomlValue& value, std::string& out) { out = value.text(); }
   static void read(const TomlValue& value, bool& out) { out = value.boolean(); }
@@ -169,10 +176,15 @@ Event read_event(TomlTable table, const Scenario& scenario) {
   }
   if (event.action == Action::degrade) require_either(table, "loss", "delay_ms");
   if (event.action == Action::clock) table.require("offset_s");
+  const auto all_are = [&](NodeKind kind) {
+    return std::ranges::all_of(event.targets, [&](const Target& target) { return target.kind == kind; });
+  };
   if (event.action == Action::slow) {
     table.require("service_ms");
-    const auto is_origin = [](const Target& target) { return target.kind == NodeKind::origin; };
-    if (!std::ranges::all_of(event.targets, is_origin)) fail_at(table, {"target"}, "must be an origin");
+    if (!all_are(NodeKind::origin)) fail_at(table, {"target"}, "must be an origin");
+  }
+  if (event.action == Action::remove && !all_are(NodeKind::gateway)) {
+    fail_at(table, {"target"}, "must be a gateway");
   }
   return event;
 }
@@ -196,6 +208,10 @@ Scenario parse_scenario(std::string_view text, const std::string& origin, const 
     read_keys(table, section, scenario);
     if (scenario.origins.regions.empty()) fail_at(table, {"regions"}, "must name at least one region");
   });
+  for (const TomlValue& entry : file.list("merchants")) {
+    TomlTable table(entry);
+    read_keys(table, scenario.merchants.emplace_back(), scenario);
+  }
   for (const TomlValue& entry : file.list("attack")) {
     scenario.attacks.push_back(read_attack(TomlTable(entry), {}, scenario));
   }

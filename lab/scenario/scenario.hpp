@@ -55,6 +55,7 @@ struct Origins {
   double cap_rps = 120'000;
   Spread service_ms{2, 20};
   double leaky_share = 0.001;
+  double declined_share = 0;
 
   /// Where the origin, or the controller, with this index is.
   [[nodiscard]] Region region_of(size_t index) const { return regions[index % regions.size()]; }
@@ -78,6 +79,15 @@ struct Clients {
   bool tls = true;
 };
 
+/// Servers that each send from one address, over a pool of connections. Their requests are clean, and add to
+/// those of Clients.
+struct Merchants {
+  double start_s = 0;
+  int count = 5;                    ///< Not scaled.
+  double rps = 14'000;              ///< Of each.
+  double rps_per_connection = 2.5;  ///< Gives the pool's first size.
+};
+
 struct Rules {
   std::int64_t initial = 200'000;
   double changes_per_s = 50'000;
@@ -98,7 +108,7 @@ enum class Vector : std::uint8_t {
 };
 constexpr size_t kVectorCount = 11;
 
-enum class BotBehaviour : std::uint8_t { idle, slow, requests };
+enum class BotBehaviour : std::uint8_t { idle, slow, requests, one_shot, sleeper, handshakes, hoard };
 
 struct Pulse {
   double on_s = 0;
@@ -153,7 +163,8 @@ enum class Action : std::uint8_t {
   shift,
   demand,
   slow,
-  clock
+  clock,
+  remove
 };
 enum class Disk : std::uint8_t { kept, empty, old };
 
@@ -188,6 +199,7 @@ struct Scenario {
   Sites sites;
   Origins origins;
   Clients clients;
+  std::vector<Merchants> merchants;
   Rules rules;
   std::vector<Attack> attacks;
   std::vector<Event> events;  ///< In order of time, then of the file.

@@ -38,6 +38,7 @@ Target read_target(const config::TomlValue& value, const Scenario& scenario) {
         value.text()));
   }
 
+  if (parts[1] == "machine") value.fail("names a machine, but the lab cannot play sites of several yet");
   Target target{.kind = read_word<NodeKind>(value, parts[1])};
   const int nodes = scenario.count_of(target.kind);
   if (parts[2].matched) {

@@ -17,15 +17,17 @@ template <>
 inline const std::vector<std::string_view> kWords<Vector>{
     "syn", "ack", "udp", "reflection", "rst", "fin", "synack", "icmp", "fragment", "gre", "malformed"};
 template <>
-inline const std::vector<std::string_view> kWords<BotBehaviour>{"idle", "slow", "requests"};
+inline const std::vector<std::string_view> kWords<BotBehaviour>{
+    "idle", "slow", "requests", "one-shot", "sleeper", "handshakes", "hoard"};
 template <>
 inline const std::vector<std::string_view> kWords<NodeKind>{"site", "origin", "gateway", "controller"};
 template <>
 inline const std::vector<std::string_view> kWords<Pick>{"",        "all",    "random", "busiest",
                                                         "hottest", "region", "leader"};
 template <>
-inline const std::vector<std::string_view> kWords<Action>{
-    "kill", "power_off", "pause", "partition", "degrade", "drain", "shift", "demand", "slow", "clock"};
+inline const std::vector<std::string_view> kWords<Action>{"kill",    "power_off", "pause", "partition",
+                                                          "degrade", "drain",     "shift", "demand",
+                                                          "slow",    "clock",     "remove"};
 template <>
 inline const std::vector<std::string_view> kWords<Disk>{"kept", "empty", "old"};
 

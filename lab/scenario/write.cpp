@@ -24,6 +24,8 @@ class KeyWriter {
     if (field) (*this)(key, *field);
   }
 
+  void operator()(std::string_view /*key*/, OnlyDefault /*only*/) {}
+
   void section(std::string_view header, auto& keys) {
     text += fmt::format("\n[{}]\n", header);
     visit_keys(keys, *this);
@@ -72,6 +74,7 @@ std::string to_toml(const Scenario& scenario) {
   KeyWriter writer;
   visit_keys(copy, writer);
   visit_sections(copy, [&](std::string_view name, auto& keys) { writer.section(name, keys); });
+  for (Merchants& merchants : copy.merchants) writer.section("[merchants]", merchants);
   for (Attack& attack : copy.attacks) writer.section("[attack]", attack);
   for (Event& event : copy.events) writer.section("[event]", event);
   return writer.text;

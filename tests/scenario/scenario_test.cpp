@@ -69,6 +69,24 @@ TEST(Scenario, ReadsEventsInOrderOfTime) {
   EXPECT_TRUE(scenario.events[1].one_way);
 }
 
+TEST(Scenario, ReadsAnyNumberOfMerchants) {
+  const Scenario scenario =
+      parse("[[merchants]]\n[[merchants]]\nstart_s = 70\ncount = 3", {"merchants.rps=9"});
+  ASSERT_EQ(scenario.merchants.size(), 2);
+  EXPECT_EQ(scenario.merchants[0].count, 5);
+  EXPECT_EQ(scenario.merchants[1].start_s, 70);
+  EXPECT_EQ(scenario.merchants[1].rps, 9);
+  EXPECT_EQ(parse("", {"merchants.count=2"}).merchants.at(0).count, 2);
+}
+
+TEST(Scenario, KeysThatCannotBePlayedYetMayStateTheirDefaults) {
+  EXPECT_EQ(
+      to_toml(parse("sites.machines = 1\n"
+                    "internet = { distant_damping_share = 0.0, flowspec_share = 0, flowspec_rules = 100 }\n"
+                    "attack = [{ aim_every_s = 0, reserve = 2.0 }]")),
+      to_toml(parse("[[attack]]")));
+}
+
 TEST(Scenario, VectorsAreReplacedAsAWhole) {
   const Attack attack = parse("[[attack]]\nvectors = { gre = 0.33, rst = 0.33, fin = 0.33 }").attacks.at(0);
   EXPECT_EQ(attack.share(Vector::syn), 0);
@@ -110,6 +128,11 @@ TEST(Scenario, ErrorsNameTheLine) {
       {event("do = 'pause'\ntarget = 'site:0'\ndisk = 'old'"), ":5: event.disk is not a known key"},
       {event("do = 'shift'\nshare = 0.1\ntarget = 'site:0'"), ":5: event.target is not a known key"},
       {event("do = 'slow'\ntarget = 'site:0'\nservice_ms = [1, 2]"), ":4: event.target must be an origin"},
+      {event("do = 'remove'\ntarget = 'origin:0'"), ":4: event.target must be a gateway"},
+      {event("do = 'kill'\ntarget = 'machine:0'"), ":4: event.target names a machine, but the lab cannot"},
+      {"[sites]\nmachines = 3", ":2: sites.machines must be 1: the lab cannot play"},
+      {"[[attack]]\naim_every_s = 30", ":2: attack.aim_every_s must be 0: the lab cannot play"},
+      {"[[merchants]]\ncount = 0", ":2: merchants.count must be from 1"},
       {event("do = 'demand'"), "needs the key rps or connections"},
   };
   for (const auto& [text, message] : cases) EXPECT_THAT(error_of(text), HasSubstr(message));
