@@ -18,6 +18,7 @@ class Call {
   void finish();
 
   Parser& answer() { return answer_; }
+  [[nodiscard]] bool sent_whole() const { return sent_whole_; }
 
  private:
   Task<std::optional<Trouble>> send_request();

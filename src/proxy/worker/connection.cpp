@@ -106,7 +106,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
   Exchange exchange(context_, service_, fiber_, client_, client_address_,
                     {!used_, manner, waited_in_vain_, last_was_refused_, owes_move_}, lookahead_);
-  const Exchange::Next next = co_await exchange.run();
+  const Next next = co_await exchange.run();
   used_ = true;
   last_was_refused_ = exchange.was_refused();
   owes_move_ = exchange.owes_move();

@@ -6,10 +6,7 @@
 namespace seawall::proxy {
 namespace {
 
-/// The longest body that is held whole, for the ledger or to be searched for addresses.
-constexpr size_t kHeldAnswerBytes = ledger::kMaxAnswerBytes - 2 * kMaxHeadBytes;
 constexpr Duration kLongWait = 1s;
-constexpr Duration kPatienceWhenShort = 5s;
 
 }  // namespace
 
@@ -24,20 +21,22 @@ Exchange::Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fi
       lookahead_(lookahead),
       request_(context, client, began_),
       ticket_(context.uplink, fiber),
-      held_answer_(context) {}
+      reply_(context, request_) {
+  if (history.owes_move) reply_.move_on();
+}
 
-Task<Exchange::Next> Exchange::run() {
+Task<Next> Exchange::run() {
   const Next next = co_await serve();
   if (context_.access_log.is_on()) {
     const bool broke_off = next && (outcome_.empty() || next == Ending::answer_cut || next == Ending::broken);
     context_.access_log.add({service_->name, sender_.address, request_.head().method, request_.head().target,
-                             status_, broke_off ? to_string(*next) : outcome_, sent_bytes_,
+                             reply_.status(), broke_off ? to_string(*next) : outcome_, reply_.sent_bytes(),
                              Clock::now() - began_});
   }
   co_return next;
 }
 
-Task<Exchange::Next> Exchange::serve() {
+Task<Next> Exchange::serve() {
   if (lookahead_) ticket_.adopt(lookahead_->pop());
   if (lookahead_ && lookahead_->empty()) lookahead_.reset();
   if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
@@ -56,7 +55,7 @@ Task<Exchange::Next> Exchange::serve() {
     co_await fiber_.wait(Fiber::kNever);
   }
   const wire::Ruling& ruling = *co_await ticket_.ruling();
-  move_on_ |= ruling.move_on();
+  if (ruling.move_on()) reply_.move_on();
   if (ruling.has_replay()) co_return co_await replay(ruling.replay());
   if (ruling.has_refusal()) {
     const auto refusal = static_cast<Refusal>(ruling.refusal());
@@ -109,7 +108,7 @@ void Exchange::look_ahead() {
   lookahead_->scan(client_.input.view().substr(0, kWindowBytes), key_, service_->name, sender_);
 }
 
-Task<Exchange::Next> Exchange::replay(const std::string& stored_bytes) {
+Task<Next> Exchange::replay(const std::string& stored_bytes) {
   auto stored = decode_stored(stored_bytes, request_.head().method);
   if (!stored) co_return co_await refuse({Refusal::key_answer_withheld});
   if (const auto trouble = co_await request_.skip_tail()) co_return co_await refuse(*trouble);
@@ -119,119 +118,44 @@ Task<Exchange::Next> Exchange::replay(const std::string& stored_bytes) {
   ++context_.counters.replays();
   outcome_ = "replayed";
   stored->answer.head.set("Idempotent-Replayed", "true");
-  co_return co_await send_whole(std::move(stored->answer));
+  co_return co_await reply_.send_whole(std::move(stored->answer));
 }
 
-Task<Exchange::Next> Exchange::forward() {
+Task<Next> Exchange::forward() {
   if (client_.was_reset()) co_return Ending::broken;
   std::optional<Pool::Lease> lease;
   co_await service_->pool.take(fiber_, lease);
   if (!lease) {
-    move_on_ = true;  // so that the retry can reach another origin
+    reply_.move_on();  // so that the retry can reach another origin
     co_return co_await refuse({Refusal::no_application});
   }
   ticket_.mark_sent(lease->application());
-  Call call(context_, fiber_, *lease, request_);
-  if (const auto trouble = co_await call.send_and_read_head()) {
-    lease.reset();
-    co_return co_await refuse(*trouble);
-  }
-  co_return co_await relay(call);
+  Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
+  const auto trouble = co_await relay.run(*this);
+  lease.reset();
+  if (trouble) co_return co_await refuse(*trouble);
+  co_return reply_.next();
 }
 
-Task<Exchange::Next> Exchange::relay(Call& call) {
-  Parser& parser = call.answer();
-  const bool is_page = parser.head().status >= 300;
-  if (!parser.done()) ticket_.report_received();
-  while ((keyed_ || is_page) && !parser.done() && parser.body().size() <= kHeldAnswerBytes &&
-         held_answer_.grow_to(parser.body().size())) {
-    if (!co_await call.read_more()) co_return co_await refuse({Refusal::outcome_unknown});
-  }
-  Answer answer{std::move(parser.head())};
-  answer.head.remove_hop_by_hop();
-  answer.head.remove("Seawall-Status");
-  ++context_.counters.answers(answer.head.status / 100);
+bool Exchange::on_head(const Head&, bool is_whole_answer) {
   outcome_ = "answered";
-  bool masked = service_->hider.clean_head(answer.head, viewer());
-  const bool is_opaque =
-      is_page && (is_compressed(answer.head) || parser.body().find('\0') != std::string::npos);
-  if (!parser.done() && !is_opaque) {
-    context_.counters.masked() += masked;
-    ticket_.report_answered(std::nullopt);
-    co_return co_await relay_in_parts(call, std::move(answer.head));
-  }
-  answer.body = std::move(parser.body());
-  if (parser.done()) {
-    call.finish();
-    if (is_page) masked |= service_->hider.clean_page(answer, viewer());
-  } else {
-    replace_page(answer);  // too long to decode and search
-  }
-  context_.counters.masked() += masked;
-  ticket_.report_answered(for_ledger(answer));
-  co_return co_await send_whole(std::move(answer));
+  if (!is_whole_answer) ticket_.report_received();
+  return keyed_;
 }
 
-Task<Exchange::Next> Exchange::relay_in_parts(Call& call, Head head) {
-  Parser& parser = call.answer();
-  Framing framing = parser.framing();
-  const bool is_page = head.status >= 300;  // masking may change its length
-  if (framing.kind != Framing::Kind::length || is_page) {
-    framing.kind = request_.head().version >= 11 ? Framing::Kind::chunked : Framing::Kind::until_close;
-  }
-  // Only a reset can tell an HTTP/1.0 client that such an answer was cut.
-  const bool ends_by_close = framing.kind == Framing::Kind::until_close;
-  if (ends_by_close) {
-    next_ = Ending::finished;
-    client_.reset_on_close(true);
-  }
-  settle_connection(head);
-  std::string bytes;
-  write_head(bytes, head, framing);
-  while (true) {
-    const std::string part = is_page ? service_->hider.clean_part(parser.body(), parser.done(), viewer())
-                                     : std::exchange(parser.body(), {});
-    write_body(bytes, part, framing, parser.done());
-    if (parser.done()) call.finish();
-    // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.
-    const Duration patience = service_->pool.is_half_used() ? kPatienceWhenShort : kClientPatience;
-    if (const Next broken = co_await send(bytes, patience)) co_return broken;
-    if (parser.done()) break;
-    bytes.clear();
-    if (!co_await call.read_more()) co_return Ending::answer_cut;
-  }
-  if (ends_by_close) client_.reset_on_close(false);
-  co_return next_;
+void Exchange::on_answer(const Answer* copy) {
+  ticket_.report_answered(copy != nullptr ? for_ledger(*copy) : std::nullopt);
 }
 
-Task<Exchange::Next> Exchange::refuse(Trouble trouble) {
+Task<Next> Exchange::refuse(Trouble trouble) {
   ticket_.close();
   if (!trouble.refusal) co_return trouble.ending;
   refused_ = true;
   ++context_.counters.refusals(*trouble.refusal);
   outcome_ = to_string(*trouble.refusal);
   // A client that has closed may never read this, so nothing behind it may be carried out.
-  if (closes_connection(*trouble.refusal) || client_.is_closing()) next_ = trouble.ending;
-  co_return co_await send_whole(answer_for(*trouble.refusal));
-}
-
-Task<Exchange::Next> Exchange::send_whole(Answer answer) {
-  settle_connection(answer.head);
-  std::string bytes;
-  write_answer(bytes, std::exchange(answer, {}), request_.head().method);
-  const Next broken = co_await send(bytes, kClientPatience);
-  co_return broken ? broken : next_;
-}
-
-Task<Exchange::Next> Exchange::send(std::string_view bytes, Duration patience) {
-  const Io result = co_await client_.send(bytes, patience);
-  if (result != Io::done) co_return result == Io::blocked ? Ending::stalled : Ending::broken;
-  sent_bytes_ += bytes.size();
-  co_return std::nullopt;
-}
-
-Viewer Exchange::viewer() {
-  return {sender_.address, sender_.uses_tls, request_.head(), request_.start_of_body()};
+  if (closes_connection(*trouble.refusal) || client_.is_closing()) reply_.end_with(trouble.ending);
+  co_return co_await reply_.send_whole(answer_for(*trouble.refusal));
 }
 
 std::optional<std::string> Exchange::for_ledger(const Answer& answer) {
@@ -240,20 +164,6 @@ std::optional<std::string> Exchange::for_ledger(const Answer& answer) {
   std::string stored = encode_stored(answer, request_.head().method, request_.tail_digest());
   if (stored.size() > ledger::kMaxAnswerBytes) return std::nullopt;
   return stored;
-}
-
-void Exchange::settle_connection(Head& head) {
-  status_ = head.status;
-  const bool reusable = request_.parser().done() && request_.parser().keeps_alive();
-  // Closing can wait for a request that the client has already sent behind this one.
-  const bool should_move = move_on_ || context_.conditions.draining();
-  if (!next_ && (!reusable || (should_move && client_.input.empty() && client_.is_quiet())))
-    next_ = Ending::finished;
-  if (next_) {
-    head.fields.push_back({"Connection", "close"});
-  } else if (request_.head().version < 11) {
-    head.fields.push_back({"Connection", "keep-alive"});
-  }
 }
 
 }  // namespace seawall::proxy

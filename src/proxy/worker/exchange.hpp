@@ -2,16 +2,13 @@
 #pragma once
 
 #include "proxy/http/request.hpp"
-#include "proxy/worker/call.hpp"
 #include "proxy/worker/lookahead.hpp"
+#include "proxy/worker/relay.hpp"
 
 namespace seawall::proxy {
 
-class Exchange {
+class Exchange final : Relay::Policy {
  public:
-  /// How the connection ends, or nothing if it can take another request.
-  using Next = std::optional<Ending>;
-
   /// What the connection's past says about this request.
   struct History {
     bool is_first = false;
@@ -29,7 +26,7 @@ class Exchange {
   [[nodiscard]] bool told_to_slow_down() const { return outcome_ == to_string(Refusal::slow_down); }
   [[nodiscard]] bool was_refused() const { return refused_; }
   /// Whether a refusal would have closed the connection, but for the requests behind it.
-  [[nodiscard]] bool owes_move() const { return refused_ && move_on_; }
+  [[nodiscard]] bool owes_move() const { return refused_ && reply_.moves_on(); }
   /// The 503, if this request had to wait for it.
   [[nodiscard]] std::optional<Refusal> waited_in_vain() const { return waited_in_vain_; }
 
@@ -41,16 +38,10 @@ class Exchange {
   void look_ahead();
   Task<Next> replay(const std::string& stored_bytes);
   Task<Next> forward();
-  Task<Next> relay(Call& call);
-  Task<Next> relay_in_parts(Call& call, Head head);
+  bool on_head(const Head& head, bool is_whole_answer) override;
+  void on_answer(const Answer* copy) override;
   Task<Next> refuse(Trouble trouble);
-  Task<Next> send_whole(Answer answer);
-
-  [[nodiscard]] Viewer viewer();
   std::optional<std::string> for_ledger(const Answer& answer);
-  /// Decides whether the connection stays open, and says so in the head.
-  void settle_connection(Head& head);
-  Task<Next> send(std::string_view bytes, Duration patience);
 
   Context& context_;
   std::shared_ptr<Service> service_;
@@ -62,17 +53,13 @@ class Exchange {
   Instant began_ = Clock::now();
   IncomingRequest request_;
   Ticket ticket_;
-  HeldBytes held_answer_;
+  Reply reply_;
   bool keyed_ = false;
   std::string key_;
-  bool move_on_ = history_.owes_move;
   bool refused_ = false;
   std::optional<Refusal> waited_in_vain_;
-  Next next_;
 
   std::string_view outcome_;
-  int status_ = 0;
-  std::uint64_t sent_bytes_ = 0;
 };
 
 }  // namespace seawall::proxy

@@ -1,0 +1,55 @@
+#include "proxy/worker/reply.hpp"
+
+namespace seawall::proxy {
+
+Task<Next> Reply::send_whole(Answer answer) {
+  settle_connection(answer.head);
+  write_answer(unsent_, std::exchange(answer, {}), request_.head().method);
+  const Next broken = co_await flush(kClientPatience);
+  co_return broken ? broken : next_;
+}
+
+void Reply::begin(Head head, std::optional<std::uint64_t> length) {
+  if (length) {
+    framing_ = Framing::of_length(*length);
+  } else if (request_.head().version >= 11) {
+    framing_.kind = Framing::Kind::chunked;
+  } else {  // only a reset can tell an HTTP/1.0 client that such an answer was cut
+    framing_.kind = Framing::Kind::until_close;
+    next_ = Ending::finished;
+    client_.reset_on_close(true);
+  }
+  settle_connection(head);
+  write_head(unsent_, head, framing_);
+}
+
+Task<Next> Reply::send_part(std::string_view part, bool is_last, Duration patience) {
+  write_body(unsent_, part, framing_, is_last);
+  const Next broken = co_await flush(patience);
+  if (!broken && is_last && framing_.kind == Framing::Kind::until_close) client_.reset_on_close(false);
+  co_return broken;
+}
+
+Task<Next> Reply::flush(Duration patience) {
+  const Io result = co_await client_.send(unsent_, patience);
+  if (result != Io::done) co_return result == Io::blocked ? Ending::stalled : Ending::broken;
+  sent_bytes_ += unsent_.size();
+  unsent_.clear();
+  co_return std::nullopt;
+}
+
+void Reply::settle_connection(Head& head) {
+  status_ = head.status;
+  const bool reusable = request_.parser().done() && request_.parser().keeps_alive();
+  // Closing can wait for a request that the client has already sent behind this one.
+  const bool should_move = moves_on_ || context_.conditions.draining();
+  if (!next_ && (!reusable || (should_move && client_.input.empty() && client_.is_quiet())))
+    next_ = Ending::finished;
+  if (next_) {
+    head.fields.push_back({"Connection", "close"});
+  } else if (request_.head().version < 11) {
+    head.fields.push_back({"Connection", "keep-alive"});
+  }
+}
+
+}  // namespace seawall::proxy
