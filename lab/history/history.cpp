@@ -100,7 +100,8 @@ std::vector<File> read_machine(const Path& directory) {
 void check_one_run(History& history, size_t machines) {
   const std::vector<Setup>& setups = history.all<Setup>();
   if (setups.empty()) throw InputError("the history does not say what was run: it has no setup record");
-  for (const Setup& setup : setups) {
+  for (Setup setup : setups) {
+    setup.machine = setups.front().machine;
     if (to_line(setup) != to_line(setups.front())) throw InputError("the directories hold different runs");
   }
   const auto expected = static_cast<size_t>(setups.front().machines);

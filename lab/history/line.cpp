@@ -11,7 +11,7 @@ constexpr std::array<std::string_view, std::variant_size_v<Record>> kKinds = {
     "setup",        "milestone",   "clock_reading",  "lab_failure",   "modelled_score", "fault",
     "announcement", "site_load",   "internet_state", "client_packet", "leak",           "scanned",
     "knock",        "request",     "attempt",        "connection",    "receipt",        "bot_activity",
-    "rule_write",   "probe_round", "node_usage"};
+    "rule_write",   "probe_round", "node_usage",     "cpu_usage",     "borrowing",      "bans"};
 
 }  // namespace
 

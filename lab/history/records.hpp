@@ -14,6 +14,7 @@ namespace seawall::lab::history {
 
 constexpr int kNoSite = -1;
 constexpr int kNoGateway = -1;
+constexpr int kNoMerchant = -1;
 
 // ---- The run ----
 
@@ -41,9 +42,17 @@ struct Setup {
   std::vector<OriginSetup> origins;
   int controllers = 0;
   int machines = 1;  ///< How many histories make up the run.
+  int machine = 0;   ///< Which of them this is. All else is the same in each.
+  int witnesses =
+      1;  ///< The first so many run clients: each those whose address leaves its number as the remainder.
+  double flood_scale = 0;  ///< Of the flood and the sites' capacities; 0 if it is `scale`.
+  double backhaul_loss = 0;
+  bool backhaul_shared = false;
+  Duration backhaul_round_trip{};  ///< The longest between a site and an origin.
 };
 BOOST_DESCRIBE_STRUCT(Setup, (),
-                      (scenario, seed, scale, policy, duration_s, sites, origins, controllers, machines))
+                      (scenario, seed, scale, policy, duration_s, sites, origins, controllers, machines,
+                       machine, witnesses, flood_scale, backhaul_loss, backhaul_shared, backhaul_round_trip))
 
 /// `zero`: all clients are connected. `end`: the scenario's time is up. `finished`: every request has an
 /// outcome.
@@ -93,7 +102,7 @@ BOOST_DESCRIBE_STRUCT(Node, (), (kind, index))
 /// `crash` is a node's process ending by itself, and `exit` its ending after a drain. The others are the
 /// scenario's events.
 BOOST_DEFINE_ENUM_CLASS(Action, kill, power_off, pause, partition, degrade, drain, shift, demand, slow, clock,
-                        crash, exit)
+                        crash, exit, remove)
 
 /// One event at one node. It is recorded just before it is done, and again, with `undone`, just before the
 /// node can run again.
@@ -157,6 +166,27 @@ struct NodeUsage {
 };
 BOOST_DESCRIBE_STRUCT(NodeUsage, (),
                       (at, node, memory_bytes, descriptors, disk_bytes, cpu_s, received_bytes, sent_bytes))
+
+/// The first three are Seawall's, with all that their hosts run. The rest are the lab's.
+BOOST_DEFINE_ENUM_CLASS(Role, site, gateway, controller, clients, application, wire, flood, recorder, other)
+
+struct RoleCpu {
+  Role role = Role::other;
+  double cpu_s = 0;
+  double busiest_thread_s = 0;  ///< One thread can be the limit while cores are idle.
+};
+BOOST_DESCRIBE_STRUCT(RoleCpu, (), (role, cpu_s, busiest_thread_s))
+
+/// The CPU time that one machine spent in the `span` before `at`, every few seconds.
+struct CpuUsage {
+  Instant at;
+  Duration span{};
+  int machine = 0;
+  int cores = 0;      ///< That the lab may use.
+  double idle_s = 0;  ///< Summed over those cores.
+  std::vector<RoleCpu> roles;
+};
+BOOST_DESCRIBE_STRUCT(CpuUsage, (), (at, span, machine, cores, idle_s, roles))
 
 // ---- Packets at the boundary ----
 
@@ -225,9 +255,10 @@ struct Request {
   bool timestamps = true;
   bool small_mtu = false;
   Duration direct{};  ///< The round trip from its network to the nearest origin, were there no mesh.
+  int merchant = kNoMerchant;
 };
 BOOST_DESCRIBE_STRUCT(Request, (),
-                      (at, late, id, purpose, hash, keyed, network, timestamps, small_mtu, direct))
+                      (at, late, id, purpose, hash, keyed, network, timestamps, small_mtu, direct, merchant))
 
 /// How an attempt or a connection ended. `answered` is any whole response. `closed` is the client's own
 /// choice, `hung_up` the server's FIN, and `garbled` bytes that were not HTTP.
@@ -249,12 +280,23 @@ struct Attempt {
   std::uint64_t answer_for = 0;  ///< The request hash that the answer names, or 0.
   std::uint64_t nonce = 0;       ///< The answer's fresh value, or 0.
   std::uint32_t body_bytes = 0;
-  bool intact = true;  ///< The body read is a prefix of the one that belongs to `nonce`.
-  std::string reason;  ///< The Seawall-Status header, of an answer that the mesh made.
+  bool intact = true;         ///< The body read is a prefix of the one that belongs to `nonce`.
+  std::string reason;         ///< The Seawall-Status header, of an answer that the mesh made.
+  bool fields_intact = true;  ///< The application's end-to-end fields came as it wrote them for `nonce`.
 };
 BOOST_DESCRIBE_STRUCT(Attempt, (),
                       (at, sent, request, number, connection, position, new_connection, ending, status,
-                       retry_after, answer_for, nonce, body_bytes, intact, reason))
+                       retry_after, answer_for, nonce, body_bytes, intact, reason, fields_intact))
+
+/// A stranger sent `request` again, with its key and its bytes but with credentials of its own. The machine
+/// that sent the original records it.
+struct Borrowing {
+  Instant at;  ///< When it ended.
+  std::uint64_t request = 0;
+  int status = 0;           ///< 0 if no answer came.
+  std::uint64_t nonce = 0;  ///< Of the answer that the stranger read, or 0.
+};
+BOOST_DESCRIBE_STRUCT(Borrowing, (), (at, request, status, nonce))
 
 struct Connection {
   Instant at;  ///< When it ended.
@@ -269,9 +311,10 @@ struct Connection {
 BOOST_DESCRIBE_STRUCT(Connection, (), (at, dialled, established, id, client, ending, bytes_acked, detail))
 
 /// `other` is whatever bears no number of the lab's, such as a health check.
-BOOST_DEFINE_ENUM_CLASS(Sender, client, bot, other)
-/// Where an answer names the application's own address. A gateway replaces such an error page whole.
-BOOST_DEFINE_ENUM_CLASS(Leakiness, none, redirect, header, error_page)
+BOOST_DEFINE_ENUM_CLASS(Sender, client, bot, other, borrower)
+/// Where an answer names the application's own address. A gateway may change that part, and no other; an
+/// error page it may replace whole. `body` is that of a 2xx.
+BOOST_DEFINE_ENUM_CLASS(Leakiness, none, redirect, header, error_page, body)
 
 struct Receipt {
   Instant at;
@@ -286,10 +329,13 @@ struct Receipt {
   Duration service{};
   Leakiness leak = Leakiness::none;
   int gateway = kNoGateway;  ///< Known by the address that the request came from.
+  bool declined = false;     ///< Answered with 429, and not run.
+  bool look_alike = false;   ///< The answer holds what looks like an address, but is none of the origins'.
+  int client_machine = 0;    ///< Where the request was sent and recorded, as the request says.
 };
 BOOST_DESCRIBE_STRUCT(Receipt, (),
                       (at, origin, sender, request, attempt, hash, nonce, status, body_bytes, service, leak,
-                       gateway))
+                       gateway, declined, look_alike, client_machine))
 
 /// What one worker's bots did in one attack.
 struct BotActivity {
@@ -322,6 +368,13 @@ struct RuleWrite {
   bool timed = false;  ///< Every site was probed until it let this write's first passing marker through.
 };
 BOOST_DESCRIBE_STRUCT(RuleWrite, (), (at, submitted, acknowledged, version, changes, markers, timed))
+
+/// One look at the operator's list of rules.
+struct Bans {
+  Instant at;
+  std::vector<Prefix> sources;  ///< Of the rules that the lab did not write, and had not seen before.
+};
+BOOST_DESCRIBE_STRUCT(Bans, (), (at, sources))
 
 struct Probe {
   IpAddress marker;

@@ -40,7 +40,11 @@ history::Setup setup_of(const world::Layout& layout, std::string_view policy) {
                        .policy = std::string(policy),
                        .duration_s = scenario.duration_s,
                        .controllers = scenario::kControllerCount,
-                       .machines = layout.placement.machines};
+                       .machines = layout.placement.machines,
+                       .machine = layout.placement.machine,
+                       .witnesses = layout.placement.witnesses,
+                       .backhaul_loss = scenario.sites.backhaul_loss,
+                       .backhaul_shared = scenario.sites.backhaul_shared};
   for (const internet::Site& site : layout.topology.sites) {
     setup.sites.push_back(
         {site.name, site.capacity_gbps * 1e9 / layout.scale, site.capacity_mpps * 1e6 / layout.scale});
@@ -48,6 +52,13 @@ history::Setup setup_of(const world::Layout& layout, std::string_view policy) {
   for (int origin = 0; origin < scenario.origins.count; ++origin) {
     setup.origins.push_back(
         {world::origin_name(origin), static_cast<double>(layout.cap_rps()), scenario.origins.gateways});
+  }
+  for (const world::StationIndex site : layout.with_role(world::Role::site)) {
+    for (const world::StationIndex gateway : layout.with_role(world::Role::gateway)) {
+      const Duration delay =
+          internet::one_way_delay(layout.stations()[site].location, layout.stations()[gateway].location);
+      setup.backhaul_round_trip = std::max(setup.backhaul_round_trip, 2 * delay);
+    }
   }
   return setup;
 }

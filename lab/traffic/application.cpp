@@ -35,6 +35,7 @@ constexpr double kChunkedShare = 0.2;
 void name_own_address(Response& response, Leakiness leak, const Endpoint& own) {
   switch (leak) {
     case Leakiness::none:
+    case Leakiness::body:
       break;
     case Leakiness::redirect:
       response.result(web::status::see_other);
