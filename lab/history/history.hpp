@@ -18,7 +18,7 @@ constexpr int kFormatVersion = 1;
 using Record =
     std::variant<Setup, Milestone, ClockReading, LabFailure, ModelledScore, Fault, Announcement, SiteLoad,
                  InternetState, ClientPacket, Leak, Scanned, Knock, Request, Attempt, Connection, Receipt,
-                 BotActivity, RuleWrite, ProbeRound, NodeUsage, CpuUsage, Borrowing, Bans>;
+                 BotActivity, RuleWrite, ProbeRound, NodeUsage, CpuUsage, Bans, Demand, Arrival>;
 
 /// The record as it stands in a file, without the newline.
 std::string to_line(const Record& record);

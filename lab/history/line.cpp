@@ -8,10 +8,11 @@ namespace {
 
 // In the order of Record's alternatives.
 constexpr std::array<std::string_view, std::variant_size_v<Record>> kKinds = {
-    "setup",        "milestone",   "clock_reading",  "lab_failure",   "modelled_score", "fault",
-    "announcement", "site_load",   "internet_state", "client_packet", "leak",           "scanned",
-    "knock",        "request",     "attempt",        "connection",    "receipt",        "bot_activity",
-    "rule_write",   "probe_round", "node_usage",     "cpu_usage",     "borrowing",      "bans"};
+    "setup",      "milestone",    "clock_reading", "lab_failure",    "modelled_score",
+    "fault",      "announcement", "site_load",     "internet_state", "client_packet",
+    "leak",       "scanned",      "knock",         "request",        "attempt",
+    "connection", "receipt",      "bot_activity",  "rule_write",     "probe_round",
+    "node_usage", "cpu_usage",    "bans",          "demand",         "arrival"};
 
 }  // namespace
 

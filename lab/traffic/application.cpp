@@ -36,6 +36,7 @@ void name_own_address(Response& response, Leakiness leak, const Endpoint& own) {
   switch (leak) {
     case Leakiness::none:
     case Leakiness::body:
+    case Leakiness::compressed_body:
       break;
     case Leakiness::redirect:
       response.result(web::status::see_other);
