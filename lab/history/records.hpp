@@ -14,7 +14,6 @@ namespace seawall::lab::history {
 
 constexpr int kNoSite = -1;
 constexpr int kNoGateway = -1;
-constexpr int kNoMerchant = -1;
 
 // ---- The run ----
 
@@ -41,10 +40,9 @@ struct Setup {
   std::vector<SiteSetup> sites;
   std::vector<OriginSetup> origins;
   int controllers = 0;
-  int machines = 1;  ///< How many histories make up the run.
-  int machine = 0;   ///< Which of them this is. All else is the same in each.
-  int witnesses =
-      1;  ///< The first so many run clients: each those whose address leaves its number as the remainder.
+  int machines = 1;        ///< How many histories make up the run.
+  int machine = 0;         ///< Which of them this is. All else is the same in each.
+  int witnesses = 1;       ///< The first so many run clients, and each judges its own.
   double flood_scale = 0;  ///< Of the flood and the sites' capacities; 0 if it is `scale`.
   double backhaul_loss = 0;
   bool backhaul_shared = false;
@@ -102,7 +100,7 @@ BOOST_DESCRIBE_STRUCT(Node, (), (kind, index))
 /// `crash` is a node's process ending by itself, and `exit` its ending after a drain. The others are the
 /// scenario's events.
 BOOST_DEFINE_ENUM_CLASS(Action, kill, power_off, pause, partition, degrade, drain, shift, demand, slow, clock,
-                        crash, exit, remove)
+                        remove, crash, exit)
 
 /// One event at one node. It is recorded just before it is done, and again, with `undone`, just before the
 /// node can run again.
@@ -204,8 +202,10 @@ struct ClientPacket {
   std::uint32_t sequence = 0;
   std::uint32_t bytes = 0;            ///< Of data.
   std::uint32_t acknowledgement = 0;  ///< 0 if it bears none.
+  int client_machine = 0;             ///< Where its connection is recorded.
 };
-BOOST_DESCRIBE_STRUCT(ClientPacket, (), (at, client, site, fate, syn, sequence, bytes, acknowledgement))
+BOOST_DESCRIBE_STRUCT(ClientPacket, (),
+                      (at, client, site, fate, syn, sequence, bytes, acknowledgement, client_machine))
 
 /// `dictated`: in header bits that the sender cannot choose. `cookie`: the sequence number or timestamp of
 /// the service's SYN-ACK. `telling`: anywhere else.
@@ -218,9 +218,10 @@ struct Leak {
   std::string where;     ///< "ICMP payload at byte 40, in binary"
   std::string evidence;  ///< The packet in hex, or the text round the match.
   Position position = Position::telling;
-  Endpoint peer;  ///< Whom a cookie was for.
+  Endpoint peer;           ///< Whom a cookie was for.
+  int client_machine = 0;  ///< Where that peer's connections are recorded, if it is a clean client.
 };
-BOOST_DESCRIBE_STRUCT(Leak, (), (at, site, address, where, evidence, position, peer))
+BOOST_DESCRIBE_STRUCT(Leak, (), (at, site, address, where, evidence, position, peer, client_machine))
 
 /// How much was scanned for leaks since the last such record.
 struct Scanned {
@@ -241,8 +242,8 @@ BOOST_DESCRIBE_STRUCT(Knock, (), (at, gateway, answered))
 // ---- Clients and the application ----
 
 /// Only `scheduled` requests are scored. `opening` ones come before time zero, and `closing` ones after the
-/// end.
-BOOST_DEFINE_ENUM_CLASS(Purpose, opening, scheduled, closing)
+/// end. A `borrowed` one is a stranger's, with the key and the bytes of a request that has had its answer.
+BOOST_DEFINE_ENUM_CLASS(Purpose, opening, scheduled, closing, borrowed)
 
 struct Request {
   Instant at;       ///< When it was due.
@@ -255,10 +256,12 @@ struct Request {
   bool timestamps = true;
   bool small_mtu = false;
   Duration direct{};  ///< The round trip from its network to the nearest origin, were there no mesh.
-  int merchant = kNoMerchant;
+  bool merchant = false;
+  std::uint64_t lender = 0;  ///< Whose key it borrowed. The same machine recorded that request.
 };
 BOOST_DESCRIBE_STRUCT(Request, (),
-                      (at, late, id, purpose, hash, keyed, network, timestamps, small_mtu, direct, merchant))
+                      (at, late, id, purpose, hash, keyed, network, timestamps, small_mtu, direct, merchant,
+                       lender))
 
 /// How an attempt or a connection ended. `answered` is any whole response. `closed` is the client's own
 /// choice, `hung_up` the server's FIN, and `garbled` bytes that were not HTTP.
@@ -288,16 +291,6 @@ BOOST_DESCRIBE_STRUCT(Attempt, (),
                       (at, sent, request, number, connection, position, new_connection, ending, status,
                        retry_after, answer_for, nonce, body_bytes, intact, reason, fields_intact))
 
-/// A stranger sent `request` again, with its key and its bytes but with credentials of its own. The machine
-/// that sent the original records it.
-struct Borrowing {
-  Instant at;  ///< When it ended.
-  std::uint64_t request = 0;
-  int status = 0;           ///< 0 if no answer came.
-  std::uint64_t nonce = 0;  ///< Of the answer that the stranger read, or 0.
-};
-BOOST_DESCRIBE_STRUCT(Borrowing, (), (at, request, status, nonce))
-
 struct Connection {
   Instant at;  ///< When it ended.
   Instant dialled;
@@ -311,10 +304,11 @@ struct Connection {
 BOOST_DESCRIBE_STRUCT(Connection, (), (at, dialled, established, id, client, ending, bytes_acked, detail))
 
 /// `other` is whatever bears no number of the lab's, such as a health check.
-BOOST_DEFINE_ENUM_CLASS(Sender, client, bot, other, borrower)
+BOOST_DEFINE_ENUM_CLASS(Sender, client, bot, other)
 /// Where an answer names the application's own address. A gateway may change that part, and no other; an
-/// error page it may replace whole. `body` is that of a 2xx.
-BOOST_DEFINE_ENUM_CLASS(Leakiness, none, redirect, header, error_page, body)
+/// error page it may replace whole. The last two are in a 2xx, on a last line that `intact` and `body_bytes`
+/// leave out.
+BOOST_DEFINE_ENUM_CLASS(Leakiness, none, redirect, header, error_page, body, compressed_body)
 
 struct Receipt {
   Instant at;
@@ -392,5 +386,25 @@ struct ProbeRound {
   std::vector<Probe> probes;
 };
 BOOST_DESCRIBE_STRUCT(ProbeRound, (), (at, sent, site, probes))
+
+// ---- Made from the records above, to tell each part of the judge what concerns the whole run ----
+
+/// What one machine saw in a few milliseconds from `at`.
+struct Demand {
+  Instant at;
+  std::uint32_t sent = 0;  ///< By clients, and what arrived from anyone else.
+  std::uint32_t refused = 0;
+  std::vector<std::uint32_t> received;  ///< By origin.
+  std::vector<std::uint32_t> slow;      ///< Of those, the ones whose answers took over 2 s.
+};
+BOOST_DESCRIBE_STRUCT(Demand, (), (at, sent, refused, received, slow))
+
+/// All that the cap needs of a receipt.
+struct Arrival {
+  Instant at;
+  std::uint64_t request = 0;
+  int origin = 0;
+};
+BOOST_DESCRIBE_STRUCT(Arrival, (), (at, request, origin))
 
 }  // namespace seawall::lab::history
