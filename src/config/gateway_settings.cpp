@@ -1,6 +1,9 @@
 #include "config/gateway_settings.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -9,6 +12,8 @@
 
 namespace seawall::config {
 namespace {
+
+constexpr absl::string_view kWithRetryAfter = " with Retry-After";
 
 /// For a value that goes into a request as it is.
 std::string read_word(const TomlValue& value) {
@@ -19,17 +24,91 @@ std::string read_word(const TomlValue& value) {
   return text;
 }
 
+std::string read_field_name(const TomlValue& value) {
+  constexpr absl::string_view kPunctuation = "!#$%&'*+-.^_`|~";
+  const auto fits = [&](char c) { return absl::ascii_isalnum(c) || absl::StrContains(kPunctuation, c); };
+  std::string name = value.text();
+  if (name.empty() || !std::ranges::all_of(name, fits)) {
+    value.fail(R"(must hold a header's name alone, such as "X-Merchant")");
+  }
+  return name;
+}
+
+/// `taken` has the names of the service's other lists, since a field can play only one part.
+std::vector<std::string> read_field_names(const TomlValue& list, std::set<std::string>& taken) {
+  std::vector<std::string> names;
+  for (const TomlValue& value : list.list()) {
+    names.push_back(read_field_name(value));
+    if (!taken.insert(absl::AsciiStrToLower(names.back())).second) {
+      value.fail(fmt::format("names {}, which this service has named already", names.back()));
+    }
+  }
+  return names;
+}
+
+DecliningStatuses read_declining(const TomlValue& list) {
+  DecliningStatuses statuses;
+  for (const TomlValue& value : list.list()) {
+    if (!value.is_text()) {
+      statuses.always.push_back(static_cast<int>(value.integer(300, 599)));
+      continue;
+    }
+    const std::string text = value.text();
+    absl::string_view number = text;
+    const bool has_condition = absl::EndsWithIgnoreCase(text, kWithRetryAfter);
+    if (has_condition) number.remove_suffix(kWithRetryAfter.size());
+    int status = 0;
+    if (!absl::SimpleAtoi(number, &status) || status < 300 || status > 599) {
+      value.fail(R"(must hold statuses from 300 to 599, such as 429 or "503 with Retry-After")");
+    }
+    (has_condition ? statuses.with_retry_after : statuses.always).push_back(status);
+  }
+  return statuses;
+}
+
+KeySettings read_keys(TomlTable& table) {
+  KeySettings keys;
+  table.read("ledger", keys.ledger);
+  std::set<std::string> taken;
+  if (const auto list = table.find("key_headers")) {
+    keys.key_fields = read_field_names(*list, taken);
+    if (keys.key_fields.empty()) list->fail("must name a header. To do without keys, set ledger = false");
+  }
+  if (const auto list = table.find("account_header")) keys.account_fields = read_field_names(*list, taken);
+  if (const auto list = table.find("varying_headers")) {
+    keys.varying_fields = read_field_names(*list, taken);
+    for (const std::string& name : keys.varying_fields) {
+      if (absl::EqualsIgnoreCase(name, "Authorization") || absl::EqualsIgnoreCase(name, "Cookie")) {
+        list->fail(fmt::format("cannot hold {}: anyone who knew a request could then read its answer", name));
+      }
+    }
+  }
+  if (const auto list = table.find("declining_statuses")) keys.declining = read_declining(*list);
+  return keys;
+}
+
 ApplicationSettings read_application(TomlTable table) {
   ApplicationSettings settings;
   if (const auto path = table.find("health_path")) {
     settings.health_path = read_word(*path);
     if (!settings.health_path.starts_with('/')) path->fail("must begin with /");
   }
+  if (const auto host = table.find("health_host")) {
+    if (settings.health_path.empty()) host->fail("needs health_path");
+    settings.health_host = read_word(*host);
+    if (absl::StrContains(settings.health_host, '/'))
+      host->fail("must be a host name, such as api.example.com");
+  }
   if (const auto name = table.find("tls_name")) settings.tls_name = read_word(*name);
   if (const auto ca = table.find("tls_ca")) {
     if (settings.tls_name.empty()) ca->fail("needs tls_name, the name on the application's certificate");
     settings.tls_ca = ca->text();
   }
+  settings.keys = read_keys(table);
+  table.read("hiding", settings.hiding);
+  for (const auto& value : table.list("hidden_addresses"))
+    settings.hidden_addresses.push_back(value.address());
+  for (const auto& value : table.list("shown_addresses")) settings.shown_addresses.push_back(value.prefix());
   table.finish();
   return settings;
 }
@@ -43,7 +122,7 @@ GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service
   table.read("idle_timeout_s", settings.idle_timeout_s, 1, 86'400);
   table.read("application_timeout_s", settings.application_timeout_s, 1, 3600);
   table.read("drain_s", settings.drain_s, 0, 3600);
-  if (const auto header = table.find("account_header")) settings.account_header = read_word(*header);
+  if (const auto header = table.find("account_header")) settings.account_header = read_field_name(*header);
   if (const auto file = table.find("access_log")) settings.access_log = file->text();
   for (const auto& value : table.list("partners")) settings.partners.push_back(value.prefix());
   for (const auto& value : table.list("shown_addresses")) settings.shown_addresses.push_back(value.prefix());

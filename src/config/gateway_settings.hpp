@@ -15,11 +15,31 @@ namespace seawall::config {
 class TomlTable;
 struct Service;
 
-/// How to reach one service's applications: [gateway.service.NAME].
+/// The answers by which an application says that it did not carry a request out.
+struct DecliningStatuses {
+  std::vector<int> always;
+  std::vector<int> with_retry_after;
+};
+
+/// How a service's requests use the retry ledger. proxy/keys/policy.cpp has the defaults.
+struct KeySettings {
+  bool ledger = true;
+  std::vector<std::string> key_fields;                     ///< If any, they replace the usual ones.
+  std::optional<std::vector<std::string>> account_fields;  ///< They replace GatewaySettings::account_header.
+  std::vector<std::string> varying_fields;                 ///< Besides the usual ones.
+  std::optional<DecliningStatuses> declining;
+};
+
+/// How to treat one service's applications: [gateway.service.NAME].
 struct ApplicationSettings {
   std::string health_path;  ///< Without it, a check only connects.
+  std::string health_host;  ///< The Host of that check, if the usual one will not do.
   std::string tls_name;     ///< The name on their certificates. Plain HTTP without it.
   std::optional<Path> tls_ca;
+  KeySettings keys;
+  bool hiding = true;
+  std::vector<IpAddress> hidden_addresses;  ///< Besides the gateway's, like the next.
+  std::vector<Prefix> shown_addresses;
 };
 
 struct GatewaySettings {

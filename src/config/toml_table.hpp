@@ -22,6 +22,7 @@ class TomlValue {
  public:
   TomlValue(const toml::node& node, std::string key) : node_(&node), key_(std::move(key)) {}
 
+  [[nodiscard]] bool is_text() const { return node_->is_string(); }
   [[nodiscard]] std::string text() const;
   [[nodiscard]] bool boolean() const;
   [[nodiscard]] double number(double min, double max) const;

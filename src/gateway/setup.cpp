@@ -21,9 +21,31 @@ void add_client_tls(wire::Service& out, const config::ServiceTls& tls) {
   proxy::client_tls(out);
 }
 
+void add_key_settings(wire::KeySettings& out, const config::KeySettings& keys,
+                      const std::string& account_header) {
+  out.set_ledger_off(!keys.ledger);
+  out.mutable_key_fields()->Assign(keys.key_fields.begin(), keys.key_fields.end());
+  out.mutable_varying_fields()->Assign(keys.varying_fields.begin(), keys.varying_fields.end());
+  if (keys.account_fields) {
+    out.mutable_account_fields()->Assign(keys.account_fields->begin(), keys.account_fields->end());
+  } else if (!account_header.empty()) {
+    out.add_account_fields(account_header);
+  }
+  if (keys.declining) {
+    const auto& [always, with_retry_after] = *keys.declining;
+    out.mutable_declining()->mutable_always()->Assign(always.begin(), always.end());
+    out.mutable_declining()->mutable_with_retry_after()->Assign(with_retry_after.begin(),
+                                                                with_retry_after.end());
+  }
+}
+
 void add_application_settings(wire::Service& out, const config::ApplicationSettings& settings,
                               const Path& folder) {
   out.set_health_path(settings.health_path);
+  out.set_health_host(settings.health_host);
+  out.set_hiding_off(!settings.hiding);
+  for (const IpAddress& address : settings.hidden_addresses) out.add_hidden_addresses(address.to_string());
+  for (const Prefix& prefix : settings.shown_addresses) out.add_shown_prefixes(prefix.to_string());
   out.set_application_name(settings.tls_name);
   if (settings.tls_ca) out.set_application_ca(read_file(folder / *settings.tls_ca));
   if (settings.tls_ca && out.application_ca().empty())
@@ -56,9 +78,11 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
   out.set_endpoint(service.endpoint.to_string());
   try {
     if (service.tls) add_client_tls(out, *service.tls);
-    if (const auto found = mesh.gateway.services.find(service.name); found != mesh.gateway.services.end()) {
-      add_application_settings(out, found->second, profile);
-    }
+    const auto found = mesh.gateway.services.find(service.name);
+    const auto settings =
+        found != mesh.gateway.services.end() ? found->second : config::ApplicationSettings();
+    add_application_settings(out, settings, profile);
+    add_key_settings(*out.mutable_keys(), settings.keys, mesh.gateway.account_header);
   } catch (const InputError& error) {
     throw InputError("service {}: {}", service.name, error.what());
   }

@@ -31,6 +31,15 @@ TEST(GatewaySetup, HidesGatewaysAndApplicationsAndWhatTheOperatorAdds) {
   EXPECT_EQ(setup.services(0).health_path(), "/up");
 }
 
+TEST(GatewaySetup, AServicesAccountFieldsReplaceTheGateways) {
+  const std::string common = "[gateway]\naccount_header = 'X-Merchant'\n[gateway.service.api]\n";
+  EXPECT_THAT(setup_with(common).services(0).keys().account_fields(), testing::ElementsAre("X-Merchant"));
+  EXPECT_THAT(setup_with(common + "account_header = ['A', 'B']\n").services(0).keys().account_fields(),
+              testing::ElementsAre("A", "B"));
+  EXPECT_THAT(setup_with(common + "account_header = []\n").services(0).keys().account_fields(),
+              testing::IsEmpty());
+}
+
 TEST(GatewaySetup, NamesWhatIsWrong) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"[gateway.service.apo]\n", "apo"},
@@ -38,6 +47,13 @@ TEST(GatewaySetup, NamesWhatIsWrong) {
       {"[gateway.service.api]\ntls_ca = 'ca.pem'\n", "needs tls_name"},
       {"[gateway.service.api]\ntls_name = 'app'\ntls_ca = 'absent.pem'\n", "absent.pem"},
       {"[gateway.service.api]\ntls_name = 'app'\ntls_ca = 'mesh.toml'\n", "service api: the CA file is not"},
+      {"[gateway.service.api]\nhealth_host = 'a.example'\n", "needs health_path"},
+      {"[gateway.service.api]\nkey_headers = []\n", "ledger = false"},
+      {"[gateway.service.api]\nkey_headers = 'A, B'\n", "a header's name alone"},
+      {"[gateway.service.api]\naccount_header = 'X-Shop'\nvarying_headers = ['x-shop']\n", "named already"},
+      {"[gateway.service.api]\nvarying_headers = ['authorization']\n", "read its answer"},
+      {"[gateway.service.api]\ndeclining_statuses = [200]\n", "300"},
+      {"[gateway.service.api]\ndeclining_statuses = ['5xx']\n", "503 with Retry-After"},
       {"[gateway]\naccess_log = 'absent/log'\n", "access log"},
   };
   for (const auto& [settings, message] : cases) {
