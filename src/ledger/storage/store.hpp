@@ -1,0 +1,80 @@
+// What a voter needs of its disk: a log of fixed-size records, an index from each key to its newest records,
+// and blobs (stored answers, and notes on open claims) that are kept apart because they expire sooner.
+//
+// A store knows nothing of claims, time or other voters. One thread uses it.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.hpp"
+#include "ledger/key.hpp"
+
+namespace seawall::ledger::storage {
+
+/// Any method may throw it. The store is then opened again, and a commit under way may or may not be there.
+class DiskError : public Error {
+ public:
+  using Error::Error;
+};
+
+/// The number of records that were appended before this one, ever.
+using Position = std::uint64_t;
+/// Names a blob. Later blobs have higher ids, and none has kNoBlob.
+using BlobId = std::uint64_t;
+constexpr BlobId kNoBlob = 0;
+
+struct Record {
+  Key key;  ///< Uniformly random, and not chosen by clients.
+  BlobId blob;
+  std::array<std::uint8_t, 64> fields;
+};
+
+/// The records of one append(). Nearly always there is one.
+using Group = std::span<const Record>;
+constexpr size_t kMaxGroup = 32;
+
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  /// Call it first, and again after an error. Returns the newest head that was committed, if any. The store
+  /// is then exactly as some commit left it: the last that returned, unless the disk has lost data.
+  virtual std::optional<std::string> open() = 0;
+
+  // Reads see what is not yet committed. A view lasts until the next call.
+
+  /// The key's newest group. Empty if it has none, or that has expired.
+  virtual Group find(const Key& key) = 0;
+  /// A hint that find() will follow.
+  virtual void prefetch(const Key& /*key*/) {}
+  /// Records in the order of appending, from a position in [begin(), end()). At least one, at most `limit`.
+  virtual std::span<const Record> read(Position from, size_t limit) = 0;
+  /// Nothing once it has expired or was dropped for want of space.
+  virtual std::optional<std::string_view> read_blob(BlobId id) = 0;
+
+  [[nodiscard]] virtual Position begin() const = 0;
+  [[nodiscard]] virtual Position end() const = 0;
+  /// Above the id of every blob so far, and not above that of the next.
+  [[nodiscard]] virtual BlobId blobs_end() const = 0;
+
+  /// 1 to kMaxGroup records with one key, which replace its group. It nearly always follows find() of that
+  /// key: a key is appended when it is claimed, and again with its outcome some 100 ms later.
+  virtual void append(Group group) = 0;
+  /// Up to 2 MiB.
+  virtual BlobId append_blob(std::string_view bytes) = 0;
+  /// Up to a few hundred KB, about once a second.
+  virtual void set_head(std::string head) = 0;
+  /// What lies below is no longer needed. Neither falls, and the store may keep more than it must.
+  virtual void expire(Position records, BlobId blobs) = 0;
+  /// Makes all changes durable together. Called up to 500 times a second.
+  virtual void commit() = 0;
+
+  /// False while so little space is left that only claims already made should be finished.
+  virtual bool has_room() = 0;
+  [[nodiscard]] virtual std::uint64_t size_bytes() const = 0;
+};
+
+}  // namespace seawall::ledger::storage
