@@ -1,2 +1,3 @@
 find_package(ZLIB REQUIRED)
-seawall_library(proxy base ZLIB::ZLIB)
+pkg_check_modules(brotli REQUIRED IMPORTED_TARGET libbrotlidec)
+seawall_library(proxy base ZLIB::ZLIB PkgConfig::brotli PkgConfig::zstd)

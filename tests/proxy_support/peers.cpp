@@ -94,7 +94,7 @@ Io Peer::read_to_end() {
 std::optional<Answer> Peer::read(proxy::Parser parser) {
   while (true) {
     input.consume(parser.feed(input.view()));
-    if (parser.done()) return Answer{std::move(parser.head()), std::move(parser.body())};
+    if (parser.done()) return parser.take_message();
     if (parser.failed()) return std::nullopt;
     const Io result = receive();
     if (result == Io::closed) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/beast/http/status.hpp>
+#include <ctime>
 
 namespace seawall::proxy {
 
@@ -15,6 +16,19 @@ const std::string* Head::find(std::string_view name) const {
 
 size_t Head::count(std::string_view name) const {
   return std::ranges::count_if(fields, [&](const Field& field) { return field.is(name); });
+}
+
+std::vector<std::string_view> Head::items(std::string_view name) const {
+  std::vector<std::string_view> all;
+  for (const Field& field : fields) {
+    if (field.is(name)) std::ranges::copy(list_items(field.value), std::back_inserter(all));
+  }
+  return all;
+}
+
+bool Head::has_item(std::string_view name, std::string_view item) const {
+  return std::ranges::any_of(items(name),
+                             [&](std::string_view one) { return same_ignoring_case(one, item); });
 }
 
 void Head::remove(std::string_view name) {
@@ -28,14 +42,10 @@ void Head::set(std::string_view name, std::string_view value) {
 }
 
 void Head::remove_hop_by_hop() {
-  static constexpr std::array<std::string_view, 8> kHopByHop = {
-      "Connection", "Keep-Alive",        "Proxy-Connection", "TE",
-      "Trailer",    "Transfer-Encoding", "Upgrade",          "Expect"};
-  std::vector<std::string> named;
-  for (const Field& field : fields) {
-    if (!field.is("Connection")) continue;
-    for (const std::string_view name : list_items(field.value)) named.emplace_back(name);
-  }
+  static constexpr std::array<std::string_view, 7> kHopByHop = {
+      "Connection", "Keep-Alive", "Proxy-Connection", "TE", "Transfer-Encoding", "Upgrade", "Expect"};
+  const std::vector<std::string_view> listed = items("Connection");
+  const std::vector<std::string> named(listed.begin(), listed.end());
   std::erase_if(fields, [&](const Field& field) {
     const auto names_it = [&](std::string_view name) { return field.is(name); };
     return std::ranges::any_of(kHopByHop, names_it) || std::ranges::any_of(named, names_it);
@@ -58,22 +68,38 @@ void write_head(std::string& out, const Head& head, Framing framing) {
   out += "\r\n";
 }
 
-void write_body(std::string& out, std::string_view part, Framing framing, bool is_last) {
+void write_body(std::string& out, std::string_view part, Framing framing, bool is_last,
+                const std::vector<Field>& trailers) {
   if (framing.kind == Framing::Kind::none) return;
   if (framing.kind != Framing::Kind::chunked) {
     out += part;
     return;
   }
   if (!part.empty()) out.append(absl::StrCat(absl::Hex(part.size()), "\r\n")).append(part).append("\r\n");
-  if (is_last) out += "0\r\n\r\n";
+  if (!is_last) return;
+  out += "0\r\n";
+  for (const Field& field : trailers) absl::StrAppend(&out, field.name, ": ", field.value, "\r\n");
+  out += "\r\n";
 }
 
 void write_answer(std::string& out, const Answer& answer, std::string_view method) {
   const bool has_body = method != "HEAD" && answer.head.status != 204 && answer.head.status != 304;
-  const Framing framing = has_body ? Framing::of_length(answer.body.size()) : Framing{};
+  Framing framing;
+  if (has_body)
+    framing =
+        answer.trailers.empty() ? Framing::of_length(answer.body.size()) : Framing{Framing::Kind::chunked};
   out.reserve(out.size() + answer.body.size() + 512);
   write_head(out, answer.head, framing);
-  write_body(out, answer.body, framing, true);
+  write_body(out, answer.body, framing, true, answer.trailers);
+}
+
+void add_date(Head& head) {
+  if (head.find("Date") != nullptr) return;
+  const std::time_t now = std::time(nullptr);
+  std::tm parts{};
+  std::array<char, 32> text{};
+  std::strftime(text.data(), text.size(), "%a, %d %b %Y %H:%M:%S GMT", gmtime_r(&now, &parts));
+  head.fields.push_back({"Date", text.data()});
 }
 
 Answer make_answer(int status, std::string content_type, std::string body) {

@@ -30,6 +30,9 @@ struct Head {
   /// The first value of that name, or null.
   [[nodiscard]] const std::string* find(std::string_view name) const;
   [[nodiscard]] size_t count(std::string_view name) const;
+  /// The comma-separated items of all fields of that name.
+  [[nodiscard]] std::vector<std::string_view> items(std::string_view name) const;
+  [[nodiscard]] bool has_item(std::string_view name, std::string_view item) const;
   void remove(std::string_view name);
   void set(std::string_view name, std::string_view value);
   /// Removes Connection, the fields that it names, and the others that concern one hop only.
@@ -40,6 +43,7 @@ struct Head {
 struct Answer {
   Head head;
   std::string body;
+  std::vector<Field> trailers;
 };
 
 /// How the receiver learns where the body ends.
@@ -53,10 +57,14 @@ struct Framing {
 
 /// Appends the head as HTTP/1.1. Unless the framing is `none`, it takes the place of any Content-Length.
 void write_head(std::string& out, const Head& head, Framing framing);
-/// Appends the next part of a body.
-void write_body(std::string& out, std::string_view part, Framing framing, bool is_last);
-/// Appends a whole answer to a request with that method.
+/// Appends the next part of a body. Only the chunked framing has room for trailers behind the last.
+void write_body(std::string& out, std::string_view part, Framing framing, bool is_last,
+                const std::vector<Field>& trailers = {});
+/// Appends a whole answer to a request with that method, in chunks if it has trailers.
 void write_answer(std::string& out, const Answer& answer, std::string_view method);
+
+/// Adds the present time as Date, unless the head has one.
+void add_date(Head& head);
 
 Answer make_answer(int status, std::string content_type, std::string body);
 

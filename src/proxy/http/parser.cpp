@@ -1,14 +1,66 @@
 #include "proxy/http/parser.hpp"
 
+#include <array>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/error.hpp>
 
 namespace seawall::proxy {
 
+namespace {
+
 namespace beast = boost::beast;
+
+/// Some servers merge trailers into the head, so these would overrule what was checked there.
+bool may_be_trailer(std::string_view name) {
+  static constexpr std::array<std::string_view, 12> kHeadOnly = {"Connection",
+                                                                 "Content-Encoding",
+                                                                 "Content-Length",
+                                                                 "Content-Type",
+                                                                 "Expect",
+                                                                 "Host",
+                                                                 "Keep-Alive",
+                                                                 "Proxy-Connection",
+                                                                 "TE",
+                                                                 "Trailer",
+                                                                 "Transfer-Encoding",
+                                                                 "Upgrade"};
+  return std::ranges::none_of(kHeadOnly, [&](std::string_view one) { return same_ignoring_case(one, name); });
+}
+
+/// An application's head may have what RFC 9112 lets a recipient put up with: bare line feeds, folded lines,
+/// no space after the status, a repeated length, or a length beside chunks. To refuse it would lose the
+/// answer to a request that has run, and the client gets a head that is written anew.
+std::string tidied_answer_head(std::string_view head) {
+  std::vector<std::string> lines;
+  while (!head.empty()) {
+    std::string_view line = head.substr(0, head.find('\n'));
+    head.remove_prefix(line.size() + 1);
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    if (lines.size() > 1 && (line.starts_with(' ') || line.starts_with('\t'))) {
+      lines.back().append(" ").append(line.substr(std::min(line.find_first_not_of(" \t"), line.size())));
+    } else {
+      lines.emplace_back(line);
+    }
+  }
+  if (lines[0].size() == std::string_view("HTTP/1.1 200").size()) lines[0] += ' ';
+  const bool is_chunked = std::ranges::any_of(
+      lines, [](const std::string& line) { return starts_ignoring_case(line, "Transfer-Encoding:"); });
+  std::string tidy;
+  std::string_view length;
+  for (const std::string& line : lines) {
+    if (starts_ignoring_case(line, "Content-Length:") &&
+        (is_chunked || same_ignoring_case(std::exchange(length, line), line)))
+      continue;
+    tidy.append(line).append("\r\n");
+  }
+  return tidy;
+}
+
+}  // namespace
 
 class Parser::Core {
  public:
+  explicit Core(bool is_request) : is_request_(is_request) {}
   virtual ~Core() = default;
 
   size_t feed(std::string_view bytes) {
@@ -23,6 +75,7 @@ class Parser::Core {
   Framing framing;
   bool keeps_alive = false;
   std::string body;
+  std::vector<Field> trailers;
   std::uint64_t chunk_left = 0;
   bool after_chunk = false;
 
@@ -49,17 +102,28 @@ class Parser::Core {
   size_t feed_head(std::string_view bytes) {
     for (size_t feed = bytes.find('\n', scanned_); feed < kMaxHeadBytes; feed = bytes.find('\n', scanned_)) {
       const std::string_view line = bytes.substr(scanned_, feed - scanned_);
-      if (!line.ends_with('\r') || line.starts_with(' ') || line.starts_with('\t')) {
+      const size_t line_start = std::exchange(scanned_, feed + 1);
+      const bool is_empty = line.empty() || line == "\r";
+      const bool is_first = line_start == head_start_;
+      const bool is_odd = !line.ends_with('\r') || line.starts_with(' ') || line.starts_with('\t');
+      // A request line without a version is all that its client will send.
+      if (is_request_ &&
+          (is_odd || (is_first && !is_empty && line.find(" HTTP/") == std::string_view::npos))) {
         state = State::malformed;
         return 0;
       }
-      const size_t line_start = std::exchange(scanned_, feed + 1);
-      if (line.size() > 1) continue;
-      if (line_start == head_start_) {  // some clients send an empty line after a body
+      if (!is_request_) {
+        framing_lines_ +=
+            starts_ignoring_case(line, "Content-Length:") || starts_ignoring_case(line, "Transfer-Encoding:");
+        is_untidy_ |= is_odd || framing_lines_ > 1 || (is_first && line.size() < sizeof "HTTP/1.1 200 ");
+      }
+      if (!is_empty) continue;
+      if (is_first) {  // some clients send an empty line after a body
         head_start_ = scanned_;
         continue;
       }
-      put(bytes.substr(head_start_, scanned_ - head_start_));
+      const std::string_view whole = bytes.substr(head_start_, scanned_ - head_start_);
+      is_untidy_ ? put(tidied_answer_head(whole)) : put(whole);
       if (state == State::in_head) state = State::malformed;
       return scanned_;
     }
@@ -95,6 +159,9 @@ class Parser::Core {
     return end == std::string_view::npos ? 0 : end + 4;
   }
 
+  bool is_request_;
+  bool is_untidy_ = false;
+  int framing_lines_ = 0;
   size_t scanned_ = 0;
   size_t head_start_ = 0;
 };
@@ -102,7 +169,7 @@ class Parser::Core {
 template <bool IsRequest>
 class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<IsRequest> {
  public:
-  explicit BeastCore(bool skip_body) {
+  explicit BeastCore(bool skip_body) : Core(IsRequest) {
     this->header_limit(kMaxHeadBytes);
     this->body_limit(std::numeric_limits<std::uint64_t>::max());
     this->skip(skip_body);
@@ -137,10 +204,12 @@ class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<I
   }
 
   void on_field_impl(beast::http::field, Text name, Text value, ErrorCode& error) override {
-    if (state != State::in_head) return;
-    if (head.fields.empty()) head.fields.reserve(16);
-    head.fields.push_back({std::string(name), std::string(value)});
-    if (head.fields.size() <= kMaxFields) return;
+    const bool is_trailer = state != State::in_head;
+    if (is_trailer && !may_be_trailer({name.data(), name.size()})) return;
+    std::vector<Field>& fields = is_trailer ? trailers : head.fields;
+    if (fields.empty()) fields.reserve(16);
+    fields.push_back({std::string(name), std::string(value)});
+    if (fields.size() <= kMaxFields) return;
     state = State::head_too_large;
     error = beast::http::error::header_limit;
   }
@@ -218,6 +287,10 @@ bool Parser::keeps_alive() const {
 
 std::string& Parser::body() {
   return core_->body;
+}
+
+std::vector<Field>& Parser::trailers() {
+  return core_->trailers;
 }
 
 }  // namespace seawall::proxy

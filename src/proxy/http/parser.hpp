@@ -1,4 +1,4 @@
-// Reads one HTTP/1.x message with Beast, and refuses what Beast would tolerate but another parser might read
+// Reads one HTTP/1.x message with Beast, and refuses in a request what another parser might read
 // differently: bare line feeds, folded lines, and any doubt about the body's length.
 #pragma once
 
@@ -32,12 +32,15 @@ class Parser {
   [[nodiscard]] bool done() const { return state() == State::done; }
   [[nodiscard]] bool failed() const { return state() > State::done; }
 
-  /// These are valid once the head has been read. Trailers are dropped.
+  /// These are valid once the head has been read.
   Head& head();
   [[nodiscard]] Framing framing() const;
   [[nodiscard]] bool keeps_alive() const;
   /// The decoded body so far. The caller empties it as it passes the bytes on.
   std::string& body();
+  /// Once the message is done. Those that could be taken for framing or routing are left out.
+  std::vector<Field>& trailers();
+  Answer take_message() { return {std::move(head()), std::move(body()), std::move(trailers())}; }
 
  private:
   class Core;

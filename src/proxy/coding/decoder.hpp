@@ -1,0 +1,58 @@
+// Undoes a content coding in steps of bounded size, and knows where its stream can be carried on with other
+// text. That lets compressed bytes pass as they came until the moment that something in them must change.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace seawall::proxy {
+
+/// Carries a coded stream on from a seam to a valid end, in blocks that are not compressed.
+class Splice {
+ public:
+  virtual ~Splice() = default;
+
+  /// Call first. False if the stream cannot be carried on from here after all.
+  virtual bool begin(std::string& out) = 0;
+  virtual void write(std::string& out, std::string_view text) = 0;
+  virtual void finish(std::string& out) = 0;
+  /// Whether the stream has already stated how long its text is.
+  [[nodiscard]] virtual bool fixes_length() const { return false; }
+};
+
+/// A place between two blocks.
+struct Seam {
+  std::unique_ptr<Splice> splice;  ///< Null if nothing can follow.
+  size_t shared_bytes = 0;         ///< 1 if the next block begins within the last byte that was taken.
+};
+
+class Decoder {
+ public:
+  enum class Step : std::uint8_t { went_on, needs_input, broken };
+
+  /// For gzip, deflate, br or zstd. Null for any other name.
+  static std::unique_ptr<Decoder> of(std::string_view coding);
+  /// For a coding that was applied on top of another.
+  static std::unique_ptr<Decoder> stacked(std::unique_ptr<Decoder> outer, std::unique_ptr<Decoder> inner);
+  virtual ~Decoder() = default;
+
+  /// Takes from the front of `input`, and appends at most 128 KiB to `text`. Offer the rest again.
+  virtual Step step(std::string_view& input, std::string& text) = 0;
+  /// Before the first step and after one that went on: the seam, if the input taken so far ends at one.
+  [[nodiscard]] virtual std::optional<Seam> seam() const = 0;
+  /// Whether the input taken so far is a whole stream.
+  [[nodiscard]] virtual bool is_complete() const = 0;
+};
+
+// One file each.
+std::unique_ptr<Decoder> make_zlib_decoder(bool is_gzip);
+std::unique_ptr<Decoder> make_brotli_decoder();
+std::unique_ptr<Decoder> make_zstd_decoder();
+
+inline void append_little_endian(std::string& out, std::uint64_t value, int bytes) {
+  for (int i = 0; i < bytes; ++i) out += static_cast<char>(value >> 8 * i);
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,68 @@
+#include "proxy/http/codings.hpp"
+
+#include <absl/strings/numbers.h>
+
+namespace seawall::proxy {
+
+std::vector<std::string_view> codings_of(const Head& answer) {
+  std::vector<std::string_view> codings = answer.items("Content-Encoding");
+  std::erase_if(codings, [](std::string_view coding) { return same_ignoring_case(coding, "identity"); });
+  return codings;
+}
+
+std::unique_ptr<Decoder> decoder_for(const Head& answer) {
+  constexpr size_t kMaxCodings = 3;
+  const std::vector<std::string_view> codings = codings_of(answer);
+  if (codings.size() > kMaxCodings) return nullptr;
+  std::unique_ptr<Decoder> decoder;
+  for (const std::string_view coding : codings) {
+    std::unique_ptr<Decoder> outer = Decoder::of(coding);
+    if (!outer) return nullptr;
+    decoder = decoder ? Decoder::stacked(std::move(outer), std::move(decoder)) : std::move(outer);
+  }
+  return decoder;
+}
+
+bool accepts_coding(const Head& request, std::string_view coding) {
+  bool accepts_any = false;
+  for (const std::string_view item : request.items("Accept-Encoding")) {
+    const std::string_view name = item.substr(0, item.find_first_of("; \t"));
+    const size_t equals = item.find('=');
+    double weight = 1;
+    const bool is_wanted = equals == std::string_view::npos ||
+                           !absl::SimpleAtod(std::string(item.substr(equals + 1)), &weight) || weight > 0;
+    if (same_ignoring_case(name, coding)) return is_wanted;
+    if (name == "*") accepts_any = is_wanted;
+  }
+  return accepts_any;
+}
+
+void forget_exact_body(std::vector<Field>& fields) {
+  std::erase_if(fields, [](const Field& field) {
+    return field.is("Content-MD5") || field.is("Digest") || field.is("Content-Digest") ||
+           field.is("Repr-Digest") || field.is("Accept-Ranges");
+  });
+  for (Field& field : fields) {
+    if (field.is("ETag") && !field.value.starts_with("W/")) field.value.insert(0, "W/");
+  }
+}
+
+void make_readable(Answer& answer, const Head& request) {
+  constexpr size_t kMaxDecodedBytes = size_t{32} << 20;
+  const auto is_accepted = [&](std::string_view coding) { return accepts_coding(request, coding); };
+  if (std::ranges::all_of(codings_of(answer.head), is_accepted)) return;
+  const std::unique_ptr<Decoder> decoder = decoder_for(answer.head);
+  if (!decoder) return;
+  std::string_view input = answer.body;
+  std::string text;
+  while (decoder->step(input, text) == Decoder::Step::went_on) {
+    if (text.size() > kMaxDecodedBytes) return;
+  }
+  if (!decoder->is_complete()) return;
+  answer.body = std::move(text);
+  answer.head.remove("Content-Encoding");
+  forget_exact_body(answer.head.fields);
+  forget_exact_body(answer.trailers);
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,25 @@
+// What Content-Encoding and Accept-Encoding say, and the fields that go stale when a body changes.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "proxy/coding/decoder.hpp"
+#include "proxy/http/message.hpp"
+
+namespace seawall::proxy {
+
+/// In the order in which they were applied, without "identity".
+std::vector<std::string_view> codings_of(const Head& answer);
+/// Null if there is no coding, or one that is unknown here.
+std::unique_ptr<Decoder> decoder_for(const Head& answer);
+/// A request without Accept-Encoding is taken to read no coding, as is true of most clients that send none.
+bool accepts_coding(const Head& request, std::string_view coding);
+
+/// Removes digests of the body, and makes its ETag weak.
+void forget_exact_body(std::vector<Field>& fields);
+/// Undoes the answer's coding unless that request accepts it. An answer that cannot be decoded, or not within
+/// 32 MiB, stays as it is.
+void make_readable(Answer& answer, const Head& request);
+
+}  // namespace seawall::proxy
