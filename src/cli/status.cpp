@@ -56,7 +56,7 @@ Row describe_gateway(const Json& gateway, const Json& origin) {
                  {origin.at("name"), count(gateway, "/proxy/connections"), count(gateway, "/cap/demand_rps"),
                   fmt::format("{} of {}", count(gateway, "/cap/share_rps"), count(origin, "/cap_rps")),
                   count(gateway, "/proxy/healthy_applications") + "/" + count(gateway, "/proxy/applications"),
-                  field(gateway, "/ledger/available", false) ? "ready" : "unavailable"});
+                  field<std::string>(gateway, "/ledger/state", "")});
 }
 
 std::vector<Json> nodes_of(const Json& mesh) {

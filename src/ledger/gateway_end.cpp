@@ -109,6 +109,8 @@ std::optional<std::string> GatewayEnd::running_gateway(std::uint64_t run) const 
 http::Json GatewayEnd::status() const {
   http::Json status = station_.status();
   status["available"] = available();
+  const bool does_its_part = status["voter"] == "voting" || status["voter"] == "no seat";
+  status["state"] = does_its_part ? http::Json(available() ? "ready" : "no majority") : status["voter"];
   status["claims"] = verdicts_[static_cast<size_t>(Verdict::proceed)];
   status["claim_seconds"] = to_seconds(claim_time_);
   return status;

@@ -9,6 +9,7 @@
 namespace seawall::ledger {
 
 constexpr Duration kCommitPeriod = 2ms;
+constexpr Duration kStall = 3s;
 
 VoterThread::VoterThread(NodeId self, Layout layout, const Path& directory, Duration retention,
                          std::function<void(Letters)> send)
@@ -28,7 +29,12 @@ void VoterThread::deliver(NodeId from, ByteView message) {
 
 VoterThread::Status VoterThread::status() const {
   const std::lock_guard lock(mutex_);
-  return status_;
+  Status status = status_;
+  if (Clock::now() - published_ > kStall) {
+    status.voting = false;
+    status.disk_error = "it has not finished a read or a write for seconds";
+  }
+  return status;
 }
 
 void VoterThread::run(const std::stop_token& stop) {
@@ -69,6 +75,7 @@ void VoterThread::publish_status() {
   }
   const std::lock_guard lock(mutex_);
   status_ = status;
+  published_ = Clock::now();
 }
 
 }  // namespace seawall::ledger

@@ -39,6 +39,7 @@ class VoterThread {
   std::condition_variable_any arrived_;
   std::vector<Voter::Input> inbox_;  ///< Bounded by the owners' outboxes.
   Status status_;
+  Instant published_ = Clock::now();
   std::jthread thread_;
 };
 

@@ -201,6 +201,23 @@ TEST(Ledger, TellsARepeatAtAnotherOriginWhatBecameOfTheFirst) {
   EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::proceed);
 }
 
+TEST(Ledger, StatusSaysWhenAVoterCannotVote) {
+  Mesh mesh(3, 1);
+  const auto state = [&] { return mesh.gateway(0).status()["ledger"]["state"]; };
+  EXPECT_EQ(state(), "ready");
+  mesh.stop(2);
+  mesh.stop(0);
+  mesh.start(0);
+  mesh.await([&] { return mesh.gateway(0).status()["ledger"]["available"] == true; });
+  EXPECT_EQ(state(), "merging");
+
+  mesh.stop(0);
+  fs::remove_all(mesh.disk(0));
+  write_file(mesh.disk(0), "not a folder");
+  mesh.start(0);
+  mesh.await([&] { return state() == "disk failed"; });
+}
+
 TEST(Ledger, ARequestThatWasNotSentDoesNotUseUpItsKey) {
   Mesh mesh(3, 1);
   EXPECT_EQ(mesh.claim(0, mesh.payment("k")).verdict, Verdict::proceed);
