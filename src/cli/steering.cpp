@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "cli/commands.hpp"
 
 namespace seawall::cli {
@@ -76,14 +77,6 @@ void order(Context& context, const std::string& verb, const Json& body, const st
                 [&] { fmt::print("{}\n", confirmation); });
 }
 
-Json read_plan_file(const Path& path) {
-  try {
-    return Json::parse(read_file(path));
-  } catch (const Json::exception& error) {
-    throw InputError("{} is not a steering plan: {}", path.string(), error.what());
-  }
-}
-
 void add_mode_commands(CLI::App& steering, Context& context, const std::shared_ptr<Arguments>& given) {
   const auto set_mode = [&context](const std::string& mode) {
     order(context, "mode", {{"mode", mode}}, "the mode is now " + mode);
@@ -130,8 +123,9 @@ void add_plan_commands(CLI::App& steering, Context& context, const std::shared_p
   });
   CLI::App* load = steering.add_subcommand("import", "Put an exported plan in force");
   load->add_option("FILE", given->word)->required();
-  load->callback(
-      [&context, given] { order(context, "plan", read_plan_file(given->word), "the plan is in force"); });
+  load->callback([&context, given] {
+    order(context, "plan", parse_json(read_file(given->word), given->word), "the plan is in force");
+  });
 }
 
 void add_drain_commands(CLI::App& app, Context& context, const std::shared_ptr<Arguments>& given) {

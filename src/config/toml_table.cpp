@@ -34,9 +34,34 @@ Parsed parse_or_fail(const TomlValue& value, std::string_view expected) {
   return *parsed;
 }
 
+/// The library limits how deep values nest, but recurses once for each part of a dotted key.
+void check_key_depth(std::string_view text, const std::string& file_name) {
+  constexpr int kMaxDots = 64;
+  int line = 1;
+  int dots = 0;
+  char closer = 0;  // of the string or comment that we are in
+  for (size_t i = 0; i < text.size(); ++i) {
+    const char c = text[i];
+    if (c == '\n') {
+      ++line;
+      dots = closer = 0;
+    } else if (closer != 0) {
+      if (c == '\\' && closer == '"') ++i;
+      if (c == closer) closer = 0;
+    } else if (c == '"' || c == '\'' || c == '#') {
+      closer = c == '#' ? '\n' : c;
+    } else if (c == ',') {
+      dots = 0;
+    } else if (c == '.' && ++dots > kMaxDots) {
+      throw InputError("{}:{}: a key nests more than {} levels deep", file_name, line, kMaxDots);
+    }
+  }
+}
+
 }  // namespace
 
 toml::table parse_toml(std::string_view text, const std::string& file_name) {
+  check_key_depth(text, file_name);
   try {
     return toml::parse(text, std::string_view(file_name));
   } catch (const toml::parse_error& error) {

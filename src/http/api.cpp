@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "base/json.hpp"
 
 namespace seawall::http {
 
@@ -13,11 +14,7 @@ const std::string& Request::parameter(const std::string& name) const {
 }
 
 Json Request::json() const {
-  try {
-    return Json::parse(body);
-  } catch (const Json::parse_error& error) {
-    throw InputError("the body is not JSON: {}", error.what());
-  }
+  return parse_json(body, "the body");
 }
 
 std::string to_text(const Json& value, int indent) {

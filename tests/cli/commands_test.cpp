@@ -1,4 +1,5 @@
 // What the commands tell an operator who mistypes, lacks a privilege, or has no leader to turn to.
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <linux/capability.h>
 #include <sys/prctl.h>
@@ -31,6 +32,20 @@ TEST_F(Commands, ReportMisuseAsJsonWhenAskedTo) {
   const Finished finished = as("admin", {"status", "--wait", "soon", "--json"});
   EXPECT_EQ(finished.exit_code, 2);
   EXPECT_THAT(http::Json::parse(finished.output).at("error").get<std::string>(), HasSubstr("--wait"));
+}
+
+TEST_F(Commands, RefuseFilesThatNestWithoutEnd) {
+  constexpr size_t kDepth = 1'000'000;
+  const TempDirectory folder;
+  const Path plan = folder.path() / "plan.json";
+  const Path description = folder.path() / "mesh.toml";
+  write_file(plan, std::string(kDepth, '[') + std::string(kDepth, ']'));
+  write_file(description, fmt::format("{} = 1\n", fmt::join(std::string(kDepth, 'a'), ".")));
+  for (const Finished& finished : {as("admin", {"steering", "import", plan}),
+                                   as("admin", {"init", description, "--out", folder.path() / "out"})}) {
+    EXPECT_EQ(finished.exit_code, 2);
+    EXPECT_THAT(finished.output, HasSubstr("levels deep"));
+  }
 }
 
 TEST_F(Commands, CheckNamesThePrivilegesThatItLacks) {
