@@ -256,7 +256,7 @@ void add_rules_commands(CLI::App& app, Context& context) {
         ->type_name("WORD");
     command
         ->add_option("--column", options->column,
-                     "A CSV column's heading or number, if several hold addresses")
+                     "The CSV column or JSON field that holds the addresses, or two columns as in 1-2")
         ->type_name("NAME");
   }
   const auto [clear, clearing] = add_write(

@@ -5,6 +5,8 @@
 #include <array>
 #include <bit>
 
+#include "base/error.hpp"
+#include "rules/text.hpp"
 #include "rules/words.hpp"
 
 namespace seawall::rules {
@@ -70,6 +72,20 @@ std::vector<Prefix> parse_list_entry(std::string_view text) {
   const bool may_have_label = to.find(':') == std::string_view::npos && !parse_prefix(from);
   if (may_have_label) from.remove_prefix(from.rfind(':') + 1);
   return parse_range(from, to);
+}
+
+void fail_entry(size_t line, std::string_view text) {
+  if (text.empty()) throw InputError("line {} has nothing in the column of addresses", line);
+  throw InputError("line {}: {} is not an address, a prefix or a range", line, quote(text));
+}
+
+void fail_cut(std::string_view evidence) {
+  throw InputError("the file is cut short or damaged: {}", evidence);
+}
+
+void check_prefix_count(size_t count) {
+  constexpr size_t kMaxPrefixes = 8'000'000;
+  if (count > kMaxPrefixes) throw InputError("the list has over {} prefixes", kMaxPrefixes);
 }
 
 }  // namespace seawall::rules

@@ -1,3 +1,4 @@
+// One entry of a block list, and the errors that all formats of list share.
 #pragma once
 
 #include <string_view>
@@ -11,5 +12,11 @@ namespace seawall::rules {
 /// address, "ADDRESS/LENGTH", "ADDRESS/NETMASK", "FIRST - LAST" with either of those at each end, or
 /// "LABEL:FIRST-LAST".
 std::vector<Prefix> parse_list_entry(std::string_view text);
+
+/// Each throws InputError.
+[[noreturn]] void fail_entry(size_t line, std::string_view text);
+[[noreturn]] void fail_cut(std::string_view evidence);
+/// One short entry can be a range of hundreds of prefixes, so the file's size is no bound.
+void check_prefix_count(size_t count);
 
 }  // namespace seawall::rules

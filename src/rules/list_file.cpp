@@ -6,10 +6,10 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
 #include "rules/list_entry.hpp"
+#include "rules/list_json.hpp"
 #include "rules/text.hpp"
 #include "rules/words.hpp"
 
@@ -18,8 +18,6 @@ namespace {
 
 constexpr std::string_view kSeparators = ",;\t|";
 constexpr size_t kMaxHeadingRows = 10;
-/// One short line can be a range of hundreds of prefixes.
-constexpr size_t kMaxPrefixes = 8'000'000;
 
 using Fields = std::vector<std::string_view>;
 
@@ -107,13 +105,50 @@ bool resembles_entry(std::string_view field) {
          std::ranges::count(word, ':') > 1;
 }
 
-[[noreturn]] void fail_entry(size_t line, std::string_view field) {
-  if (field.empty()) throw InputError("line {} has nothing in the column of addresses", line);
-  throw InputError("line {}: {} is not an address, a prefix or a range", line, quote(field));
+/// The entry that two columns make: an address, and its last address, netmask or prefix length.
+std::string join_entry(std::string_view first, std::string_view second) {
+  if (second.starts_with('/')) second.remove_prefix(1);
+  const std::string prefix = fmt::format("{}/{}", first, second);
+  const bool is_end = second == "255.255.255.255" && first.starts_with("255.");
+  return is_entry(prefix) && !is_end ? prefix : fmt::format("{}-{}", first, second);
 }
 
-[[noreturn]] void fail_cut(std::string_view evidence) {
-  throw InputError("the file is cut short or damaged: {}", evidence);
+/// Two addresses, or an address and a count, seldom make a network with no host bits by chance.
+bool is_network(std::string_view first, std::string_view second) {
+  const auto address = IpAddress::parse(first);
+  if (!address || second.empty()) return false;
+  const std::vector<Prefix> entry = parse_list_entry(join_entry(first, second));
+  return entry.size() == 1 && entry[0].address() == *address && entry[0].length() >= 8 &&
+         entry[0].length() <= address->bit_count() - 2;
+}
+
+/// Whether a heading says that its column completes the one before it.
+bool heads_extent(std::string_view heading) {
+  const std::string lower = absl::AsciiStrToLower(view(heading));
+  const std::vector<std::string> words = absl::StrSplit(lower, absl::ByAnyChar(" _-"), absl::SkipEmpty());
+  std::string name;
+  for (const std::string& word : words) {
+    if (!absl::StrContains(" ip address addr range subnet network ", " " + word + " ")) name += word;
+  }
+  return absl::StrContains(" end endip ipend last lastip mask netmask prefixlength prefixlen ",
+                           " " + name + " ");
+}
+
+/// Of IPv4, counting overlaps once.
+std::uint64_t count_addresses(std::vector<Prefix> prefixes) {
+  std::ranges::sort(prefixes, {}, [](const Prefix& it) { return std::pair(it.address(), it.length()); });
+  std::uint64_t count = 0;
+  const Prefix* outer = nullptr;
+  for (const Prefix& prefix : prefixes) {
+    if (!prefix.address().is_v4() || (outer != nullptr && outer->contains(prefix))) continue;
+    outer = &prefix;
+    count += std::uint64_t{1} << (32 - prefix.length());
+  }
+  return count;
+}
+
+std::string_view field_at(const Fields& fields, size_t column) {
+  return column < fields.size() ? fields[column] : "";
 }
 
 /// Plain lists and CSV: a plain list is a table whose first column holds the entries.
@@ -128,19 +163,29 @@ class TableReader {
     if (!headings_.empty() && row.text == headings_.back().text) return;
     const std::string_view text = *column_ == 0 ? trim_start(row.text) : row.text;
     const Fields fields = split(text, *column_ == 0 ? kSeparators : separator_);
-    last_entry_ = *column_ < fields.size() ? fields[*column_] : "";
-    const std::vector<Prefix> entry = parse_list_entry(last_entry_);
-    if (entry.empty()) fail_entry(row.line, last_entry_);
-    if (wanted_column_.empty() && headings_.empty()) check_one_entry(row, fields);
-    if (prefixes_.size() > kMaxPrefixes) throw InputError("the list has over {} prefixes", kMaxPrefixes);
+    last_entry_ = field_at(fields, *column_);
+    const std::string entry_text = extent_column_ ? join_entry(last_entry_, field_at(fields, *extent_column_))
+                                                  : std::string(last_entry_);
+    const std::vector<Prefix> entry = parse_list_entry(entry_text);
+    if (entry.empty()) fail_entry(row.line, last_entry_.empty() ? "" : entry_text);
+    if (headings_.empty()) check_one_entry(row, fields);
+    if (!extent_column_ && is_network(last_entry_, field_at(fields, *column_ + 1))) ++rows_like_networks_;
+    check_prefix_count(prefixes_.size());
     prefixes_.insert(prefixes_.end(), entry.begin(), entry.end());
     ++entries_;
   }
 
   std::vector<Prefix> finish(std::string_view file) && {
     if (!column_ && !headings_.empty()) fail_entry(headings_.front().line, headings_.front().text);
-    if (promised_entries_ && *promised_entries_ != entries_) {
-      fail_cut(fmt::format("its header promises {} entries, and it has {}", *promised_entries_, entries_));
+    if (promised_addresses_ && *promised_addresses_ != count_addresses(prefixes_)) {
+      fail_cut(fmt::format("its header promises {} unique addresses, and it has {}", *promised_addresses_,
+                           count_addresses(prefixes_)));
+    }
+    if (rows_like_networks_ * 2 > entries_) {
+      throw InputError(
+          "column {1} seems to give the size of the network in column {0}; say --column {0}-{1} if so, or "
+          "--column {0}-{0} for single addresses",
+          *column_ + 1, *column_ + 2);
     }
     if (awaits_end_mark_) fail_cut("a Spamhaus list ends with '; EOF'");
     // "192.0.2.0/24" cut to "192.0.2.0/2" is still a prefix, of a quarter of the internet.
@@ -161,9 +206,11 @@ class TableReader {
         absl::StrSplit(view(comment), absl::ByAnyChar("#;:, \t"), absl::SkipEmpty());
     if (words.empty()) return;
     const bool in_header = entries_ == 0;
-    size_t count = 0;
-    if (in_header && words.size() > 2 && words[0] == "Entries" && absl::SimpleAtoi(words[1], &count)) {
-      promised_entries_ = count;
+    // FireHOL's count of subnets is taken before or after it joins those that touch, so it proves nothing.
+    const auto unique = std::ranges::find(words, "unique");
+    std::uint64_t count = 0;
+    if (in_header && words[0] == "Entries" && unique != words.end() && absl::SimpleAtoi(unique[-1], &count)) {
+      promised_addresses_ = count;
     }
     if (in_header && comment.starts_with("; Spamhaus")) awaits_end_mark_ = true;
     if (words.size() == 1 && is_word(words[0], "EOF")) awaits_end_mark_ = false;
@@ -176,8 +223,8 @@ class TableReader {
       const Fields fields = split(row.text, separator_);
       const auto entry = std::ranges::find_if(fields, is_entry);
       if (entry == fields.end()) continue;
-      if (wanted_column_.empty()) check_one_entry(row, fields);
-      column_ = wanted_column_.empty() ? entry - fields.begin() : resolve_column();
+      choose_columns(fields, entry - fields.begin());
+      check_one_entry(row, fields);
     }
     if (!column_) {
       headings_.push_back(row);
@@ -193,72 +240,62 @@ class TableReader {
     return true;
   }
 
-  [[nodiscard]] size_t resolve_column() const {
-    size_t number = 0;
-    if (absl::SimpleAtoi(view(wanted_column_), &number) && number > 0) return number - 1;
+  void choose_columns(const Fields& fields, size_t first_entry) {
     const Fields names = headings_.empty() ? Fields() : split(headings_.back().text, separator_);
-    const auto name = std::ranges::find_if(names, [&](auto it) { return is_word(it, wanted_column_); });
-    if (name == names.end()) throw InputError("the file has no column {}", quote(wanted_column_));
-    return name - names.begin();
+    column_ = wanted_column_.empty() ? first_entry : resolve_column(names, wanted_column_);
+    for (size_t dash = 0; !column_ && dash < wanted_column_.size(); ++dash) {
+      if (wanted_column_[dash] != '-') continue;
+      extent_column_ = resolve_column(names, wanted_column_.substr(dash + 1));
+      if (extent_column_) column_ = resolve_column(names, wanted_column_.substr(0, dash));
+    }
+    if (!column_) throw InputError("the file has no column {}", quote(wanted_column_));
+    if (extent_column_) return;
+    const std::string_view first = field_at(fields, *column_);
+    const std::string_view second = field_at(fields, *column_ + 1);
+    const bool by_heading =
+        heads_extent(field_at(names, *column_ + 1)) && is_entry(join_entry(first, second));
+    if (by_heading || (is_entry(second) && is_network(first, second))) extent_column_ = *column_ + 1;
   }
 
-  static void check_one_entry(const Row& row, const Fields& fields) {
-    if (fields.size() > 1 && std::ranges::count_if(fields, is_entry) > 1) {
-      throw InputError("line {}: several columns hold addresses; name the column to use", row.line);
+  static std::optional<size_t> resolve_column(const Fields& names, std::string_view wanted) {
+    size_t number = 0;
+    if (absl::SimpleAtoi(view(wanted), &number) && number > 0) return number - 1;
+    const auto name = std::ranges::find_if(names, [&](auto it) { return is_word(it, trim(wanted)); });
+    return name == names.end() ? std::nullopt : std::optional<size_t>(name - names.begin());
+  }
+
+  void check_one_entry(const Row& row, const Fields& fields) const {
+    if (!wanted_column_.empty() || fields.size() < 2) return;
+    const bool extent_is_entry = extent_column_ && is_entry(field_at(fields, *extent_column_));
+    if (std::ranges::count_if(fields, is_entry) > (extent_is_entry ? 2 : 1)) {
+      throw InputError(
+          "line {}: several columns hold addresses; name the one to use with --column, or a range's two as "
+          "in "
+          "--column 1-2",
+          row.line);
     }
   }
 
   std::string_view wanted_column_;
   std::vector<Row> headings_;
   std::optional<size_t> column_;
+  std::optional<size_t> extent_column_;  // of the last address, netmask or prefix length
+  size_t rows_like_networks_ = 0;
   std::string_view separator_;
   std::vector<Prefix> prefixes_;
   size_t entries_ = 0;
   std::string_view last_entry_;
-  std::optional<size_t> promised_entries_;  // by a FireHOL header
+  std::optional<std::uint64_t> promised_addresses_;  // by a FireHOL header
   bool awaits_end_mark_ = false;
 };
-
-/// One object a line, and a last one that counts the others.
-std::vector<Prefix> parse_spamhaus_json(std::string_view file) {
-  std::vector<Prefix> prefixes;
-  std::optional<size_t> promised;
-  size_t line = 0;
-  for (const absl::string_view piece : absl::StrSplit(view(file), line_end_of(file))) {
-    const std::string_view text(piece.data(), piece.size());
-    ++line;
-    if (trim(text).empty()) continue;
-    const auto object = nlohmann::json::parse(text, nullptr, false);
-    if (!object.is_object())
-      throw InputError("line {} is not one whole JSON object; is the file cut short?", line);
-    if (const auto records = object.find("records");
-        records != object.end() && records->is_number_unsigned()) {
-      promised = records->get<size_t>();
-      continue;
-    }
-    const auto cidr = object.find("cidr");
-    if (cidr == object.end() || !cidr->is_string())
-      throw InputError(R"(line {} has no "cidr", nor a count of "records")", line);
-    const auto prefix = Prefix::parse(cidr->get<std::string>());
-    if (!prefix) fail_entry(line, cidr->get<std::string>());
-    prefixes.push_back(*prefix);
-  }
-  if (!promised) fail_cut("the closing line, with \"records\", is missing");
-  if (*promised != prefixes.size()) {
-    fail_cut(fmt::format("it promises {} records, and has {}", *promised, prefixes.size()));
-  }
-  return prefixes;
-}
 
 }  // namespace
 
 std::vector<Prefix> parse_list_file(std::string_view file, std::string_view column) {
   file = plain_text(file);
-  const std::string_view start = trim_start(file);
-  if (start.starts_with('<')) throw InputError("the file is a web page, not a list; did the download fail?");
-  if (start.starts_with("[{") || start.starts_with("[\n"))
-    throw InputError("the file is a JSON array; give one object a line, as `jq -c '.[]'` does");
-  if (start.starts_with('{')) return parse_spamhaus_json(file);
+  if (trim_start(file).starts_with('<'))
+    throw InputError("the file is a web page, not a list; did the download fail?");
+  if (is_json_list(file)) return parse_json_list(file, column);
   TableReader reader(column);
   Rows rows(file);
   while (const auto row = rows.next()) reader.take(*row);

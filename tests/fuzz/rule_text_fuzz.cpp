@@ -37,10 +37,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
   using namespace seawall::rules;
   const std::string text(seawall::as_text({data, size}));
   // The prefixes take the fuzzer past what it would need long to guess.
-  for (const std::string& input : {text, "192.0.2.1" + text, "ip,note\n192.0.2.1,x\n" + text}) {
+  for (const std::string& input : {text, "192.0.2.1" + text, "ip,note\n192.0.2.1,x\n" + text,
+                                   "192.0.2.0,192.0.2.255\n" + text, R"({"a":["192.0.2.1")" + text}) {
     attempt([&] { use_as_changes(input); });
     attempt([&] { parse_list_file(input); });
     attempt([&] { parse_list_file(input, "2"); });
+    attempt([&] { parse_list_file(input, "1-2"); });
     attempt([&] { read_backup("# Seawall rules, format 1\n[" + text + "\n# end"); });
   }
   return 0;

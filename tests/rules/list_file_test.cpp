@@ -30,6 +30,12 @@ TEST(ListFile, EveryFormGivesTheSameEntries) {
       kFirehol,
       kSpamhaus,
       kSpamhausJson,
+      R"(["192.0.2.0/24", "198.51.100.7"])",
+      R"({"meta":{"for":"203.0.113.1"},"data":[{"ipAddress":"192.0.2.0/24"},{"ipAddress":"198.51.100.7"}]})",
+      "[Blocked]\n192.0.2.0/24\n198.51.100.7\n",
+      "# Start\tEnd\n192.0.2.0\t192.0.2.255\t24\n198.51.100.7\t198.51.100.7\t32\n",
+      "192.0.2.0,255.255.255.0\n198.51.100.7,255.255.255.255\n",
+      "Network;Prefix length\n192.0.2.0;24\n198.51.100.7;/32\n",
       "192.0.2.0/24\n198.51.100.7",
       "192.0.2.0/24\r198.51.100.7\r",
       "\xef\xbb\xbf\r\n 192.0.2.17/255.255.255.0 # a \"note\r\n\r\n\t198.51.100.7 \r\n",
@@ -58,6 +64,42 @@ TEST(ListFile, SeveralColumnsOfAddressesNeedAChoice) {
   EXPECT_THAT([&] { read(kFile, "source"); }, ThrowsMessage<InputError>(HasSubstr("no column 'source'")));
 }
 
+TEST(ListFile, AFireholSetIsCheckedByItsAddressesAndNotItsSubnets) {
+  const std::string header = "# Entries : 2 subnets, 768 unique IPs\n";
+  EXPECT_EQ(read(header + "192.0.2.0/24\n192.0.3.0/24\n198.51.100.0/24\n"),
+            "192.0.2.0/24 192.0.3.0/24 198.51.100.0/24");
+  EXPECT_THAT([&] { read(header + "192.0.2.0/24\n192.0.3.0/24\n"); },
+              ThrowsMessage<InputError>(HasSubstr("has 512")));
+}
+
+TEST(ListFile, AnEntryInTwoColumnsIsNeverReadAsOneAddress) {
+  EXPECT_EQ(read("192.0.2.0\t192.0.2.255\t24\n", "1"), "192.0.2.0/24");
+  EXPECT_EQ(read("start_ip,end_ip\n192.0.2.9,192.0.2.11\n"), "192.0.2.9/32 192.0.2.10/31");
+  EXPECT_EQ(read("ip-a,note,ip-b\n192.0.2.9,x,192.0.2.11\n", "ip-a-ip-b"), "192.0.2.9/32 192.0.2.10/31");
+  for (const std::string_view file :
+       {"192.0.2.0,24\n", "192.0.2.9,192.0.2.9\n192.0.2.0,192.0.2.255\n10.0.0.0,10.0.0.7\n"}) {
+    EXPECT_THAT([&] { read(file, "1"); }, ThrowsMessage<InputError>(HasSubstr("--column 1-2")));
+    EXPECT_THAT(read(file, "1-2"), HasSubstr("192.0.2.0/24"));
+    EXPECT_THAT(read(file, "1-1"), HasSubstr("192.0.2.0/32"));
+  }
+  EXPECT_EQ(read("192.0.2.0\t24\n192.0.2.77\t9\n192.0.2.78\t8\n"),
+            "192.0.2.0/32 192.0.2.77/32 192.0.2.78/32");
+}
+
+TEST(ListFile, ACloudsRangesAreReadWhole) {
+  constexpr std::string_view kRanges = R"({
+  "syncToken": "1700000000",
+  "createDate": "2027-01-01-00-00-00",
+  "prefixes": [{"ip_prefix": "192.0.2.0/24", "region": "north-1"}, {"ip_prefix": "198.51.100.0/25"}],
+  "ipv6_prefixes": [{"ipv6_prefix": "2001:db8::/32", "region": "north-1"}]
+})";
+  EXPECT_EQ(read(kRanges), "192.0.2.0/24 198.51.100.0/25 2001:db8::/32");
+  EXPECT_EQ(read(kRanges, "IPv6_prefix"), "2001:db8::/32");
+  constexpr std::string_view kByUse = R"({"hooks": ["192.0.2.0/24"], "web": ["198.51.100.0/24"]})";
+  EXPECT_THAT([&] { read(kByUse); }, ThrowsMessage<InputError>(HasSubstr("('hooks', 'web')")));
+  EXPECT_EQ(read(kByUse, "web"), "198.51.100.0/24");
+}
+
 TEST(ListFile, WhatIsNotAListIsRefusedWithItsCause) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"192.0.2.1\n010.0.0.1\n", "line 2: '010.0.0.1'"},
@@ -71,7 +113,13 @@ TEST(ListFile, WhatIsNotAListIsRefusedWithItsCause) {
       {"192.0.2.1,\"open\n192.0.2.2\n", "line 1: a quoted field"},
       {"\n<!DOCTYPE html>\n<title>404</title>", "web page"},
       {"Too many requests\n", "line 1"},
-      {R"({"error":"rate limited"})", "no \"cidr\""},
+      {R"({"error":"rate limited","ip":"192.0.2.1"})", "no array of addresses"},
+      {R"({"prefixes":[{"ip":"192.0.2.0/24"},{"ip":"192.0.2.256"}]})", "field 'ip': '192.0.2.256'"},
+      {R"({"prefixes":[{"ip":"192.0.2.0/24"},)", "cut short"},
+      {"{\n'prefixes': []}", "not JSON"},
+      {R"({"asn":64496,"rir":"arin"})", "no \"cidr\""},
+      {std::string(1'000'000, '['), "levels deep"},
+      {"192.0.2.0\t192.0.2.255\n198.51.100.9\t198.51.100.1\n", "line 2"},
       {"\x1f\x8b\x08", "gunzip"},
       {std::string("1\0009\0", 4), "UTF-16"},
       {"198.51.100.7\n192.0.2.0/2", "cut short"},

@@ -1,0 +1,138 @@
+#include "rules/list_json.hpp"
+
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include <map>
+
+#include "base/error.hpp"
+#include "base/json.hpp"
+#include "rules/list_entry.hpp"
+#include "rules/text.hpp"
+#include "rules/words.hpp"
+
+namespace seawall::rules {
+namespace {
+
+using Json = nlohmann::json;
+
+bool is_spamhaus(std::string_view file) {
+  const std::string_view start = trim_start(file);
+  const Json first = Json::parse(start.substr(0, start.find(line_end_of(file))), nullptr, false);
+  return first.is_object() && (first.contains("cidr") || first.contains("asn") ||
+                               (first.contains("records") && first.at("records").is_number()));
+}
+
+/// One object a line, and a last one that counts the others.
+std::vector<Prefix> parse_spamhaus(std::string_view file) {
+  std::vector<Prefix> prefixes;
+  std::optional<size_t> promised;
+  size_t line = 0;
+  for (const absl::string_view piece : absl::StrSplit(view(file), line_end_of(file))) {
+    const std::string_view text(piece.data(), piece.size());
+    ++line;
+    if (trim(text).empty()) continue;
+    const Json object = parse_json(text, fmt::format("line {}", line));
+    if (const auto records = object.find("records");
+        records != object.end() && records->is_number_unsigned()) {
+      promised = records->get<size_t>();
+      continue;
+    }
+    const auto cidr = object.find("cidr");
+    if (cidr == object.end() || !cidr->is_string())
+      throw InputError(R"(line {} has no "cidr", nor a count of "records")", line);
+    const auto prefix = Prefix::parse(cidr->get<std::string>());
+    if (!prefix) fail_entry(line, cidr->get<std::string>());
+    prefixes.push_back(*prefix);
+  }
+  if (!promised) fail_cut("the closing line, with \"records\", is missing");
+  if (*promised != prefixes.size()) {
+    fail_cut(fmt::format("it promises {} records, and has {}", *promised, prefixes.size()));
+  }
+  return prefixes;
+}
+
+/// The texts in a document's arrays, by the name of the nearest field. Those outside any array describe the
+/// document, or the caller whom an error page turned away.
+class Document {
+ public:
+  explicit Document(const Json& root) { visit(root, "", false); }
+
+  std::vector<Prefix> entries(std::string_view wanted) && {
+    std::erase_if(fields_, [&](const auto& named) {
+      return named.second.prefixes.empty() || (!wanted.empty() && !is_word(named.first, wanted));
+    });
+    if (fields_.empty() && wanted.empty()) throw InputError("the file is JSON with no array of addresses");
+    if (fields_.empty()) throw InputError("the file has no addresses in a field {}", quote(wanted));
+    if (wanted.empty()) check_one_field_a_family();
+    std::vector<Prefix> prefixes;
+    for (const auto& [name, field] : fields_) {
+      if (field.stray) {
+        throw InputError("field {}: {} is not an address, a prefix or a range", quote(name),
+                         quote(*field.stray));
+      }
+      prefixes.insert(prefixes.end(), field.prefixes.begin(), field.prefixes.end());
+    }
+    return prefixes;
+  }
+
+ private:
+  struct Field {
+    std::vector<Prefix> prefixes;
+    std::optional<std::string_view> stray;  ///< The first text that is no entry.
+  };
+
+  void visit(const Json& value, std::string_view name, bool in_array) {
+    if (value.is_array()) {
+      for (const Json& item : value) visit(item, name, true);
+    } else if (value.is_object()) {
+      for (auto item = value.begin(); item != value.end(); ++item) visit(*item, item.key(), in_array);
+    } else if (value.is_string() && in_array) {
+      add(fields_[name], value.get_ref<const std::string&>());
+    }
+  }
+
+  void add(Field& field, std::string_view text) {
+    const std::vector<Prefix> entry = parse_list_entry(text);
+    if (entry.empty() && !text.empty() && !field.stray) field.stray = text;
+    field.prefixes.insert(field.prefixes.end(), entry.begin(), entry.end());
+    check_prefix_count(prefix_count_ += entry.size());
+  }
+
+  void check_one_field_a_family() const {
+    for (const bool is_v4 : {true, false}) {
+      const auto in_family = [&](const Prefix& prefix) { return prefix.address().is_v4() == is_v4; };
+      std::vector<std::string> names;
+      for (const auto& [name, field] : fields_) {
+        if (names.size() < kMaxNamesShown && std::ranges::any_of(field.prefixes, in_family))
+          names.push_back(quote(name));
+      }
+      if (names.size() > 1) {
+        throw InputError("several fields hold addresses ({}); name one with --column",
+                         fmt::join(names, ", "));
+      }
+    }
+  }
+
+  static constexpr size_t kMaxNamesShown = 12;
+  std::map<std::string_view, Field> fields_;
+  size_t prefix_count_ = 0;
+};
+
+}  // namespace
+
+// A table's title may be in brackets too.
+bool is_json_list(std::string_view file) {
+  const std::string_view start = trim_start(file);
+  if (!start.starts_with('[')) return start.starts_with('{');
+  const std::string_view inside = trim_start(start.substr(1));
+  return inside.empty() || absl::StrContains("[]{\"", inside.front());
+}
+
+std::vector<Prefix> parse_json_list(std::string_view file, std::string_view field) {
+  if (is_spamhaus(file)) return parse_spamhaus(file);
+  const Json root = parse_json(file, "the file");
+  return Document(root).entries(field);
+}
+
+}  // namespace seawall::rules
