@@ -94,9 +94,15 @@ void print_explanation(const Json& result) {
                                                     {"allow", "is allowed"},
                                                     {"drop", "is dropped"},
                                                     {"limit", "is rate-limited"}};
+  const std::string filter = result.at("filter");
+  const bool before_rules = result.at("verdict") == "drop" && result.at("decided_by").is_null();
   fmt::print("At version {}, a packet from {} {}.\n", result.at("version").dump(),
-             result.at("address").get<std::string>(), fates.at(result.at("verdict")));
-  if (result.at("count_only").get<bool>())
+             result.at("address").get<std::string>(),
+             before_rules ? fmt::format("is dropped as {}, whatever the rules say", filter)
+                          : fates.at(result.at("verdict")));
+  if (filter == "established")
+    fmt::print("That is, if it belongs to an open connection. Otherwise it is dropped as unknown_flow.\n");
+  if (result.at("count_only").get<bool>() && !before_rules)
     fmt::print("But the mesh is in count-only mode, so no rule drops or limits anything.\n");
   if (const Json& prefix = result.at("protected_by"); !prefix.is_null())
     fmt::print("{} is protected.\n", prefix.get<std::string>());
@@ -173,7 +179,7 @@ void add_rules_queries(CLI::App& app, CLI::App& rules, Context& context) {
   add_override(rules, context);
 
   const auto [explain, explaining] =
-      add_query(app, context, "explain", "Say what the rules do to a client's packets, and why",
+      add_query(app, context, "explain", "Say what the filter does to a client's packets, and why",
                 "/v1/explain", print_explanation);
   explain->add_option("address", (*explaining)["address"], "The client's address")
       ->type_name("ADDRESS")

@@ -1,1 +1,1 @@
-seawall_library(rollout rules node)
+seawall_library(rollout rules node filter)

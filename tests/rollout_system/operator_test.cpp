@@ -133,6 +133,15 @@ TEST_F(OperatorTest, AddsExplainsUndoesAndRemoves) {
   EXPECT_THAT(succeeds({"rules", "history"}), AllOf(HasSubstr("undo 4"), HasSubstr("remove 192.0.2.0/24")));
 }
 
+TEST_F(OperatorTest, ExplainsWhatTheFilterDropsBeforeAnyRule) {
+  succeeds({"rules", "add", "allow", "192.0.2.0/24"});
+  EXPECT_THAT(succeeds({"explain", "192.0.2.9"}), HasSubstr("is allowed"));
+  EXPECT_THAT(succeeds({"explain", "192.0.2.9", "proto", "udp"}), HasSubstr("dropped as wrong_protocol"));
+  EXPECT_THAT(succeeds({"explain", "198.51.100.9", "dport", "23"}), HasSubstr("dropped as closed_port"));
+  EXPECT_THAT(succeeds({"explain", "224.0.0.1"}), HasSubstr("dropped as bad_source"));
+  EXPECT_THAT(succeeds({"explain", "2001:db8::1"}), HasSubstr("dropped as not_for_us"));
+}
+
 TEST_F(OperatorTest, ARetriedWriteAppliesOnceAlsoAfterACrash) {
   const std::vector<std::string> add = {"rules", "add", "192.0.2.1", "--id", "ticket-7"};
   const std::string first = succeeds(add);

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "filter/header_verdict.hpp"
 #include "rollout/api/routes.hpp"
 #include "rules/backup.hpp"
 #include "rules/text.hpp"
@@ -144,7 +145,9 @@ void get_version(const node::Node& node, const Call& call) {
                                     });
 }
 
-Json explain(const Book& book, const rules::PacketFacts& packet, rules::LogTime now) {
+/// `first_stage` is what the filter makes of the headers alone. No rule can undo a drop there.
+Json explain(const Book& book, const rules::PacketFacts& packet, filter::Verdict first_stage,
+             rules::LogTime now) {
   std::vector<Record> records = book.table().covering(packet.source);
   std::ranges::sort(records, rules::precedes, &Record::rule);
   // Of several lists' rules for one Match, sites have only the first.
@@ -153,11 +156,15 @@ Json explain(const Book& book, const rules::PacketFacts& packet, rules::LogTime 
     if (std::ranges::count(enforced, record.rule.match, &rules::Rule::match) == 0)
       enforced.push_back(record.rule);
   }
-  const rules::Outcome outcome = rules::judge(enforced, packet);
+  rules::Outcome outcome = rules::judge(enforced, packet);
+  const bool is_dropped = filter::is_dropped(first_stage);
+  if (is_dropped) outcome.decided_by.reset();
+  const std::string_view undecided = is_dropped ? "drop" : "pass";
 
   const auto protector = book.protector_of({packet.source, packet.source.bit_count()});
   Json result = {{"address", packet.source.to_string()},
-                 {"verdict", outcome.decided_by ? rules::to_string(outcome.decided_by->action) : "pass"},
+                 {"verdict", outcome.decided_by ? rules::to_string(outcome.decided_by->action) : undecided},
+                 {"filter", filter::name_of(first_stage)},
                  {"decided_by", nullptr},
                  {"protected_by", protector ? Json(protector->to_string()) : Json()},
                  {"rules", Json::array()}};
@@ -189,15 +196,17 @@ void add_provenance(Json& rule, const Leader& leader, const node::Node& node) {
 void get_explanation(const node::Node& node, const Call& call) {
   const std::string line = call.request.parameter("address") + " " + call.parameters.text("packet");
   const auto packet = rules::parse_packet(line, node.config().services.front().endpoint.port);
+  const filter::Verdict first_stage = filter::header_verdict(node.config(), packet);
   auto result = std::make_shared<Json>();
-  call.leader.inspect(
-      [result, packet, now = call.leader.clock()](const Book& book) { *result = explain(book, packet, now); },
-      [result, &node, &leader = call.leader, respond = call.respond](Version version) {
-        (*result)["version"] = version.value;
-        (*result)["count_only"] = node.config().filter.count_only;
-        if (Json& rule = result->at("decided_by"); !rule.is_null()) add_provenance(rule, leader, node);
-        respond(Response::json(*result));
-      });
+  call.leader.inspect([result, packet, first_stage, now = call.leader.clock()](
+                          const Book& book) { *result = explain(book, packet, first_stage, now); },
+                      [result, &node, &leader = call.leader, respond = call.respond](Version version) {
+                        (*result)["version"] = version.value;
+                        (*result)["count_only"] = node.config().filter.count_only;
+                        if (Json& rule = result->at("decided_by"); !rule.is_null())
+                          add_provenance(rule, leader, node);
+                        respond(Response::json(*result));
+                      });
 }
 
 }  // namespace

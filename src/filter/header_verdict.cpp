@@ -1,0 +1,45 @@
+#include "filter/header_verdict.hpp"
+
+#include "filter/core/inspect.hpp"
+#include "filter/tables/policy.hpp"
+#include "packet/packet.hpp"
+
+namespace seawall::filter {
+namespace {
+
+/// All that the first stage reads of a site's memory.
+struct PolicyMemory {
+  Policy policy;
+
+  [[nodiscard]] const PolicyMemory& state() const { return *this; }
+  [[nodiscard]] static uint32_t all_bytes(const Frame& frame) { return frame.first_bytes(); }
+};
+
+Bytes build_packet(const rules::PacketFacts& facts, const IpAddress& destination) {
+  packet::Ip ip{.source = facts.source.v4(), .destination = destination.v4(), .ttl = facts.ttl};
+  if (facts.is_fragment) ip.fragment = packet::kMoreFragments;
+  if (facts.protocol != rules::kTcp)
+    return packet::build_ip(ip, facts.protocol, Bytes(sizeof(packet::UdpHeader)));
+  return packet::build_tcp({.ip = ip,
+                            .source_port = facts.source_port,
+                            .destination_port = facts.destination_port,
+                            .flags = facts.tcp_flags});
+}
+
+}  // namespace
+
+Verdict header_verdict(const config::MeshConfig& mesh, const rules::PacketFacts& facts) {
+  if (!facts.source.is_v4()) return Verdict::not_for_us;
+  std::vector<Endpoint> services;
+  for (const config::Service& service : mesh.services) services.push_back(service.endpoint);
+  const auto open = std::ranges::find(services, facts.destination_port, &Endpoint::port);
+  const IpAddress destination = (open != services.end() ? *open : services.front()).address;
+
+  const PolicyMemory memory{make_policy(mesh, config::Site(), services, kMaxForwardedBytes)};
+  Bytes frame = packet::build_frame({}, build_packet(facts, destination));
+  Inspection seen;
+  inspect(memory, {frame.data(), frame.data() + frame.size()}, seen);
+  return seen.verdict;
+}
+
+}  // namespace seawall::filter
