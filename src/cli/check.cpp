@@ -9,6 +9,7 @@
 #include "filter/preflight.hpp"
 #include "gateway/setup.hpp"
 #include "identity/profile.hpp"
+#include "proxy/io/certificates.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -36,8 +37,11 @@ Finding check_installed(const std::string& program, const std::string& package) 
 /// The same reading that the gateway will do, so that a wrong file shows before a restart.
 Finding check_service(const identity::Profile& profile, const config::Service& service) {
   std::optional<std::time_t> expiry;
+  std::optional<std::time_t> list_due;
   try {
-    expiry = gateway::expiry_of(gateway::load_service(profile.mesh, service, profile.folder));
+    const auto loaded = gateway::load_service(profile.mesh, service, profile.folder);
+    expiry = gateway::expiry_of(loaded);
+    list_due = proxy::first_update(proxy::read_revocation_lists(loaded.client_ca(), "the CA file"));
   } catch (const Error& error) {
     return {Level::error, service.name, error.what(), "install the PEM files that mesh.toml names"};
   }
@@ -47,6 +51,10 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
   const auto days = left / 24h;
   const std::string remedy = fmt::format("replace {}, and reload", service.tls->certificate.string());
   if (left < 0s) return {Level::error, service.name, "its certificate has expired", remedy};
+  if (list_due && *list_due < std::time(nullptr)) {
+    return {Level::warning, service.name, "a revocation list is out of date, though still enforced",
+            fmt::format("put the newest in {}, and reload", service.tls->client_ca->string())};
+  }
   const std::string text = fmt::format("its certificate is good for {} more days", days);
   return days < kNoticeDays ? Finding{Level::warning, service.name, text, remedy}
                             : Finding{Level::ok, service.name, text};

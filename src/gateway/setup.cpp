@@ -1,8 +1,7 @@
 #include "gateway/setup.hpp"
 
-#include <openssl/ssl.h>
-
 #include "base/error.hpp"
+#include "proxy/io/certificates.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::gateway {
@@ -91,10 +90,7 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
 
 std::optional<std::time_t> expiry_of(const wire::Service& service) {
   if (service.certificate().empty()) return std::nullopt;
-  std::tm end{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_get_certificate(proxy::client_tls(service)->new_session().get())),
-                  &end);
-  return ::timegm(&end);
+  return proxy::first_expiry(proxy::read_certified_keys(service.certificate(), service.key()));
 }
 
 wire::Setup make_setup(const node::Node& node) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "proxy/http/parser.hpp"
+#include "proxy/io/certificates.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -11,11 +12,56 @@ constexpr Duration kPeriod = 1s;
 constexpr Duration kTimeout = 3s;
 constexpr int kFailuresThatSicken = 2;
 
+/// The Host of a check. Many applications serve only their own names, so unless the operator has set one,
+/// those that clients can use are tried in turn.
+class HostChoice {
+ public:
+  explicit HostChoice(const wire::Service& service) : is_known_(!service.health_host().empty()) {
+    const Endpoint endpoint = Endpoint::parse(service.endpoint()).value();
+    const std::string port = endpoint.port == 443 ? "" : fmt::format(":{}", endpoint.port);
+    if (is_known_) names_.push_back(service.health_host());
+    if (!service.certificate().empty()) {
+      for (const auto& name : host_names(read_certified_keys(service.certificate(), service.key())))
+        names_.push_back(name + port);
+    }
+    if (!service.application_name().empty()) names_.push_back(service.application_name());
+    names_.push_back(service.endpoint());
+  }
+
+  [[nodiscard]] const std::string& name() const { return names_.front(); }
+
+  /// Whether a check with name() passed. `status` is 0 if there was no answer.
+  bool judge(int status) {
+    const bool passed = status >= 200 && status < 400;
+    is_known_ |= passed;
+    if (is_known_) return passed;
+    has_failed_ |= status >= 500;
+    std::ranges::rotate(names_, names_.begin() + 1);
+    return !has_failed_ && (status == 400 || status == 403 || status == 421);  // it objects only to the name
+  }
+
+ private:
+  std::vector<std::string> names_;
+  bool is_known_;
+  bool has_failed_ = false;
+};
+
+std::string check_request(const std::string& path, const std::string& host) {
+  std::string bytes;
+  write_head(bytes,
+             {.method = "GET",
+              .target = path,
+              .fields = {{"Host", host}, {"User-Agent", "seawall-health"}, {"Connection", "close"}}},
+             {});
+  return bytes;
+}
+
 }  // namespace
 
 struct HealthChecks::Target : std::enable_shared_from_this<Target> {
   Finding finding;
-  std::string request;  // empty if connecting is enough
+  std::string path;  // empty if connecting is enough
+  std::optional<HostChoice> host;
   std::optional<TlsContext> tls;
   std::optional<SharedPermit> permit;  // once the cap has ruled
   SharedPermit unanswered;             // from the sending of a GET until its answer
@@ -36,15 +82,8 @@ HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, A
       Target& target = *targets_.emplace_back(std::make_shared<Target>());
       target.finding = {service.name(), Endpoint::parse(application).value()};
       target.tls = application_tls(service);
-      if (!service.health_path().empty()) {
-        const std::string& host =
-            service.application_name().empty() ? service.endpoint() : service.application_name();
-        const Head head{
-            .method = "GET",
-            .target = service.health_path(),
-            .fields = {{"Host", host}, {"User-Agent", "seawall-health"}, {"Connection", "close"}}};
-        write_head(target.request, head, {});
-      }
+      target.path = service.health_path();
+      target.host.emplace(service);
       target.task = watch(target);
       target.task.start();
     }
@@ -80,7 +119,7 @@ Task<> HealthChecks::watch(Target& target) {
 }
 
 Task<std::optional<bool>> HealthChecks::check(Target& target) {
-  if (!target.request.empty()) {
+  if (!target.path.empty()) {
     if (limbo_.bars(target.finding.application)) co_return std::nullopt;
     ask_permit_([weak = target.weak_from_this()](SharedPermit permit) {
       const auto asker = weak.lock();
@@ -93,16 +132,17 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
   }
   const auto stream = co_await connect_to(poller_, target.fiber, target.finding.application,
                                           target.tls ? &*target.tls : nullptr);
-  if (!stream || target.request.empty()) co_return stream != nullptr;
+  if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;
-  if (co_await stream->send(target.request, kTimeout) != Io::done) co_return false;
+  const std::string request = check_request(target.path, target.host->name());
+  if (co_await stream->send(request, kTimeout) != Io::done) co_return false;
   Parser answer = Parser::for_answer("GET");
   const Instant deadline = Clock::now() + kTimeout;
   while (answer.state() == Parser::State::in_head && co_await stream->receive(deadline) == Io::done) {
     stream->input.consume(answer.feed(stream->input.view()));
   }
   if (answer.state() != Parser::State::in_head) target.unanswered.reset();
-  co_return !answer.failed() && answer.head().status >= 200 && answer.head().status < 400;
+  co_return target.host->judge(answer.failed() ? 0 : answer.head().status);
 }
 
 std::vector<HealthChecks::Finding> HealthChecks::findings() const {

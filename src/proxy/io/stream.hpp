@@ -74,7 +74,7 @@ class Stream final : Poller::Listener {
   /// While this is on, closing resets the connection, even if the cause is the death of this process.
   void reset_on_close(bool reset);
 
-  [[nodiscard]] const SSL* tls() const { return tls_.get(); }
+  [[nodiscard]] SSL* tls() const { return tls_.get(); }
 
   InputBuffer input;
 

@@ -23,14 +23,17 @@ constexpr size_t kTicketKeyBytes = 80;
 
 class TlsContext {
  public:
-  /// The arguments are PEM text. With a `client_ca`, every client needs a certificate that it signed. Both
-  /// throw InputError.
+  /// The arguments are PEM text. With a `client_ca`, every client needs a certificate that it signed, and
+  /// that none of the revocation lists in it names. Both throw InputError.
   static TlsContext for_clients(std::string_view chain, std::string_view key, std::string_view client_ca,
                                 std::string ticket_key);
   /// The application's certificate must bear `name`. An empty `ca` stands for the system's authorities.
   static TlsContext for_application(const std::string& name, std::string_view ca);
 
   [[nodiscard]] TlsSession new_session() const;
+  /// Whether the client of an established session would still be let in, though an earlier context let it in.
+  /// Only the first call for a session costs anything.
+  [[nodiscard]] bool trusts(SSL* session) const;
 
  private:
   TlsContext();

@@ -54,6 +54,9 @@ Task<Ending> Connection::serve() {
   while (!ending) {
     const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
     ending = co_await await_request();
+    // A reload may have revoked the client's certificate.
+    if (!ending && client_.tls() != nullptr && service_->tls && !service_->tls->trusts(client_.tls()))
+      ending = Ending::tls_failed;
     if (!ending) ending = co_await exchange(pipelined);
   }
   co_return *ending;
