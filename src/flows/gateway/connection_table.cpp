@@ -11,9 +11,10 @@ constexpr Duration kFirstWait = 1s;
 constexpr Duration kLongestWait = 32s;
 /// A client that never speaks cannot confirm its reset.
 constexpr int kResetsForTheSilent = 3;
-constexpr size_t kMostSilent = size_t{1} << 18;
+/// Of `max_connections`, as is the next.
+constexpr double kSilentShare = 0.25;
 /// Not counting the first probe of each, or a flood of bare handshakes would be answered twentyfold.
-constexpr size_t kMostSilentProbesInASecond = 10'000;
+constexpr double kSilentProbeShareInASecond = 0.01;
 constexpr int kMostPacketsInATurn = 2048;
 
 Handshake handshake_of(const packet::TcpPacket& first) {
@@ -29,7 +30,7 @@ ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& con
       publisher_(publisher),
       handlers_(std::move(handlers)),
       router_(mesh, config),
-      stalls_(mesh, flows_, router_, stack_) {
+      stalls_(mesh, config.gateway, flows_, router_, stack_) {
   for (const auto& service : config.services) {
     if (service.endpoint.address.is_v4()) stack_.serve(service.endpoint.address.v4());
   }
@@ -109,7 +110,7 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
     return !found->second.probed;
   }
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
-  if (silent_reminders_.size() < kMostSilent) {
+  if (silent_reminders_.size() < kSilentShare * config_.gateway.max_connections) {
     silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now});
     silent_reminders_.emplace(now + kFirstWait,
                               Reminder{handshake.flow, handshake.cookie.value(), kFirstWait});
@@ -242,7 +243,8 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
     silent.probed = true;
     router_.reply(silent.way,
                   probe_to_client(reminder.flow, reminder.cookie, silent.handshake.client_isn + 1));
-    return kFirstWait * (1 + silent_.size() / kMostSilentProbesInASecond);
+    const double probes_per_s = kSilentProbeShareInASecond * config_.gateway.max_connections;
+    return kFirstWait * (1 + static_cast<int>(silent_.size() / probes_per_s));
   }
   if (silent.resets == 0) {
     ++counts_.never_spoke;

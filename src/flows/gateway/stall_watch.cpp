@@ -11,9 +11,9 @@ namespace {
 constexpr Duration kVisitPeriod = 550ms;
 /// Two minutes, the longest that TCP waits between tries.
 constexpr int kMostSilences = 200;
-/// With more flows than these allow, each is seen to less often.
-constexpr size_t kMostVisitsInATick = 2000;
-constexpr size_t kMostNudgesInATick = 2000;
+/// Of `max_connections`, for each visit and each nudge in a tick. With more flows in trouble than that
+/// allows, each is seen to less often.
+constexpr size_t kConnectionsPerVisit = 500;
 /// That fit into a client's timeout.
 constexpr int kMostDoublings = 8;
 
@@ -29,7 +29,7 @@ constexpr double kNegligibleLoss = 0.05;
 /// all flows: a fifth, or less if that would be too many.
 constexpr Duration kUnrest = 1min;
 constexpr size_t kLeastSlices = 5;
-constexpr size_t kLargestSlice = 4000;
+constexpr size_t kTicksOfWorkInASlice = 2;
 
 }  // namespace
 
@@ -81,6 +81,10 @@ FlowState* StallWatch::find(const packet::Flow& flow, FlowId id) const {
   return found != flows_.end() && found->second.id == id ? &found->second : nullptr;
 }
 
+size_t StallWatch::budget_of_a_tick() const {
+  return (settings_.max_connections + kConnectionsPerVisit - 1) / kConnectionsPerVisit;
+}
+
 std::vector<packet::Flow> StallWatch::tick(Instant now) {
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
     if (site.reachable && site.id == mesh::principal_of(site.id)) {
@@ -92,7 +96,7 @@ std::vector<packet::Flow> StallWatch::tick(Instant now) {
   }
   if (now >= next_sweep_) sweep(now);
   std::vector<packet::Flow> hopeless;
-  for (size_t count = 0; count < kMostVisitsInATick && !visits_.empty() && visits_.front().due <= now;
+  for (size_t count = 0; count < budget_of_a_tick() && !visits_.empty() && visits_.front().due <= now;
        ++count, visits_.pop_front()) {
     Visit visit = visits_.front();
     FlowState* state = find(visit.flow, visit.id);
@@ -122,7 +126,7 @@ void StallWatch::sweep(Instant now) {
   absl::erase_if(losses_, [](const auto& entry) { return entry.second < kNegligibleLoss; });
   if (!troubled.empty() || !suspects_.empty()) unrest_until_ = now + kUnrest;
   if (now >= unrest_until_) return;
-  const size_t slices = std::max(kLeastSlices, flows_.size() / kLargestSlice);
+  const size_t slices = std::max(kLeastSlices, flows_.size() / (kTicksOfWorkInASlice * budget_of_a_tick()));
   slice_ = (slice_ + 1) % slices;
   for (auto& [flow, state] : flows_) {
     if (state.id.value % slices == slice_ || troubled.contains(state.way) ||
@@ -157,7 +161,7 @@ StallWatch::Outcome StallWatch::attend(Visit& visit, FlowState& state, Instant n
 
 // A tick is no longer than the shortest retransmission timer, so each doubling is undone before it counts.
 void StallWatch::nudge_clients() {
-  for (size_t left = std::min(nudged_.size(), kMostNudgesInATick); left > 0; --left, nudged_.pop_front()) {
+  for (size_t left = std::min(nudged_.size(), budget_of_a_tick()); left > 0; --left, nudged_.pop_front()) {
     const auto [flow, id] = nudged_.front();
     FlowState* state = find(flow, id);
     if (state == nullptr) continue;

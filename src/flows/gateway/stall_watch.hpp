@@ -24,8 +24,11 @@ class StallWatch {
     std::uint64_t hopeless = 0;
   };
 
-  StallWatch(const mesh::Mesh& mesh, FlowStates& flows, ReplyRouter& router, const TcpStack& stack)
-      : mesh_(mesh), flows_(flows), router_(router), stack_(stack) {}
+  /// Its budgets follow `max_connections`, so a full gateway of any size gets round its flows in the same
+  /// time.
+  StallWatch(const mesh::Mesh& mesh, const config::GatewaySettings& settings, FlowStates& flows,
+             ReplyRouter& router, const TcpStack& stack)
+      : mesh_(mesh), settings_(settings), flows_(flows), router_(router), stack_(stack) {}
 
   /// Visits a flow until its client has been heard from and neither end lacks bytes.
   void watch(const packet::Flow& flow, FlowState& state, Instant now);
@@ -57,6 +60,7 @@ class StallWatch {
   enum class Outcome : std::uint8_t { come_again, well, unheard, hopeless };
 
   [[nodiscard]] FlowState* find(const packet::Flow& flow, FlowId id) const;
+  [[nodiscard]] size_t budget_of_a_tick() const;
   void sweep(Instant now);
   Outcome attend(Visit& visit, FlowState& state, Instant now);
   void nudge_clients();
@@ -65,6 +69,7 @@ class StallWatch {
   void weigh(WayIn way, double loss);
 
   const mesh::Mesh& mesh_;
+  const config::GatewaySettings& settings_;
   FlowStates& flows_;
   ReplyRouter& router_;
   const TcpStack& stack_;
