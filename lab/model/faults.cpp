@@ -51,7 +51,7 @@ Health Faults::advance(double now_s, const Standings& standings) {
   std::erase_if(incidents_, is_over);
 
   Health health{.rps = demand(now_s)};
-  health.served_share = served_share(now_s, health.rps);
+  health.served_share = served_share(now_s, health.rps + merchants_rps(now_s));
   elect(now_s);
   health.leader_reaches_gateways = !controllers_lack_gateways();
   for (int site = 0; site < scenario_.sites.count; ++site) health.sites.push_back(site_health(site, now_s));
@@ -80,7 +80,8 @@ std::set<Faults::Node> Faults::pick_all(const std::vector<scenario::Target>& tar
 std::optional<double> Faults::down_for(Node node, double now_s) const {
   for (const Incident& incident : incidents_) {
     const Action action = incident.event->action;
-    const bool stops = action == Action::kill || action == Action::power_off || action == Action::pause;
+    const bool stops = action == Action::kill || action == Action::power_off || action == Action::pause ||
+                       action == Action::remove;
     const bool isolates = action == Action::partition && incident.event->from.empty();
     if ((stops || isolates) && incident.targets.contains(node)) return now_s - incident.event->at_s;
   }
@@ -128,12 +129,22 @@ SiteHealth Faults::site_health(int site, double now_s) const {
 
 double Faults::demand(double now_s) const {
   double rps = scenario_.clients.rps;
-  for (const Incident& incident : incidents_) {
-    const scenario::Event& event = *incident.event;
+  for (const scenario::Event& event : scenario_.events) {
     if (event.action != Action::demand || !event.rps) continue;
-    rps =
-        std::lerp(rps, *event.rps, event.ramp_s > 0 ? std::min(1.0, (now_s - event.at_s) / event.ramp_s) : 1);
+    const auto ramp_from = [&](double start_s) {
+      if (now_s < start_s) return 0.0;
+      return event.ramp_s > 0 ? std::min(1.0, (now_s - start_s) / event.ramp_s) : 1;
+    };
+    const double undone = event.for_s ? ramp_from(event.at_s + *event.for_s) : 0;
+    rps = std::lerp(rps, *event.rps, ramp_from(event.at_s) * (1 - undone));
   }
+  return rps;
+}
+
+double Faults::merchants_rps(double now_s) const {
+  double rps = 0;
+  for (const scenario::Merchants& merchants : scenario_.merchants)
+    rps += now_s >= merchants.start_s ? merchants.count * merchants.rps : 0;
   return rps;
 }
 
@@ -156,8 +167,9 @@ double Faults::served_share(double now_s, double rps) const {
   }
   if (live_origins == 0) return 0;
   const double ledger_allows = 2 * live_origins > origins.count ? 1 : 1 - scenario_.clients.keyed_share;
+  // A declined attempt uses up the cap, and its retry is late. At best first attempts go before retries.
   return std::min(ledger_allows, live_origins * origins.cap_rps / std::max(1.0, rps)) * in_time /
-         live_origins;
+         live_origins * (1 - origins.declined_share);
 }
 
 void Faults::elect(double now_s) {
