@@ -15,6 +15,11 @@ namespace fs = std::filesystem;
 
 constexpr double kMostScale = 1e6;
 
+void check_scale(std::string_view option, double scale) {
+  if (std::isnan(scale) || scale < 1 || scale > kMostScale)
+    throw InputError("{} must be from 1 to {:.0f}", option, kMostScale);
+}
+
 /// Removes an earlier run's results, and nothing else.
 void clear_output(const Path& out) {
   std::error_code failure;
@@ -53,6 +58,7 @@ void add_file_and_out(CLI::App& command, Launch& launch) {
 void Launch::add_options(CLI::App& command) {
   command.add_option("--scale", scale, "Divides every rate, capacity and connection count")
       ->capture_default_str();
+  command.add_option("--flood-scale", flood_scale, "Divides the flood and the sites' capacities instead");
   command.add_option("--seed", seed, "Replaces the scenario's seed")->check(CLI::NonNegativeNumber);
   command.add_option("--policy", policy, "planner, static, naive or playbook")->capture_default_str();
   command.add_option("--set", overrides, "Replaces keys of the scenario, as in sites.count=8")
@@ -73,13 +79,14 @@ run::LabOptions Launch::load() const {
   run::LabOptions options{.scenario = file.empty() ? scenario::parse_scenario("", "the defaults", all)
                                                    : scenario::load_scenario(file, all),
                           .scale = scale,
+                          .flood_scale = flood_scale.value_or(scale),
                           .policy = model::parse_policy(policy),
                           .program = program.empty()
                                          ? fs::read_symlink("/proc/self/exe").replace_filename("seawall")
                                          : fs::absolute(program),
                           .settings = {settings.empty() ? "" : read_file(settings), settings}};
-  if (std::isnan(scale) || scale < 1 || scale > kMostScale)
-    throw InputError("--scale must be from 1 to {:.0f}", kMostScale);
+  check_scale("--scale", options.scale);
+  check_scale("--flood-scale", options.flood_scale);
   if (options.policy == model::PolicyName::oracle)
     throw InputError("the policy oracle is for `seawall-lab model` only");
   if (::access(options.program.c_str(), X_OK) != 0) {

@@ -14,6 +14,7 @@ struct Launch {
   Path file;
   Path out;
   double scale = 1000;
+  std::optional<double> flood_scale;
   std::optional<std::uint64_t> seed;
   std::string policy = "planner";
   scenario::Overrides overrides;

@@ -11,6 +11,7 @@ struct Machines {
   double start_unix_s = 0;
   bool real_delay = false;
   std::optional<int> witnesses;
+  std::vector<std::string> groups;
   Path disks;
 
   [[nodiscard]] std::vector<Endpoint> endpoints() const {
@@ -38,6 +39,7 @@ int play_part(const Launch& launch, const Machines& all) {
   }
   const int count = static_cast<int>(machines.size());
   options.placement = {all.own, count, all.witnesses.value_or(count), all.real_delay};
+  if (!all.groups.empty()) options.placement.divide(all.groups);
   if (options.placement.witnesses < 1 || options.placement.witnesses > count) {
     throw InputError("--witnesses must be from 1 to {}", count);
   }
@@ -82,6 +84,13 @@ void add_node(CLI::App& app) {
       ->required();
   command.add_option("--witnesses", all->witnesses,
                      "Only the first so many machines run clients; the others may lose power and rejoin");
+  command
+      .add_option(
+          "--place", all->groups,
+          "How many machines each role has, as in clients=4,sites=3,gateways=6,applications+controllers=3")
+      ->type_name("ROLE=COUNT")
+      ->delimiter(',')
+      ->excludes("--witnesses");
   command.add_option("--disks", all->disks, "Keep the nodes' disks here, so that they outlast a power cut");
   command.add_flag("--real-delay", all->real_delay, "Add no delay to the backhaul between machines");
   on_command(command, [launch, all] { return play_part(*launch, *all); });

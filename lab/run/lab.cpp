@@ -6,7 +6,6 @@
 #include "base/error.hpp"
 #include "lab/model/model.hpp"
 #include "lab/run/stage.hpp"
-#include "lab/traffic/schedule.hpp"
 
 namespace seawall::lab::run {
 namespace {
@@ -16,19 +15,17 @@ constexpr Duration kClientPatience = 300s;
 constexpr Duration kModelPatience = 120s;
 
 std::vector<world::Settings> mesh_settings(const LabOptions& options) {
-  // The product's tables are sized for the whole mission by default, and the lab holds dozens of sites.
-  constexpr size_t kSpareFlows = 500'000;
-  const size_t flows = 2 * traffic::peak_connections(options.scenario, options.scale) + kSpareFlows;
-  return {{Steersman::settings()}, {fmt::format("filter.flows = {}", flows)}, options.settings};
+  return {{Steersman::settings()}, world::scaled_limits(options.scale), options.settings};
 }
 
 std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layout,
                                   history::Recorder& recorder) {
   if (!options.trunk) return nullptr;
-  const auto description =
-      fmt::format("{} {} {} {} {} {} {}", to_toml(options.scenario), options.scale, to_string(options.policy),
-                  options.placement.machines, options.placement.witnesses, options.placement.real_delay,
-                  options.start_unix_s);
+  auto description =
+      fmt::format("{} {} {} {} {} {} {} {}", to_toml(options.scenario), options.scale, options.flood_scale,
+                  to_string(options.policy), options.placement.machines, options.placement.witnesses,
+                  options.placement.real_delay, options.start_unix_s);
+  for (const world::Station& station : layout.stations()) description += fmt::format(" {}", station.machine);
   const Duration lead =
       from_seconds(options.start_unix_s) - std::chrono::system_clock::now().time_since_epoch();
   return std::make_unique<Trunk>(std::move(*options.trunk), layout, description, Clock::now() + lead,
@@ -61,15 +58,17 @@ const NetworkNamespace* running_controller(world::World& world) {
 }  // namespace
 
 void check_mesh(const LabOptions& options) {
-  with_settings(describe_mesh(world::Layout(options.scenario, options.scale)), mesh_settings(options));
+  with_settings(describe_mesh(world::Layout(options.scenario, options.scale, options.flood_scale)),
+                mesh_settings(options));
 }
 
 Lab::Lab(LabOptions options)
     : options_(std::move(options)),
-      layout_(options_.scenario, options_.scale, options_.placement),
+      layout_(options_.scenario, options_.scale, options_.flood_scale, options_.placement),
       population_(options_.scenario, options_.scale, source_networks(layout_)),
       recorder_(options_.out, "lab",
-                options_.placement.is_witness() ? history::Writing::batched : history::Writing::resumable),
+                options_.placement.is_witness() || options_.disks.empty() ? history::Writing::batched
+                                                                          : history::Writing::resumable),
       steersman_(layout_, options_.rejoins ? model::PolicyName::fixed : options_.policy),
       trunk_(make_trunk(options_, layout_, recorder_)),
       world_(layout_, population_, recorder_, prepare_nodes(), taps(),
@@ -93,7 +92,8 @@ world::NodeOptions Lab::prepare_nodes() {
   const bool clock_jumps = std::ranges::any_of(options_.scenario.events, [](const scenario::Event& event) {
     return event.action == scenario::Action::clock;
   });
-  return {options_.program, options_.out / "logs", options_.interactive || clock_jumps};
+  return {options_.program, options_.out / "logs", options_.interactive || clock_jumps,
+          mesh_settings(options_)};
 }
 
 world::Taps Lab::taps() {
@@ -160,9 +160,18 @@ void Lab::play_scenario() {
 
 void Lab::introduce() {
   const scenario::Scenario& played = options_.scenario;
-  say(fmt::format("{} at 1:{:g}, seed {}, policy {}: {} sites, {} origins, {} controllers, {} networks",
-                  played.name, options_.scale, played.seed, to_string(options_.policy), played.sites.count,
-                  played.origins.count, scenario::kControllerCount, played.internet.networks));
+  const std::string flood = options_.flood_scale == options_.scale
+                                ? ""
+                                : fmt::format(" (the flood at 1:{:g})", options_.flood_scale);
+  say(fmt::format("{} at 1:{:g}{}, seed {}, policy {}: {} sites, {} origins, {} controllers, {} networks",
+                  played.name, options_.scale, flood, played.seed, to_string(options_.policy),
+                  played.sites.count, played.origins.count, scenario::kControllerCount,
+                  played.internet.networks));
+  if (!trunk_) return;
+  std::vector<std::string> held;
+  if (options_.placement.is_witness()) held.emplace_back("clients");
+  for (const auto& [station, node] : world_.fleet()) held.push_back(layout_.stations()[station].name);
+  say(fmt::format("Machine {} holds {}", options_.placement.machine, fmt::join(held, ", ")));
 }
 
 void Lab::start_mesh() {

@@ -20,6 +20,7 @@ namespace seawall::lab::run {
 struct LabOptions {
   scenario::Scenario scenario;
   double scale = 1000;
+  double flood_scale = 1000;
   model::PolicyName policy = model::PolicyName::planner;
   Path out;                  ///< For the history and the logs.
   Path program;              ///< `seawall`

@@ -86,7 +86,7 @@ void Lab::improvise(const std::vector<std::string>& words, const ControlServer::
     if (attack.connections_per_s > 0) throw InputError("bots need an [[attack]] in the file of `up --play`");
     world_.add_attack(attack, Clock::now());
     return done(fmt::format("attack with {:g} packets/s and {:g} Mbit/s for {:g} s",
-                            attack.mpps * 1e6 / layout_.scale, attack.gbps * 1e3 / layout_.scale,
+                            attack.mpps * 1e6 / layout_.flood_scale, attack.gbps * 1e3 / layout_.flood_scale,
                             attack.end_s - attack.start_s));
   }
   const scenario::Event event = scenario::parse_event(words, options_.scenario);

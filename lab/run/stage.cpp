@@ -30,6 +30,16 @@ void add_station(traffic::Stage& stage, world::World& world, world::StationIndex
   if (station.role == Role::console && here) stage.operator_namespace = network;
 }
 
+Duration longest_backhaul_round_trip(const world::Layout& layout) {
+  Duration longest{};
+  for (const world::StationIndex gateway : layout.with_role(Role::gateway)) {
+    for (const internet::Site& site : layout.topology.sites)
+      longest =
+          std::max(longest, 2 * internet::one_way_delay(site.location, layout.stations()[gateway].location));
+  }
+  return longest;
+}
+
 }  // namespace
 
 history::Setup setup_of(const world::Layout& layout, std::string_view policy) {
@@ -43,11 +53,13 @@ history::Setup setup_of(const world::Layout& layout, std::string_view policy) {
                        .machines = layout.placement.machines,
                        .machine = layout.placement.machine,
                        .witnesses = layout.placement.witnesses,
+                       .flood_scale = layout.flood_scale,
                        .backhaul_loss = scenario.sites.backhaul_loss,
-                       .backhaul_shared = scenario.sites.backhaul_shared};
+                       .backhaul_shared = scenario.sites.backhaul_shared,
+                       .backhaul_round_trip = longest_backhaul_round_trip(layout)};
   for (const internet::Site& site : layout.topology.sites) {
-    setup.sites.push_back(
-        {site.name, site.capacity_gbps * 1e9 / layout.scale, site.capacity_mpps * 1e6 / layout.scale});
+    setup.sites.push_back({site.name, site.capacity_gbps * 1e9 / layout.flood_scale,
+                           site.capacity_mpps * 1e6 / layout.flood_scale});
   }
   for (int origin = 0; origin < scenario.origins.count; ++origin) {
     setup.origins.push_back(

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "lab/internet/geography.hpp"
+#include "lab/internet/routing.hpp"
 
 namespace seawall::lab::world {
 namespace {
@@ -13,6 +14,22 @@ IpAddress backhaul_address(std::uint32_t second, std::uint32_t third, std::uint3
   return IpAddress::from_v4((10U << 24) + (second << 16) + (third << 8) + fourth);
 }
 
+/// Each site's share of the clients while all announce alike, plus its share of the capacity, towards which
+/// steering moves them.
+std::vector<double> expected_loads(const scenario::Scenario& scenario, const internet::Topology& topology) {
+  internet::Routing routing(topology, scenario.seed);
+  for (LinkIndex link = 0; link < topology.links.size(); ++link) routing.announce(link, 0, 0);
+  routing.settle_now();
+  std::vector<double> loads;
+  loads.reserve(topology.sites.size());
+  for (const auto& site : topology.sites) loads.push_back(site.capacity_mpps / scenario.sites.capacity_mpps);
+  for (NetworkIndex network = 0; network < topology.networks.size(); ++network) {
+    if (const LinkIndex link = routing.route(network).link; link != internet::kNoLink)
+      loads[topology.links[link].site] += topology.networks[network].client_share;
+  }
+  return loads;
+}
+
 }  // namespace
 
 history::Node Station::recorded() const {
@@ -21,10 +38,11 @@ history::Node Station::recorded() const {
   return {kByRole.at(static_cast<size_t>(role)), index};
 }
 
-Layout::Layout(const scenario::Scenario& scenario, double scale, Placement placement)
+Layout::Layout(const scenario::Scenario& scenario, double scale, double flood_scale, Placement placement)
     : scenario(scenario),
       scale(scale),
-      placement(placement),
+      flood_scale(flood_scale),
+      placement(std::move(placement)),
       topology(internet::generate_topology(scenario)),
       home_network_(std::ranges::max_element(topology.networks, {}, &internet::Network::client_share) -
                     topology.networks.begin()) {
@@ -40,6 +58,11 @@ Layout::Layout(const scenario::Scenario& scenario, double scale, Placement place
   }
 }
 
+int Layout::machine_of(Role role, int index, int all, int turn) const {
+  return placement.groups.empty() ? placement.machine_of_turn(turn)
+                                  : placement.groups.at(role).spread(index, all);
+}
+
 void Layout::add_sites() {
   const int first_turn = scenario.origins.count + scenario::kControllerCount;
   for (int index = 0; const internet::Site& site : topology.sites) {
@@ -47,6 +70,10 @@ void Layout::add_sites() {
                          backhaul_address(1, 0, 1 + index), placement.machine_of_turn(first_turn + index)});
     ++index;
   }
+  if (placement.groups.empty()) return;
+  const MachineGroup group = placement.groups.at(Role::site);
+  for (SiteIndex site = 0; const int bin : deal_evenly(expected_loads(scenario, topology), group.count))
+    stations_[site++].machine = group.first + bin;
 }
 
 void Layout::add_origins() {
@@ -54,15 +81,17 @@ void Layout::add_origins() {
   const std::uint32_t block = 101 + scenario.seed % 100;
   for (int origin = 0; origin < scenario.origins.count; ++origin) {
     const scenario::Region region = scenario.origins.region_of(origin);
-    const auto add = [&](std::string name, Role role, int index, std::uint32_t second) {
+    const auto add = [&](std::string name, Role role, int index, int all, std::uint32_t second) {
       stations_.push_back({std::move(name), role, index, origin, region, internet::region_centre(region),
-                           backhaul_address(second, block, 131 + index), placement.machine_of_turn(origin)});
+                           backhaul_address(second, block, 131 + index),
+                           machine_of(role, index, all, origin)});
     };
     for (int gateway = 0; gateway < scenario.origins.gateways; ++gateway) {
       const int index = origin * scenario.origins.gateways + gateway;
-      add(fmt::format("gateway-{}", index), Role::gateway, index, 213);
+      add(fmt::format("gateway-{}", index), Role::gateway, index,
+          scenario.count_of(scenario::NodeKind::gateway), 213);
     }
-    add(fmt::format("application-{}", origin), Role::application, origin, 229);
+    add(fmt::format("application-{}", origin), Role::application, origin, scenario.origins.count, 229);
   }
 }
 
@@ -74,7 +103,8 @@ void Layout::add_controllers() {
                          backhaul_address(role == Role::controller ? 3 : 4, 0, 1 + index), machine});
   };
   for (int index = 0; index < scenario::kControllerCount; ++index) {
-    add("controller", Role::controller, index, placement.machine_of_turn(scenario.origins.count + index),
+    add("controller", Role::controller, index,
+        machine_of(Role::controller, index, scenario::kControllerCount, scenario.origins.count + index),
         index);
   }
   for (int machine = 0; machine < placement.machines; ++machine) {
@@ -130,11 +160,6 @@ std::optional<LinkIndex> Layout::link_at(std::uint32_t address) const {
 
 std::string Layout::device_of(LinkIndex link) const {
   return fmt::format("link{}", link - topology.sites[topology.links[link].site].links.front());
-}
-
-std::string_view to_string(Role role) {
-  constexpr std::array kNames{"site", "gateway", "controller", "application", "console"};
-  return kNames.at(static_cast<size_t>(role));
 }
 
 std::string origin_name(int origin) {

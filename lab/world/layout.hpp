@@ -9,6 +9,7 @@
 
 #include "lab/history/records.hpp"
 #include "lab/internet/topology.hpp"
+#include "lab/world/placement.hpp"
 
 namespace seawall::lab::world {
 
@@ -25,9 +26,6 @@ constexpr std::string_view kSourceNetworks = "240.0.0.0/5";
 constexpr std::string_view kMarkers = "198.18.0.0/16";
 constexpr std::uint16_t kApplicationPort = 8080;
 constexpr std::uint16_t kSmallMtu = 1280;
-
-enum class Role : std::uint8_t { site, gateway, controller, application, console };
-std::string_view to_string(Role role);
 
 /// A machine on the backhaul. The operator sits at the console.
 struct Station {
@@ -46,25 +44,14 @@ struct Station {
   [[nodiscard]] history::Node recorded() const;
 };
 
-/// This process's place among the real machines that the lab spans.
-struct Placement {
-  int machine = 0;
-  int machines = 1;
-  int witnesses = 1;        ///< The first so many run the clients, the rule changes and the probes.
-  bool real_delay = false;  ///< The backhaul between machines has only the delay of their own network.
-
-  [[nodiscard]] bool is_witness() const { return machine < witnesses; }
-  /// Origins, controllers and sites are dealt out in that order, beginning after the witnesses.
-  [[nodiscard]] int machine_of_turn(int turn) const { return (witnesses + turn) % machines; }
-};
-
 class Layout {
  public:
   /// The scenario must outlive this.
-  Layout(const scenario::Scenario& scenario, double scale, Placement placement = {});
+  Layout(const scenario::Scenario& scenario, double scale, double flood_scale, Placement placement = {});
 
   const scenario::Scenario& scenario;
-  const double scale;
+  const double scale;        ///< Divides the clean load, the bots and the caps.
+  const double flood_scale;  ///< Divides the flood, and what sites and links can carry.
   const Placement placement;
   const internet::Topology topology;
 
@@ -100,6 +87,7 @@ class Layout {
   [[nodiscard]] std::uint32_t visitor_address(NetworkIndex network) const { return ends_[network].second; }
 
  private:
+  [[nodiscard]] int machine_of(Role role, int index, int all, int turn) const;
   void add_sites();
   void add_origins();
   void add_controllers();

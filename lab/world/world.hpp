@@ -5,8 +5,7 @@
 #include "lab/history/recorder.hpp"
 #include "lab/internet/routing.hpp"
 #include "lab/world/flood/gateway_tap.hpp"
-#include "lab/world/mesh/console.hpp"
-#include "lab/world/mesh/node.hpp"
+#include "lab/world/mesh/membership.hpp"
 #include "lab/world/neighbours/bgp_speakers.hpp"
 #include "lab/world/neighbours/sflow_agents.hpp"
 #include "lab/world/outside.hpp"
@@ -53,6 +52,7 @@ class World {
   Outside& outside() { return outside_; }
   Fleet& fleet() { return fleet_; }
   Console& console() { return console_; }
+  Membership& membership() { return membership_; }
 
  private:
   struct SiteTotals {
@@ -95,6 +95,7 @@ class World {
   SflowAgents sflow_;
   Fleet fleet_;
   Console console_;
+  Membership membership_{layout_, node_options_.settings, fleet_, console_};
   BgpSpeakers speakers_;
 };
 

@@ -105,6 +105,19 @@ TEST_F(Events, BefallProcessesClocksAndTheBackhaul) {
   EXPECT_TRUE(eventually([&] { return !announces(2); }));
 }
 
+TEST_F(Events, AGatewayIsDeletedFromTheMeshAndAddedBackEmpty) {
+  const auto status = [&] { return attempt({"ctl", "--", "status"}).output; };
+  ASSERT_TRUE(holds("gateway-1", "touch /run/lab/disks/gateway-1/early"));
+  lab({"do", "remove", "gateway:1", "for_s=8"});
+  EXPECT_TRUE(eventually([&] {
+    const std::string text = status();
+    return text.find("gateway-0") != std::string::npos && text.find("gateway-1") == std::string::npos;
+  }));
+  EXPECT_TRUE(eventually([&] { return status().find("gateway-1") != std::string::npos; }));
+  lab({"ctl", "--", "status", "--wait", "60"});
+  EXPECT_FALSE(holds("gateway-1", "test -e /run/lab/disks/gateway-1/early"));
+}
+
 TEST_F(Events, BefallTheApplicationTheDemandAndTheInternet) {
   lab({"do", "slow", "origin:all", "service_ms=[1500,1500]", "for_s=3"});
   EXPECT_GT(wait_for_answer(), 1.5);

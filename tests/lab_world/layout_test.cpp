@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/error.hpp"
 #include "config/mesh_config.hpp"
 #include "lab/internet/geography.hpp"
 #include "lab/world/events/targets.hpp"
@@ -45,6 +46,69 @@ TEST(Description, TakesSettingsForATableThatTheLabSetsToo) {
   EXPECT_EQ(mesh.filter.flows, 70000);
   EXPECT_TRUE(mesh.filter.count_only);
   EXPECT_EQ(mesh.sites.at(3).name, world.layout.topology.sites[3].name);
+}
+
+TEST(Description, ScalesCapacitiesWithTheFloodAndLimitsWithTheCleanLoad) {
+  const scenario::Scenario scenario = SmallWorld::parse("", {});
+  const Layout layout(scenario, 10, 100);
+  const auto mesh =
+      config::parse_mesh_config(with_settings(describe_mesh(layout), {scaled_limits(10)}), "mesh.toml");
+  EXPECT_NEAR(mesh.sites[0].capacity_gbps, layout.topology.sites[0].capacity_gbps / 100, 1e-4);
+  EXPECT_EQ(mesh.origins[0].cap_rps, 12'000);
+  EXPECT_EQ(mesh.filter.flows, config::FilterSettings().flows / 10);
+  EXPECT_EQ(mesh.gateway.max_connections, config::GatewaySettings().max_connections / 10);
+  EXPECT_NO_THROW(with_settings(describe_mesh(layout), {scaled_limits(1e6)}));
+}
+
+TEST(Description, LeavesOutRemovedGatewaysAndAnOriginThatHasNoOther) {
+  const SmallWorld world;
+  const auto gateways = world.layout.with_role(Role::gateway);
+  const auto mesh = config::parse_mesh_config(
+      describe_mesh(world.layout, {gateways[1], gateways[4], gateways[5]}), "mesh.toml");
+  EXPECT_EQ(mesh.origins.size(), 2);
+  std::vector<std::string> names;
+  for (const config::Gateway* gateway : mesh.gateways()) names.push_back(gateway->name);
+  EXPECT_EQ(names, (std::vector<std::string>{"gateway-0", "gateway-2", "gateway-3"}));
+}
+
+std::vector<int> machines_of(Role role, const std::vector<std::string>& groups) {
+  const scenario::Scenario scenario = SmallWorld::parse("", {});
+  Placement placement{.machines = 16};
+  placement.divide(groups);
+  const Layout layout(scenario, 10, 10, placement);
+  std::vector<int> machines;
+  for (const StationIndex station : layout.with_role(role))
+    machines.push_back(layout.stations()[station].machine);
+  return machines;
+}
+
+TEST(Placement, GivesEachGatewayAndApplicationAMachine) {
+  const std::vector<std::string> groups{"clients=4", "gateways=6", "applications+controllers=3", "sites=3"};
+  EXPECT_EQ(machines_of(Role::gateway, groups), (std::vector{4, 5, 6, 7, 8, 9}));
+  EXPECT_EQ(machines_of(Role::application, groups), (std::vector{10, 11, 12}));
+  EXPECT_EQ(machines_of(Role::controller, groups), (std::vector{10, 11, 12}));
+  const auto sites = machines_of(Role::site, groups);
+  EXPECT_EQ(std::set(sites.begin(), sites.end()), (std::set{13, 14, 15}));
+}
+
+TEST(Placement, KeepsAnApplicationBesideAGatewayOfItsOwn) {
+  const std::vector<std::string> groups{"sites+clients=9", "gateways+applications=6", "controllers=1"};
+  EXPECT_EQ(machines_of(Role::application, groups), (std::vector{9, 11, 13}));
+}
+
+TEST(Placement, RefusesWhatDoesNotAddUp) {
+  const std::string rest = "sites+gateways+applications+controllers";
+  for (const std::vector<std::string>& groups :
+       std::vector<std::vector<std::string>>{{"clients=4", rest + "=11"},
+                                             {rest + "=12", "clients=4"},
+                                             {rest + "=16"},
+                                             {"clients=16"},
+                                             {"clients+sites=4", rest + "=12"},
+                                             {"clients+bots=4", rest + "=12"},
+                                             {"clients=0", rest + "=16"},
+                                             {"clients"}}) {
+    EXPECT_THROW(machines_of(Role::site, groups), InputError) << groups.front();
+  }
 }
 
 TEST(Layout, UsesOnlyReservedAddresses) {

@@ -23,7 +23,7 @@ struct SmallWorld {
   }
 
   const scenario::Scenario scenario;
-  const Layout layout{scenario, 1000};
+  const Layout layout{scenario, 1000, 1000};
   const traffic::Population population{scenario, layout.scale, run::source_networks(layout)};
   std::vector<internet::Route> routes;
 };

@@ -34,10 +34,7 @@ void Absences::observe(int machine, Instant last_heard, Instant now, world::Worl
 void Absences::record_faults(int machine, Instant at, bool undone) {
   if (layout_.placement.machine != 0) return;
   for (const world::Station& station : layout_.stations()) {
-    // Gateways go with their origin, which its application stands for.
-    if (station.machine != machine || station.role == world::Role::gateway ||
-        station.role == world::Role::console)
-      continue;
+    if (station.machine != machine || station.role == world::Role::console) continue;
     recorder_.add(history::Fault{.at = at,
                                  .action = history::Action::power_off,
                                  .undone = undone,

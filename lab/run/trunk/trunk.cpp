@@ -5,7 +5,6 @@
 #include <boost/asio/ip/udp.hpp>
 
 #include "base/asio_address.hpp"
-#include "lab/run/trunk/transfer.hpp"
 #include "lab/world/wire/big_endian.hpp"
 #include "mesh/wire.hpp"
 
@@ -44,12 +43,7 @@ Trunk::Trunk(TrunkSockets sockets, const world::Layout& layout, std::string_view
       zero_(zero) {}
 
 void Trunk::share_mesh_directory() {
-  const std::string label(as_text(header(Kind::packet)));
-  if (layout_.placement.machine == 0) {
-    server_ = offer_mesh_directory(sockets_, label);
-  } else {
-    fetch_mesh_directory(sockets_, label);
-  }
+  layout_.placement.machine == 0 ? transfer_.offer() : transfer_.fetch();
 }
 
 Bytes Trunk::header(Kind kind) const {
@@ -82,6 +76,10 @@ void Trunk::ship(int machine, world::Port to, ByteView packet) {
 }
 
 void Trunk::tick(world::World& world, Instant now) {
+  world::Membership& membership = world.membership();
+  if (std::exchange(edits_offered_, membership.edits()) != membership.edits()) transfer_.offer();
+  if (layout_.placement.machine != 0 && transfer_.refresh()) membership.adopt();
+
   Bytes report = header(Kind::report);
   report.push_back(finished_ ? 1 : 0);
   const auto links = layout_.links_on(layout_.placement.machine);

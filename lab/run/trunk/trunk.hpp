@@ -8,7 +8,7 @@
 
 #include "lab/run/trunk/absences.hpp"
 #include "lab/run/trunk/pieces.hpp"
-#include "lab/run/trunk/sockets.hpp"
+#include "lab/run/trunk/transfer.hpp"
 
 namespace seawall::lab::run {
 
@@ -64,7 +64,8 @@ class Trunk {
   Instant zero_;
   std::optional<history::ClockReading> best_reading_;
 
-  std::jthread server_;
+  Transfer transfer_{sockets_, fingerprint_};
+  int edits_offered_ = 0;
   std::jthread receiver_;
 };
 

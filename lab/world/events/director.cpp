@@ -12,6 +12,8 @@ namespace {
 using scenario::Disk;
 
 constexpr Duration kOldDiskAge = from_seconds(scenario::kOldDiskAgeS);
+/// A gateway whose clients seldom speak drains for minutes, which is longer than a scenario lasts.
+constexpr Duration kLongestDrain = 30s;
 
 bool needs_leader(const scenario::Event& event) {
   const auto is_leader = [](const scenario::Target& target) { return target.pick == scenario::Pick::leader; };
@@ -127,6 +129,13 @@ void Director::begin(Incident& incident, int leader) {
   if (incident.event.for_s) {
     agenda_.emplace(Clock::now() + from_seconds(*incident.event.for_s),
                     [this, &incident] { say_(effects_.undo(incident)); });
+  }
+  if (incident.event.action == scenario::Action::remove) {
+    const auto& for_s = incident.event.for_s;
+    const Duration drain = for_s ? std::min(kLongestDrain, from_seconds(*for_s / 2)) : kLongestDrain;
+    agenda_.emplace(Clock::now() + drain, [this, &incident] {
+      if (!incident.undone) say_(effects_.delete_gateways(incident));
+    });
   }
   const std::string text = effects_.impose(incident);
   say_(text);

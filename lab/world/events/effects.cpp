@@ -11,7 +11,7 @@ using scenario::NodeKind;
 
 // The history's enumerations list the scenario's values in the same order.
 static_assert(static_cast<int>(history::NodeKind::controller) == 1 + static_cast<int>(NodeKind::controller));
-static_assert(static_cast<int>(history::Action::clock) == static_cast<int>(Action::clock));
+static_assert(static_cast<int>(history::Action::remove) == static_cast<int>(Action::remove));
 
 history::Node recorded(Victim victim) {
   return {static_cast<history::NodeKind>(1 + static_cast<int>(victim.kind)), victim.index};
@@ -19,6 +19,10 @@ history::Node recorded(Victim victim) {
 
 bool takes_down(Action action) {
   return action == Action::kill || action == Action::power_off;
+}
+
+bool loses_disk(const scenario::Event& event) {
+  return event.disk != Disk::kept || event.action == Action::remove;
 }
 
 std::string detail_of(const scenario::Event& event) {
@@ -49,6 +53,20 @@ std::string Effects::undo(Incident& incident) {
   return "undo " + change(incident);
 }
 
+std::string Effects::delete_gateways(Incident& incident) {
+  incident.deleted = true;
+  std::string text = "delete from mesh.toml:";
+  for (const StationIndex station : incident.stations) {
+    if (layout_.stations()[station].role != Role::gateway) continue;
+    text += " " + layout_.stations()[station].name;
+    if (!layout_.is_here(station)) continue;
+    world_.fleet().at(station).hurry();
+    world_.fleet().at(station).set_member(false);
+  }
+  change_membership();
+  return text;
+}
+
 std::vector<const Incident*> Effects::in_force(Action action) const {
   std::vector<const Incident*> found = in_force_;
   std::erase_if(found, [&](const Incident* incident) { return incident->event.action != action; });
@@ -74,6 +92,7 @@ std::string Effects::change(Incident& incident) {
     change_nodes(incident);
     if (takes_down(action)) change_applications();
     if (action == Action::drain) drain_sites(incident);
+    if (incident.deleted) change_membership();
   }
 
   if (powers_on) record(incident);
@@ -93,7 +112,7 @@ void Effects::record(const Incident& incident) {
                        .one_way = event.one_way,
                        .loss = event.loss,
                        .detail = detail_of(event),
-                       .loses_disk = event.disk != Disk::kept};
+                       .loses_disk = loses_disk(event)};
   for (const Victim other : incident.others) fault.from.push_back(recorded(other));
   if (event.targets.empty() && layout_.placement.machine == 0) recorder_.add(fault);
   for (const Victim victim : incident.victims) {
@@ -116,7 +135,7 @@ void Effects::change_nodes(const Incident& incident) {
     } else if (!incident.undone) {
       node.impose(event.action);
     } else {
-      if (event.disk != Disk::kept) node.replace_disk(incident.old_disks() / station.name);
+      if (loses_disk(event)) node.replace_disk(incident.old_disks() / station.name);
       node.lift(event.action);
     }
   }
@@ -182,6 +201,14 @@ void Effects::give_drain_orders(bool again) {
     ordering_ = false;
     give_drain_orders(failed);
   });
+}
+
+void Effects::change_membership() {
+  Stations removed;
+  for (const Incident* removal : in_force(Action::remove)) {
+    if (removal->deleted) removed.insert(removal->stations.begin(), removal->stations.end());
+  }
+  world_.membership().set_removed(std::move(removed));
 }
 
 void Effects::change_service_times() {

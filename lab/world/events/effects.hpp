@@ -20,6 +20,7 @@ struct Incident {
   std::set<Victim> others;  ///< Of a partition.
   Stations stations;        ///< Of the victims.
   std::vector<NetworkIndex> shifted;
+  bool deleted = false;  ///< Of `remove`: its gateways have had their time to drain.
   bool undone = false;
 
   /// Holds a copy by each node's name, for `disk = old`.
@@ -36,6 +37,8 @@ class Effects {
   /// Both record the change, make it, and describe it. The incident must outlive this.
   std::string impose(Incident& incident);
   std::string undo(Incident& incident);
+  /// The second step of `remove`: stops its gateways if they still drain, and takes them out of mesh.toml.
+  std::string delete_gateways(Incident& incident);
 
  private:
   std::string change(Incident& incident);
@@ -45,6 +48,7 @@ class Effects {
   void change_demand(const Incident& incident);
   void drain_sites(const Incident& incident);
   void give_drain_orders(bool again);
+  void change_membership();
   void change_service_times();
   void change_applications();
   [[nodiscard]] std::vector<const Incident*> in_force(scenario::Action action) const;

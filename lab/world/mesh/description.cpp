@@ -35,9 +35,10 @@ std::string describe_service(const Layout& layout) {
 
 std::string describe_site(const Layout& layout, const Station& station) {
   const internet::Site& site = layout.topology.sites[station.index];
-  std::string text = member("site", station) + located(site.location) +
-                     fmt::format("capacity_gbps = {:.6g}\ncapacity_mpps = {:.6g}\n",
-                                 site.capacity_gbps / layout.scale, site.capacity_mpps / layout.scale);
+  std::string text =
+      member("site", station) + located(site.location) +
+      fmt::format("capacity_gbps = {:.6g}\ncapacity_mpps = {:.6g}\n", site.capacity_gbps / layout.flood_scale,
+                  site.capacity_mpps / layout.flood_scale);
   for (const LinkIndex index : site.links) {
     const internet::Link& link = layout.topology.links[index];
     text += fmt::format(
@@ -45,22 +46,24 @@ std::string describe_site(const Layout& layout, const Station& station) {
         "interface = \"{}\"\nrelation = \"{}\"\ncapacity_gbps = {:.6g}\n",
         link.name, layout.topology.networks[link.neighbour].asn, Layout::neighbour_address(index).to_string(),
         Layout::site_address(index).to_string(), layout.device_of(index), link.transit ? "transit" : "peer",
-        link.capacity_gbps / layout.scale);
+        link.capacity_gbps / layout.flood_scale);
   }
   return text;
 }
 
-std::string describe_origin(const Layout& layout, const Station& application) {
-  std::string text =
-      fmt::format("\n[[origin]]\nname = \"{}\"\n{}cap_rps = {}\napplications = {{ payments = [\"{}\"] }}\n",
-                  origin_name(application.origin), located(application.location), layout.cap_rps(),
-                  Endpoint{application.address, kApplicationPort}.to_string());
-  for (const Station& station : layout.stations()) {
-    if (station.role == Role::gateway && station.origin == application.origin) {
-      text += member("origin.gateway", station);
-    }
+std::string describe_origin(const Layout& layout, const Station& application,
+                            const std::set<StationIndex>& removed) {
+  std::string gateways;
+  for (const StationIndex index : layout.with_role(Role::gateway)) {
+    const Station& gateway = layout.stations()[index];
+    if (gateway.origin == application.origin && !removed.contains(index))
+      gateways += member("origin.gateway", gateway);
   }
-  return text;
+  if (gateways.empty()) return "";
+  return fmt::format(
+      "\n[[origin]]\nname = \"{}\"\n{}cap_rps = {}\napplications = {{ payments = [\"{}\"] }}\n{}",
+      origin_name(application.origin), located(application.location), layout.cap_rps(),
+      Endpoint{application.address, kApplicationPort}.to_string(), gateways);
 }
 
 /// Nodes are moved, because a copy forgets where it came from.
@@ -84,16 +87,24 @@ void make_certificate(const std::string& name, const std::string& subject, std::
 
 }  // namespace
 
-std::string describe_mesh(const Layout& layout) {
+std::string describe_mesh(const Layout& layout, const std::set<StationIndex>& removed) {
   std::string text =
       fmt::format("name = \"harborline\"\nasn = {}\nprefixes = [\"{}\"]\n", kMeshAsn, kAnycastPrefix);
   text += describe_service(layout);
   for (const Station& station : layout.stations()) {
     if (station.role == Role::site) text += describe_site(layout, station);
-    if (station.role == Role::application) text += describe_origin(layout, station);
+    if (station.role == Role::application) text += describe_origin(layout, station, removed);
     if (station.role == Role::controller) text += member("controller", station) + located(station.location);
   }
   return text;
+}
+
+Settings scaled_limits(double scale) {
+  constexpr double kLeastFlows = 1000;  // that the product takes
+  const config::MeshConfig defaults;
+  return {fmt::format("filter.flows = {:.0f}\ngateway.max_connections = {:.0f}\n",
+                      std::max(kLeastFlows, defaults.filter.flows / scale),
+                      std::ceil(defaults.gateway.max_connections / scale))};
 }
 
 std::string with_settings(const std::string& description, const std::vector<Settings>& settings) {
@@ -104,6 +115,10 @@ std::string with_settings(const std::string& description, const std::vector<Sett
   }
   config::read_mesh_config(config::TomlTable(mesh), mesh_directory());
   return (std::ostringstream() << mesh << '\n').str();
+}
+
+std::vector<std::string> init_arguments() {
+  return {"init", mesh_file(), "--out", config_of("admin").parent_path()};
 }
 
 void initialise_mesh(const Layout& layout, const Path& program, const std::vector<Settings>& settings) {
@@ -118,8 +133,10 @@ void initialise_mesh(const Layout& layout, const Path& program, const std::vecto
   write_file(public_links_file(), asmap::format_relationships(internet::public_links(
                                       layout.topology, scenario.internet.map_error, scenario.seed)));
   write_file(public_prefixes_file(), internet::public_prefixes(layout.topology));
-  write_file(file("mesh.toml"), with_settings(describe_mesh(layout), settings));
-  run_checked({.arguments = {program, "init", file("mesh.toml"), "--out", config_of("admin").parent_path()}});
+  write_file(mesh_file(), with_settings(describe_mesh(layout), settings));
+  Command init{.arguments = init_arguments()};
+  init.arguments.insert(init.arguments.begin(), program);
+  run_checked(init);
 }
 
 }  // namespace seawall::lab::world

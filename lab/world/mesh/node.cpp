@@ -4,7 +4,7 @@
 #include <fcntl.h>
 
 #include "base/error.hpp"
-#include "lab/world/mesh/description.hpp"
+#include "lab/world/mesh/console.hpp"
 
 namespace seawall::embedded {
 std::string_view shifted_clock();
@@ -77,6 +77,7 @@ void Node::power_off() {
   wire_.unplug({PortKind::station, index_});
   for (const LinkIndex link : links()) wire_.unplug({PortKind::link, link});
   for (const pid_t process : host_->processes()) ::kill(process, SIGKILL);
+  reloader_.reset();
   process_.reset();
   host_.reset();
 }
@@ -96,6 +97,7 @@ void Node::start() {
   }
   process_ = host_->start(std::move(command));
   draining_ = false;
+  reload_at_.reset();
   if (is_under(Action::pause)) process_->signal(SIGSTOP);
 }
 
@@ -106,9 +108,23 @@ std::optional<int> Node::supervise(Instant now, int& starts_left) {
     start_after_ = now + kRestartDelay;
     return exit_code;
   }
-  const bool kept_down = is_under(Action::kill) || is_under(Action::power_off) || is_under(Action::drain);
+  const bool kept_down =
+      is_under(Action::kill) || is_under(Action::power_off) || is_told_to_leave() || !is_member_;
   if (station_.is_node() && !process_ && !kept_down && now >= start_after_ && starts_left-- > 0) start();
+  follow_reload(now, starts_left);
   return std::nullopt;
+}
+
+void Node::follow_reload(Instant now, int& starts_left) {
+  if (const auto exit_code = reloader_ ? reloader_->poll() : std::nullopt) {
+    reloader_.reset();
+    if (*exit_code != 0) reload_at_ = now + kRestartDelay;
+  }
+  if (reloader_ || !process_ || !is_member_ || !reload_at_ || now < *reload_at_ || starts_left-- <= 0) return;
+  reload_at_.reset();
+  reloader_ = host_->start({.arguments = {options_.program, "reload"},
+                            .environment = operator_environment(station_.name),
+                            .output = log()});
 }
 
 void Node::impose(Action action) {
@@ -117,7 +133,11 @@ void Node::impose(Action action) {
   if (!process_) return;
   if (action == Action::kill) process_.reset();
   if (action == Action::pause) process_->signal(SIGSTOP);
-  if (action == Action::drain && !std::exchange(draining_, true)) process_->signal(SIGTERM);
+  if (is_told_to_leave() && !std::exchange(draining_, true)) process_->signal(SIGTERM);
+}
+
+void Node::hurry() {
+  if (process_ && draining_) process_->signal(SIGTERM);
 }
 
 void Node::lift(Action action) {

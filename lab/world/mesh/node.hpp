@@ -6,6 +6,7 @@
 #include <set>
 
 #include "lab/world/host/host.hpp"
+#include "lab/world/mesh/description.hpp"
 #include "lab/world/wire/wire.hpp"
 
 namespace seawall::lab::world {
@@ -14,6 +15,7 @@ struct NodeOptions {
   Path program;  ///< `seawall`
   Path logs;
   bool settable_clock = false;  ///< Loads lab/clock into the process, which shift_clock() needs.
+  std::vector<Settings> settings;
 };
 
 class Node {
@@ -25,10 +27,17 @@ class Node {
   /// fault explains.
   std::optional<int> supervise(Instant now, int& starts_left);
 
-  /// For kill, power_off, pause, and drain, which here is SIGTERM.
+  /// For kill, power_off, pause, and drain and remove, which here are SIGTERM.
   void impose(scenario::Action action);
   void lift(scenario::Action action);
   void shift_clock(double seconds);
+  /// Cuts a drain short, by a second SIGTERM.
+  void hurry();
+
+  /// One that is not in mesh.toml is not started.
+  void set_member(bool is_member) { is_member_ = is_member; }
+  /// Runs `seawall reload` on the host from then on, until it succeeds or the process is a new one.
+  void reload(Instant at) { reload_at_ = at; }
 
   /// Copies the disk as a snapshot would, with the host frozen for that moment.
   void copy_disk(const Path& copy) const;
@@ -37,9 +46,7 @@ class Node {
 
   [[nodiscard]] bool is_running() const { return process_.has_value(); }
   /// A drained process leaves in its own time, which may be after the drain was undone.
-  [[nodiscard]] bool has_left() const {
-    return !process_ && (draining_ || is_under(scenario::Action::drain));
-  }
+  [[nodiscard]] bool has_left() const { return !process_ && (draining_ || is_told_to_leave()); }
   [[nodiscard]] std::optional<pid_t> pid() const {
     return process_ ? std::optional(process_->pid()) : std::nullopt;
   }
@@ -52,6 +59,10 @@ class Node {
   [[nodiscard]] Path clock_file() const;
   [[nodiscard]] std::vector<LinkIndex> links() const;
   [[nodiscard]] bool is_under(scenario::Action action) const { return faults_.contains(action); }
+  [[nodiscard]] bool is_told_to_leave() const {
+    return is_under(scenario::Action::drain) || is_under(scenario::Action::remove);
+  }
+  void follow_reload(Instant now, int& starts_left);
   void power_on();
   void power_off();
   void start();
@@ -63,6 +74,9 @@ class Node {
   const NodeOptions& options_;
   std::optional<Host> host_;
   std::optional<Process> process_;  // After the host, so that it goes first.
+  std::optional<Process> reloader_;
+  std::optional<Instant> reload_at_;
+  bool is_member_ = true;
   std::multiset<scenario::Action> faults_;
   bool draining_ = false;
   Instant start_after_;

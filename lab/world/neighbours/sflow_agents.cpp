@@ -61,7 +61,7 @@ Bytes SflowAgents::datagram(LinkIndex link, const Agent& agent, Duration uptime)
 
   Bytes counters;
   append_words(counters, {kPort, kEthernet});
-  append_number<uint64_t>(counters, layout_.topology.links[link].capacity_gbps * 1e9 / layout_.scale);
+  append_number<uint64_t>(counters, layout_.topology.links[link].capacity_gbps * 1e9 / layout_.flood_scale);
   append_words(counters, {kFullDuplex, kUp});
   append_words(counters, {0, 0, 0, 0, 0, 0, 0, 0});  // The lab does not count what comes in.
   append_number<uint64_t>(counters, agent.sent.bytes);

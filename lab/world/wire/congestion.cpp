@@ -33,7 +33,7 @@ std::vector<LinkCondition> Congestion::update(double now_s, const std::vector<in
 
   std::vector<internet::Rate> full_size;
   for (const LinkRates& rates : rates_) {
-    const Volume offered = (rates.clean + rates.flood) * layout_.scale;
+    const Volume offered = (rates.clean + rates.flood) * layout_.flood_scale;
     full_size.push_back({offered.bytes * 8, offered.packets});
   }
   const internet::Links limited(layout_.topology, std::move(full_size));
@@ -65,7 +65,7 @@ void Congestion::route_flood(Flood& flood, double now_s, const std::vector<inter
   const scenario::Attack& attack = flood.waves.attack();
   const double at_s = now_s - flood.zero_s;
   const Volume rate =
-      Volume{attack.mpps * 1e6, attack.gbps * 1e9 / 8} * (attack.intensity(at_s) / layout_.scale);
+      Volume{attack.mpps * 1e6, attack.gbps * 1e9 / 8} * (attack.intensity(at_s) / layout_.flood_scale);
   if (rate.packets <= 0) return;
   for (const internet::AttackSource& source : flood.waves.sources_at(at_s)) {
     const LinkIndex link = routes[source.network].link;

@@ -17,7 +17,7 @@ constexpr double kSitesPerLane = 60;
 size_t lanes_for(const Layout& layout) {
   double mpps = 0;
   for (const auto& attack : layout.scenario.attacks) mpps += attack.mpps;
-  const double flood_pps = std::min(mpps, layout.scenario.sites.capacity_mpps) * 1e6 / layout.scale;
+  const double flood_pps = std::min(mpps, layout.scenario.sites.capacity_mpps) * 1e6 / layout.flood_scale;
   double rps = layout.scenario.clients.rps;
   for (const auto& event : layout.scenario.events) rps = std::max(rps, event.rps.value_or(0));
   const double wanted = std::max(flood_pps / kFloodPpsPerLane, layout.scenario.sites.count / kSitesPerLane) +
