@@ -1,43 +1,13 @@
-// Three origins with the real cap, ledger and workers. Only the tunnels are left out.
-//
-//   Peer ──▶ Front ×3 ──▶ one Application
 #include "gateway/front.hpp"
 
 #include <gmock/gmock.h>
 
-#include <future>
-
-#include "base/error.hpp"
-#include "proxy/stored_answer.hpp"
-#include "tests/proxy_support/peers.hpp"
-#include "tests/support/loopback_mesh.hpp"
-#include "tests/support/paths.hpp"
+#include "tests/gateway/origins.hpp"
 
 namespace seawall::test {
 namespace {
 
 using proxy::Answer;
-
-constexpr std::uint32_t kSources = 0xc6336400;
-const IpAddress kPartner = IpAddress::from_v4(kSources + 6);
-
-struct Gateway {
-  explicit Gateway(const node::Directories& directories) : node(config::Role::gateway, directories) {}
-
-  node::Node node;
-  admission::Admission admission{node};
-  ledger::Ledger ledger{node, [](const http::Response& answer) { return answer.body; }};
-  flows::Room room;
-  std::vector<IpAddress> banned;
-  gateway::Front front{node,
-                       admission,
-                       ledger,
-                       {program_path("test-worker")},
-                       {.on_room = [this](flows::Room latest) { room = latest; },
-                        .on_closed = [](std::uint64_t) {},
-                        .on_ban = [this](const IpAddress& source, Duration) { banned.push_back(source); },
-                        .is_protected = [](const IpAddress& source) { return source == kPartner; }}};
-};
 
 std::string charge(std::string_view body, std::string_view token = "t1", std::string_view key = "k") {
   return fmt::format(
@@ -48,62 +18,7 @@ std::string charge(std::string_view body, std::string_view token = "t1", std::st
 
 constexpr std::string_view kGet = "GET / HTTP/1.1\r\nHost: a\r\n\r\n";
 
-std::string outcome(const std::optional<Answer>& answer) {
-  if (!answer) return "no answer";
-  if (const std::string* status = answer->head.find("Seawall-Status")) return *status;
-  return answer->head.find("Idempotent-Replayed") != nullptr ? "replayed" : "answered";
-}
-
-class Front : public testing::Test {
- protected:
-  void start(int cap_rps = 1000, const std::string& extra_toml = "") {
-    mesh.emplace(MeshShape{.origins = 3,
-                           .cap_rps = cap_rps,
-                           .application = application.endpoint().to_string(),
-                           .extra_toml = extra_toml});
-    for (int i = 0; i < 3; ++i) {
-      gateways.push_back(std::make_unique<Gateway>(mesh->directories(fmt::format("gateway-{}", i))));
-      nodes.push_back(&gateways.back()->node);
-    }
-    ASSERT_TRUE(run_until(nodes, [&] {
-      return std::ranges::all_of(
-          gateways, [](const auto& one) { return one->ledger.available() && one->room.wanted > 0; });
-    }));
-  }
-
-  Peer connect(int gateway, std::uint32_t source = 0) {
-    const IpAddress address = IpAddress::from_v4(kSources + source);
-    auto [client, socket] = connected_pair();
-    if (!gateways[gateway]->front.admit(address, 0)) throw Error("refused");
-    gateways[gateway]->front.accept(++connections, address, 0, std::move(socket));
-    return std::move(client);
-  }
-
-  /// Runs the gateways while `work`, which blocks, runs on a thread.
-  template <class Work>
-  auto meanwhile(Work work) {
-    auto result = std::async(std::launch::async, work);
-    EXPECT_TRUE(run_until(nodes, [&] { return result.wait_for(0s) == std::future_status::ready; }));
-    return result.get();
-  }
-
-  /// Like a payment SDK, it repeats a request that it was told to repeat.
-  std::string ask(int gateway, std::string_view request) {
-    std::string result;
-    for (const Instant end = Clock::now() + 30s; Clock::now() < end;) {
-      Peer client = connect(gateway);
-      result = outcome(meanwhile([&] { return client.ask(request); }));
-      if (result != "key_running" && result != "ledger_unavailable") break;
-    }
-    return result;
-  }
-
-  Application application;
-  std::optional<LoopbackMesh> mesh;
-  std::vector<std::unique_ptr<Gateway>> gateways;
-  std::vector<node::Node*> nodes;
-  std::uint64_t connections = 0;
-};
+using Front = Origins;
 
 TEST_F(Front, ARetryAtAnotherOriginIsNeverCarriedOutAgain) {
   start();

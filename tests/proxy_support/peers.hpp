@@ -61,6 +61,7 @@ class Listener {
   Listener();
 
   [[nodiscard]] Endpoint endpoint() const { return endpoint_; }
+  [[nodiscard]] int fd() const { return socket_.get(); }
   [[nodiscard]] UniqueFd connect() const;
   /// Empty after stop().
   UniqueFd accept();
