@@ -172,8 +172,9 @@ struct RoleCpu {
   Role role = Role::other;
   double cpu_s = 0;
   double busiest_thread_s = 0;  ///< One thread can be the limit while cores are idle.
+  double waiting_s = 0;         ///< That its threads spent ready to run, without a core.
 };
-BOOST_DESCRIBE_STRUCT(RoleCpu, (), (role, cpu_s, busiest_thread_s))
+BOOST_DESCRIBE_STRUCT(RoleCpu, (), (role, cpu_s, busiest_thread_s, waiting_s))
 
 /// The CPU time that one machine spent in the `span` before `at`, every few seconds.
 struct CpuUsage {
