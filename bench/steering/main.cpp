@@ -147,7 +147,7 @@ class Bench {
     figures_.at_most("steering.mission.damped_networks_most",
                      std::ranges::max(steering(outcomes, &Steering::damped_networks)), 0);
     figures_.at_most("steering.mission.unrouted_networks_most",
-                     std::ranges::max(steering(outcomes, &Steering::unrouted_networks)), 0);
+                     std::ranges::max(steering(outcomes, &Steering::networks_without_route)), 0);
   }
 
   void cold_start() {

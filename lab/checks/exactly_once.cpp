@@ -26,15 +26,47 @@ void check_receipts(const RequestStory& story, Findings& findings) {
                     story.receipts[0]->attempt, story.receipts[1]->attempt),
         story.evidence());
   }
-  for (const Receipt* receipt : story.receipts) {
-    if (receipt->hash == story.request->hash) continue;
-    findings.add_violation("changed request", receipt->at,
-                           fmt::format("request {} arrived with other bytes than were sent", id),
-                           story.evidence());
+  for (const auto* receipts : {&story.receipts, &story.declined}) {
+    for (const Receipt* receipt : *receipts) {
+      if (receipt->hash == story.request->hash) continue;
+      findings.add_violation("changed request", receipt->at,
+                             fmt::format("request {} arrived with other bytes than were sent", id),
+                             story.evidence());
+    }
   }
 }
 
+/// The application did not run it, so a retry must reach it again.
+void check_declined(const RequestStory& story, const Attempt& attempt, const Receipt& receipt,
+                    Findings& findings) {
+  findings.add_cases("declined");
+  if (receipt.attempt == attempt.number) return;
+  findings.add_violation(
+      "declined answer stored", attempt.at,
+      fmt::format("request {} never ran, yet try {} got a copy of the answer that declined try {}",
+                  attempt.request, attempt.number, receipt.attempt),
+      story.evidence());
+}
+
+/// Returns whether the stranger read the lender's answer, or any part of it.
+bool check_borrowed(const Run& run, const RequestStory& story, const Attempt& attempt, Findings& findings) {
+  const auto found = run.request_index.find(story.request->lender);
+  if (found == run.request_index.end() || attempt.status == 0) return false;
+  findings.add_cases("keys borrowed by a stranger");
+  const RequestStory& lender = run.requests[found->second];
+  if (attempt.nonce == 0 || lender.answer_read_by(attempt) == nullptr) return false;
+  findings.add_violation(
+      "answer to a stranger", attempt.at,
+      fmt::format("request {} bore another client's credentials, yet got the answer stored for request {}",
+                  attempt.request, lender.request->id),
+      lender.evidence() + story.evidence());
+  return true;
+}
+
 void check_answer(const RequestStory& story, const Attempt& attempt, Findings& findings) {
+  if (const Receipt* declined = story.declining_receipt(attempt);
+      declined != nullptr && declined->status == attempt.status)
+    return check_declined(story, attempt, *declined, findings);
   findings.add_cases(attempt.number == 0 ? "acknowledged" : "acknowledged on a retry");
   const bool made_for_it = std::ranges::any_of(story.receipts, [&](const Receipt* receipt) {
     return receipt->nonce == attempt.nonce && receipt->hash == attempt.answer_for &&
@@ -55,6 +87,7 @@ void check_answer(const RequestStory& story, const Attempt& attempt, Findings& f
 /// An answer that the client never read may have been a replay, if another attempt had arrived by then: a
 /// closed socket goes on delivering, and its retry can get there first.
 bool may_leave_hole(const RequestStory& story, const Attempt& attempt, Instant overtaken) {
+  if (story.receipt_of(attempt) != nullptr) return true;  // it was declined
   if (attempt.ending == Ending::answered)
     return attempt.nonce != 0 || attempt.status == 503 || attempt.status / 100 == 4;
   return std::ranges::any_of(story.receipts, [&](const Receipt* receipt) { return receipt->at < overtaken; });
@@ -64,7 +97,7 @@ void check_order(const Run& run, const ConnectionStory& story, Findings& finding
   const Attempt* last_received = nullptr;
   std::vector<const Attempt*> skipped;
   for (const Attempt* attempt : story.attempts) {
-    const Receipt* receipt = run.story_of(*attempt).receipt_of(*attempt);
+    const Receipt* receipt = run.story_of(*attempt).ran_by(*attempt);
     if (receipt == nullptr) {
       skipped.push_back(attempt);
       continue;
@@ -82,7 +115,7 @@ void check_order(const Run& run, const ConnectionStory& story, Findings& finding
     }
     if (last_received != nullptr) {
       if (attempt->sent < last_received->at) findings.add_cases("pipelined behind another");
-      if (receipt->at < run.story_of(*last_received).receipt_of(*last_received)->at)
+      if (receipt->at < run.story_of(*last_received).ran_by(*last_received)->at)
         report("reordering", *last_received, "before");
     }
     last_received = attempt;
@@ -99,7 +132,7 @@ void check_strangers(const Run& run, Findings& findings) {
       findings.add_violation("invented request", receipt.at,
                              fmt::format("no client sent request {}", receipt.request), {receipt});
     }
-    if (receipt.sender != history::Sender::bot) continue;
+    if (receipt.sender != history::Sender::bot || receipt.declined) continue;
     if (const auto [first, fresh] = from_bots.emplace(receipt.request, &receipt); !fresh) {
       findings.add_violation("duplicate", receipt.at,
                              fmt::format("a bot's request {} was received twice", receipt.request),
@@ -115,6 +148,7 @@ report::Promise check_exactly_once(const Run& run) {
   for (const RequestStory& story : run.requests) {
     check_receipts(story, findings);
     for (const Attempt* attempt : story.attempts) {
+      if (!story.is_clean() && check_borrowed(run, story, *attempt, findings)) continue;
       if (is_acknowledgement(*attempt)) check_answer(story, *attempt, findings);
     }
   }

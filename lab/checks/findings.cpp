@@ -58,7 +58,15 @@ void Findings::add_cases(std::string_view kind, std::uint64_t count) {
 
 void Findings::add_violation(std::string_view kind, Instant at, std::string summary,
                              std::vector<history::Record> evidence) {
-  if (++violations_[std::string(kind)] > kExamplesOfAKind) return;
+  if (count_violation(kind)) add_example(kind, at, std::move(summary), std::move(evidence));
+}
+
+bool Findings::count_violation(std::string_view kind) {
+  return ++violations_[std::string(kind)] <= kExamplesOfAKind;
+}
+
+void Findings::add_example(std::string_view kind, Instant at, std::string summary,
+                           std::vector<history::Record> evidence) {
   report::Violation& example =
       examples_.emplace_back(report::Violation{run_.seconds(at), std::string(kind), std::move(summary)});
   evidence = evidence + circumstances(run_, at, evidence);

@@ -17,6 +17,11 @@ class Findings {
   void add_cases(std::string_view kind, std::uint64_t count = 1);
   void add_violation(std::string_view kind, Instant at, std::string summary,
                      std::vector<history::Record> evidence);
+  /// The two halves of add_violation(), for a kind that may come millions of times. This one returns whether
+  /// an example is still wanted.
+  bool count_violation(std::string_view kind);
+  void add_example(std::string_view kind, Instant at, std::string summary,
+                   std::vector<history::Record> evidence);
   [[nodiscard]] report::Promise promise() const;
 
  private:

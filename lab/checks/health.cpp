@@ -82,13 +82,16 @@ class Nodes {
     });
   }
 
-  /// A site until the drain is undone, and any other node until its process has left.
+  /// A site until the drain is undone, and any other node until its process has left. A gateway that is
+  /// removed counts until it is back.
   [[nodiscard]] Spans draining(Node node) const {
     const Spans running = ~killed(node);
     Spans spans;
     for (const Outage& outage : health_.outages) {
-      if (outage.fault->action != Action::drain || !names(outage.fault->target, node)) continue;
+      if (!names(outage.fault->target, node)) continue;
       const Instant from = outage.span.from;
+      if (outage.fault->action == Action::remove) spans.add({from, outage.span.until + Health::kRejoin});
+      if (outage.fault->action != Action::drain) continue;
       spans.add({from, node.kind == NodeKind::site ? outage.span.until : running.first_outside(from)});
     }
     return spans;
@@ -149,6 +152,25 @@ Spans log_is_intact(const Nodes& nodes, int controllers) {
   Spans intact;
   intact.add({kAlways, majority_of(without_disk).first_outside(kAlways)});
   return intact;
+}
+
+/// TCP backs off while its packets are lost, so the harm outlasts the fault. A node that is cut off from
+/// everyone concerns only its own connections.
+Spans find_impaired_backhaul(const history::History& history, const Nodes& nodes) {
+  const history::Setup& setup = history.all<history::Setup>().front();
+  Spans impaired = nodes.during([](const Outage& outage) {
+    const history::Fault& fault = *outage.fault;
+    const auto carries_requests = [](Node node) { return node.kind != NodeKind::controller; };
+    return carries_requests(fault.target) &&
+           (fault.action == Action::degrade ||
+            (fault.action == Action::partition && std::ranges::any_of(fault.from, carries_requests)));
+  });
+  if (setup.backhaul_loss > 0) impaired.add({kAlways, kNever});
+  for (const history::SiteLoad& load : history.all<history::SiteLoad>()) {
+    if (setup.backhaul_shared && load.flood_due < load.flood_offered)
+      impaired.add({load.at - load.span, load.at});
+  }
+  return impaired.extended(kRefusalDeadline);
 }
 
 Spans announcing(const history::History& history, int site) {
@@ -243,6 +265,7 @@ Health::Health(const history::History& history) : outages(pair_faults(history.al
     not_voting[origin_of_gateway[index]] |= nodes.catching_up({NodeKind::gateway, index}, others_down);
   }
   ledger_majority = majority_of(not_voting);
+  backhaul_impaired = find_impaired_backhaul(history, nodes);
 
   for (int site = 0; std::cmp_less(site, setup.sites.size()); ++site)
     sites.push_back(site_health(history, *this, controllers, site));

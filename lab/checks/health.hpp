@@ -5,18 +5,11 @@
 
 #include <vector>
 
+#include "lab/checks/limits.hpp"
 #include "lab/checks/spans.hpp"
 #include "lab/history/history.hpp"
 
 namespace seawall::lab::checks {
-
-/// From its next packet reaching a working site, a connection that cannot go on has this long to be told.
-constexpr Duration kResetDeadline = 5s;
-/// While the lab loses its packets, a connection may yet recover. It has this long from the packet that shows
-/// that it has stopped.
-constexpr Duration kStandstillDeadline = 25s;
-/// One whose bytes were lost also has this long from their first sending, since its client waits for 80 s.
-constexpr Duration kLostBytesDeadline = 70s;
 
 /// A fault from when it was done until it was undone.
 struct Outage {
@@ -58,6 +51,7 @@ struct Health {
   Spans controller_quorum;              ///< A majority is untroubled, and has had the time to elect a leader.
   Spans gateway_majority;
   Spans ledger_majority;
+  Spans backhaul_impaired;  ///< Some path between a site and a gateway may lose or delay packets.
 };
 
 }  // namespace seawall::lab::checks

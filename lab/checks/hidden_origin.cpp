@@ -1,11 +1,28 @@
 // Promise 4: nothing that leaves for the outside holds an origin's address, and a gateway answers no
-// stranger.
+// stranger. An answer that names no such address is not changed.
 #include <set>
 
 #include "lab/checks/checks.hpp"
 #include "lab/checks/findings.hpp"
 
 namespace seawall::lab::checks {
+namespace {
+
+/// Other damage to a body is a matter for promise 5.
+void check_innocent_answer(const RequestStory& story, const history::Attempt& attempt, Findings& findings) {
+  const history::Receipt* receipt = story.answer_read_by(attempt);
+  if (attempt.ending != history::Ending::answered || receipt == nullptr ||
+      receipt->leak != history::Leakiness::none)
+    return;
+  findings.add_cases(receipt->look_alike ? "innocent answers with text like an address" : "innocent answers");
+  if (attempt.fields_intact && (!receipt->look_alike || is_whole(attempt, *receipt))) return;
+  findings.add_violation("innocent answer changed", attempt.at,
+                         fmt::format("the answer to request {} named no origin's address, yet its {} changed",
+                                     attempt.request, attempt.fields_intact ? "body was" : "fields were"),
+                         story.evidence());
+}
+
+}  // namespace
 
 report::Promise check_hidden_origin(const Run& run) {
   Findings findings(run);
@@ -31,6 +48,9 @@ report::Promise check_hidden_origin(const Run& run) {
                              fmt::format("{} left {} in {}", address, run.site_name(leak.site), leak.where),
                              {leak});
     }
+  }
+  for (const RequestStory& story : run.requests) {
+    for (const history::Attempt* attempt : story.attempts) check_innocent_answer(story, *attempt, findings);
   }
   for (const history::Knock& knock : run.all<history::Knock>()) {
     findings.add_cases("unsealed datagrams to gateways");

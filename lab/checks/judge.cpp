@@ -1,10 +1,21 @@
 #include "lab/checks/judge.hpp"
 
 #include "lab/checks/checks.hpp"
+#include "lab/checks/demand.hpp"
 
 namespace seawall::lab::checks {
 
-report::Report judge(const history::History& history) {
+report::Report judge(const history::History& recorded) {
+  history::History history = recorded;
+  DemandCounter demand(history.all<history::Setup>().front().origins.size());
+  for (const auto& attempt : recorded.all<history::Attempt>()) demand.add(attempt);
+  for (const auto& connection : recorded.all<history::Connection>()) demand.add(connection);
+  for (const auto& receipt : recorded.all<history::Receipt>()) {
+    demand.add(receipt);
+    history.add(history::Arrival{receipt.at, receipt.request, receipt.origin});
+  }
+  for (const history::Demand& counts : demand.counts()) history.add(counts);
+  history.sort();
   const Run run(history);
   report::Report report{.scenario = run.setup.scenario,
                         .invalid_because = find_invalidity(run),

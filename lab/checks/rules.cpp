@@ -15,11 +15,10 @@ using history::Probe;
 using history::ProbeRound;
 using history::RuleWrite;
 
-constexpr Duration kDeadline = 2s;
 /// Long enough for an election, and for a writer to find the new leader.
 constexpr Duration kLongestAcknowledgement = 20s;
-/// Longer than it may take a site that has lost its lease to withdraw.
-constexpr Duration kLongestSilence = 3s;
+/// A site that cannot know the rules may stay silent for as long as it has to withdraw.
+constexpr Duration kLongestSilence = kRuleDeadline;
 
 bool was_answered(const Probe& probe) {
   return probe.answered != Instant();
@@ -83,7 +82,7 @@ class SiteCheck {
   /// Zero unless the site was live and announcing for as long as it may have been handling the probe.
   [[nodiscard]] std::uint64_t owed_version(const ProbeRound& round, Instant handled_by) const {
     return bound_.covers(round.at, handled_by)
-               ? log_.acknowledged_by(round.at - kDeadline - run_.history.clock_error)
+               ? log_.acknowledged_by(round.at - kRuleDeadline - run_.history.clock_error)
                : 0;
   }
 
@@ -136,7 +135,7 @@ class SiteCheck {
       silent_since_ = &round;
     } else if (round.at - silent_since_->at > kLongestSilence) {
       findings_.add_violation("announcing but silent", silent_since_->at,
-                              fmt::format("{} announced for 3 s while it answered no SYN at all", name_),
+                              fmt::format("{} announced for 2 s while it answered no SYN at all", name_),
                               {*silent_since_, round});
       silent_since_ = nullptr;
     }

@@ -24,6 +24,13 @@ void append_last(std::vector<history::Record>& evidence, const std::vector<const
     evidence.emplace_back(*record);
 }
 
+template <class Value>
+const Receipt* find_receipt(const std::vector<const Receipt*>& receipts, Value value,
+                            Value Receipt::* field) {
+  const auto found = std::ranges::find(receipts, value, field);
+  return found == receipts.end() ? nullptr : *found;
+}
+
 std::optional<Instant> time_of(const history::History& history, history::Phase phase) {
   const auto found = std::ranges::find(history.all<history::Milestone>(), phase, &history::Milestone::phase);
   return found == history.all<history::Milestone>().end() ? std::nullopt : std::optional(found->at);
@@ -39,7 +46,9 @@ void join_requests(Run& run) {
   }
   for (const Receipt& receipt : run.all<Receipt>()) {
     const auto found = run.request_index.find(receipt.request);
-    if (found != run.request_index.end()) run.requests[found->second].receipts.push_back(&receipt);
+    if (found == run.request_index.end()) continue;
+    RequestStory& story = run.requests[found->second];
+    (receipt.declined ? story.declined : story.receipts).push_back(&receipt);
   }
 }
 
@@ -84,7 +93,7 @@ const Attempt* RequestStory::right_answer() const {
     for (const Receipt* receipt : receipts) {
       if (attempt->ending == Ending::answered && attempt->nonce == receipt->nonce &&
           attempt->status == receipt->status && receipt->hash == request->hash &&
-          is_whole(*attempt, *receipt)) {
+          is_whole(*attempt, *receipt) && attempt->fields_intact) {
         return attempt;
       }
     }
@@ -92,15 +101,29 @@ const Attempt* RequestStory::right_answer() const {
   return nullptr;
 }
 
+const Receipt* RequestStory::ran_by(const Attempt& attempt) const {
+  return find_receipt(receipts, attempt.number, &Receipt::attempt);
+}
+
+const Receipt* RequestStory::declining_receipt(const Attempt& attempt) const {
+  return find_receipt(declined, attempt.nonce, &Receipt::nonce);
+}
+
 const Receipt* RequestStory::receipt_of(const Attempt& attempt) const {
-  const auto found = std::ranges::find(receipts, attempt.number, &Receipt::attempt);
-  return found == receipts.end() ? nullptr : *found;
+  const Receipt* ran = ran_by(attempt);
+  return ran != nullptr ? ran : find_receipt(declined, attempt.number, &Receipt::attempt);
+}
+
+const Receipt* RequestStory::answer_read_by(const Attempt& attempt) const {
+  const Receipt* ran = find_receipt(receipts, attempt.nonce, &Receipt::nonce);
+  return ran != nullptr ? ran : declining_receipt(attempt);
 }
 
 std::vector<history::Record> RequestStory::evidence() const {
   std::vector<history::Record> records{*request};
   append_last(records, attempts);
   append_last(records, receipts);
+  append_last(records, declined);
   return records;
 }
 

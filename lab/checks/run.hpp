@@ -15,12 +15,20 @@ namespace seawall::lab::checks {
 struct RequestStory {
   const history::Request* request = nullptr;
   std::vector<const history::Attempt*> attempts;
-  std::vector<const history::Receipt*> receipts;
+  std::vector<const history::Receipt*> receipts;  ///< Those that the application ran.
+  std::vector<const history::Receipt*> declined;
 
+  [[nodiscard]] bool is_clean() const { return request->purpose != history::Purpose::borrowed; }
   /// The attempt that read the application's answer to this request, whole and unchanged, or null.
   [[nodiscard]] const history::Attempt* right_answer() const;
-  /// The receipt that this attempt caused, or null.
+  /// The receipt that this attempt caused and the application ran, or null.
+  [[nodiscard]] const history::Receipt* ran_by(const history::Attempt& attempt) const;
+  /// The declined receipt whose answer this attempt read, or null.
+  [[nodiscard]] const history::Receipt* declining_receipt(const history::Attempt& attempt) const;
+  /// The receipt that this attempt caused, run or declined, or null.
   [[nodiscard]] const history::Receipt* receipt_of(const history::Attempt& attempt) const;
+  /// The receipt whose answer this attempt read, whole or in part, or null.
+  [[nodiscard]] const history::Receipt* answer_read_by(const history::Attempt& attempt) const;
   [[nodiscard]] std::vector<history::Record> evidence() const;
 };
 
@@ -46,6 +54,8 @@ struct Run {
   [[nodiscard]] const std::vector<Kind>& all() const {
     return history.all<Kind>();
   }
+  /// What concerns the whole run is judged once, by the first part.
+  [[nodiscard]] bool is_first_part() const { return &setup == &all<history::Setup>().front(); }
   /// From time zero.
   [[nodiscard]] double seconds(Instant at) const { return to_seconds(at - zero); }
   /// The whole second of the run that holds `at`, if one does.

@@ -109,7 +109,8 @@ void add_steering_figures(const Run& run, report::Report& report) {
   add_events(run, report);
   for (const history::InternetState& state : run.all<history::InternetState>()) {
     report.steering.damped_networks = std::max(report.steering.damped_networks, state.damped_networks);
-    report.steering.unrouted_networks = std::max(report.steering.unrouted_networks, state.unrouted_networks);
+    report.steering.networks_without_route =
+        std::max(report.steering.networks_without_route, state.unrouted_networks);
   }
 }
 

@@ -16,7 +16,6 @@ using history::ClientPacket;
 using history::Ending;
 using history::kNoSite;
 
-constexpr double kMostLost = 0.05;
 /// Fewer connections than this make no share, so smaller events are pooled.
 constexpr size_t kLeastCases = 20;
 
@@ -29,9 +28,10 @@ struct Cause {
   history::Record record;
 };
 
+/// Those that sent only to dead sites count neither way.
 struct Outcomes {
   size_t cases = 0;
-  std::vector<const ConnectionStory*> lost;  ///< Without those that sent only to dead sites.
+  std::vector<const ConnectionStory*> lost;
 };
 
 std::vector<Cause> find_causes(const Run& run) {
@@ -169,9 +169,10 @@ class SurvivalCheck {
     figures_.site_failed += cause.failure ? 1 : 0;
     figures_.site_failed_survived += cause.failure && survived ? 1 : 0;
     if (story.connection->established > cause.at) return;  // The share is of those that were open before.
+    if (!survived && sent_only_to_dead_sites(story, at)) return;
     Outcomes& outcomes = outcomes_[&cause];
     ++outcomes.cases;
-    if (!survived && !sent_only_to_dead_sites(story, at)) outcomes.lost.push_back(&story);
+    if (!survived) outcomes.lost.push_back(&story);
   }
 
   [[nodiscard]] bool sent_only_to_dead_sites(const ConnectionStory& story, Instant since) const {
@@ -221,11 +222,13 @@ class SurvivalCheck {
       report("garbled answer", "read bytes that answer none of its requests " + connection.detail);
     if (hung(run_, story)) {
       ++figures_.hung;
+      ++figures_.hung_strict;
       findings_.add_cases("timed out");
       report("hang", "timed out, though its packets reached a working site");
     } else if (connection.ending == Ending::timeout) {
       const Excuse excuse = excuse_for_timeout(run_, story);
       ++(excuse == Excuse::unheard ? figures_.timed_out_unheard : figures_.timed_out_heard);
+      figures_.hung_strict += excuse == Excuse::unheard ? 0 : 1;
       findings_.add_cases(describe(excuse));
     }
     if (connection.ending != Ending::reset) return;
@@ -241,16 +244,17 @@ class SurvivalCheck {
 
   void check_bytes(const Attempt& attempt) {
     const RequestStory& story = run_.story_of(attempt);
-    const auto found = std::ranges::find(story.receipts, attempt.nonce, &history::Receipt::nonce);
-    if (found == story.receipts.end() || is_whole(attempt, **found)) return;
-    if (!attempt.intact || attempt.body_bytes > (*found)->body_bytes) {
+    const history::Receipt* receipt = story.answer_read_by(attempt);
+    if (receipt == nullptr || is_whole(attempt, *receipt)) return;
+    if (receipt->look_alike && attempt.ending == Ending::answered) return;  // promise 4 reports it
+    if (!attempt.intact || attempt.body_bytes > receipt->body_bytes) {
       findings_.add_violation("damaged answer", attempt.at,
                               fmt::format("request {} read other bytes than were sent", attempt.request),
                               story.evidence());
     } else if (attempt.ending == Ending::answered) {
       findings_.add_violation("cut answer", attempt.at,
                               fmt::format("request {} took {} of {} bytes for a whole answer",
-                                          attempt.request, attempt.body_bytes, (*found)->body_bytes),
+                                          attempt.request, attempt.body_bytes, receipt->body_bytes),
                               story.evidence());
     }
   }

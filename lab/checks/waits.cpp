@@ -115,19 +115,7 @@ class Wait {
     }
     // So far only the site that saw the cookie can tell this client from a flood.
     const ClientPacket* cookie = cookie_arrival(since);
-    if (cookie == nullptr) return kNever;
-    const ClientPacket* first = first_arrival(cookie->at, [&](const ClientPacket& packet) {
-      return packet.site == cookie->site && shows_gap(packet);
-    });
-    return first != nullptr && first->at - cookie->at < kStandstillDeadline ? first->at : cookie->at;
-  }
-
-  /// When it should have been reset at the latest, or about kNever.
-  [[nodiscard]] Instant standstill_deadline() const {
-    const Instant deadline = standstill_shown() + kStandstillDeadline;
-    const bool only_shook_hands = story_.connection->bytes_acked == 0 && adoption() == kAlways;
-    if (!next_byte_never_arrived(first_cookie()) || only_shook_hands) return deadline;
-    return std::max(deadline, std::max({first_copy().at, last_read(), adoption()}) + kLostBytesDeadline);
+    return cookie != nullptr ? cookie->at : kNever;
   }
 
   [[nodiscard]] Excuse excuse() const {
@@ -147,17 +135,6 @@ class Wait {
   [[nodiscard]] const ClientPacket& first_copy() const {
     return **std::ranges::find_if(story_.packets,
                                   [this](const ClientPacket* packet) { return holds_next_byte(*packet); });
-  }
-
-  /// When a gateway could first take the connection on, or kAlways. A bare handshake is not enough.
-  [[nodiscard]] Instant adoption() const {
-    const ClientPacket* cookie = first_arrival(first_cookie());
-    if (cookie == nullptr) return kAlways;
-    const ClientPacket* first = first_arrival(cookie->at, [cookie](const ClientPacket& packet) {
-      const bool passes = packet.site == cookie->site || packet.sequence == cookie->sequence;
-      return passes && (packet.bytes > 0 || &packet != cookie);
-    });
-    return first != nullptr && first->at - cookie->at < kStandstillDeadline ? first->at : kAlways;
   }
 
   /// When the application finished the answer that the client was waiting for, or kAlways.
@@ -255,6 +232,30 @@ class Wait {
 
 }  // namespace
 
+std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story, const Attempt& attempt,
+                                    Instant until) {
+  const auto time_of = [](const ClientPacket* packet) { return packet->at; };
+  const auto first =
+      std::ranges::lower_bound(story.packets, attempt.sent - run.history.clock_error, {}, time_of);
+  const auto last = std::ranges::upper_bound(first, story.packets.end(), until, {}, time_of);
+  std::optional<Instant> whole;
+  std::vector<const ClientPacket*> arrived;
+  for (const ClientPacket* packet : std::span(first, last)) {
+    if (packet->fate != history::Fate::delivered ||
+        !run.health.sites.at(packet->site).working.covers(packet->at, until)) {
+      whole.reset();
+      continue;
+    }
+    const auto repeats = [&](const ClientPacket* earlier) {
+      return holds(*earlier, packet->sequence + packet->bytes - 1);
+    };
+    if (!whole || (packet->bytes > 0 && std::ranges::none_of(arrived, repeats))) whole = packet->at;
+    arrived.push_back(packet);
+  }
+  if (!whole) return std::nullopt;
+  return Delivery{*whole, (*first)->at - attempt.sent};
+}
+
 Duration last_wait(const Run& run, const ConnectionStory& story) {
   const Wait wait(run, story);
   // A packet from before its gateway failed is not its next one, unless its time had run out by then.
@@ -265,7 +266,7 @@ Duration last_wait(const Run& run, const ConnectionStory& story) {
 bool hung(const Run& run, const ConnectionStory& story) {
   if (story.connection->ending != Ending::timeout || !story.was_established()) return false;
   const Wait wait(run, story);
-  if (story.connection->at - run.history.clock_error > wait.standstill_deadline()) return true;
+  if (story.connection->at - run.history.clock_error > wait.standstill_shown() + kResetDeadline) return true;
   const Duration length = wait.length(kAlways);
   const Duration since_failure = story.connection->at - wait.gateway_failed();
   return length > kResetDeadline &&

@@ -6,6 +6,14 @@
 
 namespace seawall::lab::checks {
 
+struct Delivery {
+  Instant at;           ///< When all of a request had reached a working site, and the path was clear.
+  Duration way_back{};  ///< From that site to the client.
+};
+/// Nothing if that was not so by `until`.
+std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story,
+                                    const history::Attempt& attempt, Instant until);
+
 /// From the packet that the mesh owed an answer or a reset for, until the connection ended.
 Duration last_wait(const Run& run, const ConnectionStory& story);
 bool hung(const Run& run, const ConnectionStory& story);

@@ -56,7 +56,7 @@ void Scribe::note_second(const Health& health, const internet::Links& links, rep
     unrouted += routing_.route(network).link == internet::kNoLink;
   }
   report_.steering.max_dark_sites = std::max(report_.steering.max_dark_sites, dark_sites);
-  report_.steering.unrouted_networks = std::max(report_.steering.unrouted_networks, unrouted);
+  report_.steering.networks_without_route = std::max(report_.steering.networks_without_route, unrouted);
 
   if (flood_pps == 0) return;
   ++flood_seconds_;

@@ -67,6 +67,7 @@ struct Connections {
   std::uint64_t moved_survived = 0;
   std::uint64_t reset = 0;
   std::uint64_t hung = 0;
+  std::uint64_t hung_strict = 0;  ///< Every timeout but those for which no packet could arrive.
   std::uint64_t site_failed = 0;  ///< Of `moved`.
   std::uint64_t site_failed_survived = 0;
   std::uint64_t opened = 0;
@@ -74,8 +75,13 @@ struct Connections {
   std::uint64_t timed_out_heard = 0;    ///< Not hung: packets arrived, but too late or with no cookie.
 };
 BOOST_DESCRIBE_STRUCT(Connections, (),
-                      (moved, moved_survived, reset, hung, site_failed, site_failed_survived, opened,
-                       timed_out_unheard, timed_out_heard))
+                      (moved, moved_survived, reset, hung, hung_strict, site_failed, site_failed_survived,
+                       opened, timed_out_unheard, timed_out_heard))
+
+struct Clients {
+  std::uint64_t banned = 0;  ///< Clean addresses that a rule of the mesh's own making covered.
+};
+BOOST_DESCRIBE_STRUCT(Clients, (), (banned))
 
 struct Refusals {
   std::uint64_t at_syn = 0;
@@ -90,10 +96,10 @@ struct Steering {
   int max_reversals = 0;  ///< At one site: the most on any one of its links.
   int max_dark_sites = 0;
   int damped_networks = 0;
-  int unrouted_networks = 0;
+  int networks_without_route = 0;
 };
 BOOST_DESCRIBE_STRUCT(Steering, (),
-                      (changes, max_reversals, max_dark_sites, damped_networks, unrouted_networks))
+                      (changes, max_reversals, max_dark_sites, damped_networks, networks_without_route))
 
 struct Rules {
   double acked_per_s = 0;
@@ -217,6 +223,7 @@ struct Report {
 
   std::optional<Promises> promises;
   std::optional<Connections> connections;
+  std::optional<Clients> clients;
   std::optional<Refusals> refusals;
   Steering steering;
   std::optional<Rules> rules;
@@ -229,7 +236,7 @@ BOOST_DESCRIBE_STRUCT(Report, (),
                        scored_until_s, clock_error_ms, zero_ns, on_time, on_time_worst_5s, on_time_last_60s,
                        answered, recovery_s, wait_ms, added_wait_ms, requests, networks_under_90,
                        new_connections, established_connections, without_timestamps, small_mtu, comparisons,
-                       promises, connections, refusals, steering, rules, flood, resources, timeline))
+                       promises, connections, clients, refusals, steering, rules, flood, resources, timeline))
 
 /// Writes report.json, timeline.json and report.html into the directory.
 void write_report(const Report& report, const Path& directory);

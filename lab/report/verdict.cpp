@@ -44,8 +44,9 @@ std::string figure_rows(const Report& report) {
   }
   if (const auto& connections = report.connections) {
     text += row("Connections",
-                fmt::format("{} moved, of which {} survived; {} reset, {} hung", connections->moved,
-                            connections->moved_survived, connections->reset, connections->hung));
+                fmt::format("{} moved, of which {} survived; {} reset, {} hung, {} by the strict count",
+                            connections->moved, connections->moved_survived, connections->reset,
+                            connections->hung, connections->hung_strict));
     if (connections->timed_out_unheard + connections->timed_out_heard > 0) {
       text += row("", fmt::format("{} timed out unheard, and {} were heard too late or without a cookie",
                                   connections->timed_out_unheard, connections->timed_out_heard));
@@ -55,6 +56,8 @@ std::string figure_rows(const Report& report) {
     text += row("Refusals", fmt::format("{} at the SYN, {} after the handshake, {} with 503",
                                         refusals->at_syn, refusals->after_handshake, refusals->with_503));
   }
+  if (report.clients && report.clients->banned > 0)
+    text += row("Banned", fmt::format("{} clean addresses", report.clients->banned));
   if (const auto& rules = report.rules) {
     text += row("Rule changes",
                 fmt::format("{:.0f}/s acknowledged; everywhere in {:.0f} ms (p99), {:.0f} ms at most",
@@ -109,6 +112,10 @@ std::string verdict_text(const Report& report) {
     text += promise_rows("3. The cap, and explicit refusal", promises->cap);
     text += promise_rows("4. The origins stay hidden", promises->hidden_origin);
     text += promise_rows("5. Connections survive", promises->survival);
+    if (const auto& connections = report.connections;
+        connections && connections->hung_strict > connections->hung)
+      text +=
+          fmt::format("       by the strict count it is BROKEN, with {} hangs\n", connections->hung_strict);
   }
   if (!report.valid)
     text += fmt::format("\n  INVALID RUN: {}\n", absl::StrJoin(report.invalid_because, "; "));

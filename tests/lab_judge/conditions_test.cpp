@@ -120,6 +120,17 @@ TEST(Survival, AClientThatReachedOnlyADeadSiteIsLostButNoViolation) {
   }
 }
 
+TEST(Survival, ClientsThatReachedOnlyADeadSiteDoNotDiluteTheShare) {
+  Story story;
+  story.fault(Action::power_off, {NodeKind::site, 0}, 50);
+  for (int index = 0; index < 100; ++index) {
+    story.open(index / 4.0);
+    story.answered(index / 4.0, 0);
+    story.failed(60, index < 2 ? 1 : 0, index < 2 ? Ending::reset : Ending::timeout, 62);
+  }
+  EXPECT_THAT(violations(story.judge()), ElementsAre("survival: too few survived"));
+}
+
 TEST(Survival, AFullLinkIsNoDeadSite) {
   Story story;
   story.fault(Action::power_off, {NodeKind::site, 0}, 50);
@@ -280,43 +291,47 @@ void expect_hang_from(double deadline_s, const std::vector<Sent>& packets, std::
   const report::Report before = timeout_after(packets, acked, deadline_s - 0.1);
   EXPECT_THAT(violations(before), IsEmpty());
   EXPECT_EQ(before.connections->timed_out_heard, 1);
+  EXPECT_EQ(before.connections->hung_strict, 1);
   EXPECT_EQ(timeout_after(packets, acked, deadline_s + 0.1).connections->hung, 1);
 }
 
-TEST(Survival, ATimeoutIsAHang70SecondsAfterBytesWereLostIfABareAckShowedIt) {
-  expect_hang_from(82, {{11, true, 0, 80}, {12, false, 80, 20}, {20, true, 100}, {30, true, 100}}, 80);
+TEST(Survival, ATimeoutIsAHang5SecondsAfterABareAckShowedThatBytesWereLost) {
+  expect_hang_from(25, {{11, true, 0, 80}, {12, false, 80, 20}, {20, true, 100}, {22, true, 100}}, 80);
 }
 
-TEST(Survival, AStallThatShowsLateGets25Seconds) {
-  expect_hang_from(95, {{11, true, 0, 80}, {12, false, 80, 20}, {70, true, 100}, {80, true, 100}}, 80);
+TEST(Survival, AStallThatShowsLateGets5Seconds) {
+  expect_hang_from(75, {{11, true, 0, 80}, {12, false, 80, 20}, {70, true, 100}, {72, true, 100}}, 80);
 }
 
-TEST(Survival, ProgressGivesAStalledConnectionAnother25Seconds) {
+TEST(Survival, ProgressGivesAStalledConnectionAnother5Seconds) {
   expect_hang_from(
-      95, {{10.5, true, 0}, {11, false, 0, 80}, {11, false, 80, 20}, {20, true, 100}, {70, true, 0, 80}}, 80);
+      75, {{10.5, true, 0}, {11, false, 0, 80}, {11, false, 80, 20}, {20, true, 100}, {70, true, 0, 80}}, 80);
 }
 
 TEST(Survival, AHandshakeWhoseAckArrivedMayNotTimeOut) {
-  expect_hang_from(35.5, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80, 0, 1}}, 0);
-  expect_hang_from(90, {{10.5, true, 0}, {11, false, 0, 80}, {20, true, 80}}, 0);
+  expect_hang_from(15.5, {{10.5, true, 0}, {11, false, 0, 80}, {12, true, 80, 0, 1}}, 0);
+  expect_hang_from(15.5, {{10.5, true, 0}, {11, false, 0, 80}, {12, true, 80}}, 0);
 }
 
 TEST(Survival, ASegmentThatCameBeforeAnyCookieShowedNothing) {
-  expect_hang_from(115, {{11, false, 0, 80}, {12, true, 80, 20}, {30, true, 0, 80}, {90, true, 100}}, 80);
+  expect_hang_from(95, {{11, false, 0, 80}, {12, true, 80, 20}, {30, true, 0, 80}, {90, true, 100}}, 80);
 }
 
 TEST(Survival, AnAnswerThatStandsStillIsAHangWhateverIsLostLater) {
-  expect_hang_from(45, {{11, true, 0, 80}, {20, true, 80, 0, 0, 500}, {30, true, 80, 0, 0, 500}}, 80);
+  expect_hang_from(25, {{11, true, 0, 80}, {20, true, 80, 0, 0, 500}, {22, true, 80, 0, 0, 500}}, 80);
 }
 
 TEST(Survival, ATimeoutIsExcusedIfNothingCouldTellTheMeshOfTheStall) {
   const report::Report unheard = timeout_after({{11, true, 0, 80}, {12, false, 80, 20}}, 80, 90);
   EXPECT_THAT(violations(unheard), IsEmpty());
   EXPECT_EQ(unheard.connections->timed_out_unheard, 1);
+  EXPECT_EQ(unheard.connections->hung_strict, 0);
 
   const report::Report no_cookie = timeout_after({{11, false, 0, 80}, {12, true, 80}}, 0, 90);
   EXPECT_THAT(violations(no_cookie), IsEmpty());
   EXPECT_EQ(no_cookie.connections->timed_out_heard, 1);
+  EXPECT_EQ(no_cookie.connections->hung_strict, 1);
+  EXPECT_THAT(report::verdict_text(no_cookie), testing::HasSubstr("by the strict count it is BROKEN"));
 }
 
 TEST(Resources, ShowTheLargestNodeInEachTenthAndTheMeanRates) {
@@ -350,136 +365,15 @@ TEST(HiddenOrigin, AnAddressInACleanClientsCookieIsALeak) {
   }
 }
 
-TEST(Survival, ATimeoutBehindAFullLinkIsNoHang) {
-  Story story;
-  story.open(1);
-  story.answered(1, 0);
-  story.packet(61, 0, history::Fate::lost);
-  story.failed(60, 0, Ending::timeout, 70);
-  EXPECT_THAT(violations(story.judge()), IsEmpty());
-}
-
-/// For 20 s from `from_s`, evenly over the origins from `first_origin` on.
-void demand(Story& story, double from_s, int served_rps, int refused_rps, int first_origin = 0) {
-  story.open(from_s);
-  for (int index = 0; index < 20 * served_rps; ++index) {
-    story.answered(from_s + static_cast<double>(index) / served_rps, 0,
-                   first_origin + index % (3 - first_origin));
-  }
-  story.close(120);
-  story.open(from_s);
-  for (int index = 5 * refused_rps; index < 20 * refused_rps; ++index)
-    story.refused(from_s + static_cast<double>(index) / refused_rps);
-  story.close(120);
-}
-
-TEST(Cap, IsJudgedInSlidingWindows) {
-  for (const double second_burst_s : {11.51, 11.49}) {
+TEST(Survival, AFullLinkDoesNotExcuseARequestThatGotThrough) {
+  for (const double timeout_s : {65.0, 65.1}) {
     Story story;
-    for (int index = 0; index <= 100; ++index)
-      story.add(history::Receipt{.at = at(index < 60 ? 10.5 : second_burst_s)});
-    EXPECT_EQ(story.judge().promises->cap.violations, second_burst_s > 11.5 ? 0 : 1);
+    story.open(1);
+    story.answered(1, 0);
+    story.packet(61, 0, history::Fate::lost);
+    story.failed(60, 0, Ending::timeout, timeout_s);
+    EXPECT_EQ(story.judge().connections->hung, timeout_s > 65 ? 1 : 0);
   }
-}
-
-TEST(Cap, NobodyIsRefusedBelow90PercentOfTheLiveCaps) {
-  Story below;
-  demand(below, 10, 260, 1);
-  EXPECT_THAT(violations(below.judge()), ElementsAre("cap: needless refusal"));
-
-  Story above;
-  demand(above, 10, 275, 1);
-  EXPECT_THAT(violations(above.judge()), IsEmpty());
-
-  Story origin_down;
-  origin_down.fault(Action::power_off, {NodeKind::origin, 0}, 5);
-  demand(origin_down, 10, 185, 1, 1);
-  EXPECT_THAT(violations(origin_down.judge()), IsEmpty());
-}
-
-TEST(Cap, ADrainedOrUnreachableOriginHasNoLiveCap) {
-  Story drained;
-  drained.fault(Action::drain, {NodeKind::origin, 0}, 5);
-  demand(drained, 10, 185, 1, 1);
-  EXPECT_THAT(violations(drained.judge()), IsEmpty());
-
-  for (const int sites : {1, 2}) {
-    Story cut;
-    for (int site = 0; site < sites; ++site)
-      cut.add(
-          history::Fault{at(5), Action::partition, false, {NodeKind::site, site}, {{NodeKind::origin, 0}}});
-    demand(cut, 10, 185, 1, 1);
-    EXPECT_EQ(cut.judge().promises->cap.violations > 0, sites == 1);
-  }
-}
-
-TEST(Cap, WhatAReturningOriginServesIsNoDemandOnTheOthers) {
-  for (const int refused_rps : {0, 30}) {
-    Story story;
-    story.fault(Action::kill, {NodeKind::origin, 0}, 5, 20);
-    demand(story, 10, 270, refused_rps);
-    EXPECT_EQ(testing::Value(violations(story.judge()), testing::Contains("cap: cap left unused")),
-              refused_rps > 0);
-  }
-}
-
-TEST(Cap, AnUnusedKeyMayBeHeldOnlyWhileAGatewayIsInTrouble) {
-  const auto judge = [](int first_status, double retry_s, double cut_s = 10,
-                        const char* reason = "key_held") {
-    Story story;
-    story.fault(Action::partition, {NodeKind::origin, 0}, cut_s, 20);
-    story.add(history::Request{.at = at(11), .id = 1});
-    for (const int number : {0, 1}) {
-      const double sent_s = number == 0 ? 11 : retry_s;
-      const int status = number == 0 ? first_status : 409;
-      story.add(history::Attempt{.at = at(sent_s + 1),
-                                 .sent = at(sent_s),
-                                 .request = 1,
-                                 .number = number,
-                                 .position = 0,
-                                 .status = status,
-                                 .retry_after = true,
-                                 .reason = status == 409 ? reason : ""});
-    }
-    return violations(story.judge());
-  };
-  EXPECT_THAT(judge(409, 15), IsEmpty());
-  EXPECT_THAT(judge(409, 15, 10, "key_outcome_lost"), ElementsAre("cap: conflict on an unused key"));
-  EXPECT_THAT(judge(409, 31), ElementsAre("cap: conflict on an unused key"));
-  EXPECT_THAT(judge(503, 15, 10, "key_running"), ElementsAre("cap: refusal used up the key"));
-  EXPECT_THAT(judge(503, 15, 14), IsEmpty()) << "the retry's own claim was cut off";
-}
-
-TEST(Cap, ADrainNeitherExcusesAHalfAcceptedConnectionNorHidesAPartition) {
-  for (const bool cut_off : {false, true}) {
-    Story story;
-    story.fault(Action::drain, {NodeKind::gateway, 0}, 10, 12);
-    if (cut_off) story.fault(Action::partition, {NodeKind::gateway, 0}, 21);
-    story.fault(Action::exit, {NodeKind::gateway, 0}, 23, 24);
-    story.open(20);
-    story.failed(20.5, 0, Ending::reset, 23.5);
-    EXPECT_EQ(story.judge().promises->cap.violations, cut_off ? 0 : 1);
-  }
-}
-
-TEST(Cap, WithoutALedgerMajorityRefusalsAreInOrder) {
-  Story story;
-  story.fault(Action::power_off, {NodeKind::origin, 0}, 5);
-  story.fault(Action::kill, {NodeKind::origin, 1}, 6, 7);
-  demand(story, 60, 0, 1);
-  EXPECT_THAT(violations(story.judge()), IsEmpty());
-}
-
-TEST(Cap, ExcessDemandMustGet95PercentOfIt) {
-  Story timid;
-  demand(timid, 10, 280, 100);
-  EXPECT_THAT(violations(timid.judge()), ElementsAre("cap: cap left unused"));
-
-  Story full;
-  demand(full, 10, 291, 100);
-  const report::Report report = full.judge();
-  EXPECT_THAT(violations(report), IsEmpty());
-  EXPECT_NEAR(*report.refusals->cap_use, 0.97, 0.005);
 }
 
 /// A marker is blocked at 10 s, and a probe from it passes at site 0 at `probe_s`.

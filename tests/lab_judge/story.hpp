@@ -48,12 +48,12 @@ class Story {
     add(history::ClientPacket{at(at_s), connection_.client, site, fate});
   }
 
-  void answered(double at_s, int site, int origin = 0, double wait_s = 0.1) {
+  void answered(double at_s, int site, int origin = 0, double wait_s = 0.1, double queued_s = 0.05) {
     history::Attempt attempt = send(at_s, site, at_s + wait_s);
     attempt.status = 200;
     attempt.answer_for = attempt.nonce = attempt.request;
     add(attempt);
-    add(history::Receipt{at(at_s + 0.05),
+    add(history::Receipt{at(at_s + queued_s),
                          origin,
                          history::Sender::client,
                          attempt.request,
@@ -62,13 +62,13 @@ class Story {
                          attempt.nonce,
                          200,
                          0,
-                         {},
+                         service,
                          {},
                          origin * gateways_});
   }
 
-  void refused(double at_s) {
-    history::Attempt attempt = send(at_s, 0, at_s + 0.1);
+  void refused(double at_s, double wait_s = 0.1) {
+    history::Attempt attempt = send(at_s, 0, at_s + wait_s);
     attempt.status = 503;
     attempt.retry_after = true;
     add(attempt);
@@ -94,6 +94,7 @@ class Story {
   }
 
   history::History history;
+  Duration service{};  ///< Of the answers that follow.
 
  private:
   history::Attempt send(double at_s, int site, double until_s) {

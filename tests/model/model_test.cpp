@@ -59,7 +59,7 @@ TEST(Planner, CarriesTheMissionCalmly) {
   EXPECT_GE(*report.on_time, 0.96);
   EXPECT_LE(report.steering.max_reversals, 2);
   EXPECT_LE(report.steering.max_dark_sites, 3);
-  EXPECT_EQ(report.steering.damped_networks + report.steering.unrouted_networks, 0);
+  EXPECT_EQ(report.steering.damped_networks + report.steering.networks_without_route, 0);
 }
 
 TEST(Planner, MissesUnderHalfAsManyAsThePlaybookFromAColdStart) {

@@ -135,7 +135,7 @@ function drawFigures() {
     figureCard("Steering", [
       ["Announcement changes", whole(steering.changes)], ["Most reversals on one link", whole(steering.max_reversals)],
       ["Most healthy sites dark", whole(steering.max_dark_sites)], ["Networks damped", whole(steering.damped_networks)],
-      ["Networks without a route", whole(steering.unrouted_networks)],
+      ["Networks without a route", whole(steering.networks_without_route)],
     ]),
     figureCard("Flood", [
       ["Offered", whole(flood.offered_pps, " packets/s")], ["Filtered", whole(flood.filtered_pps, " packets/s")],
@@ -144,11 +144,11 @@ function drawFigures() {
     ]),
     figureCard("Connections", [
       ["Opened", whole(connections.opened)], ["Site changed or failed", whole(connections.moved)], ["Of those, survived", whole(connections.moved_survived)],
-      ["Reset", whole(connections.reset)], ["Hung", whole(connections.hung)],
+      ["Reset", whole(connections.reset)], ["Hung", whole(connections.hung)], ["Hung, by the strict count", whole(connections.hung_strict)],
     ]),
     figureCard("Refusals", [
       ["At the SYN", whole(refusals.at_syn)], ["After the handshake", whole(refusals.after_handshake)], ["With 503", whole(refusals.with_503)],
-      ["Use of the caps under excess demand", percent(refusals.cap_use)],
+      ["Use of the caps under excess demand", percent(refusals.cap_use)], ["Clean addresses banned", whole(report.clients?.banned)],
     ]),
     figureCard("Rules", [
       ["Changes acknowledged", whole(rules.acked_per_s, "/s")], ["Until acknowledged, p99", whole(rules.acked_ms_p99, " ms")],
