@@ -1,2 +1,3 @@
-add_executable(bench-gateway load.cpp main.cpp testbed.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(bench-gateway ${sources})
 target_link_libraries(bench-gateway PRIVATE proxy_support CLI11::CLI11)

@@ -30,7 +30,7 @@ constexpr Duration kBucket = 50us;
 constexpr size_t kBuckets = 100'000;
 
 struct Clients::Board {
-  std::atomic<std::uint64_t> connected, open, right, refused, wrong;
+  std::atomic<std::uint64_t> connected, open, right, refused, broken, wrong;
   std::atomic<bool> asking;
   std::atomic<double> rate;
   std::array<std::atomic<std::uint32_t>, kBuckets> waits;
@@ -109,7 +109,7 @@ class Crowd {
       const Instant now = Clock::now();
       due += to_seconds(now - std::exchange(last, now)) * board_.rate / demand_.processes;
       for (const auto end = std::min<std::uint64_t>(due, asked + kBegunPerTurn); asked < end; ++asked) {
-        Client& client = clients_[asked % count];
+        Client& client = clients_[demand_.rate > 0 ? random_() % count : asked];
         ++client.owed;
         client.fiber.wake();
       }
@@ -163,26 +163,32 @@ class Crowd {
   /// ask is refused.
   Task<> live(Client& client, size_t number) {
     std::optional<proxy::Stream> stream;
-    while (!co_await connect_once(client, number, stream)) co_await client.fiber.wait(Clock::now());
-    if (!co_await ask(stream, false)) co_return;  // a gateway drops connections that are never used
+    // A gateway drops connections that are never used.
+    while (!co_await connect_once(client, number, stream) || !co_await ask(stream, false)) {
+      close(stream);
+      co_await client.fiber.wait(Clock::now());
+    }
     --connecting_;
     ++board_.connected;
     while (true) {
       while (client.owed == 0) co_await client.fiber.wait(Fiber::kNever);
       if (demand_.rate > 0) --client.owed;
-      if (!stream && !co_await connect_once(client, number, stream)) {
+      if (demand_.requests_per_connection > 0 && random_() % demand_.requests_per_connection == 0)
+        close(stream);
+      if (stream || co_await connect_once(client, number, stream)) {
+        co_await ask(stream, demand_.keyed);
+      } else {
         board_.refused += demand_.rate > 0 ? 1 + std::exchange(client.owed, 0) : 1;
-      } else if (!co_await ask(stream, demand_.keyed)) {
-        co_return;
       }
     }
   }
 
-  bool complain(std::string_view what) {
-    if (board_.wrong++ == 0) fmt::print(stderr, "the first wrong answer: {}\n", what.substr(0, 200));
-    return false;
+  void close(std::optional<proxy::Stream>& stream) {
+    board_.open -= stream.has_value();
+    stream.reset();
   }
 
+  /// Whether the answer was the right one.
   Task<bool> ask(std::optional<proxy::Stream>& stream, bool keyed) {
     const std::string number = fmt::format("{:016x}", random_());
     const std::string request = fmt::format(
@@ -194,15 +200,21 @@ class Crowd {
     const Instant began = Clock::now();
     Parser answer = Parser::for_answer("POST");
     if (co_await stream->send(request, 1min) != Io::done || !co_await read_message(*stream, answer)) {
-      co_return complain("a connection broke");
+      ++board_.broken;
+      close(stream);
+      co_return false;
     }
     ++board_.waits[std::min<size_t>((Clock::now() - began) / kBucket, kBuckets - 1)];
     const bool refused = answer.head().status == 503;
-    if (!refused && answer.body() != padded(number, demand_.answer_bytes)) co_return complain(answer.body());
-    ++(refused ? board_.refused : board_.right);
-    if (!answer.keeps_alive()) stream.reset();
-    board_.open -= !stream;
-    co_return true;
+    const bool is_right =
+        answer.head().status == 200 && answer.body() == padded(number, demand_.answer_bytes);
+    if (is_right || refused) {
+      ++(refused ? board_.refused : board_.right);
+    } else if (board_.wrong++ == 0) {
+      fmt::print(stderr, "the first wrong answer: {:.200}\n", answer.body());
+    }
+    if (!answer.keeps_alive()) close(stream);
+    co_return is_right;
   }
 
   Clients::Board& board_;
@@ -267,12 +279,14 @@ Clients::Clients(const NetworkNamespace& network, const Demand& demand, const st
   for (int index = 0; index < demand.processes; ++index) {
     children_.start(network, [&] { Crowd(*board_, demand, index, authority).run(); });
   }
+  const Instant began = Clock::now();
   std::uint64_t connected = 0;
   for (Instant progressed = Clock::now(); connected < demand.connections; std::this_thread::sleep_for(50ms)) {
     if (std::exchange(connected, board_->connected) != board_->connected) progressed = Clock::now();
     if (Clock::now() > progressed + 40s)
       throw Error("only {} of {} clients could connect", connected, demand.connections);
   }
+  fmt::print(stderr, "{} connections took {:.1f} s to open\n", connected, to_seconds(Clock::now() - began));
 }
 
 Clients::~Clients() {
@@ -296,12 +310,13 @@ void Clients::pause() const {
   children_.signal(SIGSTOP);
 }
 
-Clients::Tally Clients::measure(Duration length) {
+Tally Clients::measure(Duration length) {
   for (auto& count : board_->waits) count = 0;
-  board_->right = board_->refused = 0;
+  board_->right = board_->refused = board_->broken = 0;
   const Instant began = Clock::now();
   std::this_thread::sleep_for(length);
-  Tally tally{board_->right, board_->refused, board_->wrong, to_seconds(Clock::now() - began)};
+  Tally tally{board_->right, board_->refused, board_->broken, board_->wrong,
+              to_seconds(Clock::now() - began)};
   tally.connections = open();
   // A client that is refused at the SYN has no wait, so there are fewer of these than outcomes.
   std::vector<double> waited_up_to(board_->waits.begin(), board_->waits.end());

@@ -6,12 +6,18 @@
 
 #include "base/network_namespace.hpp"
 #include "base/time.hpp"
+#include "bench/gateway/ladder.hpp"
 
 namespace seawall::bench {
 
 constexpr const char* kServiceAddress = "203.0.113.10";
 constexpr const char* kServiceName = "pay.example";
 constexpr const char* kApplication = "10.0.0.250:8080";
+
+/// Within the usual limit of 20,000 descriptors, with room for an uneven spread and for other sockets.
+inline int processes_to_hold(size_t connections) {
+  return static_cast<int>(connections / 13'500 + 1);
+}
 
 /// Forked children, which end with this.
 class Children {
@@ -35,24 +41,15 @@ struct Demand {
   int sites = 1;
   int processes = 1;
   size_t connections = 0;
-  double rate = 0;  ///< Over all connections, in turn. At 0, each asks again as soon as it has its answer.
+  double rate = 0;  ///< Over all connections, at random. At 0, each asks again as soon as it has its answer.
   bool keyed = false;
+  int requests_per_connection = 0;  ///< On average, before a full handshake replaces it. At 0, it stays.
   size_t request_bytes = 400;
   size_t answer_bytes = 600;
 };
 
 class Clients {
  public:
-  struct Tally {
-    std::uint64_t right = 0;
-    std::uint64_t refused = 0;  ///< At the SYN, or with 503.
-    std::uint64_t wrong = 0;    ///< Anything else, a broken connection included.
-    double seconds = 0;
-    double wait_p50_ms = 0;  ///< Of the requests that were sent. Like the next, 5 s at most.
-    double wait_p99_ms = 0;
-    size_t connections = 0;  ///< Open at the end.
-  };
-
   /// Returns once all are connected and have had one answer.
   Clients(const NetworkNamespace& network, const Demand& demand, const std::string& authority);
   ~Clients();

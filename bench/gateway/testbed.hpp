@@ -1,9 +1,9 @@
 // One network of namespaces, with any of three things between its clients and its application.
 //
-//   clients ──veth── site ×N ──veth── origin
-//                    seawall site     seawall gateway, application     Seawall
-//                    wireguard-go     wireguard-go, HAProxy, application
-//                    the kernel       HAProxy, application
+//   clients ──veth── site ×N ──veth── origin ──delay── other origins
+//                    seawall site     seawall gateway  seawall gateways, which only vote
+//                    wireguard-go     wireguard-go, a peer
+//   clients ─────────veth──────────── a peer
 #pragma once
 
 #include <sched.h>
@@ -17,48 +17,66 @@
 
 namespace seawall::bench {
 
+enum class Peer : std::uint8_t { nginx, haproxy };
+
 class Testbed {
  public:
-  struct MeshSize {
-    int origins = 1;  ///< Only the first serves. The others vote, the third with its ledger in memory.
-    int gateways = 1;
-    int workers = 1;
-    /// If set, the serving gateways and their workers run only on these.
-    std::optional<cpu_set_t> cores;
+  struct Size {
+    int sites = 1;
+    int application_processes = 1;
+    size_t connections = 0;
+    /// If set, what serves at the first origin runs only on these.
+    std::optional<cpu_set_t> server_cores;
   };
 
-  Testbed(int sites, int application_processes);
+  struct Mesh {
+    int origins = 1;  ///< Only the first serves. The others vote, the third with its ledger in memory.
+    int gateways = 1;
+    Duration claim{};  ///< The round trip to the second origin. The third is half as far again.
+  };
+
+  explicit Testbed(const Size& size);
   /// Prints the ends of the logs if an exception is passing.
   ~Testbed();
 
   /// Call one of these, once.
-  void start_seawall(MeshSize size);
-  void start_wireguard_and_haproxy();
-  void start_haproxy_alone();
+  void start_seawall(const Path& program, Mesh mesh);
+  void start_behind_wireguard(Peer peer);
+  void start_alone(Peer peer);
 
   [[nodiscard]] const NetworkNamespace& clients() const { return clients_; }
   [[nodiscard]] const std::string& authority() const { return identity_.certificate; }
 
   /// User and system time so far, by kind of process: "site", "gateway", "worker", "voter" and so on.
   [[nodiscard]] std::map<std::string, double> cpu_seconds() const;
+  static bool is_at_origin(const std::string& kind) { return kind != "site" && kind != "controller"; }
   /// Resident anonymous memory of the serving gateways and their workers.
   [[nodiscard]] double gateway_memory_bytes() const;
 
  private:
+  static void join(const NetworkNamespace& near, const std::string& near_name, const NetworkNamespace& far,
+                   const std::string& far_name, const std::string& subnet);
+  static void use_real_packets(const NetworkNamespace& network, const std::string& device);
+  void add_sites();
+  const NetworkNamespace& add_origin(int index, Duration round_trip);
   void start(const std::string& kind, const NetworkNamespace& network, Command command);
-  void start_haproxy();
-  void start_wireguard(const NetworkNamespace& network, const std::string& name, const std::string& peer_name,
-                       const std::string& peer_address);
-  [[nodiscard]] std::string describe_mesh(MeshSize size) const;
+  void start_server(const std::string& kind, Command command);
+  void start_peer(Peer peer);
+  std::string make_wireguard_key(const std::string& name);
+  void configure_wireguard(const NetworkNamespace& network, const std::string& name,
+                           const std::string& peers);
+  [[nodiscard]] std::string describe(Mesh mesh) const;
   [[nodiscard]] std::multimap<std::string, pid_t> pids() const;
 
+  Size size_;
   TempDirectory folder_;
   TempDirectory memory_{"/dev/shm"};
   test::Identity identity_{kServiceName};
   NetworkNamespace clients_ = NetworkNamespace::create();
   NetworkNamespace origin_ = NetworkNamespace::create();
   std::vector<NetworkNamespace> sites_;
-  Children applications_;
+  std::vector<NetworkNamespace> far_origins_;
+  Children helpers_;  // the application and the delay lines, whose CPU is nobody's cost
   std::multimap<std::string, Process> processes_;
 };
 

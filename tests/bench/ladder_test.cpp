@@ -1,0 +1,28 @@
+#include "bench/gateway/ladder.hpp"
+
+#include <gtest/gtest.h>
+
+namespace seawall::bench {
+namespace {
+
+Step climb_to(double capacity, std::uint64_t refused = 0) {
+  return climb({100, 200, 400}, [=](double rate) {
+    return Measured{
+        {.right = static_cast<std::uint64_t>(std::min(rate, capacity)), .refused = refused, .seconds = 1}};
+  });
+}
+
+TEST(Ladder, GivesTheLastStepThatWasCarried) {
+  EXPECT_EQ(climb_to(300).tally.rate(), 200);
+  EXPECT_EQ(climb_to(1000).tally.rate(), 400);
+  EXPECT_TRUE(climb_to(300).is_carried);
+}
+
+TEST(Ladder, GivesWhatWasAnsweredOfAFirstStepThatFails) {
+  EXPECT_EQ(climb_to(70).tally.rate(), 70);
+  EXPECT_FALSE(climb_to(70).is_carried);
+  EXPECT_FALSE(climb_to(1000, 1).is_carried);
+}
+
+}  // namespace
+}  // namespace seawall::bench
