@@ -8,7 +8,7 @@
 namespace seawall::bench {
 namespace {
 
-constexpr size_t kConnections = 144'000;
+constexpr size_t kConnections = 150'000;
 constexpr int kSites = 60;
 constexpr int kRequestsPerConnection = 23;
 constexpr Duration kClaim = 110ms;
