@@ -56,6 +56,7 @@ void visit_keys(Origins& origins, auto& key) {
   key("cap_rps", origins.cap_rps, {1, kRate.max});
   key("service_ms", origins.service_ms, kServiceMs);
   key("leaky_share", origins.leaky_share, kShare);
+  key("look_alike_share", origins.look_alike_share, kShare);
   key("declined_share", origins.declined_share, kShare);
 }
 
@@ -73,6 +74,7 @@ void visit_keys(Clients& clients, auto& key) {
   key("nat_share", clients.nat_share, kShare);
   key("timeout_s", clients.timeout_s, kSpan);
   key("keyed_share", clients.keyed_share, kShare);
+  key("borrowing_share", clients.borrowing_share, kShare);
   key("retries", clients.retries, {0, 100});
   key("tls", clients.tls);
 }

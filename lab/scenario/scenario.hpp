@@ -55,6 +55,7 @@ struct Origins {
   double cap_rps = 120'000;
   Spread service_ms{2, 20};
   double leaky_share = 0.001;
+  double look_alike_share = 0.001;
   double declined_share = 0;
 
   /// Where the origin, or the controller, with this index is.
@@ -75,6 +76,7 @@ struct Clients {
   double nat_share = 0.1;
   double timeout_s = 80;
   double keyed_share = 1;
+  double borrowing_share = 0.001;
   int retries = 2;
   bool tls = true;
 };

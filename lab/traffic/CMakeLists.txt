@@ -1,1 +1,2 @@
-seawall_library(lab_traffic lab_history scenario internet packet http)
+find_package(ZLIB REQUIRED)
+seawall_library(lab_traffic lab_history scenario internet packet http ZLIB::ZLIB)

@@ -1,6 +1,5 @@
 #include "lab/traffic/application.hpp"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -9,10 +8,12 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
 
+#include "lab/traffic/answer.hpp"
 #include "lab/traffic/draws.hpp"
 #include "lab/traffic/payment.hpp"
 #include "lab/traffic/sockets.hpp"
@@ -22,36 +23,22 @@ namespace {
 
 namespace web = boost::beast::http;
 using asio::ip::tcp;
-using history::Leakiness;
 using Request = web::request<web::string_body>;
-using Response = web::response<web::string_body>;
 
 constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
 constexpr size_t kMaxBodyBytes = size_t{256} << 20;
-constexpr size_t kLeastBodyBytes = 53;  // the line that names the receipt
 /// A cut answer passes for a whole one most easily when no length is declared.
 constexpr double kChunkedShare = 0.2;
 
-void name_own_address(Response& response, Leakiness leak, const Endpoint& own) {
-  switch (leak) {
-    case Leakiness::none:
-    case Leakiness::body:
-    case Leakiness::compressed_body:
-      break;
-    case Leakiness::redirect:
-      response.result(web::status::see_other);
-      response.set(web::field::location, fmt::format("http://{}/v1/receipts", own.to_string()));
-      break;
-    case Leakiness::header:
-      response.set("X-Served-By", own.address.to_string());
-      break;
-    case Leakiness::error_page:
-      response.result(web::status::internal_server_error);
-      response.set(web::field::content_type, "text/html");
-      response.body() = fmt::format("<h1>Internal Server Error</h1><address>Server at {} port {}</address>",
-                                    own.address.to_string(), own.port);
-      break;
-  }
+Style draw_style(const scenario::Origins& settings, bool takes_gzip, Random& random) {
+  const auto one_of = [&](Style first, Style compressed) {
+    const int styles = static_cast<int>(compressed) - static_cast<int>(first) + (takes_gzip ? 1 : 0);
+    return static_cast<Style>(static_cast<int>(first) + random.below(styles));
+  };
+  if (random.chance(settings.declined_share)) return Style::declined;
+  if (random.chance(settings.leaky_share)) return one_of(Style::leak_in_redirect, Style::leak_in_gzip);
+  if (random.chance(settings.look_alike_share)) return one_of(Style::look_alike, Style::look_alike_gzip);
+  return Style::plain;
 }
 
 }  // namespace
@@ -75,20 +62,14 @@ struct Application::Server {
       web::request_parser<web::string_body> parser;
       parser.body_limit(kMaxBodyBytes);
       co_await web::async_read(socket, buffer, parser, asio::use_awaitable);
-      history::Receipt receipt = receive(parser.get());
-      receipt.gateway = gateway;
-      Response response = answer(parser.get(), receipt);
+      history::Receipt receipt{.at = Clock::now(), .origin = origin, .gateway = gateway};
+      const std::string response = answer(parser.get(), receipt);
       recorder.add(receipt);
 
       working.expires_at(receipt.at + receipt.service);
       co_await working.async_wait(asio::use_awaitable);
-      web::response_serializer<web::string_body> serializer(response);
-      if (parser.get().method() == web::verb::head) {
-        co_await web::async_write_header(socket, serializer, asio::use_awaitable);
-      } else {
-        co_await web::async_write(socket, serializer, asio::use_awaitable);
-      }
-      keep_alive = response.keep_alive();
+      co_await asio::async_write(socket, asio::buffer(response), asio::use_awaitable);
+      keep_alive = parser.get().keep_alive();
     }
   }
 
@@ -99,39 +80,36 @@ struct Application::Server {
     return found == gateways.end() ? history::kNoGateway : found->second;
   }
 
-  history::Receipt receive(const Request& request) {
-    history::Receipt receipt{.at = Clock::now(),
-                             .origin = origin,
-                             .hash = request_hash(request.method_string(), request.target(), request.body()),
-                             .nonce = secret_number() | 1,
-                             .service = from_seconds(draw(service_ms, random) / 1000)};
-    if (const auto id = payment_id(request.body())) {
-      receipt.sender = *id >= kBotRequests ? history::Sender::bot : history::Sender::client;
-      receipt.request = *id;
-      if (!absl::SimpleAtoi(std::string(request[kAttemptHeader]), &receipt.attempt)) receipt.attempt = -1;
-      if (random.chance(leaky_share)) receipt.leak = static_cast<Leakiness>(1 + random.below(3));
-    }
-    return receipt;
-  }
+  std::string answer(const Request& request, history::Receipt& receipt) {
+    const Trace trace = Trace::from_field(request[kTraceField]).value_or(Trace());
+    const bool is_payment = trace.sender != history::Sender::other;
+    const bool takes_gzip = request[web::field::accept_encoding].find("gzip") != std::string_view::npos;
+    const Style style = is_payment ? draw_style(settings, takes_gzip, random) : Style::plain;
+    const Answer answer(request_hash(request.method_string(), request.target(), request.body()),
+                        secret_number(), style);
+    const size_t bytes = is_payment ? std::min<double>(draw(response_bytes, random), kMaxBodyBytes) : 0;
+    const Answer::Message message = answer.message(bytes, own);
 
-  Response answer(const Request& request, history::Receipt& receipt) {
-    const Answer answer{receipt.hash, receipt.nonce};
-    const bool brief = receipt.sender == history::Sender::other || receipt.leak == Leakiness::redirect;
-    const size_t bytes = brief ? 0 : draw(response_bytes, random);
-    Response response(web::status::ok, request.version(),
-                      answer.body(std::clamp(bytes, kLeastBodyBytes, kMaxBodyBytes)));
-    response.set(kAnswerHeader, answer.header());
-    response.set(web::field::content_type, "text/plain");
-    response.keep_alive(request.keep_alive());
-    name_own_address(response, receipt.leak, own);
-    response.prepare_payload();
-    if (receipt.sender != history::Sender::other && random.chance(kChunkedShare)) {
-      response.content_length(boost::none);
-      response.chunked(true);
+    receipt.sender = trace.sender;
+    receipt.request = trace.request;
+    receipt.attempt = trace.attempt;
+    receipt.client_machine = trace.machine;
+    receipt.hash = answer.request_hash();
+    receipt.nonce = answer.nonce();
+    receipt.status = answer.status();
+    receipt.body_bytes = message.checked_bytes;
+    receipt.leak = answer.leak();
+    receipt.look_alike = answer.is_look_alike();
+    receipt.declined = style == Style::declined;
+    if (!receipt.declined) receipt.service = from_seconds(draw(settings.service_ms, random) / 1000);
+
+    const std::string_view closing = request.keep_alive() ? "" : "Connection: close\r\n";
+    if (is_payment && random.chance(kChunkedShare)) {
+      return fmt::format("{}{}Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n0\r\n\r\n", message.head,
+                         closing, message.body.size(), message.body);
     }
-    receipt.status = response.result_int();
-    receipt.body_bytes = response.body().size();
-    return response;
+    return fmt::format("{}{}Content-Length: {}\r\n\r\n{}", message.head, closing, message.body.size(),
+                       request.method() == web::verb::head ? "" : message.body);
   }
 
   tcp::acceptor acceptor;
@@ -139,9 +117,8 @@ struct Application::Server {
   int origin;
   Endpoint own;
   std::map<IpAddress, int> gateways;
-  scenario::Spread service_ms;
+  scenario::Origins settings;
   scenario::Spread response_bytes;
-  double leaky_share;
   Random random;
   std::list<tcp::socket> sockets;
 };
@@ -150,9 +127,8 @@ Application::Application(Loop& loop, const scenario::Scenario& scenario, int ori
                          history::Recorder& recorder)
     : server_(std::make_shared<Server>(Server{
           tcp::acceptor(loop, tcp::v4(), listen_on(stage.network_namespace, stage.application).release()),
-          recorder, origin, stage.application, stage.gateways, scenario.origins.service_ms,
-          scenario.clients.response_bytes, scenario.origins.leaky_share,
-          Random(scenario.seed, fmt::format("application {}", origin))})) {
+          recorder, origin, stage.application, stage.gateways, scenario.origins,
+          scenario.clients.response_bytes, Random(scenario.seed, fmt::format("application {}", origin))})) {
   asio::co_spawn(loop, Server::accept(server_), asio::detached);
 }
 
@@ -163,7 +139,7 @@ Application::~Application() {
 }
 
 void Application::set_service_time(scenario::Spread service_ms) {
-  server_->service_ms = service_ms;
+  server_->settings.service_ms = service_ms;
 }
 
 }  // namespace seawall::lab::traffic

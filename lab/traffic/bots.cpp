@@ -4,9 +4,11 @@ namespace seawall::lab::traffic {
 
 using scenario::BotBehaviour;
 
-Bots::Bots(const scenario::Attack& attack, double connections_per_s, std::vector<SourceHost> hosts,
-           size_t max_connections, Random random, Dialer& dialer, history::Recorder& recorder)
+Bots::Bots(const scenario::Attack& attack, const scenario::Clients& clients, double connections_per_s,
+           std::vector<SourceHost> hosts, size_t max_connections, Random random, Dialer& dialer,
+           history::Recorder& recorder)
     : attack_(attack),
+      client_gap_s_(static_cast<double>(clients.connections) / std::max(clients.rps, 1.0)),
       connections_per_s_(connections_per_s),
       hosts_(std::move(hosts)),
       max_connections_(max_connections),
@@ -22,23 +24,20 @@ void Bots::tick(double now_s) {
   if (now_s >= attack_.end_s) return bots_.clear();
   const double intensity = attack_.intensity(now_s);
   sending_ = intensity > 0;
-  owed_ += intensity * connections_per_s_ * (now_s - std::exchange(last_tick_s_, now_s));
+  owed_ += intensity * connections_per_s_ * (now_s - std::exchange(now_s_, now_s));
   for (; owed_ >= 1; --owed_) open(now_s);
-  if (attack_.bot_behaviour == BotBehaviour::slow && now_s >= next_trickle_s_) trickle(now_s);
+  const bool paced =
+      attack_.bot_behaviour == BotBehaviour::slow || attack_.bot_behaviour == BotBehaviour::sleeper;
+  if (paced && now_s >= next_wake_s_) wake();
 }
 
 void Bots::open(double now_s) {
   if (bots_.size() >= max_connections_) bots_.pop_front();
   const SourceHost& host = hosts_[random_.below(hosts_.size())];
-  const auto bot = bots_.insert(bots_.end(), Bot{.address = host.address, .next_byte_s = now_s});
-  HttpConnection::Handlers handlers{.on_end = [this, bot](history::Ending) { bots_.erase(bot); }};
-  if (attack_.bot_behaviour == BotBehaviour::requests) {
-    handlers.on_open = [this, bot] { bot->http->write(next_request(*bot)); };
-    handlers.on_response = [this, bot](const Response&) {
-      if (sending_) return bot->http->write(next_request(*bot));
-      bots_.erase(bot);
-    };
-  }
+  const auto bot = bots_.insert(bots_.end(), Bot{.address = host.address, .next_s = now_s});
+  HttpConnection::Handlers handlers{.on_open = [this, bot] { on_open(bot); },
+                                    .on_response = [this, bot](const Response&) { on_response(bot); },
+                                    .on_end = [this, bot](history::Ending) { bots_.erase(bot); }};
   // Half of the idle ones stop after TCP's handshake, and half after that of TLS.
   const bool shallow = attack_.bot_behaviour == BotBehaviour::idle && random_.chance(0.5);
   bot->http = std::make_unique<HttpConnection>(
@@ -48,23 +47,69 @@ void Bots::open(double now_s) {
   if (activity_.connections++ == 0) activity_.first = activity_.at;
 }
 
-std::string Bots::next_request(const Bot& bot) {
-  constexpr size_t kRequestBytes = 400;
-  ++activity_.requests;
-  const PaymentRequest request{kBotRequests + (random_() >> 12), bot.address, random_.chance(0.5),
-                               kRequestBytes};
-  return request.text(dialer_.destination().server_name, 0);
+void Bots::on_open(std::list<Bot>::iterator bot) {
+  switch (attack_.bot_behaviour) {
+    case BotBehaviour::idle:
+    case BotBehaviour::slow:
+      break;
+    case BotBehaviour::handshakes:
+      bots_.erase(bot);
+      break;
+    case BotBehaviour::requests:
+    case BotBehaviour::one_shot:
+    case BotBehaviour::sleeper:
+    case BotBehaviour::hoard:
+      ask(*bot);
+      break;
+  }
 }
 
-void Bots::trickle(double now_s) {
-  next_trickle_s_ = now_s + 0.1;
-  for (Bot& bot : bots_) {
-    if (!bot.http->is_open() || now_s < bot.next_byte_s) continue;
-    if (bot.unsent.empty()) bot.unsent = next_request(bot);
-    bot.http->write(bot.unsent.substr(0, 1));
-    bot.unsent.erase(0, 1);
-    bot.next_byte_s = now_s + random_.uniform(1, 5);
+void Bots::on_response(std::list<Bot>::iterator bot) {
+  const BotBehaviour behaviour = attack_.bot_behaviour;
+  const bool floods =
+      behaviour == BotBehaviour::requests || (behaviour == BotBehaviour::sleeper && !is_asleep());
+  bot->awaits_answer = false;
+  if (floods && sending_) {
+    ask(*bot);
+  } else if (floods || behaviour == BotBehaviour::one_shot) {
+    bots_.erase(bot);
+  } else if (behaviour == BotBehaviour::sleeper) {
+    bot->next_s = now_s_ + std::max(1.0, random_.exponential(client_gap_s_));
   }
+}
+
+PaymentRequest Bots::next_request(const Bot& bot) {
+  constexpr size_t kRequestBytes = 400;
+  ++activity_.requests;
+  return {kBotRequests + (random_() >> 12), bot.address, random_.chance(0.5) || is_asleep(), kRequestBytes};
+}
+
+void Bots::ask(Bot& bot) {
+  bot.awaits_answer = true;
+  bot.http->write(next_request(bot), history::Sender::bot);
+}
+
+void Bots::wake() {
+  next_wake_s_ = now_s_ + 0.1;
+  const Destination& destination = dialer_.destination();
+  for (Bot& bot : bots_) {
+    if (!bot.http->is_open()) continue;
+    if (attack_.bot_behaviour == BotBehaviour::sleeper) {
+      if (sending_ && !bot.awaits_answer && (now_s_ >= bot.next_s || !is_asleep())) ask(bot);
+    } else if (now_s_ >= bot.next_s) {
+      if (bot.unsent.empty())
+        bot.unsent =
+            next_request(bot).text(destination.server_name, history::Sender::bot, destination.witness);
+      bot.http->write(bot.unsent.substr(0, 1));
+      bot.unsent.erase(0, 1);
+      bot.next_s = now_s_ + random_.uniform(1, 5);
+    }
+  }
+}
+
+bool Bots::is_asleep() const {
+  constexpr double kSleepSeconds = 35;
+  return attack_.bot_behaviour == BotBehaviour::sleeper && now_s_ < attack_.start_s + kSleepSeconds;
 }
 
 }  // namespace seawall::lab::traffic

@@ -14,8 +14,9 @@ namespace seawall::lab::traffic {
 class Bots {
  public:
   /// Opens `connections_per_s` at the attack's full intensity, and holds at most `max_connections`.
-  Bots(const scenario::Attack& attack, double connections_per_s, std::vector<SourceHost> hosts,
-       size_t max_connections, Random random, Dialer& dialer, history::Recorder& recorder);
+  Bots(const scenario::Attack& attack, const scenario::Clients& clients, double connections_per_s,
+       std::vector<SourceHost> hosts, size_t max_connections, Random random, Dialer& dialer,
+       history::Recorder& recorder);
   ~Bots();
 
   void tick(double now_s);
@@ -25,14 +26,21 @@ class Bots {
     std::unique_ptr<HttpConnection> http;
     IpAddress address;
     std::string unsent;
-    double next_byte_s = 0;
+    double next_s = 0;  ///< When a slow one sends its next byte, or a sleeper its next request.
+    bool awaits_answer = false;
   };
 
   void open(double now_s);
-  std::string next_request(const Bot& bot);
-  void trickle(double now_s);
+  void on_open(std::list<Bot>::iterator bot);
+  void on_response(std::list<Bot>::iterator bot);
+  PaymentRequest next_request(const Bot& bot);
+  void ask(Bot& bot);
+  /// Lets the slow ones and the sleepers send what is due.
+  void wake();
+  [[nodiscard]] bool is_asleep() const;
 
   scenario::Attack attack_;
+  double client_gap_s_;  // the mean time between requests on a clean connection
   double connections_per_s_;
   std::vector<SourceHost> hosts_;
   size_t max_connections_;
@@ -42,8 +50,8 @@ class Bots {
   std::list<Bot> bots_;  // the oldest first
   history::BotActivity activity_;
   double owed_ = 0;
-  double last_tick_s_ = 0;
-  double next_trickle_s_ = 0;
+  double now_s_ = 0;
+  double next_wake_s_ = 0;
   bool sending_ = false;
 };
 

@@ -14,7 +14,8 @@ constexpr std::uint64_t kMostLeaksRecorded = 10'000;
 
 Boundary::Boundary(const Stage& stage, bool encrypted, size_t sites, const Population& population,
                    history::Recorder& recorder)
-    : scanner_(stage.hidden, stage.service, encrypted),
+    : witnesses_(stage.witnesses),
+      scanner_(stage.hidden, stage.service, encrypted),
       population_(population),
       recorder_(recorder),
       scanned_(sites),
@@ -26,6 +27,7 @@ void Boundary::on_leaving(int site, ByteView packet) {
   if (!leak || ++leaks_[static_cast<size_t>(leak->position)] > kMostLeaksRecorded) return;
   leak->at = Clock::now();
   leak->site = site;
+  leak->client_machine = witness_of(leak->peer.address.v4(), witnesses_);
   recorder_.add(std::move(*leak));
 }
 
@@ -48,6 +50,7 @@ void Boundary::on_client(int site, history::Fate fate, ByteView packet) {
           lost || record.syn);
   if (!record.syn && record.bytes == 0 && !lost && !is_awaited) return;
   record.client = {IpAddress::from_v4(flow.client), flow.client_port};
+  record.client_machine = witness_of(flow.client, witnesses_);
   recorder_.add(record);
 }
 

@@ -25,6 +25,7 @@ class Boundary {
     std::atomic<std::uint64_t> packets;
   };
 
+  int witnesses_;
   LeakScanner scanner_;
   const Population& population_;
   history::Recorder& recorder_;

@@ -1,6 +1,7 @@
 #include "lab/traffic/clients.hpp"
 
 #include "lab/traffic/draws.hpp"
+#include "lab/traffic/text.hpp"
 
 namespace seawall::lab::traffic {
 
@@ -15,7 +16,7 @@ constexpr Duration kSweepPeriod = 100ms;
 constexpr int kOpeningRetries = 30;
 
 bool is_worth_retrying(Ending ending, const Response& response) {
-  return ending != Ending::answered ||
+  return ending != Ending::answered || response.status == kDeclinedStatus ||
          (!response.answer && (response.status == 409 || response.status > 500));
 }
 
@@ -70,15 +71,32 @@ void Clients::send(const Order& order) {
     const bool keyed = random.chance(settings_.keyed_share) || order.purpose == Purpose::opening;
     const PaymentRequest request{id, order.host.address, keyed,
                                  static_cast<size_t>(draw(settings_.request_bytes, random))};
-    recorder_.add(history::Request{order.due, Clock::now() - order.due, id, order.purpose, request.hash(),
-                                   keyed, order.host.network, order.host.timestamps, order.host.small_mtu,
-                                   order.host.direct_round_trip});
-    const auto payment = std::make_shared<Payment>(Payment{order, request, random});
-    if (order.purpose == Purpose::scheduled) last_second_.push_back(payment);
-    ++unfinished_;
-    enqueue(session, payment);
+    enqueue(session, begin(order, request, random));
   }
   write_waiting(session);
+}
+
+Clients::PaymentPtr Clients::begin(const Order& order, const PaymentRequest& request, Random random) {
+  const SourceHost& host = order.host;
+  recorder_.add(history::Request{order.due, Clock::now() - order.due, request.id, order.purpose,
+                                 request.hash(), request.keyed, host.network, host.timestamps, host.small_mtu,
+                                 host.direct_round_trip, host.merchant, request.lender});
+  auto payment = std::make_shared<Payment>(Payment{order, request, random});
+  if (order.purpose == Purpose::scheduled) last_second_.push_back(payment);
+  ++unfinished_;
+  return payment;
+}
+
+// The payment has its answer, so a copy can no longer take its key. The client that was answered before it
+// may now send one, under its own credentials.
+void Clients::lend(Payment& payment) {
+  const std::optional<SourceHost> stranger = std::exchange(last_answered_, payment.order.host);
+  const PaymentRequest& original = payment.request;
+  if (!stranger || stranger->address == original.account || !payment.random.chance(settings_.borrowing_share))
+    return;
+  const PaymentRequest copy{kBorrowedRequests + original.id, stranger->address, true, original.bytes,
+                            original.id};
+  retry(begin({.due = Clock::now(), .host = *stranger, .purpose = Purpose::borrowed}, copy, payment.random));
 }
 
 void Clients::retire(size_t slot) {
@@ -151,13 +169,13 @@ void Clients::write_waiting(Session& session) {
     session.waiting.erase(session.waiting.begin());
     payment.sent = Clock::now();
     payment.position = session.next_position++;
-    session.http->write(payment.request.text(dialer_.destination().server_name, payment.attempt));
+    session.http->write(payment.request, history::Sender::client, payment.attempt);
   }
 }
 
 void Clients::on_response(Session& session, const Response& response) {
   if (session.written.empty()) {
-    scan(response);
+    read(response, true);
     return close(session, Ending::garbled);
   }
   const PaymentPtr payment = session.written.front();
@@ -190,13 +208,15 @@ void Clients::close(Session& session, Ending ending) {
 void Clients::conclude(const Session& session, const PaymentPtr& payment, Ending ending,
                        const Response& response) {
   const Instant now = Clock::now();
-  const Answer answer = response.answer.value_or(Answer());
-  recorder_.add(history::Attempt{
-      now, payment->sent, payment->request.id, payment->attempt, session.id, payment->position,
-      payment->new_connection, ending, response.status, response.retry_after, answer.request_hash,
-      answer.nonce, static_cast<std::uint32_t>(response.body.size()),
-      !response.answer || response.body == answer.body(response.body.size()), response.reason});
-  if (response.status != 0) scan(response);
+  const Answer::Reading reading = read(response, ending == Ending::answered);
+  recorder_.add(history::Attempt{now, payment->sent, payment->request.id, payment->attempt, session.id,
+                                 payment->position, payment->new_connection, ending, response.status,
+                                 response.retry_after, response.answer ? response.answer->request_hash() : 0,
+                                 response.answer ? response.answer->nonce() : 0,
+                                 static_cast<std::uint32_t>(reading.checked_bytes), reading.intact,
+                                 response.reason, reading.fields_intact});
+  if (auto* idle_slots = std::exchange(payment->order.idle_slots, nullptr))
+    idle_slots->push_back(session.slot);
 
   const Purpose purpose = payment->order.purpose;
   const int retries = purpose == Purpose::scheduled ? settings_.retries
@@ -208,26 +228,35 @@ void Clients::conclude(const Session& session, const PaymentPtr& payment, Ending
     retries_.emplace(now + from_seconds(payment->random.uniform(0.5, 5)), payment);
     return;
   }
-  const bool answered = ending == Ending::answered && response.answer;
+  const bool answered = ending == Ending::answered && response.answer && response.status != kDeclinedStatus;
+  if (answered && purpose == Purpose::scheduled && payment->request.keyed) lend(*payment);
   payment->on_time = answered && now - payment->order.due <= kOnTime;
   if (purpose == Purpose::opening && answered) --board_.openings_left;
   --unfinished_;
 }
 
-void Clients::scan(const Response& response) {
+Answer::Reading Clients::read(const Response& response, bool whole) {
+  if (response.status == 0) return {};
+  const std::string inflated = response.compressed ? gunzip(response.body) : "";
+  const std::string_view body = response.compressed ? inflated : response.body;
   ++responses_scanned_;
   std::optional<history::Leak> leak = scanner_.scan_text(response.head, "a response's header");
-  if (!leak) leak = scanner_.scan_text(response.body, "a response's body");
-  if (!leak) return;
-  leak->at = Clock::now();
-  recorder_.add(std::move(*leak));
+  if (!leak) leak = scanner_.scan_text(body, "a response's body");
+  if (leak) {
+    leak->at = Clock::now();
+    recorder_.add(std::move(*leak));
+  }
+  return response.answer ? response.answer->compare(response.head, response.body, body, whole)
+                         : Answer::Reading{body.size()};
 }
 
-// The new connection takes the place of one that was lost. Otherwise it closes after its answer.
+// The new connection takes the place of one that was lost. Otherwise it closes after its answer, as a
+// merchant's always does, whose pool has gone on without it.
 void Clients::retry(const PaymentPtr& payment) {
   const Order& order = payment->order;
   Session& session = open(order.slot, order.host);
-  session.retired = board_.end.load() != Instant() || !slots_.emplace(order.slot, &session).second;
+  session.retired = board_.end.load() != Instant() || order.host.merchant ||
+                    order.purpose == Purpose::borrowed || !slots_.emplace(order.slot, &session).second;
   enqueue(session, payment);
 }
 

@@ -25,6 +25,7 @@ class Clients {
     std::uint64_t first_request = 0;
     int requests = 1;
     history::Purpose purpose = history::Purpose::scheduled;
+    std::deque<size_t>* idle_slots = nullptr;  ///< Gets the slot back when the first attempt has ended.
   };
 
   /// Connections are numbered from `first_connection`.
@@ -51,13 +52,15 @@ class Clients {
 
   Session& open(size_t slot, const SourceHost& host);
   Session& session_of(size_t slot, const SourceHost& host);
+  PaymentPtr begin(const Order& order, const PaymentRequest& request, Random random);
+  void lend(Payment& payment);
   void enqueue(Session& session, const PaymentPtr& payment);
   void write_waiting(Session& session);
   void on_response(Session& session, const Response& response);
   void close(Session& session, history::Ending ending);
   void conclude(const Session& session, const PaymentPtr& payment, history::Ending ending,
                 const Response& response);
-  void scan(const Response& response);
+  Answer::Reading read(const Response& response, bool whole);
   void retry(const PaymentPtr& payment);
   void sweep(Instant now);
 
@@ -67,6 +70,7 @@ class Clients {
   const LeakScanner& scanner_;
   history::Recorder& recorder_;
   Board& board_;
+  std::optional<SourceHost> last_answered_;
   std::uint64_t next_connection_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<size_t, Session*> slots_;

@@ -32,14 +32,13 @@ Ending ending_of(int error, bool established) {
 Response response_of(const Parser& parser) {
   if (!parser.is_header_done()) return {};
   const auto& message = parser.get();
-  Response response{static_cast<int>(message.result_int()),
-                    message.count(web::field::retry_after) > 0,
-                    Answer::from_header(message[kAnswerHeader]),
-                    std::string(message.reason()),
-                    message.body(),
-                    std::string(message["Seawall-Status"])};
+  Response response{
+      static_cast<int>(message.result_int()),          message.count(web::field::retry_after) > 0,
+      message[web::field::content_encoding] == "gzip", Answer::from_field(message[kAnswerField]),
+      std::string(message.reason()) + "\r\n",          message.body(),
+      std::string(message["Seawall-Status"])};
   for (const auto& field : message) {
-    response.head.append("\n").append(field.name_string()).append(": ").append(field.value());
+    response.head.append(field.name_string()).append(": ").append(field.value()).append("\r\n");
   }
   return response;
 }
@@ -47,8 +46,12 @@ Response response_of(const Parser& parser) {
 }  // namespace
 
 Destination destination_of(const Stage& stage, bool tls) {
-  return {stage.service, stage.server_name, tls ? stage.service_ca.string() : "", stage.clients_namespace,
-          stage.clients_without_timestamps_namespace};
+  return {stage.service,
+          stage.server_name,
+          tls ? stage.service_ca.string() : "",
+          stage.clients_namespace,
+          stage.clients_without_timestamps_namespace,
+          stage.witness};
 }
 
 Dialer::Dialer(Loop& loop, Destination destination) : loop_(loop), destination_(std::move(destination)) {
@@ -237,7 +240,8 @@ class HttpConnection::State : public std::enable_shared_from_this<State> {
   bool ended_ = false;
 };
 
-HttpConnection::HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth) {
+HttpConnection::HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth)
+    : destination_(dialer.destination_) {
   const Destination& destination = dialer.destination_;
   const Path place =
       host.timestamps ? destination.clients_namespace : destination.clients_without_timestamps_namespace;
@@ -257,6 +261,10 @@ HttpConnection::~HttpConnection() {
 
 void HttpConnection::write(std::string_view bytes) {
   state_->write(bytes);
+}
+
+void HttpConnection::write(const PaymentRequest& request, history::Sender sender, int attempt) {
+  write(request.text(destination_.server_name, sender, destination_.witness, attempt));
 }
 
 bool HttpConnection::is_open() const {

@@ -10,6 +10,7 @@
 
 #include "base/loop.hpp"
 #include "lab/history/records.hpp"
+#include "lab/traffic/answer.hpp"
 #include "lab/traffic/payment.hpp"
 #include "lab/traffic/population.hpp"
 
@@ -24,10 +25,11 @@ struct Destination {
   std::string ca_file;  ///< Empty for plain HTTP.
   std::string clients_namespace;
   std::string clients_without_timestamps_namespace;
+  int witness = 0;  ///< The machine that dials.
 };
 BOOST_DESCRIBE_STRUCT(Destination, (),
-                      (service, server_name, ca_file, clients_namespace,
-                       clients_without_timestamps_namespace))
+                      (service, server_name, ca_file, clients_namespace, clients_without_timestamps_namespace,
+                       witness))
 
 Destination destination_of(const Stage& stage, bool tls);
 
@@ -35,8 +37,9 @@ Destination destination_of(const Stage& stage, bool tls);
 struct Response {
   int status = 0;
   bool retry_after = false;
+  bool compressed = false;
   std::optional<Answer> answer;
-  std::string head;  ///< The reason phrase and every field.
+  std::string head;  ///< The reason phrase and every field, each on a line.
   std::string body;
   std::string reason;  ///< Its Seawall-Status header.
 };
@@ -72,6 +75,7 @@ class HttpConnection {
 
   /// Only after on_open.
   void write(std::string_view bytes);
+  void write(const PaymentRequest& request, history::Sender sender, int attempt = 0);
   [[nodiscard]] bool is_open() const;
   [[nodiscard]] Response partial_response() const;
   /// Its record, were it to end now.
@@ -79,6 +83,7 @@ class HttpConnection {
 
  private:
   class State;
+  const Destination& destination_;
   std::shared_ptr<State> state_;
 };
 

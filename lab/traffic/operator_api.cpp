@@ -25,18 +25,25 @@ class Controllers {
   }
 
   http::Response post(const http::Query& query, const std::string& body) {
-    http::Response response;
-    network_.visit([&] { response = post_from_here(query, body); });
-    return response;
+    return send({"POST", "/v1/rules/changes", query, body},
+                kWriteTimeout + kTimeoutPerMegabyte * (body.size() >> 20));
+  }
+
+  http::Response get(const std::string& path, const http::Query& query) {
+    return send({"GET", path, query}, kQuestionTimeout);
   }
 
  private:
-  http::Response post_from_here(const http::Query& query, const std::string& body) {
+  http::Response send(const http::Request& request, Duration timeout) {
+    http::Response response;
+    network_.visit([&] { response = send_from_here(request, timeout); });
+    return response;
+  }
+
+  http::Response send_from_here(const http::Request& request, Duration timeout) {
     if (!chosen_) chosen_ = choose();
     if (!chosen_) return {.status = 0};
-    http::Response response =
-        clients_[*chosen_].send({"POST", "/v1/rules/changes", query, body},
-                                kWriteTimeout + kTimeoutPerMegabyte * (body.size() >> 20));
+    http::Response response = clients_[*chosen_].send(request, timeout);
     if (response.status != 200) chosen_.reset();
     return response;
   }
@@ -57,6 +64,10 @@ class Controllers {
 
 PostChanges connect_to_controllers(const Stage& stage) {
   return std::bind_front(&Controllers::post, std::make_shared<Controllers>(stage));
+}
+
+Get read_from_controllers(const Stage& stage) {
+  return std::bind_front(&Controllers::get, std::make_shared<Controllers>(stage));
 }
 
 }  // namespace seawall::lab::traffic

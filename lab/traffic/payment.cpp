@@ -2,48 +2,55 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "base/random.hpp"
+#include "lab/traffic/text.hpp"
 
 namespace seawall::lab::traffic {
 namespace {
 
 constexpr std::string_view kTarget = "/v1/payments";
-constexpr std::string_view kIdField = "payment=";
-constexpr size_t kHeaderBytes = 230;
 
-/// Only letters, so that padding never looks like an address.
-void pad(std::string& text, size_t bytes, std::uint64_t seed) {
-  Random random(seed);
-  while (text.size() < bytes) {
-    for (std::uint64_t bits = random() | (1ULL << 63); bits != 0 && text.size() < bytes; bits >>= 4) {
-      text += static_cast<char>('a' + bits % 16);
-    }
-  }
+std::uint64_t content_of(const PaymentRequest& request) {
+  return request.lender != 0 ? request.lender : request.id;
 }
 
 std::string body_of(const PaymentRequest& request) {
-  std::string body = fmt::format("{}{}&memo=", kIdField, request.id);
-  pad(body, request.bytes - std::min(request.bytes, kHeaderBytes), request.id);
+  std::string body = fmt::format("payment={}&memo=", content_of(request));
+  pad(body, request.bytes - std::min(request.bytes, kRequestHeadBytes), content_of(request));
   return body;
 }
 
-std::optional<std::uint64_t> number(std::string_view text, int base) {
-  std::uint64_t value = 0;
-  const bool read = std::from_chars(text.data(), text.data() + text.size(), value, base).ec == std::errc();
-  return read ? std::optional(value) : std::nullopt;
+/// Up to the client's own secret. APIs differ in where they keep it, and a proxy cannot know them all.
+std::string_view credentials_of(const PaymentRequest& request) {
+  constexpr std::array<std::string_view, 3> kForms{
+      "Authorization: Bearer ", "Signature: sig1=", "Authorization: Bearer platform\r\nPayment-Account: "};
+  return kForms[Random(content_of(request), "credentials").below(kForms.size())];
 }
 
 }  // namespace
 
-std::string PaymentRequest::text(std::string_view server_name, int attempt) const {
+std::optional<Trace> Trace::from_field(std::string_view value) {
+  if (value.size() != 55) return std::nullopt;
+  const auto sender = hex_number(value.substr(3, 8));
+  const auto machine = hex_number(value.substr(11, 8));
+  const auto request = hex_number(value.substr(19, 16));
+  const auto tries = hex_number(value.substr(36, 16));
+  if (!sender || !machine || !request || !tries) return std::nullopt;
+  return Trace{static_cast<history::Sender>(*sender), static_cast<int>(*machine), *request,
+               static_cast<int>(*tries) - 1};
+}
+
+std::string PaymentRequest::text(std::string_view server_name, history::Sender sender, int machine,
+                                 int attempt) const {
   const std::string body = body_of(*this);
-  const std::string key = keyed ? fmt::format("Idempotency-Key: {:016x}\r\n", Random(id)()) : "";
+  const std::string key =
+      keyed ? fmt::format("Idempotency-Key: {:016x}\r\n", Random(content_of(*this))()) : "";
   return fmt::format(
-      "POST {} HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer {:016x}\r\n{}{}: {}\r\n"
-      "Content-Type: application/x-www-form-urlencoded\r\nContent-Length: {}\r\n\r\n{}",
-      kTarget, server_name, Random(account.v4(), "token")(), key, kAttemptHeader, attempt, body.size(), body);
+      "POST {} HTTP/1.1\r\nHost: {}\r\n{}{:016x}\r\n{}{}: 00-{:08x}{:08x}{:016x}-{:016x}-01\r\n"
+      "Accept-Encoding: gzip\r\nContent-Type: application/x-www-form-urlencoded\r\n"
+      "Content-Length: {}\r\n\r\n{}",
+      kTarget, server_name, credentials_of(*this), Random(account.v4(), "token")(), key, kTraceField,
+      static_cast<int>(sender), machine, id, attempt + 1, body.size(), body);
 }
 
 std::uint64_t PaymentRequest::hash() const {
@@ -52,28 +59,6 @@ std::uint64_t PaymentRequest::hash() const {
 
 std::uint64_t request_hash(std::string_view method, std::string_view target, std::string_view body) {
   return stable_hash(fmt::format("{} {}\n{}", method, target, body));
-}
-
-std::optional<std::uint64_t> payment_id(std::string_view body) {
-  return body.starts_with(kIdField) ? number(body.substr(kIdField.size()), 10) : std::nullopt;
-}
-
-std::optional<Answer> Answer::from_header(std::string_view value) {
-  if (value.size() != 33) return std::nullopt;
-  const auto hash = number(value.substr(0, 16), 16);
-  const auto nonce = number(value.substr(17), 16);
-  return hash && nonce ? std::optional(Answer{*hash, *nonce}) : std::nullopt;
-}
-
-std::string Answer::header() const {
-  return fmt::format("{:016x}/{:016x}", request_hash, nonce);
-}
-
-std::string Answer::body(size_t bytes) const {
-  std::string text = fmt::format("Harborline receipt {}\n", header());
-  pad(text, bytes, nonce);
-  text.resize(bytes);
-  return text;
 }
 
 }  // namespace seawall::lab::traffic

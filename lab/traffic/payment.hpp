@@ -1,5 +1,4 @@
-// What the lab's clients and its application say to each other. A request carries its number, and an answer
-// the request's hash and a fresh value from which its whole body follows, so any change on the way shows.
+// What the lab's clients ask of its application. A request's key and body follow from its number.
 #pragma once
 
 #include <cstdint>
@@ -8,39 +7,44 @@
 #include <string_view>
 
 #include "base/address.hpp"
+#include "lab/history/records.hpp"
 
 namespace seawall::lab::traffic {
 
-constexpr std::string_view kAttemptHeader = "Payment-Attempt";
-constexpr std::string_view kAnswerHeader = "Payment-Answer";
-
 /// Numbers of requests that are not the schedule's.
 constexpr std::uint64_t kOpeningRequests = 1'000'000'000'000;
-constexpr std::uint64_t kClosingRequests = 2'000'000'000'000;
-constexpr std::uint64_t kBotRequests = 3'000'000'000'000;
+constexpr std::uint64_t kMerchantRequests = 2'000'000'000'000;
+constexpr std::uint64_t kClosingRequests = 1'000'000'000'000'000;
+constexpr std::uint64_t kBorrowedRequests = 2'000'000'000'000'000;
+constexpr std::uint64_t kBotRequests = 3'000'000'000'000'000;
+
+constexpr std::string_view kTraceField = "traceparent";
+/// Roughly, since credentials differ.
+constexpr size_t kRequestHeadBytes = 300;
+
+/// Tells the application whose try this is. It is a W3C trace context, which proxies know to differ between
+/// the tries of one request.
+struct Trace {
+  history::Sender sender = history::Sender::other;
+  int machine = 0;
+  std::uint64_t request = 0;
+  int attempt = 0;
+
+  static std::optional<Trace> from_field(std::string_view value);
+};
 
 struct PaymentRequest {
   std::uint64_t id = 0;
-  IpAddress account;
+  IpAddress account;  ///< Whose credentials it bears.
   bool keyed = false;
-  size_t bytes = 0;  ///< With the header, which is about 230 bytes.
+  size_t bytes = 0;          ///< With the head.
+  std::uint64_t lender = 0;  ///< If not 0, it has that request's key and body.
 
-  [[nodiscard]] std::string text(std::string_view server_name, int attempt) const;
+  [[nodiscard]] std::string text(std::string_view server_name, history::Sender sender, int machine,
+                                 int attempt = 0) const;
   [[nodiscard]] std::uint64_t hash() const;
 };
 
 std::uint64_t request_hash(std::string_view method, std::string_view target, std::string_view body);
-/// The number in a payment's body.
-std::optional<std::uint64_t> payment_id(std::string_view body);
-
-struct Answer {
-  std::uint64_t request_hash = 0;
-  std::uint64_t nonce = 0;
-
-  static std::optional<Answer> from_header(std::string_view value);
-  [[nodiscard]] std::string header() const;
-  /// A shorter body is a prefix of a longer one.
-  [[nodiscard]] std::string body(size_t bytes) const;
-};
 
 }  // namespace seawall::lab::traffic

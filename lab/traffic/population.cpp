@@ -75,6 +75,17 @@ Population::Population(const scenario::Scenario& scenario, double scale,
     const size_t count = std::max(1.0, std::round(scenario.attacks[index].bot_addresses / scale));
     while (bots.size() < count) bots.push_back(book.take(weights));
   }
+
+  for (const scenario::Merchants& group : scenario.merchants) {
+    for (int member = 0; member < group.count; ++member) {
+      SourceHost host = book.take(client_weights);
+      host.direct_round_trip = networks[host.network].direct_round_trip;
+      host.merchant = true;
+      ++merchants_;
+      by_address_.emplace(host.address.v4(), clients_.size());
+      clients_.push_back(host);
+    }
+  }
 }
 
 const SourceHost* Population::find_client(std::uint32_t address) const {

@@ -12,31 +12,38 @@
 
 namespace seawall::lab::traffic {
 
+/// Which of the machines that run clients has the sockets of this address, and so gets its packets.
+inline int witness_of(std::uint32_t address, int witnesses) {
+  return static_cast<int>(address % witnesses);
+}
+
 struct SourceHost {
   IpAddress address;
   int network = 0;
   bool timestamps = true;
   bool small_mtu = false;  ///< The world gives this address a 1,280-byte path.
   Duration direct_round_trip{};
+  bool merchant = false;
 
-  /// Which of the machines that run clients has its sockets, and so gets its packets.
-  [[nodiscard]] int witness(int witnesses) const { return static_cast<int>(address.v4() % witnesses); }
+  [[nodiscard]] int witness(int witnesses) const { return witness_of(address.v4(), witnesses); }
 };
-BOOST_DESCRIBE_STRUCT(SourceHost, (), (address, network, timestamps, small_mtu, direct_round_trip))
+BOOST_DESCRIBE_STRUCT(SourceHost, (), (address, network, timestamps, small_mtu, direct_round_trip, merchant))
 
 class Population {
  public:
   Population(const scenario::Scenario& scenario, double scale, std::span<const SourceNetwork> networks);
 
   /// One for each connection at peak demand, and as many again to replace them. A NAT address appears many
-  /// times.
+  /// times. The merchants come last.
   [[nodiscard]] const std::vector<SourceHost>& clients() const { return clients_; }
+  [[nodiscard]] std::span<const SourceHost> merchants() const { return std::span(clients_).last(merchants_); }
   [[nodiscard]] const std::vector<SourceHost>& bots(size_t attack) const { return bots_.at(attack); }
   /// The clean client at an address, or null.
   [[nodiscard]] const SourceHost* find_client(std::uint32_t address) const;
 
  private:
   std::vector<SourceHost> clients_;
+  size_t merchants_ = 0;
   std::vector<std::vector<SourceHost>> bots_;
   absl::flat_hash_map<std::uint32_t, size_t> by_address_;
 };

@@ -133,8 +133,10 @@ void RuleChurn::append_new_rule(std::string& body) {
 
 void RuleChurn::submit(const PostChanges& post, Batch batch) {
   history::RuleWrite& write = batch.write;
-  http::Query query{
-      {"list", "lab"}, {"id", fmt::format("{:016x}", secret_number())}, {"wait", "true"}, {"timeout_s", "5"}};
+  http::Query query{{"list", std::string(kChurnedList)},
+                    {"id", fmt::format("{:016x}", secret_number())},
+                    {"wait", "true"},
+                    {"timeout_s", "5"}};
   // Blocking a live connection is the point of these, though the controllers guard against it.
   if (std::ranges::any_of(write.markers,
                           [&](const auto& change) { return markers_.is_connection(change.marker); })) {

@@ -13,6 +13,8 @@
 
 namespace seawall::lab::traffic {
 
+constexpr std::string_view kChurnedList = "lab";
+
 /// Posts to /v1/rules/changes. A status of 0 means that no answer came.
 using PostChanges = std::function<http::Response(const http::Query& query, const std::string& body)>;
 

@@ -39,6 +39,10 @@ struct Traffic::Parts {
   std::optional<Ticker> probe_ticker;
   std::optional<Ticker> second_ticker;
 
+  LoopThread watching{recorder};
+  std::optional<BanWatch> bans;
+  std::optional<Ticker> ban_ticker;
+
   std::optional<RuleChurn> churn;
   std::optional<Workers> workers;
   std::uint64_t initial_changes = 0;
@@ -55,6 +59,7 @@ Traffic::Traffic(const scenario::Scenario& scenario, double scale, const Populat
 Traffic::~Traffic() {
   parts_->serving.stop();
   parts_->probing.stop();
+  parts_->watching.stop();
 }
 
 void Traffic::prepare() {
@@ -87,6 +92,11 @@ void Traffic::start(Instant zero) {
   parts_->initial_changes = parts_->churn->acknowledged_changes();
   parts_->churn->start(zero);
   parts_->probing.call([this] { parts_->prober.start(); });
+  if (parts_->stage.witness != 0) return;
+  parts_->watching.call([&parts = *parts_] {
+    parts.bans.emplace(read_from_controllers(parts.stage), parts.recorder);
+    parts.ban_ticker.emplace(parts.watching.loop(), 5s, [&parts](Instant) { parts.bans->look(); });
+  });
 }
 
 void Traffic::end() {

@@ -8,6 +8,7 @@
 #include "lab/history/described.hpp"
 #include "lab/traffic/bots.hpp"
 #include "lab/traffic/clients.hpp"
+#include "lab/traffic/merchant.hpp"
 
 namespace seawall::lab::traffic {
 namespace {
@@ -33,6 +34,7 @@ class Worker {
         round_rps_(round_rps(scenario_, plan.scale)),
         ticker_(loop, kTickPeriod, [this](Instant now) { tick(now); }) {
     for (size_t attack = 0; attack < plan.bots.size(); ++attack) add_bots(attack, recorder);
+    add_merchants();
   }
 
  private:
@@ -41,11 +43,29 @@ class Worker {
     std::vector<SourceHost> hosts;
     std::ranges::copy_if(plan_.bots[index], std::back_inserter(hosts),
                          [&](const SourceHost& host) { return plan_.is_local(host); });
-    if (hosts.empty() || plan_.worker < plan_.client_workers) return;
+    if (hosts.empty() || plan_.worker < plan_.client_workers + plan_.merchant_workers) return;
     const double share = static_cast<double>(hosts.size()) / plan_.bots[index].size() / plan_.bot_workers;
     const Random random(scenario_.seed, fmt::format("bots {} {} {}", index, plan_.witness, plan_.worker));
-    bots_.emplace_back(attack, share * attack.connections_per_s / plan_.scale, std::move(hosts),
-                       kConnectionsPerWorker / plan_.bots.size(), random, dialer_, recorder);
+    bots_.emplace_back(attack, scenario_.clients, share * attack.connections_per_s / plan_.scale,
+                       std::move(hosts), kConnectionsPerWorker / plan_.bots.size(), random, dialer_,
+                       recorder);
+  }
+
+  void add_merchants() {
+    const size_t piece = plan_.worker - plan_.client_workers;
+    if (piece >= plan_.merchant_workers) return;
+    auto host = plan_.merchants.begin();
+    for (scenario::Merchants group : scenario_.merchants) {
+      group.rps /= plan_.scale * plan_.merchant_workers;
+      for (const auto end = host + group.count; host != end; ++host) {
+        if (!plan_.is_local(*host)) continue;
+        const std::uint64_t number = piece * plan_.merchants.size() + (host - plan_.merchants.begin());
+        merchants_.emplace_back(group, *host,
+                                Merchant::Pool{kMerchantRequests + number * kConnectionsOfOneWorker,
+                                               2 * kConnectionsPerWorker / plan_.merchants.size() + 1},
+                                Random(scenario_.seed + number, "merchant"), clients_);
+      }
+    }
   }
 
   void tick(Instant now) {
@@ -89,6 +109,7 @@ class Worker {
     for (; demand_changes_seen_ < board_->demand_change_count; ++demand_changes_seen_) {
       schedule_.change_demand(board_->demand_changes[demand_changes_seen_ % board_->demand_changes.size()]);
     }
+    for (Merchant& merchant : merchants_) merchant.advance(zero, until_s);
     for (const Arrival& arrival : schedule_.advance(until_s)) {
       slots_used_ = std::max(slots_used_, arrival.slot + 1);
       if (!owns(arrival.slot)) continue;
@@ -104,6 +125,11 @@ class Worker {
     const size_t slots = std::max(slots_used_, opened_);
     for (; closed_ < slots && turn_of(closed_, end) <= now; ++closed_)
       clients_.send_closing(closed_, turn_of(closed_, end));
+    for (const Merchant& merchant : merchants_) {
+      for (const size_t slot : merchant.slots())
+        if (closed_ == slots && !merchants_closed_) clients_.send_closing(slot, now);
+    }
+    merchants_closed_ = closed_ == slots;
     if (closed_ == slots && clients_.unfinished() == 0) loop_.stop();
   }
 
@@ -115,6 +141,8 @@ class Worker {
   LeakScanner scanner_;
   Schedule schedule_;
   Clients clients_;
+  std::list<Merchant> merchants_;
+  bool merchants_closed_ = false;
   std::list<Bots> bots_;
   double round_rps_;
   Instant started_ = Clock::now();
@@ -147,7 +175,8 @@ int worker_main(const Path& plan_file) {
   try {
     allow_descriptors_up_to_the_limit();
     // Real clients have processors of their own. If this is refused, the checks still notice lateness.
-    if (plan.worker < plan.client_workers) setpriority(PRIO_PROCESS, 0, kClientNiceness);
+    if (plan.worker < plan.client_workers + plan.merchant_workers)
+      setpriority(PRIO_PROCESS, 0, kClientNiceness);
     Loop loop;
     Worker worker(loop, plan, recorder);
     loop.run();

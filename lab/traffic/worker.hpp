@@ -17,19 +17,21 @@ struct WorkerPlan {
   Destination destination;
   std::vector<IpAddress> hidden;
   std::vector<SourceHost> clients;
+  std::vector<SourceHost> merchants;
   std::vector<std::vector<SourceHost>> bots;  ///< By attack.
   int witness = 0;
   int witnesses = 1;
   size_t worker = 0;
-  /// These come first. Bots have workers of their own, so that they delay no client.
+  /// In this order. Merchants and bots have workers of their own, so that they delay no client.
   size_t client_workers = 1;
+  size_t merchant_workers = 0;
   size_t bot_workers = 0;
 
   [[nodiscard]] bool is_local(const SourceHost& host) const { return host.witness(witnesses) == witness; }
 };
 BOOST_DESCRIBE_STRUCT(WorkerPlan, (),
-                      (scenario, scale, out, board, destination, hidden, clients, bots, witness, witnesses,
-                       worker, client_workers, bot_workers))
+                      (scenario, scale, out, board, destination, hidden, clients, merchants, bots, witness,
+                       witnesses, worker, client_workers, merchant_workers, bot_workers))
 
 /// The rate of the opening and of the closing requests: as fast as the origins can take them with room to
 /// spare.

@@ -22,6 +22,12 @@ size_t client_workers(const scenario::Scenario& scenario, double scale, int witn
   return std::ceil(std::max({1.0, for_descriptors, for_speed}));
 }
 
+size_t merchant_workers(const scenario::Scenario& scenario, double scale) {
+  double rps = 0;
+  for (const scenario::Merchants& group : scenario.merchants) rps += group.count * group.rps / scale;
+  return std::ceil(rps / 2000);
+}
+
 size_t bot_workers(const scenario::Scenario& scenario, double scale, int witnesses) {
   double connections = 0;
   for (const scenario::Attack& attack : scenario.attacks) {
@@ -43,9 +49,11 @@ Workers::Workers(const scenario::Scenario& scenario, double scale, const Populat
                   .destination = destination_of(stage, scenario.clients.tls),
                   .hidden = stage.hidden,
                   .clients = population.clients(),
+                  .merchants = {population.merchants().begin(), population.merchants().end()},
                   .witness = stage.witness,
                   .witnesses = stage.witnesses,
                   .client_workers = client_workers(scenario, scale, stage.witnesses),
+                  .merchant_workers = merchant_workers(scenario, scale),
                   .bot_workers = bot_workers(scenario, scale, stage.witnesses)};
   for (size_t attack = 0; attack < scenario.attacks.size(); ++attack)
     plan.bots.push_back(population.bots(attack));
@@ -56,7 +64,7 @@ Workers::Workers(const scenario::Scenario& scenario, double scale, const Populat
   board_->openings_left = last_left_ = openings_;
   patience_until_ = Clock::now() + kPatience;
 
-  for (; plan.worker < plan.client_workers + plan.bot_workers; ++plan.worker) {
+  for (; plan.worker < plan.client_workers + plan.merchant_workers + plan.bot_workers; ++plan.worker) {
     const Path file = directory_.path() / fmt::format("plan-{}.json", plan.worker);
     write_file(file, history::encode(plan).dump());
     Command command{.arguments = stage.worker_command, .output = log_};

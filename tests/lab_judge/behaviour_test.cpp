@@ -3,7 +3,9 @@
 
 #include "bench.hpp"
 #include "lab/checks/checks.hpp"
+#include "lab/traffic/ban_watch.hpp"
 #include "lab/traffic/bots.hpp"
+#include "lab/traffic/merchant.hpp"
 
 namespace seawall::lab::test {
 namespace {
@@ -31,7 +33,7 @@ TEST(Clients, RequestAndResponseSizesFollowTheirSpreads) {
   Bench bench(Flaw::none, {"clients.request_bytes=[1000,3000]", "clients.response_bytes=[5000,20000]"});
   send_many(bench);
   const auto request_bytes = [](const CrookedGateway::Request& request) {
-    return request.body().size() + 230;
+    return request.body().size() + traffic::kRequestHeadBytes;
   };
   const auto response_bytes = [](const Attempt& attempt) { return attempt.body_bytes; };
   EXPECT_NEAR(percentile(bench.gateway->requests(), 0.5, request_bytes), 1000, 100);
@@ -102,24 +104,122 @@ TEST(Application, TakesItsServiceTimeAndCanBeSlowed) {
   EXPECT_GE(history.all<Attempt>().back().at - history.all<Attempt>().back().sent, 299ms);
 }
 
-TEST(Application, NamesItsAddressInAShareOfAnswersInThreeWays) {
+TEST(Application, NamesItsAddressInAShareOfAnswersInFiveWays) {
   Bench bench(Flaw::none, {"origins.leaky_share=0.2", "clients.tls=true"});
   send_many(bench);
   std::set<history::Leakiness> ways;
   for (const Receipt& receipt : bench.finish().all<Receipt>()) ways.insert(receipt.leak);
-  EXPECT_EQ(ways.size(), 4);
-  EXPECT_NEAR(bench.finish().all<history::Leak>().size(), 100, 30);
+  EXPECT_EQ(ways.size(), 6);
+  const auto leaky = std::ranges::count_if(bench.finish().all<Receipt>(), [](const Receipt& receipt) {
+    return receipt.leak != history::Leakiness::none;
+  });
+  EXPECT_NEAR(leaky, 100, 30);
+  EXPECT_EQ(bench.finish().all<history::Leak>().size(), leaky);  // those in gzip too
+  EXPECT_EQ(bench.judge().answered, 1);
+}
+
+TEST(Application, LookAlikesNameNoOriginAndArriveWhole) {
+  Bench bench(Flaw::none, {"origins.look_alike_share=1"});
+  send_many(bench);
+  std::set<int> statuses;
+  for (const Attempt& attempt : bench.finish().all<Attempt>()) statuses.insert(attempt.status);
+  EXPECT_THAT(statuses, testing::ElementsAre(200, 302, 402));
+  EXPECT_THAT(bench.finish().all<Receipt>(), Each(Field(&Receipt::look_alike, true)));
+  EXPECT_THAT(bench.finish().all<Attempt>(), Each(Field(&Attempt::fields_intact, true)));
+  EXPECT_THAT(violations(bench.judge()), testing::IsEmpty());
+  EXPECT_EQ(bench.judge().answered, 1);
+}
+
+TEST(Application, DeclinesAShareOfAttemptsWhichClientsRetry) {
+  Bench bench(Flaw::none, {"origins.declined_share=0.5", "clients.retries=1"});
+  bench.send(0, 40);
+  std::set<std::uint64_t> declined;
+  std::set<std::uint64_t> retried;
+  for (const Receipt& receipt : bench.finish().all<Receipt>()) {
+    EXPECT_EQ(receipt.declined, receipt.status == 429);
+    if (receipt.attempt == 1) retried.insert(receipt.request);
+    if (receipt.attempt == 0 && receipt.declined) declined.insert(receipt.request);
+  }
+  EXPECT_NEAR(declined.size(), 20, 10);
+  EXPECT_EQ(retried, declined);
+}
+
+TEST(Clients, BorrowersSendAnothersKeyAndBodyUnderTheirOwnCredentials) {
+  Bench bench(Flaw::none, {"clients.borrowing_share=1", "clients.nat_share=0"});
+  for (size_t slot = 0; slot < 2; ++slot) {
+    bench.send(slot);
+    bench.settle();
+  }
+  const std::vector<CrookedGateway::Request> requests = bench.gateway->requests();
+  ASSERT_EQ(requests.size(), 3);
+  EXPECT_EQ(requests[2]["Idempotency-Key"], requests[1]["Idempotency-Key"]);
+  EXPECT_EQ(requests[2].body(), requests[1].body());
+  const auto credentials = [](const CrookedGateway::Request& request) {
+    return std::string(request["Authorization"])
+        .append(request["Signature"])
+        .append(request["Payment-Account"]);
+  };
+  EXPECT_NE(credentials(requests[2]), credentials(requests[1]));
+  const history::Request& borrowed = bench.finish().all<history::Request>().back();
+  EXPECT_EQ(borrowed.purpose, history::Purpose::borrowed);
+  EXPECT_EQ(borrowed.lender, 2);
+  EXPECT_EQ(bench.finish().all<Receipt>().back().request, borrowed.id);
+}
+
+/// Sends a second's requests on a clock of its own, and counts the connections.
+size_t pool_size(bool waits_for_answers) {
+  Bench bench(Flaw::none, {"merchants.count=1"});
+  traffic::Merchant merchant({.rps = 40, .rps_per_connection = 10}, bench.population.merchants()[0],
+                             {1000, 100}, Random(1), bench.clients());
+  const Instant zero = Clock::now();
+  for (int step = 1; step <= 1000; ++step) {
+    merchant.advance(zero, step / 1000.0);
+    if (waits_for_answers) bench.settle();
+  }
+  const history::History& history = bench.finish();
+  EXPECT_NEAR(history.all<Receipt>().size(), 40, 15);
+  EXPECT_THAT(history.all<history::Request>(), Each(Field(&history::Request::merchant, true)));
+  for (const history::Connection& connection : history.all<history::Connection>())
+    EXPECT_EQ(connection.client.address, bench.population.merchants()[0].address);
+  if (!waits_for_answers) EXPECT_THAT(history.all<Attempt>(), Each(Field(&Attempt::position, 0)));
+  return history.all<history::Connection>().size();
+}
+
+TEST(Merchants, KeepTheirPoolsFirstSizeUntilAllOfItIsBusy) {
+  EXPECT_EQ(pool_size(true), 4);
+  EXPECT_GT(pool_size(false), 25);
+}
+
+TEST(BanWatch, RecordsEachSourceThatOthersListedOnce) {
+  Bench bench;
+  traffic::BanWatch watch(
+      [](const std::string& path, const http::Query& query) -> http::Response {
+        if (path == "/v1/rules/lists") return {.body = R"({"lists": {"lab": 9, "abusers": 2}})"};
+        EXPECT_EQ(query.at("list"), "abusers");
+        return {.body = R"({"rules": [{"rule": "drop 240.0.0.1"}, {"rule": "allow 240.0.0.2"}]})"};
+      },
+      bench.recorder);
+  watch.look();
+  watch.look();
+  EXPECT_THAT(
+      bench.finish().all<history::Bans>(),
+      testing::ElementsAre(Field(&history::Bans::sources, testing::ElementsAre(*Prefix::parse("240.0.0.1"))),
+                           Field(&history::Bans::sources, testing::IsEmpty())));
 }
 
 /// Runs an attack of five bots a second for 2 s, on a clock of its own, and then until `done`.
 struct BotsOnBench {
-  explicit BotsOnBench(const std::string& behaviour)
+  explicit BotsOnBench(const std::string& behaviour, bool tls = false)
       : bench(Flaw::none, {"attack.connections_per_s=1", "attack.start_s=0", "attack.ramp_s=0",
-                           "attack.bot_behaviour=" + behaviour}) {
-    bots.emplace(bench.scenario.attacks[0], 5, bench.population.bots(0), 100, Random(1), *bench.dialer,
-                 bench.recorder);
+                           "attack.bot_behaviour=" + behaviour, fmt::format("clients.tls={}", tls)}) {
+    bots.emplace(bench.scenario.attacks[0], bench.scenario.clients, 5, bench.population.bots(0), 100,
+                 Random(1), *bench.dialer, bench.recorder);
     bench.on_packet = [this](ByteView, const packet::TcpPacket& tcp) {
-      if (tcp.destination_port != bench.stage.service.port) return;
+      if (tcp.destination_port != bench.stage.service.port) {
+        if (!tcp.payload.empty()) answered.insert({tcp.ip.destination, tcp.destination_port});
+        return;
+      }
+      if ((tcp.flags & (packet::kFin | packet::kRst)) != 0) closed.insert({tcp.ip.source, tcp.source_port});
       if (tcp.flags == packet::kAck) handshakes.insert({tcp.ip.source, tcp.source_port});
       if (!tcp.payload.empty()) payload_sizes.push_back(tcp.payload.size());
     };
@@ -128,7 +228,10 @@ struct BotsOnBench {
 
   Bench bench;
   std::optional<traffic::Bots> bots;
-  std::set<std::pair<std::uint32_t, std::uint16_t>> handshakes;
+  using Ends = std::set<std::pair<std::uint32_t, std::uint16_t>>;
+  Ends handshakes;
+  Ends answered;
+  Ends closed;
   std::vector<size_t> payload_sizes;
 };
 
@@ -158,6 +261,33 @@ TEST(Bots, BusyOnesSendRequestsAsFastAsTheyAreAnswered) {
   EXPECT_EQ(history.all<history::BotActivity>().at(0).connections, 10);
   EXPECT_THAT(history.all<Receipt>(), Each(Field(&Receipt::sender, history::Sender::bot)));
   EXPECT_EQ(attack.bench.judge().flood.bot_share_of_origin, 1);
+}
+
+TEST(Bots, OneShotOnesCloseAfterOneRequestAndHoardersStay) {
+  for (const std::string behaviour : {"one-shot", "hoard"}) {
+    BotsOnBench attack(behaviour);
+    attack.bench.run_until([&] { return attack.answered.size() == 10; });
+    if (behaviour == "one-shot") attack.bench.run_until([&] { return attack.closed.size() == 10; });
+    attack.bench.loop.run_for(100ms);
+    EXPECT_EQ(attack.bench.gateway->requests().size(), 10);
+    EXPECT_EQ(attack.closed.empty(), behaviour == "hoard");
+  }
+}
+
+TEST(Bots, SomeOnlyMakeTlsHandshakes) {
+  BotsOnBench attack("handshakes", true);
+  attack.bench.run_until([&] { return attack.closed.size() == 10; });
+  EXPECT_EQ(attack.answered.size(), 10);
+  EXPECT_THAT(attack.bench.gateway->requests(), testing::IsEmpty());
+}
+
+TEST(Bots, SleepersBehaveForThirtyFiveSecondsAndThenFlood) {
+  BotsOnBench attack("sleeper");
+  attack.bench.run_until([&] { return attack.answered.size() == 10; });
+  attack.bench.loop.run_for(100ms);
+  EXPECT_EQ(attack.bench.gateway->requests().size(), 10);
+  attack.bots->tick(35);
+  attack.bench.run_until([&] { return attack.bench.gateway->requests().size() > 1000; });
 }
 
 }  // namespace

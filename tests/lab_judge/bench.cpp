@@ -10,7 +10,8 @@ namespace seawall::lab::test {
 namespace {
 
 scenario::Scenario plain_scenario(const scenario::Overrides& settings) {
-  scenario::Overrides all{"clients.tls=false", "clients.retries=0", "origins.leaky_share=0"};
+  scenario::Overrides all{"clients.tls=false", "clients.retries=0", "origins.leaky_share=0",
+                          "origins.look_alike_share=0", "clients.borrowing_share=0"};
   all.insert(all.end(), settings.begin(), settings.end());
   return scenario::parse_scenario("[[attack]]", "the bench", all);
 }

@@ -31,12 +31,13 @@ std::vector<std::string> violations(const report::Report& report);
 
 class Bench {
  public:
-  /// `settings` are overrides of a scenario without TLS, retries or leaky answers.
+  /// `settings` are overrides of a scenario without TLS, retries, borrowers or unusual answers.
   explicit Bench(Flaw flaw = Flaw::none, const scenario::Overrides& settings = {});
   ~Bench();
 
   /// Sends requests on a slot's connection, pipelined if there are several.
   void send(size_t slot, int requests = 1);
+  traffic::Clients& clients() { return *clients_; }
   /// Runs until every request has its outcome.
   void settle();
   void run_until(const std::function<bool()>& done);
