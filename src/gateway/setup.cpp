@@ -55,7 +55,7 @@ void add_application_settings(wire::Service& out, const config::ApplicationSetti
 void add_addresses(wire::Setup& setup, const config::MeshConfig& mesh) {
   for (const config::Origin& origin : mesh.origins) {
     for (const config::Gateway& gateway : origin.gateways)
-      setup.add_hidden_addresses(gateway.address.to_string());
+      setup.add_outside_addresses(gateway.address.to_string());
     for (const auto& [service, applications] : origin.applications) {
       for (const Endpoint& application : applications)
         setup.add_hidden_addresses(application.address.to_string());
@@ -63,9 +63,6 @@ void add_addresses(wire::Setup& setup, const config::MeshConfig& mesh) {
   }
   for (const IpAddress& address : mesh.gateway.hidden_addresses)
     setup.add_hidden_addresses(address.to_string());
-  for (const Prefix& prefix : mesh.prefixes) setup.add_shown_prefixes(prefix.to_string());
-  for (const Prefix& prefix : mesh.gateway.shown_addresses) setup.add_shown_prefixes(prefix.to_string());
-  setup.add_shown_prefixes("127.0.0.1");  // a native app's OAuth redirect points there
 }
 
 }  // namespace

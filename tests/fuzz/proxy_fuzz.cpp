@@ -1,10 +1,13 @@
 // Bytes from a client or an application. However they are cut into reads they must parse the same, and what
-// the proxy writes from them must parse as exactly one message with the same body.
+// the proxy writes from them must parse as exactly one message with the same body. As a text, a
+// coded body or a WebSocket's frames, they must lose an address that is planted in them, and nothing else.
 #include <cstdlib>
 
-#include "proxy/hiding/hider.hpp"
+#include "proxy/hiding/body_masker.hpp"
+#include "proxy/hiding/frame_masker.hpp"
 #include "proxy/http/parser.hpp"
 #include "proxy/http/request.hpp"
+#include "tests/proxy_support/coder.hpp"
 
 namespace {
 
@@ -41,19 +44,63 @@ void check_message(bool is_request, std::string_view bytes, size_t read_size) {
     return;
   std::string sent;
   write_head(sent, whole.head(), whole.framing());
-  write_body(sent, whole.body(), whole.framing(), true);
+  write_body(sent, whole.body(), whole.framing(), true, whole.trailers());
   Parser received = parse(true, sent, sent.size(), used);
   expect(received.done() && used == sent.size() && received.body() == whole.body());
+  expect(received.trailers().size() == whole.trailers().size());
 }
 
-void check_hiding(std::string_view text) {
-  static const Hider hider({*IpAddress::parse("10.20.1.23"), *IpAddress::parse("fd00::17")}, {});
-  const Head request{.method = "GET", .target = "/", .fields = {{"Host", "pay.example"}}};
-  const size_t middle = text.size() / 2;
-  Head head{.fields = {{"X", std::string(text.substr(0, middle)) + " 10.20.1.23 " +
-                                 std::string(text.substr(middle))}}};
-  hider.clean_head(head, {.request = request});
-  expect(head.fields[0].value.find(" 10.20.1.23 ") == std::string::npos);
+const Hider kHider({.known = {*IpAddress::parse("10.20.1.23"), *IpAddress::parse("fd00::17")}});
+const Head kRequest{.method = "GET", .target = "/", .fields = {{"Host", "pay.example"}}};
+const Viewer kViewer{.request = kRequest};
+
+std::string masked_text(std::string_view text, size_t read_size) {
+  TextMasker masker(kHider, kViewer);
+  masker.options.may_be_wide = true;
+  std::string out;
+  for (size_t at = 0; at < text.size(); at += read_size) {
+    std::string part(text.substr(at, read_size));
+    masker.mask(part, at + read_size >= text.size());
+    out += part;
+  }
+  return out;
+}
+
+/// Nothing if it is cut. The head leaves before the first part.
+std::optional<std::string> masked_body(std::string_view coding, const std::vector<std::string>& parts) {
+  const Head head{.status = 200, .fields = {{"Content-Encoding", std::string(coding)}}};
+  BodyMasker masker(kHider, kViewer, head);
+  masker.commit(false);
+  for (const std::string& part : parts) {
+    masker.add(part, &part == &parts.back());
+    BodyMasker::Step step = masker.step();
+    while (step == BodyMasker::Step::went_on) step = masker.step();
+    if (step == BodyMasker::Step::failed) return std::nullopt;
+    if (step == BodyMasker::Step::done) break;
+  }
+  return masker.output();
+}
+
+void check_hiding(const std::string& text, size_t read_size, std::string_view coding) {
+  const std::string start = text.substr(0, text.size() / 2) + " 10.20.";
+  const std::string rest = "1.23 " + text.substr(text.size() / 2);
+  const std::string masked = masked_text(start + rest, text.size() + 20);
+  expect(masked.find(" 10.20.1.23 ") == std::string::npos && masked == masked_text(start + rest, read_size));
+
+  const test::Coder coder = test::make_coder(coding);
+  const auto spliced = masked_body(coding, {coder("\n", test::Flush::yes), coder(start, test::Flush::yes),
+                                            coder(rest, test::Flush::finish)});
+  const test::Decoded read = test::decoded(coding, spliced.value());
+  expect(read.is_whole && read.text == "\n" + masked);
+  masked_body(coding, {text.substr(0, read_size), text.substr(std::min(read_size, text.size()))});
+}
+
+void check_frames(std::string_view bytes) {
+  FrameMasker masker(kHider, kViewer);
+  std::string_view unread = bytes;
+  std::string out;
+  masker.mask(unread, out);
+  expect(out.size() <= bytes.size() && (masker.has_changed() || bytes.starts_with(out)));
 }
 
 }  // namespace
@@ -67,6 +114,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
     check_message(true, start + text, read_size);
   }
   check_message(false, "HTTP/1.1 " + text, read_size);
-  check_hiding(text);
+  check_hiding(text, read_size, test::kCodings[data[0] / 8 % 4]);
+  check_frames(text);
   return 0;
 }

@@ -26,8 +26,8 @@ void load(const std::string& certificate, const std::string& key) {
 TEST(GatewaySetup, HidesGatewaysAndApplicationsAndWhatTheOperatorAdds) {
   const auto setup =
       setup_with("[gateway]\nhidden_addresses = ['10.20.0.9']\n[gateway.service.api]\nhealth_path = '/up'\n");
-  EXPECT_THAT(setup.hidden_addresses(),
-              testing::ElementsAre(testing::StartsWith("127."), "127.0.0.1", "10.20.0.9"));
+  EXPECT_THAT(setup.hidden_addresses(), testing::ElementsAre("127.0.0.1", "10.20.0.9"));
+  EXPECT_THAT(setup.outside_addresses(), testing::ElementsAre(testing::StartsWith("127.")));
   EXPECT_EQ(setup.services(0).health_path(), "/up");
 }
 

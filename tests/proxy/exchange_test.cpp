@@ -91,8 +91,10 @@ TEST_P(Exchanges, TheApplicationLearnsTheTrueClientAndNothingForged) {
                     "Connection: X-Forwarded-For, X-Hop\r\nX-Hop: 1\r\n"));
   std::string received;
   write_head(received, application.receipts().at(0).head, {});
-  EXPECT_EQ(received, get("/", fmt::format("X-Forwarded-For: 198.51.100.7\r\nX-Forwarded-Proto: {}\r\n",
-                                           GetParam() ? "https" : "http")));
+  EXPECT_EQ(
+      received,
+      get("/", fmt::format("Via: 1.1 seawall\r\nX-Forwarded-For: 198.51.100.7\r\nX-Forwarded-Proto: {}\r\n",
+                           GetParam() ? "https" : "http")));
 }
 
 TEST_P(Exchanges, PipelinedRequestsGoInOrderOneAtATimeAndSurviveAHalfClose) {
@@ -140,7 +142,7 @@ TEST_P(Exchanges, BodiesOfEverySizeAndFramingPassUnchanged) {
 
 TEST_P(Exchanges, AClientThatExpectsContinueGetsIt) {
   application.handle([](Peer& peer, const Answer& request) {
-    return peer.send("HTTP/1.1 103 Early Hints\r\n\r\n" + answer_text(200, request.body));
+    return peer.send("HTTP/1.1 100 Continue\r\n\r\n" + answer_text(200, request.body));
   });
   Peer client = connect();
   EXPECT_EQ(client.ask("PUT / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")
@@ -376,7 +378,7 @@ TEST_P(Exchanges, AnAnswerTooLongToStoreStillReachesItsClient) {
   EXPECT_FALSE(report.has_answer());
 }
 
-TEST_P(Exchanges, APageTooLongToHoldIsMaskedAsItPasses) {
+TEST_P(Exchanges, ALongPageIsMaskedThroughout) {
   std::string page;
   std::string masked;
   for (int line = 0; line < 80'000; ++line) {
@@ -393,7 +395,7 @@ TEST_P(Exchanges, AnErrorPageCannotLeakAnAddressAcrossChunks) {
                      chunked("failed at 10.20.1.23", 3));
   });
   const auto answer = connect().ask(get("/"));
-  EXPECT_EQ(answer.value().body, "500 Oops\n");
+  EXPECT_EQ(answer.value().body, "failed at 0.0.0.0");
   EXPECT_EQ(field(answer, "X-Backend"), "0.0.0.0");
 }
 

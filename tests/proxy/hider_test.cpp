@@ -1,104 +1,120 @@
-#include "proxy/hiding/hider.hpp"
-
+#include <fmt/format.h>
 #include <gtest/gtest.h>
-#include <zlib.h>
+
+#include "base/random.hpp"
+#include "proxy/hiding/body_masker.hpp"
+#include "tests/proxy_support/coder.hpp"
 
 namespace seawall::proxy {
 namespace {
 
+using test::Flush;
+
+IpAddress address(std::string_view text) {
+  return IpAddress::parse(text).value();
+}
+
 class Hiding : public testing::Test {
  protected:
-  std::string field(const std::string& value) {
-    Head head{.fields = {{"X", value}}};
-    hider.clean_head(head, viewer());
-    return head.fields[0].value;
+  /// Also checks that the result is the same when the text comes byte by byte.
+  std::string masked(const std::string& text) {
+    const auto in_parts_of = [&](size_t size) {
+      TextMasker masker(hider, viewer);
+      masker.options.may_be_wide = true;
+      std::string out;
+      for (size_t at = 0; at < text.size(); at += size) {
+        std::string part = text.substr(at, size);
+        masker.mask(part, at + size >= text.size());
+        out += part;
+      }
+      return out;
+    };
+    EXPECT_EQ(in_parts_of(1), in_parts_of(text.size()));
+    return in_parts_of(text.size());
   }
 
-  Answer page(std::vector<Field> fields, std::string body) {
-    Answer answer{{.status = 500, .reason = "Oops", .fields = std::move(fields)}, std::move(body)};
-    hider.clean_page(answer, viewer());
-    return answer;
+  /// A body whose head has left before its first byte. Nothing if it is cut.
+  std::optional<std::string> streamed(std::string_view coding, const std::vector<std::string>& parts) {
+    const Head head{.status = 200, .fields = {{"Content-Encoding", std::string(coding)}}};
+    BodyMasker masker(hider, viewer, head);
+    masker.commit(false);
+    BodyMasker::Step step = BodyMasker::Step::needs_input;
+    for (const std::string& part : parts) {
+      masker.add(part, &part == &parts.back());
+      while ((step = masker.step()) == BodyMasker::Step::went_on) continue;
+      if (step == BodyMasker::Step::failed) break;
+    }
+    EXPECT_EQ(test::decoded(coding, masker.output()).text.find("10.20.1."), std::string::npos);
+    return step == BodyMasker::Step::done ? std::optional(masker.output()) : std::nullopt;
   }
 
-  Viewer viewer() { return {*IpAddress::parse("198.51.100.7"), true, request, ""}; }
-
-  Hider hider{{*IpAddress::parse("10.20.1.23"), *IpAddress::parse("fd00::17")},
-              {*Prefix::parse("192.0.2.0/24")}};
+  Hider hider{
+      {.known = {address("10.20.1.23"), address("fd00::17"), address("198.51.100.9"), address("127.0.0.1")},
+       .outside = {address("198.51.100.1"), address("10.0.0.1")},
+       .applications = {*Endpoint::parse("127.0.0.1:8080")}}};
   Head request{.method = "GET", .target = "/", .fields = {{"Host", "pay.example"}}};
+  Viewer viewer{true, request, ""};
 };
 
-TEST_F(Hiding, MasksEveryFormOfASecretAddress) {
+TEST_F(Hiding, MasksEveryFormInWhichServersNameThemselves) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"10.20.1.23:8080", "0.0.0.0:8080"},
       {"app10.20.1.23.", "app0.0.0.0."},
+      {"10.20.1.23.8080", "0.0.0.0.8080"},
       {"010.020.001.023", "0.0.0.0"},
-      {"0012.0024.0001.0027", "0.0.0.0"},
-      {"0x0a.0x14.0x01.0x17", "0.0.0.0"},
       {"23.1.20.10.in-addr.arpa", "0.0.0.0.in-addr.arpa"},
       {"at%2010%2E20%2e1%2E23", "at%200.0.0.0"},
       {R"(\n10\.20\.1\.23)", R"(\n0.0.0.0)"},
+      {R"("\u002010\\.20\\.1\\.23")", R"("\u00200.0.0.0")"},
       {"10&#46;20&#46;1&#46;23", "0.0.0.0"},
       {R"(\u 10.20.1.23 \10.20.1.23 %10.20.1.23)", R"(\u 0.0.0.0 \0.0.0.0 %0.0.0.0)"},
-      {"7,10.20.1.23", "7,0.0.0.0"},
-      {"ip-10-20-1-23.ec2.internal", "ip-0.0.0.0.ec2.internal"},
-      {"web-2-10-20-1-23", "web-2-0"},
-      {"10_20_1_23", "0"},
-      {"[10, 20, 1, 23]", "[0]"},
-      {"169083159", "0"},
-      {"385946634", "0"},
-      {"node-0A140117", "node-0"},
-      {"0x0a140117", "0"},
-      {"1701140a:1F90", "0:1F90"},
-      {"pool=385946634.36895.0000", "pool=0.0.0.0.36895.0000"},
-      {"[fd00::17]:80", "[0.0.0.0]:80"},
-      {"FD00:0:0:0:0:0:0:17", "0.0.0.0"},
+      {"7,10.20.1.23,10.0.0.1", "7,0.0.0.0,0.0.0.0"},
+      {"ip-10-20-1-23", "ip-0-0-0-0"},
+      {"web-2-10-20-1-23.internal", "web-2-0-0-0-0.internal"},
+      {"pool=385946634.36895.0000", "pool=0.36895.0000"},
+      {"tcp://169083159:1", "tcp://0.0.0.0:1"},
+      {"::ffff:10.20.1.23", "::ffff:0.0.0.0"},
+      {"[fd00::17]:80 node:fd00::17: down", "[::]:80 node:::: down"},
+      {"FD00:0:0:0:0:0:0:17", "::"},
+      {std::string(700, '/') + "10.20.1.23" + std::string(700, '/'),
+       std::string(700, '/') + "0.0.0.0" + std::string(700, '/')},
   };
-  for (const auto& [text, masked] : cases) EXPECT_EQ(field(text), masked);
+  for (const auto& [text, expected] : cases) EXPECT_EQ(masked(text), expected);
 }
 
 TEST_F(Hiding, PointsUrlsAtTheService) {
-  for (const std::string host :
-       {"10.20.1.23:8080", "169083159", "0x0a140117", "[fd00::17]:80", "ip-10-20-1-23.internal"}) {
-    EXPECT_EQ(field("http://" + host + "/next?a=1"), "https://pay.example/next?a=1");
-  }
-  EXPECT_EQ(field("<http://10.20.1.23/a>, <HTTPS://10.20.1.23/b>"),
-            "<https://pay.example/a>, <https://pay.example/b>");
+  for (const std::string host : {"10.20.1.23:8080", "169083159", "0x0a140117", "012.024.01.027",
+                                 "[fd00::17]:80", "ip-10-20-1-23.internal", "127.0.0.1:8080"})
+    EXPECT_EQ(masked("http://" + host + "/next?a=1"), "https://pay.example/next?a=1");
+  EXPECT_EQ(masked("[HTTPS://10.20.1.23], ws://10.20.1.23."), "[https://pay.example], wss://pay.example.");
+  EXPECT_EQ(masked(R"("http:\/\/10.20.1.23:80\/a")"), R"("https:\/\/pay.example\/a")");
 }
 
-TEST_F(Hiding, LeavesOrdinaryTextAlone) {
+TEST_F(Hiding, LeavesWhatOnlyResemblesTheAddress) {
   for (const std::string text :
-       {"Tue, 05 Jan 2027 12:52:19 GMT", "nginx/1.22.1", "/orders/12-34-56-78", "1799153539", "deadbeef",
-        "0a140117-1111-4222-8333-444455556666", "ff0a140117ff00", "2027.01.05.12", "std::bad_alloc",
-        "https://shop.example/return", "198.51.100.7", "https://192.0.2.1/"}) {
-    EXPECT_EQ(field(text), text);
+       {"169083159", "385946634", "0a140117", "0x0a140117", "[10, 20, 1, 23]", "order-10-20-1-23",
+        "Rp 10.020.001.023", "110.20.1.23", "10.20.1.230", "1.3.10.20.1.23", "10.20.1.23.4", "23.1.20.10",
+        "10.20.1.24", "2001:fd00::17", "fd00::170", "Tue, 05 Jan 2027 12:52:19 GMT",
+        "http://127.0.0.1:53682/callback"})
+    EXPECT_EQ(masked(text), text);
+}
+
+TEST_F(Hiding, AGatewaysOutsideAddressCannotBeFoundByGuessing) {
+  const std::string stored_by_an_earlier_request = "198.51.100.0 198.51.100.1 198.51.100.2";
+  EXPECT_EQ(masked(stored_by_an_earlier_request), stored_by_an_earlier_request);
+}
+
+TEST_F(Hiding, APublicAddressThatTheApplicationKnowsIsHiddenUnlessItIsAnEcho) {
+  EXPECT_EQ(masked("198.51.100.9"), "0.0.0.0");
+  for (const char* guess : {"198.51.100.9", "%3198.51.100%2e9", R"("\u003198.51.100.9")"}) {
+    viewer.request_body = guess;
+    EXPECT_EQ(masked("198.51.100.9"), "198.51.100.9");
   }
 }
 
-TEST_F(Hiding, AnEchoTreatsARightGuessLikeAWrongOne) {
-  const std::vector<std::pair<std::string, std::string>> guesses = {
-      {"10.20.1.23", "10.20.1.24"}, {"http://169083159/", "http://169083160/"},
-      {"169083159", "169083160"},   {"0a140117", "0a140118"},
-      {"10-20-1-23", "10-20-1-24"}, {"fd00::17", "fd00::18"}};
-  const auto echo_is_changed = [&](const std::string& guess) {
-    request.target = "/?guess=%" + std::to_string(30 + guess[0] - '0') + guess.substr(1);
-    if (guess[0] > '9') request.target = "/?guess=" + guess;
-    return field(guess) != guess;
-  };
-  for (const auto& [right, wrong] : guesses)
-    EXPECT_EQ(echo_is_changed(right), echo_is_changed(wrong)) << right;
-}
-
-TEST_F(Hiding, SendingTheRightAddressDoesNotUnmaskARealLeak) {
+TEST_F(Hiding, SendingAPrivateAddressDoesNotUnmaskIt) {
   request.target = "/?guess=10.20.1.23";
-  EXPECT_EQ(field("10.20.1.23"), "0.0.0.0");
-}
-
-TEST_F(Hiding, ReplacesPagesButKeepsJsonUsable) {
-  EXPECT_EQ(page({}, "<address>Server at 10.20.1.23</address>").body, "500 Oops\n");
-  EXPECT_EQ(page({}, "no such charge").body, "no such charge");
-  EXPECT_EQ(
-      page({{"Content-Type", "application/problem+json"}}, R"({"host":"10.20.1.23","n":169083159})").body,
-      R"({"host":"0.0.0.0","n":0})");
+  EXPECT_EQ(masked("10.20.1.23"), "0.0.0.0");
 }
 
 TEST_F(Hiding, ReadsUtf16) {
@@ -107,22 +123,51 @@ TEST_F(Hiding, ReadsUtf16) {
     for (const char c : text) bytes += {c, '\0'};
     return bytes;
   };
-  EXPECT_EQ(page({{"Content-Type", "application/json"}}, wide("at 10.20.1.23")).body, "500 Oops\n");
-  EXPECT_EQ(page({}, wide("harmless")).body, wide("harmless"));
+  EXPECT_EQ(masked(wide("at 10.20.1.23, 10.20.1.24")), wide("at 0000.0.0.0, 10.20.1.24"));
 }
 
-TEST_F(Hiding, LooksInsideCompressedPages) {
-  const auto packed = [](std::string_view text) {
-    Bytes bytes(200);
-    uLongf size = bytes.size();
-    compress(bytes.data(), &size, as_bytes(text).data(), text.size());
-    return std::string(as_text({bytes.data(), size}));
-  };
-  EXPECT_EQ(page({{"Content-Encoding", "deflate"}}, packed("harmless")).body, packed("harmless"));
-  const Answer leaky = page({{"Content-Encoding", "deflate"}}, packed("at 10.20.1.23"));
-  EXPECT_EQ(leaky.body, "500 Oops\n");
-  EXPECT_EQ(leaky.head.find("Content-Encoding"), nullptr);
-  EXPECT_EQ(page({{"Content-Encoding", "br"}}, "cannot be searched").body, "500 Oops\n");
+TEST_F(Hiding, ACodedStreamPassesAsItCameOrIsSplicedAtAnyBlock) {
+  for (int seed = 0; seed < 200; ++seed) {
+    Random random(seed);
+    const std::string_view coding = test::kCodings[seed % 4];
+    const bool flushes = coding == "br" || random.chance(0.5);
+    const bool leaks = random.chance(0.7);
+    const test::Coder coder = test::make_coder(coding);
+    std::vector<std::string> parts;
+    std::string text;
+    for (int i = 0; i < 6; ++i) {
+      std::string event;
+      for (size_t size = random.below(flushes ? 300 : 90'000); event.size() < size;)
+        event += fmt::format("{:x}\n", random());
+      if (leaks && i >= seed % 6) event += "at 10.20.1.23\n";
+      text += event;
+      const std::string bytes = coder(event, i == 5 ? Flush::finish : flushes ? Flush::yes : Flush::no);
+      const size_t cut = coding == "br" ? 0 : random.below(bytes.size() + 1);
+      parts.insert(parts.end(), {bytes.substr(0, cut), bytes.substr(cut)});
+    }
+    const std::string out = streamed(coding, parts).value();
+    const test::Decoded read = test::decoded(coding, out);
+    EXPECT_TRUE(read.is_whole) << seed;
+    if (!leaks) EXPECT_TRUE(out == fmt::to_string(fmt::join(parts, ""))) << seed;
+    TextMasker(hider, viewer).mask(text, true);
+    EXPECT_TRUE(read.text == text) << seed;
+  }
+}
+
+TEST_F(Hiding, AZstdFrameThatStatesItsLengthKeepsIt) {
+  const std::string start(300'000, '\n');
+  const std::string frame = test::coded("zstd", start + "10.20.1.23\n");
+  const test::Decoded read =
+      test::decoded("zstd", streamed("zstd", {frame, test::coded("zstd", "more")}).value());
+  EXPECT_TRUE(read.is_whole && read.text == start + "0000.0.0.0\nmore");
+}
+
+TEST_F(Hiding, ABrotliStreamWithoutASeamIsCutAndNotGarbled) {
+  Random random(1);
+  std::string text;
+  while (text.size() < 4000) text += static_cast<char>('j' + random.below(8));
+  const std::string bytes = test::coded("br", text + "10.20.1.23\n");
+  EXPECT_EQ(streamed("br", {bytes.substr(0, 500), bytes.substr(500)}), std::nullopt);
 }
 
 }  // namespace

@@ -98,11 +98,6 @@ TEST(Request, AnAbsoluteTargetNamesTheHost) {
   EXPECT_EQ(*head.find("Host"), "pay.example:8443");
 }
 
-TEST(Request, OnlyCodingsThatCanBeSearchedAreOffered) {
-  EXPECT_EQ(*with_fields("Accept-Encoding: br, gzip;q=0.5, zstd\r\n").find("Accept-Encoding"), "gzip;q=0.5");
-  EXPECT_EQ(*with_fields("Accept-Encoding: *\r\n").find("Accept-Encoding"), "identity");
-}
-
 TEST(RetryKey, MustBeSingleAndOfASensibleLength) {
   EXPECT_TRUE(has_valid_key_or_none(with_fields("")));
   EXPECT_TRUE(has_valid_key_or_none(with_fields("idempotency-key: " + std::string(255, 'k') + "\r\n")));

@@ -11,7 +11,6 @@ namespace wire = proxy::wire;
 wire::Setup plain_setup(const std::vector<Endpoint>& applications) {
   wire::Setup setup;
   setup.add_hidden_addresses("10.20.1.23");
-  setup.add_shown_prefixes("192.0.2.0/24");
   setup.set_idle_timeout_s(600);
   setup.set_application_timeout_s(60);
   wire::Service& service = *setup.add_services();

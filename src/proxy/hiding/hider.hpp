@@ -1,11 +1,12 @@
-// Takes an origin's addresses out of answers' heads and error pages.
+// Which addresses are kept out of a service's answers.
 //
-// Masking only the secret addresses would give them away: an outsider would have the application echo a
-// guess, and watch for the mask. So whatever is unmistakably an address is masked, secret or not. A form that
-// could be an identifier is masked only if it is secret and the request did not hold it.
+// To mask an address is to confirm it: an outsider has the application echo his guesses, and watches for the
+// mask. For a private address that is harmless, since he cannot reach it. A public one that the application
+// has no way to know, such as a gateway's outside address, is therefore never masked. See
+// journal/hiding-without-an-oracle.md.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <string>
 #include <vector>
@@ -17,7 +18,6 @@ namespace seawall::proxy {
 
 /// The outsider whom an answer is for.
 struct Viewer {
-  IpAddress address;
   bool uses_tls = false;
   const Head& request;  ///< It has a Host.
   std::string_view request_body;
@@ -25,28 +25,37 @@ struct Viewer {
 
 class Hider {
  public:
-  /// Addresses within `shown` pass, as does the viewer's own, unless they are among the `secret` ones.
-  Hider(const std::vector<IpAddress>& secret, std::vector<Prefix> shown);
+  struct Addresses {
+    std::vector<IpAddress> known;        ///< Those of the origins that an application can know.
+    std::vector<IpAddress> outside;      ///< The gateways' ends of the tunnels.
+    std::vector<Endpoint> applications;  ///< This origin's.
+    std::vector<Prefix> shown;           ///< Exempt from all of the above.
+  };
 
-  /// Points URLs at the service and masks the rest. Both return whether they changed anything.
-  bool clean_head(Head& head, const Viewer& viewer) const;
-  /// For the whole body of a redirect or an error. JSON is masked, and any other page is replaced.
-  bool clean_page(Answer& answer, const Viewer& viewer) const;
-  /// For a page too long to hold. Takes from `pending` what can be judged by now, and returns it masked.
-  std::string clean_part(std::string& pending, bool is_last, const Viewer& viewer) const;
+  /// Hides nothing.
+  Hider() = default;
+  explicit Hider(const Addresses& addresses);
+
+  [[nodiscard]] bool is_on() const { return !secrets_.empty(); }
+  [[nodiscard]] bool with_ipv6() const { return with_ipv6_; }
+
+  /// The public addresses of the origins that a request held. It is searched only when that matters, and
+  /// once.
+  using Guesses = std::optional<std::vector<IpAddress>>;
+  /// What must be masked in a text for that viewer.
+  [[nodiscard]] std::vector<Mention> find(std::string_view text, const Viewer& viewer,
+                                          Guesses& guesses) const;
 
  private:
-  bool clean_text(std::string& text, const Viewer& viewer) const;
-  [[nodiscard]] bool must_hide(const Mention& mention, const Viewer& viewer) const;
-  [[nodiscard]] bool came_from(const Viewer& viewer, const IpAddress& address) const;
+  enum class Rule : std::uint8_t { mask, mask_unless_guessed, warn };
 
-  absl::flat_hash_set<IpAddress> secret_;  // IPv4 in both byte orders
-  std::vector<Prefix> shown_;
+  [[nodiscard]] std::vector<IpAddress> find_guesses(const Viewer& viewer) const;
+  [[nodiscard]] bool is_viewers_loopback(const IpAddress& address, std::string_view after) const;
+
+  absl::flat_hash_map<IpAddress, Rule> secrets_;
+  std::vector<Endpoint> applications_;
   bool with_ipv6_ = false;
+  mutable bool has_warned_ = false;
 };
-
-bool is_compressed(const Head& head);
-/// Puts a plain page in place of one that names an address or cannot be searched.
-void replace_page(Answer& answer);
 
 }  // namespace seawall::proxy

@@ -1,9 +1,12 @@
 #include "proxy/hiding/mentions.hpp"
 
 #include <absl/strings/ascii.h>
+#include <arpa/inet.h>
 
 #include <array>
+#include <bit>
 #include <charconv>
+#include <cstring>
 #include <optional>
 
 #include "proxy/http/text.hpp"
@@ -12,131 +15,217 @@ namespace seawall::proxy {
 namespace {
 
 using Text = std::string_view;
+using Wanted = absl::FunctionRef<bool(const Mention&)>;
 
 template <class Test>
 size_t run_length(Text text, Test test) {
   return std::ranges::find_if_not(text, test) - text.begin();
 }
 
-std::optional<std::uint32_t> to_number(Text digits, int base) {
-  std::uint32_t value = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value, base);
-  return error == std::errc() && end == digits.end() ? std::optional(value) : std::nullopt;
+template <class Test>
+size_t final_run_length(Text text, Test test) {
+  return std::find_if_not(text.rbegin(), text.rend(), test) - text.rbegin();
 }
 
-/// Takes "10", "010", "0012" or "0x0a" from the front.
-std::optional<std::uint32_t> take_octet(Text& text) {
-  const bool is_hex = starts_ignoring_case(text, "0x");
-  if (is_hex) text.remove_prefix(2);
-  const size_t digits = run_length(text, is_hex ? absl::ascii_isxdigit : absl::ascii_isdigit);
-  const bool is_octal = digits == 4 && text.starts_with('0');
-  if (digits > 3 && !is_octal) return std::nullopt;
-  const auto value = to_number(text.substr(0, digits), is_hex ? 16 : is_octal ? 8 : 10);
-  text.remove_prefix(digits);
-  return value <= 255U ? value : std::nullopt;
+/// Whether it ends in "%20" or "\u0020" and the like, whose digits are not part of the word that follows.
+bool ends_in_escape(Text text) {
+  static constexpr std::array<std::pair<Text, size_t>, 4> kEscapes = {
+      {{"%", 2}, {"%25", 2}, {"\\x", 2}, {"\\u", 4}}};
+  const size_t digits =
+      final_run_length(text.substr(text.size() - std::min<size_t>(text.size(), 4)), absl::ascii_isxdigit);
+  return std::ranges::any_of(kEscapes, [&](const auto& escape) {
+    return digits >= escape.second && text.substr(0, text.size() - escape.second).ends_with(escape.first);
+  });
 }
 
-/// Takes a separator from the front, and returns '.' for each way to write a dot, or 0 if there is none.
+/// Takes a separator from the front. Returns '-', or '.' for each way to write a dot, or 0 if there is none.
 char take_separator(Text& text) {
-  static constexpr std::array<Text, 10> kDots = {".",     "%2e",   "%252e",  "\\.",      "\\u002e",
+  static constexpr std::array<Text, 10> kDots = {"%2e",   "%252e", "\\.",    "\\\\.",    "\\u002e",
                                                  "\\x2e", "&#46;", "&#x2e;", "&period;", "[.]"};
-  if (text.empty() || absl::ascii_isalnum(text[0])) return 0;
+  if (text.empty()) return 0;
+  if (const char plain = text[0]; plain == '.' || plain == '-') {
+    text.remove_prefix(1);
+    return plain;
+  }
   for (const Text dot : kDots) {
-    if (!starts_ignoring_case(text, dot)) continue;
+    if (dot[0] != text[0] || !starts_ignoring_case(text, dot)) continue;
     text.remove_prefix(dot.size());
     return '.';
   }
-  const char separator = text[0];
-  if (separator != '-' && separator != '_' && separator != ',') return 0;
-  text.remove_prefix(text.starts_with(", ") ? 2 : 1);
-  return separator;
+  return 0;
 }
 
 /// Each of these readers gets the text before a place and the text from there on.
 std::optional<Mention> read_quad(Text before, Text from) {
+  const bool may_be_padded = from[0] == '0';  // an amount pads every group but its first
   Text rest = from;
   std::uint32_t value = 0;
-  bool dotted = true;
+  char separator = 0;
   for (int i = 0; i < 4; ++i) {
     if (i > 0) {
-      const char separator = take_separator(rest);
-      if (separator == 0) return std::nullopt;
-      dotted = dotted && separator == '.';
+      const char next = take_separator(rest);
+      if (next == 0 || (i > 1 && next != separator)) return std::nullopt;
+      separator = next;
     }
-    const auto octet = take_octet(rest);
-    if (!octet) return std::nullopt;
-    value = value << 8 | *octet;
+    const size_t digits = run_length(rest.substr(0, 4), absl::ascii_isdigit);
+    if (digits == 0 || digits > 3 || (digits > 1 && rest[0] == '0' && !may_be_padded)) return std::nullopt;
+    std::uint32_t octet = 0;
+    for (const char digit : rest.substr(0, digits)) octet = octet * 10 + (digit - '0');
+    if (octet > 255) return std::nullopt;
+    value = value << 8 | octet;
+    rest.remove_prefix(digits);
   }
-  const bool is_host_name =
-      before.ends_with("ip-") || (before.ends_with("//") && (rest.starts_with('.') || rest.starts_with(':')));
-  return Mention{before.size(), from.size() - rest.size(), IpAddress::from_v4(value), dotted || is_host_name};
+  const Text after_dot = rest.starts_with('.') ? rest.substr(1, 8) : Text();
+  if (separator == '-') {
+    const bool is_host_name = before.ends_with("ip-") || before.ends_with("//") ||
+                              (!after_dot.empty() && absl::ascii_isalpha(after_dot[0]));
+    if (!is_host_name) return std::nullopt;
+  } else {  // a longer row of groups is an amount, a version or an OID, unless the last is a port
+    const size_t next_digits = run_length(after_dot, absl::ascii_isdigit);
+    const bool follows_group =
+        before.ends_with('.') && before.size() > 1 && absl::ascii_isdigit(before.end()[-2]);
+    if (follows_group || (next_digits > 0 && next_digits < 4)) return std::nullopt;
+  }
+  if (starts_ignoring_case(after_dot, "in-addr")) value = __builtin_bswap32(value);
+  return Mention{before.size(), from.size() - rest.size(), IpAddress::from_v4(value),
+                 separator == '-' ? "0-0-0-0" : "0.0.0.0"};
 }
 
-/// A whole word that is one 32-bit number, in decimal or in hex.
-std::optional<Mention> read_number(Text before, Text from) {
-  const Text word = from.substr(0, run_length(from.substr(0, 12), absl::ascii_isalnum));
-  const Text after = from.substr(word.size());
-  if (word.size() < 7 || word.size() > 10) return std::nullopt;
-  const bool starts_uuid = after.size() > 10 && after[0] == '-' && after[5] == '-' && after[10] == '-';
-  if (starts_uuid) return std::nullopt;
-  std::optional<std::uint32_t> value;
-  if (starts_ignoring_case(word, "0x")) {
-    value = to_number(word.substr(2), 16);
-  } else if (word.size() > 8) {
-    value = to_number(word, 10);
-  } else {
-    value = to_number(word, 16);
-  }
-  if (!value) return std::nullopt;
-  const size_t port_digits = after.starts_with('.') ? run_length(after.substr(1), absl::ascii_isdigit) : 0;
-  const bool is_cookie = port_digits > 0 && after.substr(1 + port_digits).starts_with(".0000");
-  const bool is_host = before.ends_with("://") && !after.starts_with('.') && !after.starts_with('-');
-  return Mention{before.size(), word.size(), IpAddress::from_v4(*value), is_cookie || is_host};
+/// A URL's host may be one number, or be written in hex or octal.
+std::optional<Mention> read_numeric_host(Text before, Text from) {
+  const auto belongs = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '-'; };
+  const std::string host(from.substr(0, run_length(from.substr(0, 24), belongs)));
+  in_addr address{};
+  if (!before.ends_with("://") || inet_aton(host.c_str(), &address) == 0) return std::nullopt;
+  return Mention{before.size(), host.size(), IpAddress::from_v4(ntohl(address.s_addr)),
+                 host.size() < 7 ? "0" : "0.0.0.0"};
 }
 
-std::optional<Mention> read_ipv6(Text before, Text from) {
+/// "ADDRESS.PORT.0000", with both numbers in the wrong byte order. `from` begins at the last dot.
+std::optional<Mention> read_big_ip_cookie(Text before, Text from) {
+  if (!from.starts_with(".0000")) return std::nullopt;
+  const auto last_digits = [&] {
+    return final_run_length(before.substr(before.size() - std::min<size_t>(before.size(), 11)),
+                            absl::ascii_isdigit);
+  };
+  before.remove_suffix(last_digits());
+  if (!before.ends_with('.')) return std::nullopt;
+  before.remove_suffix(1);
+  const size_t digits = last_digits();
+  std::uint32_t value = 0;
+  if (std::from_chars(before.end() - digits, before.end(), value).ec != std::errc()) return std::nullopt;
+  return Mention{before.size() - digits, digits, IpAddress::from_v4(__builtin_bswap32(value)), "0"};
+}
+
+std::optional<Mention> read_ipv6(Text before, Text from, Wanted is_wanted) {
+  if (before.ends_with(':')) {  // a label may stand before it, but not another group
+    const Text label = before.substr(0, before.size() - 1);
+    const Text end = label.substr(label.size() - std::min<size_t>(label.size(), 5));
+    const size_t digits = final_run_length(end, absl::ascii_isxdigit);
+    if (label.ends_with(':') ||
+        (digits > 0 && digits < 5 && digits == final_run_length(end, absl::ascii_isalnum)))
+      return std::nullopt;
+  }
   const auto belongs = [](char c) { return absl::ascii_isxdigit(c) || c == ':'; };
   Text word = from.substr(0, run_length(from.substr(0, 46), belongs));
-  if (word.size() < 5 || (word.size() < from.size() && absl::ascii_isalnum(from[word.size()]))) {
-    return std::nullopt;
-  }
   // The last group may be a port, or the colon that ends a phrase.
-  for (int attempt = 0; attempt < 2 && word.find(':') != Text::npos; ++attempt) {
-    if (const auto address = IpAddress::parse(word))
-      return Mention{before.size(), word.size(), *address, true};
-    word = word.substr(0, word.rfind(':'));
+  for (int attempt = 0; attempt < 2; ++attempt, word = word.substr(0, word.rfind(':'))) {
+    if (word.find("::") == Text::npos && std::ranges::count(word, ':') < 7) break;
+    const auto address = IpAddress::parse(word);
+    if (!address) continue;
+    if (const Mention mention{before.size(), word.size(), *address, "::"}; is_wanted(mention)) return mention;
   }
   return std::nullopt;
 }
 
-/// The length of a leading "%20" or "\n" and the like, whose letters are not part of the word that follows.
-size_t escape_length(Text text) {
-  if (text.starts_with('%') || text.starts_with("\\x")) return text[0] == '%' ? 3 : 4;
-  if (text.starts_with("\\u")) return 6;
-  return text.starts_with('\\') ? 2 : 0;
+/// `anchor` is the last byte of what may be an address's first group, or a slash before a host.
+std::optional<Mention> read_at(Text text, size_t anchor, Wanted is_wanted) {
+  const auto read = [&](auto reader, size_t start) {
+    const std::optional<Mention> mention = reader(text.substr(0, start), text.substr(start));
+    return mention && is_wanted(*mention) ? mention : std::nullopt;
+  };
+  if (text[anchor] == '/') return read(read_numeric_host, anchor + 2);
+  const bool is_ipv6 = text[anchor + 1] == ':';
+  const auto in_group = is_ipv6 ? absl::ascii_isxdigit : absl::ascii_isdigit;
+  for (size_t start = anchor; anchor - start < (is_ipv6 ? 4U : 3U); --start) {
+    const bool is_first = start == 0 || !in_group(text[start - 1]);
+    if (is_first || ends_in_escape(text.substr(0, start))) {
+      const auto mention =
+          is_ipv6 ? read_ipv6(text.substr(0, start), text.substr(start), is_wanted) : read(read_quad, start);
+      if (mention) return mention;
+    }
+    if (is_first) break;
+  }
+  return read(read_big_ip_cookie, anchor + 1);
+}
+
+constexpr size_t kLanes = 16;
+constexpr size_t kLookahead = 5;
+using Lanes = std::uint8_t __attribute__((vector_size(kLanes)));
+
+/// Tests sixteen places at once, and rules out nearly all of them: amounts, dates and times among the rest.
+/// Returns a byte for each, which is not 0 at an anchor.
+std::array<std::uint64_t, 2> find_anchors(const char* text, bool with_ipv6) {
+  const auto at = [&](size_t offset) {
+    Lanes lanes;
+    std::memcpy(&lanes, text + offset, kLanes);
+    return lanes;
+  };
+  const auto within = [](Lanes lanes, std::uint8_t first, std::uint8_t last) {
+    return lanes - first <= static_cast<std::uint8_t>(last - first);
+  };
+  const auto digit = [&](size_t offset) { return within(at(offset), '0', '9'); };
+  const auto separator = [&](size_t offset) { return within(at(offset), '-', '.'); };
+  const auto hex = [&](size_t offset) { return digit(offset) | within(at(offset) | 0x20, 'a', 'f'); };
+  const auto escape = [&](size_t offset) {
+    return within(at(offset), '%', '&') | within(at(offset), '[', '\\');
+  };
+  const auto goes_on = separator(3) | separator(4) | separator(5) | ((at(2) == '0') & (at(5) == '0'));
+  auto found = digit(0) & ((separator(1) & digit(2) & goes_on) | escape(1));
+  found |= (at(0) == '/') & (at(1) == '/') & digit(2);
+  if (with_ipv6) found |= hex(0) & (at(1) == ':') & (hex(2) | (at(2) == ':'));
+  return std::bit_cast<std::array<std::uint64_t, 2>>(found & 1);
 }
 
 }  // namespace
 
-std::vector<Mention> find_mentions(std::string_view text, bool with_ipv6) {
+std::vector<Mention> find_mentions(std::string_view text, bool with_ipv6, Wanted is_wanted) {
+  static_assert(std::endian::native == std::endian::little);
   std::vector<Mention> mentions;
-  size_t fresh_start = 0;  // a word begins here, whatever stands before it
-  for (size_t at = 0; at < text.size();) {
-    const Text before = text.substr(0, at);
-    const Text from = text.substr(at);
-    const char last = at == fresh_start ? ' ' : before.back();
-    std::optional<Mention> found;
-    if (absl::ascii_isdigit(from[0]) && !absl::ascii_isdigit(last)) found = read_quad(before, from);
-    if (!found && absl::ascii_isxdigit(from[0]) && !absl::ascii_isalnum(last)) {
-      if (with_ipv6) found = read_ipv6(before, from);
-      if (!found) found = read_number(before, from);
+  size_t taken = 0;
+  const auto search = [&](const char* bytes, size_t offset) {
+    const auto anchors = find_anchors(bytes, with_ipv6);
+    if ((anchors[0] | anchors[1]) == 0) return;
+    for (size_t half = 0; half < 2; ++half) {
+      for (std::uint64_t bits = anchors[half]; bits != 0; bits &= bits - 1) {
+        const size_t anchor = offset + 8 * half + std::countr_zero(bits) / 8;
+        const auto mention = anchor < taken ? std::nullopt : read_at(text, anchor, is_wanted);
+        if (!mention || mention->offset < taken) continue;
+        mentions.push_back(*mention);
+        taken = mention->offset + mention->length;
+      }
     }
-    if (found) mentions.push_back(*found);
-    if (const size_t escape = escape_length(from)) fresh_start = at + escape;
-    // A doubtful mention must not swallow the start of a certain one, as in "7,10.1.2.3".
-    at += found && found->unmistakable ? found->length : 1;
-  }
+  };
+  std::array<char, 3 * kLanes> padded{};
+  const size_t last = text.size() < kLookahead ? 0 : (text.size() - kLookahead) / kLanes * kLanes;
+  text.copy(padded.data(), padded.size(), last);
+  for (size_t at = 0; at < text.size(); at += kLanes) search(at < last ? &text[at] : &padded[at - last], at);
   return mentions;
+}
+
+size_t undecided_tail(std::string_view text, bool with_ipv6) {
+  const auto in_word = [](char c) {
+    return absl::ascii_isalnum(c) || c == '\0' || Text(".-_:/\\%&#;[]").find(c) != Text::npos;
+  };
+  text.remove_prefix(text.size() - std::min(text.size(), kMentionReach));
+  const Text word = text.substr(text.size() - final_run_length(text, in_word));
+  std::string letters(word);
+  std::erase(letters, '\0');
+  const auto begins = [&](Text scheme) { return !letters.empty() && starts_ignoring_case(scheme, letters); };
+  const bool may_begin_url = begins("https") || begins("wss") || letters.find(':') != Text::npos;
+  return may_begin_url || std::ranges::any_of(letters, with_ipv6 ? absl::ascii_isxdigit : absl::ascii_isdigit)
+             ? word.size()
+             : 0;
 }
 
 }  // namespace seawall::proxy

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "ledger/request.hpp"
+#include "proxy/http/forwarding.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -35,29 +36,6 @@ bool make_target_relative(Head& head) {
   return true;
 }
 
-/// CGI and its heirs read '_' in a name as '-', so that spelling counts too.
-bool describes_client(const Field& field) {
-  static constexpr std::array<std::string_view, 6> kStarts = {"forwarded",   "x-forwarded",    "x-real-ip",
-                                                              "x-client-ip", "true-client-ip", "client-cert"};
-  const auto same_letter = [](char wanted, char c) {
-    return wanted == (c == '_' ? '-' : absl::ascii_tolower(c));
-  };
-  return std::ranges::any_of(kStarts, [&](std::string_view start) {
-    return std::ranges::equal(start, std::string_view(field.name).substr(0, start.size()), same_letter);
-  });
-}
-
-/// Error pages are searched for addresses, so the application may use only codings that we can undo.
-void narrow_codings(Field& accept_encoding) {
-  std::string kept;
-  for (const std::string_view item : list_items(accept_encoding.value)) {
-    if (starts_ignoring_case(item, "gzip") || starts_ignoring_case(item, "deflate")) {
-      kept.append(kept.empty() ? "" : ", ").append(item);
-    }
-  }
-  accept_encoding.value = kept.empty() ? "identity" : kept;
-}
-
 std::string_view without_quotes(std::string_view key) {
   const bool quoted = key.size() >= 2 && key.starts_with('"') && key.ends_with('"');
   return quoted ? key.substr(1, key.size() - 2) : key;
@@ -78,7 +56,7 @@ std::optional<Refusal> prepare_request(Head& head, const Sender& sender) {
   const size_t hosts = head.count("Host");
   if (hosts > 1 || (hosts == 0 && head.version >= 11)) return Refusal::malformed;
   const size_t keys = head.count(kKeyField);
-  head.remove_hop_by_hop();
+  begin_next_hop(head);
   if (head.count(kKeyField) != keys) return Refusal::bad_key;  // Connection named it
   if (!make_target_relative(head)) return Refusal::malformed;
   // Without a Host, an application would name itself in redirects.
@@ -86,9 +64,6 @@ std::optional<Refusal> prepare_request(Head& head, const Sender& sender) {
   if (!is_authority(*head.find("Host"))) return Refusal::malformed;
 
   std::erase_if(head.fields, describes_client);
-  for (Field& field : head.fields) {
-    if (field.is("Accept-Encoding")) narrow_codings(field);
-  }
   head.fields.push_back({"X-Forwarded-For", sender.address.to_string()});
   head.fields.push_back({"X-Forwarded-Proto", sender.uses_tls ? "https" : "http"});
   if (sender.certificate) {  // RFC 9440

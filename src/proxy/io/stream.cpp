@@ -193,12 +193,13 @@ Io Stream::try_send(std::string_view& bytes) {
   return Io::done;
 }
 
-Task<Io> Stream::send(std::string_view bytes, Duration patience) {
+Task<Io> Stream::send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile) {
   Instant deadline = Fiber::kNever;
   while (true) {
     const size_t before = bytes.size();
     if (const Io result = try_send(bytes); result != Io::blocked) co_return result;
-    if (deadline == Fiber::kNever || bytes.size() < before) deadline = Clock::now() + patience;
+    const bool other_moved = meanwhile != nullptr && (*meanwhile)();
+    if (deadline == Fiber::kNever || other_moved || bytes.size() < before) deadline = Clock::now() + patience;
     if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
   }
 }

@@ -3,6 +3,7 @@
 
 #include <openssl/bio.h>
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -57,8 +58,9 @@ class Stream final : Poller::Listener {
   bool must_give_way();
   /// Removes what was sent from the front of `bytes`. After `blocked`, offer the same bytes again.
   Io try_send(std::string_view& bytes);
-  /// Gives up if the peer takes nothing for as long as `patience`.
-  Task<Io> send(std::string_view bytes, Duration patience);
+  /// Gives up if the peer takes nothing for as long as `patience`. `meanwhile` is called before each wait,
+  /// and renews the patience by returning true.
+  Task<Io> send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile = nullptr);
 
   /// Asks the kernel, not the last events, whether the peer has neither closed nor sent anything.
   bool is_quiet();

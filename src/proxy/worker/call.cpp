@@ -2,10 +2,10 @@
 
 #include <charconv>
 
+#include "proxy/http/forwarding.hpp"
+
 namespace seawall::proxy {
 namespace {
-
-constexpr int kMaxInterimAnswers = 16;
 
 std::optional<Duration> announced_idle_timeout(const Head& head) {
   const std::string* keep_alive = head.find("Keep-Alive");
@@ -29,88 +29,114 @@ Call::Call(Context& context, Fiber& fiber, Pool::Lease& lease, IncomingRequest& 
       lease_(lease),
       application_(lease.stream()),
       request_(request),
-      answer_(Parser::for_answer(request.head().method)) {}
+      framing_(request.parser().framing()),
+      answer_(Parser::for_answer(request.head().method)) {
+  // A body that is already whole gets a plain length, which every application understands.
+  if (framing_.kind == Framing::Kind::chunked && !request.is_long() && request.parser().trailers().empty())
+    framing_ = Framing::of_length(request.start_of_body().size());
+  write_head(outgoing_, request.head(), framing_);
+  write_body(outgoing_, request.start_of_body(), framing_, false);
+  take_tail();
+  request_.restart_clock();
+}
+
+void Call::take_tail() {
+  Parser& parser = request_.parser();
+  if (parser.done()) std::erase_if(parser.trailers(), describes_client);
+  write_body(outgoing_, request_.tail(), framing_, parser.done(), parser.trailers());
+  request_.tail().clear();
+  unsent_ = outgoing_;
+}
+
+bool Call::upload() {
+  bool moved = false;
+  while (is_uploading_) {
+    const size_t before = unsent_.size();
+    const Io result = application_.try_send(unsent_);
+    moved |= unsent_.size() < before;
+    if (result == Io::blocked) {
+      was_held_up_ = true;
+      break;
+    }
+    if (std::exchange(was_held_up_, false)) request_.restart_clock();
+    sent_whole_ = result == Io::done && request_.parser().done();
+    is_uploading_ = result == Io::done && !sent_whole_;  // after a failure an answer may still be there
+    outgoing_.clear();
+    if (!is_uploading_ || request_.client().must_give_way()) break;
+    bool blocked = false;
+    client_trouble_ = request_.read_tail(blocked);
+    if (client_trouble_) {
+      is_uploading_ = false;
+      if (has_final_head_) application_.finish_sending();  // or it would wait for the rest
+    }
+    if (blocked || client_trouble_) break;
+    take_tail();
+  }
+  return moved;
+}
 
 void Call::parse() {
-  while (true) {
-    application_.input.consume(answer_.feed(application_.input.view()));
-    const int status = answer_.head().status;
-    const bool is_interim = answer_.done() && status / 100 == 1 && status != 101;
-    if (!is_interim || ++interim_answers_ > kMaxInterimAnswers) return;
+  application_.input.consume(answer_.feed(application_.input.view()));
+  if (!has_final_head_ && answer_.state() != Parser::State::in_head && answer_.head().status >= 200) {
+    has_final_head_ = true;
+    idle_timeout_ = announced_idle_timeout(answer_.head());
+  }
+  if (has_final_head_ && answer_.done() && sent_whole_ && answer_.keeps_alive() && application_.input.empty())
+    lease_.give_back(idle_timeout_);
+}
+
+Io Call::try_read() {
+  if (application_.must_give_way()) return Io::blocked;
+  const Io result = application_.try_receive();
+  if (result == Io::done) parse();
+  if (result == Io::closed) answer_.feed_end();
+  if (answer_.failed()) return Io::failed;
+  return result == Io::closed ? Io::done : result;
+}
+
+Task<std::optional<Trouble>> Call::read_head() {
+  if (answer_.done()) {
     answer_ = Parser::for_answer(request_.head().method);
-  }
-}
-
-bool Call::interrupted() {
-  Io result = Io::done;
-  while (answer_.state() == Parser::State::in_head && (result = application_.try_receive()) == Io::done)
     parse();
-  return result != Io::blocked;
-}
-
-Task<std::optional<Trouble>> Call::send_request() {
-  // A body that is already whole gets a plain length, which every application understands.
-  Framing framing = request_.parser().framing();
-  if (framing.kind == Framing::Kind::chunked && !request_.is_long()) {
-    framing = Framing::of_length(request_.start_of_body().size());
   }
-  std::string bytes;
-  write_head(bytes, request_.head(), framing);
-  write_body(bytes, request_.start_of_body(), framing, false);
-  request_.restart_clock();
-  while (true) {
-    write_body(bytes, request_.tail(), framing, request_.parser().done());
-    request_.tail().clear();
-    std::string_view unsent = bytes;
-    for (Io result = Io::blocked; (result = application_.try_send(unsent)) != Io::done;) {
-      if (result == Io::failed || interrupted()) co_return std::nullopt;  // an answer may still be there
-      if (!co_await fiber_.wait(Clock::now() + context_.application_timeout)) {
-        co_return Trouble{Refusal::application_timeout};
-      }
-      request_.restart_clock();
-    }
-    sent_whole_ = request_.parser().done();
-    if (sent_whole_) co_return std::nullopt;
-    bytes.clear();
-    if (request_.client().must_give_way()) co_await fiber_.wait(Fiber::kNever);
-    bool blocked = false;
-    if (const auto trouble = request_.read_tail(blocked)) co_return trouble;
-    if (interrupted()) co_return std::nullopt;
-    if (blocked && !co_await fiber_.wait(request_.deadline())) {
-      co_return Trouble{Refusal::too_slow, Ending::stalled};
-    }
-  }
-}
-
-Task<std::optional<Trouble>> Call::send_and_read_head() {
-  if (const auto trouble = co_await send_request()) co_return trouble;
-  const Instant deadline = Clock::now() + context_.application_timeout;
+  Instant deadline = Clock::now() + context_.application_timeout;
   while (answer_.state() == Parser::State::in_head) {
-    const Io result = co_await application_.receive(deadline);
-    if (result == Io::blocked) co_return Trouble{Refusal::application_timeout};
-    if (result != Io::done) co_return Trouble{Refusal::outcome_unknown};
-    parse();
+    if (upload()) deadline = Clock::now() + context_.application_timeout;
+    const Io result = try_read();
+    if (result == Io::failed) co_return Trouble{Refusal::outcome_unknown};
+    if (result == Io::done) continue;
+    if (client_trouble_) co_return client_trouble_;
+    const bool awaits_client = is_uploading_ && unsent_.empty();
+    if (!co_await fiber_.wait(awaits_client ? request_.deadline() : deadline)) {
+      co_return awaits_client ? Trouble{Refusal::too_slow, Ending::stalled}
+                              : Trouble{Refusal::application_timeout};
+    }
   }
   const int status = answer_.head().status;
-  if (answer_.failed() || status < 200 || status > 599) co_return Trouble{Refusal::outcome_unknown};
-  idle_timeout_ = announced_idle_timeout(answer_.head());
+  if (answer_.failed() || status < 100 || status > 599) co_return Trouble{Refusal::outcome_unknown};
+  if (client_trouble_ && !answer_.done()) application_.finish_sending();
   co_return std::nullopt;
 }
 
-Task<bool> Call::read_more() {
-  const Io result = co_await application_.receive(Clock::now() + context_.application_timeout);
-  if (result == Io::done) {
-    application_.input.consume(answer_.feed(application_.input.view()));
-  } else if (result == Io::closed) {
-    answer_.feed_end();
-  } else {
-    co_return false;
+Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
+  Instant deadline = Clock::now() + patience;
+  while (true) {
+    if (upload()) deadline = Clock::now() + patience;
+    if (const Io result = try_read(); result != Io::blocked) co_return result;
+    if (for_client && request_.client().was_reset()) co_return Io::failed;
+    if (!co_await fiber_.wait(std::min(until, deadline)))
+      co_return until < deadline ? Io::blocked : Io::failed;
   }
-  co_return !answer_.failed();
 }
 
-void Call::finish() {
-  if (sent_whole_ && answer_.keeps_alive() && application_.input.empty()) lease_.give_back(idle_timeout_);
+Task<> Call::finish_upload() {
+  Instant deadline = Clock::now() + context_.application_timeout;
+  while (true) {
+    if (upload()) deadline = Clock::now() + context_.application_timeout;
+    if (!is_uploading_ ||
+        !co_await fiber_.wait(std::min(deadline, unsent_.empty() ? request_.deadline() : deadline)))
+      co_return;
+  }
 }
 
 }  // namespace seawall::proxy

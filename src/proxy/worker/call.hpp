@@ -1,4 +1,5 @@
-// The application's side of one request: sending it, once, and reading the answer.
+// The application's side of one request: sending it, once, and reading the answer. Both go on at the same
+// time, since an application may begin to answer before it has read the request.
 #pragma once
 
 #include "proxy/worker/incoming_request.hpp"
@@ -10,32 +11,45 @@ class Call {
   /// The lease holds a connection, and must outlive this.
   Call(Context& context, Fiber& fiber, Pool::Lease& lease, IncomingRequest& request);
 
-  /// Sends the request and reads the head of its answer. After any trouble the request may have arrived.
-  Task<std::optional<Trouble>> send_and_read_head();
-  /// Adds to the answer's body, or completes it. False if the answer was cut.
-  Task<bool> read_more();
-  /// Call once the answer is whole. Keeps the connection for another request if it is in a clean state.
-  void finish();
+  /// Reads the answer's next head, which may be an interim one.
+  Task<std::optional<Trouble>> read_head();
+  /// Adds to the answer's body, or completes it. `blocked` if nothing came by `until`, and `failed` if the
+  /// answer was cut or nothing moved for as long as `patience`. With `for_client`, its reset is a failure
+  /// too.
+  Task<Io> read_more(Instant until, Duration patience, bool for_client);
 
-  Parser& answer() { return answer_; }
+  /// Passes on what it can of the request without waiting. Returns whether anything moved.
+  bool upload();
+  [[nodiscard]] bool is_uploading() const { return is_uploading_; }
+  /// For an application that has answered and reads on.
+  Task<> finish_upload();
   [[nodiscard]] bool sent_whole() const { return sent_whole_; }
 
+  Parser& answer() { return answer_; }
+
  private:
-  Task<std::optional<Trouble>> send_request();
-  /// Parses what has arrived, skipping interim answers.
+  void take_tail();
+  Io try_read();
+  /// Gives the connection back as soon as the exchange on it is over and has left it clean.
   void parse();
-  /// Whether the application has answered or hung up, which ends an upload early.
-  bool interrupted();
 
   Context& context_;
   Fiber& fiber_;
   Pool::Lease& lease_;
   Stream& application_;
   IncomingRequest& request_;
-  Parser answer_;
-  std::optional<Duration> idle_timeout_;
+
+  Framing framing_;
+  std::string outgoing_;
+  std::string_view unsent_;  // the end of outgoing_
+  bool is_uploading_ = true;
+  bool was_held_up_ = false;  // by the application, which is not the client's fault
   bool sent_whole_ = false;
-  int interim_answers_ = 0;
+  std::optional<Trouble> client_trouble_;
+
+  Parser answer_;
+  bool has_final_head_ = false;
+  std::optional<Duration> idle_timeout_;
 };
 
 }  // namespace seawall::proxy

@@ -46,12 +46,15 @@ class HeldBytes {
   HeldBytes& operator=(const HeldBytes&) = delete;
   ~HeldBytes() { total_ -= own_; }
 
+  /// What is held by choice gives way first.
+  enum class Need : std::uint8_t { must_hold, can_do_without };
+
   /// False if the worker holds too much to let this body grow further. Small bodies always fit.
-  bool grow_to(size_t bytes) {
+  bool grow_to(size_t bytes, Need need = Need::must_hold) {
     constexpr size_t kAlwaysFits = size_t{32} << 10;
     constexpr size_t kWorkerLimit = size_t{256} << 20;
     total_ += bytes - std::exchange(own_, bytes);
-    return bytes <= kAlwaysFits || total_ <= kWorkerLimit;
+    return bytes <= kAlwaysFits || total_ <= (need == Need::must_hold ? kWorkerLimit : kWorkerLimit / 2);
   }
 
  private:

@@ -1,6 +1,7 @@
 #include "proxy/worker/exchange.hpp"
 
 #include "ledger/request.hpp"
+#include "proxy/http/forwarding.hpp"
 #include "proxy/stored_answer.hpp"
 
 namespace seawall::proxy {
@@ -41,6 +42,10 @@ Task<Next> Exchange::serve() {
   if (lookahead_ && lookahead_->empty()) lookahead_.reset();
   if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
   if (!has_valid_key_or_none(request_.head())) co_return co_await refuse({Refusal::bad_key});
+  if (auto answer = count_hop(request_.head())) {
+    outcome_ = "last_hop";
+    co_return co_await reply_.send_whole(std::move(*answer));
+  }
   // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
   waited_in_vain_ = history_.waited_behind;
   if (waited_in_vain_) co_return co_await refuse({waited_in_vain_});

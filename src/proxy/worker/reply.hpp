@@ -21,16 +21,24 @@ class Reply {
 
   Task<Next> send_whole(Answer answer);
 
+  /// A 1xx answer, which an HTTP/1.0 client is spared. Should the client be gone, the next send finds out.
+  Task<> send_interim(const Head& head);
+  /// After a 101, parts go out as they are until the connection ends.
+  void begin_tunnel(const Head& head);
   /// For an answer in parts. The head leaves with the first of them.
   void begin(Head head, std::optional<std::uint64_t> length);
   /// Returns an ending if the client is gone, or has taken nothing for as long as `patience`.
-  Task<Next> send_part(std::string_view part, bool is_last, Duration patience);
+  Task<Next> send_part(std::string_view part, bool is_last, Duration patience,
+                       const std::vector<Field>& trailers);
   /// Once the last part has been sent.
-  [[nodiscard]] Next next() const { return next_; }
+  [[nodiscard]] Next next() const { return broken_ ? broken_ : next_; }
 
   /// 0 until the answer has begun.
   [[nodiscard]] int status() const { return status_; }
   [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
+
+  /// Called while the client takes nothing, so that the other direction flows. Returns whether it moved.
+  std::function<bool()> while_blocked;
 
  private:
   /// Decides whether the connection stays open, and says so in the head.
@@ -43,6 +51,7 @@ class Reply {
   Framing framing_;
   std::string unsent_;
   Next next_;
+  Next broken_;  // nothing is sent after that
   bool moves_on_ = false;
   int status_ = 0;
   std::uint64_t sent_bytes_ = 0;

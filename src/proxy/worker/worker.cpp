@@ -12,6 +12,7 @@
 
 #include "base/cadence.hpp"
 #include "base/error.hpp"
+#include "proxy/worker/hiding_setup.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -19,15 +20,6 @@ namespace {
 constexpr Duration kSweepPeriod = 250ms;
 constexpr Duration kTurnPeriod = 500us;
 constexpr int kRulingsPerTurn = 64;
-
-Hider make_hider(const wire::Setup& setup) {
-  std::vector<IpAddress> secret;
-  for (const std::string& address : setup.hidden_addresses())
-    secret.push_back(IpAddress::parse(address).value());
-  std::vector<Prefix> shown;
-  for (const std::string& prefix : setup.shown_prefixes()) shown.push_back(Prefix::parse(prefix).value());
-  return {secret, std::move(shown)};
-}
 
 void drop_capabilities() {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
@@ -101,7 +93,8 @@ void Worker::set_up(const wire::Setup& setup) {
     for (const std::string& text : service.applications())
       applications.push_back(Endpoint::parse(text).value());
     services_[service.name()] = std::make_shared<Service>(
-        service.name(), Endpoint::parse(service.endpoint()).value(), client_tls(service), make_hider(setup),
+        service.name(), Endpoint::parse(service.endpoint()).value(), client_tls(service),
+        make_hider(setup, service),
         Pool(context_.poller, applications, application_tls(service), connections_each));
   }
 }

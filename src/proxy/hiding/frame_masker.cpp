@@ -1,0 +1,53 @@
+#include "proxy/hiding/frame_masker.hpp"
+
+namespace seawall::proxy {
+
+bool FrameMasker::mask(std::string_view& input, std::string& out) {
+  constexpr size_t kMaxWaitingFrames = 2 * kMentionReach;
+  while (!input.empty()) {
+    if (unread_ == 0) {
+      if (input.size() < 2) break;
+      const ByteView head = as_bytes(input);
+      const bool is_control = (head[0] & 0x08) != 0;
+      const bool is_compressed_or_scrambled = (head[0] & 0x70) != 0 || (head[1] & 0x80) != 0;
+      if (is_compressed_or_scrambled || (is_control && head[1] > 125) || frames_.size() > kMaxWaitingFrames)
+        return false;
+      const size_t head_bytes = head[1] == 127 ? 10 : head[1] == 126 ? 4 : 2;
+      if (input.size() < head_bytes + (is_control ? head[1] : 0)) break;
+      std::uint64_t length = head_bytes == 2 ? head[1] : 0;
+      for (size_t i = 2; i < head_bytes; ++i) length = length << 8 | head[i];
+      frames_.push_back({std::string(input.substr(0, head_bytes)), is_control ? 0 : length});
+      input.remove_prefix(head_bytes);
+      if (is_control) {
+        std::string payload(input.substr(0, length));
+        input.remove_prefix(length);
+        control_.mask(payload, true);
+        frames_.back().head += payload;
+        release(out);
+        continue;
+      }
+      unread_ = length;
+      ends_message_ = (head[0] & 0x80) != 0;
+    }
+    std::string part(input.substr(0, unread_));
+    input.remove_prefix(part.size());
+    unread_ -= part.size();
+    data_.mask(part, unread_ == 0 && ends_message_);
+    masked_ += part;
+    release(out);
+  }
+  return true;
+}
+
+void FrameMasker::release(std::string& out) {
+  for (; !frames_.empty(); frames_.pop_front()) {
+    Frame& frame = frames_.front();
+    const size_t bytes = std::min<std::uint64_t>(frame.data_left, masked_.size());
+    out.append(std::exchange(frame.head, {})).append(masked_, 0, bytes);
+    masked_.erase(0, bytes);
+    frame.data_left -= bytes;
+    if (frame.data_left > 0) return;
+  }
+}
+
+}  // namespace seawall::proxy

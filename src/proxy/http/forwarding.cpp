@@ -1,0 +1,94 @@
+#include "proxy/http/forwarding.hpp"
+
+#include <array>
+#include <charconv>
+
+namespace seawall::proxy {
+
+bool describes_client(const Field& field) {
+  using Text = std::string_view;
+  static constexpr auto kParts =
+      std::to_array<Text>({"forwarded", "client-ip", "clientip", "connecting-ip", "connection-ip", "real-ip",
+                           "client-cert", "clientcert"});
+  static constexpr auto kStarts = std::to_array<Text>({"cf-ip",
+                                                       "cf-pseudo-ip",
+                                                       "cf-visitor",
+                                                       "cf-cert-",
+                                                       "cf-access-authenticated-",
+                                                       "cloudfront-viewer-",
+                                                       "fastly-ssl",
+                                                       "front-end-https",
+                                                       "ssl-client-",
+                                                       "x-amzn-mtls-",
+                                                       "x-amzn-oidc-",
+                                                       "x-appengine-user-",
+                                                       "x-arr-ssl",
+                                                       "x-azure-socketip",
+                                                       "x-envoy-external-address",
+                                                       "x-envoy-internal",
+                                                       "x-envoy-original-",
+                                                       "x-original-host",
+                                                       "x-original-ur",
+                                                       "x-originating-ip",
+                                                       "x-proxyuser-ip",
+                                                       "x-remote-addr",
+                                                       "x-remote-ip",
+                                                       "x-rewrite-url",
+                                                       "x-ssl-",
+                                                       "x-url-scheme",
+                                                       "x-vercel-ip-"});
+  // CGI and its heirs read '_' in a name as '-', and make of Proxy the variable that redirects their own
+  // calls.
+  std::array<char, 64> letters;
+  const Text name(
+      letters.begin(),
+      std::ranges::transform(Text(field.name).substr(0, letters.size()), letters.begin(), [](char c) {
+        return c == '_' ? '-' : absl::ascii_tolower(c);
+      }).out);
+  return name == "proxy" || name == "x-scheme" ||
+         std::ranges::any_of(kStarts, [&](Text start) { return name.starts_with(start); }) ||
+         std::ranges::any_of(kParts, [&](Text part) { return name.find(part) != Text::npos; });
+}
+
+void begin_next_hop(Head& request) {
+  const std::string* length = request.find("Content-Length");
+  const bool has_body = request.find("Transfer-Encoding") != nullptr || (length != nullptr && *length != "0");
+  const bool wants_websocket = request.method == "GET" && request.version >= 11 && !has_body &&
+                               request.has_item("Upgrade", "websocket") &&
+                               request.has_item("Connection", "upgrade");
+  const bool reads_trailers = request.version >= 11 && request.has_item("TE", "trailers");
+  request.remove_hop_by_hop();
+  if (wants_websocket) {
+    request.fields.push_back({"Upgrade", "websocket"});
+    request.fields.push_back({"Connection", "Upgrade"});
+  } else if (reads_trailers) {
+    request.fields.push_back({"TE", "trailers"});
+    request.fields.push_back({"Connection", "TE"});
+  }
+  request.fields.push_back({"Via", request.version >= 11 ? "1.1 seawall" : "1.0 seawall"});
+}
+
+bool asks_for_websocket(const Head& request) {
+  return request.find("Upgrade") != nullptr;
+}
+
+std::optional<Answer> count_hop(Head& request) {
+  if (request.method != "OPTIONS" && request.method != "TRACE") return std::nullopt;
+  const auto field =
+      std::ranges::find_if(request.fields, [](const Field& one) { return one.is("Max-Forwards"); });
+  if (field == request.fields.end()) return std::nullopt;
+  const std::string_view digits = field->value;
+  std::uint64_t left = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), left);
+  if (error != std::errc() || end != digits.end()) return std::nullopt;
+  if (left > 0) {
+    field->value = std::to_string(left - 1);
+    return std::nullopt;
+  }
+  Answer answer = make_answer(request.method == "OPTIONS" ? 200 : 405, "text/plain", "");
+  answer.head.set("Allow", "OPTIONS");
+  answer.head.set("Seawall-Status", "last_hop");
+  return answer;
+}
+
+}  // namespace seawall::proxy
