@@ -221,7 +221,10 @@ size_t undecided_tail(std::string_view text, bool with_ipv6) {
   const Text word = text.substr(text.size() - final_run_length(text, in_word));
   std::string letters(word);
   std::erase(letters, '\0');
-  const auto begins = [&](Text scheme) { return !letters.empty() && starts_ignoring_case(scheme, letters); };
+  const auto begins = [&](Text scheme) {
+    while (!scheme.empty() && !ends_ignoring_case(letters, scheme)) scheme.remove_suffix(1);
+    return !scheme.empty();
+  };
   const bool may_begin_url = begins("https") || begins("wss") || letters.find(':') != Text::npos;
   return may_begin_url || std::ranges::any_of(letters, with_ipv6 ? absl::ascii_isxdigit : absl::ascii_isdigit)
              ? word.size()

@@ -97,9 +97,7 @@ std::optional<TextMasker::Edit> TextMasker::point_url(std::string_view text, siz
   if (!before.ends_with(slashes)) return std::nullopt;
   before.remove_suffix(slashes.size());
   for (const std::string_view scheme : {"https", "http", "wss", "ws"}) {
-    if (before.size() < scheme.size() ||
-        !starts_ignoring_case(before.substr(before.size() - scheme.size()), scheme))
-      continue;
+    if (!ends_ignoring_case(before, scheme)) continue;
     const size_t start = from + before.size() - scheme.size();
     return Edit{start, end - start,
                 absl::StrCat(scheme[0] == 'h' ? "http" : "ws", viewer_->uses_tls ? "s" : "",

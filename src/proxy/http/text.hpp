@@ -17,6 +17,10 @@ inline bool starts_ignoring_case(std::string_view text, std::string_view start) 
   return same_ignoring_case(text.substr(0, start.size()), start);
 }
 
+inline bool ends_ignoring_case(std::string_view text, std::string_view end) {
+  return text.size() >= end.size() && same_ignoring_case(text.substr(text.size() - end.size()), end);
+}
+
 inline bool contains_ignoring_case(std::string_view text, std::string_view part) {
   for (; text.size() >= part.size(); text.remove_prefix(1)) {
     if (starts_ignoring_case(text, part)) return true;
