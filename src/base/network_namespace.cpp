@@ -69,14 +69,15 @@ UniqueFd NetworkNamespace::open_socket(int type) const {
   return socket;
 }
 
-UniqueFd NetworkNamespace::add_device(const std::string& name, Framing framing) const {
+UniqueFd NetworkNamespace::add_device(const std::string& name, Framing framing, Queues queues) const {
   UniqueFd device;
   visit([&] {
     device.reset(check_errno(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun"));
   });
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = (framing == Framing::ip ? IFF_TUN : IFF_TAP) | IFF_NO_PI;
+  request.ifr_flags = (framing == Framing::ip ? IFF_TUN : IFF_TAP) | IFF_NO_PI |
+                      (queues == Queues::many ? IFF_MULTI_QUEUE : 0);
   check_errno(::ioctl(device.get(), TUNSETIFF, &request), "make the device " + name);
   return device;
 }

@@ -13,6 +13,7 @@
 namespace seawall {
 
 enum class Framing : std::uint8_t { ip, ethernet };
+enum class Queues : std::uint8_t { one, many };
 
 class NetworkNamespace {
  public:
@@ -30,8 +31,10 @@ class NetworkNamespace {
   /// A non-blocking IPv4 socket.
   [[nodiscard]] UniqueFd open_socket(int type) const;
 
-  /// Returns the far end of a new device, non-blocking. The device goes when that is closed.
-  [[nodiscard]] UniqueFd add_device(const std::string& name, Framing framing) const;
+  /// Returns the far end of a new device, non-blocking. The device goes when that is closed. With many
+  /// queues, each call for the same name adds one.
+  [[nodiscard]] UniqueFd add_device(const std::string& name, Framing framing,
+                                    Queues queues = Queues::one) const;
   /// Runs lines of `ip -batch`.
   void configure(const std::vector<std::string>& lines) const;
   /// `key` is a path below /proc/sys/net, whose settings belong to one namespace.
