@@ -57,8 +57,10 @@ int play_part(const Launch& launch, const Machines& all) {
       throw InputError("--disks must name an empty directory at the start of a run");
     }
   }
+  const size_t lanes =
+      world::lanes_for({options.scenario, options.scale, options.flood_scale, options.placement});
   options.trunk =
-      run::TrunkSockets::open(machines, all.own, Clock::now() + from_seconds(std::max(lead_s, 10.0)));
+      run::TrunkSockets::open(machines, all.own, lanes, Clock::now() + from_seconds(std::max(lead_s, 10.0)));
   return launch.start(std::move(options), [&](run::Lab& lab) {
     lab.play_scenario();
     lab.say(fmt::format("Bring {} of each machine together, and give them all to `seawall-lab check`.",

@@ -72,7 +72,7 @@ Lab::Lab(LabOptions options)
       steersman_(layout_, options_.rejoins ? model::PolicyName::fixed : options_.policy),
       trunk_(make_trunk(options_, layout_, recorder_)),
       world_(layout_, population_, recorder_, prepare_nodes(), taps(),
-             [this](int machine, world::Port to, ByteView packet) { trunk_->ship(machine, to, packet); }),
+             trunk_ ? trunk_->ends() : world::TrunkEnds()),
       traffic_(std::make_unique<traffic::Traffic>(options_.scenario, options_.scale, population_,
                                                   stage_of(world_, options_.out), recorder_)),
       director_(world_, *traffic_, recorder_, narrator()),

@@ -22,15 +22,6 @@ struct Task {
   double resident_bytes = 0;
 };
 
-/// Anything under /proc or on a node's disk may vanish while it is being read.
-template <class Iterator = fs::directory_iterator>
-std::vector<Path> list(const Path& directory) {
-  std::vector<Path> paths;
-  std::error_code gone;
-  for (Iterator entry(directory, gone); entry != Iterator(); entry.increment(gone)) paths.push_back(*entry);
-  return paths;
-}
-
 std::vector<Task> tasks_in(const Path& directory) {
   std::vector<Task> tasks;
   for (const Path& task : list(directory)) {
@@ -58,6 +49,13 @@ void read_backhaul(const Path& process, history::NodeUsage& usage) {
   }
 }
 
+/// Since Linux 6.2 the directory's size is the count, which spares listing thousands.
+size_t descriptors_of(const Path& process) {
+  struct stat status{};
+  ::stat((process / "fd").c_str(), &status);
+  return status.st_size > 0 ? status.st_size : list(process / "fd").size();
+}
+
 double disk_bytes(const Path& disk) {
   double bytes = 0;
   for (const Path& file : list<fs::recursive_directory_iterator>(disk)) {
@@ -77,7 +75,7 @@ void record_usage(const std::vector<Metered>& nodes, history::Recorder& recorder
   for (const Task& process : tasks_in("/proc")) {
     history::NodeUsage& usage = by_host[world::process_tree_of(process.directory)];
     usage.memory_bytes += process.resident_bytes;
-    usage.descriptors += list(process.directory / "fd").size();
+    usage.descriptors += descriptors_of(process.directory);
     usage.cpu_s += process.cpu_s;
   }
   for (const auto& [node, process, disk] : nodes) {
@@ -110,12 +108,35 @@ void UsageMeter::tick(world::World& world, Instant now) {
   if (now < next_ || (reading_.valid() && reading_.wait_for(0s) != std::future_status::ready)) return;
   next_ = now + kPeriod;
   std::vector<Metered> nodes;
+  std::map<Path, history::Role> hosts;
   for (const auto& [station, node] : world.fleet()) {
+    if (const world::Host* host = node.host()) {
+      hosts[world::process_tree_of(fmt::format("/proc/{}", host->init_pid()))] =
+          world.layout().stations()[station].recorded_role();
+    }
     if (const auto pid = node.pid())
       nodes.push_back(
           {world.layout().stations()[station].recorded(), fmt::format("/proc/{}", *pid), node.disk()});
   }
-  reading_ = std::async(std::launch::async, record_usage, std::move(nodes), std::ref(recorder_));
+  reading_ = std::async(std::launch::async, [this, &world, nodes, hosts] {
+    record_cpu(read_cpu(hosts, world.wire().borrowed_cpu()), world.layout().placement.machine);
+    record_usage(nodes, recorder_);
+  });
+}
+
+void UsageMeter::record_cpu(CpuReading reading, int machine) {
+  if (last_cpu_) {
+    history::CpuUsage usage = usage_between(*last_cpu_, reading);
+    usage.machine = machine;
+    const double span_s = to_seconds(usage.span);
+    std::string text = fmt::format("{:.2f} of {} cores idle", usage.idle_s / span_s, usage.cores);
+    for (const history::RoleCpu& role : usage.roles) {
+      text += fmt::format(", {} {:.3f}", boost::describe::enum_to_string(role.role, ""), role.cpu_s / span_s);
+    }
+    spdlog::info(text);
+    recorder_.add(std::move(usage));
+  }
+  last_cpu_ = std::move(reading);
 }
 
 void log_resources() {

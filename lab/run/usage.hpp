@@ -3,11 +3,12 @@
 
 #include <future>
 
+#include "lab/run/cpu_meter.hpp"
 #include "lab/world/world.hpp"
 
 namespace seawall::lab::run {
 
-/// Records each node's usage every few seconds, on a thread of its own.
+/// Records each node's usage, and each role's CPU time, every few seconds, on a thread of its own.
 class UsageMeter {
  public:
   explicit UsageMeter(history::Recorder& recorder) : recorder_(recorder) {}
@@ -15,7 +16,10 @@ class UsageMeter {
   void tick(world::World& world, Instant now);
 
  private:
+  void record_cpu(CpuReading reading, int machine);
+
   history::Recorder& recorder_;
+  std::optional<CpuReading> last_cpu_;
   Instant next_;
   std::future<void> reading_;
 };

@@ -38,6 +38,13 @@ history::Node Station::recorded() const {
   return {kByRole.at(static_cast<size_t>(role)), index};
 }
 
+history::Role Station::recorded_role() const {
+  using Payer = history::Role;
+  constexpr std::array kByRole{Payer::site, Payer::gateway, Payer::controller, Payer::application,
+                               Payer::other};
+  return kByRole.at(static_cast<size_t>(role));
+}
+
 Layout::Layout(const scenario::Scenario& scenario, double scale, double flood_scale, Placement placement)
     : scenario(scenario),
       scale(scale),

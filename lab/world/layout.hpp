@@ -42,6 +42,8 @@ struct Station {
   [[nodiscard]] bool is_node() const { return role <= Role::controller; }
   /// How the history names it. An application stands for its origin.
   [[nodiscard]] history::Node recorded() const;
+  /// Whose CPU time its host's is.
+  [[nodiscard]] history::Role recorded_role() const;
 };
 
 class Layout {

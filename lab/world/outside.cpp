@@ -54,7 +54,7 @@ void Outside::set_up_clients(bool timestamps) {
   network.set("ipv4/tcp_no_metrics_save", "1");  // These are many hosts, which learn nothing from each other.
   // Spares each arriving packet a walk through the rules below.
   network.set("ipv4/conf/all/accept_local", "1");
-  UniqueFd device = network.add_device("internet", Framing::ip);
+  wire_.plug_new(clients_port(timestamps), network, "internet");
   auto lines = bring_up("internet", "192.0.2.1/32");
   lines.push_back(fmt::format("route add local {} dev lo", kSourceNetworks));
   lines.push_back(fmt::format("route add local {} dev lo", kMarkers));
@@ -66,7 +66,6 @@ void Outside::set_up_clients(bool timestamps) {
       fmt::format("route add {} dev internet mtu {} advmss 1460 table 2", kAnycastPrefix, kSmallMtu));
   lines.push_back(fmt::format("rule add fwmark {} lookup 2", traffic::kSmallMtuMark));
   network.configure(lines);
-  wire_.plug(clients_port(timestamps), std::move(device));
 }
 
 const Host& Outside::visitor(NetworkIndex network) {

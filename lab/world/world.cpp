@@ -23,7 +23,7 @@ Instant when_sent(const LinkTally& link, Instant heard) {
 }  // namespace
 
 World::World(const Layout& layout, const traffic::Population& population, history::Recorder& recorder,
-             NodeOptions node_options, Taps taps, const Ship& ship)
+             NodeOptions node_options, Taps taps, const TrunkEnds& trunk)
     : layout_(layout),
       recorder_(recorder),
       node_options_(std::move(node_options)),
@@ -32,7 +32,7 @@ World::World(const Layout& layout, const traffic::Population& population, histor
       congestion_(layout, population),
       backhaul_(std::make_shared<Backhaul>(make_backhaul(layout, {}))),
       recorded_totals_(layout.topology.sites.size()),
-      wire_(layout, population, std::move(taps), ship,
+      wire_(layout, population, std::move(taps), trunk,
             conditions_at(born_, std::vector<Volume>(layout.topology.links.size()))),
       outside_(layout, population, wire_),
       sflow_(layout, [this](LinkIndex link, ByteView packet) { wire_.inject(link, packet); }),
@@ -80,10 +80,22 @@ void World::tick(Instant now) {
     record_load(now);
     record_internet(now);
     sflow_.poll(now - born_, congestion_.totals());
-    if (flood_pps_ > 0) open_flows_ = std::make_shared<Flows>(outside_.open_flows());
     recorded_ = now;
   }
+  follow_open_flows(now);
   console_.poll();
+}
+
+/// The kernel takes microseconds to list each, so that is done on the side, and less often if they are many.
+void World::follow_open_flows(Instant now) {
+  constexpr size_t kListedPerSecond = 10'000;
+  if (!listing_flows_.valid()) {
+    if (flood_pps_ > 0 && layout_.placement.is_witness() && now >= next_listing_)
+      listing_flows_ = std::async(std::launch::async, [this] { return outside_.open_flows(); });
+  } else if (listing_flows_.wait_for(0s) == std::future_status::ready) {
+    open_flows_ = std::make_shared<Flows>(listing_flows_.get());
+    next_listing_ = now + 1s * (1 + open_flows_->size() / kListedPerSecond) - 2 * kTickPeriod;
+  }
 }
 
 void World::move_routes(Instant now) {
@@ -173,8 +185,9 @@ bool World::is_announcing(SiteIndex site) const {
 }
 
 std::vector<double> World::connections() const {
-  std::vector<double> counts = outside_.open_connections();
-  if (layout_.placement.machines == 1 && std::reduce(counts.begin(), counts.end()) > 0) return counts;
+  std::vector<double> counts(layout_.topology.networks.size());
+  if (layout_.placement.machines == 1) counts = outside_.open_connections();
+  if (std::reduce(counts.begin(), counts.end()) > 0) return counts;
   std::ranges::transform(layout_.topology.networks, counts.begin(), &internet::Network::client_share);
   return counts;
 }

@@ -2,6 +2,8 @@
 // BGP becomes routes, routes and attacks become the load on each link, and the wire is told the result.
 #pragma once
 
+#include <future>
+
 #include "lab/history/recorder.hpp"
 #include "lab/internet/routing.hpp"
 #include "lab/world/flood/gateway_tap.hpp"
@@ -20,7 +22,7 @@ class World {
  public:
   /// Powers every host on. The first tick starts the nodes. The references must outlive this.
   World(const Layout& layout, const traffic::Population& population, history::Recorder& recorder,
-        NodeOptions node_options, Taps taps, const Ship& ship);
+        NodeOptions node_options, Taps taps, const TrunkEnds& trunk);
 
   void tick(Instant now);
 
@@ -65,6 +67,7 @@ class World {
   Fleet power_on_hosts();
   void move_routes(Instant now);
   std::shared_ptr<const Conditions> conditions_at(Instant now, const std::vector<Volume>& clean);
+  void follow_open_flows(Instant now);
   void record_load(Instant now);
   void record_internet(Instant now);
   [[nodiscard]] double seconds(Instant at) const { return to_seconds(at - born_); }
@@ -97,6 +100,8 @@ class World {
   Console console_;
   Membership membership_{layout_, node_options_.settings, fleet_, console_};
   BgpSpeakers speakers_;
+  std::future<Flows> listing_flows_;
+  Instant next_listing_;
 };
 
 }  // namespace seawall::lab::world

@@ -1,12 +1,6 @@
 #include "lab/run/trunk/trunk.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include <boost/asio/ip/udp.hpp>
-
-#include "base/asio_address.hpp"
 #include "lab/world/wire/big_endian.hpp"
-#include "mesh/wire.hpp"
 
 namespace seawall::lab::run {
 namespace {
@@ -15,9 +9,8 @@ using std::uint64_t;
 using std::uint8_t;
 using world::append_number;
 using world::FieldReader;
-using SocketAddress = boost::asio::ip::udp::endpoint;
 
-constexpr uint8_t kFormat = 1;
+constexpr uint64_t kFormat = 2;
 constexpr uint8_t kWithdrawn = 255;
 constexpr Duration kGoneAfter = 10s;
 constexpr Duration kReadingPeriod = 2s;
@@ -37,42 +30,25 @@ Trunk::Trunk(TrunkSockets sockets, const world::Layout& layout, std::string_view
     : sockets_(std::move(sockets)),
       layout_(layout),
       recorder_(recorder),
-      fingerprint_(stable_hash(description)),
+      fingerprint_(stable_hash(description) + kFormat),
       peers_(layout.placement.machines),
       absences_(layout, recorder),
-      zero_(zero) {}
+      zero_(zero) {
+  const auto is_there = [this](int machine) {
+    return Clock::now() - peers_[machine].heard.load() <= kGoneAfter;
+  };
+  for (size_t socket = kControlSocket + 1; socket < sockets_.datagrams.size(); ++socket)
+    shippers_.emplace_back(Datagrams(sockets_, socket, fingerprint_), peers_.size(), is_there);
+}
 
 void Trunk::share_mesh_directory() {
   layout_.placement.machine == 0 ? transfer_.offer() : transfer_.fetch();
 }
 
-Bytes Trunk::header(Kind kind) const {
-  Bytes datagram{kFormat};
-  append_number<uint64_t>(datagram, fingerprint_);
-  datagram.push_back(static_cast<uint8_t>(kind));
-  return datagram;
-}
-
-void Trunk::send(int machine, ByteView datagram) {
-  const auto transmit = [this, to = to_asio<SocketAddress>(sockets_.machines[machine])](ByteView bytes) {
-    ::sendto(sockets_.datagrams.get(), bytes.data(), bytes.size(), MSG_DONTWAIT, to.data(), to.size());
-  };
-  // The path between machines is taken to carry what the mesh itself expects of one.
-  if (datagram.size() <= mesh::wire::kMaxPacketBytes) return transmit(datagram);
-  for (const Bytes& piece : cut_into_pieces(datagram, next_cut_++)) {
-    Bytes labelled = header(Kind::piece);
-    labelled.insert(labelled.end(), piece.begin(), piece.end());
-    transmit(labelled);
-  }
-}
-
-void Trunk::ship(int machine, world::Port to, ByteView packet) {
-  if (Clock::now() - peers_[machine].heard.load() > kGoneAfter) return;
-  Bytes datagram = header(Kind::packet);
-  datagram.push_back(static_cast<uint8_t>(to.kind));
-  append_number<std::uint32_t>(datagram, to.index);
-  datagram.insert(datagram.end(), packet.begin(), packet.end());
-  send(machine, datagram);
+world::TrunkEnds Trunk::ends() {
+  world::TrunkEnds ends;
+  for (Shipper& shipper : shippers_) ends.push_back(&shipper);
+  return ends;
 }
 
 void Trunk::tick(world::World& world, Instant now) {
@@ -80,7 +56,7 @@ void Trunk::tick(world::World& world, Instant now) {
   if (std::exchange(edits_offered_, membership.edits()) != membership.edits()) transfer_.offer();
   if (layout_.placement.machine != 0 && transfer_.refresh()) membership.adopt();
 
-  Bytes report = header(Kind::report);
+  Bytes report{static_cast<uint8_t>(Kind::report)};
   report.push_back(finished_ ? 1 : 0);
   const auto links = layout_.links_on(layout_.placement.machine);
   for (const auto link : links) report.push_back(world.routing().announcements()[link].value_or(kWithdrawn));
@@ -89,7 +65,7 @@ void Trunk::tick(world::World& world, Instant now) {
     if (machine == layout_.placement.machine) continue;
     Bytes stamped = report;
     append_number<uint64_t>(stamped, to_number(Clock::now()));
-    send(machine, stamped);
+    control_.send(machine, stamped);
     const Instant heard = peers_[machine].heard;
     // Before time zero a machine that is busy starting its nodes is no fault.
     if (heard != Instant() && !peers_[machine].finished && now >= zero())
@@ -109,38 +85,17 @@ void Trunk::connect(world::World& world) {
 
 void Trunk::receive_until(const std::stop_token& stop, world::World& world) {
   ::pthread_setname_np(::pthread_self(), "lab-trunk");
-  set_option(sockets_.datagrams, SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_usec = kStopCheckMs * 1000});
-  Bytes buffer(65536);
-  while (!stop.stop_requested()) {
-    SocketAddress from;
-    socklen_t size = from.capacity();
-    const ssize_t bytes =
-        ::recvfrom(sockets_.datagrams.get(), buffer.data(), buffer.size(), 0, from.data(), &size);
-    const auto sender = std::ranges::find(sockets_.machines, from_asio(from));
-    if (bytes <= 0 || sender == sockets_.machines.end()) continue;
-    try {
-      handle(static_cast<int>(sender - sockets_.machines.begin()), ByteView(buffer).first(bytes), world);
-    } catch (const std::out_of_range&) {
-      spdlog::warn("a datagram from {} was cut short", sender->to_string());
-    }
-  }
+  set_option(sockets_.datagrams[kControlSocket], SOL_SOCKET, SO_RCVTIMEO,
+             timeval{.tv_usec = kStopCheckMs * 1000});
+  while (!stop.stop_requested())
+    control_.receive(0, [&](int machine, ByteView message) { handle(machine, message, world); });
 }
 
-void Trunk::handle(int machine, ByteView datagram, world::World& world) {
-  FieldReader fields(datagram);
-  if (fields.number<uint8_t>() != kFormat || fields.number<uint64_t>() != fingerprint_) return;
+void Trunk::handle(int machine, ByteView message, world::World& world) {
+  FieldReader fields(message);
   const auto kind = static_cast<Kind>(fields.number<uint8_t>());
-  if (kind == Kind::packet) {
-    const world::Port to{static_cast<world::PortKind>(fields.number<uint8_t>()),
-                         fields.number<std::uint32_t>()};
-    world.wire().receive(to, fields.rest());
-  } else if (kind == Kind::report) {
-    handle_report(machine, fields.rest(), world);
-  } else if (kind == Kind::clock && machine == 0) {
-    handle_clock(fields.rest());
-  } else if (kind == Kind::piece) {
-    if (const auto whole = peers_[machine].joiner.add(fields.rest())) handle(machine, *whole, world);
-  }
+  if (kind == Kind::report) handle_report(machine, fields.rest(), world);
+  if (kind == Kind::clock && machine == 0) handle_clock(fields.rest());
 }
 
 void Trunk::handle_report(int machine, ByteView report, world::World& world) {
@@ -151,10 +106,10 @@ void Trunk::handle_report(int machine, ByteView report, world::World& world) {
   const ByteView announced = fields.take(links.size());
   const auto sent = fields.number<uint64_t>();
   if (layout_.placement.machine == 0) {
-    Bytes clock = header(Kind::clock);
+    Bytes clock{static_cast<uint8_t>(Kind::clock)};
     for (const uint64_t time : {sent, to_number(now), to_number(zero())})
       append_number<uint64_t>(clock, time);
-    send(machine, clock);
+    control_.send(machine, clock);
   }
 
   Peer& peer = peers_[machine];

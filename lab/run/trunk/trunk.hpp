@@ -2,12 +2,13 @@
 // a second what its sites announce. Each makes the flood of its own sites, so no flood packet crosses.
 // Nothing but that report is sent to an address until a lab with the same run has answered from it.
 //
-// A datagram is a format version, the run's fingerprint and a kind, and then that kind's fields in network
-// order.
+// Packets go from lane to lane. A control message is a kind, and then that kind's fields in network order.
 #pragma once
 
+#include <deque>
+
 #include "lab/run/trunk/absences.hpp"
-#include "lab/run/trunk/pieces.hpp"
+#include "lab/run/trunk/shipper.hpp"
 #include "lab/run/trunk/transfer.hpp"
 
 namespace seawall::lab::run {
@@ -22,8 +23,7 @@ class Trunk {
   void share_mesh_directory();
 
   void connect(world::World& world);
-  /// Any thread may call it.
-  void ship(int machine, world::Port to, ByteView packet);
+  [[nodiscard]] world::TrunkEnds ends();
   void tick(world::World& world, Instant now);
 
   /// Time zero, as the first machine has it.
@@ -33,19 +33,16 @@ class Trunk {
   [[nodiscard]] bool others_are_finished(Instant now);
 
  private:
-  enum class Kind : std::uint8_t { packet, report, clock, piece };
+  enum class Kind : std::uint8_t { report, clock };
 
   struct Peer {
     std::atomic<Instant> heard{};
     std::atomic<bool> finished = false;
     std::atomic<std::uint64_t> newest_report = 0;
-    Joiner joiner;  // the receiving thread's
   };
 
-  [[nodiscard]] Bytes header(Kind kind) const;
-  void send(int machine, ByteView datagram);
   void receive_until(const std::stop_token& stop, world::World& world);
-  void handle(int machine, ByteView datagram, world::World& world);
+  void handle(int machine, ByteView message, world::World& world);
   void handle_report(int machine, ByteView fields, world::World& world);
   void handle_clock(ByteView fields);
 
@@ -55,8 +52,8 @@ class Trunk {
   std::uint64_t fingerprint_;
   std::vector<Peer> peers_;
   Absences absences_;
-  /// From the clock, so that the numbers go on rising when a machine rejoins.
-  std::atomic<std::uint64_t> next_cut_ = Clock::now().time_since_epoch().count();
+  Datagrams control_{sockets_, kControlSocket, fingerprint_};
+  std::deque<Shipper> shippers_;
   bool finished_ = false;
   Instant next_reading_;
 

@@ -51,7 +51,7 @@ std::vector<LinkIndex> Node::links() const {
 
 void Node::power_on() {
   const NetworkNamespace& network = host_.emplace().network();
-  wire_.plug({PortKind::station, index_}, network.add_device("backhaul", Framing::ip));
+  wire_.plug_new({PortKind::station, index_}, network, "backhaul");
   auto lines = bring_up("backhaul", station_.address.to_string() + "/8");
   std::vector<UniqueFd> devices;
   for (const LinkIndex link : links()) {

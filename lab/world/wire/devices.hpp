@@ -4,26 +4,28 @@
 
 #include <atomic>
 
-#include "base/unique_fd.hpp"
+#include "base/network_namespace.hpp"
 #include "lab/world/wire/ports.hpp"
 
 namespace seawall::lab::world {
 
 class Devices {
  public:
-  explicit Devices(const Layout& layout);
+  Devices(const Layout& layout, size_t most_queues);
   Devices(const Devices&) = delete;
   Devices& operator=(const Devices&) = delete;
 
-  /// These three are for one thread. plug() returns the port's descriptor.
-  int plug(Port port, UniqueFd device);
-  void unplug(Port port);
+  /// These three are for one thread. plug() returns the queue's descriptor.
+  int plug(Port port, size_t queue, UniqueFd device);
+  void unplug(Port port, size_t queue);
   /// Whoever lets go of a device last waits for the kernel's routing lock, which must not be a lane.
   void close_unplugged() { unplugged_.clear(); }
 
-  [[nodiscard]] bool exists(Port port) const { return descriptors_.contains(port); }
+  [[nodiscard]] bool exists(Port port) const { return descriptors_.front().contains(port); }
   /// -1 if it was never plugged.
-  [[nodiscard]] int descriptor(Port port) { return descriptors_[port].value.load(std::memory_order_acquire); }
+  [[nodiscard]] int descriptor(Port port, size_t queue = 0) {
+    return descriptors_[queue][port].value.load(std::memory_order_acquire);
+  }
   /// False if the device refused the packet. An unplugged port takes everything, as a cable to a dead host
   /// does.
   bool write(Port port, ByteView packet, std::uint16_t ether_type);
@@ -36,7 +38,10 @@ class Devices {
   UniqueFd nowhere_;
   std::vector<UniqueFd> owned_;
   std::vector<UniqueFd> unplugged_;
-  ByPort<Descriptor> descriptors_;
+  std::vector<ByPort<Descriptor>> descriptors_;  // by queue
 };
+
+/// The far ends of a new TUN device, among which it deals what it sends by addresses and ports.
+std::vector<UniqueFd> add_tun(const NetworkNamespace& network, const std::string& name, size_t queues);
 
 }  // namespace seawall::lab::world

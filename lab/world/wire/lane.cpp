@@ -1,7 +1,6 @@
 #include "lab/world/wire/lane.hpp"
 
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include "base/error.hpp"
@@ -23,8 +22,24 @@ constexpr double kMostDebtS = 0.5;
 /// These bound how long clean packets wait behind the flood, and behind one busy device.
 constexpr int kMostFloodPerStep = 512;
 constexpr int kMostReadsPerTurn = 256;
-constexpr size_t kMostReceived = 100'000;
-constexpr Port kBell{PortKind::routers, 1};
+constexpr size_t kMostUnwrittenBytes = 32 << 10;
+constexpr Duration kDelayStep = 500us;
+/// For packets to another machine. A datagram costs far more than a packet in it.
+constexpr Duration kTrunkDelayStep = 4ms;
+constexpr Port kTrunk{PortKind::routers, 1};
+
+/// What epoll gives back.
+struct Watched {
+  PortKind kind : 8;
+  std::uint32_t index : 24;
+  int fd;
+};
+
+Duration thread_cpu() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 bool is_on_open_flow(ByteView packet, const Flows& flows) {
   const auto tcp = packet::parse_tcp(packet);
@@ -36,18 +51,16 @@ bool is_on_open_flow(ByteView packet, const Flows& flows) {
 Lane::Lane(Setup setup, std::shared_ptr<const Conditions> conditions)
     : setup_(std::move(setup)),
       poller_(check_errno(::epoll_create1(EPOLL_CLOEXEC), "make an epoll set")),
-      bell_(check_errno(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd")),
       random_(setup_.seed, "lane"),
       published_(std::move(conditions)),
       debts_(setup_.flooded_links.size(), {.as_of = now_}),
       thread_([this](const std::stop_token& stop) { run(stop); }) {
-  watch(kBell, bell_.get());
+  if (setup_.trunk != nullptr) watch(kTrunk, setup_.trunk->descriptor());
 }
 
 void Lane::watch(Port port, int fd) {
   epoll_event event{.events = EPOLLIN,
-                    .data = {.u64 = std::bit_cast<std::uint64_t>(
-                                 std::array{static_cast<std::uint32_t>(port.kind), port.index})}};
+                    .data = {.u64 = std::bit_cast<std::uint64_t>(Watched{port.kind, port.index, fd})}};
   check_errno(::epoll_ctl(poller_.get(), EPOLL_CTL_ADD, fd, &event), "watch a device");
 }
 
@@ -60,14 +73,23 @@ void Lane::publish(std::shared_ptr<const Conditions> conditions) {
   published_.swap(conditions);
 }
 
-void Lane::receive(Port to, ByteView packet) {
-  const std::scoped_lock lock(mutex_);
-  if (received_.empty()) ::eventfd_write(bell_.get(), 1);
-  if (received_.size() < kMostReceived) received_.emplace_back(to, Bytes(packet.begin(), packet.end()));
-}
-
 Duration Lane::take_worst_lateness() {
   return worst_lateness_.exchange({});
+}
+
+void Lane::add_borrowed_cpu(BorrowedCpu& sum) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [payer, cpu] : borrowed_) sum[payer] += cpu;
+}
+
+template <class Work>
+void Lane::on_behalf_of(history::Role payer, const Work& work) {
+  if (payer == history::Role::wire) return work();
+  const Duration before = thread_cpu();
+  work();
+  const Duration spent = thread_cpu() - before;
+  const std::scoped_lock lock(mutex_);
+  borrowed_[payer] += spent;
 }
 
 void Lane::run(const std::stop_token& stop) {
@@ -75,7 +97,8 @@ void Lane::run(const std::stop_token& stop) {
   ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness);
   std::array<epoll_event, 128> events{};
   while (!stop.stop_requested()) {
-    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_due() - Clock::now());
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
+        std::min(next_flood_, in_flight_.next_due()) - Clock::now());
     const int ready =
         ::epoll_wait(poller_.get(), events.data(), events.size(), std::max<int>(wait.count(), 0));
     now_ = Clock::now();
@@ -86,67 +109,80 @@ void Lane::run(const std::stop_token& stop) {
     const Turn turn{*conditions, random_, *this};
     turn_ = &turn;
 
-    land_due_flights(turn);
     for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
-      const auto [kind, index] = std::bit_cast<std::array<std::uint32_t, 2>>(std::uint64_t{event.data.u64});
-      const Port port{static_cast<PortKind>(kind), index};
-      port == kBell ? land_received(turn) : read_device(port, turn);
+      const auto watched = std::bit_cast<Watched>(std::uint64_t{event.data.u64});
+      const Port port{watched.kind, watched.index};
+      port == kTrunk ? read_trunk() : read_device(port, watched.fd);
     }
+    land_due_packets();
+    flush();
     if (now_ >= next_flood_) flood_some_links(*conditions);
     if (ready > 0 && next_flood_ > now_) std::this_thread::sleep_until(now_ + kTurnSpacing);
   }
 }
 
-Instant Lane::next_due() const {
-  return flights_.empty() ? next_flood_ : std::min(next_flood_, flights_.top().due);
-}
-
-void Lane::read_device(Port port, const Turn& turn) {
+void Lane::read_device(Port port, int fd) {
   std::array<std::uint8_t, 2048> buffer;
-  const int fd = setup_.devices.descriptor(port);
   for (int count = 0; count < kMostReadsPerTurn; ++count) {
     const ssize_t bytes = ::read(fd, buffer.data(), buffer.size());
     if (bytes <= 0) return;
-    setup_.forwarder.handle_sent(port, ByteView(buffer).first(std::min<size_t>(bytes, buffer.size())), turn);
+    setup_.forwarder.handle_sent(port, ByteView(buffer).first(std::min<size_t>(bytes, buffer.size())),
+                                 *turn_);
   }
+}
+
+void Lane::read_trunk() {
+  setup_.trunk->receive([&](ByteView batch) {
+    Batch::unpack(batch, [&](Port to, ByteView packet, std::uint16_t /*tag*/) {
+      if (setup_.devices.exists(to)) setup_.forwarder.handle_arrival(to, packet, *turn_);
+    });
+  });
 }
 
 void Lane::send(int machine, Port to, ByteView packet, Duration delay) {
-  if (delay == Duration::zero()) return land(machine, to, packet, *turn_);
-  flights_.push({now_ + delay, flights_sent_++, machine, to, {packet.begin(), packet.end()}});
+  if (delay == Duration::zero()) return land(machine, to, packet);
+  const Duration step = machine == setup_.layout.placement.machine ? kDelayStep : kTrunkDelayStep;
+  in_flight_.at(now_ + delay, step).add(to, packet, machine);
+}
+
+void Lane::land(int machine, Port to, ByteView packet) {
+  if (machine == setup_.layout.placement.machine) {
+    setup_.forwarder.handle_arrival(to, packet, *turn_);
+  } else {
+    setup_.trunk->ship(machine, to, packet);
+  }
+}
+
+void Lane::land_due_packets() {
+  if (in_flight_.next_due() > now_) return;
+  worst_lateness_ = std::max(worst_lateness_.load(), now_ - in_flight_.next_due());
+  in_flight_.release(now_, [&](Port to, ByteView packet, int machine) { land(machine, to, packet); });
+}
+
+history::Role Lane::payer_of(Port port) const {
+  if (port.kind == PortKind::link) return history::Role::site;
+  if (port.kind != PortKind::station) return history::Role::wire;
+  const Station& station = setup_.layout.stations()[port.index];
+  return station.is_node() ? station.recorded_role() : history::Role::wire;
 }
 
 void Lane::write(Port to, ByteView packet, std::uint16_t ether_type) {
-  setup_.devices.write(to, packet, ether_type);
+  const history::Role payer = payer_of(to);
+  Batch& batch = to_write_[payer];
+  batch.add(to, packet, ether_type);
+  if (batch.bytes().size() >= kMostUnwrittenBytes) write_batch(payer, batch);
 }
 
-void Lane::land(int machine, Port to, ByteView packet, const Turn& turn) {
-  if (machine == setup_.machine) {
-    setup_.forwarder.handle_arrival(to, packet, turn);
-  } else {
-    setup_.ship(machine, to, packet);
-  }
+void Lane::write_batch(history::Role payer, Batch& batch) {
+  if (batch.bytes().empty()) return;
+  on_behalf_of(payer,
+               [&] { Batch::unpack(batch.bytes(), std::bind_front(&Devices::write, &setup_.devices)); });
+  batch.clear();
 }
 
-void Lane::land_received(const Turn& turn) {
-  const auto received = [&] {
-    const std::scoped_lock lock(mutex_);
-    eventfd_t rings = 0;
-    ::eventfd_read(bell_.get(), &rings);
-    return std::exchange(received_, {});
-  }();
-  for (const auto& [to, packet] : received) setup_.forwarder.handle_arrival(to, packet, turn);
-}
-
-void Lane::land_due_flights(const Turn& turn) {
-  while (!flights_.empty() && flights_.top().due <= now_) {
-    // Moving leaves the keys that pop() compares as they were.
-    const Flight flight = std::move(const_cast<Flight&>(flights_.top()));
-    flights_.pop();
-    if (now_ - flight.due > worst_lateness_.load(std::memory_order_relaxed))
-      worst_lateness_ = now_ - flight.due;
-    land(flight.machine, flight.to, flight.packet, turn);
-  }
+void Lane::flush() {
+  if (setup_.trunk != nullptr) setup_.trunk->flush();
+  for (auto& [payer, batch] : to_write_) write_batch(payer, batch);
 }
 
 void Lane::flood_some_links(const Conditions& conditions) {
@@ -156,16 +192,25 @@ void Lane::flood_some_links(const Conditions& conditions) {
     next_flood_ = now_ + kIdleWait;
     return;
   }
-  for (size_t count = 0; count <= links.size() / kStepsPerRound; ++count) {
-    next_debt_ = (next_debt_ + 1) % links.size();
-    flood(links[next_debt_], conditions, debts_[next_debt_]);
-  }
+  on_behalf_of(history::Role::flood, [&] {
+    for (size_t count = 0; count <= links.size() / kStepsPerRound; ++count) {
+      next_debt_ = (next_debt_ + 1) % links.size();
+      make_flood(links[next_debt_], conditions, debts_[next_debt_]);
+    }
+  });
+  on_behalf_of(history::Role::site, [&] {
+    Batch::unpack(flood_.bytes(), [&](Port link, ByteView packet, std::uint16_t ether_type) {
+      if (setup_.devices.write(link, packet, ether_type))
+        setup_.forwarder.tally(link.index).flood_packets.fetch_add(1, std::memory_order_relaxed);
+    });
+  });
+  flood_.clear();
   // One link that is behind hurries the whole round, or it could never get more than a burst each time round.
   const bool behind = std::ranges::any_of(debts_, [](const Debt& debt) { return debt.packets >= 1; });
   next_flood_ = behind ? now_ : now_ + kFloodStep;
 }
 
-void Lane::flood(LinkIndex link, const Conditions& conditions, Debt& debt) {
+void Lane::make_flood(LinkIndex link, const Conditions& conditions, Debt& debt) {
   const LinkCondition& condition = conditions.links[link];
   LinkTally& tally = setup_.forwarder.tally(link);
   double pps = 0;
@@ -174,18 +219,16 @@ void Lane::flood(LinkIndex link, const Conditions& conditions, Debt& debt) {
   debt.packets = pps > 0 ? std::min(debt.packets, 1 + pps * kMostDebtS) : 0;
 
   const int count = static_cast<int>(std::min<double>(debt.packets, kMostFloodPerStep));
-  std::uint64_t written = 0;
   for (int made = 0; made < count; ++made) {
     auto stream = condition.flood.begin();
     for (double draw = random_.uniform(0, pps); stream + 1 != condition.flood.end() && draw >= stream->pps;) {
       draw -= stream++->pps;
     }
     const Bytes packet = stream->forge->make(stream->sources[stream->picks.draw(random_)], random_);
-    written += setup_.devices.write({PortKind::link, link}, packet, packet::kEtherIpv4) ? 1 : 0;
+    flood_.add({PortKind::link, link}, packet, packet::kEtherIpv4);
     if (is_on_open_flow(packet, *conditions.open_flows)) ++tally.flood_on_open_flows;
   }
   debt.packets -= count;
-  tally.flood_packets.fetch_add(written, std::memory_order_relaxed);
 }
 
 }  // namespace seawall::lab::world

@@ -1,26 +1,28 @@
 // One thread of the wire. It reads some of the devices, holds their packets for as long as the way takes, and
-// makes the flood of some links. A write to a link's device runs the site's XDP program on this thread.
+// makes the flood of some links. A write to a node's device runs that node's XDP program and its kernel's
+// receive path on this thread, so the lane counts that time apart from its own.
 #pragma once
 
 #include <mutex>
-#include <queue>
 #include <thread>
 
+#include "lab/world/wire/delay_line.hpp"
 #include "lab/world/wire/devices.hpp"
 #include "lab/world/wire/forwarder.hpp"
+#include "lab/world/wire/trunk_end.hpp"
 
 namespace seawall::lab::world {
 
-/// Takes a packet to a port on another of the lab's machines. Many threads call it at once.
-using Ship = std::function<void(int machine, Port to, ByteView packet)>;
+/// CPU time of the wire's threads that is not the wire's own: that of each kind of node, and of the flood.
+using BorrowedCpu = std::map<history::Role, Duration>;
 
 class Lane final : Outlet {
  public:
   struct Setup {
+    const Layout& layout;
     Devices& devices;
     Forwarder& forwarder;
-    int machine = 0;
-    Ship ship;
+    TrunkEnd* trunk = nullptr;
     std::vector<LinkIndex> flooded_links;
     std::uint64_t seed = 0;
   };
@@ -33,23 +35,12 @@ class Lane final : Outlet {
   void watch(Port port, int fd);
   void forget(int fd);
   void publish(std::shared_ptr<const Conditions> conditions);
-  void receive(Port to, ByteView packet);
   /// The longest that a packet has been kept past its time since the last call.
   Duration take_worst_lateness();
+  /// Adds what has been borrowed since the start.
+  void add_borrowed_cpu(BorrowedCpu& sum);
 
  private:
-  struct Flight {
-    Instant due;
-    std::uint64_t number = 0;
-    int machine = 0;
-    Port to;
-    Bytes packet;
-
-    bool operator<(const Flight& other) const {
-      return std::pair(due, number) > std::pair(other.due, other.number);
-    }
-  };
-
   /// How many packets of a link's flood are due and not yet made.
   struct Debt {
     Instant as_of;
@@ -60,25 +51,29 @@ class Lane final : Outlet {
   void write(Port to, ByteView packet, std::uint16_t ether_type) override;
 
   void run(const std::stop_token& stop);
-  [[nodiscard]] Instant next_due() const;
-  void read_device(Port port, const Turn& turn);
-  void land(int machine, Port to, ByteView packet, const Turn& turn);
-  void land_received(const Turn& turn);
-  void land_due_flights(const Turn& turn);
+  void read_device(Port port, int fd);
+  void read_trunk();
+  void land(int machine, Port to, ByteView packet);
+  void land_due_packets();
+  [[nodiscard]] history::Role payer_of(Port port) const;
+  void write_batch(history::Role payer, Batch& batch);
+  void flush();
+  template <class Work>
+  void on_behalf_of(history::Role payer, const Work& work);
   void flood_some_links(const Conditions& conditions);
-  void flood(LinkIndex link, const Conditions& conditions, Debt& debt);
+  void make_flood(LinkIndex link, const Conditions& conditions, Debt& debt);
 
   Setup setup_;
   UniqueFd poller_;
-  UniqueFd bell_;  // Rung when received_ stops being empty.
   Random random_;
   std::mutex mutex_;
   std::shared_ptr<const Conditions> published_;
-  std::vector<std::pair<Port, Bytes>> received_;
+  BorrowedCpu borrowed_;
   const Turn* turn_ = nullptr;
   Instant now_ = Clock::now();
-  std::priority_queue<Flight> flights_;
-  std::uint64_t flights_sent_ = 0;
+  DelayLine in_flight_;                      // tagged with their machine
+  std::map<history::Role, Batch> to_write_;  // by who pays, and tagged with their Ethernet type
+  Batch flood_;
   std::vector<Debt> debts_;  // In the order of flooded_links.
   size_t next_debt_ = 0;
   Instant next_flood_;

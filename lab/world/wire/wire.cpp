@@ -9,69 +9,95 @@ namespace {
 
 /// A third of what a lane can make, since a flood is never spread evenly.
 constexpr double kFloodPpsPerLane = 100'000;
-/// Likewise. A request crosses the wire dozens of times, with its tunnel, its ledger and its application.
-constexpr double kRequestsPerSecondPerLane = 1000;
+/// Likewise. A request passes a device six times: once at its client and its application, and twice at its
+/// site and its gateway.
+constexpr double kPassesPerSecondPerLane = 18'000;
 /// An idle site sends and receives 400 packets a second. A lane that is not needed only adds wake-ups.
 constexpr double kSitesPerLane = 60;
 
-size_t lanes_for(const Layout& layout) {
-  double mpps = 0;
-  for (const auto& attack : layout.scenario.attacks) mpps += attack.mpps;
-  const double flood_pps = std::min(mpps, layout.scenario.sites.capacity_mpps) * 1e6 / layout.flood_scale;
-  double rps = layout.scenario.clients.rps;
-  for (const auto& event : layout.scenario.events) rps = std::max(rps, event.rps.value_or(0));
-  const double wanted = std::max(flood_pps / kFloodPpsPerLane, layout.scenario.sites.count / kSitesPerLane) +
-                        rps / layout.scale / kRequestsPerSecondPerLane;
-  return std::clamp<size_t>(std::ceil(wanted / layout.placement.machines), 1,
-                            std::max(usable_cores() * 3 / 4, 1));
+double share_here(const Layout& layout, Role role) {
+  const auto stations = layout.with_role(role);
+  return static_cast<double>(std::ranges::count_if(stations, std::bind_front(&Layout::is_here, &layout))) /
+         stations.size();
 }
 
-/// Gives each lane about the same filter capacity, which bounds its flood.
-std::vector<size_t> deal_sites(const Layout& layout, size_t lanes) {
-  const auto& sites = layout.topology.sites;
-  std::vector<SiteIndex> order(sites.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, std::greater(), [&](SiteIndex site) { return sites[site].capacity_mpps; });
-  std::vector<double> load(lanes);
-  std::vector<size_t> lane_of(sites.size());
-  for (const SiteIndex site : order) {
-    lane_of[site] = std::ranges::min_element(load) - load.begin();
-    if (layout.is_here(site)) load[lane_of[site]] += sites[site].capacity_mpps;
-  }
-  return lane_of;
+double peak_rps(const scenario::Scenario& scenario) {
+  double rps = scenario.clients.rps;
+  for (const auto& event : scenario.events) rps = std::max(rps, event.rps.value_or(0));
+  for (const auto& merchants : scenario.merchants) rps += merchants.count * merchants.rps;
+  return rps;
+}
+
+/// Of each site that is here. It bounds the site's flood, and steering sends clients where it is.
+std::vector<double> local_capacities(const Layout& layout) {
+  std::vector<double> capacities;
+  capacities.reserve(layout.topology.sites.size());
+  for (const internet::Site& site : layout.topology.sites)
+    capacities.push_back(layout.is_here(capacities.size()) ? site.capacity_mpps : 0);
+  return capacities;
 }
 
 }  // namespace
 
-Wire::Wire(const Layout& layout, const traffic::Population& population, Taps taps, const Ship& ship,
+size_t lanes_for(const Layout& layout) {
+  const scenario::Scenario& scenario = layout.scenario;
+  const auto capacities = local_capacities(layout);
+  const double sites = std::reduce(capacities.begin(), capacities.end()) / scenario.sites.capacity_mpps;
+  double mpps = 0;
+  for (const auto& attack : scenario.attacks) mpps += attack.mpps;
+  const double flood_pps = std::min(mpps, scenario.sites.capacity_mpps) * 1e6 / layout.flood_scale;
+  const double clients = layout.placement.is_witness() ? 1.0 / layout.placement.witnesses : 0;
+  const double passes =
+      clients + 2 * sites + 2 * share_here(layout, Role::gateway) + share_here(layout, Role::application);
+  const double wanted = sites * std::max(flood_pps / kFloodPpsPerLane, scenario.sites.count / kSitesPerLane) +
+                        passes * peak_rps(scenario) / layout.scale / kPassesPerSecondPerLane;
+  return std::clamp<size_t>(std::ceil(wanted), 1, std::max(usable_cores() * 3 / 4, 1));
+}
+
+Wire::Wire(const Layout& layout, const traffic::Population& population, Taps taps, const TrunkEnds& trunk,
            const std::shared_ptr<const Conditions>& conditions)
     : layout_(layout),
-      devices_(layout),
+      lane_count_(trunk.empty() ? lanes_for(layout) : trunk.size()),
+      devices_(layout, lane_count_),
       forwarder_(layout, population, std::move(taps)),
-      lanes_(lanes_for(layout)) {
-  lane_of_site_ = deal_sites(layout, lanes_.size());
+      lane_of_site_(deal_evenly(local_capacities(layout), static_cast<int>(lane_count_))) {
   Random seeds(layout.scenario.seed + layout.placement.machine, "lanes");
-  for (size_t lane = 0; lane < lanes_.size(); ++lane) {
-    Lane::Setup setup{devices_, forwarder_, layout.placement.machine, ship, {}, seeds()};
+  for (size_t lane = 0; lane < lane_count_; ++lane) {
+    Lane::Setup setup{layout, devices_, forwarder_, trunk.empty() ? nullptr : trunk[lane], {}, seeds()};
     for (const LinkIndex link : layout.links_on(layout.placement.machine)) {
-      if (lane_of_site_[layout.topology.links[link].site] == lane) setup.flooded_links.push_back(link);
+      if (std::cmp_equal(lane_of_site_[layout.topology.links[link].site], lane))
+        setup.flooded_links.push_back(link);
     }
-    lanes_[lane] = std::make_unique<Lane>(std::move(setup), conditions);
+    lanes_.push_back(std::make_unique<Lane>(std::move(setup), conditions));
   }
 }
 
-Lane& Wire::lane_of(Port port) const {
+Lane& Wire::lane_of(Port port, size_t queue) const {
   if (port.kind == PortKind::link) return *lanes_[lane_of_site_[layout_.topology.links[port.index].site]];
-  return *lanes_[port.index % lanes_.size()];
+  return *lanes_[(port.index + queue) % lane_count_];
+}
+
+size_t Wire::queues_of(Port port) const {
+  const bool at_origin = port.kind == PortKind::station && layout_.stations()[port.index].origin >= 0;
+  return at_origin || port.kind == PortKind::clients ? lane_count_ : 1;
 }
 
 void Wire::plug(Port port, UniqueFd device) {
-  lane_of(port).watch(port, devices_.plug(port, std::move(device)));
+  lane_of(port, 0).watch(port, devices_.plug(port, 0, std::move(device)));
+}
+
+void Wire::plug_new(Port port, const NetworkNamespace& network, const std::string& name) {
+  for (size_t queue = 0; UniqueFd & end : add_tun(network, name, queues_of(port))) {
+    lane_of(port, queue).watch(port, devices_.plug(port, queue, std::move(end)));
+    ++queue;
+  }
 }
 
 void Wire::unplug(Port port) {
-  lane_of(port).forget(devices_.descriptor(port));
-  devices_.unplug(port);
+  for (size_t queue = 0; queue < queues_of(port); ++queue) {
+    lane_of(port, queue).forget(devices_.descriptor(port, queue));
+    devices_.unplug(port, queue);
+  }
 }
 
 void Wire::publish(const std::shared_ptr<const Conditions>& conditions) {
@@ -87,8 +113,10 @@ void Wire::inject(LinkIndex link, ByteView packet) {
   devices_.write({PortKind::link, link}, packet, packet::kEtherIpv4);
 }
 
-void Wire::receive(Port to, ByteView packet) {
-  if (devices_.exists(to)) lane_of(to).receive(to, packet);
+BorrowedCpu Wire::borrowed_cpu() const {
+  BorrowedCpu sum;
+  for (const auto& lane : lanes_) lane->add_borrowed_cpu(sum);
+  return sum;
 }
 
 Duration Wire::take_worst_lateness() {

@@ -6,14 +6,19 @@
 
 namespace seawall::lab::world {
 
+/// How many threads this machine's part of the load calls for.
+size_t lanes_for(const Layout& layout);
+
 class Wire {
  public:
   /// The layout must outlive this.
-  Wire(const Layout& layout, const traffic::Population& population, Taps taps, const Ship& ship,
+  Wire(const Layout& layout, const traffic::Population& population, Taps taps, const TrunkEnds& trunk,
        const std::shared_ptr<const Conditions>& conditions);
 
-  /// These three are for one thread.
+  /// These four are for one thread.
   void plug(Port port, UniqueFd device);
+  /// Makes a TUN device and plugs it in. One that may carry much of the load has a queue for each lane.
+  void plug_new(Port port, const NetworkNamespace& network, const std::string& name);
   void unplug(Port port);
   void publish(const std::shared_ptr<const Conditions>& conditions);
 
@@ -22,20 +27,21 @@ class Wire {
 
   /// Writes an IP packet to a link at once, however full that is. Any thread may call it.
   void inject(LinkIndex link, ByteView packet);
-  /// Takes a packet that another machine shipped. Any thread may call it.
-  void receive(Port to, ByteView packet);
 
   LinkTally& tally(LinkIndex link) { return forwarder_.tally(link); }
   /// The longest that a packet has been kept past its time since the last call.
   Duration take_worst_lateness();
+  [[nodiscard]] BorrowedCpu borrowed_cpu() const;
 
  private:
-  [[nodiscard]] Lane& lane_of(Port port) const;
+  [[nodiscard]] Lane& lane_of(Port port, size_t queue) const;
+  [[nodiscard]] size_t queues_of(Port port) const;
 
   const Layout& layout_;
+  const size_t lane_count_;
   Devices devices_;
   Forwarder forwarder_;
-  std::vector<size_t> lane_of_site_;
+  std::vector<int> lane_of_site_;
   std::vector<std::unique_ptr<Lane>> lanes_;
 };
 
