@@ -10,7 +10,8 @@ namespace {
 using http::Json;
 
 struct Options {
-  http::Query key;  // key, service and account
+  http::Query key;  // key and service
+  std::vector<std::string> account;
   std::string outcome;
   std::string answer_file;
   int answer_status = 200;
@@ -79,14 +80,22 @@ void print_key(const Context& context, const Json& key) {
       {"unused", "no request holds this key, so the next one with it will run"},
       {"running", "a gateway has the request and awaits the answer; repeats get 409"},
       {"lost", "the request may have reached the application; repeats get 409 until it is resolved"},
-      {"done", "the request was carried out, and no answer is stored; repeats get 409"},
-      {"answered", "the request was carried out; repeats get the stored answer"}};
+      {"done", "the application answered, and its answer cannot be replayed; repeats get 409"},
+      {"answered", "the application answered; repeats get the stored answer"}};
   const std::string state = key.at("state");
-  context.print(key, [&] { fmt::print("{}: {}\n", state, meanings.at(state)); });
+  const std::string status =
+      key.contains("status") ? fmt::format(" (status {})", key["status"].get<int>()) : "";
+  context.print(key, [&] { fmt::print("{}: {}{}\n", state, meanings.at(state), status); });
+}
+
+http::Query query_for(const Options& options) {
+  http::Query query = options.key;
+  query["account"] = fmt::format("{}", fmt::join(options.account, "\n"));
+  return query;
 }
 
 void resolve(Context& context, const Options& options) {
-  Json body = options.key;
+  Json body = query_for(options);
   body["outcome"] = options.outcome;
   if (!options.answer_file.empty()) {
     body["answer"] = {{"status", options.answer_status},
@@ -102,15 +111,20 @@ void add_key_commands(CLI::App& group, Context& context, const std::shared_ptr<O
     command->add_option("key", options->key["key"], "The Idempotency-Key")->type_name("KEY")->required();
     command->add_option("--service", options->key["service"], "Needed if the mesh has several")
         ->type_name("NAME");
-    command->add_option("--account", options->key["account"],
-                        "The client certificate's subject, or the account header's value");
+    command
+        ->add_option(
+            "--account", options->account,
+            "The client certificate's subject, or the account header's value. Repeat it to give both")
+        ->allow_extra_args(false);
     return command;
   };
   add("show", "Look a key up")->callback([&context, options] {
-    print_key(context, context.call("GET", path_at_a_gateway(context, "/v1/ledger/key"), options->key));
+    print_key(context,
+              context.call("GET", path_at_a_gateway(context, "/v1/ledger/key"), query_for(*options)));
   });
 
-  CLI::App* command = add("resolve", "Say what became of a request whose outcome was lost");
+  CLI::App* command = add(
+      "resolve", "Say what became of a request whose outcome was lost, or whose stored answer is an error");
   command->add_option("outcome", options->outcome, "not-run frees the key; done keeps it used")
       ->required()
       ->transform(CLI::IsMember({"not-run", "done"}, CLI::ignore_case));

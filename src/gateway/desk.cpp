@@ -21,7 +21,8 @@ ledger::KeyedRequest keyed_request(const wire::Question& question) {
           .credential = keyed.credential(),
           .method = keyed.method(),
           .target = keyed.target(),
-          .body = keyed.body_digest()};
+          .body = keyed.body_digest(),
+          .host = keyed.host()};
 }
 
 Refusal refusal_for(ledger::Verdict verdict) {
@@ -34,6 +35,8 @@ Refusal refusal_for(ledger::Verdict verdict) {
       return Refusal::key_outcome_lost;
     case ledger::Verdict::answer_withheld:
       return Refusal::key_answer_withheld;
+    case ledger::Verdict::in_use:
+      return Refusal::key_in_use;
     case ledger::Verdict::mismatch:
       return Refusal::key_mismatch;
     default:
@@ -170,6 +173,8 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
   const auto found = cases_.find(CaseId(worker, report.ticket()));
   if (found == cases_.end()) return;
   std::optional<admission::Permit> permit = std::exchange(found->second.permit, std::nullopt);
+  if (report.key_unused() && found->second.claim)
+    std::exchange(found->second.claim, std::nullopt)->mark_unsent();
   if (report.outcome() == wire::Report::RECEIVED) return;
   std::optional<ledger::Claim> claim = std::move(found->second.claim);
   cases_.erase(found);

@@ -2,7 +2,7 @@
 
 #include "flows/gateway_end.hpp"
 #include "gateway/front.hpp"
-#include "proxy/stored_answer.hpp"
+#include "proxy/keys/stored_answer.hpp"
 #include "rollout/gateway_end.hpp"
 
 namespace seawall::gateway {
@@ -16,10 +16,12 @@ class Gateway {
   explicit Gateway(const node::Directories& directories)
       : node_(config::Role::gateway, directories),
         admission_(node_),
-        ledger_(node_,
-                [](const http::Response& answer) {
-                  return proxy::encode_resolution(answer.status, answer.content_type, answer.body);
-                }),
+        ledger_(
+            node_,
+            [](const http::Response& answer) {
+              return proxy::encode_resolution(answer.status, answer.content_type, answer.body);
+            },
+            proxy::stored_status),
         rules_(node_, [this] { return sample_clients(); }),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), tunnel_handlers(), directories.state),
         // By this path, a worker is the same program as its parent even after an upgrade has replaced the

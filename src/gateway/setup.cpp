@@ -95,7 +95,6 @@ wire::Setup make_setup(const node::Node& node) {
   const config::GatewaySettings& settings = mesh.gateway;
   wire::Setup setup;
   add_addresses(setup, mesh);
-  setup.set_account_header(settings.account_header);
   setup.set_idle_timeout_s(settings.idle_timeout_s);
   setup.set_application_timeout_s(settings.application_timeout_s);
   if (settings.access_log) {

@@ -55,19 +55,23 @@ void GatewayEnd::try_claim(Case claim) {
   flush_.request();
 }
 
-// Voters that are behind may still show the claim of a request that has been refused. Only its owner can
-// tell.
+// Voters that are behind may still show the claim of a request that was refused or declined. Only its owner
+// can tell.
 void GatewayEnd::weigh(Case claim, Finding finding) {
   const auto is_alive = [this](std::uint64_t run) { return running_gateway(run).has_value(); };
   const Verdict verdict = judge(finding, claim.key, claim.binding, keyring_, is_alive);
   const Attempt* rival = leading_attempt(finding.record);
-  if (verdict != Verdict::running || rival->state() != CLAIMED)
-    return conclude(claim, verdict, std::move(finding));
-  inquiries_.ask(*rival, Clock::now(), [this, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
-    using enum Inquiries::Outcome;
-    if (outcome == settled && !std::exchange(claim.asked_again, true)) return try_claim(std::move(claim));
-    conclude(claim, outcome == open || outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
-  });
+  const bool may_be_stale =
+      (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
+  if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
+  inquiries_.ask(*rival, Clock::now(),
+                 [this, verdict, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
+                   using enum Inquiries::Outcome;
+                   if (outcome == settled && !std::exchange(claim.asked_again, true))
+                     return try_claim(std::move(claim));
+                   if (outcome == open) return conclude(claim, verdict, {});
+                   conclude(claim, outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
+                 });
 }
 
 void GatewayEnd::conclude(const Case& claim, Verdict verdict, Finding finding) {

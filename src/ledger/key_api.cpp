@@ -46,76 +46,128 @@ Resolution read_resolution(const Json& fields, const EncodeAnswer& encode_answer
   return {ANSWERED, std::move(encoded)};
 }
 
-/// The gateway that may still be sending the request.
-std::optional<std::string> running_at(const Finding& finding, const GatewayEnd& gateway) {
-  for (const Attempt& attempt : finding.record.attempts()) {
-    auto name = attempt.state() == CLAIMED ? gateway.running_gateway(attempt.owner_run()) : std::nullopt;
-    if (name) return name;
+/// An operator's view of one key, as the voters knew it a moment ago.
+class KeyView {
+ public:
+  KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding)
+      : gateway_(gateway), key_(key), finding_(finding), leading_(leading_attempt(finding.record)) {
+    if (leading_ == nullptr || leading_->state() != ANSWERED || !read_status) return;
+    const auto answer = gateway.keyring().open(key, leading_->binding(), finding.answer);
+    if (answer) status_ = read_status(*answer);
+    is_kept_ = status_.has_value();
   }
-  return std::nullopt;
-}
 
-Response describe(const Finding& finding, const GatewayEnd& gateway) {
-  const Attempt* leading = leading_attempt(finding.record);
-  if (leading != nullptr && leading->state() >= DONE) {
-    return Response::json({{"state", leading->state() == DONE ? "done" : "answered"}});
+  [[nodiscard]] Response describe() const {
+    if (is_answered()) {
+      const bool replays =
+          leading_->state() > DONE && is_kept_ && Keyring::covers_all_fields(leading_->binding());
+      Json state{{"state", replays ? "answered" : "done"}};
+      if (status_) state["status"] = *status_;
+      return Response::json(state);
+    }
+    if (!finding_.majority_heard) return Response::error(503, kNoMajority);
+    if (leading_ == nullptr) return Response::json({{"state", "unused"}});
+    const auto holder = running_at();
+    return Response::json(holder ? Json{{"state", "running"}, {"gateway", *holder}}
+                                 : Json{{"state", "lost"}});
   }
-  if (!finding.majority_heard) return Response::error(503, kNoMajority);
-  if (leading == nullptr) return Response::json({{"state", "unused"}});
-  const auto holder = running_at(finding, gateway);
-  return Response::json(holder ? Json{{"state", "running"}, {"gateway", *holder}} : Json{{"state", "lost"}});
-}
 
-/// Why this resolution must not be applied, if so. One that has been applied already is no error.
-std::optional<std::string> objection(const Finding& finding, const Resolution& resolution,
-                                     const GatewayEnd& gateway) {
-  const Attempt* leading = leading_attempt(finding.record);
-  if (leading == nullptr) {
-    return resolution.state == RELEASED ? std::nullopt : std::optional("no request holds this key");
+  /// Why this resolution must not be applied, if so. One that has been applied already is no error.
+  [[nodiscard]] std::optional<Response> objection(const Resolution& resolution) const {
+    const auto conflict = [](std::string_view reason) { return Response::error(409, reason); };
+    // The first voter that has an answer ends a look-up.
+    const bool has_answer = is_answered() && leading_->state() > DONE;
+    if (has_answer ? is_failure() && !gateway_.available() : !finding_.majority_heard)
+      return Response::error(503, kNoMajority);
+    if (leading_ == nullptr)
+      return resolution.state == RELEASED ? std::nullopt
+                                          : std::optional(conflict("no request holds this key"));
+    if (resolution.state == ANSWERED && !Keyring::covers_all_fields(leading_->binding()))
+      return conflict(
+          "an earlier release stored this key, so no repeat can be given an answer; resolve it without one");
+    if (is_answered()) {
+      if (resolution.state != RELEASED || is_failure()) return std::nullopt;
+      return conflict("the application has answered this request, and no error is stored for it");
+    }
+    const auto holder = running_at();
+    return holder ? std::optional(conflict(fmt::format("the request is still running at {}", *holder)))
+                  : std::nullopt;
   }
-  if (leading->state() >= DONE) {
-    return resolution.state >= DONE ? std::nullopt
-                                    : std::optional("the application has answered this request");
-  }
-  const auto holder = running_at(finding, gateway);
-  return holder ? std::optional(fmt::format("the request is still running at {}", *holder)) : std::nullopt;
-}
 
-void resolve(GatewayEnd& gateway, const Key& key, const Resolution& resolution, const Finding& finding,
-             const http::Respond& respond) {
-  const Attempt* leading = leading_attempt(finding.record);
-  const bool answered = leading != nullptr && leading->state() > DONE;
-  if (answered && resolution.state >= DONE) return respond(describe(finding, gateway));
-  if (!finding.majority_heard && !answered) return respond(Response::error(503, kNoMajority));
-  if (const auto reason = objection(finding, resolution, gateway))
-    return respond(Response::error(409, *reason));
-  for (const Attempt& attempt : finding.record.attempts()) {
-    const bool is_open = attempt.state() != RELEASED && attempt.state() < resolution.state;
-    if (is_open && (resolution.state == RELEASED || &attempt == leading)) {
-      gateway.settle({key, attempt}, resolution.state, resolution.answer);
+  void apply(const Resolution& resolution) const {
+    if (is_answered() && leading_->state() > DONE) {
+      if (is_failure() && resolution.state != DONE) set_answer_aside(resolution);
+      return;
+    }
+    for (const Attempt& attempt : finding_.record.attempts()) {
+      const bool is_open = holds_key(attempt) && attempt.state() < resolution.state;
+      if (is_open && (resolution.state == RELEASED || &attempt == leading_))
+        gateway_.settle({key_, attempt}, resolution.state, resolution.answer);
     }
   }
-  // A voter answers this only when it has stored the updates sent before.
-  gateway.look_up(key, [&gateway, respond](const Finding& after) { respond(describe(after, gateway)); });
-}
+
+ private:
+  /// No gateway's run makes this many attempts.
+  static constexpr std::uint64_t kSuccessorStep = std::uint64_t{1} << 48;
+
+  [[nodiscard]] bool is_answered() const { return leading_ != nullptr && leading_->state() >= DONE; }
+  /// Such an answer may have come from a proxy before the application. Any other shows that the request ran.
+  [[nodiscard]] bool is_failure() const { return status_ >= 400 || status_ == 307 || status_ == 308; }
+
+  // An attempt's answer cannot change, so another attempt takes its place: first, or the key would be free
+  // between.
+  void set_answer_aside(const Resolution& resolution) const {
+    if (resolution.state == ANSWERED) {
+      Ticket successor{key_, *leading_, kAllSeats};
+      successor.attempt.set_number(leading_->number() + kSuccessorStep);
+      gateway_.settle(successor, ANSWERED, resolution.answer);
+    }
+    gateway_.settle({key_, *leading_, kAllSeats}, FREED);
+  }
+
+  /// The gateway that may still be sending the request.
+  [[nodiscard]] std::optional<std::string> running_at() const {
+    for (const Attempt& attempt : finding_.record.attempts()) {
+      auto name = attempt.state() == CLAIMED ? gateway_.running_gateway(attempt.owner_run()) : std::nullopt;
+      if (name) return name;
+    }
+    return std::nullopt;
+  }
+
+  GatewayEnd& gateway_;
+  Key key_;
+  const Finding& finding_;
+  const Attempt* leading_;
+  std::optional<int> status_;
+  bool is_kept_ = true;
+};
 
 }  // namespace
 
-void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer) {
-  node.api().add(
-      "GET", "/v1/ledger/key", [&node, &gateway](const http::Request& request, http::Respond respond) {
-        gateway.look_up(find_key(node.config(), gateway.keyring(), request.query),
-                        [&gateway, respond](const Finding& finding) { respond(describe(finding, gateway)); });
-      });
-  auto on_resolve = [&node, &gateway, encode = std::move(encode_answer)](const http::Request& request,
-                                                                         http::Respond respond) {
+void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status) {
+  const auto look_up = [&gateway, read_status = std::move(read_status)](const Key& key, auto on_view) {
+    gateway.look_up(key, [&gateway, read_status, key, on_view](const Finding& finding) {
+      on_view(KeyView(gateway, read_status, key, finding));
+    });
+  };
+  const auto show = [look_up](const Key& key, const http::Respond& respond) {
+    look_up(key, [respond](const KeyView& view) { respond(view.describe()); });
+  };
+  node.api().add("GET", "/v1/ledger/key",
+                 [&node, &gateway, show](const http::Request& request, const http::Respond& respond) {
+                   show(find_key(node.config(), gateway.keyring(), request.query), respond);
+                 });
+  auto on_resolve = [&node, &gateway, look_up, show, encode = std::move(encode_answer)](
+                        const http::Request& request, const http::Respond& respond) {
     const Json fields = request.json();
     const Key key = find_key(node.config(), gateway.keyring(), fields);
     const Resolution resolution = read_resolution(fields, encode);
     spdlog::info("{} resolves the key {} as {}", request.user, fields.at("key").dump(),
                  fields.at("outcome").dump());
-    gateway.look_up(key, [&gateway, key, resolution, respond](const Finding& finding) {
-      resolve(gateway, key, resolution, finding, respond);
+    look_up(key, [show, key, resolution, respond](const KeyView& view) {
+      if (const auto refusal = view.objection(resolution)) return respond(*refusal);
+      view.apply(resolution);
+      show(key, respond);  // a voter answers this only when it has stored the updates sent before
     });
   };
   node.api().add("POST", "/v1/ledger/resolve", std::move(on_resolve));

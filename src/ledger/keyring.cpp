@@ -8,7 +8,12 @@
 namespace seawall::ledger {
 namespace {
 
+// A binding has keyed hashes of these lengths, and then a byte that is 1 if the key has an account. In the
+// first release the content's hash was the same, and was followed by one of 16 bytes.
 constexpr size_t kContentBytes = 16;
+constexpr size_t kHostBytes = 4;
+constexpr size_t kCredentialBytes = 12;  // it covers the host too
+constexpr size_t kBindingBytes = kContentBytes + kHostBytes + kCredentialBytes + 1;
 constexpr size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
 
 std::uint8_t* writable(std::string& text) {
@@ -60,12 +65,29 @@ Key Keyring::key_of(const KeyedRequest& request) const {
 // The key is part of each hash, so equal bodies or credentials under different keys do not look alike.
 std::string Keyring::binding_of(const KeyedRequest& request) const {
   const Digest content = hash({"content", request.key, request.method, request.target, request.body});
-  const Digest credential = hash({"credential", request.key, request.credential});
-  return std::string(as_text(content)).append(as_text(credential));
+  const Digest host = hash({"host", request.key, request.host});
+  const Digest credential = hash({"credential", request.key, request.host, request.credential});
+  std::string binding;
+  binding.reserve(kBindingBytes);
+  binding.append(as_text(content))
+      .append(as_text(host), 0, kHostBytes)
+      .append(as_text(credential), 0, kCredentialBytes);
+  binding.push_back(request.account.empty() ? 0 : 1);
+  return binding;
 }
 
 bool Keyring::same_content(std::string_view binding, std::string_view other) {
-  return binding.substr(0, kContentBytes) == other.substr(0, kContentBytes);
+  const bool have_hosts = covers_all_fields(binding) && covers_all_fields(other);
+  const size_t size = kContentBytes + (have_hosts ? kHostBytes : 0);
+  return binding.substr(0, size) == other.substr(0, size);
+}
+
+bool Keyring::has_account(std::string_view binding) {
+  return covers_all_fields(binding) && binding.back() == 1;
+}
+
+bool Keyring::covers_all_fields(std::string_view binding) {
+  return binding.size() == kBindingBytes;
 }
 
 std::string Keyring::seal(const Key& key, std::string_view binding, std::string_view answer) {

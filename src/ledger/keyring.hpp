@@ -24,6 +24,10 @@ class Keyring {
   /// Identifies the request's content, and apart from that its credential.
   [[nodiscard]] std::string binding_of(const KeyedRequest& request) const;
   static bool same_content(std::string_view binding, std::string_view other);
+  static bool has_account(std::string_view binding);
+  /// False for a binding from the first release, which covered no host and only some fields. Nothing shows
+  /// that a repeat is from the same client, so its answer is never replayed.
+  static bool covers_all_fields(std::string_view binding);
 
   std::string seal(const Key& key, std::string_view binding, std::string_view answer);
   /// Nothing unless it was sealed for this key and this whole binding.

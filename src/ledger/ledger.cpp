@@ -56,8 +56,9 @@ void Claim::complete(std::string_view answer) {
   holder_->settle(answer.size() <= kMaxAnswerBytes ? ANSWERED : DONE, answer);
 }
 
-Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer) : gateway_(std::make_shared<GatewayEnd>(node)) {
-  add_key_api(node, *gateway_, std::move(encode_answer));
+Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status)
+    : gateway_(std::make_shared<GatewayEnd>(node)) {
+  add_key_api(node, *gateway_, std::move(encode_answer), std::move(read_status));
 }
 
 Ledger::~Ledger() = default;

@@ -35,7 +35,7 @@ class Claim {
   [[nodiscard]] bool can_release() const;
   /// Call it just before the first byte goes to the application.
   void mark_sent();
-  /// Takes mark_sent() back, when it is certain that no byte was sent after all.
+  /// Takes mark_sent() back, when it is certain that the request was not carried out.
   void mark_unsent();
   /// Stores the answer, in any form that the proxy can replay. The client need not wait for that. Call it
   /// even if the client has left: its retry will want the answer.
@@ -55,11 +55,13 @@ struct Decision {
 
 /// Makes the stored form of an answer that an operator supplies for a lost outcome. It may throw InputError.
 using EncodeAnswer = std::function<std::string(const http::Response&)>;
+/// The status of a stored answer, or nothing if it cannot be replayed.
+using ReadStatus = std::function<std::optional<int>(const std::string&)>;
 
 /// Use it from the loop's thread only. It adds its own status, metrics and API to the node.
 class Ledger {
  public:
-  Ledger(node::Node& node, EncodeAnswer encode_answer);
+  Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status = {});
   ~Ledger();
 
   /// Calls back exactly once, within a few seconds and never before it returns.

@@ -249,7 +249,7 @@ void Owner::start_queued(Instant now) {
 // A voter may be saying no because of an attempt whose release it missed.
 void Owner::repair(const Poll& poll) {
   for (const Attempt& attempt : poll.finding.record.attempts()) {
-    if (attempt.state() == RELEASED) settle({poll.ticket.key, attempt}, RELEASED);
+    if (!holds_key(attempt)) settle({poll.ticket.key, attempt}, attempt.state());
   }
 }
 

@@ -36,8 +36,7 @@ Attempt* merge_attempt(Record& record, const Attempt& attempt) {
 const Attempt* leading_attempt(const Record& record) {
   const Attempt* leading = nullptr;
   for (const Attempt& attempt : record.attempts()) {
-    if (!is_released(attempt) && (leading == nullptr || attempt.state() > leading->state()))
-      leading = &attempt;
+    if (holds_key(attempt) && (leading == nullptr || attempt.state() > leading->state())) leading = &attempt;
   }
   return leading;
 }

@@ -9,6 +9,10 @@ inline bool same_attempt(const Attempt& a, const Attempt& b) {
   return a.number() == b.number() && a.owner_run() == b.owner_run();
 }
 
+inline bool holds_key(const Attempt& attempt) {
+  return attempt.state() != RELEASED && attempt.state() != FREED;
+}
+
 /// Returns the record's copy of the attempt if that changed, and otherwise null.
 Attempt* merge_attempt(Record& record, const Attempt& attempt);
 

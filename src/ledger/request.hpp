@@ -17,12 +17,13 @@ struct KeyedRequest {
   /// Whose key it is, in a form that outlives a token: the client certificate's subject, or the value of the
   /// header that `account_header` names. If empty, all clients of the service share one set of keys.
   std::string_view account;
-  /// What the client proved itself with, such as its Authorization header. It does not make a key new, and
-  /// only the same credential can read the stored answer.
+  /// All that may show who is asking, which is nearly every field, or a digest of that. It does not make a
+  /// key new, and only the same credential can read the stored answer.
   std::string_view credential;
   std::string_view method;
   std::string_view target;
   std::string_view body;  ///< The decoded body, or a digest of it if that is how the proxy always passes it.
+  std::string_view host;
 
   bool operator==(const KeyedRequest&) const = default;
 };
@@ -33,11 +34,12 @@ enum class Verdict : std::uint8_t {
   running,          ///< 409: an earlier attempt has not finished. Close the connection after it.
   held,             ///< 409: it was not sent, but voters that are now out of reach may hold its claim.
   outcome_lost,     ///< 409: an earlier attempt may have reached the application. Close likewise.
-  answer_withheld,  ///< 409: it was carried out, but under another credential or with too long an answer.
-  mismatch,         ///< 422: the key was used for another method, target or body.
+  answer_withheld,  ///< 409: this client was answered, under another credential or at too great a length.
+  mismatch,         ///< 422: the key was used for another method, host, target or body.
   unavailable,      ///< 503 with Retry-After: no majority, or the ledger is full. The key is not used up.
+  in_use,           ///< 409: a request with another credential was answered, and nothing says whose it was.
 };
-constexpr size_t kVerdictCount = 8;
+constexpr size_t kVerdictCount = 9;
 
 std::string_view to_string(Verdict verdict);
 

@@ -3,8 +3,9 @@
 namespace seawall::ledger {
 
 std::string_view to_string(Verdict verdict) {
-  constexpr std::array<std::string_view, kVerdictCount> kNames{
-      "proceed", "replay", "running", "held", "outcome_lost", "answer_withheld", "mismatch", "unavailable"};
+  constexpr std::array<std::string_view, kVerdictCount> kNames{"proceed",  "replay",       "running",
+                                                               "held",     "outcome_lost", "answer_withheld",
+                                                               "mismatch", "unavailable",  "in_use"};
   return kNames[static_cast<size_t>(verdict)];
 }
 
@@ -17,6 +18,8 @@ Verdict judge(Finding& finding, const Key& key, std::string_view binding, const 
   if (rival->state() == CLAIMED && !finding.majority_heard) return Verdict::unavailable;
   if (!Keyring::same_content(rival->binding(), binding)) return Verdict::mismatch;
   if (rival->state() < DONE) return is_running(*rival, is_alive) ? Verdict::running : Verdict::outcome_lost;
+  if (rival->binding() != binding)
+    return Keyring::has_account(binding) ? Verdict::answer_withheld : Verdict::in_use;
   if (rival->state() == ANSWERED_ELSEWHERE) return Verdict::running;  // a later retry will get it
   auto answer = keyring.open(key, binding, finding.answer);
   if (!answer) return Verdict::answer_withheld;

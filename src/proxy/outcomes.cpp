@@ -14,7 +14,7 @@ struct Wording {
 
 constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"malformed", 400, true, "The request is not valid HTTP/1.1, or its length is ambiguous."},
-    {"bad_key", 400, false, "Send one Idempotency-Key of 1 to 255 characters."},
+    {"bad_key", 400, false, "Send one idempotency key of 1 to 255 characters."},
     {"head_too_large", 431, true, "The request line and fields are limited to 32 KiB and 200 fields."},
     {"unsupported", 501, true, "CONNECT, and transfer codings other than chunked, are not supported."},
     {"too_slow", 408, true, "The request did not arrive in time."},
@@ -27,10 +27,15 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"key_held", 409, true,
      "The request was not carried out, but its key is held until a network fault ends."},
     {"key_outcome_lost", 409, true,
-     "A request with this key may have been carried out. Its answer was lost."},
+     "An earlier request with this key may have been carried out, and its answer was lost. This attempt was "
+     "not."},
     {"key_answer_withheld", 409, false,
-     "A request with this key was carried out. Repeat its original credentials, even if they have expired, "
-     "to read its answer, unless that was too long to keep."},
+     "The service answered an earlier request with this key, and this attempt was not carried out. "
+     "To read that answer, if it was kept, repeat the original headers, even if their token has expired."},
+    {"key_in_use", 409, false,
+     "This key is taken by an earlier request that is not known to have had the same headers. "
+     "This attempt was not carried out. If that request was yours, repeat its original headers. "
+     "If clients may choose the same keys, the service's operator should set account_header."},
     {"key_mismatch", 422, false, "This key was used for a different request."},
     {"outcome_unknown", 502, true,
      "The service gave no valid answer. The request may have been carried out."},
@@ -45,6 +50,17 @@ const Wording& wording(Refusal refusal) {
   return kRefusals.at(static_cast<size_t>(refusal));
 }
 
+/// Stripe's SDKs, and the many that follow them, look in `error`. PayPal's and others look at the top.
+std::string json_for(const Wording& words) {
+  const std::string_view type = words.name.starts_with("key_") ? "idempotency_error"
+                                : words.status < 500           ? "invalid_request_error"
+                                                               : "api_error";
+  return fmt::format(
+             R"({{"error":{{"type":"{0}","code":"{1}","message":"{2}"}},"name":"{1}","message":"{2}"}})",
+             type, words.name, words.message) +
+         "\n";
+}
+
 }  // namespace
 
 std::string_view to_string(Refusal refusal) {
@@ -53,9 +69,7 @@ std::string_view to_string(Refusal refusal) {
 
 Answer answer_for(Refusal refusal) {
   const Wording& words = wording(refusal);
-  Answer answer =
-      make_answer(words.status, "application/json",
-                  fmt::format(R"({{"error":"{}","message":"{}"}})", words.name, words.message) + "\n");
+  Answer answer = make_answer(words.status, "application/json", json_for(words));
   answer.head.set("Cache-Control", "no-store");
   answer.head.set("Seawall-Status", words.name);
   if (words.status == 503 || refusal == Refusal::key_running || refusal == Refusal::key_held)

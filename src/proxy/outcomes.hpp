@@ -25,11 +25,12 @@ enum class Refusal : std::uint8_t {
   key_held,
   key_outcome_lost,
   key_answer_withheld,
+  key_in_use,
   key_mismatch,
   outcome_unknown,
   application_timeout,
 };
-constexpr size_t kRefusalCount = 17;
+constexpr size_t kRefusalCount = 18;
 
 std::string_view to_string(Refusal refusal);
 /// Carries the refusal's name in Seawall-Status and in a JSON body.

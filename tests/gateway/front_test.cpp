@@ -25,7 +25,7 @@ TEST_F(Front, ARetryAtAnotherOriginIsNeverCarriedOutAgain) {
   EXPECT_EQ(ask(0, charge("5 EUR")), "answered");
   EXPECT_EQ(ask(1, charge("5 EUR")), "replayed");
   EXPECT_EQ(ask(2, charge("6 EUR")), "key_mismatch");
-  EXPECT_EQ(ask(2, charge("5 EUR", "another token")), "key_answer_withheld");
+  EXPECT_EQ(ask(2, charge("5 EUR", "another token")), "key_in_use");
   EXPECT_EQ(application.receipts().size(), 1);
 }
 
@@ -213,10 +213,9 @@ TEST_F(Front, AtItsLimitItShutsTheDoorAndRefusesHandshakes) {
 }
 
 TEST(Resolution, IsReplayedForAnyBodyAndCannotAddFields) {
-  const auto stored =
-      proxy::decode_stored(proxy::encode_resolution(201, "text/plain", "done"), "POST").value();
-  EXPECT_EQ(stored.answer.body, "done");
-  EXPECT_FALSE(stored.tail_digest);
+  const auto stored = proxy::decode_stored(proxy::encode_resolution(201, "text/plain", "done"));
+  EXPECT_EQ(stored.answer->body, "done");
+  EXPECT_FALSE(stored.tail);
   EXPECT_THROW(proxy::encode_resolution(200, "a\r\nSet-Cookie: b", ""), InputError);
 }
 

@@ -12,7 +12,7 @@
 #include "base/error.hpp"
 #include "base/process.hpp"
 #include "gateway/front.hpp"
-#include "proxy/stored_answer.hpp"
+#include "proxy/keys/stored_answer.hpp"
 #include "tests/proxy_support/peers.hpp"
 #include "tests/support/loopback_mesh.hpp"
 #include "tests/support/paths.hpp"
@@ -27,9 +27,11 @@ struct Gateway {
 
   node::Node node;
   admission::Admission admission{node};
-  ledger::Ledger ledger{node, [](const http::Response& answer) {
+  ledger::Ledger ledger{node,
+                        [](const http::Response& answer) {
                           return proxy::encode_resolution(answer.status, answer.content_type, answer.body);
-                        }};
+                        },
+                        proxy::stored_status};
   flows::Room room;
   std::vector<IpAddress> banned;
   gateway::Front front{node,

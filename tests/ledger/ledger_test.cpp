@@ -194,7 +194,7 @@ TEST(Ledger, TellsARepeatAtAnotherOriginWhatBecameOfTheFirst) {
 
   KeyedRequest other = mesh.payment("k");
   other.credential = "token-2";
-  EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::answer_withheld);
+  EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::in_use);
   other.body = "amount=99";
   EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::mismatch);
   other.account = "someone else";

@@ -50,7 +50,7 @@ TEST(Crew, OnlyAClientWithATrustedCertificateIsServedAndItsSubjectIsItsAccount) 
   const auto status_as = [&](const Identity* identity) {
     Peer client = rig.connect();
     client.connect_tls(identity);
-    return status_of(client.ask("GET / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: 1\r\n\r\n"));
+    return status_of(client.ask("POST / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: 1\r\n\r\n"));
   };
   EXPECT_EQ(status_as(nullptr), 0);
   EXPECT_EQ(status_as(&impostor), 0);

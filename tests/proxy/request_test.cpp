@@ -19,10 +19,6 @@ std::optional<Head> accepted(std::string_view bytes) {
   return parser.head();
 }
 
-Head with_fields(const std::string& fields) {
-  return accepted("GET / HTTP/1.1\r\nHost: a\r\n" + fields + "\r\n").value();
-}
-
 TEST(Request, AmbiguousFramingIsRefused) {
   for (const std::string& rest : {
            "Content-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"s,
@@ -96,34 +92,6 @@ TEST(Request, AnAbsoluteTargetNamesTheHost) {
   const Head head = accepted("\r\nGET HTTP://pay.example:8443?q HTTP/1.1\r\nHost: other\r\n\r\n").value();
   EXPECT_EQ(head.target, "/?q");
   EXPECT_EQ(*head.find("Host"), "pay.example:8443");
-}
-
-TEST(RetryKey, MustBeSingleAndOfASensibleLength) {
-  EXPECT_TRUE(has_valid_key_or_none(with_fields("")));
-  EXPECT_TRUE(has_valid_key_or_none(with_fields("idempotency-key: " + std::string(255, 'k') + "\r\n")));
-  EXPECT_FALSE(has_valid_key_or_none(with_fields("Idempotency-Key: " + std::string(256, 'k') + "\r\n")));
-  EXPECT_FALSE(has_valid_key_or_none(with_fields("Idempotency-Key: \"\"\r\n")));
-  EXPECT_FALSE(has_valid_key_or_none(with_fields("Idempotency-Key: a\r\nIdempotency-Key: b\r\n")));
-}
-
-TEST(RetryKey, CannotBeShedAsAHopByHopField) {
-  EXPECT_FALSE(
-      accepted("GET / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: k\r\nConnection: idempotency-key\r\n\r\n"));
-}
-
-TEST(RetryKey, ANewTokenChangesTheCredentialButNotTheAccount) {
-  const auto key = [](const std::string& fields) {
-    return retry_key(with_fields("Idempotency-Key: k\r\nMerchant: m1\r\n" + fields), kSender, "merchant")
-        .value();
-  };
-  const RetryKey first = key("Authorization: Bearer old\r\nX-API-Key: a\r\nRequest-Id: 1\r\n");
-  const RetryKey refreshed = key("Authorization: Bearer new\r\nX-API-Key: a\r\n");
-  EXPECT_EQ(first.account, "m1");
-  EXPECT_EQ(refreshed.account, first.account);
-  EXPECT_NE(refreshed.credential, first.credential);
-  EXPECT_NE(key("Authorization: Bearer old\r\nX-API-Key: b\r\n").credential, first.credential);
-  EXPECT_EQ(key("x-api-key: a\r\nauthorization: Bearer old\r\nRequest-Id: 2\r\n").credential,
-            first.credential);
 }
 
 }  // namespace

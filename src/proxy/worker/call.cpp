@@ -67,6 +67,7 @@ bool Call::upload() {
     client_trouble_ = request_.read_tail(blocked);
     if (client_trouble_) {
       is_uploading_ = false;
+      upload_was_cut_ = !answer_.done();
       if (has_final_head_) application_.finish_sending();  // or it would wait for the rest
     }
     if (blocked || client_trouble_) break;

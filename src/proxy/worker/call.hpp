@@ -24,6 +24,7 @@ class Call {
   /// For an application that has answered and reads on.
   Task<> finish_upload();
   [[nodiscard]] bool sent_whole() const { return sent_whole_; }
+  [[nodiscard]] bool upload_was_cut() const { return upload_was_cut_; }
 
   Parser& answer() { return answer_; }
 
@@ -45,6 +46,7 @@ class Call {
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
   bool sent_whole_ = false;
+  bool upload_was_cut_ = false;
   std::optional<Trouble> client_trouble_;
 
   Parser answer_;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "proxy/hiding/hider.hpp"
+#include "proxy/keys/policy.hpp"
 #include "proxy/outcomes.hpp"
 #include "proxy/worker/access_log.hpp"
 #include "proxy/worker/pool.hpp"
@@ -20,6 +21,7 @@ struct Service {
   std::optional<TlsContext> tls;
   Hider hider;
   Pool pool;
+  KeyPolicy keys;
 };
 
 /// Both throw InputError for unusable keys or certificates, and return nothing for plain HTTP.
@@ -32,7 +34,6 @@ struct Context {
   AccessLog access_log;
   Counters counters;
   wire::Conditions conditions;
-  std::string account_header;
   Duration idle_timeout{};
   Duration application_timeout{};
   size_t held_bytes = 0;  ///< Of bodies, over all requests in flight.

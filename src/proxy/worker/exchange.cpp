@@ -1,13 +1,15 @@
 #include "proxy/worker/exchange.hpp"
 
-#include "ledger/request.hpp"
+#include "proxy/http/codings.hpp"
 #include "proxy/http/forwarding.hpp"
-#include "proxy/stored_answer.hpp"
+#include "proxy/keys/stored_answer.hpp"
 
 namespace seawall::proxy {
 namespace {
 
 constexpr Duration kLongWait = 1s;
+/// How long the rest of a body is read after its answer, so that repeats can be compared with all of it.
+constexpr Duration kTailPatience = 1s;
 
 }  // namespace
 
@@ -41,7 +43,7 @@ Task<Next> Exchange::serve() {
   if (lookahead_) ticket_.adopt(lookahead_->pop());
   if (lookahead_ && lookahead_->empty()) lookahead_.reset();
   if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
-  if (!has_valid_key_or_none(request_.head())) co_return co_await refuse({Refusal::bad_key});
+  if (has_bad_key_) co_return co_await refuse({Refusal::bad_key});
   if (auto answer = count_hop(request_.head())) {
     outcome_ = "last_hop";
     co_return co_await reply_.send_whole(std::move(*answer));
@@ -73,6 +75,7 @@ Task<Next> Exchange::serve() {
 
 Task<std::optional<Trouble>> Exchange::read_request() {
   if (const auto trouble = co_await request_.read_head()) co_return trouble;
+  has_bad_key_ = service_->keys.has_bad_key(request_.head());
   if (const auto refusal = prepare_request(request_.head(), sender_)) co_return Trouble{refusal};
   co_return co_await request_.read_start_of_body();
 }
@@ -98,8 +101,9 @@ void Exchange::ask() {
   question.set_long_body(request_.is_long());
   question.set_certified(sender_.certificate.has_value());
   question.set_manner(static_cast<std::uint32_t>(history_.manner));
-  keyed_ = describe_key(question, request_.head(), sender_, context_.account_header,
-                        [this] { return request_.start_digest(); });
+  keyed_ = service_->keys.has_key(request_.head());
+  if (!keyed_) return;
+  *question.mutable_keyed() = service_->keys.describe(request_.head(), sender_, request_.start_digest());
   key_ = question.keyed().key();
 }
 
@@ -110,20 +114,21 @@ void Exchange::look_ahead() {
   while (client_.input.view().size() < kWindowBytes && client_.try_receive() == Io::done) continue;
   if (client_.input.empty()) return;
   if (!lookahead_) lookahead_ = std::make_unique<Lookahead>(context_);
-  lookahead_->scan(client_.input.view().substr(0, kWindowBytes), key_, service_->name, sender_);
+  lookahead_->scan(client_.input.view().substr(0, kWindowBytes), key_, *service_, sender_);
 }
 
 Task<Next> Exchange::replay(const std::string& stored_bytes) {
-  auto stored = decode_stored(stored_bytes, request_.head().method);
-  if (!stored) co_return co_await refuse({Refusal::key_answer_withheld});
+  auto [answer, tail] = decode_stored(stored_bytes);
+  if (tail) request_.hash_tail_up_to(tail->covered_bytes);
   if (const auto trouble = co_await request_.skip_tail()) co_return co_await refuse(*trouble);
-  if (stored->tail_digest && *stored->tail_digest != request_.tail_digest()) {
+  if (tail && !tail->fits(request_.tail_digest().value_or(TailDigest())))
     co_return co_await refuse({Refusal::key_mismatch});
-  }
+  if (!answer) co_return co_await refuse({Refusal::key_answer_withheld});
   ++context_.counters.replays();
   outcome_ = "replayed";
-  stored->answer.head.set("Idempotent-Replayed", "true");
-  co_return co_await reply_.send_whole(std::move(stored->answer));
+  make_readable(*answer, request_.head());
+  answer->head.set("Idempotent-Replayed", "true");
+  co_return co_await reply_.send_whole(std::move(*answer));
 }
 
 Task<Next> Exchange::forward() {
@@ -138,18 +143,35 @@ Task<Next> Exchange::forward() {
   Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
   const auto trouble = co_await relay.run(*this);
   lease.reset();
+  if (keyed_ && (answered_early_ || !request_.parser().done()))
+    co_await settle_unfinished_upload(relay.upload_was_cut());
   if (trouble) co_return co_await refuse(*trouble);
   co_return reply_.next();
 }
 
-bool Exchange::on_head(const Head&, bool is_whole_answer) {
+bool Exchange::on_head(const Head& head, bool is_whole_answer) {
   outcome_ = "answered";
-  if (!is_whole_answer) ticket_.report_received();
+  if (keyed_ && service_->keys.declines(head)) {
+    keyed_ = false;
+    ticket_.leave_key_unused();
+  }
+  if (!is_whole_answer || !request_.parser().done()) ticket_.report_received();
   return keyed_;
 }
 
 void Exchange::on_answer(const Answer* copy) {
-  ticket_.report_answered(copy != nullptr ? for_ledger(*copy) : std::nullopt);
+  if (!keyed_) return ticket_.report_answered(std::nullopt);
+  if (request_.parser().done()) return ticket_.report_answered(encode_stored(copy, request_.tail_digest()));
+  answered_early_ = true;
+  if (copy != nullptr) early_answer_ = *copy;
+}
+
+Task<> Exchange::settle_unfinished_upload(bool was_cut) {
+  // The application never had a whole request, and whatever it said to a cut one is no answer to the retry.
+  if (was_cut || !answered_early_) ticket_.leave_key_unused();
+  if (!answered_early_) co_return;
+  co_await request_.skip_tail(Clock::now() + kTailPatience);
+  ticket_.report_answered(encode_stored(early_answer_ ? &*early_answer_ : nullptr, request_.tail_digest()));
 }
 
 Task<Next> Exchange::refuse(Trouble trouble) {
@@ -161,14 +183,6 @@ Task<Next> Exchange::refuse(Trouble trouble) {
   // A client that has closed may never read this, so nothing behind it may be carried out.
   if (closes_connection(*trouble.refusal) || client_.is_closing()) reply_.end_with(trouble.ending);
   co_return co_await reply_.send_whole(answer_for(*trouble.refusal));
-}
-
-std::optional<std::string> Exchange::for_ledger(const Answer& answer) {
-  // After an early answer the body's end was never seen, so no repeat could be compared with it.
-  if (!keyed_ || !request_.parser().done()) return std::nullopt;
-  std::string stored = encode_stored(answer, request_.head().method, request_.tail_digest());
-  if (stored.size() > ledger::kMaxAnswerBytes) return std::nullopt;
-  return stored;
 }
 
 }  // namespace seawall::proxy

@@ -40,8 +40,8 @@ class Exchange final : Relay::Policy {
   Task<Next> forward();
   bool on_head(const Head& head, bool is_whole_answer) override;
   void on_answer(const Answer* copy) override;
+  Task<> settle_unfinished_upload(bool was_cut);
   Task<Next> refuse(Trouble trouble);
-  std::optional<std::string> for_ledger(const Answer& answer);
 
   Context& context_;
   std::shared_ptr<Service> service_;
@@ -54,8 +54,11 @@ class Exchange final : Relay::Policy {
   IncomingRequest request_;
   Ticket ticket_;
   Reply reply_;
-  bool keyed_ = false;
+  bool has_bad_key_ = false;
+  bool keyed_ = false;  // until the application declines
   std::string key_;
+  bool answered_early_ = false;  // before the body's end
+  std::optional<Answer> early_answer_;
   bool refused_ = false;
   std::optional<Refusal> waited_in_vain_;
 

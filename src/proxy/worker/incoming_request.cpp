@@ -1,27 +1,6 @@
 #include "proxy/worker/incoming_request.hpp"
 
 namespace seawall::proxy {
-namespace {
-
-constexpr size_t kDigestBytes = 32;
-
-/// Fetched once, because OpenSSL's lookup by name costs more than hashing a request.
-const EVP_MD* sha256() {
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  return algorithm;
-}
-
-unsigned char* as_output(std::string& digest) {
-  return reinterpret_cast<unsigned char*>(digest.data());
-}
-
-}  // namespace
-
-std::string digest_of(std::string_view body) {
-  std::string digest(kDigestBytes, '\0');
-  EVP_Digest(body.data(), body.size(), as_output(digest), nullptr, sha256(), nullptr);
-  return digest;
-}
 
 IncomingRequest::IncomingRequest(Context& context, Stream& client, Instant began)
     : client_(client), arrival_(began), held_(context) {}
@@ -29,7 +8,12 @@ IncomingRequest::IncomingRequest(Context& context, Stream& client, Instant began
 std::optional<Trouble> IncomingRequest::parse() {
   const size_t hashed = tail().size();
   client_.input.consume(parser_.feed(client_.input.view()));
-  if (is_long()) EVP_DigestUpdate(tail_hash_.get(), tail().data() + hashed, tail().size() - hashed);
+  if (is_long()) tail_hasher_->add(std::string_view(tail()).substr(hashed));
+  if (parser_.done() && !parser_.trailers().empty()) {
+    std::string text;
+    write_body(text, {}, {Framing::Kind::chunked}, true, parser_.trailers());
+    trailers_digest_ = digest_of(text);
+  }
   switch (parser_.state()) {
     case Parser::State::malformed:
       return Trouble{Refusal::malformed};
@@ -51,9 +35,9 @@ std::optional<Trouble> IncomingRequest::after_read(Io result, size_t size_before
   return parse();
 }
 
-Task<std::optional<Trouble>> IncomingRequest::read_more() {
+Task<std::optional<Trouble>> IncomingRequest::read_more(Instant give_up) {
   const size_t size_before = client_.input.view().size();
-  co_return after_read(co_await client_.receive(arrival_.deadline()), size_before);
+  co_return after_read(co_await client_.receive(std::min(arrival_.deadline(), give_up)), size_before);
 }
 
 Task<std::optional<Trouble>> IncomingRequest::read_head() {
@@ -78,9 +62,7 @@ Task<std::optional<Trouble>> IncomingRequest::read_start_of_body() {
   if (start_of_body_.size() > kHeldBodyBytes) {
     tail() = start_of_body_.substr(kHeldBodyBytes);
     start_of_body_.resize(kHeldBodyBytes);
-    tail_hash_.reset(EVP_MD_CTX_new());
-    EVP_DigestInit_ex(tail_hash_.get(), sha256(), nullptr);
-    EVP_DigestUpdate(tail_hash_.get(), tail().data(), tail().size());
+    tail_hasher_.emplace().add(tail());
   }
   co_return std::nullopt;
 }
@@ -92,24 +74,31 @@ std::optional<Trouble> IncomingRequest::read_tail(bool& blocked) {
   return blocked ? std::nullopt : after_read(result, size_before);
 }
 
-Task<std::optional<Trouble>> IncomingRequest::skip_tail() {
+Task<std::optional<Trouble>> IncomingRequest::skip_tail(Instant give_up) {
   restart_clock();
   while (!parser_.done()) {
+    if (parser_.failed() || Clock::now() >= give_up) co_return Trouble{};
     tail().clear();
-    if (const auto trouble = co_await read_more()) co_return trouble;
+    if (const auto trouble = co_await read_more(give_up)) co_return trouble;
   }
   co_return std::nullopt;
 }
 
-std::string IncomingRequest::start_digest() const {
-  return digest_of(start_of_body_) + (is_long() ? "+" : "");
+void IncomingRequest::hash_tail_up_to(std::uint64_t bytes) {
+  if (is_long()) tail_hasher_.emplace(bytes).add(tail());
 }
 
-std::string IncomingRequest::tail_digest() {
-  if (!is_long()) return {};
-  std::string digest(kDigestBytes, '\0');
-  EVP_DigestFinal_ex(tail_hash_.get(), as_output(digest), nullptr);
-  return digest;
+std::string IncomingRequest::start_digest() const {
+  return digest_of(start_of_body_) + (is_long() ? "+" : trailers_digest_);
+}
+
+std::optional<TailDigest> IncomingRequest::tail_digest() {
+  if (!tail_hasher_) return std::nullopt;
+  tail_hasher_->add(trailers_digest_);
+  if (parser_.done()) return tail_hasher_->finish(tail_hasher_->bytes());
+  const Framing framing = parser_.framing();
+  const bool has_length = framing.kind == Framing::Kind::length;
+  return tail_hasher_->finish(has_length ? std::optional(framing.length - kHeldBodyBytes) : std::nullopt);
 }
 
 }  // namespace seawall::proxy

@@ -4,14 +4,12 @@
 // so a slow client ties up neither. The rest of a longer body is passed on as it comes.
 #pragma once
 
-#include <openssl/evp.h>
-
-#include <memory>
 #include <optional>
 #include <string>
 
 #include "proxy/abuse/pace.hpp"
 #include "proxy/http/parser.hpp"
+#include "proxy/keys/digests.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::proxy {
@@ -24,8 +22,6 @@ struct Trouble {
   Ending ending = Ending::finished;
 };
 
-std::string digest_of(std::string_view body);
-
 class IncomingRequest {
  public:
   IncomingRequest(Context& context, Stream& client, Instant began);
@@ -36,7 +32,9 @@ class IncomingRequest {
   /// Parses more of a long body into tail(), if any has arrived. `blocked` says that none has.
   std::optional<Trouble> read_tail(bool& blocked);
   /// Reads the rest of a long body for its digest alone.
-  Task<std::optional<Trouble>> skip_tail();
+  Task<std::optional<Trouble>> skip_tail(Instant give_up = Instant::max());
+  /// To compare it with a stored digest. Call it before any of the tail has been taken.
+  void hash_tail_up_to(std::uint64_t bytes);
   /// Time that the gateway or the application took is not the client's fault.
   void restart_clock() { arrival_ = Arrival(Clock::now()); }
   [[nodiscard]] Instant deadline() const { return arrival_.deadline(); }
@@ -47,24 +45,26 @@ class IncomingRequest {
   [[nodiscard]] const std::string& start_of_body() const { return start_of_body_; }
   /// What has been read beyond the start. The caller empties it.
   std::string& tail() { return parser_.body(); }
-  [[nodiscard]] bool is_long() const { return tail_hash_ != nullptr; }
+  [[nodiscard]] bool is_long() const { return tail_hasher_.has_value(); }
 
-  /// The two digests depend on the body alone, not on its framing or on how it was cut into reads.
+  /// The two digests depend on the body and trailers alone, not on framing or on how they were cut into
+  /// reads.
   [[nodiscard]] std::string start_digest() const;
-  /// Call once, when all has been read. Empty unless the body is long.
-  std::string tail_digest();
+  /// Call once. It covers what has been read. Nothing unless the body is long.
+  std::optional<TailDigest> tail_digest();
 
  private:
   std::optional<Trouble> parse();
   std::optional<Trouble> after_read(Io result, size_t size_before);
-  Task<std::optional<Trouble>> read_more();
+  Task<std::optional<Trouble>> read_more(Instant give_up = Instant::max());
 
   Stream& client_;
   Parser parser_ = Parser::for_request();
   Arrival arrival_;
   HeldBytes held_;
   std::string start_of_body_;
-  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> tail_hash_{nullptr, EVP_MD_CTX_free};
+  std::optional<TailHasher> tail_hasher_;
+  std::string trailers_digest_;  // empty if there are none
   bool expects_continue_ = false;
 };
 

@@ -9,10 +9,6 @@
 
 namespace seawall::proxy {
 
-/// False if the request has no key.
-bool describe_key(wire::Question& question, const Head& head, const Sender& sender,
-                  std::string_view account_header, const std::function<std::string()>& body_digest);
-
 class Lookahead {
  public:
   explicit Lookahead(Context& context) : context_(context) {}
@@ -21,7 +17,7 @@ class Lookahead {
   ~Lookahead();
 
   /// `input` is what has arrived behind the request that is waiting, whose key is `key`.
-  void scan(std::string_view input, std::string_view key, const std::string& service, const Sender& sender);
+  void scan(std::string_view input, std::string_view key, const Service& service, const Sender& sender);
   /// Call it for each request that is read. Gives the ticket under which it was forecast, or 0.
   std::uint64_t pop();
   [[nodiscard]] bool empty() const { return seen_.empty(); }

@@ -35,6 +35,8 @@ class Relay {
   Task<std::optional<Trouble>> run(Policy& policy);
   /// False if the request's end was never written, so that the application cannot have had all of it.
   [[nodiscard]] bool sent_whole_request() const { return call_.sent_whole(); }
+  /// Whether the client broke its request off before the answer was whole.
+  [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
 
  private:
   enum class Flow : std::uint8_t { goes_on, paused, whole, cut };

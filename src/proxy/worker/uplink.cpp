@@ -43,21 +43,27 @@ Task<const wire::Ruling*> Ticket::ruling() {
   co_return &ruling_;
 }
 
+wire::Report& Ticket::report(wire::Report::Outcome outcome) {
+  wire::Report& report = uplink_.report(number_, outcome);
+  report.set_key_unused(key_unused_);
+  return report;
+}
+
 void Ticket::report_received() {
-  uplink_.report(number_, wire::Report::RECEIVED);
+  report(wire::Report::RECEIVED);
 }
 
 void Ticket::report_answered(std::optional<std::string> stored) {
   owes_report_ = false;
-  wire::Report& report = uplink_.report(number_, wire::Report::ANSWERED);
-  if (stored) report.set_answer(std::move(*stored));
+  wire::Report& answered = report(wire::Report::ANSWERED);
+  if (stored) answered.set_answer(std::move(*stored));
 }
 
 void Ticket::close() {
   if (ruling_.ticket() == 0) uplink_.waiting_.erase(number_);
   if (!std::exchange(owes_report_, false)) return;
-  wire::Report& report = uplink_.report(number_, sent_to_ ? wire::Report::LOST : wire::Report::UNSENT);
-  if (sent_to_) report.set_application(sent_to_->to_string());
+  wire::Report& last = report(sent_to_ ? wire::Report::LOST : wire::Report::UNSENT);
+  if (sent_to_) last.set_application(sent_to_->to_string());
 }
 
 }  // namespace seawall::proxy

@@ -58,6 +58,8 @@ class Ticket {
 
   /// Call before the first byte goes to the application.
   void mark_sent(const Endpoint& application) { sent_to_ = application; }
+  /// The next report also frees the key.
+  void leave_key_unused() { key_unused_ = true; }
   /// The answer has begun, and the rest is yet to come.
   void report_received();
   /// `stored` is the answer for the ledger, if there is a claim and the answer is short enough.
@@ -68,11 +70,14 @@ class Ticket {
  private:
   friend class Uplink;
 
+  wire::Report& report(wire::Report::Outcome outcome);
+
   Uplink& uplink_;
   Fiber& fiber_;
   std::uint64_t number_ = 0;
   wire::Ruling ruling_;
   bool owes_report_ = false;
+  bool key_unused_ = false;
   std::optional<Endpoint> sent_to_;
 };
 

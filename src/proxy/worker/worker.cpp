@@ -79,7 +79,6 @@ void Worker::obey_rulings() {
 }
 
 void Worker::set_up(const wire::Setup& setup) {
-  context_.account_header = setup.account_header();
   context_.idle_timeout = from_seconds(setup.idle_timeout_s());
   context_.application_timeout = from_seconds(setup.application_timeout_s());
   try {
@@ -95,7 +94,8 @@ void Worker::set_up(const wire::Setup& setup) {
     services_[service.name()] = std::make_shared<Service>(
         service.name(), Endpoint::parse(service.endpoint()).value(), client_tls(service),
         make_hider(setup, service),
-        Pool(context_.poller, applications, application_tls(service), connections_each));
+        Pool(context_.poller, applications, application_tls(service), connections_each),
+        KeyPolicy(service.keys()));
   }
 }
 

@@ -1,0 +1,45 @@
+// How bodies are compared. A claim is made before the end of a long body has come, so it covers only the
+// start. What is known of the rest, the tail, is stored with the answer.
+#pragma once
+
+#include <openssl/evp.h>
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+
+namespace seawall::proxy {
+
+std::string digest_of(std::string_view bytes);
+
+/// An application may answer before the body has ended, so this may cover only a part of the tail.
+struct TailDigest {
+  std::string digest;
+  std::uint64_t covered_bytes = 0;
+  std::optional<std::uint64_t> whole_bytes;
+
+  /// `repeat` is of a whole tail, hashed as far as this one.
+  [[nodiscard]] bool fits(const TailDigest& repeat) const {
+    return digest == repeat.digest && (!whole_bytes || whole_bytes == repeat.whole_bytes);
+  }
+};
+
+class TailHasher {
+ public:
+  /// Bytes beyond the limit are only counted.
+  explicit TailHasher(std::uint64_t limit = std::numeric_limits<std::uint64_t>::max());
+
+  void add(std::string_view bytes);
+  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+  /// Call once.
+  TailDigest finish(std::optional<std::uint64_t> whole_bytes);
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+  std::uint64_t limit_;
+  std::uint64_t bytes_ = 0;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,147 @@
+#include "proxy/keys/policy.hpp"
+
+#include <absl/strings/str_cat.h>
+
+#include <array>
+
+#include "ledger/request.hpp"
+#include "proxy/keys/digests.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+template <class... Names>
+constexpr auto names(Names... each) {
+  return std::array{std::string_view(each)...};
+}
+
+constexpr auto kSafeMethods = names("GET", "HEAD", "OPTIONS", "TRACE", "QUERY");
+constexpr auto kUsualKeyFields = names("Idempotency-Key", "X-Idempotency-Key", "PayPal-Request-Id");
+constexpr std::array kUsuallyDeclining = {307, 308, 401, 407, 408, 421, 425, 429};
+/// A bare 503 may come from a proxy whose application made the charge and then fell silent.
+constexpr int kUsuallyDecliningWithRetryAfter = 503;
+
+// Any field may say who is asking, so all must be equal but these, which differ between the tries of real
+// clients. A name that is missing here withholds an answer; a name too many could hand one to a stranger.
+constexpr auto kVaryingFields = names(
+    // The message's form and path. The host and the body are compared by themselves.
+    "Host", "Content-Length", "Trailer", "TE", "Connection", "Accept-Encoding", "Priority", "Via",
+    "X-Forwarded-For",
+    // Dates
+    "Date", "X-Date", "X-Amz-Date", "X-Request-Start",
+    // Tracing
+    "traceparent", "tracestate", "baggage", "b3", "Request-Id", "X-Request-Id", "Correlation-Id",
+    "X-Correlation-Id", "X-Amzn-Trace-Id", "X-Cloud-Trace-Context", "sentry-trace", "uber-trace-id",
+    "newrelic", "elastic-apm-traceparent", "X-Stripe-Client-Telemetry",
+    // Retry counts
+    "X-Attempt", "Retry-Count", "X-Retry-Count", "Retry-Attempt", "X-Retry-Attempt",
+    "X-Stainless-Retry-Count", "amz-sdk-request", "X-Envoy-Attempt-Count");
+constexpr auto kVaryingPrefixes = names("X-B3-", "X-Datadog-");
+
+std::string_view without_quotes(std::string_view key) {
+  const bool quoted = key.size() >= 2 && key.starts_with('"') && key.ends_with('"');
+  return quoted ? key.substr(1, key.size() - 2) : key;
+}
+
+std::string host_of(const Head& request, const Sender& sender) {
+  std::string host = absl::AsciiStrToLower(*request.find("Host"));
+  if (host.ends_with(sender.uses_tls ? ":443" : ":80")) host.erase(host.rfind(':'));
+  return host;
+}
+
+template <class Range>
+auto to_vector(const Range& range) {
+  return std::vector(range.begin(), range.end());
+}
+
+}  // namespace
+
+KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
+    : key_fields_(to_vector(settings.key_fields())),
+      account_fields_(to_vector(settings.account_fields())),
+      varying_fields_(to_vector(settings.varying_fields())),
+      declining_(to_vector(settings.declining().always())),
+      declining_with_retry_after_(to_vector(settings.declining().with_retry_after())) {
+  if (key_fields_.empty()) key_fields_.assign(kUsualKeyFields.begin(), kUsualKeyFields.end());
+  if (settings.ledger_off()) key_fields_.clear();
+  if (!settings.has_declining()) {
+    declining_ = to_vector(kUsuallyDeclining);
+    declining_with_retry_after_ = {kUsuallyDecliningWithRetryAfter};
+  }
+}
+
+const std::string* KeyPolicy::key_field(const Head& request) const {
+  if (std::ranges::count(kSafeMethods, request.method) > 0) return nullptr;
+  const auto found = std::ranges::find_if(
+      key_fields_, [&](const std::string& name) { return request.find(name) != nullptr; });
+  return found == key_fields_.end() ? nullptr : &*found;
+}
+
+bool KeyPolicy::has_bad_key(const Head& request) const {
+  const std::string* name = key_field(request);
+  if (name == nullptr) return false;
+  const size_t size = without_quotes(*request.find(*name)).size();
+  return size == 0 || size > ledger::kMaxKeyBytes || request.count(*name) > 1 ||
+         request.has_item("Connection", *name);
+}
+
+wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sender,
+                                          std::string body_digest) const {
+  const std::string& name = *key_field(request);
+  wire::Question::Keyed keyed;
+  keyed.set_key(std::string(without_quotes(*request.find(name))));
+  keyed.set_account(account_of(request, sender));
+  keyed.set_credential(digest_of_fields(request, name));
+  keyed.set_method(request.method);
+  keyed.set_host(host_of(request, sender));
+  keyed.set_target(request.target);
+  keyed.set_body_digest(std::move(body_digest));
+  return keyed;
+}
+
+// Stored keys are hashes of this text, so its form must stay. Several fields are told apart by their names.
+std::string KeyPolicy::account_of(const Head& request, const Sender& sender) const {
+  std::string account = sender.certificate ? sender.certificate->subject : "";
+  std::vector<std::string> named;
+  for (const Field& field : request.fields) {
+    if (std::ranges::none_of(account_fields_, [&](const std::string& name) { return field.is(name); }))
+      continue;
+    if (account_fields_.size() == 1) {
+      absl::StrAppend(&account, account.empty() ? "" : "\n", field.value);
+    } else if (!field.value.empty()) {
+      named.push_back(absl::StrCat(absl::AsciiStrToLower(field.name), ": ", field.value));
+    }
+  }
+  std::ranges::sort(named);
+  for (const std::string& line : named) absl::StrAppend(&account, account.empty() ? "" : "\n", line);
+  return account;
+}
+
+// Only fields of one name have an order that means anything.
+std::string KeyPolicy::digest_of_fields(const Head& request, std::string_view key_field) const {
+  std::vector<std::pair<std::string, const std::string*>> fields;
+  fields.reserve(request.fields.size());
+  for (const Field& field : request.fields) {
+    if (!field.is(key_field) && !may_vary(field))
+      fields.emplace_back(absl::AsciiStrToLower(field.name), &field.value);
+  }
+  std::ranges::sort(fields);
+  std::string text;
+  for (const auto& [name, value] : fields) absl::StrAppend(&text, name, ":", *value, "\n");
+  return digest_of(text);
+}
+
+bool KeyPolicy::may_vary(const Field& field) const {
+  const auto is_named = [&](std::string_view name) { return field.is(name); };
+  const auto begins = [&](std::string_view start) { return starts_ignoring_case(field.name, start); };
+  return std::ranges::any_of(kVaryingFields, is_named) || std::ranges::any_of(kVaryingPrefixes, begins) ||
+         std::ranges::any_of(varying_fields_, is_named);
+}
+
+bool KeyPolicy::declines(const Head& answer) const {
+  return std::ranges::count(declining_, answer.status) > 0 ||
+         (std::ranges::count(declining_with_retry_after_, answer.status) > 0 &&
+          answer.find("Retry-After") != nullptr);
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,41 @@
+// One service's rules for idempotency keys: which requests have one, whose it is, which repeats may read the
+// stored answer, and which answers leave the key unused. docs/keys.md gives them in words.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proxy/http/request.hpp"
+#include "proxy/worker.pb.h"
+
+namespace seawall::proxy {
+
+class KeyPolicy {
+ public:
+  explicit KeyPolicy(const wire::KeySettings& settings = {});
+
+  /// For a head as the client sent it. True if its key is empty, repeated, too long or meant for one hop.
+  [[nodiscard]] bool has_bad_key(const Head& request) const;
+  [[nodiscard]] bool has_key(const Head& request) const { return key_field(request) != nullptr; }
+  /// For a head that has a key, as the application will get it.
+  [[nodiscard]] wire::Question::Keyed describe(const Head& request, const Sender& sender,
+                                               std::string body_digest) const;
+  /// Whether the application says by this answer that it did not carry the request out.
+  [[nodiscard]] bool declines(const Head& answer) const;
+
+ private:
+  /// The first of the key fields that the request has, or null if it does not concern the ledger.
+  [[nodiscard]] const std::string* key_field(const Head& request) const;
+  [[nodiscard]] std::string account_of(const Head& request, const Sender& sender) const;
+  [[nodiscard]] std::string digest_of_fields(const Head& request, std::string_view key_field) const;
+  [[nodiscard]] bool may_vary(const Field& field) const;
+
+  std::vector<std::string> key_fields_;
+  std::vector<std::string> account_fields_;
+  std::vector<std::string> varying_fields_;
+  std::vector<int> declining_;
+  std::vector<int> declining_with_retry_after_;
+};
+
+}  // namespace seawall::proxy

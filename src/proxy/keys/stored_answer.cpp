@@ -1,0 +1,63 @@
+#include "proxy/keys/stored_answer.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include "base/error.hpp"
+#include "ledger/request.hpp"
+#include "proxy/http/parser.hpp"
+#include "proxy/worker.pb.h"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+/// Only the answer to HEAD is framed differently, and that is never stored.
+constexpr std::string_view kAnyMethod = "POST";
+
+}  // namespace
+
+std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail) {
+  wire::StoredAnswer stored;
+  stored.set_version(kFormatVersion);
+  if (tail) {
+    stored.set_tail_digest(tail->digest);
+    stored.set_tail_covered_bytes(tail->covered_bytes);
+    if (tail->whole_bytes) stored.set_tail_whole_bytes(*tail->whole_bytes);
+  }
+  if (answer != nullptr) write_answer(*stored.mutable_message(), *answer, kAnyMethod);
+  if (stored.ByteSizeLong() > ledger::kMaxAnswerBytes) stored.clear_message();
+  if (stored.message().empty() && !tail) return std::nullopt;
+  return stored.SerializeAsString();
+}
+
+StoredAnswer decode_stored(const std::string& bytes) {
+  wire::StoredAnswer stored;
+  StoredAnswer decoded;
+  if (!stored.ParseFromString(bytes) || stored.version() != kFormatVersion) return decoded;
+  if (stored.has_tail_covered_bytes()) {
+    decoded.tail = {stored.tail_digest(), stored.tail_covered_bytes(),
+                    stored.has_tail_whole_bytes() ? std::optional(stored.tail_whole_bytes()) : std::nullopt};
+  }
+  Parser parser = Parser::for_answer(kAnyMethod);
+  if (!stored.message().empty()) parser.feed(stored.message());
+  if (parser.done()) decoded.answer = parser.take_message();
+  return decoded;
+}
+
+std::string encode_resolution(int status, const std::string& content_type, std::string body) {
+  if (status < 200 || status > 599) throw InputError("the status must be from 200 to 599, not {}", status);
+  if (content_type.size() > 200 || !std::ranges::all_of(content_type, absl::ascii_isprint)) {
+    throw InputError("the content type must be one short line of ASCII text");
+  }
+  const Answer answer = make_answer(status, content_type, std::move(body));
+  auto stored = encode_stored(&answer, std::nullopt);
+  if (!stored) throw InputError("an answer may have {} bytes at most", ledger::kMaxAnswerBytes);
+  return std::move(*stored);
+}
+
+std::optional<int> stored_status(const std::string& bytes) {
+  const StoredAnswer stored = decode_stored(bytes);
+  return stored.answer ? std::optional(stored.answer->head.status) : std::nullopt;
+}
+
+}  // namespace seawall::proxy

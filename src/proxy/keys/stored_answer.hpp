@@ -1,0 +1,27 @@
+// An answer in the form in which the ledger keeps it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "proxy/http/message.hpp"
+#include "proxy/keys/digests.hpp"
+
+namespace seawall::proxy {
+
+struct StoredAnswer {
+  std::optional<Answer> answer;    ///< Nothing if it was too long to keep.
+  std::optional<TailDigest> tail;  ///< Of the request. Nothing if it had none, or any is to match.
+};
+
+/// Leaves out an answer that is too long for the ledger. Nothing if there is then nothing to store.
+std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail);
+/// Empty if it is of a format that this release cannot read.
+StoredAnswer decode_stored(const std::string& bytes);
+
+/// For an answer that an operator supplies. Throws InputError.
+std::string encode_resolution(int status, const std::string& content_type, std::string body);
+/// Nothing if no answer was kept.
+std::optional<int> stored_status(const std::string& bytes);
+
+}  // namespace seawall::proxy
