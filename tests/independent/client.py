@@ -132,7 +132,7 @@ class Connection:
             retry_after=fields.get("retry-after"), addresses=re.findall(r"\b10(?:[.-]\d{1,3}){3}", text))
         if fields.get("connection") == "close":
             self.close("asked")
-        return fields.get("seawall-status") in (None, "key_answer_withheld", "key_mismatch")
+        return fields.get("seawall-status") in (None, "key_answer_withheld", "key_in_use", "key_mismatch")
 
     async def exchange(self, requests: list[Record], timeout: float = 80) -> list[Record]:
         """Pipelines the requests, and returns those without a final answer."""

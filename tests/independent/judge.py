@@ -126,7 +126,7 @@ class Judge:
             if answer["own"] in ("key_outcome_lost", "key_held", "outcome_unknown", "application_timeout"):
                 faults = self.world.faults("gateway", earlier[0]["t"], answer["t"])
                 self.expect(faults, "1 outcome lost in peace", answer)
-            if answer["own"] in ("key_running", "key_outcome_lost", "key_answer_withheld", "key_mismatch"):
+            if answer["own"] in ("key_running", "key_outcome_lost", "key_answer_withheld", "key_in_use", "key_mismatch"):
                 others = [self.answers.get(s["attempt"], {}) for s in earlier if s["attempt"] != answer["attempt"]]
                 sent = self.sends[answer["attempt"]]["t"]
                 self.expect(not all(a.get("status") == 503 and a["t"] < sent for a in others), "3 key used up", answer)

@@ -27,7 +27,6 @@ async function paypal(token) {
     maximumRetryWaitTime: 60,
     retryInterval: 0.25,
     httpMethodsToRetry: ["POST"],
-    httpStatusCodesToRetry: [408, 409, 429, 500, 502, 503, 504],
   };
   const controller = new PaymentsController(
     new Client({
