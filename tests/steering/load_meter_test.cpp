@@ -42,6 +42,47 @@ TEST(LoadMeter, BelievesNeitherARestartedRouterNorAnotherPort) {
   EXPECT_FALSE(meter.hears(0, kStart));
 }
 
+TEST(LoadMeter, DoesNotTakeAnUnknownCounterForNoDiscards) {
+  LoadMeter meter(small_mesh(1)[0]);
+  meter.on_neighbour_counters(0, {1, 0, UINT32_MAX}, kStart);
+  meter.on_neighbour_counters(0, {1, 1'000'000, UINT32_MAX}, kStart + 1s);
+  EXPECT_FALSE(meter.hears(0, kStart + 1s));
+  EXPECT_TRUE(measure_full_second(meter, kStart + 1s).clipped);
+}
+
+TEST(LoadMeter, TellsARestartFromAWrapByTheSamplesSequence) {
+  LoadMeter meter(small_mesh(1)[0]);
+  meter.on_neighbour_counters(0, {1, 4'000'000'000, 5000, 900}, kStart);
+  meter.on_neighbour_counters(0, {1, 10, 0, 1}, kStart + 20s);
+  EXPECT_FALSE(meter.hears(0, kStart + 20s));
+}
+
+TEST(LoadMeter, ReadsDiscardsOfOverHalfTheCountersRange) {
+  LoadMeter meter(small_mesh(1)[0]);
+  meter.on_neighbour_counters(0, {1, 0, 0}, kStart);
+  meter.on_neighbour_counters(0, {1, 20'000'000, 0}, kStart + 20s);
+  meter.on_neighbour_counters(0, {1, 40'000'000, 3'000'000'000}, kStart + 40s);
+  EXPECT_DOUBLE_EQ(measure_full_second(meter, kStart + 40s).packets_per_s, 151e6);
+}
+
+TEST(LoadMeter, FindsOurPortAmongAllOfARoutersByWhatWeReceive) {
+  for (const bool reports_ours : {true, false}) {
+    LoadMeter meter(small_mesh(1)[0]);
+    LinkLoad load;
+    for (std::uint32_t second = 0; second <= 20; ++second) {
+      const Instant now = kStart + second * 1s;
+      load = meter.measure({{second * 1'000'000ULL, second * 1'250'000'000ULL}, {}}, now)[0];
+      if (second % 5 != 0) continue;
+      meter.on_neighbour_counters(0, {1, second * 3'000'000, 0}, now);
+      if (reports_ours) meter.on_neighbour_counters(0, {2, second * 1'000'000, second * 2'000'000}, now);
+      // An agent may send a quiet port more than once in a round.
+      for (int copy = 0; copy < 2; ++copy) meter.on_neighbour_counters(0, {3, second * 10, 0}, now);
+    }
+    EXPECT_DOUBLE_EQ(load.packets_per_s, reports_ours ? 3e6 : 1e6);
+    EXPECT_EQ(load.clipped, !reports_ours);
+  }
+}
+
 Bytes to_xdr(const std::vector<std::uint32_t>& words) {
   Bytes bytes;
   for (const std::uint32_t word : words) {

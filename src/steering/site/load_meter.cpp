@@ -1,6 +1,7 @@
 #include "steering/site/load_meter.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace seawall::steering {
 namespace {
@@ -8,6 +9,9 @@ namespace {
 constexpr Duration kCountersGoodFor = 25s;  // Routers often send them only every 20 s.
 constexpr double kNearlyFull = 0.9;
 constexpr double kMaxOfferedPerSent = 1000;
+constexpr size_t kMaxPorts = 4096;
+constexpr double kMaxMismatch = 0.25;
+constexpr double kShortestFrameBits = 84 * 8;
 
 }  // namespace
 
@@ -20,19 +24,57 @@ LoadMeter::LoadMeter(const config::Site& site)
 
 void LoadMeter::on_neighbour_counters(size_t link, Sent sent, Instant now) {
   Link& meter = links_[link];
-  const std::optional<Sent> before = std::exchange(meter.sent, sent);
-  // A router that reports several ports in turn is never believed, since we cannot tell which is ours.
-  if (!before || before->interface_index != sent.interface_index) return;
-  const auto packets = static_cast<std::int32_t>(sent.packets - before->packets);
-  const auto discards = static_cast<std::int32_t>(sent.discards - before->discards);
-  if (packets < 0 || discards < 0) return;  // The router restarted, or its reports overtook each other.
-  meter.offered_per_sent =
-      std::min(kMaxOfferedPerSent, 1 + static_cast<double>(discards) / std::max(1, packets));
-  meter.ratio_at = now;
+  if (meter.ports.size() >= kMaxPorts && !meter.ports.contains(sent.interface_index)) return;
+  const auto [entry, is_new] = meter.ports.try_emplace(sent.interface_index);
+  Port& port = entry->second;
+  const Port before = port;
+  port.sent = sent;
+  port.at = now;
+  port.received_packets = meter.received.packets;
+
+  const auto is_unknown = [](const Sent& some) {
+    return std::max(some.packets, some.discards) == UINT32_MAX;
+  };
+  if (is_new || is_unknown(sent) || is_unknown(before.sent)) return;
+  const double packets = sent.packets - before.sent.packets;
+  const double discards = sent.discards - before.sent.discards;
+  // The router restarted or had its counters cleared, or its reports overtook each other.
+  const double most_packets = meter.capacity_bps / kShortestFrameBits * (to_seconds(now - before.at) + 1);
+  if (static_cast<std::int32_t>(sent.sequence - before.sent.sequence) < 0 ||
+      packets > std::max<double>(INT32_MAX, most_packets)) {
+    return;
+  }
+  const auto received =
+      static_cast<double>(port.received_packets - std::min(port.received_packets, before.received_packets));
+  if (packets == 0 && discards == 0) {
+    // A repeat, or counters that the router has not updated, unless the link really is idle.
+    port.received_packets = before.received_packets;
+    if (received == 0) port.ratio_at = now;
+    return;
+  }
+  port.offered_per_sent = std::min(kMaxOfferedPerSent, 1 + discards / std::max(1.0, packets));
+  port.ratio_at = now;
+  port.volume = 0.7 * port.volume + received;
+  port.mismatch = 0.7 * port.mismatch + std::abs(packets - received);
+}
+
+// Of several ports, ours is the one that sends what we receive.
+const LoadMeter::Port* LoadMeter::port_of(size_t link, Instant now) const {
+  const auto& ports = links_[link].ports;
+  const Port* best = nullptr;
+  double least = kMaxMismatch;
+  for (const auto& [index, port] : ports) {
+    if (!port.ratio_at || now - *port.ratio_at >= kCountersGoodFor) continue;
+    if (ports.size() == 1) return &port;
+    if (port.mismatch >= least * port.volume) continue;
+    least = port.mismatch / port.volume;
+    best = &port;
+  }
+  return best;
 }
 
 bool LoadMeter::hears(size_t link, Instant now) const {
-  return links_[link].ratio_at && now - *links_[link].ratio_at < kCountersGoodFor;
+  return port_of(link, now) != nullptr;
 }
 
 std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, Instant now) {
@@ -52,11 +94,12 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
   for (size_t link = 0; link < links_.size(); ++link) {
     LinkLoad& load = loads[link];
     const double fullness = std::max(site_fullness, load.bits_per_s / links_[link].capacity_bps);
-    if (!hears(link, now)) {
+    std::erase_if(links_[link].ports, [now](const auto& port) { return now - port.second.at > 5min; });
+    if (const Port* port = port_of(link, now); port == nullptr) {
       load.clipped = fullness > kNearlyFull && load.packets_per_s > 0;
     } else if (fullness > 0.5) {  // Otherwise the discards are from a flood that has since ended.
-      load.bits_per_s *= links_[link].offered_per_sent;
-      load.packets_per_s *= links_[link].offered_per_sent;
+      load.bits_per_s *= port->offered_per_sent;
+      load.packets_per_s *= port->offered_per_sent;
     }
   }
   return loads;

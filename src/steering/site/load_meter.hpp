@@ -2,6 +2,7 @@
 // only its capacity. A neighbour's interface counters tell how much it had to discard.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,11 +16,12 @@ struct Received {
   std::uint64_t bytes = 0;
 };
 
-/// Totals at the neighbour's end. They wrap.
+/// Totals at one of the neighbour's ports. They wrap, and all ones means "unknown".
 struct Sent {
   std::uint32_t interface_index = 0;
   std::uint32_t packets = 0;
   std::uint32_t discards = 0;
+  std::uint32_t sequence = 0;  ///< Of the port's samples. It starts again when the counters do.
 };
 
 class LoadMeter {
@@ -31,17 +33,29 @@ class LoadMeter {
   /// The load on each link since the last call.
   std::vector<LinkLoad> measure(const std::vector<Received>& totals, Instant now);
 
-  /// Whether the neighbour's counters are coming in.
+  /// Whether the neighbour's counters are coming in, and of use.
   [[nodiscard]] bool hears(size_t link, Instant now) const;
 
  private:
+  struct Port {
+    Sent sent;
+    Instant at;
+    std::uint64_t received_packets = 0;  // By us, when `sent` came.
+    double offered_per_sent = 1;
+    std::optional<Instant> ratio_at;
+    // Fading sums of what we received, and of how far the port's own count was from that.
+    double volume = 0;
+    double mismatch = 0;
+  };
+
   struct Link {
     double capacity_bps = 0;
     Received received;
-    std::optional<Sent> sent;
-    double offered_per_sent = 1;
-    std::optional<Instant> ratio_at;
+    std::map<std::uint32_t, Port> ports;  // By interface index.
   };
+
+  /// The neighbour's port towards us, if its counters are fresh and we can tell which it is.
+  [[nodiscard]] const Port* port_of(size_t link, Instant now) const;
 
   double capacity_bps_;
   double capacity_pps_;

@@ -41,9 +41,9 @@ class Reader {
   bool& cut_short_;
 };
 
-Sent read_interface(Reader record) {
+Sent read_interface(Reader record, std::uint32_t sequence) {
   constexpr size_t kBytesBeforeUnicastOut = 60;
-  Sent port{record.word()};
+  Sent port{.interface_index = record.word(), .sequence = sequence};
   record.take(kBytesBeforeUnicastOut);
   port.packets = record.word();
   record.take(8);  // Multicast and broadcast.
@@ -62,9 +62,10 @@ std::vector<Sent> parse_sflow(ByteView datagram) {
   reader.take(12);  // Sub-agent, sequence number and uptime.
   reader.for_each_item([&](std::uint32_t sample_type, Reader sample) {
     if (sample_type != kCounterSample && sample_type != kExpandedCounterSample) return;
-    sample.take(sample_type == kCounterSample ? 8 : 12);  // Sequence number and source.
+    const std::uint32_t sequence = sample.word();
+    sample.take(sample_type == kCounterSample ? 4 : 8);  // The source.
     sample.for_each_item([&](std::uint32_t record_type, Reader record) {
-      if (record_type == kGenericInterface) ports.push_back(read_interface(record));
+      if (record_type == kGenericInterface) ports.push_back(read_interface(record, sequence));
     });
   });
   if (cut_short) ports.clear();
