@@ -138,6 +138,8 @@ void Helm::wear_on(Instant now) {
 }
 
 std::optional<Goal> Helm::goal_due(Instant now) const {
+  if (mode() == Mode::automatic && sure_transits(state_.orders(*layout_), now) == 0 && lacks_routes(now))
+    return Goal::relieve;
   // Neighbours' counters come late, so a flood that fills links can seem to have stopped growing.
   const bool outgrown = loads_.newest().total_bits_per_s() > kOutgrownAt * planned_for_bps_;
   if (now < rest_until_ && (!outgrown || now < shortest_rest_until_)) return std::nullopt;
@@ -169,9 +171,17 @@ bool Helm::lacks_routes(Instant now) const {
   return have < std::min<size_t>(2, sure_transits(most, now));
 }
 
+/// Sites may have failed while the plan was being made.
+bool Helm::takes_needed_transit(const Proposal& proposal, Instant now) const {
+  Levers orders = state_.orders(*layout_);
+  const size_t before = sure_transits(orders, now);
+  for (const LeverChange& change : proposal.changes) orders[change.link] = change.to;
+  return sure_transits(orders, now) < std::min<size_t>(2, before);
+}
+
 void Helm::adopt(const Proposal& proposal, Instant now) {
   planning_ = false;
-  if (proposal_is_stale_) return;
+  if (proposal_is_stale_ || takes_needed_transit(proposal, now)) return;
   const bool shaping = proposal.goal == Goal::shape;
   const bool advice = mode() == Mode::advise;
   if (!shaping) rest_until_ = now + (proposal.changes.empty() ? kRestAfterNone : kRestAfterChanges);
@@ -211,10 +221,11 @@ void Helm::restore_posture(Instant now) {
   state_.reluctance = 1;
   if (state_.plan == state_.posture) return;
   for (size_t link = 0; link < state_.plan.size(); ++link) {
-    const double added = FlapPenalty::of_change(state_.plan[link], state_.posture[link]);
-    if (added > 0 &&
-        state_.history.penalties[link].at(now) + added > FlapPenalty::kSuppressAbove / 2 + added / 2)
-      return;
+    const FlapPenalty& penalty = state_.history.penalties[link];
+    const double added = FlapPenalty::of_change(state_.plan[link], state_.posture[link]).cisco;
+    const bool leaves_half =
+        added == 0 || 2 * penalty.at(now).cisco + added <= FlapPenalty::kSuppressAbove.cisco;
+    if (!leaves_half || !penalty.affords(state_.plan[link], state_.posture[link], now)) return;
   }
   const Levers kept = std::exchange(state_.plan, state_.posture);
   const bool would_lack_routes = lacks_routes(now);
@@ -353,10 +364,14 @@ Forecast Helm::measured() const {
   for (size_t site = 0; site < layout_->sites.size(); ++site)
     now.utilisation[site] = loads_.newest().utilisation(*layout_, site);
   const double total_activity = state_.clients.total_activity();
+  const Levers& levers = state_.history.newest().levers;
+  const bool has_transit = layout_->sites_with_transit(levers) > 0;
   for (const auto& [source, network] : state_.clients.networks) {
     if (network.sightings.empty() || total_activity <= 0) continue;
-    const double passed = loads_.newest().passed_share(*layout_, network.sightings.back().link);
-    now.missed_share += network.activity / total_activity * missed_share_at(1 / passed);
+    const LinkIndex link = network.sightings.back().link;
+    const bool has_route = has_transit || levers[link] != Lever::withdraw;
+    const double missed = has_route ? missed_share_at(1 / loads_.newest().passed_share(*layout_, link)) : 1;
+    now.missed_share += network.activity / total_activity * missed;
   }
   return now;
 }

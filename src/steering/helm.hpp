@@ -30,7 +30,8 @@ class Helm {
 
   /// Returns a situation if it is time to plan. It returns no other until adopt() has been called.
   std::optional<Situation> tick(Instant now);
-  /// Drops the proposal if an operator has changed anything since its situation was made.
+  /// Drops the proposal if an operator has changed anything since its situation was made, or if failures
+  /// have left too few transits for it.
   void adopt(const Proposal& proposal, Instant now);
 
   // The operator's commands. Those with `force` throw InputError, unless it is set, if they would leave no
@@ -74,6 +75,7 @@ class Helm {
   void wear_on(Instant now);
   [[nodiscard]] std::optional<Goal> goal_due(Instant now) const;
   [[nodiscard]] bool lacks_routes(Instant now) const;
+  [[nodiscard]] bool takes_needed_transit(const Proposal& proposal, Instant now) const;
   void restore_posture(Instant now);
   /// Moves to a state that an operator asked for, and logs how the orders changed.
   void obey(State next, const std::string& cause, bool force, Instant now);

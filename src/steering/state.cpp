@@ -57,8 +57,10 @@ json write_learnt(const State& state, const Layout& layout, Instant now) {
   json learnt{{"links", json::array()}, {"penalties", json::object()}, {"networks", json::array()}};
   for (size_t link = 0; link < layout.links.size(); ++link) {
     learnt["links"].push_back(layout.link_name(link));
-    const double penalty = std::round(state.history.penalties[link].at(now));
-    if (penalty > 0) learnt["penalties"][layout.link_name(link)] = penalty;
+    const auto [cisco, junos] = state.history.penalties[link].at(now);
+    if (junos < 0.5) continue;
+    learnt["penalties"][layout.link_name(link)] = std::round(cisco);
+    learnt["junos_penalties"][layout.link_name(link)] = std::round(junos);
   }
   for (const Epoch& epoch : state.history.epochs) {
     learnt["epochs"].push_back(
@@ -86,8 +88,12 @@ void read_learnt(const json& learnt, State& state, const Layout& layout, Instant
     state.history.epochs.push_back(
         {read_age(epoch.at("age_s"), now), read_levers(epoch.at("levers"), layout)});
   }
+  const json junos_penalties = learnt.value("junos_penalties", json::object());
   for_each_link(learnt.at("penalties"), layout, [&](LinkIndex link, const json& penalty) {
-    state.history.penalties[link].add(read_number(penalty, 1e9), now);
+    // Where a state has only Cisco's, all of it may be from withdrawals, for which Junos charges twice.
+    const double cisco = read_number(penalty, 1e9);
+    const json junos = junos_penalties.value(layout.link_name(link), json(std::min(2 * cisco, 1e9)));
+    state.history.penalties[link].add({cisco, read_number(junos, 1e9)}, now);
   });
   std::vector<std::optional<LinkIndex>> links;
   for (const json& name : learnt.at("links")) links.push_back(layout.find_link(name.get<std::string>()));

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "steering/planner/planner.hpp"
+#include "steering/planner/trial.hpp"
 #include "tests/steering/small_mesh.hpp"
 
 namespace seawall::steering {
@@ -94,8 +95,10 @@ TEST_F(HelmTest, NeverDarkensASmallMeshNorPassesTheDampingLimitAndComesToRest) {
   for (int second = 0; second < 1800; ++second) {
     run_for(1s);
     ASSERT_EQ(layout->sites_with_transit(orders()), 3);
-    for (const FlapPenalty& penalty : helm->state().history.penalties)
-      ASSERT_LT(penalty.at(now), FlapPenalty::kSuppressAbove);
+    for (const FlapPenalty& penalty : helm->state().history.penalties) {
+      ASSERT_LT(penalty.at(now).cisco, 2000);
+      ASSERT_LT(penalty.at(now).junos, 3000);
+    }
   }
   EXPECT_GT(now - helm->state().decisions.back().at, 15min);
 }
@@ -170,12 +173,12 @@ TEST_F(HelmTest, ASiteThatIsOnlyOutOfTouchStillAnnouncesAndItsFloodIsNotOver) {
   cut_off = true;
   run_for(10s);
   const Levers before = orders();
-  const double penalty = helm->state().history.penalties[0].at(now);
+  const double penalty = helm->state().history.penalties[0].at(now).junos;
   run_for(10min);
   const Situation situation = helm->situation(Goal::relieve, now);
   EXPECT_EQ(situation.start, orders());
   EXPECT_THAT(situation.fixed, ElementsAre(true, true, false, false, false, false));
-  EXPECT_LE(helm->state().history.penalties[0].at(now), penalty);
+  EXPECT_LE(helm->state().history.penalties[0].at(now).junos, penalty);
   EXPECT_EQ(std::pair(orders()[0], orders()[1]), std::pair(before[0], before[1]));
   EXPECT_FALSE(is_plain());
   EXPECT_THROW(helm->drain({1, 2}, true, false, now), InputError);
@@ -213,7 +216,8 @@ TEST_F(HelmTest, AStateThatIsTooLargeToStoreKeepsItsOrdersAndPenalties) {
     EXPECT_LE(text.size(), max_bytes);
     const State state = load_state(nlohmann::json::parse(text), *layout, now);
     EXPECT_EQ(state.orders(*layout), orders());
-    EXPECT_NEAR(state.history.penalties[0].at(now), helm->state().history.penalties[0].at(now), 1);
+    EXPECT_NEAR(state.history.penalties[0].at(now).junos, helm->state().history.penalties[0].at(now).junos,
+                1);
     EXPECT_EQ(state.clients.total_activity() > 0, knows_clients);
   }
 }
@@ -284,6 +288,58 @@ TEST_F(HelmTest, ForeseesWhereADrainedSitesLoadWillGo) {
   EXPECT_NEAR(prospect.before.utilisation[0], 0.8, 0.01);
   EXPECT_NEAR(prospect.after.utilisation[0], 0, 0.01);
   EXPECT_NEAR(prospect.after.utilisation[1] + prospect.after.utilisation[2], 0.8, 0.01);
+}
+
+TEST_F(HelmTest, NeverWithdrawsTheLastSiteHoweverFullItIs) {
+  helm->drain({1}, true, true, now);
+  silent_site = 2;
+  for (const double gbps : {15, 40, 400}) {
+    gbps_at_s0 = gbps;
+    for (int second = 0; second < 45; ++second) {
+      run_for(1s);
+      ASSERT_TRUE(layout->has_transit(0, orders())) << gbps << " Gbps, second " << second;
+    }
+  }
+}
+
+TEST_F(HelmTest, DropsAPlanThatReliesOnSitesThatHaveSinceFailed) {
+  helm->drain({1}, true, true, now);
+  gbps_at_s0 = 18;
+  for (int ticks = 0; ticks < 10 && !tick(); ++ticks) continue;
+  silent_site = 2;
+  for (int ticks = 0; ticks < 5; ++ticks) tick();
+  helm->adopt({.changes = {{0, Lever::announce, Lever::withdraw}, {1, Lever::announce, Lever::withdraw}},
+               .without_changes = helm->measured(),
+               .with_changes = helm->measured()},
+              now);
+  EXPECT_TRUE(layout->has_transit(0, orders()));
+}
+
+TEST_F(HelmTest, ForecastsAndMeasuresANetworkWithoutARouteAsLate) {
+  std::vector<Pull> all;
+  for (LinkIndex link = 0; link < 6; ++link) all.emplace_back(link, Lever::withdraw);
+  const Prospect prospect = look_ahead(helm->situation(Goal::relieve, now), all, false);
+  EXPECT_NEAR(prospect.before.missed_share, 0, 1e-3);
+  EXPECT_NEAR(prospect.after.missed_share, 1, 1e-3);
+
+  helm->drain({0, 1, 2}, true, true, now);
+  run_for(1s);
+  EXPECT_NEAR(helm->measured().missed_share, 1, 1e-3);
+}
+
+// Junos charges 1,000 for a withdrawal and as much for the return, and suppresses above 3,000.
+TEST_F(HelmTest, LeavesALinkEnoughOfJunosBudgetToComeBack) {
+  for (const std::optional<Lever> lever : {std::optional(Lever::withdraw), std::optional<Lever>()}) {
+    helm->pin({0, 1}, lever, true, now);
+    run_for(60s);
+  }
+  take_over(load_state(save_state(helm->state(), *layout, now), *layout, now));
+  run_for(5s);
+  const Situation situation = helm->situation(Goal::relieve, now);
+  const Trial trial({}, situation);
+  EXPECT_FALSE(trial.allows(0, Lever::withdraw));
+  EXPECT_TRUE(trial.allows(0, Lever::prepend_1));
+  EXPECT_TRUE(trial.allows(2, Lever::withdraw));
 }
 
 }  // namespace

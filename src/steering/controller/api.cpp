@@ -23,7 +23,8 @@ Json describe_site(const Helm& helm, SiteIndex site, const Levers& orders, Insta
                      {"posture", to_string(state.posture[link])},
                      {"pinned", state.pins[link].has_value()},
                      {"up", helm.is_usable(link, now)},
-                     {"flap_penalty", std::round(state.history.penalties[link].at(now))}});
+                     {"flap_penalty", std::round(state.history.penalties[link].at(now).cisco)},
+                     {"junos_flap_penalty", std::round(state.history.penalties[link].at(now).junos)}});
   }
   return {{"name", helm.layout().sites[site].name},
           {"drained", static_cast<bool>(state.drained[site])},

@@ -19,17 +19,24 @@ struct Epoch {
   Levers levers;
 };
 
-/// RFC 2439's penalty with Cisco's defaults, the strictest in common use.
+/// RFC 2439's penalty, as a neighbour with Cisco's defaults and one with Junos's would reckon it (RFC 7196).
+/// Cisco suppresses sooner, but only Junos charges for an announcement that follows a withdrawal.
 class FlapPenalty {
  public:
-  static constexpr double kSuppressAbove = 2000;
-  static double of_change(Lever from, Lever to);
+  struct Points {
+    double cisco = 0;
+    double junos = 0;
+  };
+  static constexpr Points kSuppressAbove = {2000, 3000};
+  static Points of_change(Lever from, Lever to);
 
-  [[nodiscard]] double at(Instant now) const;
-  void add(double penalty, Instant now);
+  [[nodiscard]] Points at(Instant now) const;
+  void add(Points points, Instant now);
+  /// Whether neither would suppress the route for this change, nor for its return after a withdrawal.
+  [[nodiscard]] bool affords(Lever from, Lever to, Instant now) const;
 
  private:
-  double value_ = 0;
+  Points points_;
   Instant as_of_;
 };
 

@@ -49,7 +49,7 @@ class Annealer {
       go_to(draft);
       prune(effort / 4 / static_cast<double>(drafts.size()));
     }
-    go_to(best_.second);
+    go_to(best_.levers);
     return anneal(effort, first_heat_ * kRefiningHeat, kCooling / kRefiningHeat);
   }
 
@@ -65,9 +65,19 @@ class Annealer {
           std::max(kLeastGain, trouble_ + cost_) * heat * std::pow(cooling, (spent_ - began) / effort);
       last_rise = static_cast<float>(try_pulls(random_.exponential(temperature)));
     }
-    go_to(best_.second);
+    go_to(best_.levers);
+    mend();
     prune(effort / 4);
     return -cost_;
+  }
+
+  /// Leaves to chance nothing that a limit demands.
+  void mend() {
+    for (size_t link = 0; link < start_.size() && trial_.breach().any(); ++link) {
+      pulls_.clear();
+      if (levers_[link] == Lever::withdraw) add_pull(link, Lever::announce);
+      try_pulls(0);
+    }
   }
 
   /// A transit with thousands of peers draws much of the internet to one link, however that is prepended.
@@ -75,18 +85,19 @@ class Annealer {
   /// gone. So this withdraws the fullest link over and over, and stops where that was best.
   void cascade(double effort) {
     const double until = spent_ + effort;
+    std::vector<bool> is_needed(start_.size());
     for (size_t step = 0; step < start_.size() / 5 && spent_ < until; ++step) {
       std::pair<double, LinkIndex> fullest{1, 0};
       for (size_t link = 0; link < start_.size(); ++link) {
-        if (trial_.allows(link, Lever::withdraw))
+        if (trial_.allows(link, Lever::withdraw) && !is_needed[link])
           fullest = std::max(fullest, {trial_.fullness_of(link), link});
       }
       if (fullest.first <= 1) break;
       spent_ += static_cast<double>(start_.size()) * kEffortPerDraw;
       pulls_.assign(1, {fullest.second, Lever::withdraw});
-      try_pulls(INFINITY);
+      is_needed[fullest.second] = try_pulls(INFINITY) == INFINITY;
     }
-    go_to(best_.second);
+    go_to(best_.levers);
   }
 
   /// Takes back the changes that do not earn their price.
@@ -100,16 +111,17 @@ class Annealer {
     }
   }
 
-  /// Keeps the pulls if they raise the cost by less than `limit`, and returns the rise.
+  /// Keeps the pulls if they lessen a breach, or raise the cost by less than `limit`. Returns the rise.
   double try_pulls(double limit) {
+    const Breach breach = trial_.breach();
     const double rise = trial_.pull(pulls_, limit);
     spent_ += kEffortPerTrial + static_cast<double>(trial_.work());
-    if (rise >= limit) {
+    if (rise == INFINITY || (rise >= limit && trial_.breach() == breach)) {
       trial_.undo();
     } else {
       trial_.keep();
       cost_ += rise;
-      if (cost_ < best_.first) best_ = {cost_, levers_};
+      if (trial_.breach() < best_.breach || cost_ < best_.cost) best_ = {trial_.breach(), cost_, levers_};
     }
     return rise;
   }
@@ -247,7 +259,11 @@ class Annealer {
   double cost_ = 0;  // Over that of the start.
   double spent_ = 0;
   double trouble_ = trial_.trouble();
-  std::pair<double, Levers> best_{0, start_};
+  struct {
+    Breach breach;
+    double cost = 0;
+    Levers levers;
+  } best_{trial_.breach(), 0, start_};
 };
 
 }  // namespace

@@ -30,6 +30,8 @@ Appraisal::Appraisal(const Worlds& worlds, const Situation& situation)
     }
   }
   if (goal_ == Goal::shape) price_large_sources(worlds);
+  for (size_t world = 0; world < kLanes; ++world)
+    first_unrouted_shares_[world] = catchments_.at(catchments_.nowhere(), world).clients.sum();
   for (size_t site = 0; site < sites_.size(); ++site) {
     for (size_t world = 0; world < kLanes; ++world) {
       sites_[site].first_client_shares[world] = traffic_at(site, world).clients.sum();
@@ -62,9 +64,9 @@ void Appraisal::price_large_sources(const Worlds& worlds) {
 }
 
 double Appraisal::pull(std::span<const Pull> pulls) {
-  float rise = -kNoRouteCost * unrouted_share();
+  float rise = -kNoRouteCost * kLanes * unrouted_share();
   work_ = catchments_.pull(pulls);
-  rise += kNoRouteCost * unrouted_share();
+  rise += kNoRouteCost * kLanes * unrouted_share();
   for (const auto& [link, lanes] : catchments_.shifts()) {
     if (link == catchments_.nowhere()) continue;
     const SiteIndex site = layout_.links[link].site;
@@ -95,12 +97,21 @@ void Appraisal::undo() {
   old_costs_.clear();
 }
 
-/// Summed over the worlds.
+bool Appraisal::takes_a_route() const {
+  constexpr float kRounding = 1e-5F;
+  for (size_t world = 0; world < kLanes; ++world) {
+    if (catchments_.at(catchments_.nowhere(), world).clients.sum() >
+        first_unrouted_shares_[world] + kRounding)
+      return true;
+  }
+  return false;
+}
+
 float Appraisal::unrouted_share() const {
   float share = 0;
   for (size_t world = 0; world < kLanes; ++world)
     share += catchments_.at(catchments_.nowhere(), world).clients.sum();
-  return share;
+  return std::max(0.0F, share / kLanes);
 }
 
 inline Traffic Appraisal::traffic_at(SiteIndex site, size_t world) const {
@@ -165,6 +176,7 @@ double Appraisal::fullness_of(LinkIndex link) const {
 void Appraisal::add_forecast(Forecast& forecast, double weight) const {
   // A posture is described by the even flood alone.
   const Floods weights = (goal_ == Goal::shape ? Floods{1} : weights_) / kLanes;
+  forecast.missed_share += weight * unrouted_share();
   LoadSample mean{.links = std::vector<LinkLoad>(layout_.links.size())};
   for (size_t world = 0; world < kLanes; ++world) {
     for (size_t link = 0; link < mean.links.size(); ++link) {

@@ -18,6 +18,10 @@ class Appraisal {
 
   /// What the last pull took, in offers weighed or their equivalent.
   [[nodiscard]] size_t work() const { return work_; }
+  /// Whether the last pull left clients without a route, in any world, who had one at the start.
+  [[nodiscard]] bool takes_a_route() const;
+  /// Of the clients.
+  [[nodiscard]] float unrouted_share() const;
   /// The part of the site's cost that is due to overload.
   [[nodiscard]] double harm_at(SiteIndex site) const;
   /// How much of its site's capacity the link alone takes.
@@ -54,13 +58,13 @@ class Appraisal {
   template <class Harm>
   [[nodiscard]] Floods weigh_losses(SiteIndex site, size_t world, const Traffic& all, Harm harm) const;
   [[nodiscard]] Cost cost_at(SiteIndex site, size_t world) const;
-  [[nodiscard]] float unrouted_share() const;
 
   const Layout& layout_;
   Goal goal_;
   Floods weights_;
   Catchments catchments_;
   std::vector<Site> sites_;
+  Amounts first_unrouted_shares_{};
   Amounts per_even_bit_{};  // When shaping: one over the whole of the world's even flood.
 
   std::vector<SiteIndex> stale_sites_;

@@ -16,10 +16,10 @@ std::string reason_for(LinkIndex link, Trial& trial, const Situation& situation,
   const auto sites = std::views::iota(size_t{0}, situation.layout->sites.size());
   std::vector<double> harms;
   for (const size_t site : sites) harms.push_back(trial.harm_at(site));
-  trial.pull(std::array{Pull(link, situation.start[link])});
+  const bool is_needed = trial.pull(std::array{Pull(link, situation.start[link])}) == INFINITY;
   const auto more_harm_at = [&](size_t site) { return trial.harm_at(site) - harms[site]; };
   std::string reason = "shortens clients' paths";
-  if (trial.breach_cost() > 0) {
+  if (is_needed) {
     reason = "keeps enough sites announcing";
   } else if (const size_t site = std::ranges::max(sites, {}, more_harm_at); more_harm_at(site) > 0) {
     const double without = trial.forecast().utilisation[site];
@@ -36,16 +36,20 @@ std::string reason_for(LinkIndex link, Trial& trial, const Situation& situation,
 }
 
 bool is_troubled(const Trial& trial, const Situation& situation) {
-  return trial.trouble() >= kLeastGain * situation.reluctance;
+  return trial.breach().any() || trial.trouble() >= kLeastGain * situation.reluctance;
 }
 
-/// Proposes the levers that `improve` leaves a trial at, if the gain that it returns is clear.
+/// Proposes the levers that `improve` leaves a trial at, if they mend a breach or the gain that it
+/// returns is clear.
 template <class Improve>
 Proposal propose_in(std::span<const Worlds> worlds, const Situation& situation, Improve improve) {
   Trial trial(worlds, situation);
   Proposal proposal{.goal = situation.goal, .without_changes = trial.forecast()};
   proposal.with_changes = proposal.without_changes;
-  if (!is_troubled(trial, situation) || improve(trial) < kLeastGain * situation.reluctance) return proposal;
+  if (!is_troubled(trial, situation)) return proposal;
+  const Breach breach = trial.breach();
+  const double gain = improve(trial);
+  if (trial.breach() == breach && gain < kLeastGain * situation.reluctance) return proposal;
   proposal.with_changes = trial.forecast();
   for (size_t link = 0; link < situation.start.size(); ++link) {
     const Lever lever = trial.levers()[link];

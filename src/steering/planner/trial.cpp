@@ -5,65 +5,52 @@
 namespace seawall::steering {
 
 Trial::Trial(std::span<const Worlds> worlds, const Situation& situation)
-    : situation_(situation), layout_(*situation.layout), levers_(situation.start) {
+    : situation_(situation), layout_(*situation.layout), levers_(situation.start), limits_(situation) {
   for (const Worlds& some : worlds) appraisals_.emplace_back(some, situation);
   price_levers();
-  set_limits();
 }
 
-/// One site in twenty may go dark under attack. Half must keep a transit, and two at least, so that every
-/// network has a route even after another failure.
-void Trial::set_limits() {
-  Levers most = levers_;
-  for (size_t link = 0; link < most.size(); ++link) {
-    if (!situation_.fixed[link]) most[link] = Lever::announce;
-  }
-  int live_sites = 0;
-  for (size_t site = 0; site < layout_.sites.size(); ++site) {
-    live_sites += !layout_.is_dark(site, most);
-    dark_sites_ += layout_.is_dark(site, levers_);
-  }
-  const int may_darken = situation_.goal == Goal::relieve ? live_sites / 20 : 0;
-  max_dark_sites_ = static_cast<int>(layout_.sites.size()) - live_sites + may_darken;
-  const auto could_have_transit = static_cast<int>(layout_.sites_with_transit(most));
-  min_transit_sites_ = std::min(could_have_transit, std::max(2, could_have_transit / 2));
-  transit_sites_ = static_cast<int>(layout_.sites_with_transit(levers_));
-}
-
-/// A link costs more to change the more it has flapped, and stops short of being damped.
+/// A link costs more to change the more it has flapped, and stops short of being damped. Only when no transit
+/// has a route is one that may be damped better than none.
 void Trial::price_levers() {
-  constexpr double kMostPenalty = FlapPenalty::kSuppressAbove - 10;
   const double base = cost_of_change(situation_.goal) * situation_.reluctance;
+  const bool is_unreachable = layout_.sites_with_transit(levers_) == 0;
   for (size_t link = 0; link < levers_.size(); ++link) {
-    const double penalty = situation_.history.penalties[link].at(situation_.now);
+    const FlapPenalty& penalty = situation_.history.penalties[link];
+    const double points = std::min(penalty.at(situation_.now).cisco, FlapPenalty::kSuppressAbove.cisco);
+    const bool is_needed = is_unreachable && layout_.links[link].transit;
     std::array<float, kLeverCount>& prices = prices_.emplace_back();
     for (size_t lever = 0; lever < prices.size(); ++lever) {
       if (levers_[link] == static_cast<Lever>(lever)) continue;
-      const double added = FlapPenalty::of_change(levers_[link], static_cast<Lever>(lever));
-      const bool barred = situation_.fixed[link] || (added > 0 && penalty + added > kMostPenalty);
-      prices[lever] = barred ? -1 : static_cast<float>(base * (1 + std::min(penalty, kMostPenalty) / 1000));
+      const bool is_allowed =
+          !situation_.fixed[link] &&
+          (is_needed || penalty.affords(levers_[link], static_cast<Lever>(lever), situation_.now));
+      prices[lever] = is_allowed ? static_cast<float>(base * (1 + points / 1000)) : -1;
     }
   }
 }
 
 double Trial::pull(std::span<const Pull> pulls, double limit) {
-  double price = -breach_cost();
+  const Breach before = breach();
+  double price = 0;
   for (const auto& [link, lever] : pulls) {
     price += prices_[link][static_cast<size_t>(lever)] - prices_[link][static_cast<size_t>(levers_[link])];
     old_levers_.emplace_back(link, levers_[link]);
-    set_lever(link, lever);
+    limits_.set(levers_, link, lever);
   }
-  price += breach_cost();
-
   work_ = 0;
+  if (breach().is_worse_in_any(before)) return INFINITY;
+  const bool mends = breach() < before;
+
   double sum = 0;
   double asked = 0;
   for (Appraisal& appraisal : appraisals_) {
     sum += appraisal.pull(pulls);
     work_ += appraisal.work();
+    if (appraisal.takes_a_route()) return INFINITY;
     ++asked;
     const double rise = price + sum / asked;
-    if (rise > limit && price + sum / static_cast<double>(appraisals_.size()) > limit) break;
+    if (!mends && rise > limit && price + sum / static_cast<double>(appraisals_.size()) > limit) break;
   }
   return price + sum / asked;
 }
@@ -75,21 +62,8 @@ void Trial::keep() {
 
 void Trial::undo() {
   for (Appraisal& appraisal : appraisals_) appraisal.undo();
-  for (const auto& [link, lever] : old_levers_) set_lever(link, lever);
+  for (const auto& [link, lever] : old_levers_) limits_.set(levers_, link, lever);
   old_levers_.clear();
-}
-
-void Trial::set_lever(LinkIndex link, Lever lever) {
-  const SiteIndex site = layout_.links[link].site;
-  dark_sites_ -= layout_.is_dark(site, levers_);
-  transit_sites_ -= layout_.has_transit(site, levers_);
-  levers_[link] = lever;
-  dark_sites_ += layout_.is_dark(site, levers_);
-  transit_sites_ += layout_.has_transit(site, levers_);
-}
-
-double Trial::breach_cost() const {
-  return std::max(0, dark_sites_ - max_dark_sites_) + std::max(0, min_transit_sites_ - transit_sites_);
 }
 
 double Trial::harm_at(SiteIndex site) const {
@@ -99,7 +73,9 @@ double Trial::harm_at(SiteIndex site) const {
 }
 
 double Trial::trouble() const {
-  double sum = breach_cost();
+  double sum = 0;
+  for (const Appraisal& appraisal : appraisals_)
+    sum += kNoRouteCost * appraisal.unrouted_share() / static_cast<double>(appraisals_.size());
   for (size_t site = 0; site < layout_.sites.size(); ++site) sum += harm_at(site);
   return sum;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "steering/planner/appraisal.hpp"
+#include "steering/planner/limits.hpp"
 
 namespace seawall::steering {
 
@@ -17,8 +18,8 @@ class Trial {
   }
 
   /// Pulls levers, each link at most once, and returns how much the cost rose. Follow it with keep() or
-  /// undo(). If the first sets of worlds put the rise far above `limit`, it asks no others, and only undo()
-  /// may follow.
+  /// undo(). Only undo() may follow a rise of `limit` or more, which may be a rough one. The rise is infinite
+  /// if the pulls go further past a limit, or take a network's last route.
   double pull(std::span<const Pull> pulls, double limit = INFINITY);
   void keep();
   void undo();
@@ -30,26 +31,20 @@ class Trial {
   [[nodiscard]] double fullness_of(LinkIndex link) const { return appraisals_.front().fullness_of(link); }
   /// The cost of overload there.
   [[nodiscard]] double harm_at(SiteIndex site) const;
-  /// What the rules that keep the mesh reachable add to the cost. Zero while they are kept.
-  [[nodiscard]] double breach_cost() const;
-  /// The cost of overload and of broken rules: all that a plan could save.
+  [[nodiscard]] Breach breach() const { return limits_.breach(); }
+  /// The cost of overload and of lacking routes: all that a plan could save.
   [[nodiscard]] double trouble() const;
   [[nodiscard]] Forecast forecast() const;
 
  private:
   void price_levers();
-  void set_limits();
-  void set_lever(LinkIndex link, Lever lever);
 
   const Situation& situation_;
   const Layout& layout_;
   std::vector<Appraisal> appraisals_;
   Levers levers_;
   std::vector<std::array<float, kLeverCount>> prices_;  // Negative where it is not allowed.
-  int dark_sites_ = 0;
-  int transit_sites_ = 0;
-  int max_dark_sites_ = 0;
-  int min_transit_sites_ = 0;
+  Limits limits_;
 
   std::vector<Pull> old_levers_;
   size_t work_ = 0;

@@ -1,0 +1,49 @@
+#include "steering/planner/limits.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace seawall::steering {
+
+/// Under attack one live site in twenty may go dark, with a fifth of the capacity at most. Half must keep a
+/// transit, and two at least, so that every network has a route even after another failure.
+Limits::Limits(const Situation& situation) : layout_(*situation.layout) {
+  Levers most = situation.start;
+  for (size_t link = 0; link < most.size(); ++link) {
+    if (!situation.fixed[link]) most[link] = Lever::announce;
+  }
+  int live_sites = 0;
+  double live_bps = 0;
+  for (size_t site = 0; site < layout_.sites.size(); ++site) {
+    count(site, situation.start, 1);
+    count(site, most, -1);
+    if (layout_.is_dark(site, most)) continue;
+    ++live_sites;
+    live_bps += layout_.sites[site].capacity_bps;
+  }
+  const auto transit_sites = static_cast<int>(layout_.sites_with_transit(most));
+  balance_.missing_transit_sites -= std::max(0, transit_sites - std::max(2, transit_sites / 2));
+  if (situation.goal != Goal::relieve) return;
+  balance_.excess_dark_sites -= live_sites / 20;
+  balance_.excess_dark_bps -= std::llround(live_bps / 5);
+}
+
+void Limits::set(Levers& levers, LinkIndex link, Lever lever) {
+  count(layout_.links[link].site, levers, -1);
+  levers[link] = lever;
+  count(layout_.links[link].site, levers, 1);
+}
+
+Breach Limits::breach() const {
+  return {std::max(0, balance_.missing_transit_sites), std::max(0, balance_.excess_dark_sites),
+          std::max<std::int64_t>(0, balance_.excess_dark_bps)};
+}
+
+void Limits::count(SiteIndex site, const Levers& levers, int sign) {
+  if (!layout_.has_transit(site, levers)) balance_.missing_transit_sites += sign;
+  if (!layout_.is_dark(site, levers)) return;
+  balance_.excess_dark_sites += sign;
+  balance_.excess_dark_bps += sign * std::llround(layout_.sites[site].capacity_bps);
+}
+
+}  // namespace seawall::steering

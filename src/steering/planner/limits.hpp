@@ -1,0 +1,39 @@
+// What no plan may do, whatever it would gain: darken too many sites or too much capacity, or leave too few
+// sites announcing to a transit.
+#pragma once
+
+#include "steering/planner/situation.hpp"
+
+namespace seawall::steering {
+
+/// How far a set of levers is past each limit, the gravest first. Failures and pins can put the start there.
+struct Breach {
+  int missing_transit_sites = 0;
+  int excess_dark_sites = 0;
+  std::int64_t excess_dark_bps = 0;
+
+  [[nodiscard]] bool any() const { return *this != Breach{}; }
+  [[nodiscard]] bool is_worse_in_any(const Breach& other) const {
+    return missing_transit_sites > other.missing_transit_sites ||
+           excess_dark_sites > other.excess_dark_sites || excess_dark_bps > other.excess_dark_bps;
+  }
+  auto operator<=>(const Breach&) const = default;
+};
+
+class Limits {
+ public:
+  /// It starts at the situation's levers.
+  explicit Limits(const Situation& situation);
+
+  /// Sets one of `levers`, and keeps count.
+  void set(Levers& levers, LinkIndex link, Lever lever);
+  [[nodiscard]] Breach breach() const;
+
+ private:
+  void count(SiteIndex site, const Levers& levers, int sign);
+
+  const Layout& layout_;
+  Breach balance_;  // Negative where there is room.
+};
+
+}  // namespace seawall::steering
