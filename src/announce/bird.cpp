@@ -56,6 +56,14 @@ wire::Report parse_protocols(std::string_view reply) {
       session->set_name(words[0]);
       session->set_detail(absl::StrJoin(words.begin() + kDetailColumn, words.end(), " "));
       session->set_established(session->detail().starts_with("Established"));
+    } else if (session != nullptr && absl::StrContains(line, "BGP Next hop:") &&
+               absl::EndsWith(line, " ::")) {
+      // BIRD counts the routes as exported, and sends a withdrawal for each.
+      session->set_established(false);
+      session->set_exporting(false);
+      session->set_detail(
+          "Connected, but with no IPv4 next hop: give the interface an IPv4 address, or have the neighbour "
+          "enable extended next hops");
     } else if (session != nullptr && absl::StrContains(line, " Routes: ")) {
       session->set_exporting(!absl::StrContains(line, " 0 exported"));
     }

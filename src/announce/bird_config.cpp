@@ -12,20 +12,13 @@ namespace {
 constexpr size_t kMaxPasswordBytes = 80;  // the kernel's limit
 const config::Community kGracefulShutdown = {65535, 0};
 
-std::string_view family_of(const IpAddress& address) {
-  return address.is_v4() ? "ipv4" : "ipv6";
-}
-
 bool can_quote(std::string_view text) {
   return std::ranges::all_of(text, [](char c) { return absl::ascii_isprint(c) && c != '"' && c != '\\'; });
 }
 
-std::string static_routes(const std::vector<Prefix>& prefixes, std::string_view family) {
-  std::string text = fmt::format("protocol static declared_{0} {{\n  {0};\n", family);
-  for (const Prefix& prefix : prefixes) {
-    if (family_of(prefix.address()) == family)
-      text += fmt::format("  route {} blackhole;\n", prefix.to_string());
-  }
+std::string static_routes(const std::vector<Prefix>& prefixes) {
+  std::string text = "protocol static declared_ipv4 {\n  ipv4;\n";
+  for (const Prefix& prefix : prefixes) text += fmt::format("  route {} blackhole;\n", prefix.to_string());
   return text + "}\n";
 }
 
@@ -55,13 +48,16 @@ std::string session_options(const config::Neighbour& neighbour, const Passwords&
   } else if (settings.password_file) {
     text += "  disabled;\n";
   }
+  if (settings.multihop > 1) text += fmt::format("  multihop {};\n", settings.multihop);
   if (settings.ttl_security) text += "  ttl security on;\n";
   if (settings.bfd)
     text += fmt::format("  bfd {{ interval {} ms; multiplier 3; }};\n", settings.bfd_interval_ms);
   return text;
 }
 
-// Graceful restart is off because a neighbour must drop our routes as soon as a session ends.
+// Graceful restart is off because a neighbour must drop our routes as soon as a session ends. Over IPv6
+// the next hop is the session's own address if the neighbour takes that (RFC 8950), and else the interface's
+// IPv4 address.
 constexpr std::string_view kSession = R"(
 protocol bgp {name} {{
   local {local} as {asn};
@@ -72,7 +68,8 @@ protocol bgp {name} {{
   connect delay time 1;
   connect retry time 2;
   error wait time 1, 4;
-{options}  {family} {{
+{options}  ipv4 {{
+    extended next hop {over_ipv6};
     import none;
     export {filter};
   }};
@@ -112,17 +109,18 @@ std::string bird_config(const config::MeshConfig& mesh, const config::Site& site
   if (std::ranges::any_of(site.neighbours, [](const auto& neighbour) { return neighbour.bgp.bfd; })) {
     text += "protocol bfd {}\n";
   }
-  text += static_routes(mesh.prefixes, "ipv4") + static_routes(mesh.prefixes, "ipv6");
+  text += static_routes(mesh.prefixes);
   for (const auto& neighbour : site.neighbours) {
     const auto found = announcements.find(neighbour.name);
     const Announcement announcement = found == announcements.end() ? Announcement{} : found->second;
+    const config::Asn asn = neighbour.bgp.local_asn.value_or(mesh.asn);
     text +=
         fmt::format(kSession, fmt::arg("name", protocol_name(neighbour)),
-                    fmt::arg("local", neighbour.local_address.to_string()), fmt::arg("asn", mesh.asn),
+                    fmt::arg("local", neighbour.local_address.to_string()), fmt::arg("asn", asn),
                     fmt::arg("remote", neighbour.address.to_string()), fmt::arg("remote_asn", neighbour.asn),
                     fmt::arg("options", session_options(neighbour, passwords)),
-                    fmt::arg("family", family_of(neighbour.address)),
-                    fmt::arg("filter", export_filter(neighbour.bgp, mesh.asn, announcement)));
+                    fmt::arg("over_ipv6", neighbour.address.is_v4() ? "off" : "on"),
+                    fmt::arg("filter", export_filter(neighbour.bgp, asn, announcement)));
   }
   return text;
 }

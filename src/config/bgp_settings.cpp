@@ -34,6 +34,9 @@ BgpSettings read_bgp_settings(TomlTable& neighbour) {
     if (!settings.password_file->is_absolute()) file->fail("must be an absolute path");
   }
   neighbour.read("ttl_security", settings.ttl_security);
+  neighbour.read("multihop", settings.multihop, 1, 255);
+  if (const auto asn = neighbour.find("local_asn")) settings.local_asn = asn->integer(1, kMaxAsn);
+  neighbour.read("route_server", settings.route_server);
   neighbour.read("hold_time_s", settings.hold_time_s, 3, 600);
   neighbour.read("bfd", settings.bfd);
   neighbour.read("bfd_interval_ms", settings.bfd_interval_ms, 10, 10'000);

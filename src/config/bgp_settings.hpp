@@ -12,6 +12,8 @@ namespace seawall::config {
 
 class TomlTable;
 
+constexpr std::int64_t kMaxAsn = 0xffff'fffe;
+
 /// Two numbers (RFC 1997) or three (RFC 8092).
 using Community = std::vector<std::uint32_t>;
 
@@ -19,6 +21,9 @@ struct BgpSettings {
   /// Holds the TCP-MD5 password, at the site alone: mesh.toml itself goes to every node.
   std::optional<Path> password_file;
   bool ttl_security = false;
+  std::uint32_t multihop = 1;              ///< How many hops away the neighbour may be.
+  std::optional<std::uint32_t> local_asn;  ///< Who we are to this neighbour, if not the mesh's AS.
+  bool route_server = false;               ///< It speaks for the other members of an exchange (RFC 7947).
   std::uint32_t hold_time_s = 9;
   bool bfd = false;
   std::uint32_t bfd_interval_ms = 300;

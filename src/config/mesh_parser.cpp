@@ -16,7 +16,6 @@ namespace {
 constexpr size_t kMaxNameLength = 40;
 constexpr size_t kMaxSites = 1000;
 constexpr size_t kMaxControllers = 7;
-constexpr std::int64_t kMaxAsn = 0xffff'fffe;
 
 /// Names end up in file names, certificates, URLs and BIRD's config, so they are kept plain.
 std::string read_name(const TomlValue& value, std::string_view punctuation = "-_") {
@@ -177,19 +176,20 @@ class MeshParser {
   Neighbour read_neighbour(TomlTable& table, const Site& site) const {
     Neighbour neighbour{.name = read_name(table.require("name"))};
     neighbour.asn = table.require("asn").integer(1, kMaxAsn);
-    if (neighbour.asn == mesh_.asn)
+    neighbour.bgp = read_bgp_settings(table);
+    if (neighbour.asn == neighbour.bgp.local_asn.value_or(mesh_.asn))
       table.require("asn").fail("must not be the mesh's own: sessions are eBGP");
     neighbour.address = read_session_address(table.require("address"));
     neighbour.local_address = read_session_address(table.require("local_address"));
     if (neighbour.local_address.is_v4() != neighbour.address.is_v4())
       table.require("local_address").fail("must be of the same family as address");
     neighbour.interface = read_name(table.require("interface"), "-_.");
+    if (neighbour.bgp.route_server) neighbour.relation = Relation::peer;
     if (const auto relation = table.find("relation")) {
       neighbour.relation = static_cast<Relation>(relation->one_of({"transit", "peer"}));
     }
     neighbour.capacity_gbps = site.capacity_gbps;
     table.read("capacity_gbps", neighbour.capacity_gbps, 1e-9, 1e6);
-    neighbour.bgp = read_bgp_settings(table);
     return neighbour;
   }
 

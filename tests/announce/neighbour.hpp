@@ -23,17 +23,20 @@ class Neighbour {
 
   /// `options` go into the neighbour's side of the session.
   void start(const std::string& options = "") {
+    start_in(outside, "neighbor 198.18.0.2 as 64512; ipv4 { import all; export none; }; " + options);
+  }
+
+  void start_in(const NetworkNamespace& host, const std::string& session) {
     write_file(folder_.path() / "conf", fmt::format(R"(router id 198.18.0.1;
 protocol device {{}}
 protocol bfd {{}}
 protocol kernel {{ ipv4 {{ export filter {{ krt_prefsrc = 198.51.100.7; accept; }}; }}; }}
 protocol bgp site {{
-  local as 64600; neighbor 198.18.0.2 as 64512; passive; error wait time 1, 1; {}
-  ipv4 {{ import all; export none; }};
+  local as 64600; passive; error wait time 1, 1; {}
 }}
 )",
-                                                    options));
-    outside.visit([&] {
+                                                    session));
+    host.visit([&] {
       bird_.emplace(Command{{"bird", "-f", "-c", folder_.path() / "conf", "-s", folder_.path() / "ctl"}});
     });
   }

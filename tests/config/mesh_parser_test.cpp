@@ -43,6 +43,8 @@ TEST(MeshParser, NamesTheLineAndTheCause) {
            {"10.0.0.31", "10.0.0.21", "controller.address belongs to another gateway or controller"},
            {"10.0.0.31", "010.0.0.31", "controller.address must be an address"},
            {"asn = 64600", "asn = 64512", "site.neighbour.asn must not be the mesh's own"},
+           {"asn = 64600", "asn = 64600\nlocal_asn = 64600", "site.neighbour.asn must not be the mesh's own"},
+           {"asn = 64600", "asn = 64600\nmultihop = 0", "site.neighbour.multihop must be"},
            {"198.18.1.1", "fe80::1", "site.neighbour.address must not lie in fe80::/10"},
            {"198.18.1.2", "::", "site.neighbour.local_address must not lie in ::/128"},
            {"198.18.1.2", "2001:db8::2", "site.neighbour.local_address must be of the same family"},
