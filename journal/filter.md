@@ -176,3 +176,13 @@ price is `CAP_SYS_ADMIN`, which the kernel wants before it will say whose progra
   changes gave it away. Files are now embedded with `.incbin`.
 - The fuzzer's first input, the empty one, found a pointer formed past a frame's end. The verifier demands that form,
   and C++ forbids it, so that one check is written both ways. It then ran 12.7 million inputs clean.
+
+## Options that real paths bring
+
+**Window scale.** The cookie rounded the scale down to at most 10, which seemed to cost only a little speed. But the gateway then sees a
+sixteenth of a scale-14 client's window, 4 KB, and the client never grows a window that is not being filled. The bits were there all along: one of the four MSS
+values, 1,440, was above what the tunnel carries. Coding MSS and scale together gives every scale from 2 to 14 at the full MSS, with the same 21 bits of MAC.
+Declining large scales would also have ended the stall, but caps those clients at 64 KB a round trip.
+
+**A raised MSS.** Some routers set the MSS of a SYN-ACK instead of lowering it, and the client's segments then did not fit the tunnel. Answering "too big"
+relies on ICMP getting through the same router. So the site cuts such a segment in two, after checking its checksum, which the pieces would otherwise launder.

@@ -57,3 +57,12 @@ acknowledgement number.
 The price is a lookup in every table. A miss in six full tables took about 740 ns on a busy virtual machine, nearly
 all of it waiting for memory, and about 590 ns once the six were prefetched together. Only clean packets pay it: forged ones
 end in the filter's own table.
+
+## A full flow table
+
+A site whose table was full still answered SYNs and passed on the segment with the cookie. The gateway opened the connection, and the filter dropped all that followed.
+
+Now the site refuses SYNs at `filter.flows`. For a handshake that loses the race, a reset from the site itself would be simplest, but
+a second copy of the segment could reach a site with room and run a request that its client saw refused. So the site asks the
+gateway, which spends the cookie. The table has a sixteenth more than the limit, because all sites fill it at once and each must record what the others took.
+Flows of dead gateways used to give way only when an insert failed, which no longer happens, so they go from 98%.

@@ -1,8 +1,11 @@
 // The SYN cookie: the sequence number of a SYN-ACK, which any site and the chosen gateway can check without
 // having seen the SYN. Freestanding.
 //
-//   31      27  26  25 24  23    21  20                    0
-//   | gateway | key | MSS | scaling |          MAC          |
+//   31      27  26  25     21  20                    0
+//   | gateway | key | options |          MAC          |
+//
+// The options are 1 and four bits of scaling for the tunnel's full MSS. For a smaller one they are 0, a bit
+// for the MSS, and three bits of scaling, which then hold only even window scales.
 //
 // The MAC is SipHash-1-3, under a key of that gateway's present run, of the flow, the client's initial
 // sequence number and the five option bits. So a cookie dies with its run, and no neighbouring sequence
@@ -24,7 +27,7 @@ constexpr uint8_t kServerWindowScale = 7;  ///< If the cookie's options have a w
 
 constexpr uint8_t kNoWindowScale = 0xff;
 
-/// What a client offered. A cookie rounds each value down, which costs speed at worst.
+/// What a client offered. A cookie may round a value down, which costs speed at worst.
 struct CookieOptions {
   uint16_t mss = 536;
   uint8_t window_scale = kNoWindowScale;
@@ -58,9 +61,7 @@ class Cookie {
 
   /// Everything but the MAC, which sign() adds.
   static constexpr Cookie draft(GatewaySlot gateway, uint32_t key_index, CookieOptions offered) {
-    return Cookie(
-        (uint32_t{gateway} << 6 | key_index << 5 | encode_mss(offered.mss) << 3 | encode_scaling(offered))
-        << kMacBits);
+    return Cookie((uint32_t{gateway} << 6 | key_index << 5 | encode(offered)) << kMacBits);
   }
 
   /// `client_isn` is the sequence number of the SYN: that of the client's first segments, less one.
@@ -84,9 +85,13 @@ class Cookie {
 
   /// What the SYN-ACK agreed to. Timestamps take no bit: they are on if the client's segments carry them.
   [[nodiscard]] constexpr CookieOptions options() const {
-    const uint32_t scaling = value_ >> kMacBits & 7;
-    return {.mss = static_cast<uint16_t>(kMssValues >> (value_ >> 24 & 3) * 16),
-            .window_scale = static_cast<uint8_t>(kScaleValues >> scaling * 8),
+    const uint32_t bits = value_ >> kMacBits & 31;
+    const uint32_t coarse = bits & 7;
+    const uint32_t scaling = bits >= 16 ? bits - 16 : coarse < 2 ? coarse : 2 * coarse;
+    return {.mss = bits >= 16  ? kFullMss
+                   : bits >= 8 ? kSmallMss
+                               : kLeastMss,
+            .window_scale = scaling < 2 ? kNoWindowScale : static_cast<uint8_t>(scaling),
             .sack = scaling != 0};
   }
 
@@ -111,22 +116,23 @@ class Cookie {
  private:
   static constexpr uint32_t kMacMask = (1U << kMacBits) - 1;
 
-  // Small tables are packed into one number, lowest entry first, which XDP reads without a memory access.
-  static constexpr uint64_t kMssValues = 536 | 1220ULL << 16 | 1340ULL << 32 | 1440ULL << 48;
-  // Scaling 0 is "no SACK and no window scale", and 1 is SACK alone.
-  static constexpr uint64_t kScaleValues = 0x0a'08'07'06'04'02'ff'ff;
-  // The scaling for each window scale from 0 to 15.
-  static constexpr uint64_t kScalingOfScale = 0x7777'7766'5433'2211;
+  static constexpr uint16_t kFullMss = 1340;
+  static constexpr uint16_t kSmallMss = 1220;
+  static constexpr uint16_t kLeastMss = 536;
+  static constexpr uint32_t kMaxWindowScale = 14;
 
-  static constexpr uint32_t encode_mss(uint32_t mss) {
-    const auto reaches = [mss](int index) { return ((kMssValues >> index * 16 & 0xffff) - 1 - mss) >> 63; };
-    return reaches(1) + reaches(2) + reaches(3);
+  /// 0 is "no SACK and no window scale", 1 is SACK alone, and any other is SACK with that window scale. The
+  /// gateway would see a half of the client's window for each step by which this fell short.
+  static constexpr uint32_t scaling_of(CookieOptions offered) {
+    if (!offered.sack) return 0;
+    if (offered.window_scale == kNoWindowScale || offered.window_scale < 2) return 1;
+    return offered.window_scale < kMaxWindowScale ? offered.window_scale : kMaxWindowScale;
   }
 
-  static constexpr uint32_t encode_scaling(CookieOptions offered) {
-    if (!offered.sack) return 0;
-    if (offered.window_scale == kNoWindowScale) return 1;
-    return offered.window_scale > 15 ? 7 : kScalingOfScale >> offered.window_scale * 4 & 7;
+  static constexpr uint32_t encode(CookieOptions offered) {
+    const uint32_t scaling = scaling_of(offered);
+    if (offered.mss >= kFullMss) return 16 | scaling;
+    return (offered.mss >= kSmallMss ? 8 : 0) | (scaling == 1 ? 1 : scaling / 2);
   }
 
   uint32_t value_;

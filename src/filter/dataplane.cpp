@@ -19,7 +19,8 @@ Dataplane::Parts::Parts(Loop& loop, const TableSizes& sizes, size_t max_bytes)
       uplinks(filter.program(), tables.state().links),
       watcher(filter.sample_ring(), tables.state().sampling),
       max_packet_bytes(max_bytes),
-      clean_ring_(filter.clean_ring(), [this](const Record& record, ByteView ip) { deliver(record, ip); }),
+      clean_ring_(filter.clean_ring(),
+                  [this](const Record& record, ByteView frame) { deliver(record, frame); }),
       clean_watch_(loop, filter.clean_ring(), [this] { clean_ring_.read(kPacketsPerTurn); }),
       heartbeat_(loop, kHeartbeatPeriod,
                  [this](Instant now) {
@@ -33,20 +34,26 @@ void Dataplane::Parts::vouch(Instant now) {
   tables.alive_until(now + kPatience);
 }
 
-void Dataplane::Parts::deliver(const Record& record, ByteView ip) {
+void Dataplane::Parts::deliver(const Record& record, ByteView frame) {
   const Instant now = Clock::now();
   const Duration waited = now.time_since_epoch() - std::chrono::nanoseconds(record.time_ns);
   strain_.note(waited - kClockLag);
   if (!tables.is_serving(now) || waited > kPatience) {
     ++stale_packets;
   } else if (on_packet) {
-    on_packet({.ip = ip, .flow = record.flow, .link = record.link, .verdict = record.verdict});
+    CleanPacket clean{frame.subspan(record.ip_offset), record.flow, record.link, record.verdict};
+    if (record.link < uplinks.neighbours().size() && !uplinks.is_from_neighbour(record.link, frame)) {
+      clean.third_party_header = frame.first(record.ip_offset);
+      clean.interface = uplinks.interface_of(record.link);
+    }
+    on_packet(clean);
   }
 }
 
 Dataplane::Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site,
                      size_t max_packet_bytes)
     : parts_(std::make_unique<Parts>(loop, table_sizes(mesh), max_packet_bytes)) {
+  parts_->flow_limit = mesh.filter.flows;
   reconfigure(mesh, site);
 }
 
@@ -94,6 +101,10 @@ bool Dataplane::add_flow(const packet::Flow& flow) {
 
 void Dataplane::remove_flow(const packet::Flow& flow) {
   parts_->tables.remove_flow(flow);
+}
+
+double Dataplane::flow_fullness() const {
+  return static_cast<double>(parts_->tables.flow_count()) / parts_->flow_limit;
 }
 
 void Dataplane::set_keys(GatewaySlot gateway, const CookieKeys& keys) {

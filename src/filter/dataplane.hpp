@@ -35,6 +35,10 @@ struct CleanPacket {
   /// `handshake`: it bears a valid cookie, Cookie(acknowledgement - 1), whether or not its flow is known.
   /// `established`: its flow was added, or it closely follows a handshake that this filter let through.
   Verdict verdict = Verdict::established;
+  /// Its Ethernet header and VLAN tags, and the interface's index, if a router other than the link's BGP
+  /// speaker brought it. Otherwise empty.
+  ByteView third_party_header;
+  std::uint32_t interface = 0;
 };
 
 class Dataplane {
@@ -69,6 +73,8 @@ class Dataplane {
   /// is not to a service.
   bool add_flow(const packet::Flow& flow);
   void remove_flow(const packet::Flow& flow);
+  /// The flows as a share of `filter.flows`. The table has room for a sixteenth more.
+  [[nodiscard]] double flow_fullness() const;
 
   /// Cookies of this gateway are made and checked with these keys from now on. `{}` retires it.
   void set_keys(GatewaySlot gateway, const CookieKeys& keys);

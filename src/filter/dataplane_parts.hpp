@@ -19,12 +19,13 @@ class Dataplane::Parts {
   Watcher watcher;
   size_t max_packet_bytes;
   std::function<void(const CleanPacket&)> on_packet;
+  uint32_t flow_limit = 0;
   uint64_t stale_packets = 0;
 
   void vouch(Instant now);
 
  private:
-  void deliver(const Record& record, ByteView ip);
+  void deliver(const Record& record, ByteView frame);
 
   Strain strain_;
   Ring clean_ring_;

@@ -1,6 +1,7 @@
 #include "filter/preflight.hpp"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <map>
 #include <nlohmann/json.hpp>
@@ -96,6 +97,19 @@ bool has_native_xdp(const std::string& driver) {
   return kWithXdp.contains(driver);
 }
 
+/// With a large MTU and a striding queue, mlx5 leaves XDP's first buffer empty, and the headers out of reach.
+void check_first_buffer(const Device& device, Findings& out) {
+  constexpr int kLargestLinearMtu = 3498;
+  if (device.mtu <= kLargestLinearMtu || driver_of(device.name) != "mlx5_core") return;
+  const std::string flags = run({{"ethtool", "--show-priv-flags", device.name}}).output;
+  if (!absl::StrContains(absl::StrReplaceAll(flags, {{" ", ""}}), "rx_striding_rq:on")) return;
+  out.push_back({Level::error, device.name,
+                 fmt::format("at an MTU of {} its driver hides the headers from XDP, so every frame would be "
+                             "dropped as malformed",
+                             device.mtu),
+                 fmt::format("ethtool --set-priv-flags {} rx_striding_rq off", device.name)});
+}
+
 /// Linux stops merging packets for generic XDP only on the device that has the program.
 void check_devices_below(const Device& device, const std::vector<Device>& devices, Findings& out) {
   for (const Device& lower : devices) {
@@ -108,6 +122,22 @@ void check_devices_below(const Device& device, const std::vector<Device>& device
     }
     check_devices_below(lower, devices, out);
   }
+}
+
+/// In a bond it is the members' drivers that run the filter, if all of them can.
+void check_cards(const Device& device, const std::vector<Device>& devices, Findings& out) {
+  const std::string driver = driver_of(device.name);
+  bool is_native = has_native_xdp(driver);
+  check_offloads(device, out);
+  check_first_buffer(device, out);
+  for (Device member : devices) {
+    if (!has_native_xdp(driver) || member.master != device.name) continue;
+    member.vlan_addresses = device.vlan_addresses;
+    check_offloads(member, out);
+    check_first_buffer(member, out);
+    is_native &= has_native_xdp(driver_of(member.name));
+  }
+  if (!is_native) check_devices_below(device, devices, out);
 }
 
 void check_driver(const std::string& name, Findings& out) {
@@ -151,6 +181,27 @@ void check_program(const std::string& name, bool daemon_is_running, Findings& ou
   }
 }
 
+/// A multihop session may run from any of the host's addresses.
+bool has_local_address(const config::Neighbour& neighbour, const Device& device,
+                       const std::vector<Device>& devices) {
+  const auto has_it = [&](const Device& some) { return some.addresses.contains(neighbour.local_address); };
+  return has_it(device) || device.vlan_addresses.contains(neighbour.local_address) ||
+         (neighbour.bgp.multihop > 1 && std::ranges::any_of(devices, has_it));
+}
+
+void check_route(const config::Neighbour& neighbour, Findings& out) {
+  const std::string address = neighbour.address.to_string();
+  const Finished route = run({{"ip", "route", "get", address}});
+  if (route.exit_code != 0) {
+    out.push_back({Level::error, neighbour.name, fmt::format("this host has no route to {}", address),
+                   fmt::format("correct the address, or: ip route add {} via ROUTER", address)});
+  } else if (neighbour.bgp.multihop == 1 && absl::StrContains(route.output, " via ")) {
+    out.push_back({Level::error, neighbour.name,
+                   fmt::format("{} is behind a router, so the session would stay idle", address),
+                   "set multihop = 2, or as many hops as it is away, for this neighbour in mesh.toml"});
+  }
+}
+
 void check_uplink(const Device& device, const std::vector<Device>& devices, const config::Site& site,
                   bool daemon_is_running, Findings& out) {
   if (!device.is_up) {
@@ -160,8 +211,9 @@ void check_uplink(const Device& device, const std::vector<Device>& devices, cons
         {Level::warning, device.name, "it has no carrier", "check the cable and the neighbour's port"});
   }
   for (const auto& neighbour : site.neighbours) {
-    if (neighbour.interface != device.name || device.addresses.contains(neighbour.local_address) ||
-        device.vlan_addresses.contains(neighbour.local_address)) {
+    if (neighbour.interface != device.name) continue;
+    if (has_local_address(neighbour, device, devices)) {
+      if (device.is_up) check_route(neighbour, out);
       continue;
     }
     const std::string address = neighbour.local_address.to_string();
@@ -171,8 +223,7 @@ void check_uplink(const Device& device, const std::vector<Device>& devices, cons
   }
   check_mtu(device, out);
   try {
-    check_offloads(device, out);
-    if (!has_native_xdp(driver_of(device.name))) check_devices_below(device, devices, out);
+    check_cards(device, devices, out);
     check_program(device.name, daemon_is_running, out);
   } catch (const Error& error) {
     out.push_back({Level::error, device.name, error.what(),
@@ -235,6 +286,12 @@ Findings check_site(const config::MeshConfig& mesh, const config::Site& site, bo
   for (const std::string& name : missing) {
     out.push_back({Level::error, name, "this machine has no such interface",
                    "correct the neighbour's interface in mesh.toml; `ip link` lists them"});
+  }
+  if (std::ranges::count(site.neighbours, config::Relation::transit, &config::Neighbour::relation) == 0) {
+    out.push_back({Level::warning, "bgp",
+                   "the site has no transit, so it cannot stand in for a failed site, whose clients' replies "
+                   "it would lose",
+                   "add a neighbour with relation = \"transit\""});
   }
   if (read_file("/proc/sys/net/ipv4/ip_forward").starts_with('1')) {
     out.push_back({Level::warning, "kernel",

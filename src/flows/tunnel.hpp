@@ -20,13 +20,14 @@ constexpr Link kAnyLink = 0xff;
 
 struct Frame {
   enum class Kind : std::uint8_t {
-    segment,    ///< To a gateway: from a client with a known flow.
-    handshake,  ///< To a gateway: from a client, with a valid cookie.
-    too_big,    ///< To a gateway: an ICMP error about one of its replies.
-    reply,      ///< To a site: for a client.
-    disowned,   ///< To a site: a handshake with another gateway, on the ports of an older flow of this one.
-    nudge,      ///< To a site: the headers of a client's segment that has not arrived.
-    summons,    ///< To a gateway, with no packet: the sender now carries its site's traffic.
+    segment,     ///< To a gateway: from a client with a known flow.
+    handshake,   ///< To a gateway: from a client, with a valid cookie.
+    too_big,     ///< To a gateway: an ICMP error about one of its replies.
+    reply,       ///< To a site: for a client.
+    disowned,    ///< To a site: a handshake with another gateway, on the ports of an older flow of this one.
+    nudge,       ///< To a site: the headers of a client's segment that has not arrived.
+    summons,     ///< To a gateway, with no packet: the sender now carries its site's traffic.
+    unrecorded,  ///< To a gateway: a handshake that the site has no room for, which it must refuse.
   };
   static constexpr std::uint8_t kVersion = 1;
   static constexpr size_t kHeaderBytes = 2;
@@ -40,11 +41,11 @@ static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 inline std::optional<Frame> parse_frame(ByteView payload) {
   if (payload.size() < Frame::kHeaderBytes || payload[0] >> 4 != Frame::kVersion) return std::nullopt;
   const auto kind = static_cast<Frame::Kind>(payload[0] & 15);
-  if (kind > Frame::Kind::summons) return std::nullopt;
+  if (kind > Frame::Kind::unrecorded) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
 
-/// Drops a packet that is too long, which only a client that ignores the MSS sends.
+/// Drops a packet that is too long.
 inline void send_frame(mesh::Mesh& mesh, mesh::NodeId to, const Frame& frame) {
   if (frame.ip.size() > kMaxPacketBytes) return;
   std::array<std::uint8_t, Frame::kHeaderBytes + kMaxPacketBytes> buffer;

@@ -8,7 +8,10 @@ Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::functi
       uplinks_(dataplane_, self()),
       tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
       rules_(node, rule_hooks(std::move(on_lease))) {
-  dataplane_.on_packet([this](const filter::CleanPacket& packet) { tunnels_.handle_packet(packet); });
+  dataplane_.on_packet([this](const filter::CleanPacket& packet) {
+    uplinks_.note(packet);
+    tunnels_.handle_packet(packet);
+  });
 }
 
 void Carrier::attach() {

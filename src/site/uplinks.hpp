@@ -5,6 +5,7 @@
 #include "base/unique_fd.hpp"
 #include "filter/dataplane.hpp"
 #include "flows/site/edge.hpp"
+#include "site/return_paths.hpp"
 
 namespace seawall::site {
 
@@ -14,24 +15,40 @@ class Uplinks : public flows::Edge {
 
   /// Call when the neighbours, or the state of their sessions, have changed.
   void update(const config::Site& site, const std::vector<announce::Session>& sessions);
+  /// Call for each clean packet.
+  void note(const filter::CleanPacket& packet) { paths_.note(packet); }
 
   bool add_flow(const packet::Flow& flow) override { return dataplane_.add_flow(flow); }
   void remove_flow(const packet::Flow& flow) override { dataplane_.remove_flow(flow); }
+  [[nodiscard]] double flow_fullness() const override { return dataplane_.flow_fullness(); }
   void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys,
                 std::span<const filter::CookieKeys> former) override {
     dataplane_.set_former_keys(slot, former);
     dataplane_.set_keys(slot, keys);
   }
   void set_doors(const Endpoint& service, const std::optional<flows::Doors>& doors) override;
-  /// To the link's neighbour, which has a route back to what it brought, so the site needs no routing table.
-  /// If its session is down, or for kAnyLink, to a transit provider.
+  /// To the router that brought the client's packets, which has a route back, so the site needs no routing
+  /// table. If that is not known, or its session is down, to a transit provider.
   void send(ByteView ip, flows::Link link) override;
 
  private:
+  struct Neighbour {
+    IpAddress address;
+    bool is_transit = false;
+    bool is_route_server = false;
+    bool is_up = false;
+  };
+
+  /// The link that is likeliest to reach any client.
+  [[nodiscard]] flows::Link default_link() const;
+  void send_to(const IpAddress& next_hop, ByteView ip) const;
+  void send_by(const ReturnPaths::Path& path, ByteView ip) const;
+
   filter::Dataplane& dataplane_;
-  UniqueFd socket_;
-  std::vector<std::uint32_t> next_hops_;  // by link
-  std::uint32_t default_hop_ = 0;
+  UniqueFd ip_socket_;
+  UniqueFd frame_socket_;
+  std::vector<Neighbour> neighbours_;  // by link
+  ReturnPaths paths_;
 };
 
 }  // namespace seawall::site

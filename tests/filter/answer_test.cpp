@@ -42,14 +42,14 @@ TEST_P(Answers, LinuxGetsAllItsOptionsAndACookieThatHolds) {
   const Cookie cookie(answer.sequence);
   EXPECT_EQ(answer.flags, kSyn | kAck);
   EXPECT_TRUE(cookie.holds(kKeys, kFlow, kIsn));
-  EXPECT_EQ(cookie.options(), (CookieOptions{1440, 7, true}));
+  EXPECT_EQ(cookie.options(), (CookieOptions{1340, 7, true}));
   EXPECT_EQ(answer.options,
             (TcpOptions{1340, kServerWindowScale, true, Timestamps{cookie.timestamp(), 555}}));
 }
 
 TEST_P(Answers, WindowsKeepsScalingAndSackWithoutTimestamps) {
   const TcpPacket answer = answer_to(syn(kFlow, kWindowsOptions));
-  EXPECT_EQ(Cookie(answer.sequence).options(), (CookieOptions{1440, 8, true}));
+  EXPECT_EQ(Cookie(answer.sequence).options(), (CookieOptions{1340, 8, true}));
   EXPECT_EQ(answer.options, (TcpOptions{1340, kServerWindowScale, true}));
 }
 

@@ -45,10 +45,18 @@ TEST(Cookie, NamesItsGatewayAndKey) {
 }
 
 TEST(Cookie, KeepsTheOptionsOfCommonClients) {
-  EXPECT_EQ(issue({1460, 7, true}).options(), (CookieOptions{1440, 7, true}));
+  EXPECT_EQ(issue({1460, 7, true}).options(), (CookieOptions{1340, 7, true}));
   EXPECT_EQ(issue({1360, 8, true}).options(), (CookieOptions{1340, 8, true}));
   EXPECT_EQ(issue({1240, 6, true}).options(), (CookieOptions{1220, 6, true}));
   EXPECT_EQ(issue({536, kNoWindowScale, true}).options(), (CookieOptions{536, kNoWindowScale, true}));
+}
+
+TEST(Cookie, HidesAtMostHalfOfAClientsWindow) {
+  for (uint8_t scale = 4; scale <= 14; ++scale) {
+    EXPECT_EQ(issue({1460, scale, true}).options(), (CookieOptions{1340, scale, true}));
+    for (const uint16_t mss : {536, 1220})
+      EXPECT_EQ(issue({mss, scale, true}).options(), (CookieOptions{mss, uint8_t(scale & ~1), true}));
+  }
 }
 
 TEST(Cookie, NeverAgreesToMoreThanWasOffered) {

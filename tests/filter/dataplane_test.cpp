@@ -95,7 +95,9 @@ TEST_F(OnInterfaces, TellsLinksApartByInterfaceAndByMac) {
   const UniqueFd second = host.add_device("up1", Framing::ethernet);
   host.configure({"link set up1 up", "neigh add 192.0.2.3 lladdr 02:00:00:00:00:03 dev up0"});
   auto& neighbours = config.sites[0].neighbours;
-  neighbours.push_back({.address = IpAddress::from_v4(kNeighbour + 1), .interface = "up0"});
+  neighbours.push_back({.address = IpAddress::from_v4(kNeighbour + 1),
+                        .interface = "up0",
+                        .relation = config::Relation::peer});
   const auto dataplane = start();
   neighbours.push_back({.interface = "up1"});
   dataplane->reconfigure(config, config.sites[0]);
@@ -105,7 +107,8 @@ TEST_F(OnInterfaces, TellsLinksApartByInterfaceAndByMac) {
   }
   send(second, framed(segment(kFlow)));
   turn_loop();
-  EXPECT_THAT(links_of_clean, testing::ElementsAre(0, 1, 3, 2));
+  EXPECT_THAT(links_of_clean, testing::ElementsAre(0, 1, 1, 2))
+      << "a stranger is the peer's, as at an exchange";
 }
 
 TEST_F(OnInterfaces, FollowsAnInterfaceThatIsMadeAnew) {
@@ -186,6 +189,17 @@ TEST_F(OnInterfaces, AttachesNativelyWithJumboFramesAndSeveralQueues) {
   config.sites[0].neighbours[0].interface = "big0";
   const auto dataplane = start();
   EXPECT_EQ(Interface("big0").attached()->mode, XdpMode::native);
+}
+
+// A bond puts its program on its members, and XDP names the member. Not every kernel has bonds.
+TEST_F(OnInterfaces, CountsWhatAMemberReceivesForItsBond) {
+  const UniqueFd member = host.add_device("member0", Framing::ethernet);
+  host.configure({"link set member0 address 02:00:00:00:00:01", "link set member0 up"});
+  const auto dataplane = start();
+  Interface("member0").attach(Interface("up0").attached()->fd.get());
+  send(member, framed(segment(kFlow)));
+  turn_loop();
+  EXPECT_THAT(links_of_clean, testing::ElementsAre(0));
 }
 
 }  // namespace

@@ -104,5 +104,29 @@ TEST_F(Preflight, FindsGroBelowAFilterInGenericMode) {
   EXPECT_THAT(problems(), testing::Not(names_it));
 }
 
+TEST_F(Preflight, FindsANeighbourThatIsARouterAway) {
+  neighbour().address = *IpAddress::parse("198.18.9.9");
+  EXPECT_THAT(problems(), ElementsAre(Field(&Finding::text, HasSubstr("no route"))));
+  host.configure({"route add 198.18.9.9 via 192.0.2.2"});
+  EXPECT_THAT(problems(), ElementsAre(Field(&Finding::remedy, HasSubstr("multihop = 2"))));
+}
+
+TEST_F(Preflight, FindsACardThatWouldKeepHeadersFromTheFilter) {
+  const TempDirectory tools;
+  write_file(tools.path() / "ethtool", R"(#!/bin/sh
+case $1 in
+  --driver) echo "driver: mlx5_core" ;;
+  --show-priv-flags) printf 'Private flags for up0:\nrx_cqe_moder       : on\nrx_striding_rq     : on\n' ;;
+esac
+)");
+  permissions(tools.path() / "ethtool", std::filesystem::perms::owner_all);
+  const std::string path = std::getenv("PATH");
+  ::setenv("PATH", (tools.path().string() + ":" + path).c_str(), 1);
+  EXPECT_THAT(problems(), IsEmpty());
+  host.configure({"link set up0 mtu 9000"});
+  EXPECT_THAT(problems(), ElementsAre(Field(&Finding::remedy, HasSubstr("rx_striding_rq off"))));
+  ::setenv("PATH", path.c_str(), 1);
+}
+
 }  // namespace
 }  // namespace seawall::filter

@@ -24,8 +24,8 @@ Rig::Rig(Engine engine, rules::Capacity capacity) {
     native_ = std::make_unique<NativeFilter>(sizes);
   } else {
     xdp_ = std::make_unique<XdpFilter>(sizes);
-    ring_ = std::make_unique<Ring>(xdp_->clean_ring(), [this](const Record& /*record*/, ByteView ip) {
-      forwarded_.assign(ip.begin(), ip.end());
+    ring_ = std::make_unique<Ring>(xdp_->clean_ring(), [this](const Record& record, ByteView frame) {
+      forwarded_.assign(frame.begin() + record.ip_offset, frame.end());
     });
   }
   configure(example::mesh());

@@ -1,6 +1,8 @@
 // From a SYN to a socket at a gateway.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include "base/random.hpp"
@@ -199,6 +201,99 @@ TEST_F(Handshakes, WhoseResetWasLostAreResetAgain) {
   EXPECT_TRUE(was_reset(made.client));
   EXPECT_EQ(sites[0]->logic.directory().size(), 0);
 }
+
+TEST_F(Handshakes, AreRefusedAtTheSynWhileTheFlowTableIsFull) {
+  sites[0]->edge.capacity = 1;
+  const Call first = call();
+  const UniqueFd second = dial();
+  EXPECT_TRUE(was_reset(second));
+  EXPECT_EQ(packet::parse_tcp(to_clients.back())->flags, packet::kRst | packet::kAck);
+  EXPECT_TRUE(converses(first));
+
+  sites[0]->edge.capacity = 2;
+  advance(SiteLogic::kTickPeriod);
+  EXPECT_TRUE(converses(call()));
+}
+
+TEST_F(Handshakes, ThatLoseTheRaceForTheFlowTableAreResetAndNeverRunLater) {
+  route = [](const TcpPacket& segment) {
+    return segment.flags == packet::kSyn ? std::optional<size_t>(0) : std::nullopt;
+  };
+  const UniqueFd late = dial();
+  say(late, "charge");
+  settle();
+  const Bytes request = first_with_payload(from_clients);
+  route = [](const auto&) { return 0; };
+  sites[0]->edge.capacity = 0;
+  to_clients.clear();
+  inject(0, request);
+  settle();
+  EXPECT_TRUE(was_reset(late));
+  for (const Bytes& ip : to_clients) EXPECT_EQ(packet::parse_tcp(ip)->flags, packet::kRst);
+
+  inject(1, request);  // a late copy, at a site with room
+  settle();
+  EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
+}
+
+class RaisedMss : public Rig {
+ protected:
+  /// As a router that sets the MSS of every SYN-ACK to what suits PPPoE, and not only lowers it.
+  RaisedMss() {
+    delivers = [](ByteView ip) {
+      TcpPacket segment = *packet::parse_tcp(ip);
+      if (!segment.options.mss) return true;
+      segment.options.mss = 1452;
+      std::ranges::copy(packet::build_tcp(segment), const_cast<std::uint8_t*>(ip.data()));
+      return true;
+    };
+  }
+};
+
+TEST_F(RaisedMss, CarriesLongSegmentsFromTheFirstOn) {
+  const UniqueFd client = dial();
+  say(client, noise(4000));
+  ::shutdown(client.get(), SHUT_WR);
+  settle();
+  EXPECT_EQ(std::ranges::max(from_clients, {}, &Bytes::size).size(), 1492);
+  ASSERT_EQ(gateways[0]->accepted.size(), 1);
+  std::string received(5000, '\0');
+  const int server = gateways[0]->accepted[0].socket.get();
+  received.resize(std::max<ssize_t>(0, ::read(server, received.data(), received.size())));
+  EXPECT_TRUE(received == noise(4000));
+}
+
+TEST_F(RaisedMss, DoesNotHideDamageBehindAFreshChecksum) {
+  const Call made = call();
+  route = [](const auto&) { return std::nullopt; };
+  from_clients.clear();
+  say(made.client, noise(1440));
+  settle();
+  Bytes damaged = first_with_payload(from_clients);
+  damaged.back() ^= 1;
+  inject(0, damaged);
+  route = [](const auto&) { return 0; };
+  std::string received(1440, '\0');
+  ASSERT_TRUE(eventually(
+      [&] { return ::recv(made.server.socket.get(), received.data(), received.size(), MSG_PEEK) == 1440; }));
+  EXPECT_TRUE(received == noise(1440));
+}
+
+class WindowScales : public Rig, public testing::WithParamInterface<int> {};
+
+TEST_P(WindowScales, LetTheGatewaySeeTheClientsWholeWindow) {
+  outside.set("ipv4/tcp_rmem", fmt::format("4096 131072 {}", 1 << (15 + GetParam())));
+  const Call made = call();
+  ASSERT_GE(packet::parse_tcp(from_clients[0])->options.window_scale, GetParam());
+  settle();
+  tcp_info server{};
+  socklen_t size = sizeof server;
+  ::getsockopt(made.server.socket.get(), IPPROTO_TCP, TCP_INFO, &server, &size);
+  EXPECT_EQ(server.tcpi_snd_wscale, packet::parse_tcp(from_clients[0])->options.window_scale.value());
+  EXPECT_TRUE(carries(made.server.socket, made.client, noise(1'000'000)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, WindowScales, testing::Values(9, 12, 13, 14));
 
 }  // namespace
 }  // namespace seawall::flows

@@ -18,6 +18,9 @@ class PaperEdge : public Edge {
     return flows.contains(flow);
   }
   void remove_flow(const packet::Flow& flow) override { flows.erase(flow); }
+  [[nodiscard]] double flow_fullness() const override {
+    return capacity == 0 ? HUGE_VAL : static_cast<double>(flows.size()) / static_cast<double>(capacity);
+  }
   void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& fresh,
                 std::span<const filter::CookieKeys> former) override {
     keys[slot] = fresh;

@@ -2,62 +2,10 @@
 // them.
 //
 //   client, neighbour ── veth ── site ── loopback ── controller, gateway ── application
-#include <gtest/gtest.h>
-#include <netinet/in.h>
-
-#include "tests/announce/neighbour.hpp"
-#include "tests/proxy_support/peers.hpp"
-#include "tests/support/loopback_mesh.hpp"
+#include "tests/site_system/running_site.hpp"
 
 namespace seawall::site {
 namespace {
-
-using test::eventually;
-
-class RunningSite : public testing::Test {
- protected:
-  void SetUp() override {
-    neighbour.start();
-    neighbour.site.visit([&] { application.emplace(); });
-    mesh.emplace(test::MeshShape{.sites = 1,
-                                 .application = application->endpoint().to_string(),
-                                 .extra_toml = "[filter]\nflows = 10000\n"});
-    start(controller, "controller");
-    start(gateway, "gateway");
-    start(site, "site");
-    ASSERT_TRUE(eventually([&] { return neighbour.has_route() && connect() && is_answered(); }));
-  }
-
-  void start(std::optional<Process>& daemon, const std::string& role) {
-    neighbour.site.visit([&] { daemon.emplace(Command{mesh->command(role + "-0", {role})}); });
-  }
-
-  bool connect() {
-    UniqueFd socket;
-    neighbour.outside.visit([&] { socket.reset(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)); });
-    const sockaddr_in to = {.sin_family = AF_INET, .sin_port = htons(80), .sin_addr = {htonl(0xcb007101)}};
-    const int fd = client.emplace(std::move(socket)).fd();
-    return ::connect(fd, reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0;
-  }
-
-  bool is_answered() {
-    const auto answer = client->ask("GET /pay HTTP/1.1\r\nHost: shop\r\n\r\n");
-    return answer && answer->head.status == 200;
-  }
-
-  /// The keeper is its other child.
-  bool has_understudy() {
-    return std::ranges::count(read_file(fmt::format("/proc/{0}/task/{0}/children", site->pid())), ' ') > 1;
-  }
-
-  test::Neighbour neighbour;
-  std::optional<test::Application> application;
-  std::optional<test::LoopbackMesh> mesh;
-  std::optional<Process> controller;
-  std::optional<Process> gateway;
-  std::optional<Process> site;
-  std::optional<test::Peer> client;
-};
 
 TEST_F(RunningSite, HandsOverWithNoRouteChangeAndNoLostConnection) {
   const std::string changes = neighbour.changes();

@@ -119,7 +119,7 @@ class Judge {
   Verdict for_segment(Verdict verdict, bool is_allowed) {
     const Policy& policy = state().policy;
     Scratch& scratch = state().scratch;
-    if (seen_.ip_bytes > policy.max_packet_bytes) return Verdict::oversized;
+    if (seen_.ip_bytes > kMaxForwardedBytes) return Verdict::oversized;
     const auto exceeds = [&](Meters& meters, uint64_t key, Rate rate, Verdict limit) {
       return !is_allowed && !charge(meter_of(meters, state(), key), rate, now_ns()) && enforce(limit);
     };

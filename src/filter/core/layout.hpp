@@ -98,8 +98,12 @@ struct ServiceEntry {
   uint16_t index;
 };
 
+/// A MAC address as a number is its bytes in memory, on a little-endian machine.
+constexpr uint64_t kMacMask = (uint64_t{1} << 48) - 1;
+
 struct LinkEntry {
   Masked<uint64_t> sender;  ///< The source MAC address, which matters only on a shared interface.
+  uint64_t receiver;        ///< The interface's own MAC address.
   uint32_t interface;
   uint32_t index;
 };
@@ -235,7 +239,7 @@ struct Counters {
   uint64_t clock_ns;
 };
 
-/// What precedes a forwarded IP packet, or a sampled frame, in a ring buffer.
+/// What precedes a forwarded or a sampled frame in a ring buffer.
 struct Record {
   uint64_t time_ns;
   packet::Flow flow;  ///< Of a sample, only the client has a meaning, and only for IPv4.
@@ -244,6 +248,7 @@ struct Record {
   uint8_t link;
   Verdict verdict;
   bool is_capture;
+  uint8_t ip_offset;  ///< Of a forwarded frame.
 };
 
 /// A keyed hash for placing entries. It is cheap, and outsiders never see its results.

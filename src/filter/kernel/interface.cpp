@@ -6,8 +6,10 @@
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netinet/ether.h>
+#include <sys/ioctl.h>
 
 #include <bit>
+#include <cstring>
 #include <fstream>
 #include <sstream>
 
@@ -68,18 +70,30 @@ void Interface::detach(int program, XdpMode mode) const {
   static_cast<void>(swap_program(program, -1, mode));
 }
 
-std::optional<packet::Mac> Interface::mac_of(const IpAddress& neighbour) {
+packet::Mac Interface::mac() const {
+  const UniqueFd socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  name_.copy(request.ifr_name, IFNAMSIZ - 1);
+  packet::Mac mac{};
+  if (::ioctl(socket.get(), SIOCGIFHWADDR, &request) == 0)
+    std::memcpy(mac.bytes, request.ifr_hwaddr.sa_data, sizeof mac.bytes);
+  return mac;
+}
+
+std::map<IpAddress, packet::Mac> Interface::arp_table() {
+  std::map<IpAddress, packet::Mac> macs;
   // Not SIOCGARP, which may wait for the kernel's routing lock for so long that the daemon counts as frozen.
   std::ifstream table("/proc/thread-self/net/arp");
   for (std::string row; std::getline(table, row);) {
     std::string address, type, hardware;
     unsigned flags = 0;
     std::istringstream(row) >> address >> type >> std::hex >> flags >> hardware;
-    if ((flags & ATF_COM) == 0 || IpAddress::parse(address) != neighbour) continue;
+    const auto ip = IpAddress::parse(address);
     ether_addr parsed{};
-    if (::ether_aton_r(hardware.c_str(), &parsed) != nullptr) return std::bit_cast<packet::Mac>(parsed);
+    if ((flags & ATF_COM) != 0 && ip && ::ether_aton_r(hardware.c_str(), &parsed) != nullptr)
+      macs.emplace(*ip, std::bit_cast<packet::Mac>(parsed));
   }
-  return std::nullopt;
+  return macs;
 }
 
 }  // namespace seawall::filter

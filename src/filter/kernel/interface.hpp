@@ -1,6 +1,7 @@
 // A network interface of this host, as far as the filter cares.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -35,8 +36,10 @@ class Interface {
   /// Does nothing unless `program` is the one attached.
   void detach(int program, XdpMode mode) const;
 
-  /// From the kernel's ARP table, for any device: the neighbour may be on a VLAN of the filtered one.
-  static std::optional<packet::Mac> mac_of(const IpAddress& neighbour);
+  /// All zeroes if the interface has gone.
+  [[nodiscard]] packet::Mac mac() const;
+  /// The kernel's ARP table, for all devices: a neighbour may be on a VLAN of the filtered one.
+  static std::map<IpAddress, packet::Mac> arp_table();
 
  private:
   [[nodiscard]] int swap_program(int from, int to, XdpMode mode) const;

@@ -10,11 +10,10 @@
 namespace seawall::filter {
 namespace {
 
-Masked<uint64_t> sender_with(const packet::Mac& mac) {
-  Masked<uint64_t> sender{};
-  std::memcpy(&sender.value, mac.bytes, sizeof(mac.bytes));
-  std::memset(&sender.mask, 0xff, sizeof(mac.bytes));
-  return sender;
+uint64_t as_number(const packet::Mac& mac) {
+  uint64_t number = 0;
+  std::memcpy(&number, mac.bytes, sizeof(mac.bytes));
+  return number;
 }
 
 }  // namespace
@@ -24,8 +23,7 @@ void Uplinks::configure(const std::vector<config::Neighbour>& neighbours) {
     throw InputError("a site has at most {} neighbours", kMaxNeighbours);
   std::map<std::string, Uplink> wanted;
   for (const auto& neighbour : neighbours) {
-    ++wanted.try_emplace(neighbour.interface, Uplink{Interface(neighbour.interface)})
-          .first->second.neighbours;
+    wanted.try_emplace(neighbour.interface, Uplink{Interface(neighbour.interface)});
   }
   for (auto& [name, uplink] : uplinks_) {
     const auto kept = wanted.find(name);
@@ -79,18 +77,39 @@ void Uplinks::refresh() {
 }
 
 void Uplinks::identify_links() {
+  const auto arp_table = Interface::arp_table();
+  ends_.clear();
+  std::map<std::string, std::vector<uint32_t>> by_interface;
+  for (const config::Neighbour& neighbour : neighbours_) {
+    by_interface[neighbour.interface].push_back(ends_.size());
+    const auto mac = arp_table.find(neighbour.address);
+    ends_.push_back({uplinks_.at(neighbour.interface).interface.index(),
+                     mac == arp_table.end() ? std::nullopt : std::optional(mac->second)});
+  }
   Links links = {.other = static_cast<uint32_t>(neighbours_.size())};
-  for (uint32_t index = 0; index < neighbours_.size(); ++index) {
-    const Uplink& uplink = uplinks_.at(neighbours_[index].interface);
-    LinkEntry entry = {.interface = uplink.interface.index(), .index = index};
-    if (uplink.neighbours > 1) {
-      const auto mac = Interface::mac_of(neighbours_[index].address);
-      if (!mac) continue;
-      entry.sender = sender_with(*mac);
+  for (const auto& [name, indices] : by_interface) {
+    const Interface& interface = uplinks_.at(name).interface;
+    const uint64_t receiver = as_number(interface.mac());
+    const auto add = [&](uint32_t index, Masked<uint64_t> sender) {
+      links.known.entries[links.known.size++] = {sender, receiver, interface.index(), index};
+    };
+    const uint32_t for_strangers = std::ranges::max(indices, {}, [&](uint32_t index) {
+      const config::Neighbour& neighbour = neighbours_[index];
+      return std::tuple(neighbour.bgp.route_server, !ends_[index].mac,
+                        neighbour.relation == config::Relation::peer);
+    });
+    for (const uint32_t index : indices) {
+      if (const auto& mac = ends_[index].mac; mac && index != for_strangers)
+        add(index, {as_number(*mac), kMacMask});
     }
-    links.known.entries[links.known.size++] = entry;
+    add(for_strangers, {});
   }
   links_ = links;
+}
+
+bool Uplinks::is_from_neighbour(uint32_t link, ByteView frame) const {
+  const auto& header = *reinterpret_cast<const packet::EthernetHeader*>(frame.data());
+  return ends_[link].mac && as_number(*ends_[link].mac) == as_number(header.source);
 }
 
 std::map<std::string, XdpMode> Uplinks::modes() const {

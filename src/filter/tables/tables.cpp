@@ -35,7 +35,8 @@ DoorCells spread(std::span<const Door> doors, double refused_share) {
 }  // namespace
 
 TableSizes table_sizes(const config::MeshConfig& mesh) {
-  return {.flows = mesh.filter.flows, .rules = mesh.rules.capacity};
+  // Sites stop taking connections at the limit, and must still record those that others took meanwhile.
+  return {.flows = mesh.filter.flows + mesh.filter.flows / 16, .rules = mesh.rules.capacity};
 }
 
 Tables::Tables(Memory memory, const TableSizes& sizes)

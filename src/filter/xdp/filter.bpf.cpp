@@ -14,28 +14,30 @@ namespace {
 
 /// The verifier wants to know the size of a reservation, so there are a few sizes.
 template <uint64_t kRoom>
-bool submit(void* ring, xdp_md* context, const Record& record, uint64_t offset, uint64_t flags) {
+bool submit(void* ring, xdp_md* context, const Record& record) {
   auto* copy = bpf::call<BPF_FUNC_ringbuf_reserve, Record*>(ring, sizeof(Record) + kRoom, uint64_t{0});
   if (copy == nullptr) return false;
   *copy = record;
   const uint64_t bytes = opaque(uint64_t{record.bytes} - 1);
-  if (bytes >= kRoom || bpf::call<BPF_FUNC_xdp_load_bytes>(context, offset, copy + 1, bytes + 1) != 0) {
+  if (bytes >= kRoom || bpf::call<BPF_FUNC_xdp_load_bytes>(context, uint64_t{0}, copy + 1, bytes + 1) != 0) {
     bpf::call<BPF_FUNC_ringbuf_discard>(copy, uint64_t{0});
     return false;
   }
-  bpf::call<BPF_FUNC_ringbuf_submit>(copy, flags);
+  bpf::call<BPF_FUNC_ringbuf_submit>(copy, uint64_t{0});
   return true;
 }
 
 bool forward(xdp_md* context, const Inspection& seen, const Decision& decision, uint32_t link) {
   const Record record = {.time_ns = decision.time_ns,
                          .flow = seen.flow,
-                         .bytes = static_cast<uint16_t>(seen.ip_bytes),
+                         .bytes = static_cast<uint16_t>(seen.ip_offset + seen.ip_bytes),
                          .link = static_cast<uint8_t>(link),
-                         .verdict = decision.verdict};
-  if (seen.ip_bytes <= 88) return submit<88>(&seawall_clean, context, record, seen.ip_offset, 0);
-  if (seen.ip_bytes <= 600) return submit<600>(&seawall_clean, context, record, seen.ip_offset, 0);
-  return submit<kMaxForwardedBytes>(&seawall_clean, context, record, seen.ip_offset, 0);
+                         .verdict = decision.verdict,
+                         .ip_offset = seen.ip_offset};
+  constexpr uint64_t kEthernetRoom = 24;  // with two VLAN tags
+  if (record.bytes <= 104) return submit<104>(&seawall_clean, context, record);
+  if (record.bytes <= 616) return submit<616>(&seawall_clean, context, record);
+  return submit<kEthernetRoom + kMaxForwardedBytes>(&seawall_clean, context, record);
 }
 
 void sample(xdp_md* context, Record record, bool is_due) {
@@ -52,9 +54,9 @@ void sample(xdp_md* context, Record record, bool is_due) {
   record.bytes = record.frame_bytes < sampling.capture_bytes ? record.frame_bytes : sampling.capture_bytes;
   __atomic_fetch_add(&sampling.capture_left, -1, __ATOMIC_RELAXED);
   if (record.bytes <= kShortSampleBytes) {
-    submit<kShortSampleBytes>(&seawall_samples, context, record, 0, 0);
+    submit<kShortSampleBytes>(&seawall_samples, context, record);
   } else {
-    submit<kMaxSampledBytes>(&seawall_samples, context, record, 0, 0);
+    submit<kMaxSampledBytes>(&seawall_samples, context, record);
   }
 }
 

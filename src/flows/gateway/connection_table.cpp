@@ -50,7 +50,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   if (!segment) return;
   const WayIn way{site, frame.link};
   const auto known = flows_.find(segment->inbound_flow());
-  const bool has_cookie = frame.kind == Frame::Kind::handshake;
+  const bool has_cookie = frame.kind == Frame::Kind::handshake || frame.kind == Frame::Kind::unrecorded;
   if (known != flows_.end() &&
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.way = way;
@@ -58,7 +58,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
     stalls_.note_heard(known->first, known->second, *segment, now);
     stack_.write(frame.ip);
   } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
-    handle_handshake(way, frame.ip, *segment, now);
+    handle_handshake(way, frame, *segment, now);
   } else {
     handle_stray(way, frame.ip, *segment, now);
   }
@@ -88,10 +88,10 @@ void ConnectionTable::handle_stray(WayIn way, ByteView ip, const packet::TcpPack
   ++counts_.strays;
 }
 
-void ConnectionTable::handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment,
+void ConnectionTable::handle_handshake(WayIn way, const Frame& frame, const packet::TcpPacket& segment,
                                        Instant now) {
   const Handshake handshake = handshake_of(segment);
-  if (!keys_.signed_here(handshake)) return router_.disown(way, ip);
+  if (!keys_.signed_here(handshake)) return router_.disown(way, frame.ip);
   if (keys_.is_spent(handshake)) {
     ++counts_.replayed;
     // A client that missed its reset gets another. A late copy must not disturb the connection that it
@@ -100,8 +100,12 @@ void ConnectionTable::handle_handshake(WayIn way, ByteView ip, const packet::Tcp
     if (known != flows_.end() && known->second.cookie == handshake.cookie.value()) return;
     return router_.reply(way, reset_to_client(handshake.flow, segment.acknowledgement));
   }
+  if (frame.kind == Frame::Kind::unrecorded) {
+    silent_.erase(handshake.flow);
+    return refuse(handshake, way);
+  }
   if (is_bare(segment) && keep_waiting(handshake, way, now)) return;
-  adopt(handshake, way, ip, segment, now);
+  adopt(handshake, way, frame.ip, segment, now);
 }
 
 bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instant now) {

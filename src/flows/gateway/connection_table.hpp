@@ -65,7 +65,7 @@ class ConnectionTable {
     Duration wait{};
   };
 
-  void handle_handshake(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now);
+  void handle_handshake(WayIn way, const Frame& frame, const packet::TcpPacket& segment, Instant now);
   void handle_stray(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now);
   bool keep_waiting(const Handshake& handshake, WayIn way, Instant now);
   void adopt(const Handshake& handshake, WayIn way, ByteView ip, const packet::TcpPacket& first, Instant now);

@@ -54,8 +54,11 @@ void Roster::refresh(Instant now) {
     slots_.push_back(gateway->id);
   }
   for (size_t slot = slots_.size(); slot < slots_before; ++slot) edge_.set_keys(slot, {}, {});
-  for (const config::Service& service : config_.services)
-    edge_.set_doors(service.endpoint, doors_for(service));
+  for (const config::Service& service : config_.services) {
+    std::optional<Doors> doors = doors_for(service);
+    if (doors && edge_.flow_fullness() >= 1) doors = Doors{.refused_share = 1};
+    edge_.set_doors(service.endpoint, doors);
+  }
 }
 
 void Roster::give_keys(filter::GatewaySlot slot, NodeId gateway) {

@@ -3,6 +3,7 @@
 #include "flows/directory/copies.hpp"
 #include "flows/patience.hpp"
 #include "flows/segments.hpp"
+#include "flows/site/split.hpp"
 
 namespace seawall::flows {
 namespace {
@@ -14,7 +15,18 @@ constexpr int kMostRenewals = 5;
 constexpr size_t kMostProvisional = size_t{1} << 20;
 /// How long a starting site waits for gateways that do not answer.
 constexpr Duration kRollCall = 3s;
+/// Of Edge::flow_fullness(). At 1, SYNs are refused, and handshakes that were under way have a little more.
+constexpr double kForgetDeadFlowsAt = 0.98;
+constexpr double kRefuseHandshakesAt = 1.02;
 constexpr std::uint8_t kReplyTtl = 64;
+
+/// A middlebox may have raised the MSS on its way to the client. Only the first piece bears the cookie.
+void send_segment(mesh::Mesh& mesh, NodeId gateway, const Frame& frame, const packet::TcpPacket& segment) {
+  if (frame.ip.size() <= kMaxPacketBytes) return send_frame(mesh, gateway, frame);
+  Frame::Kind kind = frame.kind;
+  for (const Bytes& piece : split_segment(frame.ip, segment, kMaxPacketBytes))
+    send_frame(mesh, gateway, {std::exchange(kind, Frame::Kind::segment), frame.link, piece});
+}
 
 }  // namespace
 
@@ -42,14 +54,15 @@ void SiteLogic::handle_packet(const filter::CleanPacket& packet, Instant now) {
   const auto segment = packet::parse_tcp(packet.ip);
   if (!segment) return;
   const bool has_cookie = packet.verdict == filter::Verdict::handshake;
-  auto claim = find(packet.flow, segment->acknowledgement);
-  if (has_cookie && !(claim && may_own(*claim, segment->acknowledgement))) claim = begin_flow(*segment, now);
-  if (!claim) {
+  const Frame frame{has_cookie ? Frame::Kind::handshake : Frame::Kind::segment, packet.link, packet.ip};
+  const auto claim = find(packet.flow, segment->acknowledgement);
+  if (has_cookie && !(claim && may_own(*claim, segment->acknowledgement))) {
+    begin_flow(frame, *segment, {}, now);
+  } else if (claim) {
+    deliver(*claim, frame, *segment, now);
+  } else {
     ++counts_.unowned;
-    return;
   }
-  deliver(*claim, {has_cookie ? Frame::Kind::handshake : Frame::Kind::segment, packet.link, packet.ip},
-          *segment, now);
 }
 
 std::optional<Claim> SiteLogic::find(const packet::Flow& flow, std::uint32_t acknowledgement) const {
@@ -67,18 +80,32 @@ bool SiteLogic::may_own(const Claim& claim, std::uint32_t acknowledgement) const
   return claim.distance_to(acknowledgement) == 0 || roster_.fate(claim.run) == Fate::alive;
 }
 
-std::optional<Claim> SiteLogic::begin_flow(const packet::TcpPacket& segment, Instant now) {
+// The gateway does the refusing, since another site may have passed it the same handshake, or may yet.
+void SiteLogic::begin_flow(Frame frame, const packet::TcpPacket& segment, RunId disowner, Instant now) {
   const packet::Flow flow = segment.inbound_flow();
   const filter::Cookie cookie(segment.acknowledgement - 1);
   const auto run = roster_.issuer(cookie, flow, segment.sequence - 1);
-  if (!run) return std::nullopt;
-  const Claim claim{*run, cookie.value()};
-  if (expiries_.size() < kMostProvisional) {
-    provisional_.insert_or_assign(flow, claim);
-    expiries_.push_back({now + kProvisionalLife, flow, claim.cookie});
-    admit(flow);
+  if (!run || *run == disowner) {
+    ++counts_.unowned;
+    return;
   }
-  return claim;
+  const Claim claim{*run, cookie.value()};
+  if (!record(flow, claim, now)) {
+    ++counts_.table_full;
+    frame.kind = Frame::Kind::unrecorded;
+  }
+  deliver(claim, frame, segment, now);
+}
+
+bool SiteLogic::record(const packet::Flow& flow, const Claim& claim, Instant now) {
+  const double fullness = edge_.flow_fullness();
+  if (fullness >= kRefuseHandshakesAt) return false;
+  if (expiries_.size() >= kMostProvisional) return true;  // it gets its entry when the gateway publishes it
+  if (!edge_.add_flow(flow)) return false;
+  provisional_.insert_or_assign(flow, claim);
+  expiries_.push_back({now + kProvisionalLife, flow, claim.cookie});
+  if (fullness < 1 && edge_.flow_fullness() >= 1) refresh(now);
+  return true;
 }
 
 void SiteLogic::deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment,
@@ -91,8 +118,8 @@ void SiteLogic::deliver(const Claim& claim, const Frame& frame, const packet::Tc
     return edge_.send(reset_to_client(flow, segment.acknowledgement), frame.link);
   }
   ++counts_.forwarded;
-  send_frame(mesh_, directory_.find_run(claim.run)->gateway, frame);
-  if (acknowledges && (frame.kind == Frame::Kind::handshake || segment.payload.empty())) {
+  send_segment(mesh_, directory_.find_run(claim.run)->gateway, frame, segment);
+  if (acknowledges && (frame.kind != Frame::Kind::segment || segment.payload.empty())) {
     // It proves no client yet, or may only answer a probe, so steering is not told.
     recent_.note(flow, claim, segment.acknowledgement, frame.link, Instant());
   } else if (acknowledges && recent_.note(flow, claim, segment.acknowledgement, frame.link, now)) {
@@ -138,9 +165,7 @@ void SiteLogic::handle_frame(const mesh::Peer& from, const Frame& frame, Instant
     ++counts_.replies_withheld;
     return;
   }
-  const auto claim = begin_flow(*segment, now);
-  if (claim && claim->run != from.run)
-    deliver(*claim, {Frame::Kind::handshake, frame.link, frame.ip}, *segment, now);
+  begin_flow({Frame::Kind::handshake, frame.link, frame.ip}, *segment, from.run, now);
 }
 
 // Only TCP from a declared service goes out, and its header says nothing of the path behind this site.
@@ -194,7 +219,7 @@ void SiteLogic::tick(Instant now) {
   for (; !expiries_.empty() && expiries_.front().due <= now; expiries_.pop_front()) {
     expire(expiries_.front(), now);
   }
-  if (!left_out_.empty()) make_room();
+  if (!left_out_.empty() || edge_.flow_fullness() >= kForgetDeadFlowsAt) make_room();
   subscriber_.tick(now);
   if (now >= next_offer_) offer_copies(now);
   refresh(now);
@@ -229,7 +254,9 @@ void SiteLogic::make_room() {
   const auto is_expendable = [this](RunId id, const Directory::Run& run) {
     return run.ended || (roster_.fate(id) == Fate::dead && mesh_.find_peer(run.gateway) == nullptr);
   };
-  directory_.forget(is_expendable, 4 * count);
+  // Enough to stay ahead of the connections that a tick brings.
+  const size_t ahead = std::min<size_t>(directory_.size() / 100 + 1, kMostInATick);
+  directory_.forget(is_expendable, std::max(4 * count, ahead));
   const std::vector<packet::Flow> batch(left_out_.end() - count, left_out_.end());
   left_out_.resize(left_out_.size() - count);
   for (const packet::Flow& flow : batch) {

@@ -54,7 +54,10 @@ class SiteLogic {
 
   [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;
   [[nodiscard]] bool may_own(const Claim& claim, std::uint32_t acknowledgement) const;
-  std::optional<Claim> begin_flow(const packet::TcpPacket& segment, Instant now);
+  /// `disowner` is a run that has already said that the handshake is not its own.
+  void begin_flow(Frame frame, const packet::TcpPacket& segment, RunId disowner, Instant now);
+  /// False if there is no room.
+  bool record(const packet::Flow& flow, const Claim& claim, Instant now);
   void deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment, Instant now);
   void handle_frame(const mesh::Peer& from, const Frame& frame, Instant now);
   void send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment);

@@ -1,0 +1,38 @@
+// The way back to clients whose packets a link's BGP speaker does not carry itself: behind a route server, a
+// speaker some hops away, or a session over IPv6. A reply goes to the router that brought the request, as the
+// filter's SYN-ACK did.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+
+#include "filter/dataplane.hpp"
+
+namespace seawall::site {
+
+class ReturnPaths {
+ public:
+  struct Path {
+    std::uint32_t interface = 0;
+    std::uint8_t size = 0;
+    std::array<std::uint8_t, 22> header{};  ///< Ethernet and up to two VLAN tags, as a reply needs them.
+  };
+
+  void note(const filter::CleanPacket& packet);
+  /// Null if the link's speaker carried this client, or it has not been seen there lately.
+  [[nodiscard]] const Path* find(std::uint32_t client, filter::LinkIndex link) const;
+  /// The path of the link's latest packet, or null if the speaker has shown that it carries traffic itself.
+  [[nodiscard]] const Path* latest(filter::LinkIndex link) const;
+
+ private:
+  using Paths = absl::flat_hash_map<std::pair<std::uint32_t, filter::LinkIndex>, Path>;
+
+  // When the newer is full, the older is forgotten.
+  Paths newer_;
+  Paths older_;
+  std::array<Path, 256> latest_{};
+  std::bitset<256> speaker_carries_;
+};
+
+}  // namespace seawall::site
