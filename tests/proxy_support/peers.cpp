@@ -233,6 +233,11 @@ std::vector<Answer> Application::receipts() const {
   return receipts_;
 }
 
+std::vector<Answer> Application::take_receipts() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(receipts_, {});
+}
+
 double resident_bytes(pid_t pid) {
   const std::string status = read_file(fmt::format("/proc/{}/status", pid));
   constexpr std::string_view kKey = "RssAnon:";

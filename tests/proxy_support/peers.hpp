@@ -99,6 +99,8 @@ class Application {
 
   [[nodiscard]] Endpoint endpoint() const { return listener_.endpoint(); }
   [[nodiscard]] std::vector<proxy::Answer> receipts() const;
+  std::vector<proxy::Answer> take_receipts();
+  [[nodiscard]] UniqueFd connect() const { return listener_.connect(); }
   [[nodiscard]] int connections() const { return connections_; }
 
  private:

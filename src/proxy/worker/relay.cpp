@@ -16,8 +16,8 @@ constexpr Duration kPatienceWhenShort = 5s;
 
 // An answer is held so that its head can still say what became of it: another length, the mark, or a 502.
 constexpr size_t kMaxHeldBytes = size_t{8} << 20;
-constexpr Duration kHoldWithLength = 1s;
-constexpr Duration kHoldWithoutLength = 100ms;
+constexpr Duration kLongHold = 1s;
+constexpr Duration kBriefHold = 100ms;
 
 /// Whether the client acts on each part as it comes.
 bool is_live(const Head& head) {
@@ -77,7 +77,7 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
 
   body_.emplace(service_.hider, viewer_, head_);
   body_->add(std::exchange(parser.body(), {}), parser.done());
-  is_live_ = is_live(head_);
+  is_live_ = parser.framing().kind != Framing::Kind::length && is_live(head_);
   const Instant until = hold_until();
   Flow flow = Flow::goes_on;
   do flow = co_await advance(until);
@@ -118,10 +118,11 @@ void Relay::mask_fields(std::vector<Field>& fields) {
 }
 
 Instant Relay::hold_until() {
-  if (call_.is_uploading() || call_.answer().framing().kind != Framing::Kind::length)
-    return Clock::now() + kHoldWithoutLength;
-  // Nothing can be changed in a coded body once its length has been stated.
-  return codings_of(head_).empty() ? Clock::now() + kHoldWithLength : Fiber::kNever;
+  if (call_.is_uploading()) return Clock::now() + kBriefHold;
+  // Once its head has left, a coded body of stated length cannot be changed, nor br that is not flushed.
+  if (call_.answer().framing().kind == Framing::Kind::length)
+    return codings_of(head_).empty() ? Clock::now() + kLongHold : Fiber::kNever;
+  return Clock::now() + (head_.has_item("Content-Encoding", "br") ? kLongHold : kBriefHold);
 }
 
 // Slow readers must not use up the worker's memory, which the requests' bodies need.
@@ -169,6 +170,7 @@ Task<> Relay::relay_whole() {
     co_await call_.finish_upload();
     report(answer);
   } else {
+    reply_.while_blocked = nullptr;  // the policy is about to learn how much of the request went
     report(answer);
     co_await reply_.send_whole(std::move(answer));
   }
