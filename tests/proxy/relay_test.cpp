@@ -5,6 +5,7 @@
 #include <future>
 #include <semaphore>
 
+#include "base/process.hpp"
 #include "base/random.hpp"
 #include "tests/proxy_support/coder.hpp"
 #include "tests/proxy_support/rig.hpp"
@@ -179,6 +180,29 @@ TEST_P(Relays, AnEventStreamIsMaskedEventByEventInEveryCoding) {
         streamed(coding, {"data: 1\n", "data: http://10.20.1.23:80/a\n", "data: 3\n"}, request("GET /"));
     EXPECT_EQ(text_of(answer), "data: 1\ndata: " + service_url() + "/a\ndata: 3\n");
     EXPECT_EQ(field(answer.trailers, kMark), "true");
+  }
+}
+
+TEST_P(Relays, CurlReadsAStreamThatWasChangedOnTheWay) {
+  for (const std::string_view coding : kCodings) {
+    application.handle([=](Peer& peer, const Answer& asked) {
+      EXPECT_TRUE(asked.head.has_item("Accept-Encoding", coding));
+      const Coder coder = make_coder(coding);
+      return peer.send(fmt::format(
+                 "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nContent-Encoding: {}\r\n{}\r\n{}",
+                 coding, kChunked, chunk(coder("data: 1\n", Flush::yes)))) &&
+             eventually([&] { return std::filesystem::exists(asked.head.target); }) &&
+             peer.send(chunk(coder("data: 10.20.1.23\n", Flush::finish)) + "0\r\n\r\n");
+    });
+    const TempDirectory folder;
+    const Path body = folder.path() / "body";  // curl makes it for the first event
+    Listener door;
+    Process curl(
+        {{"curl", "--silent", "--insecure", "--compressed", "--no-buffer", "--noproxy", "*", "--output", body,
+          fmt::format("http{}://{}{}", GetParam() ? "s" : "", door.endpoint().to_string(), body.string())}});
+    rig.adopt(door.accept());
+    EXPECT_EQ(curl.wait(), 0) << coding;
+    EXPECT_EQ(read_file(body), "data: 1\ndata: 0.0.0.0\n");
   }
 }
 

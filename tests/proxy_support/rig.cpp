@@ -1,5 +1,6 @@
 #include "tests/proxy_support/rig.hpp"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include "tests/support/paths.hpp"
@@ -53,10 +54,15 @@ void Rig::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
 
 Peer Rig::connect() {
   auto [client, socket] = connected_pair();
+  adopt(std::move(socket));
+  return std::move(client);
+}
+
+void Rig::adopt(UniqueFd socket) {
+  fcntl(socket.get(), F_SETFL, O_NONBLOCK);
   with_crew([&](proxy::Crew& crew) {
     crew.adopt(next_connection_++, "pay", *IpAddress::parse(kClientAddress), std::move(socket));
   });
-  return std::move(client);
 }
 
 void Rig::judge_with(Judge judge) {

@@ -29,6 +29,8 @@ class Rig {
 
   /// A new client, before any TLS.
   Peer connect();
+  /// For a client that has connected by itself.
+  void adopt(UniqueFd socket);
   /// By default every request may proceed.
   void judge_with(Judge judge);
 
