@@ -93,13 +93,13 @@ report::Figure check_use(const Run& run, const LiveCaps& caps, Findings& finding
 
 }  // namespace
 
-report::Promise check_cap(const Run& run, report::Report& report) {
+report::Promise check_cap(const Run& run, Counts& counts) {
   Findings findings(run);
   const LiveCaps caps(run);
   for (int origin = 0; origin < std::ssize(run.setup.origins); ++origin) check_windows(run, origin, findings);
-  report.refusals = check_refusals(run, caps, findings);
-  report.clients = {.banned = check_bans(run, findings)};
-  if (run.is_first_part()) report.refusals->cap_use = check_use(run, caps, findings);
+  counts.refusals = check_refusals(run, caps, findings);
+  counts.clients = {.banned = check_bans(run, findings)};
+  if (run.is_first_part()) counts.refusals.cap_use = check_use(run, caps, findings);
   return findings.promise();
 }
 

@@ -128,7 +128,7 @@ void check_strangers(const Run& run, Findings& findings) {
   absl::flat_hash_map<std::uint64_t, const Receipt*> from_bots;
   for (const Receipt& receipt : run.all<Receipt>()) {
     if (receipt.sender == history::Sender::client && !run.request_index.contains(receipt.request) &&
-        run.history.gaps.empty()) {
+        run.history.is_whole()) {
       findings.add_violation("invented request", receipt.at,
                              fmt::format("no client sent request {}", receipt.request), {receipt});
     }

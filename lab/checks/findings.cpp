@@ -48,6 +48,18 @@ std::vector<history::Record> circumstances(const Run& run, Instant at,
   return records;
 }
 
+/// Returns how many were added.
+std::uint64_t add_tallies(std::vector<report::Tally>& sum, const std::vector<report::Tally>& more) {
+  std::uint64_t added = 0;
+  for (const report::Tally& tally : more) {
+    auto place = std::ranges::lower_bound(sum, tally.name, {}, &report::Tally::name);
+    if (place == sum.end() || place->name != tally.name) place = sum.insert(place, {tally.name});
+    place->count += tally.count;
+    added += tally.count;
+  }
+  return added;
+}
+
 }  // namespace
 
 void Findings::add_cases(std::string_view kind, std::uint64_t count) {
@@ -67,29 +79,42 @@ bool Findings::count_violation(std::string_view kind) {
 
 void Findings::add_example(std::string_view kind, Instant at, std::string summary,
                            std::vector<history::Record> evidence) {
-  report::Violation& example =
-      examples_.emplace_back(report::Violation{run_.seconds(at), std::string(kind), std::move(summary)});
-  evidence = evidence + circumstances(run_, at, evidence);
-  std::ranges::sort(evidence, {}, time_of);
-  for (const history::Record& record : evidence) {
-    std::string line = history::to_line(record);
-    if (std::ranges::count(example.history, line) == 0) example.history.push_back(std::move(line));
-  }
+  examples_.push_back({run_.seconds(at), std::string(kind), std::move(summary),
+                       evidence_lines(run_, at, std::move(evidence))});
 }
 
 report::Promise Findings::promise() const {
-  report::Promise promise{.examples = examples_};
-  for (const auto& [kind, count] : cases_) {
-    promise.cases += count;
-    promise.cases_by_kind.push_back({kind, count});
-  }
-  for (const auto& [kind, count] : violations_) {
-    promise.violations += count;
-    promise.violations_by_kind.push_back({kind, count});
-  }
-  std::ranges::sort(promise.examples, {}, &report::Violation::at_s);
-  promise.verdict = promise.violations > 0 ? "broken" : promise.cases > 0 ? "kept" : "not exercised";
+  report::Promise found{.examples = examples_};
+  for (const auto& [kind, count] : cases_) found.cases_by_kind.push_back({kind, count});
+  for (const auto& [kind, count] : violations_) found.violations_by_kind.push_back({kind, count});
+  report::Promise promise;
+  add_findings(promise, found);
   return promise;
+}
+
+std::vector<std::string> evidence_lines(const Run& run, Instant at, std::vector<history::Record> evidence) {
+  evidence = evidence + circumstances(run, at, evidence);
+  std::ranges::sort(evidence, {}, time_of);
+  std::vector<std::string> lines;
+  for (const history::Record& record : evidence) {
+    std::string line = history::to_line(record);
+    if (std::ranges::count(lines, line) == 0) lines.push_back(std::move(line));
+  }
+  return lines;
+}
+
+void add_findings(report::Promise& sum, const report::Promise& more) {
+  sum.cases += add_tallies(sum.cases_by_kind, more.cases_by_kind);
+  sum.violations += add_tallies(sum.violations_by_kind, more.violations_by_kind);
+  sum.verdict = sum.violations > 0 ? "broken" : sum.cases > 0 ? "kept" : "not exercised";
+
+  std::vector<report::Violation> examples = std::exchange(sum.examples, {});
+  examples.insert(examples.end(), more.examples.begin(), more.examples.end());
+  std::ranges::sort(examples, {}, &report::Violation::at_s);
+  std::map<std::string, std::uint64_t> kept;
+  for (report::Violation& example : examples) {
+    if (++kept[example.kind] <= kExamplesOfAKind) sum.examples.push_back(std::move(example));
+  }
 }
 
 std::vector<history::Record> operator+(std::vector<history::Record> first,

@@ -33,6 +33,11 @@ class Findings {
   std::vector<report::Violation> examples_;
 };
 
+/// The records as lines in order of time, with the faults and announcements of the time before `at`.
+std::vector<std::string> evidence_lines(const Run& run, Instant at, std::vector<history::Record> evidence);
+/// Adds what another part or check found, and keeps the earliest examples of each kind.
+void add_findings(report::Promise& sum, const report::Promise& more);
+
 std::vector<history::Record> operator+(std::vector<history::Record> first,
                                        const std::vector<history::Record>& second);
 

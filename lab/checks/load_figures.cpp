@@ -5,9 +5,8 @@
 #include "lab/checks/checks.hpp"
 
 namespace seawall::lab::checks {
-namespace {
 
-void add_flood(const Run& run, report::Report& report) {
+void add_flood_figures(const Run& run, report::Report& report) {
   report.timeline.flood_pps.assign(run.length_s, 0);
   for (report::SiteTimeline& site : report.timeline.sites) site.load.assign(run.length_s, NAN);
   history::SiteLoad total;
@@ -40,32 +39,31 @@ void add_flood(const Run& run, report::Report& report) {
   if (total.flood_due > 0) report.flood.delivered_share = total.flood_delivered / total.flood_due;
 }
 
-void add_origins(const Run& run, report::Report& report) {
-  for (const history::OriginSetup& origin : run.setup.origins) {
-    report.timeline.origins.push_back(
-        {origin.name, origin.cap_rps, report::Series(run.length_s), report::Series(run.length_s)});
-  }
-  double bots = 0;
-  double scored = 0;
+void count_origins_load(const Run& run, Counts& counts) {
+  counts.received.assign(run.setup.origins.size(), report::Series(run.length_s));
+  counts.received_from_bots = counts.received;
   for (const history::Receipt& receipt : run.all<history::Receipt>()) {
     const std::optional<size_t> second = run.second_of(receipt.at);
     if (!second) continue;
-    const double from_bot = receipt.sender == history::Sender::bot ? 1 : 0;
-    ++report.timeline.origins.at(receipt.origin).rps[*second];
-    report.timeline.origins[receipt.origin].bot_rps[*second] += from_bot;
-    if (*second < report.scored_from_s || *second >= report.scored_until_s) continue;
-    bots += from_bot;
-    ++scored;
+    ++counts.received.at(receipt.origin)[*second];
+    if (receipt.sender == history::Sender::bot) ++counts.received_from_bots[receipt.origin][*second];
+  }
+}
+
+void add_origins_load(const Summary& sum, report::Report& report) {
+  double bots = 0;
+  double scored = 0;
+  for (size_t index = 0; index < sum.setup.origins.size(); ++index) {
+    const history::OriginSetup& setup = sum.setup.origins[index];
+    const auto& origin = report.timeline.origins.emplace_back(report::OriginTimeline{
+        setup.name, setup.cap_rps, sum.counts.received.at(index), sum.counts.received_from_bots.at(index)});
+    for (size_t second = report.scored_from_s; second < report.scored_until_s; ++second) {
+      bots += origin.bot_rps[second];
+      scored += origin.rps[second];
+    }
   }
   report.flood.bot_requests_at_origin = bots;
   report.flood.bot_share_of_origin = bots / std::max(scored, 1.0);
-}
-
-}  // namespace
-
-void add_load_figures(const Run& run, report::Report& report) {
-  add_flood(run, report);
-  add_origins(run, report);
 }
 
 }  // namespace seawall::lab::checks

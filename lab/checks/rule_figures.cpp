@@ -1,6 +1,7 @@
 // How many rule changes were acknowledged, and how long the timed ones took to be enforced at every site.
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "lab/checks/checks.hpp"
 
@@ -8,6 +9,14 @@ namespace seawall::lab::checks {
 namespace {
 
 using history::RuleWrite;
+
+/// The least value that at least this share of the values do not exceed. It reorders them.
+double percentile(std::vector<double>& values, double share) {
+  if (values.empty()) return 0;
+  const auto place = values.begin() + std::max<std::ptrdiff_t>(std::ceil(share * values.size()) - 1, 0);
+  std::ranges::nth_element(values, place);
+  return *place;
+}
 
 /// For one timed write, by site.
 struct Chase {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <ranges>
 
 namespace seawall::lab::checks {
@@ -37,6 +36,8 @@ std::optional<Instant> time_of(const history::History& history, history::Phase p
 }
 
 void join_requests(Run& run) {
+  run.requests.reserve(run.all<history::Request>().size());
+  run.request_index.reserve(run.requests.capacity());
   for (const history::Request& request : run.all<history::Request>()) {
     if (run.request_index.emplace(request.id, run.requests.size()).second) run.requests.push_back({&request});
   }
@@ -54,10 +55,11 @@ void join_requests(Run& run) {
 
 void join_connections(Run& run) {
   absl::flat_hash_map<std::uint64_t, size_t> by_id;
-  std::map<std::pair<Endpoint, Instant>, size_t> by_endpoint;  // ports are used again
+  // Ports are used again. Each list is in the order of ending.
+  absl::flat_hash_map<std::pair<IpAddress, std::uint16_t>, std::vector<size_t>> by_endpoint;
   for (const history::Connection& connection : run.all<history::Connection>()) {
-    by_id[connection.id] = by_endpoint[{connection.client, connection.dialled - run.history.clock_error}] =
-        run.connections.size();
+    by_id[connection.id] = run.connections.size();
+    by_endpoint[{connection.client.address, connection.client.port}].push_back(run.connections.size());
     run.connections.push_back({&connection});
   }
   for (const Attempt& attempt : run.all<Attempt>()) {
@@ -70,9 +72,13 @@ void join_connections(Run& run) {
                       [](const Attempt* attempt) { return static_cast<unsigned>(attempt->position); });
   }
   for (const ClientPacket& packet : run.all<ClientPacket>()) {
-    const auto after = by_endpoint.upper_bound({packet.client, packet.at});
-    if (after == by_endpoint.begin() || std::prev(after)->first.first != packet.client) continue;
-    ConnectionStory& story = run.connections[std::prev(after)->second];
+    const auto found = by_endpoint.find({packet.client.address, packet.client.port});
+    if (found == by_endpoint.end()) continue;
+    const auto after =
+        std::ranges::upper_bound(found->second, packet.at + run.history.clock_error, {},
+                                 [&](size_t index) { return run.connections[index].connection->dialled; });
+    if (after == found->second.begin()) continue;
+    ConnectionStory& story = run.connections[*std::prev(after)];
     if (packet.at <= story.connection->at) story.packets.push_back(&packet);
   }
 }
@@ -135,8 +141,8 @@ std::optional<Instant> ConnectionStory::last_answer() const {
   return last;
 }
 
-Run::Run(const history::History& recorded)
-    : history(recorded), setup(recorded.all<history::Setup>().front()), health(recorded) {
+Run::Run(const history::History& recorded, int part)
+    : history(recorded), setup(recorded.all<history::Setup>().front()), part(part), health(recorded) {
   const auto& due = all<history::Request>();
   zero = time_of(history, history::Phase::zero).value_or(due.empty() ? Instant() : due.back().at);
   end = time_of(history, history::Phase::end).value_or(due.empty() ? zero : std::max(zero, due.back().at));

@@ -1,5 +1,5 @@
-// A history with its records joined up: each request with its attempts and receipts, and each connection with
-// its attempts and packets. Every check reads this.
+// One part of a history, with its records joined up: each request with its attempts and receipts, and each
+// connection with its attempts and packets. Every check reads this.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -48,14 +48,14 @@ bool is_refusal(const history::Attempt& attempt);
 bool is_whole(const history::Attempt& attempt, const history::Receipt& receipt);
 
 struct Run {
-  explicit Run(const history::History& recorded);
+  Run(const history::History& recorded, int part);
 
   template <class Kind>
   [[nodiscard]] const std::vector<Kind>& all() const {
     return history.all<Kind>();
   }
   /// What concerns the whole run is judged once, by the first part.
-  [[nodiscard]] bool is_first_part() const { return &setup == &all<history::Setup>().front(); }
+  [[nodiscard]] bool is_first_part() const { return part == 0; }
   /// From time zero.
   [[nodiscard]] double seconds(Instant at) const { return to_seconds(at - zero); }
   /// The whole second of the run that holds `at`, if one does.
@@ -78,6 +78,7 @@ struct Run {
 
   const history::History& history;
   const history::Setup& setup;
+  int part;
   Health health;
   Instant zero;
   Instant end;

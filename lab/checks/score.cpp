@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 
 #include "lab/checks/checks.hpp"
 
@@ -12,17 +11,6 @@ namespace {
 
 constexpr double kOnTimeMs = 1000;
 constexpr double kPoorNetwork = 0.9;
-
-struct Outcome {
-  const RequestStory* story = nullptr;
-  size_t second = 0;
-  std::optional<double> wait_ms;
-
-  [[nodiscard]] bool on_time() const { return wait_ms && *wait_ms <= kOnTimeMs; }
-  [[nodiscard]] bool was_on_new_connection() const {
-    return story->attempts.empty() || story->attempts.front()->new_connection;
-  }
-};
 
 std::optional<report::Trouble> find_trouble(const Run& run) {
   std::optional<report::Trouble> trouble;
@@ -42,93 +30,84 @@ std::optional<report::Trouble> find_trouble(const Run& run) {
   return trouble;
 }
 
-template <class Belongs>
-report::Group score_group(const std::vector<Outcome>& outcomes, const Belongs& belongs) {
-  report::Group group;
-  double on_time = 0;
-  std::vector<double> waits_ms;
-  for (const Outcome& outcome : outcomes) {
-    if (!belongs(outcome)) continue;
-    ++group.requests;
-    on_time += outcome.on_time() ? 1 : 0;
-    if (outcome.wait_ms) waits_ms.push_back(*outcome.wait_ms);
-  }
-  if (group.requests == 0) return group;
-  group.on_time = on_time / group.requests;
-  group.answered = static_cast<double>(waits_ms.size()) / group.requests;
-  group.wait_ms = {percentile(waits_ms, 0.5), percentile(waits_ms, 0.99), percentile(waits_ms, 0.999)};
-  return group;
+void add_request(report::Second& requests, std::optional<double> wait_ms) {
+  ++requests.due;
+  requests.on_time += wait_ms && *wait_ms <= kOnTimeMs ? 1 : 0;
 }
 
-/// Beyond what the same request would have taken on an open connection straight to the nearest origin.
-std::optional<report::Waits> added_waits(const std::vector<Outcome>& outcomes) {
-  std::vector<double> added_ms;
-  for (const Outcome& outcome : outcomes) {
-    if (!outcome.wait_ms || outcome.was_on_new_connection() || outcome.story->receipts.empty()) continue;
-    const Duration direct = outcome.story->request->direct + outcome.story->receipts.front()->service;
-    added_ms.push_back(*outcome.wait_ms - to_milliseconds(direct));
-  }
-  if (added_ms.empty()) return std::nullopt;
-  return report::Waits{percentile(added_ms, 0.5), percentile(added_ms, 0.99), percentile(added_ms, 0.999)};
+void add_request(GroupCounts& group, std::optional<double> wait_ms) {
+  add_request(group.requests, wait_ms);
+  if (wait_ms) group.waits.add(*wait_ms);
 }
 
-report::Figure share_of_poor_networks(const std::vector<Outcome>& outcomes) {
-  std::map<int, report::Second> networks;
-  for (const Outcome& outcome : outcomes) {
-    report::Second& network = networks[outcome.story->request->network];
-    ++network.due;
-    network.on_time += outcome.on_time() ? 1 : 0;
-  }
-  if (networks.empty()) return std::nullopt;
+void count_groups(const RequestStory& story, std::optional<double> wait_ms, Counts& counts) {
+  const history::Request& request = *story.request;
+  const bool new_connection = story.attempts.empty() || story.attempts.front()->new_connection;
+  add_request(new_connection ? counts.new_connections : counts.established_connections, wait_ms);
+  if (!request.timestamps) add_request(counts.without_timestamps, wait_ms);
+  if (request.small_mtu) add_request(counts.small_mtu, wait_ms);
+  if (request.merchant) add_request(counts.merchants, wait_ms);
+  if (request.network >= std::ssize(counts.networks)) counts.networks.resize(request.network + 1);
+  add_request(counts.networks.at(request.network), wait_ms);
+  // Beyond what the same request would have taken on an open connection straight to the nearest origin.
+  if (wait_ms && !new_connection)
+    counts.added_waits.add(*wait_ms - to_milliseconds(request.direct + story.receipts.front()->service));
+}
+
+report::Group score_of(const GroupCounts& counts) {
+  const double due = counts.requests.due;
+  if (due == 0) return {};
+  return {static_cast<std::uint64_t>(due), counts.requests.on_time / due, counts.waits.count() / due,
+          counts.waits.waits()};
+}
+
+report::Figure share_of_poor_networks(const std::vector<report::Second>& networks) {
+  const double all =
+      std::ranges::count_if(networks, [](const report::Second& network) { return network.due > 0; });
   const double poor = std::ranges::count_if(
-      networks, [](const auto& entry) { return entry.second.on_time < kPoorNetwork * entry.second.due; });
-  return poor / networks.size();
+      networks, [](const report::Second& network) { return network.on_time < kPoorNetwork * network.due; });
+  return all > 0 ? report::Figure(poor / all) : std::nullopt;
 }
 
 }  // namespace
 
-double percentile(std::vector<double>& values, double share) {
-  if (values.empty()) return 0;
-  const auto place = values.begin() + std::max<std::ptrdiff_t>(std::ceil(share * values.size()) - 1, 0);
-  std::ranges::nth_element(values, place);
-  return *place;
-}
-
-void add_score(const Run& run, report::Report& report) {
-  std::vector<Outcome> outcomes;
-  std::vector<report::Second> seconds(run.length_s);
-  std::vector<std::vector<double>> waits_ms(run.length_s);
+void count_score(const Run& run, Summary& summary) {
+  summary.trouble = find_trouble(run);
+  const report::Trouble scored = report::scored_window(run.length_s, summary.trouble);
+  summary.counts.seconds.resize(run.length_s);
   for (const RequestStory& story : run.requests) {
     const std::optional<size_t> second = run.second_of(story.request->at);
     if (story.request->purpose != history::Purpose::scheduled || !second) continue;
-    Outcome& outcome = outcomes.emplace_back(Outcome{&story, *second});
-    if (const history::Attempt* answer = story.right_answer()) {
-      outcome.wait_ms = waits_ms[*second].emplace_back(to_milliseconds(answer->at - story.request->at));
-    }
-    ++seconds[*second].due;
-    seconds[*second].on_time += outcome.on_time() ? 1 : 0;
+    std::optional<double> wait_ms;
+    if (const history::Attempt* answer = story.right_answer())
+      wait_ms = to_milliseconds(answer->at - story.request->at);
+    add_request(summary.counts.seconds[*second], wait_ms);
+    if (*second < scored.from_s || *second >= scored.until_s) continue;
+    add_request(summary.counts.everyone, wait_ms);
+    count_groups(story, wait_ms, summary.counts);
   }
-  report::set_score(report, seconds, find_trouble(run));
-  for (std::vector<double>& waits : waits_ms)
-    report.timeline.wait_ms_p99.push_back(waits.empty() ? NAN : percentile(waits, 0.99));
+}
 
-  std::erase_if(outcomes, [&](const Outcome& outcome) {
-    return outcome.second < report.scored_from_s || outcome.second >= report.scored_until_s;
-  });
-  const report::Group everyone = score_group(outcomes, [](const Outcome&) { return true; });
+void add_score(const Summary& sum, report::Report& report) {
+  const Counts& counts = sum.counts;
+  std::vector<report::Second> seconds;
+  for (const GroupCounts& second : counts.seconds) {
+    seconds.push_back(second.requests);
+    report.timeline.wait_ms_p99.push_back(second.waits.percentile(0.99));
+  }
+  report::set_score(report, seconds, sum.trouble);
+
+  const report::Group everyone = score_of(counts.everyone);
   report.requests = everyone.requests;
   report.answered = everyone.answered;
   report.wait_ms = everyone.wait_ms;
-  report.added_wait_ms = added_waits(outcomes);
-  report.new_connections =
-      score_group(outcomes, [](const Outcome& outcome) { return outcome.was_on_new_connection(); });
-  report.established_connections =
-      score_group(outcomes, [](const Outcome& outcome) { return !outcome.was_on_new_connection(); });
-  report.without_timestamps =
-      score_group(outcomes, [](const Outcome& outcome) { return !outcome.story->request->timestamps; });
-  report.small_mtu =
-      score_group(outcomes, [](const Outcome& outcome) { return outcome.story->request->small_mtu; });
-  report.networks_under_90 = share_of_poor_networks(outcomes);
+  report.added_wait_ms = counts.added_waits.waits();
+  report.new_connections = score_of(counts.new_connections);
+  report.established_connections = score_of(counts.established_connections);
+  report.without_timestamps = score_of(counts.without_timestamps);
+  report.small_mtu = score_of(counts.small_mtu);
+  if (counts.merchants.requests.due > 0) report.merchants = score_of(counts.merchants);
+  report.networks_under_90 = share_of_poor_networks(counts.networks);
 }
 
 }  // namespace seawall::lab::checks

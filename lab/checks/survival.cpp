@@ -17,7 +17,9 @@ using history::Ending;
 using history::kNoSite;
 
 /// Fewer connections than this make no share, so smaller events are pooled.
-constexpr size_t kLeastCases = 20;
+constexpr std::uint64_t kLeastCases = 20;
+/// For so many events, a summary holds the records of a connection that was lost.
+constexpr size_t kMostEvidence = 30;
 
 /// A site fault, an announcement change or a shift.
 struct Cause {
@@ -28,7 +30,6 @@ struct Cause {
   history::Record record;
 };
 
-/// Those that sent only to dead sites count neither way.
 struct Outcomes {
   size_t cases = 0;
   std::vector<const ConnectionStory*> lost;
@@ -92,10 +93,11 @@ const char* describe(Excuse excuse) {
 
 class SurvivalCheck {
  public:
-  SurvivalCheck(const Run& run, report::Report& report)
+  SurvivalCheck(const Run& run, Summary& summary)
       : run_(run),
-        figures_(report.connections.emplace()),
-        moves_(report.timeline.moves),
+        figures_(summary.counts.connections),
+        moves_(summary.counts.moves),
+        displaced_(summary.displaced),
         findings_(run),
         causes_(find_causes(run)) {
     moves_.assign(run.length_s, 0);
@@ -109,7 +111,7 @@ class SurvivalCheck {
       check_ending(story);
       for (const Attempt* attempt : story.attempts) check_bytes(*attempt);
     }
-    check_shares();
+    list_displaced();
     return findings_.promise();
   }
 
@@ -183,31 +185,21 @@ class SurvivalCheck {
            });
   }
 
-  void check_shares() {
-    Outcomes pooled;
-    const Cause* first_pooled = nullptr;
-    for (const auto& [cause, outcomes] : outcomes_) {
-      if (outcomes.cases >= kLeastCases) {
-        check_share(outcomes, *cause, cause->name);
-        continue;
-      }
-      if (first_pooled == nullptr && !outcomes.lost.empty()) first_pooled = cause;
-      pooled.cases += outcomes.cases;
-      pooled.lost.insert(pooled.lost.end(), outcomes.lost.begin(), outcomes.lost.end());
+  /// The events that cost this part the most come first, and get the evidence.
+  void list_displaced() {
+    std::vector<std::pair<const Cause*, Outcomes>> events(outcomes_.begin(), outcomes_.end());
+    std::ranges::sort(events, std::greater(), [](const auto& event) { return event.second.lost.size(); });
+    for (const auto& [cause, outcomes] : events) {
+      Displaced& event = displaced_.emplace_back(
+          Displaced{run_.seconds(cause->at), cause->name, outcomes.cases, outcomes.lost.size()});
+      if (outcomes.lost.empty()) continue;
+      event.example = run_.describe(*outcomes.lost.front());
+      if (displaced_.size() > kMostEvidence) continue;
+      std::vector<history::Record> evidence{cause->record};
+      for (const ConnectionStory* story : outcomes.lost | std::views::drop(1) | std::views::take(10))
+        evidence.emplace_back(*story->connection);
+      event.evidence = evidence_lines(run_, cause->at, run_.evidence(*outcomes.lost.front()) + evidence);
     }
-    if (first_pooled != nullptr) check_share(pooled, *first_pooled, "smaller events taken together");
-  }
-
-  void check_share(const Outcomes& outcomes, const Cause& cause, std::string_view name) {
-    if (outcomes.lost.size() <= kMostLost * std::max(outcomes.cases, kLeastCases)) return;
-    std::vector<history::Record> evidence{cause.record};
-    for (const ConnectionStory* story : outcomes.lost | std::views::drop(1) | std::views::take(10))
-      evidence.emplace_back(*story->connection);
-    const ConnectionStory& example = *outcomes.lost.front();
-    findings_.add_violation("too few survived", cause.at,
-                            fmt::format("{} of the {} connections displaced by {} were lost, such as {}",
-                                        outcomes.lost.size(), outcomes.cases, name, run_.describe(example)),
-                            run_.evidence(example) + evidence);
   }
 
   void check_ending(const ConnectionStory& story) {
@@ -262,15 +254,46 @@ class SurvivalCheck {
   const Run& run_;
   report::Connections& figures_;
   report::Series& moves_;
+  std::vector<Displaced>& displaced_;
   Findings findings_;
   std::vector<Cause> causes_;
   std::map<const Cause*, Outcomes> outcomes_;
 };
 
+void add_to(Displaced& sum, const Displaced& more) {
+  sum.cases += more.cases;
+  sum.lost += more.lost;
+  if (more.lost == 0 || !sum.evidence.empty()) return;
+  sum.at_s = more.at_s;
+  sum.example = more.example;
+  sum.evidence = more.evidence;
+}
+
+void check_share(const Displaced& event, report::Promise& promise) {
+  if (event.lost <= kMostLost * std::max(event.cases, kLeastCases)) return;
+  const std::string kind = "too few survived";
+  const std::string summary = fmt::format("{} of the {} connections displaced by {} were lost, such as {}",
+                                          event.lost, event.cases, event.cause, event.example);
+  add_findings(promise, {.violations_by_kind = {{kind, 1}},
+                         .examples = {{event.at_s, kind, summary, event.evidence}}});
+}
+
 }  // namespace
 
-report::Promise check_survival(const Run& run, report::Report& report) {
-  return SurvivalCheck(run, report).judge();
+report::Promise check_survival(const Run& run, Summary& summary) {
+  return SurvivalCheck(run, summary).judge();
+}
+
+report::Promise check_survivors(const std::vector<Displaced>& displaced) {
+  std::map<std::pair<double, std::string>, Displaced> events;
+  for (const Displaced& part : displaced)
+    add_to(events.try_emplace({part.at_s, part.cause}, Displaced{part.at_s, part.cause}).first->second, part);
+  report::Promise promise;
+  Displaced pooled{.cause = "smaller events taken together"};
+  for (const auto& [when, event] : events)
+    event.cases >= kLeastCases ? check_share(event, promise) : add_to(pooled, event);
+  check_share(pooled, promise);
+  return promise;
 }
 
 }  // namespace seawall::lab::checks

@@ -25,9 +25,6 @@ void check_completeness(const Run& run, Reasons& reasons) {
   }
   if (run.length_s < run.setup.duration_s)
     reasons.push_back(fmt::format("it ended after {} of {} s", run.length_s, run.setup.duration_s));
-  const auto open =
-      std::ranges::count_if(run.requests, [](const RequestStory& story) { return story.attempts.empty(); });
-  if (open > 0) reasons.push_back(fmt::format("{} requests have no recorded outcome", open));
 }
 
 void check_flood(const Run& run, Reasons& reasons) {
@@ -40,36 +37,44 @@ void check_flood(const Run& run, Reasons& reasons) {
     recorded += load.span;
   }
   if (delivered < kLeastFloodDelivered * due) {
-    reasons.push_back(fmt::format(
-        "the lab delivered only {:.1f}% of the flood that the links would have let through: raise --scale",
-        100 * delivered / due));
+    reasons.push_back(
+        fmt::format("the lab delivered only {:.1f}% of the flood that the links would have let through: "
+                    "raise --flood-scale",
+                    100 * delivered / due));
   }
   if (to_seconds(recorded) < kLeastLoadRecorded * (run.length_s - 1.0) * run.setup.sites.size()) {
     reasons.emplace_back("the record of the sites' load has gaps");
   }
 }
 
-void check_punctuality(const Run& run, Reasons& reasons) {
-  std::vector<double> late_ms;
-  for (const history::Request& request : run.all<history::Request>()) {
-    if (request.purpose == history::Purpose::scheduled) late_ms.push_back(to_milliseconds(request.late));
-  }
-  if (const double late = percentile(late_ms, kLatePercentile); late > kLateMs) {
-    reasons.push_back(
-        fmt::format("the lab started 1% of requests {:.0f} ms late or more: raise --scale", late));
+}  // namespace
+
+void check_validity(const Run& run, Summary& summary) {
+  Reasons& reasons = summary.invalid_because;
+  reasons = run.history.gaps;
+  if (const auto here = std::ssize(run.all<history::Setup>()); here < run.setup.machines)
+    reasons.push_back(fmt::format("only {} of {} machines' histories are here", here, run.setup.machines));
+  for (const history::LabFailure& failure : run.all<history::LabFailure>()) reasons.push_back(failure.what);
+  check_completeness(run, reasons);
+  check_flood(run, reasons);
+  for (const RequestStory& story : run.requests) {
+    if (story.attempts.empty()) ++summary.counts.without_outcome;
+    if (story.request->purpose == history::Purpose::scheduled)
+      summary.counts.lateness.add(to_milliseconds(story.request->late));
   }
 }
 
-}  // namespace
-
-std::vector<std::string> find_invalidity(const Run& run) {
-  Reasons reasons = run.history.gaps;
-  for (const history::LabFailure& failure : run.all<history::LabFailure>()) {
-    if (std::ranges::find(reasons, failure.what) == reasons.end()) reasons.push_back(failure.what);
+std::vector<std::string> find_invalidity(const Summary& sum) {
+  Reasons reasons;
+  for (const std::string& reason : sum.invalid_because) {
+    if (std::ranges::find(reasons, reason) == reasons.end()) reasons.push_back(reason);
   }
-  check_completeness(run, reasons);
-  check_flood(run, reasons);
-  check_punctuality(run, reasons);
+  if (sum.counts.without_outcome > 0)
+    reasons.push_back(fmt::format("{} requests have no recorded outcome", sum.counts.without_outcome));
+  if (const double late = sum.counts.lateness.percentile(kLatePercentile); late > kLateMs) {
+    reasons.push_back(
+        fmt::format("the lab started 1% of requests {:.0f} ms late or more: raise --scale", late));
+  }
   return reasons;
 }
 

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/files.hpp"
+#include "lab/history/exchange.hpp"
 #include "lab/report/exit_code.hpp"
 
 namespace seawall::lab::cli {
@@ -18,11 +19,15 @@ void add_node(CLI::App& app);
 void add_up(CLI::App& app);
 /// exec, ctl, do and show. `passed_on` is what follows "--".
 void add_visit(CLI::App& app, std::vector<std::string> passed_on);
+/// check and history.
 void add_check(CLI::App& app);
 void add_model(CLI::App& app);
 
 /// Judges the histories in `directories`, writes the report to `out`, prints the verdict and returns the exit
 /// code.
 int judge_and_report(const std::vector<Path>& directories, const Path& out);
+/// After a run on several machines: exchanges records with the others, and writes the summary of this
+/// machine's part, if it has one. Returns the exit code.
+int judge_own_part(const Path& out, history::Exchange exchange);
 
 }  // namespace seawall::lab::cli

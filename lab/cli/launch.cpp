@@ -23,7 +23,8 @@ void check_scale(std::string_view option, double scale) {
 /// Removes an earlier run's results, and nothing else.
 void clear_output(const Path& out) {
   std::error_code failure;
-  for (const char* name : {"history", "report.json", "report.html", "timeline.json", "violations.txt"})
+  for (const char* name :
+       {"history", "summary", "report.json", "report.html", "timeline.json", "violations.txt"})
     fs::remove_all(out / name, failure);
   if (fs::create_directories(out / "logs", failure); failure) {
     throw InputError("cannot write to {}: {}", out.string(), failure.message());

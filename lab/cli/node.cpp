@@ -61,12 +61,14 @@ int play_part(const Launch& launch, const Machines& all) {
       world::lanes_for({options.scenario, options.scale, options.flood_scale, options.placement});
   options.trunk =
       run::TrunkSockets::open(machines, all.own, lanes, Clock::now() + from_seconds(std::max(lead_s, 10.0)));
-  return launch.start(std::move(options), [&](run::Lab& lab) {
+  const history::Exchange exchange{machines, all.own, options.placement.witnesses,
+                                   static_cast<std::uint64_t>(all.start_unix_s)};
+  const int exit_code = launch.start(std::move(options), [&](run::Lab& lab) {
     lab.play_scenario();
-    lab.say(fmt::format("Bring {} of each machine together, and give them all to `seawall-lab check`.",
-                        launch.out.string()));
     return 0;
   });
+  // The lab's namespaces are gone, and the machines can reach each other as before it began.
+  return exit_code != 0 ? exit_code : judge_own_part(launch.out, exchange);
 }
 
 }  // namespace

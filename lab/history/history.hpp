@@ -1,4 +1,4 @@
-// A run's raw history: DIR/history/*.jsonl, one file for each process that recorded, one fact a line.
+// A run's records in memory. DIR/history has them in one file for each process that recorded.
 #pragma once
 
 #include <boost/mp11.hpp>
@@ -13,17 +13,13 @@
 
 namespace seawall::lab::history {
 
-constexpr int kFormatVersion = 1;
-
 using Record =
     std::variant<Setup, Milestone, ClockReading, LabFailure, ModelledScore, Fault, Announcement, SiteLoad,
                  InternetState, ClientPacket, Leak, Scanned, Knock, Request, Attempt, Connection, Receipt,
-                 BotActivity, RuleWrite, ProbeRound, NodeUsage, CpuUsage, Bans, Demand, Arrival>;
+                 BotActivity, RuleWrite, ProbeRound, NodeUsage, CpuUsage, Bans, Demand, Arrival, Coverage>;
 
-/// The record as it stands in a file, without the newline.
+/// The record as one line of JSON, without the newline.
 std::string to_line(const Record& record);
-/// Throws InputError.
-Record from_line(std::string_view line);
 
 /// Records by kind, each kind in order of time.
 class History {
@@ -38,6 +34,11 @@ class History {
   template <class Kind>
   [[nodiscard]] const std::vector<Kind>& all() const {
     return std::get<std::vector<Kind>>(records_);
+  }
+
+  /// Whether every machine's records are here, with no gap.
+  [[nodiscard]] bool is_whole() const {
+    return gaps.empty() && std::ssize(all<Setup>()) == all<Setup>().front().machines;
   }
 
   /// What is missing from the record, in words.

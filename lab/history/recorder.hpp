@@ -2,11 +2,10 @@
 #pragma once
 
 #include <condition_variable>
-#include <fstream>
 #include <mutex>
 #include <thread>
 
-#include "lab/history/history.hpp"
+#include "lab/history/file.hpp"
 
 namespace seawall::lab::history {
 
@@ -15,25 +14,25 @@ enum class Writing : std::uint8_t { batched, resumable };
 
 class Recorder {
  public:
-  /// Writes `directory`/history/`name`.jsonl.
+  /// Writes `directory`/history/`name`.records.
   Recorder(const Path& directory, std::string_view name, Writing writing = Writing::batched);
   ~Recorder();
 
-  /// Any thread may call it. It never waits for the disk.
-  void add(Record record);
+  /// Any thread may call it. A batched one never waits for the disk.
+  void add(const Record& record) { add({&record, 1}); }
+  /// A resumable file gets them in one write.
+  void add(std::span<const Record> records);
   /// Writes what is queued and marks the file as whole. Later records are ignored.
   void seal();
 
  private:
-  void write(std::span<const Record> records);
   void write_until_sealed();
 
   Writing writing_;
-  size_t written_ = 0;
-  std::ofstream file_;
+  FileWriter file_;
   std::mutex mutex_;
   std::condition_variable sealing_;
-  std::vector<Record> queued_;
+  Batch queued_;
   bool sealed_ = false;
   std::thread writer_;
 };

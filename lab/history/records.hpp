@@ -408,4 +408,11 @@ struct Arrival {
 };
 BOOST_DESCRIBE_STRUCT(Arrival, (), (at, request, origin))
 
+/// How far one machine's records can be trusted.
+struct Coverage {
+  Duration clock_error{};  ///< Against the first machine's clock.
+  std::vector<std::string> gaps;
+};
+BOOST_DESCRIBE_STRUCT(Coverage, (), (clock_error, gaps))
+
 }  // namespace seawall::lab::history

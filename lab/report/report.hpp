@@ -33,7 +33,7 @@ struct Violation {
   double at_s = 0;
   std::string kind;
   std::string summary;
-  std::vector<std::string> history;  ///< The records that prove it, as they stand in the history's files.
+  std::vector<std::string> history;  ///< The records that prove it, as `seawall-lab history` prints them.
 };
 BOOST_DESCRIBE_STRUCT(Violation, (), (at_s, kind, summary, history))
 
@@ -146,6 +146,48 @@ BOOST_DESCRIBE_STRUCT(Resources, (),
                       (kind, memory_mb, descriptors, disk_mb, cores, received_bytes_per_s, sent_bytes_per_s,
                        crashes))
 
+/// Means over the run, summed over its machines.
+struct RoleCost {
+  std::string owner;  ///< "seawall" or "lab"
+  std::string role;
+  double cores = 0;
+  double us_per_request = 0;
+  double waiting_cores = 0;   ///< Threads that were ready to run, and had no core.
+  double busiest_thread = 0;  ///< The most of a core that one thread took, over a few seconds.
+};
+BOOST_DESCRIBE_STRUCT(RoleCost, (), (owner, role, cores, us_per_request, waiting_cores, busiest_thread))
+
+struct MachineLoad {
+  int machine = 0;
+  int cores = 0;
+  double seawall_cores = 0;
+  double lab_cores = 0;
+  double idle_cores = 0;
+};
+BOOST_DESCRIBE_STRUCT(MachineLoad, (), (machine, cores, seawall_cores, lab_cores, idle_cores))
+
+struct CpuLimit {
+  std::string owner;
+  std::string role;
+  int machine = 0;
+  std::string resource;  ///< "cores" or "one thread"
+  double full_s = 0;
+};
+BOOST_DESCRIBE_STRUCT(CpuLimit, (), (owner, role, machine, resource, full_s))
+
+struct Cpu {
+  double requests_per_s = 0;  ///< That applications received, by which the costs are divided.
+  double seawall_us_per_request = 0;
+  double lab_us_per_request = 0;  ///< Without making the flood.
+  std::string limit;              ///< "seawall", "lab", "both" or "neither"
+  std::vector<CpuLimit> limits;   ///< The longest first.
+  std::vector<RoleCost> roles;
+  std::vector<MachineLoad> machines;
+};
+BOOST_DESCRIBE_STRUCT(Cpu, (),
+                      (requests_per_s, seawall_us_per_request, lab_us_per_request, limit, limits, roles,
+                       machines))
+
 /// One value for each second from time zero. NaN is a second with no value.
 using Series = std::vector<double>;
 
@@ -199,6 +241,7 @@ struct Report {
   bool valid = true;
   std::vector<std::string> invalid_because;
   double scale = 1;
+  Figure flood_scale;
   std::uint64_t seed = 0;
   std::string policy;
   double scored_from_s = 0;
@@ -219,6 +262,7 @@ struct Report {
   std::optional<Group> established_connections;
   std::optional<Group> without_timestamps;
   std::optional<Group> small_mtu;
+  std::optional<Group> merchants;
   std::vector<Comparison> comparisons;
 
   std::optional<Promises> promises;
@@ -229,14 +273,16 @@ struct Report {
   std::optional<Rules> rules;
   Flood flood;
   std::vector<Resources> resources;
+  std::optional<Cpu> cpu;
   Timeline timeline;
 };
 BOOST_DESCRIBE_STRUCT(Report, (),
-                      (format, scenario, modelled, valid, invalid_because, scale, seed, policy, scored_from_s,
-                       scored_until_s, clock_error_ms, zero_ns, on_time, on_time_worst_5s, on_time_last_60s,
-                       answered, recovery_s, wait_ms, added_wait_ms, requests, networks_under_90,
-                       new_connections, established_connections, without_timestamps, small_mtu, comparisons,
-                       promises, connections, clients, refusals, steering, rules, flood, resources, timeline))
+                      (format, scenario, modelled, valid, invalid_because, scale, flood_scale, seed, policy,
+                       scored_from_s, scored_until_s, clock_error_ms, zero_ns, on_time, on_time_worst_5s,
+                       on_time_last_60s, answered, recovery_s, wait_ms, added_wait_ms, requests,
+                       networks_under_90, new_connections, established_connections, without_timestamps,
+                       small_mtu, merchants, comparisons, promises, connections, clients, refusals, steering,
+                       rules, flood, resources, cpu, timeline))
 
 /// Writes report.json, timeline.json and report.html into the directory.
 void write_report(const Report& report, const Path& directory);

@@ -22,12 +22,16 @@ Figure share(std::span<const Second> seconds) {
 
 }  // namespace
 
+Trouble scored_window(double length_s, std::optional<Trouble> trouble) {
+  if (!trouble) return {0, length_s};
+  const double from_s = std::clamp(std::floor(trouble->from_s), 0.0, length_s);
+  return {from_s, std::clamp(std::ceil(trouble->until_s) + kAftermathSeconds, from_s, length_s)};
+}
+
 void set_score(Report& report, std::span<const Second> seconds, std::optional<Trouble> trouble) {
-  const auto length = static_cast<double>(seconds.size());
-  report.scored_from_s = trouble ? std::clamp(std::floor(trouble->from_s), 0.0, length) : 0;
-  report.scored_until_s =
-      trouble ? std::clamp(std::ceil(trouble->until_s) + kAftermathSeconds, report.scored_from_s, length)
-              : length;
+  const Trouble limits = scored_window(seconds.size(), trouble);
+  report.scored_from_s = limits.from_s;
+  report.scored_until_s = limits.until_s;
   const auto scored = seconds.subspan(report.scored_from_s, report.scored_until_s - report.scored_from_s);
 
   report.on_time = share(scored);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <span>
 
 #include "lab/report/report.hpp"
 
@@ -25,6 +26,8 @@ std::string score_rows(const Report& report) {
     text += row("", fmt::format("{} with policy {}{}", percent(other.on_time), other.policy,
                                 other.modelled ? ", modelled" : ""));
   }
+  if (const auto& merchants = report.merchants)
+    text += row("", percent(merchants->on_time) + " of the merchants' requests");
   if (const auto& wait = report.wait_ms) {
     text += row("Answered", fmt::format("{}  (wait p50 {:.0f} ms, p99 {:.0f} ms, p99.9 {:.0f} ms)",
                                         percent(report.answered), wait->p50, wait->p99, wait->p999));
@@ -67,6 +70,28 @@ std::string figure_rows(const Report& report) {
   return text;
 }
 
+std::string cpu_rows(const Report& report) {
+  constexpr size_t kMostLimits = 3;
+  if (!report.cpu) return {};
+  const Cpu& cpu = *report.cpu;
+  const auto costs = [&](std::string_view owner, double total) {
+    std::vector<std::string> roles;
+    for (const RoleCost& cost : cpu.roles) {
+      if (cost.owner == owner) roles.push_back(fmt::format("{} {:.0f}", cost.role, cost.us_per_request));
+    }
+    return fmt::format("{:.0f} µs a request ({})", total, absl::StrJoin(roles, ", "));
+  };
+  std::string text = row("Seawall's CPU", costs("seawall", cpu.seawall_us_per_request));
+  text += row("The lab's CPU", costs("lab", cpu.lab_us_per_request) + ", not counting the flood");
+  text += row("Short of CPU", fmt::format("{}, at {:.0f} requests/s", cpu.limit, cpu.requests_per_s));
+  for (const CpuLimit& limit : std::span(cpu.limits).first(std::min(cpu.limits.size(), kMostLimits))) {
+    text += row("", fmt::format("{}: {} filled {} of machine {} for {:.0f} s", limit.owner, limit.role,
+                                limit.resource == "cores" ? "the cores" : limit.resource, limit.machine,
+                                limit.full_s));
+  }
+  return text;
+}
+
 std::string resource_rows(const Report& report) {
   constexpr size_t kLongRunS = 600;
   std::string text;
@@ -105,7 +130,9 @@ std::string verdict_text(const Report& report) {
   std::string text =
       fmt::format("{}: seed {}, policy {}, {}\n\n", report.scenario, report.seed, report.policy,
                   report.modelled ? "modelled" : fmt::format("real packets at 1:{}", report.scale));
-  text += score_rows(report) + figure_rows(report) + resource_rows(report);
+  if (report.flood_scale.value_or(report.scale) != report.scale)
+    text.insert(text.size() - 2, fmt::format(", the flood at 1:{}", *report.flood_scale));
+  text += score_rows(report) + figure_rows(report) + cpu_rows(report) + resource_rows(report);
   if (const auto& promises = report.promises) {
     text += "\n" + promise_rows("1. Exactly once, in order", promises->exactly_once);
     text += promise_rows("2. Rules within 2 s, never backwards", promises->rules);

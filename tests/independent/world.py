@@ -2,6 +2,7 @@
 import bisect
 import contextlib
 import json
+import subprocess
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,7 +37,8 @@ def load(out: str) -> History:
     for folder in Path(out).glob("machine-*"):
         plan = json.loads((folder / "plan.json").read_text())
         own = [{"kind": "plan", "t": 0, **plan}, *(r for path in folder.glob("*.jsonl") for r in lines(path))]
-        for line in (line for path in folder.glob("lab/history/lab*.jsonl") for line in lines(path)):
+        told = subprocess.run(["seawall-lab", "history", folder / "lab"], capture_output=True, text=True, check=True)
+        for line in map(json.loads, told.stdout.splitlines()):
             own += [{**line[kind], "kind": kind, "t": line[kind]["at"] / 1e9 - plan["zero"]}
                     for kind in ("fault", "announcement") if kind in line]
         records += [{**record, "machine": plan["machine"]} for record in own]

@@ -2,7 +2,6 @@
 #include <set>
 
 #include "bench.hpp"
-#include "lab/checks/checks.hpp"
 #include "lab/traffic/ban_watch.hpp"
 #include "lab/traffic/bots.hpp"
 #include "lab/traffic/merchant.hpp"
@@ -21,7 +20,8 @@ double percentile(const Items& items, double share, const ValueOf& value_of) {
   std::vector<double> values;
   values.reserve(items.size());
   for (const auto& item : items) values.push_back(value_of(item));
-  return checks::percentile(values, share);
+  std::ranges::sort(values);
+  return values.at(std::ceil(share * values.size()) - 1);
 }
 
 void send_many(Bench& bench) {

@@ -70,6 +70,39 @@ TEST(BrokenGateway, AChangedRequest) {
               ElementsAre("exactly_once: changed request"));
 }
 
+TEST(BrokenGateway, AStoredAnswerForAStranger) {
+  Bench bench(Flaw::stores_by_key_alone, {"clients.borrowing_share=1", "clients.nat_share=0"});
+  for (size_t slot = 0; slot < 2; ++slot) {
+    bench.send(slot);
+    bench.settle();
+  }
+  EXPECT_THAT(violations(bench.judge()), ElementsAre("exactly_once: answer to a stranger"));
+}
+
+TEST(BrokenGateway, AStoredAnswerThatDeclined) {
+  for (const Flaw flaw : {Flaw::none, Flaw::stores_by_key_alone}) {
+    Bench bench(flaw, {"origins.declined_share=0.5", "clients.retries=1"});
+    bench.send(0, 20);
+    EXPECT_EQ(violations(bench.judge()),
+              flaw == Flaw::none ? std::vector<std::string>{}
+                                 : std::vector<std::string>{"exactly_once: declined answer stored"});
+  }
+}
+
+TEST(BrokenGateway, AnInnocentAnswerMasked) {
+  for (const Flaw flaw : {Flaw::masks_bodies, Flaw::masks_fields}) {
+    Bench bench(flaw, {"origins.look_alike_share=1"});
+    bench.send(0, 40);
+    EXPECT_THAT(violations(bench.judge()), ElementsAre("hidden_origin: innocent answer changed"));
+  }
+}
+
+TEST(BrokenGateway, ARefusalAfter3Seconds) {
+  Bench bench(Flaw::refuses_late);
+  bench.send(0);
+  EXPECT_THAT(violations(bench.judge()), Contains("cap: late refusal"));
+}
+
 TEST(BrokenGateway, ABurstOverTheCap) {
   Bench bench(Flaw::none, {"origins.cap_rps=3"});
   bench.send(0, 40);

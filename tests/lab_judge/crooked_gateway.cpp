@@ -1,5 +1,7 @@
 #include "crooked_gateway.hpp"
 
+#include <absl/strings/str_replace.h>
+
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -98,7 +100,14 @@ std::vector<CrookedGateway::Response> CrookedGateway::answer(std::vector<Request
 
 CrookedGateway::Response CrookedGateway::answer(Request request) {
   if (flaw_ == Flaw::invents_answers) return own_answer(web::status::ok);
-  if (flaw_ == Flaw::refuses) return own_answer(web::status::service_unavailable);
+  if (flaw_ == Flaw::stores_by_key_alone) {
+    const std::scoped_lock lock(mutex_);
+    const auto [stored, fresh] = stored_.try_emplace(request["Idempotency-Key"]);
+    return fresh ? stored->second = forward(request) : stored->second;
+  }
+  if (flaw_ == Flaw::refuses_late) std::this_thread::sleep_for(std::chrono::seconds(3));
+  if (flaw_ == Flaw::refuses || flaw_ == Flaw::refuses_late)
+    return own_answer(web::status::service_unavailable);
   if (flaw_ == Flaw::refuses_without_retry_after) return {web::status::service_unavailable, 11};
   if (flaw_ == Flaw::changes_requests) request.body().back() = '9';
   if (flaw_ == Flaw::sends_twice) forward(request);
@@ -107,6 +116,9 @@ CrookedGateway::Response CrookedGateway::answer(Request request) {
   if (flaw_ == Flaw::refuses_after_sending) return own_answer(web::status::service_unavailable);
   if (flaw_ == Flaw::cuts_answers) response.body().pop_back();
   if (flaw_ == Flaw::damages_answers) response.body().back() = '!';
+  if (flaw_ == Flaw::masks_bodies) absl::StrReplaceAll({{"120.0.0.0", "000.0.0.0"}}, &response.body());
+  if (flaw_ == Flaw::masks_fields && response.count(web::field::location) > 0)
+    response.set(web::field::location, "/");
   if (flaw_ != Flaw::swaps_answers) return response;
   const std::scoped_lock lock(mutex_);
   return std::exchange(last_answer_, response).value_or(response);

@@ -6,6 +6,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <list>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -31,6 +32,10 @@ enum class Flaw {
   refuses,
   refuses_after_sending,
   refuses_without_retry_after,
+  refuses_late,
+  stores_by_key_alone,
+  masks_bodies,
+  masks_fields,
 };
 
 class CrookedGateway {
@@ -63,6 +68,7 @@ class CrookedGateway {
   std::mutex mutex_;
   std::vector<Request> requests_;
   std::optional<Response> last_answer_;
+  std::map<std::string, Response> stored_;
   std::list<Socket> sockets_;
   std::vector<std::jthread> connections_;
   std::jthread accepting_;

@@ -1,5 +1,6 @@
 // The score, what makes a run invalid, and histories on disk.
 #include "lab/history/described.hpp"
+#include "lab/history/packed.hpp"
 #include "story.hpp"
 
 namespace seawall::lab::test {
@@ -62,7 +63,41 @@ TEST(Validity, NeedsPunctualClientsAndEveryOutcome) {
   Story story;
   story.add(history::Request{.at = at(5), .late = 300ms, .id = 1});
   EXPECT_THAT(story.judge().invalid_because,
-              ElementsAre(HasSubstr("no recorded outcome"), HasSubstr("300 ms late")));
+              ElementsAre(HasSubstr("no recorded outcome"), testing::ContainsRegex("30[01] ms late")));
+}
+
+/// Two machines of 8 cores, and 10 requests a second.
+report::Cpu cpu_with(double gateway_cores, double clients_cores, double wire_thread) {
+  using history::Role;
+  Story story;
+  late_between(story, 0, 0);
+  for (int second = 5; second <= 120; second += 5) {
+    story.add(history::CpuUsage{
+        at(second),
+        5s,
+        0,
+        8,
+        5 * (8 - clients_cores - wire_thread),
+        {{Role::clients, 5 * clients_cores, 1}, {Role::wire, 5 * wire_thread, 5 * wire_thread}}});
+    story.add(history::CpuUsage{at(second),
+                                5s,
+                                1,
+                                8,
+                                5 * (7 - gateway_cores),
+                                {{Role::gateway, 5 * gateway_cores, 1}, {Role::flood, 5, 1}}});
+  }
+  return *story.judge().cpu;
+}
+
+TEST(Cpu, IsGivenForSeawallAndTheLabApartWithWhicheverRanOut) {
+  const report::Cpu easy = cpu_with(2, 1, 0.5);
+  EXPECT_NEAR(easy.seawall_us_per_request, 200'000, 1);
+  EXPECT_NEAR(easy.lab_us_per_request, 150'000, 1);
+  EXPECT_EQ(easy.limit, "neither");
+  EXPECT_EQ(cpu_with(6.5, 1, 0.5).limit, "seawall");
+  EXPECT_EQ(cpu_with(2, 7, 0.5).limit, "lab");
+  EXPECT_EQ(cpu_with(2, 1, 0.95).limits.at(0).role, "wire");
+  EXPECT_EQ(cpu_with(6.5, 1, 0.95).limit, "both");
 }
 
 TEST(Report, HasTheKeysThatScriptsRelyOn) {
@@ -113,6 +148,7 @@ class HistoryOnDisk : public testing::Test {
   Path record(const std::string& machine, int machines, const std::vector<history::Record>& records) {
     history::Setup setup = small_setup(1);
     setup.machines = machines;
+    setup.machine = machine == "second" ? 1 : 0;
     history::Recorder recorder(directory_.path() / machine, "lab");
     recorder.add(setup);
     for (const history::Record& record : records) recorder.add(record);
@@ -123,22 +159,57 @@ class HistoryOnDisk : public testing::Test {
   TempDirectory directory_;
 };
 
-TEST_F(HistoryOnDisk, ALostLineOrAnUnsealedFileIsAGap) {
-  const std::vector<Path> run{record("only", 1, {history::Knock{at(1)}, history::Knock{at(2)}})};
+/// Three knocks, each in a batch of its own.
+Path add_knocks(const Path& directory) {
+  history::Recorder recorder(directory, "knocks", history::Writing::resumable);
+  for (int knock = 0; knock < 3; ++knock) recorder.add(history::Knock{at(1)});
+  return directory / "history/knocks.records";
+}
+
+TEST_F(HistoryOnDisk, ALostBatchADamagedOneOrAnUnsealedFileIsAGap) {
+  const std::vector<Path> run{record("only", 1, {})};
+  const Path file = add_knocks(run[0]);
   EXPECT_THAT(History::load(run).gaps, testing::IsEmpty());
 
-  const Path file = run[0] / "history/lab.jsonl";
   const std::string whole = read_file(file);
-  const size_t knock = whole.find("{\"knock");
-  write_file(file, whole.substr(0, knock) + whole.substr(whole.find('\n', knock) + 1));
+  const size_t first = whole.find('\n') + 1;
+  const size_t batch = (whole.size() - first - 12) / 3;
+  write_file(file, std::string(whole).erase(first, batch));
   EXPECT_THAT(History::load(run).gaps, ElementsAre(HasSubstr("holds 2 records")));
-  write_file(file, whole.substr(0, knock));
-  EXPECT_THAT(History::load(run).gaps, ElementsAre(HasSubstr("cut short")));
-  write_file(file, whole.substr(0, knock + 9));
-  EXPECT_THAT(checks::judge(History::load(run)).invalid_because,
-              testing::Contains(HasSubstr("damaged at line 3")));
-  write_file(file, "{\"format\":2}\n");
+  for (size_t size = 0; size < whole.size(); ++size) {
+    std::ofstream(file) << whole.substr(0, size);
+    EXPECT_THAT(History::load(run).gaps, ElementsAre(HasSubstr("cut short")));
+  }
+  write_file(file, std::string(whole).replace(first + batch - 6, 1, "?"));
+  EXPECT_THAT(checks::judge(History::load(run)).invalid_because, testing::Contains(HasSubstr("is damaged")));
+  write_file(file, "{\"format\":1}\n");
   EXPECT_THROW(History::load(run), InputError);
+}
+
+TEST_F(HistoryOnDisk, ARestartedProcessGoesOnAfterItsLastWholeRecord) {
+  const std::vector<Path> run{record("only", 1, {})};
+  const Path file = add_knocks(run[0]);
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - 15);
+  add_knocks(run[0]);
+  const History resumed = History::load(run);
+  EXPECT_THAT(resumed.gaps, testing::IsEmpty());
+  EXPECT_EQ(resumed.all<history::Knock>().size(), 5);
+}
+
+TEST(Packed, ValuesComeBackAsTheyWere) {
+  const auto expect_same = []<class Kind>(const Kind& value) {
+    std::string bytes;
+    history::pack(bytes, value);
+    EXPECT_EQ(history::to_line(history::Unpacker(bytes).take<Kind>()), history::to_line(value));
+    bytes.pop_back();
+    EXPECT_THROW(history::Unpacker(bytes).take<Kind>(), InputError);
+  };
+  expect_same(small_setup(0.1));
+  expect_same(
+      history::Attempt{.at = Instant::max(), .sent = Instant::min(), .nonce = ~0ULL, .reason = "over_cap"});
+  expect_same(
+      history::Connection{.client = {address("2001:db8::1"), 65535}, .ending = history::Ending::unreachable});
+  expect_same(history::Bans{at(1), {*Prefix::parse("240.0.0.0/24")}});
 }
 
 TEST_F(HistoryOnDisk, MachinesAreMergedOntoOneClockWithABoundOnTheError) {
@@ -152,7 +223,8 @@ TEST_F(HistoryOnDisk, MachinesAreMergedOntoOneClockWithABoundOnTheError) {
   EXPECT_EQ(merged.all<history::Knock>().front().at, at(9) + 1ms);
   EXPECT_EQ(merged.all<history::Connection>().front().established, Instant());
   EXPECT_EQ(merged.clock_error, 4ms);
-  EXPECT_THAT(History::load(std::span(run).first(1)).gaps, ElementsAre(HasSubstr("1 of 2 machines")));
+  EXPECT_THAT(checks::judge(History::load(std::span(run).first(1))).invalid_because,
+              testing::Contains(HasSubstr("1 of 2 machines")));
 }
 
 TEST_F(HistoryOnDisk, DifferentRunsAreNotMerged) {

@@ -3,6 +3,7 @@
 
 /** @typedef {{name: string, count: number}} Tally */
 /** @typedef {{at_s: number, kind: string, summary: string, history: string[]}} Violation */
+/** @typedef {{owner: string, role: string, cores: number, us_per_request: number, busiest_thread: number}} RoleCost */
 
 function drawHeader() {
   const broken = PROMISES.filter(([key]) => report.promises?.[key].violations > 0).length;
@@ -90,7 +91,7 @@ function drawViolation({ at_s, kind, summary, history }, index) {
     html("summary", {}, html("b", {}, kind), ` at ${at_s.toFixed(3)} s: ${summary}`),
     history.length > 0 && html("div", { class: "history" },
       table(history.map((line) => describeRecord(line, summary))),
-      html("details", { class: "soft" }, html("summary", {}, "As the lines stand in history/"), html("pre", {}, history.join("\n")))));
+      html("details", { class: "soft" }, html("summary", {}, "As `seawall-lab history` prints them"), html("pre", {}, history.join("\n")))));
 }
 
 function drawEvidence() {
@@ -117,16 +118,24 @@ function drawGroups() {
   const groups = [
     ["All clients", report], ["On an open connection", report.established_connections], ["On a new connection", report.new_connections],
     ["Without TCP timestamps", report.without_timestamps], ["Behind a 1,280-byte path", report.small_mtu],
+    ...(report.merchants ? [["Merchants", report.merchants]] : []),
   ];
   const rows = groups.map(([name, group]) =>
     [name, whole(group.requests), percent(group.on_time), percent(group.answered), ...["p50", "p99", "p999"].map((key) => whole(group.wait_ms?.[key], " ms"))]);
   return html("div", { class: "card wide" }, table(rows, ["", "Requests", "On time", "Answered", "Wait p50", "p99", "p99.9"]));
 }
 
+function drawCpu() {
+  const rows = report.cpu.roles.map((/** @type {RoleCost} */ cost) =>
+    [`${cost.owner}: ${cost.role}`, cost.cores.toFixed(2), whole(cost.us_per_request, " µs"), percent(cost.busiest_thread)]);
+  return html("div", { class: "card wide" }, table(rows, [`Short of CPU: ${report.cpu.limit}`, "Cores", "For each request", "Busiest thread"]));
+}
+
 function drawFigures() {
   const { steering, flood, connections = {}, refusals = {}, rules = {} } = report;
   return html("section", { class: "figures" },
     report.new_connections && drawGroups(),
+    report.cpu && drawCpu(),
     figureCard("Score", [
       ["Scored", `${whole(report.scored_from_s)} s to ${whole(report.scored_until_s)} s`], ["Worst 5 s", percent(report.on_time_worst_5s)],
       ["Last 60 s", percent(report.on_time_last_60s)], ["Back above 99% for good after", whole(report.recovery_s, " s")],

@@ -83,6 +83,7 @@ int run_sealed(const Path& directory, const std::function<int()>& lab) {
     ::waitpid(child, nullptr, 0);
     return 128 + number;
   }
+  ::sigprocmask(SIG_UNBLOCK, &awaited, nullptr);
   if (!WIFEXITED(status)) throw Error("the lab died of signal {}", WTERMSIG(status));
   return WEXITSTATUS(status);
 }
