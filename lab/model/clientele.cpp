@@ -38,7 +38,8 @@ Clientele::Clientele(const scenario::Scenario& scenario, const internet::Topolog
       random_(scenario.seed, "tcp"),
       population_(populate(scenario, topology, scale_)),
       schedule_(peacetime ? uneventful(scenario) : scenario, scale_),
-      recent_requests_(topology.networks.size()) {
+      recent_requests_(topology.networks.size()),
+      peacetime_(peacetime) {
   for (size_t host = 0; host < traffic::initial_connections(scenario, scale_); ++host)
     connections_.push_back(open(host));
 }
@@ -70,7 +71,26 @@ lab::report::Second Clientele::play(const LossOf& loss_of, const OnArrival& on_a
     }
   }
   for (Connection& connection : connections_) retransmit(connection, now_s_, loss_of, on_arrival);
+  if (!peacetime_) play_merchants(loss_of, on_arrival, second);
   return second;
+}
+
+/// A pool grows when its connections are busy, so a late request holds up no other.
+void Clientele::play_merchants(const LossOf& loss_of, const OnArrival& on_arrival,
+                               lab::report::Second& second) {
+  auto host = population_.merchants().begin();
+  for (const scenario::Merchants& group : scenario_.merchants) {
+    for (int count = 0; count < group.count; ++count) {
+      const Connection pool{static_cast<internet::NetworkIndex>(host++->network)};
+      if (now_s_ <= group.start_s) continue;
+      const double requests = group.rps / scale_;
+      const double on_time = requests * (1 - late_share(loss_of(pool), false));
+      recent_requests_[pool.network] += requests;
+      second.due += requests;
+      second.on_time += on_time;
+      if (random_.chance(on_time)) on_arrival(pool);
+    }
+  }
 }
 
 /// Each wait is as long as all before it, until the client gives up and connects afresh.

@@ -40,6 +40,7 @@ class Clientele {
 
  private:
   [[nodiscard]] Connection open(size_t host);
+  void play_merchants(const LossOf& loss_of, const OnArrival& on_arrival, lab::report::Second& second);
   void retransmit(Connection& connection, double until_s, const LossOf& loss_of, const OnArrival& on_arrival);
 
   const scenario::Scenario& scenario_;
@@ -50,6 +51,7 @@ class Clientele {
   std::vector<Connection> connections_;  // By the schedule's slot.
   std::vector<double> recent_requests_;  // By network.
   double now_s_ = 0;
+  bool peacetime_;
 };
 
 }  // namespace seawall::model

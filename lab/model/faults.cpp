@@ -51,7 +51,7 @@ Health Faults::advance(double now_s, const Standings& standings) {
   std::erase_if(incidents_, is_over);
 
   Health health{.rps = demand(now_s)};
-  health.served_share = served_share(now_s, health.rps + merchants_rps(now_s));
+  health.served_share = served_share(now_s, health.rps);
   elect(now_s);
   health.leader_reaches_gateways = !controllers_lack_gateways();
   for (int site = 0; site < scenario_.sites.count; ++site) health.sites.push_back(site_health(site, now_s));
@@ -138,11 +138,6 @@ double Faults::demand(double now_s) const {
     const double undone = event.for_s ? ramp_from(event.at_s + *event.for_s) : 0;
     rps = std::lerp(rps, *event.rps, ramp_from(event.at_s) * (1 - undone));
   }
-  return rps;
-}
-
-double Faults::merchants_rps(double now_s) const {
-  double rps = 0;
   for (const scenario::Merchants& merchants : scenario_.merchants)
     rps += now_s >= merchants.start_s ? merchants.count * merchants.rps : 0;
   return rps;

@@ -23,7 +23,7 @@ struct Health {
   std::vector<SiteHealth> sites;
   std::optional<int> leader;  ///< None during an election, or without a quorum.
   bool leader_reaches_gateways = true;
-  double rps = 0;           ///< Of the clients, without the merchants.
+  double rps = 0;           ///< Of clients and merchants.
   double served_share = 1;  ///< Of the requests that reach the origins, those answered in time.
 };
 
@@ -61,7 +61,6 @@ class Faults {
   [[nodiscard]] bool controllers_lack_gateways() const;
   [[nodiscard]] SiteHealth site_health(int site, double now_s) const;
   [[nodiscard]] double demand(double now_s) const;
-  [[nodiscard]] double merchants_rps(double now_s) const;
   [[nodiscard]] double served_share(double now_s, double rps) const;
   void elect(double now_s);
 

@@ -42,6 +42,18 @@ TEST(Clients, GiveUpOnADeadSiteHoweverTheirTimeoutRounds) {
   EXPECT_LT(*report.on_time, 0.05);
 }
 
+TEST(Origins, BoundWhatIsOnTime) {
+  const auto on_time = [](const std::string& more) {
+    return *play_text("duration_s = 60\nsites.count = 4\ninternet.networks = 100\n" + more).on_time;
+  };
+  const std::string remove = "[[event]]\nat_s = 0\ndo = 'remove'\ntarget = ";
+  EXPECT_NEAR(on_time("[[merchants]]\ncount = 3\nrps = 100000"), 360.0 / 600, 0.01);
+  EXPECT_NEAR(on_time("[[merchants]]\nstart_s = 30\ncount = 3\nrps = 100000"), 660.0 / 900, 0.01);
+  EXPECT_NEAR(on_time("origins.declined_share = 0.1"), 0.9, 0.01);
+  EXPECT_NEAR(on_time(remove + "'gateway:1'"), 1, 0.01);
+  EXPECT_NEAR(on_time(remove + "['gateway:0', 'gateway:1']"), 240.0 / 300, 0.01);
+}
+
 TEST(Internet, IsHardWithoutSteeringAndCascadesUnderTheNaivePolicy) {
   std::vector<double> on_time;
   std::vector<double> dark;
