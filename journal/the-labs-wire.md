@@ -118,3 +118,71 @@ reassembly, which holds memory for 30 s, and the kernel allows 4 MB.
 Raising `ipfrag_high_thresh` would change the host, which the lab never does. The trunk now cuts and joins packets
 itself, and forgets the oldest unfinished one. The same bursts then gave no refusal. The product's own packets fit
 1,500 bytes, so it meets this only on a backhaul with a smaller MTU.
+
+## Towards 300,000 requests a second
+
+On several machines, each packet was a datagram of its own, one thread received them all and handed them to the lanes under a lock, and
+one thread read all that a gateway or the clients sent. An origin could not be split over machines.
+
+| Change | Why, and what else was weighed |
+| --- | --- |
+| Packets for one machine share datagrams as large as the route's MTU | Between virtual machines a datagram may cross a tunnel in user space, which charges by the datagram |
+| Their delays are rounded to 4 ms | That fills the datagrams, keeps a connection's order, and is right on average. Sending early with the rest of the delay attached is exact, but reorders a burst that two datagrams split, unless the receiver tracks each sender's clock. The price is that nodes get packets in bunches, which may flatter their batching |
+| Each lane has a socket on the same port, and a datagram's first byte picks one | Plain `SO_REUSEPORT` hashes by sender, so one busy pair of machines would meet one thread. Reports and clock readings have a socket of their own, and never wait behind packets |
+| The devices of clients, gateways and applications have a queue for each lane | A TUN sends a flow to the queue that last received it, which would be the first for all, so ten BPF instructions hash the flow instead |
+| The clients' open connections are listed on a thread of their own | The main thread did it once a second during a flood. With hundreds of thousands that would outlast the second after which a machine counts as lost |
+
+These were run only on loopback and between namespaces, so what each gains between real machines is not measured.
+
+### What a request costs the wire
+
+The aim was 35 µs. It is missed. The runs below had 4 sites, plain HTTP without keys, 10,000 connections and 4,000 requests a second, which is what
+4 cores could carry with the whole mesh on them. The rest of that virtual machine was busy, and an empty system call took 246 ns. Each row is one run.
+
+| | All of the lanes' CPU, µs a request | Of that, the wire's own |
+| --- | --- | --- |
+| A heap with an allocation for each packet, each written at once, 3 lanes | 214 | not counted apart |
+| Packets end to end in one buffer for each 0.5 ms, written in groups, 2 lanes | 183 | 107 |
+| The same with turns of 2 ms, not 0.5 | 179 | 105 to 113 |
+
+With TLS and keys at 1,500 requests a second the first two were 380 and 325, and the wire's own part 175. Buffers, grouping and the number of lanes changed
+together, but the heap and `malloc` had been 4% of the profile, so most of the gain is in the other two.
+
+We guessed that waking was the cost, and longer turns the cure. They cut task switches from 1.2 to 0.8 a request and saved nothing, so turns stay at 0.5 ms. The cost is by the packet: a
+request is 13 writes and 17 reads, and the profile is flat, with no function of ours above 2.3%.
+
+| Share of the lanes' samples | |
+| --- | --- |
+| TCP input, its ACKs and waking its reader, at clients, application and gateways | 26% |
+| The TUN's write and IP input | 23% |
+| XDP and UDP input | 16% |
+| The lab's own code, with the scan for leaks at 1% | 14% |
+| The TUN's read | 13% |
+| Sleeping, interrupts, and the clock reads that tell the nodes' time apart | 8% |
+
+So with free user code the wire would still take some 80 µs here. io_uring could save the 30 system calls' entries, about 7 µs, and was not built.
+Only fewer packets would do more. A veth between gateway and application would take about a third of them off the wire, but only where the two share a machine, and
+the wire could no longer cut them apart. At this rate most packets meet cold caches, so expect less on a machine that does one job, and read it from the report.
+
+### Whose time is a write?
+
+A write to a node's device runs that node's filter and receive path on the lane's thread, and is two fifths of the lanes' time. Reading the thread's
+CPU clock is a system call, too dear for each packet. So a turn's writes are grouped by the kind of node and the clock is read round each group, for 2% of the lanes' time.
+The whole write is charged to the node, with the TUN's copy standing in for a network card's driver.
+
+## Removing a gateway
+
+The manual says to stop a gateway before deleting it, and one with quiet clients drains for up to 12 minutes. A scenario would end first, and never
+test the change of voters. So the lab's operator sends the second SIGTERM after 30 s, and the quiet connections are reset.
+
+Each machine cannot run `init` for itself, since a gateway that is added back gets a new key. The first machine keeps the connections on which it
+handed out the profiles, and sends them again after each edit.
+
+## Which limits to scale
+
+The lab used to give the flow table twice the peak and 500,000 more, and left `max_connections` at a million, so no run could fill either. Both are now
+the defaults divided by the scale. The budgets for probes were constants, which at 1:1000 reached every connection a thousand times sooner than at
+full size. They now follow `max_connections`.
+
+Limits on one address were left alone. A merchant's rate is scaled, but a NAT address has its hundred clients and a bot its own rate at every scale. At 1:1000
+a merchant sends 14 requests a second and a NAT address about 8, and a scaled limit of 2 handshakes a second would only refuse the NAT.
