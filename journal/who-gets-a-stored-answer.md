@@ -70,6 +70,3 @@ any other attempt: a look-up ends at the first voter with an answer, which may b
 
 stripe-node takes a string in `error` for an OAuth error. Adding `error_description` would have given it a message but kept the wrong
 class. So `error` is an object, and `name` and `message` stand at the top too, where PayPal's SDK reads them.
-
-We expected to have to add 409 to the statuses that PayPal's SDK retries. It retries anything with `Retry-After`, which
-`key_running` has and the final 409s lack.

@@ -8,7 +8,7 @@ namespace {
 using http::Json;
 using proxy::Answer;
 
-/// A payment's key names the fault that it meets. Only the last one's outcome is lost.
+/// A payment's key names the fault that it meets. Only one has its outcome lost.
 const std::vector<std::string> kPayments = {"plain",   "429",         "503",       "token",
                                             "timeout", "origin-dies", "afterwards"};
 const std::string kLost = "origin-dies";
@@ -26,7 +26,7 @@ class PaymentsApi {
     std::unique_lock lock(mutex_);
     const bool is_first = ++tries_[name] == 1;
     if (is_first && name == "token") expired_token_ = token;
-    if (token == expired_token_) return send(peer, 401, error);
+    if (name == "token" && token == expired_token_) return send(peer, 401, error);
     if (is_first && name == "429") return send(peer, 429, error, "Stripe-Should-Retry: true\r\n");
     if (is_first && name == "503") return send(peer, 503, error, "Retry-After: 1\r\n");
     const std::string id = fmt::format("{}-{}", name, ++charges_[name]);

@@ -25,7 +25,8 @@ async function paypal(token) {
   const retryConfig = {
     maxNumberOfRetries: retries,
     maximumRetryWaitTime: 60,
-    retryInterval: 0.25,
+    retryInterval: 1,
+    backoffFactor: 1,
     httpMethodsToRetry: ["POST"],
   };
   const controller = new PaymentsController(
@@ -40,23 +41,22 @@ async function paypal(token) {
 }
 
 const logIn = { stripe, paypal }[maker];
-let pay = await logIn("first");
+const firstLogin = await logIn("first");
+const secondLogin = await logIn("second");
 
-async function payWithRefresh(name) {
+// What a merchant adds to the SDK's own retries: a new token after a 401, and patience until a
+// dead origin is known to be dead.
+async function settle(name, pay) {
   try {
-    return await pay(name);
+    return { id: await pay(name) };
   } catch (error) {
-    if (error.statusCode !== 401) throw error;
-    pay = await logIn("second");
-    return await pay(name);
+    const code = error.code ?? error.result?.name;
+    if (error.statusCode === 401 && pay === firstLogin) return settle(name, secondLogin);
+    if (code === "key_running" && name === "origin-dies") return settle(name, pay);
+    return { kind: error.constructor.name, code, message: error.result?.message ?? error.message };
   }
 }
 
 const results = {};
-for (const name of payments) {
-  results[name] = await payWithRefresh(name).then(
-    (id) => ({ id }),
-    (error) => ({ kind: error.constructor.name, code: error.code ?? error.result?.name, message: error.result?.message ?? error.message }),
-  );
-}
+for (const name of payments) results[name] = await settle(name, firstLogin);
 process.stdout.write(JSON.stringify(results), () => process.exit());
