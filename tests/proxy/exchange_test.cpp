@@ -8,7 +8,7 @@
 
 #include "base/random.hpp"
 #include "proxy/worker/incoming_request.hpp"
-#include "tests/proxy_support/rig.hpp"
+#include "tests/proxy/worker_fixture.hpp"
 
 namespace seawall::test {
 namespace {
@@ -51,27 +51,11 @@ std::string field(const std::optional<Answer>& answer, std::string_view name) {
 
 constexpr std::string_view kKey = "Idempotency-Key: \"k1\"\r\n";
 
-class Exchanges : public testing::TestWithParam<bool> {
+class Exchanges : public WorkerFixture {
  protected:
-  proxy::wire::Setup setup() const {
-    static const Identity identity("pay.example");
-    proxy::wire::Setup made = plain_setup({application.endpoint()});
-    if (GetParam()) use_tls(made, identity);
-    return made;
-  }
-
-  Peer connect() {
-    Peer client = rig.connect();
-    if (GetParam()) EXPECT_TRUE(client.connect_tls());
-    return client;
-  }
-
   void replay_from_now_on(const Report& report) {
     rig.judge_with([=](const Question&, Ruling& ruling) { ruling.set_replay(report.answer()); });
   }
-
-  Application application;
-  Rig rig{setup()};
 };
 
 INSTANTIATE_TEST_SUITE_P(, Exchanges, testing::Bool(),

@@ -7,8 +7,8 @@
 
 #include "base/process.hpp"
 #include "base/random.hpp"
+#include "tests/proxy/worker_fixture.hpp"
 #include "tests/proxy_support/coder.hpp"
-#include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
 namespace {
@@ -61,21 +61,8 @@ bool read_until(Peer& peer, Parser& parser, const std::function<bool()>& conditi
   }
 }
 
-class Relays : public testing::TestWithParam<bool> {
+class Relays : public WorkerFixture {
  protected:
-  proxy::wire::Setup setup() const {
-    static const Identity identity("pay.example");
-    proxy::wire::Setup made = plain_setup({application.endpoint()});
-    if (GetParam()) use_tls(made, identity);
-    return made;
-  }
-
-  Peer connect() {
-    Peer client = rig.connect();
-    if (GetParam()) EXPECT_TRUE(client.connect_tls());
-    return client;
-  }
-
   /// What the client gets when the application sends these bytes.
   Answer relayed(std::string bytes, const std::string& asked = request("GET /")) {
     application.handle([bytes = std::move(bytes)](Peer& peer, const Answer&) { return peer.send(bytes); });
@@ -120,9 +107,6 @@ class Relays : public testing::TestWithParam<bool> {
   [[nodiscard]] static std::string service_url() {
     return GetParam() ? "https://pay.example" : "http://pay.example";
   }
-
-  Application application;
-  Rig rig{setup()};
 };
 
 INSTANTIATE_TEST_SUITE_P(, Relays, testing::Bool(),
