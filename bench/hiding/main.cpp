@@ -49,6 +49,7 @@ double time_answer(const Hider& hider, std::string_view coding, const std::strin
         field_masker.mask(field.value, true);
       }
       BodyMasker masker(hider, viewer, head);
+      masker.output().reserve(body.size());  // as the relay does when the length is stated
       for (size_t at = 0; at < body.size(); at += 16384) {
         masker.add(body.substr(at, 16384), at + 16384 >= body.size());
         while (masker.step() == BodyMasker::Step::went_on) continue;

@@ -23,7 +23,7 @@ bool is_text(const Head& head) {
 }
 
 void append(std::string& out, std::string more) {
-  if (out.empty()) {
+  if (out.empty() && out.capacity() < more.size()) {
     out = std::move(more);
   } else {
     out += more;

@@ -76,6 +76,9 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   if (switches) co_return co_await relay_websocket();
 
   body_.emplace(service_.hider, viewer_, head_);
+  // To grow it step by step would cost as much as the search.
+  if (!parser.done())
+    body_->output().reserve(std::min<std::uint64_t>(parser.framing().length, kMaxHeldBytes));
   body_->add(std::exchange(parser.body(), {}), parser.done());
   is_live_ = parser.framing().kind != Framing::Kind::length && is_live(head_);
   const Instant until = hold_until();
