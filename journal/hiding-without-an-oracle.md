@@ -55,6 +55,9 @@ amount in each 300 bytes. The machine was busy, so there are two turns, each the
 Text without candidates reached 3,700 MB/s. We did not search for the secrets' own bytes: there are a dozen spellings of each, and the
 time taken would depend on the secret.
 
+A whole 256 KiB answer still passed at only 380 MB/s, slower than the same text in zstd. With the allocator told never to give memory back it was 650 to 840, so
+the cost was the buffer that grew by steps. Reserving the stated length gave 680 to 930.
+
 ## What went wrong
 
 The search skipped over escapes such as `%20` and `\u0020`, so that their digits would not join the number after them.
