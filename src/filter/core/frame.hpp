@@ -33,22 +33,30 @@ inline uint64_t header_offset(uint64_t offset) {
   return opaque(offset) & 0xff;
 }
 
-/// The link that a frame came in on. A bond, or a virtual card with a real one beneath it, puts its program
-/// on its members, and XDP names the member. Such a frame is known by the MAC address that it was sent to.
+/// Eight bytes of a frame, of which the first six are a MAC address.
+struct SEAWALL_ON_THE_WIRE MacWord {
+  uint64_t bits;
+};
+
+/// The link that a frame came in on.
 inline uint32_t link_of(const Links& links, const Frame& frame, uint32_t interface) {
-  struct SEAWALL_ON_THE_WIRE Word {
-    uint64_t bits;
-  };
-  const auto* to = frame.at<const Word>(0);
-  const auto* from = frame.at<const Word>(sizeof(packet::Mac));
-  if (to == nullptr || from == nullptr) return links.other;
-  const uint64_t sender = from->bits;
-  const LinkEntry* link = links.known.find(
-      [&](const LinkEntry& entry) { return entry.interface == interface && entry.sender.matches(sender); });
-  if (link != nullptr) return link->index;
-  const uint64_t receiver = to->bits & kMacMask;
-  link = links.known.find(
-      [&](const LinkEntry& entry) { return entry.receiver == receiver && entry.sender.matches(sender); });
+  const auto* sender = frame.at<const MacWord>(sizeof(packet::Mac));
+  if (sender == nullptr) return links.other;
+  const LinkEntry* link = links.known.find([&](const LinkEntry& entry) {
+    return entry.interface == interface && entry.sender.matches(sender->bits);
+  });
+  return link == nullptr ? links.other : link->index;
+}
+
+/// A bond, or a virtual card with a real one beneath it, puts its program on its members, and XDP names the
+/// member. Such a frame's link is known by the MAC address that it was sent to.
+inline uint32_t link_by_receiver(const Links& links, const Frame& frame) {
+  const auto* receiver = frame.at<const MacWord>(0);
+  const auto* sender = frame.at<const MacWord>(sizeof(packet::Mac));
+  if (receiver == nullptr || sender == nullptr) return links.other;
+  const LinkEntry* link = links.known.find([&](const LinkEntry& entry) {
+    return entry.receiver == (receiver->bits & kMacMask) && entry.sender.matches(sender->bits);
+  });
   return link == nullptr ? links.other : link->index;
 }
 

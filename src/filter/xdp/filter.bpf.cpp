@@ -99,12 +99,19 @@ extern "C" {
   return 0;
 }
 
+// Inline, its loop would take Linux 6.1's verifier past its limit.
+[[gnu::noinline]] uint32_t seawall_link_by_receiver(xdp_md* context) {
+  using namespace seawall::filter;
+  return link_by_receiver(XdpMemory::state().links, first_buffer(context));
+}
+
 [[gnu::section("xdp.frags")]] int seawall_filter(xdp_md* context) {
   using namespace seawall;
   using namespace seawall::filter;
   State& state = XdpMemory::state();
   const Frame frame = first_buffer(context);
-  const uint32_t link = link_of(state.links, frame, context->ingress_ifindex);
+  uint32_t link = link_of(state.links, frame, context->ingress_ifindex);
+  if (link == state.links.other) link = seawall_link_by_receiver(context);
   const XdpMemory memory = {context, bpf::lookup<Counters>(&seawall_counts, link)};
   if (memory.counters == nullptr) return XDP_ABORTED;
 
