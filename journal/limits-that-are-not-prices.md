@@ -28,4 +28,14 @@ A router charges only for a route that it remembers.
 
 ## What it costs
 
-The route constraint changed no plan in twelve modelled runs.
+Mean on time in `seawall-lab model`, seeds 101 to 112. Any change reshuffles the search, so a difference has a standard error of about 0.2.
+
+| | `mission` | `regional` |
+| --- | --- | --- |
+| Limits as prices, Cisco's damping only | 98.32 | 96.22 |
+| **Constraints, and both vendors** | 98.11 | 96.10 |
+| The same, with no room kept for the return | 97.83 (seeds 101 to 106, where the rows above have 98.25 and 98.02) | 96.35 |
+| Constraints, Cisco's damping only | 98.10 (those six seeds) | 96.03 (those six, where the first row has 96.04) |
+
+Keeping room for the return costs nothing that these runs can show, so it stays. Switching off the rule on last routes changed no score in twelve runs.
+The cascade of withdrawals at first stuck on a link that a limit protected, and now passes over it.

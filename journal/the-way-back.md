@@ -30,9 +30,10 @@ Steering ignores frames that fit no link, and two cases made that all of them.
 - **A bond.** XDP names the member. Listing members needs netlink, and so the routing lock, which has already been seen to stall the daemon
   for longer than the filter's patience. So a frame from an unknown interface is matched by its destination MAC. That also covers a virtual card with a
   real one beneath it. The test puts the program on a second device with the same MAC, as a bond does; it has not met a real bond.
+  Written inline, this second loop passed a new kernel's verifier and took Linux 6.1's past its million instructions. It is a global function, which only such frames call.
 
 ## An empty first buffer
 
 mlx5 can give XDP a frame whose first buffer is empty. Growing the buffer with `bpf_xdp_adjust_head` cannot be undone for
 a frame that goes on to the host, and reading through a copy needs a second instance of the whole filter for the verifier. Neither
-could be tried without the card. So `seawall check` finds the setting that causes it, from the driver's source history and not from a trial.
+could be tried without the card. So `seawall check` finds the setting that causes it, going by reports of that driver and not by a trial.
