@@ -65,7 +65,7 @@ void check_mesh(const LabOptions& options) {
 Lab::Lab(LabOptions options)
     : options_(std::move(options)),
       layout_(options_.scenario, options_.scale, options_.flood_scale, options_.placement),
-      population_(options_.scenario, options_.scale, source_networks(layout_)),
+      population_(options_.scenario, options_.scale, source_networks(layout_), options_.placement.witnesses),
       recorder_(options_.out, "lab",
                 options_.placement.is_witness() || options_.disks.empty() ? history::Writing::batched
                                                                           : history::Writing::resumable),

@@ -11,7 +11,8 @@ using history::Purpose;
 namespace {
 
 constexpr Duration kOnTime = 1s;
-constexpr Duration kSweepPeriod = 100ms;
+/// Retries wait while so many connections are open beside those of the slots, lest descriptors run out.
+constexpr size_t kMostSpareConnections = 6000;
 /// Opening requests wait out a mesh that is still starting, so that time zero finds every client connected.
 constexpr int kOpeningRetries = 30;
 
@@ -115,24 +116,23 @@ void Clients::send_closing(size_t slot, Instant due) {
 }
 
 void Clients::tick(Instant now) {
-  while (!retries_.empty() && retries_.begin()->first <= now)
+  while (!retries_.empty() && retries_.begin()->first <= now && sessions_.size() - slots_.size() < kMostSpareConnections)
     retry(retries_.extract(retries_.begin()).mapped());
   for (; !last_second_.empty() && now - last_second_.front()->order.due > kOnTime; last_second_.pop_front()) {
     ++board_.due;
     board_.on_time += last_second_.front()->on_time ? 1 : 0;
   }
-  if (now >= next_sweep_) sweep(now);
+  expire(now);
 }
 
-void Clients::sweep(Instant now) {
-  next_sweep_ = now + kSweepPeriod;
-  std::vector<Session*> expired;
-  for (const auto& [id, session] : sessions_) {
-    const std::vector<PaymentPtr>& oldest = session->written.empty() ? session->waiting : session->written;
-    if (!oldest.empty() && to_seconds(now - oldest.front()->started) >= settings_.timeout_s)
-      expired.push_back(session.get());
+void Clients::expire(Instant now) {
+  for (; !deadlines_.empty() && deadlines_.front().first <= now; deadlines_.pop_front()) {
+    const auto found = sessions_.find(deadlines_.front().second);
+    if (found == sessions_.end()) continue;
+    Session& session = *found->second;
+    const std::vector<PaymentPtr>& oldest = session.written.empty() ? session.waiting : session.written;
+    if (!oldest.empty() && oldest.front()->started + from_seconds(settings_.timeout_s) <= now) close(session, Ending::timeout);
   }
-  for (Session* session : expired) close(*session, Ending::timeout);
 }
 
 Clients::Session& Clients::open(size_t slot, const SourceHost& host) {
@@ -158,6 +158,7 @@ void Clients::enqueue(Session& session, const PaymentPtr& payment) {
   payment->position = -1;
   payment->new_connection = !session.http->is_open();
   session.waiting.push_back(payment);
+  deadlines_.emplace_back(payment->started + from_seconds(settings_.timeout_s), session.id);
 }
 
 void Clients::write_waiting(Session& session) {

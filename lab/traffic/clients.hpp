@@ -62,7 +62,7 @@ class Clients {
                 const Response& response);
   Answer::Reading read(const Response& response, bool whole);
   void retry(const PaymentPtr& payment);
-  void sweep(Instant now);
+  void expire(Instant now);
 
   scenario::Clients settings_;
   std::uint64_t seed_;
@@ -75,10 +75,10 @@ class Clients {
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<size_t, Session*> slots_;
   std::multimap<Instant, PaymentPtr> retries_;
+  std::deque<std::pair<Instant, std::uint64_t>> deadlines_;  // of each attempt, with its connection
   std::deque<PaymentPtr> last_second_;
   size_t unfinished_ = 0;
   std::uint64_t responses_scanned_ = 0;
-  Instant next_sweep_;
 };
 
 }  // namespace seawall::lab::traffic

@@ -1,7 +1,5 @@
 #include "lab/traffic/merchant.hpp"
 
-#include <numeric>
-
 namespace seawall::lab::traffic {
 
 Merchant::Merchant(const scenario::Merchants& settings, const SourceHost& host, Pool pool, Random random,
@@ -33,10 +31,10 @@ void Merchant::advance(Instant zero, double until_s) {
   }
 }
 
-std::vector<size_t> Merchant::slots() const {
-  std::vector<size_t> slots(size_);
-  std::iota(slots.begin(), slots.end(), pool_.first_number);
-  return slots;
+bool Merchant::close(Instant end, Instant now) {
+  for (; closed_ < size_ && end + from_seconds(closed_ * mean_gap_s_) <= now; ++closed_)
+    clients_.send_closing(pool_.first_number + closed_, now);
+  return closed_ == size_;
 }
 
 }  // namespace seawall::lab::traffic

@@ -22,8 +22,8 @@ class Merchant {
 
   /// Sends what has come due.
   void advance(Instant zero, double until_s);
-  /// Those that it has used.
-  [[nodiscard]] std::vector<size_t> slots() const;
+  /// Makes a last request on each connection, at its usual rate from `end`. Returns whether all are made.
+  bool close(Instant end, Instant now);
 
  private:
   SourceHost host_;
@@ -34,6 +34,7 @@ class Merchant {
   double next_s_;
   size_t first_size_;
   size_t size_ = 0;
+  size_t closed_ = 0;
   std::uint64_t requests_ = 0;
   std::deque<size_t> idle_;  // slots, the longest idle first
 };

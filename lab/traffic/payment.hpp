@@ -11,12 +11,14 @@
 
 namespace seawall::lab::traffic {
 
+/// How many requests or connections one part of the schedule, one pool or one worker may number.
+constexpr std::uint64_t kNumbersEach = 1'000'000'000;
 /// Numbers of requests that are not the schedule's.
-constexpr std::uint64_t kOpeningRequests = 1'000'000'000'000;
-constexpr std::uint64_t kMerchantRequests = 2'000'000'000'000;
-constexpr std::uint64_t kClosingRequests = 1'000'000'000'000'000;
-constexpr std::uint64_t kBorrowedRequests = 2'000'000'000'000'000;
-constexpr std::uint64_t kBotRequests = 3'000'000'000'000'000;
+constexpr std::uint64_t kOpeningRequests = 100'000 * kNumbersEach;
+constexpr std::uint64_t kMerchantRequests = 200'000 * kNumbersEach;
+constexpr std::uint64_t kClosingRequests = 300'000 * kNumbersEach;
+constexpr std::uint64_t kBorrowedRequests = 1'000'000 * kNumbersEach;
+constexpr std::uint64_t kBotRequests = 2'000'000 * kNumbersEach;
 
 constexpr std::string_view kTraceField = "traceparent";
 /// Roughly, since credentials differ.

@@ -10,6 +10,11 @@ namespace seawall::lab::traffic {
 namespace {
 
 constexpr size_t kClientsBehindOneNat = 100;
+constexpr size_t kConnectionsPerPart = 4096;
+
+size_t divide_up(size_t total, size_t divisor) {
+  return (total + divisor - 1) / divisor;
+}
 
 /// Hands out addresses that no other host has, for as long as the networks have any.
 class AddressBook {
@@ -17,12 +22,14 @@ class AddressBook {
   AddressBook(std::span<const SourceNetwork> networks, Random& random)
       : networks_(networks), random_(random) {}
 
-  SourceHost take(const internet::Weighted& weights) {
+  SourceHost take(const internet::Weighted& weights, int witness = 0, int witnesses = 1) {
     for (int tries = 0; !weights.empty() && tries < 10'000; ++tries) {
       const size_t network = weights.draw(random_);
       const Prefix& prefix = networks_[network].prefix;
       const std::uint64_t size = std::uint64_t{1} << (32 - prefix.length());
-      const std::uint32_t address = prefix.address().v4() + 1 + random_.below(size - 2);
+      const std::uint32_t drawn = prefix.address().v4() + 1 + random_.below(size - 2);
+      const std::uint32_t address = drawn - witness_of(drawn, witnesses) + witness;
+      if (address - prefix.address().v4() - 1 >= size - 2) continue;
       if (taken_.insert(address).second) return {IpAddress::from_v4(address), static_cast<int>(network)};
     }
     throw InputError("the networks have too few addresses for this many clients and bots: raise --scale");
@@ -44,19 +51,21 @@ internet::Weighted weigh(std::span<const SourceNetwork> networks, const WeightOf
 }  // namespace
 
 Population::Population(const scenario::Scenario& scenario, double scale,
-                       std::span<const SourceNetwork> networks) {
+                       std::span<const SourceNetwork> networks, int witnesses)
+    : parts_(witnesses * std::max<size_t>(1, divide_up(peak_connections(scenario, scale), kConnectionsPerPart * witnesses))) {
   Random random(scenario.seed, "population");
   AddressBook book(networks, random);
 
   const internet::Weighted client_weights =
       weigh(networks, [](const SourceNetwork& network) { return network.client_weight; });
-  const size_t peak = peak_connections(scenario, scale);
-  std::optional<SourceHost> nat;
-  size_t behind_nat = 0;
-  for (size_t index = 0; index < 2 * peak; ++index) {
+  const size_t hosts = 2 * parts_ * divide_up(peak_connections(scenario, scale), parts_);
+  by_address_.reserve(hosts);
+  std::vector<std::pair<std::optional<SourceHost>, size_t>> nats(parts_);
+  for (size_t index = 0; index < hosts; ++index) {
+    auto& [nat, behind_nat] = nats[index % parts_];
     const bool shared = random.chance(scenario.clients.nat_share);
     const bool joins = shared && nat && ++behind_nat % kClientsBehindOneNat != 0;
-    SourceHost host = joins ? *nat : book.take(client_weights);
+    SourceHost host = joins ? *nat : book.take(client_weights, static_cast<int>(index % witnesses), witnesses);
     if (!joins) {  // the world knows both by address
       host.small_mtu = random.chance(scenario.clients.small_mtu_share);
       host.timestamps = !random.chance(scenario.clients.no_timestamps_share);
@@ -86,6 +95,12 @@ Population::Population(const scenario::Scenario& scenario, double scale,
       clients_.push_back(host);
     }
   }
+}
+
+std::vector<SourceHost> Population::hosts_of(size_t part) const {
+  std::vector<SourceHost> hosts;
+  for (size_t index = part; index < clients_.size() - merchants_; index += parts_) hosts.push_back(clients_[index]);
+  return hosts;
 }
 
 const SourceHost* Population::find_client(std::uint32_t address) const {

@@ -31,7 +31,11 @@ BOOST_DESCRIBE_STRUCT(SourceHost, (), (address, network, timestamps, small_mtu, 
 
 class Population {
  public:
-  Population(const scenario::Scenario& scenario, double scale, std::span<const SourceNetwork> networks);
+  Population(const scenario::Scenario& scenario, double scale, std::span<const SourceNetwork> networks, int witnesses = 1);
+
+  /// How many parts the schedule has. The witnesses take them in turn, and each has all the hosts of its own.
+  [[nodiscard]] size_t parts() const { return parts_; }
+  [[nodiscard]] std::vector<SourceHost> hosts_of(size_t part) const;
 
   /// One for each connection at peak demand, and as many again to replace them. A NAT address appears many
   /// times. The merchants come last.
@@ -42,10 +46,11 @@ class Population {
   [[nodiscard]] const SourceHost* find_client(std::uint32_t address) const;
 
  private:
+  size_t parts_;
   std::vector<SourceHost> clients_;
   size_t merchants_ = 0;
   std::vector<std::vector<SourceHost>> bots_;
-  absl::flat_hash_map<std::uint32_t, size_t> by_address_;
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> by_address_;
 };
 
 }  // namespace seawall::lab::traffic

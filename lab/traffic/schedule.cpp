@@ -58,16 +58,17 @@ double Schedule::Ramp::at(double time_s) const {
   return time_s >= start_s + length_s ? to : std::lerp(from, to, (time_s - start_s) / length_s);
 }
 
-Schedule::Schedule(const scenario::Scenario& scenario, double scale)
+Schedule::Schedule(const scenario::Scenario& scenario, double scale, Part part)
     : clients_(scenario.clients),
-      random_(scenario.seed, "schedule"),
-      peak_(peak_connections(scenario, scale)),
+      part_(part),
+      random_(scenario.seed + (part.index << 32), "schedule"),
+      peak_((peak_connections(scenario, scale) + part.count - 1) / part.count),
       slots_(2 * peak_),
-      live_(initial_connections(scenario, scale)) {
+      live_(own_share(initial_connections(scenario, scale))) {
   rps_.to = clients_.rps / scale;
-  connections_.to = live_;
+  connections_.to = initial_connections(scenario, scale);
   for (size_t rank = 0; rank < slots_.size(); ++rank) {
-    slot_weights_.add(rank, std::pow(rank + 1, -clients_.connection_skew));
+    slot_weights_.add(rank, std::pow(rank * part.count + part.index + 1, -clients_.connection_skew));
     slots_[rank].pipelines = random_.chance(clients_.pipelining_share);
   }
   until_request_ = random_.exponential(1);
@@ -89,6 +90,10 @@ std::vector<Arrival> Schedule::advance(double until_s) {
   return arrivals;
 }
 
+size_t Schedule::own_share(double connections) const {
+  return (static_cast<size_t>(std::ceil(connections)) + part_.count - 1 - part_.index) / part_.count;
+}
+
 void Schedule::follow_demand(double now_s) {
   for (; !changes_.empty() && changes_.back().at_s <= now_s; changes_.pop_back()) {
     const DemandChange& change = changes_.back();
@@ -100,10 +105,10 @@ void Schedule::follow_demand(double now_s) {
 
 // A client connects because it has a request, so new connections use up requests and never add to the rate.
 void Schedule::step(double now_s, std::vector<Arrival>& arrivals) {
-  const size_t wanted = std::min<size_t>(std::ceil(connections_.at(now_s)), slots_.size());
+  const size_t wanted = std::min(own_share(connections_.at(now_s)), slots_.size());
   while (live_ > wanted) arrivals.push_back({.at_s = now_s, .slot = --live_, .retires_connection = true});
 
-  const double rps = rps_.at(now_s);
+  const double rps = rps_.at(now_s) / part_.count;
   until_request_ -= rps * kStepSeconds;
   until_renewal_ -= std::min(live_ / clients_.lifetime_s, rps) * kStepSeconds;
   while (until_request_ < 0) {

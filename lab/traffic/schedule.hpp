@@ -1,5 +1,6 @@
 // When each clean request is due, and on which connection. The loop is open: nothing here depends on an
-// answer. Every worker runs the whole schedule and takes its own part, so the seed alone fixes it.
+// answer. The seed fixes it. A large one is made of independent parts, which take the slots in turn, so
+// that no process has to work out all of it.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +16,11 @@ namespace seawall::lab::traffic {
 size_t initial_connections(const scenario::Scenario& scenario, double scale);
 size_t peak_connections(const scenario::Scenario& scenario, double scale);
 
+struct Part {
+  size_t index = 0;
+  size_t count = 1;
+};
+
 /// Demand moves from what it is at `at_s` to these values, at the run's scale.
 struct DemandChange {
   double at_s = 0;
@@ -24,11 +30,11 @@ struct DemandChange {
 };
 
 /// A slot is the place of one live connection. Its connection is replaced, from another host, at the end of
-/// its life.
+/// its life. Slots, hosts and requests are numbered within the part.
 struct Arrival {
   double at_s = 0;
   size_t slot = 0;
-  size_t host = 0;                  ///< In Population::clients().
+  size_t host = 0;                  ///< In Population::hosts_of().
   bool retires_connection = false;  ///< The slot's connection so far has reached the end of its life.
   std::uint64_t first_request = 0;
   int requests = 0;  ///< More than one is a pipelined burst. None: demand has no more use for the slot.
@@ -36,7 +42,7 @@ struct Arrival {
 
 class Schedule {
  public:
-  Schedule(const scenario::Scenario& scenario, double scale);
+  Schedule(const scenario::Scenario& scenario, double scale, Part part = {});
 
   void change_demand(const DemandChange& change);
   /// The arrivals since the last call.
@@ -57,12 +63,14 @@ class Schedule {
     bool pipelines = false;
   };
 
+  [[nodiscard]] size_t own_share(double connections) const;
   void follow_demand(double now_s);
   void step(double now_s, std::vector<Arrival>& arrivals);
   std::optional<size_t> pick_slot(double now_s);
   Arrival arrive(double now_s, size_t slot, bool renew);
 
   scenario::Clients clients_;
+  Part part_;
   Random random_;
   size_t peak_;
   std::vector<Slot> slots_;

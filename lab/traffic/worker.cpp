@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
+#include <thread>
 
 #include "lab/history/described.hpp"
 #include "lab/traffic/bots.hpp"
@@ -13,12 +14,17 @@
 namespace seawall::lab::traffic {
 namespace {
 
-constexpr Duration kTickPeriod = 1ms;
 constexpr int kClientNiceness = -10;
 constexpr double kOpeningWindowSeconds = 1.5;
-constexpr std::uint64_t kConnectionsOfOneWorker = 1'000'000'000;
+
+/// The rate of the opening and of the closing requests: as fast as the origins can take them with room to
+/// spare.
+double round_rps(const scenario::Scenario& scenario, double scale) {
+  return 0.8 * scenario.origins.count * scenario.origins.cap_rps / scale;
+}
 
 /// Takes its part of the three rounds of a run: the opening requests, the schedule and the closing requests.
+/// Its own slots are numbered from 0, taking its parts in turn.
 class Worker {
  public:
   Worker(Loop& loop, const WorkerPlan& plan, history::Recorder& recorder)
@@ -28,46 +34,36 @@ class Worker {
         board_(plan.board),
         dialer_(loop, plan.destination),
         scanner_(plan.hidden, plan.destination.service, scenario_.clients.tls),
-        schedule_(scenario_, plan.scale),
-        clients_(scenario_, dialer_, scanner_, recorder, *board_,
-                 (plan.worker * plan.witnesses + plan.witness) * kConnectionsOfOneWorker + 1),
+        clients_(scenario_, dialer_, scanner_, recorder, *board_, plan.number * kNumbersEach + 1),
         round_rps_(round_rps(scenario_, plan.scale)),
-        ticker_(loop, kTickPeriod, [this](Instant now) { tick(now); }) {
-    for (size_t attack = 0; attack < plan.bots.size(); ++attack) add_bots(attack, recorder);
-    add_merchants();
-  }
-
- private:
-  void add_bots(size_t index, history::Recorder& recorder) {
-    const scenario::Attack& attack = scenario_.attacks[index];
-    std::vector<SourceHost> hosts;
-    std::ranges::copy_if(plan_.bots[index], std::back_inserter(hosts),
-                         [&](const SourceHost& host) { return plan_.is_local(host); });
-    if (hosts.empty() || plan_.worker < plan_.client_workers + plan_.merchant_workers) return;
-    const double share = static_cast<double>(hosts.size()) / plan_.bots[index].size() / plan_.bot_workers;
-    const Random random(scenario_.seed, fmt::format("bots {} {} {}", index, plan_.witness, plan_.worker));
-    bots_.emplace_back(attack, scenario_.clients, share * attack.connections_per_s / plan_.scale,
-                       std::move(hosts), kConnectionsPerWorker / plan_.bots.size(), random, dialer_,
-                       recorder);
-  }
-
-  void add_merchants() {
-    const size_t piece = plan_.worker - plan_.client_workers;
-    if (piece >= plan_.merchant_workers) return;
-    auto host = plan_.merchants.begin();
-    for (scenario::Merchants group : scenario_.merchants) {
-      group.rps /= plan_.scale * plan_.merchant_workers;
-      for (const auto end = host + group.count; host != end; ++host) {
-        if (!plan_.is_local(*host)) continue;
-        const std::uint64_t number = piece * plan_.merchants.size() + (host - plan_.merchants.begin());
-        merchants_.emplace_back(group, *host,
-                                Merchant::Pool{kMerchantRequests + number * kConnectionsOfOneWorker,
-                                               2 * kConnectionsPerWorker / plan_.merchants.size() + 1},
-                                Random(scenario_.seed + number, "merchant"), clients_);
-      }
+        initial_connections_(initial_connections(scenario_, plan.scale)) {
+    for (const PartPlan& part : plan.parts)
+      schedules_.emplace_back(scenario_, plan.scale, Part{part.index, plan.part_count});
+    for (const PoolPlan& pool : plan.pools) {
+      scenario::Merchants settings = scenario_.merchants[pool.group];
+      settings.rps = pool.rps;
+      merchants_.emplace_back(settings, pool.host,
+                              Merchant::Pool{kMerchantRequests + pool.number * kNumbersEach, pool.most_connections},
+                              Random(scenario_.seed, fmt::format("merchant {}", pool.number)), clients_);
+    }
+    for (const BotPlan& bots : plan.bots) {
+      bots_.emplace_back(scenario_.attacks[bots.attack], scenario_.clients, bots.connections_per_s, bots.hosts, bots.most_connections,
+                         Random(scenario_.seed, fmt::format("bots {} {}", bots.attack, plan.number)), dialer_, recorder);
     }
   }
 
+  /// Waking costs more than a request does, so no packet wakes it.
+  void run() {
+    const auto busy = asio::make_work_guard(loop_);
+    while (!finished_) {
+      const Instant now = Clock::now();
+      tick(now);
+      loop_.poll();
+      std::this_thread::sleep_until(now + plan_.turn);
+    }
+  }
+
+ private:
   void tick(Instant now) {
     const Instant zero = board_->zero;
     const Instant end = board_->end;
@@ -84,53 +80,54 @@ class Worker {
     clients_.tick(now);
   }
 
-  [[nodiscard]] bool owns(size_t slot) const { return slot % plan_.client_workers == plan_.worker; }
+  [[nodiscard]] const PartPlan& part_of(size_t slot) const { return plan_.parts[slot % plan_.parts.size()]; }
+  /// Among the slots of all workers.
+  [[nodiscard]] size_t rank_of(size_t slot) const {
+    return slot / plan_.parts.size() * plan_.part_count + part_of(slot).index;
+  }
   [[nodiscard]] Instant turn_of(size_t slot, Instant start) const {
-    return start + from_seconds(slot / round_rps_);
+    return start + from_seconds(rank_of(slot) / round_rps_);
   }
 
   // This round alone waits for answers. It is not scored, and a storm of handshakes would only feed itself.
   void open_connections(Instant now) {
-    const double most_unfinished =
-        1 + kOpeningWindowSeconds * round_rps_ / plan_.client_workers / plan_.witnesses;
-    for (; opened_ < initial_connections(scenario_, plan_.scale) && turn_of(opened_, started_) <= now;
-         ++opened_) {
-      const SourceHost& host = plan_.clients[opened_];
-      if (!owns(opened_) || !plan_.is_local(host)) continue;
+    if (plan_.parts.empty()) return;
+    const double most_unfinished = 1 + kOpeningWindowSeconds * round_rps_ * plan_.parts.size() / plan_.part_count;
+    for (; rank_of(slots_used_) < initial_connections_ && turn_of(slots_used_, started_) <= now; ++slots_used_) {
       if (clients_.unfinished() >= most_unfinished) {
-        started_ += now - turn_of(opened_, started_);
+        started_ += now - turn_of(slots_used_, started_);
         return;
       }
-      clients_.send({now, opened_, host, kOpeningRequests + opened_, 1, history::Purpose::opening});
+      const SourceHost& host = part_of(slots_used_).hosts[slots_used_ / plan_.parts.size()];
+      clients_.send({now, slots_used_, host, kOpeningRequests + rank_of(slots_used_), 1, history::Purpose::opening});
     }
   }
 
   void follow_schedule(Instant zero, double until_s) {
     for (; demand_changes_seen_ < board_->demand_change_count; ++demand_changes_seen_) {
-      schedule_.change_demand(board_->demand_changes[demand_changes_seen_ % board_->demand_changes.size()]);
+      for (Schedule& schedule : schedules_)
+        schedule.change_demand(board_->demand_changes[demand_changes_seen_ % board_->demand_changes.size()]);
     }
     for (Merchant& merchant : merchants_) merchant.advance(zero, until_s);
-    for (const Arrival& arrival : schedule_.advance(until_s)) {
-      slots_used_ = std::max(slots_used_, arrival.slot + 1);
-      if (!owns(arrival.slot)) continue;
-      if (arrival.retires_connection) clients_.retire(arrival.slot);
-      const SourceHost& host = plan_.clients[arrival.host];
-      if (arrival.requests == 0 || !plan_.is_local(host)) continue;
-      clients_.send(
-          {zero + from_seconds(arrival.at_s), arrival.slot, host, arrival.first_request, arrival.requests});
+    for (size_t own = 0; own < schedules_.size(); ++own) {
+      const PartPlan& part = plan_.parts[own];
+      for (const Arrival& arrival : schedules_[own].advance(until_s)) {
+        const size_t slot = arrival.slot * schedules_.size() + own;
+        slots_used_ = std::max(slots_used_, slot + 1);
+        if (arrival.retires_connection) clients_.retire(slot);
+        if (arrival.requests == 0) continue;
+        clients_.send({zero + from_seconds(arrival.at_s), slot, part.hosts[arrival.host],
+                       part.index * kNumbersEach + arrival.first_request, arrival.requests});
+      }
     }
   }
 
   void close_connections(Instant end, Instant now) {
-    const size_t slots = std::max(slots_used_, opened_);
-    for (; closed_ < slots && turn_of(closed_, end) <= now; ++closed_)
+    for (; closed_ < slots_used_ && turn_of(closed_, end) <= now; ++closed_)
       clients_.send_closing(closed_, turn_of(closed_, end));
-    for (const Merchant& merchant : merchants_) {
-      for (const size_t slot : merchant.slots())
-        if (closed_ == slots && !merchants_closed_) clients_.send_closing(slot, now);
-    }
-    merchants_closed_ = closed_ == slots;
-    if (closed_ == slots && clients_.unfinished() == 0) loop_.stop();
+    bool all_closed = closed_ == slots_used_;
+    for (Merchant& merchant : merchants_) all_closed &= merchant.close(end, now);
+    finished_ = all_closed && clients_.unfinished() == 0;
   }
 
   Loop& loop_;
@@ -139,18 +136,17 @@ class Worker {
   SharedBoard board_;
   Dialer dialer_;
   LeakScanner scanner_;
-  Schedule schedule_;
   Clients clients_;
+  std::vector<Schedule> schedules_;  // by part
   std::list<Merchant> merchants_;
-  bool merchants_closed_ = false;
   std::list<Bots> bots_;
   double round_rps_;
+  size_t initial_connections_;
   Instant started_ = Clock::now();
-  size_t opened_ = 0;
   size_t slots_used_ = 0;
   size_t closed_ = 0;
   size_t demand_changes_seen_ = 0;
-  Ticker ticker_;
+  bool finished_ = false;
 };
 
 /// Shells often start with a soft limit of 1,024. The hard limit stays as it is.
@@ -163,23 +159,17 @@ void allow_descriptors_up_to_the_limit() {
 
 }  // namespace
 
-double round_rps(const scenario::Scenario& scenario, double scale) {
-  return 0.8 * scenario.origins.count * scenario.origins.cap_rps / scale;
-}
-
 int worker_main(const Path& plan_file) {
   WorkerPlan plan;
   history::decode(history::Json::parse(read_file(plan_file)), plan);
-  prctl(PR_SET_NAME, "lab-clients");
-  history::Recorder recorder(plan.out, fmt::format("clients-{}", plan.worker));
+  prctl(PR_SET_NAME, plan.bots.empty() ? "lab-clients" : "lab-bots");
+  history::Recorder recorder(plan.out, fmt::format("clients-{}", plan.number));
   try {
     allow_descriptors_up_to_the_limit();
     // Real clients have processors of their own. If this is refused, the checks still notice lateness.
-    if (plan.worker < plan.client_workers + plan.merchant_workers)
-      setpriority(PRIO_PROCESS, 0, kClientNiceness);
+    if (plan.bots.empty()) setpriority(PRIO_PROCESS, 0, kClientNiceness);
     Loop loop;
-    Worker worker(loop, plan, recorder);
-    loop.run();
+    Worker(loop, plan, recorder).run();
     return 0;
   } catch (const std::exception& error) {
     recorder.add(history::LabFailure{Clock::now(), fmt::format("a client worker failed: {}", error.what())});

@@ -1,14 +1,36 @@
-// A process may hold only so many descriptors, so clients and bots are spread over worker processes.
-// This is all that one of them is told.
+// A process may hold only so many descriptors, so clients, bots and applications are spread over worker
+// processes. This is all that one of them is told.
 #pragma once
 
 #include "lab/traffic/http_connection.hpp"
 
 namespace seawall::lab::traffic {
 
-/// Retries and replacements need as many descriptors again, and all stay under the usual limit of 20,000.
-constexpr size_t kConnectionsPerWorker = 6000;
+struct PartPlan {
+  size_t index = 0;
+  std::vector<SourceHost> hosts;  ///< By Arrival::host.
+};
+BOOST_DESCRIBE_STRUCT(PartPlan, (), (index, hosts))
 
+/// All of a merchant's pool, or an even piece of it.
+struct PoolPlan {
+  size_t number = 0;  ///< Over all machines.
+  size_t group = 0;   ///< In Scenario::merchants.
+  SourceHost host;
+  double rps = 0;
+  size_t most_connections = 0;
+};
+BOOST_DESCRIBE_STRUCT(PoolPlan, (), (number, group, host, rps, most_connections))
+
+struct BotPlan {
+  size_t attack = 0;
+  std::vector<SourceHost> hosts;
+  double connections_per_s = 0;
+  size_t most_connections = 0;
+};
+BOOST_DESCRIBE_STRUCT(BotPlan, (), (attack, hosts, connections_per_s, most_connections))
+
+/// A worker has parts, pools or bots, never two kinds, so that none delays another.
 struct WorkerPlan {
   std::string scenario;  ///< In TOML.
   double scale = 1;
@@ -16,28 +38,17 @@ struct WorkerPlan {
   std::string board;
   Destination destination;
   std::vector<IpAddress> hidden;
-  std::vector<SourceHost> clients;
-  std::vector<SourceHost> merchants;
-  std::vector<std::vector<SourceHost>> bots;  ///< By attack.
-  int witness = 0;
-  int witnesses = 1;
-  size_t worker = 0;
-  /// In this order. Merchants and bots have workers of their own, so that they delay no client.
-  size_t client_workers = 1;
-  size_t merchant_workers = 0;
-  size_t bot_workers = 0;
-
-  [[nodiscard]] bool is_local(const SourceHost& host) const { return host.witness(witnesses) == witness; }
+  size_t number = 0;  ///< Over all machines.
+  Duration turn{};    ///< How often it wakes.
+  size_t part_count = 1;
+  std::vector<PartPlan> parts;
+  std::vector<PoolPlan> pools;
+  std::vector<BotPlan> bots;
 };
 BOOST_DESCRIBE_STRUCT(WorkerPlan, (),
-                      (scenario, scale, out, board, destination, hidden, clients, merchants, bots, witness,
-                       witnesses, worker, client_workers, merchant_workers, bot_workers))
+                      (scenario, scale, out, board, destination, hidden, number, turn, part_count, parts, pools, bots))
 
-/// The rate of the opening and of the closing requests: as fast as the origins can take them with room to
-/// spare.
-double round_rps(const scenario::Scenario& scenario, double scale);
-
-/// The whole of a process that holds clients or bots. Returns its exit code.
+/// The whole of a worker process. Returns its exit code.
 int worker_main(const Path& plan);
 
 }  // namespace seawall::lab::traffic

@@ -1,7 +1,5 @@
 #include "lab/traffic/workers.hpp"
 
-#include <thread>
-
 #include "lab/history/described.hpp"
 #include "lab/traffic/worker.hpp"
 
@@ -10,31 +8,60 @@ namespace {
 
 /// After the last client connected. Stragglers then count against the product, in the score.
 constexpr Duration kPatience = 30s;
-/// TLS handshakes are a worker's main cost, and the opening round makes one with every request.
-constexpr double kHandshakesPerWorker = 100;
+/// With their retries and replacements, all of these stay under the usual limit of 20,000 descriptors.
+constexpr size_t kPartsPerWorker = 3;
+constexpr size_t kPooledPerWorker = 12'000;
+constexpr size_t kBotsPerWorker = 6000;
+constexpr double kMerchantRpsPerWorker = 4000;
 constexpr double kMostBotWorkers = 8;
 
-size_t client_workers(const scenario::Scenario& scenario, double scale, int witnesses) {
-  const double for_descriptors =
-      static_cast<double>(peak_connections(scenario, scale)) / kConnectionsPerWorker / witnesses;
-  const double for_speed = std::min(round_rps(scenario, scale) / kHandshakesPerWorker / witnesses,
-                                    std::thread::hardware_concurrency() / 2.0);
-  return std::ceil(std::max({1.0, for_descriptors, for_speed}));
+using Plans = std::vector<WorkerPlan>;
+
+void plan_clients(const Population& population, const Stage& stage, Plans& plans) {
+  const size_t count = population.parts();
+  plans.resize((count / stage.witnesses + kPartsPerWorker - 1) / kPartsPerWorker);
+  for (size_t index = stage.witness; index < count; index += stage.witnesses)
+    plans[index / stage.witnesses % plans.size()].parts.push_back({index, population.hosts_of(index)});
 }
 
-size_t merchant_workers(const scenario::Scenario& scenario, double scale) {
-  double rps = 0;
-  for (const scenario::Merchants& group : scenario.merchants) rps += group.count * group.rps / scale;
-  return std::ceil(rps / 2000);
-}
-
-size_t bot_workers(const scenario::Scenario& scenario, double scale, int witnesses) {
-  double connections = 0;
-  for (const scenario::Attack& attack : scenario.attacks) {
-    connections += attack.connections_per_s / scale *
-                   std::max(0.0, std::min(attack.end_s, scenario.duration_s) - attack.start_s);
+/// A large merchant is split over several workers, and small ones share one.
+void plan_merchants(const scenario::Scenario& scenario, double scale, const Population& population, const Stage& stage, Plans& plans) {
+  auto host = population.merchants().begin();
+  size_t number = 0;
+  for (size_t group = 0; group < scenario.merchants.size(); ++group) {
+    const scenario::Merchants& merchants = scenario.merchants[group];
+    const double rps = merchants.rps / scale;
+    const double workers_each = std::max(rps / kMerchantRpsPerWorker, rps / merchants.rps_per_connection / kPooledPerWorker);
+    const size_t pieces = std::ceil(workers_each);
+    const size_t together = std::clamp<double>(1 / workers_each, 1, merchants.count);
+    size_t placed = 0;
+    for (const auto end = host + merchants.count; host != end; ++host) {
+      for (size_t piece = 0; piece < pieces; ++piece, ++number) {
+        if (host->witness(stage.witnesses) != stage.witness) continue;
+        if (placed++ % together == 0) plans.emplace_back();
+        plans.back().pools.push_back({number, group, *host, rps / pieces, kPooledPerWorker / together});
+      }
+    }
   }
-  return std::ceil(std::min(connections / kConnectionsPerWorker / witnesses, kMostBotWorkers));
+}
+
+void plan_bots(const scenario::Scenario& scenario, double scale, const Population& population, const Stage& stage, Plans& plans) {
+  WorkerPlan plan;
+  double connections = 0;
+  for (size_t index = 0; index < scenario.attacks.size(); ++index) {
+    const scenario::Attack& attack = scenario.attacks[index];
+    BotPlan bots{.attack = index, .most_connections = kBotsPerWorker / scenario.attacks.size()};
+    std::ranges::copy_if(population.bots(index), std::back_inserter(bots.hosts),
+                         [&](const SourceHost& host) { return host.witness(stage.witnesses) == stage.witness; });
+    if (bots.hosts.empty()) continue;
+    bots.connections_per_s = attack.connections_per_s / scale * bots.hosts.size() / population.bots(index).size();
+    connections += bots.connections_per_s * std::max(0.0, std::min(attack.end_s, scenario.duration_s) - attack.start_s);
+    plan.bots.push_back(std::move(bots));
+  }
+  const size_t workers = std::ceil(std::min(connections / kBotsPerWorker, kMostBotWorkers));
+  if (workers == 0) return;
+  for (BotPlan& bots : plan.bots) bots.connections_per_s /= workers;
+  plans.insert(plans.end(), workers, plan);
 }
 
 }  // namespace
@@ -42,35 +69,34 @@ size_t bot_workers(const scenario::Scenario& scenario, double scale, int witness
 Workers::Workers(const scenario::Scenario& scenario, double scale, const Population& population,
                  const Stage& stage)
     : board_(directory_.path() / "board"), log_(stage.out / "logs/workers.log") {
-  WorkerPlan plan{.scenario = to_toml(scenario),
-                  .scale = scale,
-                  .out = stage.out,
-                  .board = directory_.path() / "board",
-                  .destination = destination_of(stage, scenario.clients.tls),
-                  .hidden = stage.hidden,
-                  .clients = population.clients(),
-                  .merchants = {population.merchants().begin(), population.merchants().end()},
-                  .witness = stage.witness,
-                  .witnesses = stage.witnesses,
-                  .client_workers = client_workers(scenario, scale, stage.witnesses),
-                  .merchant_workers = merchant_workers(scenario, scale),
-                  .bot_workers = bot_workers(scenario, scale, stage.witnesses)};
-  for (size_t attack = 0; attack < scenario.attacks.size(); ++attack)
-    plan.bots.push_back(population.bots(attack));
-
   const size_t slots = initial_connections(scenario, scale);
-  openings_ = std::ranges::count_if(std::span(plan.clients).first(slots),
-                                    [&](const SourceHost& host) { return plan.is_local(host); });
+  openings_ = (slots + stage.witnesses - 1 - stage.witness) / stage.witnesses;
   board_->openings_left = last_left_ = openings_;
-  patience_until_ = Clock::now() + kPatience;
 
-  for (; plan.worker < plan.client_workers + plan.merchant_workers + plan.bot_workers; ++plan.worker) {
-    const Path file = directory_.path() / fmt::format("plan-{}.json", plan.worker);
+  Plans plans;
+  plan_clients(population, stage, plans);
+  // The more workers a machine has, the more seldom each wakes. That adds a turn to a request's wait.
+  const Duration turn = std::clamp<Duration>(plans.size() * 1ms, 1ms, 4ms);
+  plan_merchants(scenario, scale, population, stage, plans);
+  plan_bots(scenario, scale, population, stage, plans);
+
+  for (WorkerPlan& plan : plans) {
+    plan.scenario = to_toml(scenario);
+    plan.scale = scale;
+    plan.out = stage.out;
+    plan.board = directory_.path() / "board";
+    plan.destination = destination_of(stage, scenario.clients.tls);
+    plan.hidden = stage.hidden;
+    plan.number = processes_.size() * stage.witnesses + stage.witness;
+    plan.turn = turn;
+    plan.part_count = population.parts();
+    const Path file = directory_.path() / fmt::format("plan-{}.json", plan.number);
     write_file(file, history::encode(plan).dump());
     Command command{.arguments = stage.worker_command, .output = log_};
     command.arguments.push_back(file);
     processes_.emplace_back(command);
   }
+  patience_until_ = Clock::now() + kPatience;
 }
 
 bool Workers::are_connected() {

@@ -127,6 +127,33 @@ TEST(Schedule, OfOverlappingDemandsTheLaterCountsAndBothEnd) {
   EXPECT_NEAR(rate(all, 90, 100), 500, 25);
 }
 
+TEST(Schedule, ItsPartsAddUpToTheWhole) {
+  constexpr size_t kParts = 7;
+  const scenario::Scenario scenario = scenario_with({"clients.connections=1000000"});
+  std::vector<Arrival> all;
+  for (size_t part = 0; part < kParts; ++part) {
+    for (Arrival arrival : traffic::Schedule(scenario, kScale, {part, kParts}).advance(100)) {
+      arrival.slot = arrival.slot * kParts + part;
+      all.push_back(arrival);
+    }
+  }
+  const auto busiest = [](const Arrival& arrival) { return arrival.slot < 100; };
+  EXPECT_NEAR(rate(all, 0, 100), 300, 6);
+  EXPECT_EQ(std::ranges::max(all, {}, &Arrival::slot).slot, 999);
+  EXPECT_NEAR(requests(all, busiest), requests(arrivals({"clients.connections=1000000"}), busiest), 600);
+  EXPECT_NEAR(std::ranges::count(all, true, &Arrival::retires_connection), 1000.0 * 100 / 300, 60);
+}
+
+TEST(Population, EachPartsHostsAreOnOneMachine) {
+  const traffic::Population population(scenario_with({}), 100, source_networks(), 3);
+  ASSERT_EQ(population.parts(), 12);
+  for (size_t part = 0; part < population.parts(); ++part) {
+    const std::vector<SourceHost> hosts = population.hosts_of(part);
+    EXPECT_EQ(hosts.size(), 2 * 3334);
+    for (const SourceHost& host : hosts) ASSERT_EQ(host.witness(3), part % 3);
+  }
+}
+
 TEST(Population, SharesOfClientsLackTimestampsOrHaveASmallPath) {
   EXPECT_NEAR(
       share_of_clients({"clients.nat_share=0"}, [](const SourceHost& host) { return !host.timestamps; }), 0.3,
