@@ -116,7 +116,8 @@ void Clients::send_closing(size_t slot, Instant due) {
 }
 
 void Clients::tick(Instant now) {
-  while (!retries_.empty() && retries_.begin()->first <= now && sessions_.size() - slots_.size() < kMostSpareConnections)
+  while (!retries_.empty() && retries_.begin()->first <= now &&
+         sessions_.size() - slots_.size() < kMostSpareConnections)
     retry(retries_.extract(retries_.begin()).mapped());
   for (; !last_second_.empty() && now - last_second_.front()->order.due > kOnTime; last_second_.pop_front()) {
     ++board_.due;
@@ -131,7 +132,8 @@ void Clients::expire(Instant now) {
     if (found == sessions_.end()) continue;
     Session& session = *found->second;
     const std::vector<PaymentPtr>& oldest = session.written.empty() ? session.waiting : session.written;
-    if (!oldest.empty() && oldest.front()->started + from_seconds(settings_.timeout_s) <= now) close(session, Ending::timeout);
+    if (!oldest.empty() && oldest.front()->started + from_seconds(settings_.timeout_s) <= now)
+      close(session, Ending::timeout);
   }
 }
 

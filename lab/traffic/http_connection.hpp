@@ -1,6 +1,4 @@
 // One client connection: a kernel TCP socket, TLS if the scenario has it, and HTTP responses out of it.
-// OpenSSL works on the socket itself, which tells a reset from a bad record and keeps an idle connection
-// small.
 #pragma once
 
 #include <functional>
@@ -8,15 +6,18 @@
 #include <optional>
 #include <string>
 
-#include "base/loop.hpp"
+#include "base/network_namespace.hpp"
 #include "lab/history/records.hpp"
 #include "lab/traffic/answer.hpp"
 #include "lab/traffic/payment.hpp"
+#include "lab/traffic/poller.hpp"
 #include "lab/traffic/population.hpp"
 
-struct ssl_ctx_st;
-
 namespace seawall::lab::traffic {
+
+namespace tls {
+class Context;
+}
 
 /// How to reach the service.
 struct Destination {
@@ -39,28 +40,30 @@ struct Response {
   bool retry_after = false;
   bool compressed = false;
   std::optional<Answer> answer;
-  std::string head;  ///< The reason phrase and every field, each on a line.
-  std::string body;
   std::string reason;  ///< Its Seawall-Status header.
+  std::string head;    ///< The reason phrase and every field, each on a line.
+  std::string body;
 };
 
 class Dialer {
  public:
-  Dialer(Loop& loop, Destination destination);
+  Dialer(Poller& poller, Destination destination);
 
   [[nodiscard]] const Destination& destination() const { return destination_; }
 
  private:
   friend class HttpConnection;
 
-  Loop& loop_;
+  Poller& poller_;
   Destination destination_;
-  std::shared_ptr<ssl_ctx_st> tls_;
+  NetworkNamespace with_timestamps_;
+  NetworkNamespace without_timestamps_;
+  std::shared_ptr<tls::Context> tls_;
 };
 
 class HttpConnection {
  public:
-  /// They are called from the loop, never from a method, and may destroy the connection.
+  /// They are called by the poller, never from a method, and may destroy the connection.
   struct Handlers {
     std::function<void()> on_open = [] {};
     std::function<void(const Response&)> on_response = [](const Response&) {};

@@ -52,7 +52,8 @@ internet::Weighted weigh(std::span<const SourceNetwork> networks, const WeightOf
 
 Population::Population(const scenario::Scenario& scenario, double scale,
                        std::span<const SourceNetwork> networks, int witnesses)
-    : parts_(witnesses * std::max<size_t>(1, divide_up(peak_connections(scenario, scale), kConnectionsPerPart * witnesses))) {
+    : parts_(witnesses * std::max<size_t>(1, divide_up(peak_connections(scenario, scale),
+                                                       kConnectionsPerPart * witnesses))) {
   Random random(scenario.seed, "population");
   AddressBook book(networks, random);
 
@@ -65,7 +66,8 @@ Population::Population(const scenario::Scenario& scenario, double scale,
     auto& [nat, behind_nat] = nats[index % parts_];
     const bool shared = random.chance(scenario.clients.nat_share);
     const bool joins = shared && nat && ++behind_nat % kClientsBehindOneNat != 0;
-    SourceHost host = joins ? *nat : book.take(client_weights, static_cast<int>(index % witnesses), witnesses);
+    SourceHost host =
+        joins ? *nat : book.take(client_weights, static_cast<int>(index % witnesses), witnesses);
     if (!joins) {  // the world knows both by address
       host.small_mtu = random.chance(scenario.clients.small_mtu_share);
       host.timestamps = !random.chance(scenario.clients.no_timestamps_share);
@@ -99,7 +101,8 @@ Population::Population(const scenario::Scenario& scenario, double scale,
 
 std::vector<SourceHost> Population::hosts_of(size_t part) const {
   std::vector<SourceHost> hosts;
-  for (size_t index = part; index < clients_.size() - merchants_; index += parts_) hosts.push_back(clients_[index]);
+  for (size_t index = part; index < clients_.size() - merchants_; index += parts_)
+    hosts.push_back(clients_[index]);
   return hosts;
 }
 

@@ -31,7 +31,8 @@ BOOST_DESCRIBE_STRUCT(SourceHost, (), (address, network, timestamps, small_mtu, 
 
 class Population {
  public:
-  Population(const scenario::Scenario& scenario, double scale, std::span<const SourceNetwork> networks, int witnesses = 1);
+  Population(const scenario::Scenario& scenario, double scale, std::span<const SourceNetwork> networks,
+             int witnesses = 1);
 
   /// How many parts the schedule has. The witnesses take them in turn, and each has all the hosts of its own.
   [[nodiscard]] size_t parts() const { return parts_; }

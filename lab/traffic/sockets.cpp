@@ -16,8 +16,8 @@ void enable(int fd, int level, int option) {
 }
 
 /// `option` is enabled first.
-UniqueFd bound_stream_socket(const Path& network_namespace, const Endpoint& own, int level, int option) {
-  UniqueFd fd = open_namespace(network_namespace).open_socket(SOCK_STREAM);
+UniqueFd bound_stream_socket(const NetworkNamespace& network, const Endpoint& own, int level, int option) {
+  UniqueFd fd = network.open_socket(SOCK_STREAM);
   enable(fd.get(), level, option);
   enable(fd.get(), IPPROTO_IP, IP_FREEBIND);
   enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
@@ -34,7 +34,7 @@ NetworkNamespace open_namespace(const Path& file) {
 }
 
 UniqueFd listen_on(const Path& network_namespace, const Endpoint& endpoint) {
-  UniqueFd fd = bound_stream_socket(network_namespace, endpoint, SOL_SOCKET, SO_REUSEADDR);
+  UniqueFd fd = bound_stream_socket(open_namespace(network_namespace), endpoint, SOL_SOCKET, SO_REUSEADDR);
   check_errno(listen(fd.get(), SOMAXCONN), "listen");
   return fd;
 }
@@ -45,8 +45,8 @@ UniqueFd datagram_socket_to(const Path& network_namespace, const Endpoint& peer)
   return fd;
 }
 
-UniqueFd stream_socket_from(const Path& network_namespace, const IpAddress& source) {
-  return bound_stream_socket(network_namespace, {source, 0}, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+UniqueFd stream_socket_from(const NetworkNamespace& network, const IpAddress& source) {
+  return bound_stream_socket(network, {source, 0}, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
 }
 
 int connect_to(int fd, const Endpoint& peer) {
@@ -64,6 +64,15 @@ Endpoint local_endpoint(int fd) {
   socklen_t size = address.capacity();
   check_errno(getsockname(fd, address.data(), &size), "read a socket's address");
   return from_asio(address);
+}
+
+int send_some(int fd, std::string& unsent) {
+  if (unsent.empty()) return 0;
+  const ssize_t sent = send(fd, unsent.data(), unsent.size(), MSG_NOSIGNAL);
+  if (sent < 0) return errno == EAGAIN ? 0 : errno;
+  unsent.erase(0, sent);
+  if (unsent.empty()) unsent.shrink_to_fit();
+  return 0;
 }
 
 }  // namespace seawall::lab::traffic

@@ -16,11 +16,13 @@ NetworkNamespace open_namespace(const Path& file);
 UniqueFd listen_on(const Path& network_namespace, const Endpoint& endpoint);
 UniqueFd datagram_socket_to(const Path& network_namespace, const Endpoint& peer);
 /// Bound to `source`, and not yet connected.
-UniqueFd stream_socket_from(const Path& network_namespace, const IpAddress& source);
+UniqueFd stream_socket_from(const NetworkNamespace& network, const IpAddress& source);
 
 /// Both return 0, or errno. A non-blocking stream socket gives EINPROGRESS.
 int connect_to(int fd, const Endpoint& peer);
 int bind_to(int fd, const Endpoint& own);
 Endpoint local_endpoint(int fd);
+/// Sends what the socket takes, and removes that from `unsent`. Returns 0, or errno if the socket has failed.
+int send_some(int fd, std::string& unsent);
 
 }  // namespace seawall::lab::traffic

@@ -33,7 +33,9 @@ struct Traffic::Parts {
   std::vector<scenario::Spread> service_ms{stage.origins.size(), scenario.origins.service_ms};
 
   LoopThread probing{recorder};
-  Dialer dialer{probing.loop(), destination_of(stage, scenario.clients.tls)};
+  Poller poller;
+  ReadWatch polling{probing.loop(), poller.fd(), [this] { poller.poll(); }};
+  Dialer dialer{poller, destination_of(stage, scenario.clients.tls)};
   Prober prober{stage, dialer, markers, recorder};
   std::optional<Knocker> knocker;
   std::optional<Ticker> probe_ticker;

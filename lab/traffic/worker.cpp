@@ -3,7 +3,6 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
-#include <boost/asio/io_context.hpp>
 #include <thread>
 
 #include "lab/history/described.hpp"
@@ -27,12 +26,11 @@ double round_rps(const scenario::Scenario& scenario, double scale) {
 /// Its own slots are numbered from 0, taking its parts in turn.
 class Worker {
  public:
-  Worker(Loop& loop, const WorkerPlan& plan, history::Recorder& recorder)
-      : loop_(loop),
-        plan_(plan),
+  Worker(const WorkerPlan& plan, history::Recorder& recorder)
+      : plan_(plan),
         scenario_(scenario::parse_scenario(plan.scenario, "the worker's plan")),
         board_(plan.board),
-        dialer_(loop, plan.destination),
+        dialer_(poller_, plan.destination),
         scanner_(plan.hidden, plan.destination.service, scenario_.clients.tls),
         clients_(scenario_, dialer_, scanner_, recorder, *board_, plan.number * kNumbersEach + 1),
         round_rps_(round_rps(scenario_, plan.scale)),
@@ -42,23 +40,25 @@ class Worker {
     for (const PoolPlan& pool : plan.pools) {
       scenario::Merchants settings = scenario_.merchants[pool.group];
       settings.rps = pool.rps;
-      merchants_.emplace_back(settings, pool.host,
-                              Merchant::Pool{kMerchantRequests + pool.number * kNumbersEach, pool.most_connections},
-                              Random(scenario_.seed, fmt::format("merchant {}", pool.number)), clients_);
+      merchants_.emplace_back(
+          settings, pool.host,
+          Merchant::Pool{kMerchantRequests + pool.number * kNumbersEach, pool.most_connections},
+          Random(scenario_.seed, fmt::format("merchant {}", pool.number)), clients_);
     }
     for (const BotPlan& bots : plan.bots) {
-      bots_.emplace_back(scenario_.attacks[bots.attack], scenario_.clients, bots.connections_per_s, bots.hosts, bots.most_connections,
-                         Random(scenario_.seed, fmt::format("bots {} {}", bots.attack, plan.number)), dialer_, recorder);
+      bots_.emplace_back(scenario_.attacks[bots.attack], scenario_.clients, bots.connections_per_s,
+                         bots.hosts, bots.most_connections,
+                         Random(scenario_.seed, fmt::format("bots {} {}", bots.attack, plan.number)), dialer_,
+                         recorder);
     }
   }
 
   /// Waking costs more than a request does, so no packet wakes it.
   void run() {
-    const auto busy = asio::make_work_guard(loop_);
     while (!finished_) {
       const Instant now = Clock::now();
-      tick(now);
-      loop_.poll();
+      poller_.poll();
+      tick(Clock::now());
       std::this_thread::sleep_until(now + plan_.turn);
     }
   }
@@ -92,14 +92,17 @@ class Worker {
   // This round alone waits for answers. It is not scored, and a storm of handshakes would only feed itself.
   void open_connections(Instant now) {
     if (plan_.parts.empty()) return;
-    const double most_unfinished = 1 + kOpeningWindowSeconds * round_rps_ * plan_.parts.size() / plan_.part_count;
-    for (; rank_of(slots_used_) < initial_connections_ && turn_of(slots_used_, started_) <= now; ++slots_used_) {
+    const double most_unfinished =
+        1 + kOpeningWindowSeconds * round_rps_ * plan_.parts.size() / plan_.part_count;
+    for (; rank_of(slots_used_) < initial_connections_ && turn_of(slots_used_, started_) <= now;
+         ++slots_used_) {
       if (clients_.unfinished() >= most_unfinished) {
         started_ += now - turn_of(slots_used_, started_);
         return;
       }
       const SourceHost& host = part_of(slots_used_).hosts[slots_used_ / plan_.parts.size()];
-      clients_.send({now, slots_used_, host, kOpeningRequests + rank_of(slots_used_), 1, history::Purpose::opening});
+      clients_.send(
+          {now, slots_used_, host, kOpeningRequests + rank_of(slots_used_), 1, history::Purpose::opening});
     }
   }
 
@@ -130,7 +133,7 @@ class Worker {
     finished_ = all_closed && clients_.unfinished() == 0;
   }
 
-  Loop& loop_;
+  Poller poller_;
   const WorkerPlan& plan_;
   scenario::Scenario scenario_;
   SharedBoard board_;
@@ -168,8 +171,7 @@ int worker_main(const Path& plan_file) {
     allow_descriptors_up_to_the_limit();
     // Real clients have processors of their own. If this is refused, the checks still notice lateness.
     if (plan.bots.empty()) setpriority(PRIO_PROCESS, 0, kClientNiceness);
-    Loop loop;
-    Worker(loop, plan, recorder).run();
+    Worker(plan, recorder).run();
     return 0;
   } catch (const std::exception& error) {
     recorder.add(history::LabFailure{Clock::now(), fmt::format("a client worker failed: {}", error.what())});

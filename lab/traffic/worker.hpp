@@ -46,7 +46,8 @@ struct WorkerPlan {
   std::vector<BotPlan> bots;
 };
 BOOST_DESCRIBE_STRUCT(WorkerPlan, (),
-                      (scenario, scale, out, board, destination, hidden, number, turn, part_count, parts, pools, bots))
+                      (scenario, scale, out, board, destination, hidden, number, turn, part_count, parts,
+                       pools, bots))
 
 /// The whole of a worker process. Returns its exit code.
 int worker_main(const Path& plan);

@@ -25,13 +25,15 @@ void plan_clients(const Population& population, const Stage& stage, Plans& plans
 }
 
 /// A large merchant is split over several workers, and small ones share one.
-void plan_merchants(const scenario::Scenario& scenario, double scale, const Population& population, const Stage& stage, Plans& plans) {
+void plan_merchants(const scenario::Scenario& scenario, double scale, const Population& population,
+                    const Stage& stage, Plans& plans) {
   auto host = population.merchants().begin();
   size_t number = 0;
   for (size_t group = 0; group < scenario.merchants.size(); ++group) {
     const scenario::Merchants& merchants = scenario.merchants[group];
     const double rps = merchants.rps / scale;
-    const double workers_each = std::max(rps / kMerchantRpsPerWorker, rps / merchants.rps_per_connection / kPooledPerWorker);
+    const double workers_each =
+        std::max(rps / kMerchantRpsPerWorker, rps / merchants.rps_per_connection / kPooledPerWorker);
     const size_t pieces = std::ceil(workers_each);
     const size_t together = std::clamp<double>(1 / workers_each, 1, merchants.count);
     size_t placed = 0;
@@ -45,17 +47,21 @@ void plan_merchants(const scenario::Scenario& scenario, double scale, const Popu
   }
 }
 
-void plan_bots(const scenario::Scenario& scenario, double scale, const Population& population, const Stage& stage, Plans& plans) {
+void plan_bots(const scenario::Scenario& scenario, double scale, const Population& population,
+               const Stage& stage, Plans& plans) {
   WorkerPlan plan;
   double connections = 0;
   for (size_t index = 0; index < scenario.attacks.size(); ++index) {
     const scenario::Attack& attack = scenario.attacks[index];
     BotPlan bots{.attack = index, .most_connections = kBotsPerWorker / scenario.attacks.size()};
-    std::ranges::copy_if(population.bots(index), std::back_inserter(bots.hosts),
-                         [&](const SourceHost& host) { return host.witness(stage.witnesses) == stage.witness; });
+    std::ranges::copy_if(population.bots(index), std::back_inserter(bots.hosts), [&](const SourceHost& host) {
+      return host.witness(stage.witnesses) == stage.witness;
+    });
     if (bots.hosts.empty()) continue;
-    bots.connections_per_s = attack.connections_per_s / scale * bots.hosts.size() / population.bots(index).size();
-    connections += bots.connections_per_s * std::max(0.0, std::min(attack.end_s, scenario.duration_s) - attack.start_s);
+    bots.connections_per_s =
+        attack.connections_per_s / scale * bots.hosts.size() / population.bots(index).size();
+    connections +=
+        bots.connections_per_s * std::max(0.0, std::min(attack.end_s, scenario.duration_s) - attack.start_s);
     plan.bots.push_back(std::move(bots));
   }
   const size_t workers = std::ceil(std::min(connections / kBotsPerWorker, kMostBotWorkers));

@@ -78,7 +78,7 @@ Bench::Bench(Flaw flaw, const scenario::Overrides& settings)
   boundary.emplace(stage, scenario.clients.tls, 1, population, recorder);
   application.emplace(loop, scenario, 0, stage.origins[0], recorder);
   gateway.emplace(stage.service, stage.origins[0].application, flaw, stage.service_ca);
-  dialer.emplace(loop, traffic::destination_of(stage, scenario.clients.tls));
+  dialer.emplace(poller, traffic::destination_of(stage, scenario.clients.tls));
   scanner_.emplace(stage.hidden, stage.service, scenario.clients.tls);
   clients_.emplace(scenario, *dialer, *scanner_, recorder, board_, 1);
 }

@@ -8,6 +8,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "base/loop.hpp"
 #include "crooked_gateway.hpp"
 #include "lab/checks/judge.hpp"
 #include "lab/traffic/application.hpp"
@@ -49,6 +50,7 @@ class Bench {
   TempDirectory directory;
   history::Recorder recorder{directory.path(), "bench"};
   Loop loop;
+  traffic::Poller poller;
   traffic::Stage stage;
   traffic::Population population;
   std::optional<CrookedGateway> gateway;
@@ -64,6 +66,7 @@ class Bench {
 
   NetworkNamespace home_ = NetworkNamespace::current();
   NetworkNamespace namespace_ = NetworkNamespace::create();
+  ReadWatch polling_{loop, poller.fd(), [this] { poller.poll(); }};
   UniqueFd capture_;
   std::optional<ReadWatch> capture_watch_;
   std::optional<traffic::LeakScanner> scanner_;
