@@ -6,12 +6,12 @@
 #include <fmt/format.h>
 #include <sched.h>
 
-#include <boost/asio/io_context.hpp>
 #include <fstream>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/network_namespace.hpp"
-#include "lab/traffic/application.hpp"
+#include "lab/traffic/application_workers.hpp"
 #include "lab/traffic/worker.hpp"
 #include "lab/traffic/workers.hpp"
 
@@ -60,14 +60,14 @@ struct Usage {
   double resident_bytes = 0;
 };
 
-/// Of this process and its children, by name.
+/// Of the children, by name.
 std::map<std::string, Usage> usage_by_name() {
   std::map<std::string, Usage> usage;
   for (const auto& process : std::filesystem::directory_iterator("/proc")) {
     std::string line;
-    if (!std::getline(std::ifstream(process.path() / "stat"), line) || process.is_symlink()) continue;
+    if (!std::getline(std::ifstream(process.path() / "stat"), line)) continue;
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (const std::string self = std::to_string(getpid()); fields[0] != self && fields[3] != self) continue;
+    if (fields[3] != std::to_string(getpid())) continue;
     usage[fields[1]].cpu_s += (std::stod(fields[13]) + std::stod(fields[14])) / sysconf(_SC_CLK_TCK);
     usage[fields[1]].resident_bytes += std::stod(fields[23]) * getpagesize();
   }
@@ -83,7 +83,6 @@ void measure(double scale, const scenario::Overrides& overrides) {
   check_errno(setns(network.fd(), CLONE_NEWNET), "enter the benchmark's namespace");
   const Path place = fmt::format("/proc/{}/fd/{}", getpid(), network.fd());
   const TempDirectory directory;
-  std::filesystem::create_directory(directory.path() / "logs");
   const Endpoint application{*IpAddress::parse("10.7.0.2"), 8080};
   const Stage stage{.out = directory.path(),
                     .worker_command = {"/proc/self/exe", "worker"},
@@ -102,14 +101,12 @@ void measure(double scale, const scenario::Overrides& overrides) {
   Process nginx = start_nginx(stage, connections);
   use_half(cores, true);
 
-  Loop loop;
-  history::Recorder recorder(stage.out, "bench");
-  const Application serving(loop, scenario, 0, stage.origins[0], recorder);
+  const ApplicationWorkers serving(scenario, scale, 0, stage);
   const Population population(scenario, scale,
                               std::vector<SourceNetwork>{{*Prefix::parse("240.0.0.0/8"), 1}});
   const Instant began = Clock::now();
   Workers workers(scenario, scale, population, stage);
-  while (!workers.are_connected()) loop.run_for(100ms);
+  while (!workers.are_connected()) std::this_thread::sleep_for(100ms);
   fmt::print("{} connections opened in {:.1f} s\n", connections, to_seconds(Clock::now() - began));
   for (const auto& [name, usage] : usage_by_name())
     fmt::print("  {:18} {:6.0f} µs each\n", name, usage.cpu_s * 1e6 / connections);
@@ -117,11 +114,11 @@ void measure(double scale, const scenario::Overrides& overrides) {
 
   Board& board = workers.board();
   board.zero = Clock::now();
-  loop.run_for(kWarmUp);
+  std::this_thread::sleep_for(kWarmUp);
   auto before = usage_by_name();
   const double due = board.due;
   const double on_time = board.on_time;
-  loop.run_for(kMeasured);
+  std::this_thread::sleep_for(kMeasured);
   const double requests = board.due - due;
   fmt::print("{:.0f} requests/s, {:.2f}% on time\n", requests / to_seconds(kMeasured),
              100 * (board.on_time - on_time) / requests);

@@ -1,18 +1,8 @@
 #include "lab/traffic/application.hpp"
 
-#include <fmt/format.h>
+#include <absl/strings/str_cat.h>
 
-#include <boost/asio/as_tuple.hpp>
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/asio/write.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
-#include <list>
-
+#include "base/error.hpp"
 #include "lab/traffic/answer.hpp"
 #include "lab/traffic/draws.hpp"
 #include "lab/traffic/payment.hpp"
@@ -21,11 +11,6 @@
 namespace seawall::lab::traffic {
 namespace {
 
-namespace web = boost::beast::http;
-using asio::ip::tcp;
-using Request = web::request<web::string_body>;
-
-constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
 constexpr size_t kMaxBodyBytes = size_t{256} << 20;
 /// A cut answer passes for a whole one most easily when no length is declared.
 constexpr double kChunkedShare = 0.2;
@@ -41,105 +26,153 @@ Style draw_style(const scenario::Origins& settings, bool takes_gzip, Random& ran
   return Style::plain;
 }
 
+std::string frame(Answer::Message answer, const HttpMessage& request, bool chunked) {
+  std::string text = std::move(answer.head);
+  if (!request.keep_alive) text += "Connection: close\r\n";
+  if (chunked) {
+    absl::StrAppend(&text, "Transfer-Encoding: chunked\r\n\r\n", absl::Hex(answer.body.size()), "\r\n",
+                    answer.body, "\r\n0\r\n\r\n");
+  } else {
+    absl::StrAppend(&text, "Content-Length: ", answer.body.size(), "\r\n\r\n");
+    if (request.method != "HEAD") text += answer.body;
+  }
+  return text;
+}
+
 }  // namespace
 
-struct Application::Server {
-  static asio::awaitable<void> accept(std::shared_ptr<Server> self) {
-    while (self->acceptor.is_open()) {
-      auto [error, socket] = co_await self->acceptor.async_accept(kAwait);
-      if (error || !self->acceptor.is_open()) continue;
-      const auto place = self->sockets.insert(self->sockets.end(), std::move(socket));
-      asio::co_spawn(place->get_executor(), self->serve(*place),
-                     [self, place](const std::exception_ptr&) { self->sockets.erase(place); });
+/// It reads a request, works on it, and writes the answer, and only then reads again.
+class Application::Connection final : public Poller::Watcher {
+ public:
+  Connection(Application& application, UniqueFd socket, int gateway)
+      : application_(application), socket_(std::move(socket)), gateway_(gateway) {
+    application_.poller_.add(socket_.get(), *this);
+  }
+  ~Connection() { application_.poller_.remove(socket_.get()); }
+
+  void finish_working() {
+    working_ = false;
+    proceed();
+  }
+
+  std::list<Connection>::iterator place;
+
+ private:
+  void on_ready(bool ended) override {
+    readable_ = true;
+    peer_ended_ |= ended;
+    proceed();
+  }
+
+  void proceed() {
+    if (!working_ && !exchange()) application_.connections_.erase(place);
+  }
+
+  /// Returns whether the connection goes on.
+  bool exchange() {
+    if (send_some(socket_.get(), unsent_) != 0) return false;
+    if (!unsent_.empty()) return true;
+    if (!keep_alive_) return false;
+    try {
+      while (!reader_.parse()) {
+        if (!readable_) return true;
+        if (!receive()) return false;
+      }
+    } catch (const Error&) {
+      return false;
     }
+    const HttpMessage request = reader_.take();
+    auto [due, answer] = application_.serve(request, gateway_);
+    application_.working_.emplace(due, this);
+    unsent_ = std::move(answer);
+    keep_alive_ = request.keep_alive;
+    return working_ = true;
   }
 
-  asio::awaitable<void> serve(tcp::socket& socket) {
-    const int gateway = gateway_at(socket);
-    boost::beast::flat_buffer buffer;
-    asio::steady_timer working(socket.get_executor());
-    for (bool keep_alive = true; keep_alive && socket.is_open();) {
-      web::request_parser<web::string_body> parser;
-      parser.body_limit(kMaxBodyBytes);
-      co_await web::async_read(socket, buffer, parser, asio::use_awaitable);
-      history::Receipt receipt{.at = Clock::now(), .origin = origin, .gateway = gateway};
-      const std::string response = answer(parser.get(), receipt);
-      recorder.add(receipt);
-
-      working.expires_at(receipt.at + receipt.service);
-      co_await working.async_wait(asio::use_awaitable);
-      co_await asio::async_write(socket, asio::buffer(response), asio::use_awaitable);
-      keep_alive = parser.get().keep_alive();
-    }
+  bool receive() {
+    std::array<char, 32768> buffer;
+    const ssize_t read = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    readable_ = read == buffer.size() || (read > 0 && peer_ended_);
+    if (read <= 0) return read < 0 && errno == EAGAIN;
+    reader_.unparsed().append(buffer.data(), read);
+    return true;
   }
 
-  [[nodiscard]] int gateway_at(const tcp::socket& socket) const {
-    boost::system::error_code gone;
-    const auto found =
-        gateways.find(IpAddress::from_v4(socket.remote_endpoint(gone).address().to_v4().to_uint()));
-    return found == gateways.end() ? history::kNoGateway : found->second;
-  }
-
-  std::string answer(const Request& request, history::Receipt& receipt) {
-    const Trace trace = Trace::from_field(request[kTraceField]).value_or(Trace());
-    const bool is_payment = trace.sender != history::Sender::other;
-    const bool takes_gzip = request[web::field::accept_encoding].find("gzip") != std::string_view::npos;
-    const Style style = is_payment ? draw_style(settings, takes_gzip, random) : Style::plain;
-    const Answer answer(request_hash(request.method_string(), request.target(), request.body()),
-                        secret_number(), style);
-    const size_t bytes = is_payment ? std::min<double>(draw(response_bytes, random), kMaxBodyBytes) : 0;
-    const Answer::Message message = answer.message(bytes, own);
-
-    receipt.sender = trace.sender;
-    receipt.request = trace.request;
-    receipt.attempt = trace.attempt;
-    receipt.client_machine = trace.machine;
-    receipt.hash = answer.request_hash();
-    receipt.nonce = answer.nonce();
-    receipt.status = answer.status();
-    receipt.body_bytes = message.checked_bytes;
-    receipt.leak = answer.leak();
-    receipt.look_alike = answer.is_look_alike();
-    receipt.declined = style == Style::declined;
-    if (!receipt.declined) receipt.service = from_seconds(draw(settings.service_ms, random) / 1000);
-
-    const std::string_view closing = request.keep_alive() ? "" : "Connection: close\r\n";
-    if (is_payment && random.chance(kChunkedShare)) {
-      return fmt::format("{}{}Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n0\r\n\r\n", message.head,
-                         closing, message.body.size(), message.body);
-    }
-    return fmt::format("{}{}Content-Length: {}\r\n\r\n{}", message.head, closing, message.body.size(),
-                       request.method() == web::verb::head ? "" : message.body);
-  }
-
-  tcp::acceptor acceptor;
-  history::Recorder& recorder;
-  int origin;
-  Endpoint own;
-  std::map<IpAddress, int> gateways;
-  scenario::Origins settings;
-  scenario::Spread response_bytes;
-  Random random;
-  std::list<tcp::socket> sockets;
+  Application& application_;
+  UniqueFd socket_;
+  int gateway_;
+  RequestReader reader_;
+  std::string unsent_;
+  bool readable_ = false;
+  bool peer_ended_ = false;
+  bool working_ = false;
+  bool keep_alive_ = true;
 };
 
-Application::Application(Loop& loop, const scenario::Scenario& scenario, int origin, const OriginStage& stage,
-                         history::Recorder& recorder)
-    : server_(std::make_shared<Server>(Server{
-          tcp::acceptor(loop, tcp::v4(), listen_on(stage.network_namespace, stage.application).release()),
-          recorder, origin, stage.application, stage.gateways, scenario.origins,
-          scenario.clients.response_bytes, Random(scenario.seed, fmt::format("application {}", origin))})) {
-  asio::co_spawn(loop, Server::accept(server_), asio::detached);
+Application::Application(Poller& poller, const scenario::Scenario& scenario, int origin, OriginStage stage,
+                         Random random, history::Recorder& recorder)
+    : poller_(poller),
+      settings_(scenario.origins),
+      response_bytes_(scenario.clients.response_bytes),
+      origin_(origin),
+      stage_(std::move(stage)),
+      random_(random),
+      recorder_(recorder),
+      listener_(listen_on(stage_.network_namespace, stage_.application)) {
+  poller_.add(listener_.get(), *this);
 }
 
 Application::~Application() {
-  boost::system::error_code ignored;
-  ignored = server_->acceptor.close(ignored);
-  for (tcp::socket& socket : server_->sockets) ignored = socket.close(ignored);
+  poller_.remove(listener_.get());
 }
 
-void Application::set_service_time(scenario::Spread service_ms) {
-  server_->settings.service_ms = service_ms;
+Instant Application::tick(Instant now) {
+  while (!working_.empty() && working_.top().first <= now) {
+    Connection* const connection = working_.top().second;
+    working_.pop();
+    connection->finish_working();
+  }
+  return working_.empty() ? Instant::max() : working_.top().first;
+}
+
+void Application::on_ready(bool /*ended*/) {
+  while (std::optional<Accepted> accepted = accept_on(listener_.get())) {
+    const auto gateway = stage_.gateways.find(accepted->peer);
+    const auto place =
+        connections_.emplace(connections_.end(), *this, std::move(accepted->socket),
+                             gateway == stage_.gateways.end() ? history::kNoGateway : gateway->second);
+    place->place = place;
+  }
+}
+
+std::pair<Instant, std::string> Application::serve(const HttpMessage& request, int gateway) {
+  const Instant now = Clock::now();
+  const Trace trace = Trace::from_field(request.field(kTraceField)).value_or(Trace());
+  const bool is_payment = trace.sender != history::Sender::other;
+  const bool takes_gzip = request.field("Accept-Encoding").find("gzip") != std::string_view::npos;
+  const Style style = is_payment ? draw_style(settings_, takes_gzip, random_) : Style::plain;
+  const Answer answer(request_hash(request.method, request.target(), request.body), nonces_(), style);
+  const size_t bytes = is_payment ? std::min<double>(draw(response_bytes_, random_), kMaxBodyBytes) : 0;
+  Answer::Message message = answer.message(bytes, stage_.application);
+  const bool declined = style == Style::declined;
+  const Duration service = declined ? Duration() : from_seconds(draw(settings_.service_ms, random_) / 1000);
+
+  recorder_.add(history::Receipt{.at = now,
+                                 .origin = origin_,
+                                 .sender = trace.sender,
+                                 .request = trace.request,
+                                 .attempt = trace.attempt,
+                                 .hash = answer.request_hash(),
+                                 .nonce = answer.nonce(),
+                                 .status = answer.status(),
+                                 .body_bytes = static_cast<std::uint32_t>(message.checked_bytes),
+                                 .service = service,
+                                 .leak = answer.leak(),
+                                 .gateway = gateway,
+                                 .declined = declined,
+                                 .look_alike = answer.is_look_alike(),
+                                 .client_machine = trace.machine});
+  return {now + service, frame(std::move(message), request, is_payment && random_.chance(kChunkedShare))};
 }
 
 }  // namespace seawall::lab::traffic

@@ -2,29 +2,50 @@
 // so whatever the mesh repeats, reorders or lets through too fast is in the history.
 #pragma once
 
-#include <memory>
+#include <list>
+#include <queue>
 
-#include "base/loop.hpp"
+#include "base/random.hpp"
 #include "lab/history/recorder.hpp"
 #include "lab/scenario/scenario.hpp"
+#include "lab/traffic/http_reader.hpp"
+#include "lab/traffic/poller.hpp"
 #include "lab/traffic/stage.hpp"
 
 namespace seawall::lab::traffic {
 
-class Application {
+class Application final : private Poller::Watcher {
  public:
-  /// Listens at once. Destroying it closes every connection.
-  Application(Loop& loop, const scenario::Scenario& scenario, int origin, const OriginStage& stage,
-              history::Recorder& recorder);
+  /// Listens at once, beside any others on that port. Destroying it closes every connection.
+  Application(Poller& poller, const scenario::Scenario& scenario, int origin, OriginStage stage,
+              Random random, history::Recorder& recorder);
   Application(const Application&) = delete;
   Application& operator=(const Application&) = delete;
   ~Application();
 
-  void set_service_time(scenario::Spread service_ms);
+  void set_service_time(scenario::Spread service_ms) { settings_.service_ms = service_ms; }
+  /// Sends the answers that are due, and returns when the next one is.
+  Instant tick(Instant now);
 
  private:
-  struct Server;
-  std::shared_ptr<Server> server_;
+  class Connection;
+  using Due = std::pair<Instant, Connection*>;
+
+  void on_ready(bool ended) override;
+  /// Records the request, and returns its answer and when that is due.
+  std::pair<Instant, std::string> serve(const HttpMessage& request, int gateway);
+
+  Poller& poller_;
+  scenario::Origins settings_;
+  scenario::Spread response_bytes_;
+  int origin_;
+  OriginStage stage_;
+  Random random_;
+  Random nonces_{secret_number()};
+  history::Recorder& recorder_;
+  UniqueFd listener_;
+  std::list<Connection> connections_;
+  std::priority_queue<Due, std::vector<Due>, std::greater<>> working_;
 };
 
 }  // namespace seawall::lab::traffic

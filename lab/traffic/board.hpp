@@ -1,4 +1,5 @@
-// Memory that the lab's main process shares with its workers: its orders, and their running totals.
+// What ties the lab's main process to its workers: a plan for each, and shared memory for its orders and
+// their running totals.
 #pragma once
 
 #include <array>
@@ -6,8 +7,10 @@
 #include <boost/interprocess/mapped_region.hpp>
 
 #include "base/files.hpp"
+#include "base/process.hpp"
 #include "base/time.hpp"
 #include "lab/traffic/schedule.hpp"
+#include "lab/traffic/stage.hpp"
 
 namespace seawall::lab::traffic {
 
@@ -24,16 +27,23 @@ struct Board {
   std::atomic<std::uint64_t> on_time;
 };
 
-class SharedBoard {
- public:
-  /// Makes the file if there is none.
-  explicit SharedBoard(const Path& file);
+/// Makes the file, of zeros, if there is none.
+boost::interprocess::mapped_region map_shared(const Path& file, size_t bytes);
 
-  Board& operator*() const { return *static_cast<Board*>(region_.get_address()); }
-  Board* operator->() const { return &**this; }
+template <class Memory>
+class Shared {
+ public:
+  explicit Shared(const Path& file) : region_(map_shared(file, sizeof(Memory))) {}
+
+  Memory& operator*() const { return *static_cast<Memory*>(region_.get_address()); }
+  Memory* operator->() const { return &**this; }
 
  private:
   boost::interprocess::mapped_region region_;
 };
+
+/// Writes `plan` to `file`, and starts a worker process on it.
+Process start_worker(const Stage& stage, const Path& file, std::string_view plan);
+Path workers_log(const Stage& stage);
 
 }  // namespace seawall::lab::traffic

@@ -15,10 +15,11 @@ void enable(int fd, int level, int option) {
   check_errno(setsockopt(fd, level, option, &on, sizeof on), "set a socket option");
 }
 
-/// `option` is enabled first.
-UniqueFd bound_stream_socket(const NetworkNamespace& network, const Endpoint& own, int level, int option) {
+/// `options`, each with its level, are enabled first.
+UniqueFd bound_stream_socket(const NetworkNamespace& network, const Endpoint& own,
+                             std::initializer_list<std::pair<int, int>> options) {
   UniqueFd fd = network.open_socket(SOCK_STREAM);
-  enable(fd.get(), level, option);
+  for (const auto [level, option] : options) enable(fd.get(), level, option);
   enable(fd.get(), IPPROTO_IP, IP_FREEBIND);
   enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
   if (bind_to(fd.get(), own) != 0) check_errno(-1, "bind to " + own.to_string());
@@ -34,7 +35,8 @@ NetworkNamespace open_namespace(const Path& file) {
 }
 
 UniqueFd listen_on(const Path& network_namespace, const Endpoint& endpoint) {
-  UniqueFd fd = bound_stream_socket(open_namespace(network_namespace), endpoint, SOL_SOCKET, SO_REUSEADDR);
+  UniqueFd fd = bound_stream_socket(open_namespace(network_namespace), endpoint,
+                                    {{SOL_SOCKET, SO_REUSEADDR}, {SOL_SOCKET, SO_REUSEPORT}});
   check_errno(listen(fd.get(), SOMAXCONN), "listen");
   return fd;
 }
@@ -46,7 +48,15 @@ UniqueFd datagram_socket_to(const Path& network_namespace, const Endpoint& peer)
 }
 
 UniqueFd stream_socket_from(const NetworkNamespace& network, const IpAddress& source) {
-  return bound_stream_socket(network, {source, 0}, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+  return bound_stream_socket(network, {source, 0}, {{IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT}});
+}
+
+std::optional<Accepted> accept_on(int listener) {
+  SocketAddress address;
+  socklen_t size = address.capacity();
+  const int fd = accept4(listener, address.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (fd < 0 && errno == EAGAIN) return std::nullopt;
+  return Accepted{UniqueFd(check_errno(fd, "accept a connection")), from_asio(address).address};
 }
 
 int connect_to(int fd, const Endpoint& peer) {

@@ -3,7 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/error.hpp"
-#include "lab/traffic/application.hpp"
+#include "lab/traffic/application_workers.hpp"
 #include "lab/traffic/boundary.hpp"
 #include "lab/traffic/knocker.hpp"
 #include "lab/traffic/loop_thread.hpp"
@@ -27,10 +27,7 @@ struct Traffic::Parts {
                     recorder};
   Markers markers{stage.markers, stage.witness, stage.witnesses};
 
-  // A receipt's time is evidence, so the applications have a thread to themselves.
-  LoopThread serving{recorder};
-  std::vector<std::optional<Application>> applications{stage.origins.size()};
-  std::vector<scenario::Spread> service_ms{stage.origins.size(), scenario.origins.service_ms};
+  std::map<int, ApplicationWorkers> applications;  // of the origins on this machine
 
   LoopThread probing{recorder};
   Poller poller;
@@ -54,12 +51,14 @@ struct Traffic::Parts {
 Traffic::Traffic(const scenario::Scenario& scenario, double scale, const Population& population, Stage stage,
                  history::Recorder& recorder)
     : parts_(new Parts{scenario, scale, population, std::move(stage), recorder}) {
-  for (size_t origin = 0; origin < parts_->applications.size(); ++origin)
-    set_application_running(origin, true);
+  for (int origin = 0; const OriginStage& place : parts_->stage.origins) {
+    if (!place.network_namespace.empty())
+      parts_->applications.try_emplace(origin, scenario, scale, origin, parts_->stage);
+    ++origin;
+  }
 }
 
 Traffic::~Traffic() {
-  parts_->serving.stop();
   parts_->probing.stop();
   parts_->watching.stop();
 }
@@ -140,23 +139,11 @@ void Traffic::change_demand(std::optional<double> rps, std::optional<double> con
 }
 
 void Traffic::set_service_time(int origin, scenario::Spread service_ms) {
-  parts_->serving.call([&] {
-    parts_->service_ms.at(origin) = service_ms;
-    if (auto& application = parts_->applications[origin]) application->set_service_time(service_ms);
-  });
+  if (parts_->applications.contains(origin)) parts_->applications.at(origin).set_service_time(service_ms);
 }
 
 void Traffic::set_application_running(int origin, bool running) {
-  Parts& parts = *parts_;
-  if (parts.stage.origins.at(origin).network_namespace.empty()) return;
-  parts.serving.call([&] {
-    std::optional<Application>& application = parts.applications[origin];
-    if (!running) return application.reset();
-    if (application) return;
-    application.emplace(parts.serving.loop(), parts.scenario, origin, parts.stage.origins[origin],
-                        parts.recorder);
-    application->set_service_time(parts.service_ms[origin]);
-  });
+  if (parts_->applications.contains(origin)) parts_->applications.at(origin).set_running(running);
 }
 
 void Traffic::probe_hard(int site) {

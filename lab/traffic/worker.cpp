@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "lab/history/described.hpp"
+#include "lab/traffic/application_workers.hpp"
 #include "lab/traffic/bots.hpp"
 #include "lab/traffic/clients.hpp"
 #include "lab/traffic/merchant.hpp"
@@ -136,7 +137,7 @@ class Worker {
   Poller poller_;
   const WorkerPlan& plan_;
   scenario::Scenario scenario_;
-  SharedBoard board_;
+  Shared<Board> board_;
   Dialer dialer_;
   LeakScanner scanner_;
   Clients clients_;
@@ -163,12 +164,14 @@ void allow_descriptors_up_to_the_limit() {
 }  // namespace
 
 int worker_main(const Path& plan_file) {
+  allow_descriptors_up_to_the_limit();
+  history::Json json = history::Json::parse(read_file(plan_file));
+  if (run_application_worker(json)) return 0;
   WorkerPlan plan;
-  history::decode(history::Json::parse(read_file(plan_file)), plan);
+  history::decode(std::exchange(json, {}), plan);
   prctl(PR_SET_NAME, plan.bots.empty() ? "lab-clients" : "lab-bots");
   history::Recorder recorder(plan.out, fmt::format("clients-{}", plan.number));
   try {
-    allow_descriptors_up_to_the_limit();
     // Real clients have processors of their own. If this is refused, the checks still notice lateness.
     if (plan.bots.empty()) setpriority(PRIO_PROCESS, 0, kClientNiceness);
     Worker(plan, recorder).run();

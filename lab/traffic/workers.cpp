@@ -74,7 +74,7 @@ void plan_bots(const scenario::Scenario& scenario, double scale, const Populatio
 
 Workers::Workers(const scenario::Scenario& scenario, double scale, const Population& population,
                  const Stage& stage)
-    : board_(directory_.path() / "board"), log_(stage.out / "logs/workers.log") {
+    : board_(directory_.path() / "board"), log_(workers_log(stage)) {
   const size_t slots = initial_connections(scenario, scale);
   openings_ = (slots + stage.witnesses - 1 - stage.witness) / stage.witnesses;
   board_->openings_left = last_left_ = openings_;
@@ -97,10 +97,7 @@ Workers::Workers(const scenario::Scenario& scenario, double scale, const Populat
     plan.turn = turn;
     plan.part_count = population.parts();
     const Path file = directory_.path() / fmt::format("plan-{}.json", plan.number);
-    write_file(file, history::encode(plan).dump());
-    Command command{.arguments = stage.worker_command, .output = log_};
-    command.arguments.push_back(file);
-    processes_.emplace_back(command);
+    processes_.push_back(start_worker(stage, file, history::encode(plan).dump()));
   }
   patience_until_ = Clock::now() + kPatience;
 }

@@ -19,7 +19,7 @@ class Workers {
 
  private:
   TempDirectory directory_;
-  SharedBoard board_;
+  Shared<Board> board_;
   Path log_;
   std::vector<Process> processes_;
   std::uint64_t openings_ = 0;

@@ -76,7 +76,7 @@ Bench::Bench(Flaw flaw, const scenario::Overrides& settings)
       check_errno(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK, htons(ETH_P_IP)), "capture packets"));
   capture_watch_.emplace(loop, capture_.get(), [this] { read_packets(); });
   boundary.emplace(stage, scenario.clients.tls, 1, population, recorder);
-  application.emplace(loop, scenario, 0, stage.origins[0], recorder);
+  application.emplace(poller, scenario, 0, stage.origins[0], Random(scenario.seed), recorder);
   gateway.emplace(stage.service, stage.origins[0].application, flaw, stage.service_ca);
   dialer.emplace(poller, traffic::destination_of(stage, scenario.clients.tls));
   scanner_.emplace(stage.hidden, stage.service, scenario.clients.tls);
@@ -87,7 +87,6 @@ Bench::~Bench() {
   capture_watch_.reset();
   clients_.reset();
   application.reset();
-  loop.poll();  // lets go of a connection that was just being accepted, on which the gateway would wait
   setns(home_.fd(), CLONE_NEWNET);
 }
 

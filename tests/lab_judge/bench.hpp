@@ -67,6 +67,9 @@ class Bench {
   NetworkNamespace home_ = NetworkNamespace::current();
   NetworkNamespace namespace_ = NetworkNamespace::create();
   ReadWatch polling_{loop, poller.fd(), [this] { poller.poll(); }};
+  Ticker answering_{loop, 1ms, [this](Instant now) {
+                      if (application) application->tick(now);
+                    }};
   UniqueFd capture_;
   std::optional<ReadWatch> capture_watch_;
   std::optional<traffic::LeakScanner> scanner_;
