@@ -101,8 +101,9 @@ LeakScanner::LeakScanner(std::span<const IpAddress> hidden, Endpoint service, bo
   for (const IpAddress& address : hidden) {
     for (const std::uint32_t form : {address.v4(), boost::endian::endian_reverse(address.v4())}) {
       hidden_.emplace(form, address);
-      first_bytes_[form >> 24] = true;
     }
+    const auto octet = static_cast<char>(address.v4() >> 24);
+    if (first_octets_.find(octet) == std::string::npos) first_octets_ += octet;
   }
 }
 
@@ -145,12 +146,19 @@ std::optional<history::Leak> LeakScanner::scan_text(std::string_view text, std::
 }
 
 std::optional<LeakScanner::Match> LeakScanner::find_binary(ByteView bytes, size_t from) const {
-  for (size_t offset = from; offset + 4 <= bytes.size(); ++offset) {
-    if (!first_bytes_[bytes[offset]]) continue;
-    if (const auto found = hidden_.find(load_big_u32(&bytes[offset])); found != hidden_.end())
-      return Match{offset, found->second};
+  const std::string_view text = as_text(bytes);
+  std::optional<Match> first;
+  for (const char octet : first_octets_) {
+    for (size_t at = text.find(octet, from); at != std::string_view::npos; at = text.find(octet, at + 1)) {
+      for (const size_t offset : {at - 3, at}) {  // the octet comes last in the other byte order
+        if (offset > at || offset < from || offset + 4 > bytes.size() || (first && first->offset < offset))
+          continue;
+        if (const auto found = hidden_.find(load_big_u32(&bytes[offset])); found != hidden_.end())
+          first = Match{offset, found->second};
+      }
+    }
   }
-  return std::nullopt;
+  return first;
 }
 
 std::optional<LeakScanner::Match> LeakScanner::find_dotted(std::string_view text) const {

@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <optional>
 #include <span>
 
@@ -30,7 +29,7 @@ class LeakScanner {
   [[nodiscard]] std::optional<Match> find_dotted(std::string_view text) const;
 
   absl::flat_hash_map<std::uint32_t, IpAddress> hidden_;  // in either byte order
-  std::array<bool, 256> first_bytes_{};
+  std::string first_octets_;                              // of those addresses, which have few
   Endpoint service_;
   bool encrypted_;
 };

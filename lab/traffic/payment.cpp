@@ -1,6 +1,7 @@
 #include "lab/traffic/payment.hpp"
 
-#include <fmt/format.h>
+#include <absl/strings/str_cat.h>
+#include <fmt/compile.h>
 
 #include "base/random.hpp"
 #include "lab/traffic/text.hpp"
@@ -15,7 +16,7 @@ std::uint64_t content_of(const PaymentRequest& request) {
 }
 
 std::string body_of(const PaymentRequest& request) {
-  std::string body = fmt::format("payment={}&memo=", content_of(request));
+  std::string body = fmt::format(FMT_COMPILE("payment={}&memo="), content_of(request));
   pad(body, request.bytes - std::min(request.bytes, kRequestHeadBytes), content_of(request));
   return body;
 }
@@ -44,13 +45,16 @@ std::string PaymentRequest::text(std::string_view server_name, history::Sender s
                                  int attempt) const {
   const std::string body = body_of(*this);
   const std::string key =
-      keyed ? fmt::format("Idempotency-Key: {:016x}\r\n", Random(content_of(*this))()) : "";
-  return fmt::format(
-      "POST {} HTTP/1.1\r\nHost: {}\r\n{}{:016x}\r\n{}{}: 00-{:08x}{:08x}{:016x}-{:016x}-01\r\n"
-      "Accept-Encoding: gzip\r\nContent-Type: application/x-www-form-urlencoded\r\n"
-      "Content-Length: {}\r\n\r\n{}",
+      keyed ? fmt::format(FMT_COMPILE("Idempotency-Key: {:016x}\r\n"), Random(content_of(*this))()) : "";
+  fmt::memory_buffer head;
+  fmt::format_to(
+      fmt::appender(head),
+      FMT_COMPILE("POST {} HTTP/1.1\r\nHost: {}\r\n{}{:016x}\r\n{}{}: 00-{:08x}{:08x}{:016x}-{:016x}-01\r\n"
+                  "Accept-Encoding: gzip\r\nContent-Type: application/x-www-form-urlencoded\r\n"
+                  "Content-Length: {}\r\n\r\n"),
       kTarget, server_name, credentials_of(*this), Random(account.v4(), "token")(), key, kTraceField,
-      static_cast<int>(sender), machine, id, attempt + 1, body.size(), body);
+      static_cast<int>(sender), machine, id, attempt + 1, body.size());
+  return absl::StrCat(absl::string_view(head.data(), head.size()), body);
 }
 
 std::uint64_t PaymentRequest::hash() const {
@@ -58,7 +62,8 @@ std::uint64_t PaymentRequest::hash() const {
 }
 
 std::uint64_t request_hash(std::string_view method, std::string_view target, std::string_view body) {
-  return stable_hash(fmt::format("{} {}\n{}", method, target, body));
+  // Every machine of a run has the same program, and so the same std::hash.
+  return Random(std::hash<std::string_view>()(body) ^ stable_hash(method), target)();
 }
 
 }  // namespace seawall::lab::traffic

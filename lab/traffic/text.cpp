@@ -31,13 +31,19 @@ std::string convert(z_stream& stream, std::string_view input, int (*step)(z_stre
 
 }  // namespace
 
+// Each piece starts at a place of its own in the letters, so no part of the text can stand in for another.
 void pad(std::string& text, size_t bytes, std::uint64_t seed) {
-  Random random(seed);
-  while (text.size() < bytes) {
-    for (std::uint64_t bits = random() | (1ULL << 63); bits != 0 && text.size() < bytes; bits >>= 4) {
-      text += static_cast<char>('a' + bits % 16);
-    }
-  }
+  constexpr size_t kPieceBytes = 1024;
+  constexpr size_t kStarts = 4096;
+  static const std::string letters = [] {
+    Random random(0, "letters");
+    std::string drawn(kStarts + kPieceBytes, '\0');
+    for (char& letter : drawn) letter = static_cast<char>('a' + random.below(26));
+    return drawn;
+  }();
+  text.reserve(bytes);
+  for (Random random(seed); text.size() < bytes;)
+    text.append(letters, random.below(kStarts), std::min(kPieceBytes, bytes - text.size()));
 }
 
 std::optional<std::uint64_t> hex_number(std::string_view digits) {
