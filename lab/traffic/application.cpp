@@ -124,10 +124,14 @@ Application::Application(Poller& poller, const scenario::Scenario& scenario, int
 
 Application::~Application() {
   poller_.remove(listener_.get());
+  recorder_.add(receipts_);
 }
 
 Instant Application::tick(Instant now) {
-  while (!working_.empty() && working_.top().first <= now) {
+  if (!receipts_.empty()) recorder_.add(receipts_);
+  receipts_.clear();
+  // A request that is read meanwhile is due after `now`, so its receipt too is recorded before its answer.
+  while (!working_.empty() && working_.top().first < now) {
     Connection* const connection = working_.top().second;
     working_.pop();
     connection->finish_working();
@@ -157,21 +161,21 @@ std::pair<Instant, std::string> Application::serve(const HttpMessage& request, i
   const bool declined = style == Style::declined;
   const Duration service = declined ? Duration() : from_seconds(draw(settings_.service_ms, random_) / 1000);
 
-  recorder_.add(history::Receipt{.at = now,
-                                 .origin = origin_,
-                                 .sender = trace.sender,
-                                 .request = trace.request,
-                                 .attempt = trace.attempt,
-                                 .hash = answer.request_hash(),
-                                 .nonce = answer.nonce(),
-                                 .status = answer.status(),
-                                 .body_bytes = static_cast<std::uint32_t>(message.checked_bytes),
-                                 .service = service,
-                                 .leak = answer.leak(),
-                                 .gateway = gateway,
-                                 .declined = declined,
-                                 .look_alike = answer.is_look_alike(),
-                                 .client_machine = trace.machine});
+  receipts_.emplace_back(history::Receipt{.at = now,
+                                          .origin = origin_,
+                                          .sender = trace.sender,
+                                          .request = trace.request,
+                                          .attempt = trace.attempt,
+                                          .hash = answer.request_hash(),
+                                          .nonce = answer.nonce(),
+                                          .status = answer.status(),
+                                          .body_bytes = static_cast<std::uint32_t>(message.checked_bytes),
+                                          .service = service,
+                                          .leak = answer.leak(),
+                                          .gateway = gateway,
+                                          .declined = declined,
+                                          .look_alike = answer.is_look_alike(),
+                                          .client_machine = trace.machine});
   return {now + service, frame(std::move(message), request, is_payment && random_.chance(kChunkedShare))};
 }
 

@@ -24,7 +24,7 @@ class Application final : private Poller::Watcher {
   ~Application();
 
   void set_service_time(scenario::Spread service_ms) { settings_.service_ms = service_ms; }
-  /// Sends the answers that are due, and returns when the next one is.
+  /// Records what it has received, sends the answers that are due, and returns when the next one is.
   Instant tick(Instant now);
 
  private:
@@ -32,7 +32,7 @@ class Application final : private Poller::Watcher {
   using Due = std::pair<Instant, Connection*>;
 
   void on_ready(bool ended) override;
-  /// Records the request, and returns its answer and when that is due.
+  /// Makes a receipt, and returns its answer and when that is due.
   std::pair<Instant, std::string> serve(const HttpMessage& request, int gateway);
 
   Poller& poller_;
@@ -43,6 +43,7 @@ class Application final : private Poller::Watcher {
   Random random_;
   Random nonces_{secret_number()};
   history::Recorder& recorder_;
+  std::vector<history::Record> receipts_;  // not yet recorded
   UniqueFd listener_;
   std::list<Connection> connections_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> working_;

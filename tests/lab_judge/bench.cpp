@@ -124,6 +124,7 @@ const history::History& Bench::finish() {
   settle();
   read_packets();
   clients_.reset();
+  if (application) application->tick(Clock::now());
   boundary->record_count(Clock::now());
   recorder.add(history::Milestone{Clock::now(), history::Phase::end});
   recorder.seal();
