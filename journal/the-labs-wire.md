@@ -132,7 +132,16 @@ one thread read all that a gateway or the clients sent. An origin could not be s
 | The devices of clients, gateways and applications have a queue for each lane | A TUN sends a flow to the queue that last received it, which would be the first for all, so ten BPF instructions hash the flow instead |
 | The clients' open connections are listed on a thread of their own | The main thread did it once a second during a flood. With hundreds of thousands that would outlast the second after which a machine counts as lost |
 
-These were run only on loopback and between namespaces, so what each gains between real machines is not measured.
+Four labs on one loopback, with clients, sites, gateways and applications apart, carried 2,000 plain requests a second on 4 busy cores. Each row is one run,
+and the CPU is that of all lanes and trunk threads, with the nodes' receive paths. The last two rows differ only in how much a datagram holds.
+
+| | Datagrams a request | CPU, µs a request |
+| --- | --- | --- |
+| A datagram for each packet, and one receiving thread | 16.3 | 689 |
+| Lane to lane, in batches, with an MTU of 1,500 | 9.7 | 490 |
+| The same with 60,000 | 1.9 | 411 |
+
+A tunnel's own cost is not in those, and no run here was large enough to need the queues.
 
 ### What a request costs the wire
 
