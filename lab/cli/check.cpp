@@ -31,11 +31,11 @@ int judge_own_part(const Path& out, history::Exchange exchange) {
   const Instant began = Clock::now();
   const TempDirectory folder(out);
   exchange.folder = folder.path();
-  // The first machine may spend two minutes on the model of other policies before it begins.
-  exchange.patience = 240s;
-  checks::deal(history::MachineHistory(out), folder.path());
-  const Instant dealt = Clock::now();
-  const std::vector<int> absent = history::exchange_parts(exchange);
+  Instant dealt;
+  const std::vector<int> absent = history::exchange_parts(exchange, [&] {
+    checks::deal(history::MachineHistory(out), folder.path());
+    dealt = Clock::now();
+  });
   if (!absent.empty()) fmt::print("Could not exchange records with machine {}.\n", fmt::join(absent, ", "));
   const Instant exchanged = Clock::now();
   if (exchange.own < exchange.parts)

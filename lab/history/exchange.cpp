@@ -2,6 +2,7 @@
 // file, and the receiver confirms with a byte. After any failure the sender starts again.
 #include "lab/history/exchange.hpp"
 
+#include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/io_context.hpp>
@@ -43,20 +44,46 @@ class Exchanger {
     }
   }
 
-  std::vector<int> run() {
+  std::vector<int> run(const std::function<void()>& make_files) {
+    // While the files are being made, the kernel takes connections, which shows the others that this one
+    // lives.
+    asio::co_spawn(loop_, accept({loop_, endpoint_of(exchange_.own)}), asio::detached);
+    make_files();
+    const Instant began = Clock::now();
+    std::vector<Instant> heard(exchange_.machines.size(), began);
+    for (int other = 0; other < std::ssize(heard); ++other)
+      asio::co_spawn(loop_, watch(other, heard[other]), asio::detached);
     for (const int part : to_send_) asio::co_spawn(loop_, keep_sending(part), asio::detached);
-    if (!to_receive_.empty())
-      asio::co_spawn(loop_, accept({loop_, endpoint_of(exchange_.own)}), asio::detached);
-    const Instant deadline = Clock::now() + exchange_.patience;
-    while ((!to_send_.empty() || !to_receive_.empty()) && loop_.run_one_until(deadline) > 0) {
+
+    std::vector<int> absent;
+    while (!to_send_.empty() || !to_receive_.empty()) {
+      loop_.run_for(50ms);
+      for (int other = 0; other < std::ssize(heard); ++other) {
+        if (Clock::now() < std::min(heard[other] + exchange_.patience, began + 10 * exchange_.patience))
+          continue;
+        if (to_send_.erase(other) + to_receive_.erase(other) > 0) absent.push_back(other);
+      }
     }
-    to_send_.merge(to_receive_);
-    return {to_send_.begin(), to_send_.end()};
+    return absent;
   }
 
  private:
   [[nodiscard]] tcp::endpoint endpoint_of(int machine) const {
     return to_asio<tcp::endpoint>(exchange_.machines.at(machine));
+  }
+
+  asio::awaitable<void> pause(Duration length) {
+    asio::steady_timer timer(loop_, length);
+    co_await timer.async_wait(use_awaitable);
+  }
+
+  asio::awaitable<void> watch(int machine, Instant& heard) {
+    while (to_send_.contains(machine) || to_receive_.contains(machine)) {
+      tcp::socket socket(loop_);
+      const auto [error] = co_await socket.async_connect(endpoint_of(machine), asio::as_tuple(use_awaitable));
+      if (!error) heard = Clock::now();
+      co_await pause(exchange_.patience / 10);
+    }
   }
 
   asio::awaitable<void> keep_sending(int part) {
@@ -65,8 +92,7 @@ class Exchanger {
         co_await send(part);
       } catch (const boost::system::system_error&) {  // NOLINT(bugprone-empty-catch): it is not listening yet
       }
-      asio::steady_timer pause(loop_, 250ms);
-      co_await pause.async_wait(use_awaitable);
+      co_await pause(250ms);
     }
   }
 
@@ -131,8 +157,8 @@ Path part_file(const Path& folder, int part, int machine) {
   return part_folder(folder, part) / fmt::format("{}{}", machine, kFileExtension);
 }
 
-std::vector<int> exchange_parts(const Exchange& exchange) {
-  return Exchanger(exchange).run();
+std::vector<int> exchange_parts(const Exchange& exchange, const std::function<void()>& make_files) {
+  return Exchanger(exchange).run(make_files);
 }
 
 }  // namespace seawall::lab::history

@@ -35,8 +35,8 @@ class Parts : public testing::Test {
     for (int own = 0; own < std::ssize(machines); ++own) {
       running.push_back(std::async(std::launch::async, [&, own] {
         const TempDirectory folder(scratch.path());
-        checks::deal(history::MachineHistory(directories[own]), folder.path());
-        EXPECT_THAT(history::exchange_parts({machines, own, parts, 7, folder.path(), 60s}), IsEmpty());
+        const auto deal = [&] { checks::deal(history::MachineHistory(directories[own]), folder.path()); };
+        EXPECT_THAT(history::exchange_parts({machines, own, parts, 7, folder.path()}, deal), IsEmpty());
         if (own < parts)
           checks::write_summary(checks::summarise(folder.path(), own),
                                 directories[own] / checks::kSummaryFile);
@@ -110,7 +110,24 @@ TEST_F(Parts, AMachineThatNeverSendsItsRecordsMakesTheRunInvalid) {
   directories.pop_back();
   EXPECT_THAT(check().invalid_because, ElementsAre(HasSubstr("only 8 of 9 machines")));
 
-  EXPECT_THAT(history::exchange_parts({free_endpoints(2), 0, 1, 7, scratch.path(), 10ms}), ElementsAre(1));
+  EXPECT_THAT(history::exchange_parts({free_endpoints(2), 0, 1, 7, scratch.path(), 10ms}, [] {}),
+              ElementsAre(1));
+}
+
+TEST_F(Parts, AMachineThatIsSlowToDealIsWaitedFor) {
+  const std::vector<Endpoint> machines = free_endpoints(2);
+  std::promise<void> listening;
+  std::future<void> slow = std::async(std::launch::async, [&] {
+    history::exchange_parts({machines, 1, 1, 7, scratch.path() / "slow"}, [&] {
+      listening.set_value();
+      std::this_thread::sleep_for(3s);
+      history::FileWriter(history::part_file(scratch.path() / "slow", 0, 1)).seal();
+    });
+  });
+  listening.get_future().wait();
+  std::filesystem::create_directory(history::part_folder(scratch.path(), 0));
+  EXPECT_THAT(history::exchange_parts({machines, 0, 1, 7, scratch.path(), 2s}, [] {}), IsEmpty());
+  EXPECT_EQ(history::read_records(history::part_file(scratch.path(), 0, 1), {}), std::nullopt);
 }
 
 TEST(Survivors, AreCountedOverAllParts) {
