@@ -9,20 +9,18 @@
 
 namespace seawall::admission {
 
-/// Gives a Governor its clock, timers and datagrams.
-class Gate {
+class Gate : public Governor {
  public:
   explicit Gate(node::Node& node)
-      : governor(node.self().id, node.config(), Clock::now()),
+      : Governor(node.self().id, node.config(), secret_number(), Clock::now()),
         node_(node),
         allotment_(node.self().id, node.config()),
         wake_(node.loop(), [this](Instant) { serve(); }),
-        ticker_(node.loop(), kTickPeriod, [this](Instant) { tick(); }),
+        ticker_(node.loop(), kTickPeriod, [this](Instant) { on_tick(); }),
         staker_(node.loop(), 1s, [this](Instant) { stake_everywhere(); }) {
     node.mesh().on_receive(mesh::Topic::cap, [this](const mesh::Peer& from, ByteView payload) {
       if (const auto report = mesh::decode<Report>(payload))
-        governor.handle_report(from.id, *report, Clock::now());
-      schedule();
+        supervisor.handle_report(from.id, *report, Clock::now());
     });
     node.mesh().on_receive(mesh::Topic::attestations, [this](const mesh::Peer& from, ByteView payload) {
       const auto attestation = mesh::decode<Attestation>(payload);
@@ -33,7 +31,7 @@ class Gate {
     });
     node.mesh().on_session([this](const mesh::Peer& peer) { stake_at(peer.id); });
     node.on_reload([this] {
-      governor.reconfigure(node_.config(), Clock::now());
+      supervisor.reconfigure(node_.config(), Clock::now());
       allotment_.reconfigure(node_.config());
       review_allotment();
       stake_everywhere();
@@ -42,25 +40,24 @@ class Gate {
     review_allotment();
     node.add_need("a mesh.toml in which its siblings leave it its share",
                   [this] { return allotment_.is_whole() || !allotment_.is_disputed(); });
-    node.add_need("a share of its origin's cap", [this] { return governor.share().total() > 0; });
+    node.add_need("a share of its origin's cap", [this] { return supervisor.share().total() > 0; });
     node.add_status("cap", [this] { return status(); });
     node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
   }
 
   void schedule() {
-    if (governor.waiting() == 0) return;
-    if (const auto due = governor.next_wake()) wake_.set_no_later_than(*due);
+    if (shard.waiting() == 0) return;
+    if (const auto due = shard.next_wake(Clock::now())) wake_.set_no_later_than(*due);
   }
 
   [[nodiscard]] Duration input_lag(Instant now) const { return node_.mesh().input_lag(now); }
 
-  Governor governor;
-  std::function<void(flows::Room)> on_room;
+  Admission::Handlers handlers;
 
  private:
   void serve() {
     // The clock is read afresh for each permit: a pause in between may have ended a loan.
-    while (governor.serve_one(Clock::now())) {
+    while (shard.serve_one(Clock::now())) {
     }
     schedule();
   }
@@ -79,45 +76,47 @@ class Gate {
   void review_allotment() {
     const bool was_disputed = allotment_.is_disputed();
     allotment_.review(Clock::now());
-    governor.set_ceiling(allotment_.permits());
+    supervisor.set_ceiling(allotment_.permits());
     if (was_disputed || !allotment_.is_disputed()) return;
     spdlog::warn(
         "this origin's gateways differ in their mesh.toml, so this one keeps to {} requests a second",
         allotment_.permits());
   }
 
-  void tick() {
+  void on_tick() {
     review_allotment();
-    for (const auto& [to, report] : governor.tick(Clock::now())) {
+    const Supervisor::Orders orders = tick(Clock::now());
+    for (const auto& [to, report] : orders.reports)
       node_.mesh().send_datagram(to, mesh::Topic::cap, as_bytes(report.SerializeAsString()));
-    }
-    if (on_room) on_room(governor.door().room());
+    for (const SourceId source : orders.bans) handlers.on_ban(address_of(source), Sources::kBan);
+    std::ranges::for_each(orders.evictions, handlers.on_eviction);
     schedule();
   }
 
   [[nodiscard]] http::Json status() const {
-    return {{"share_rps", governor.share().total()},       {"home_rps", governor.share().home()},
-            {"demand_rps", std::round(governor.demand())}, {"waiting", governor.waiting()},
-            {"door_open", !governor.door().closed()},      {"granted", governor.counters().granted},
-            {"refused", governor.counters().refused},      {"shed", governor.counters().shed}};
+    return {{"share_rps", supervisor.share().total()},       {"home_rps", supervisor.share().home()},
+            {"demand_rps", std::round(supervisor.demand())}, {"waiting", shard.waiting()},
+            {"door_open", !supervisor.door().closed()},      {"granted", shard.counters().granted},
+            {"refused", shard.counters().refused},           {"shed", shard.counters().shed}};
   }
 
   void collect(node::Metrics& metrics) const {
-    const Governor::Counters& counters = governor.counters();
+    const Shard::Counters& counters = shard.counters();
     const std::string help = "Requests that asked for a permit, by outcome.";
     metrics.counter("cap_requests_total", help, counters.granted, {{"outcome", "granted"}});
     metrics.counter("cap_requests_total", help, counters.refused, {{"outcome", "refused"}});
     metrics.counter("cap_shed_total", "Requests refused because this gateway could not keep up.",
                     counters.shed);
+    metrics.counter("cap_detours_total", "Requests sent to another origin that had room.", counters.detoured);
     metrics.counter("cap_waits_total", "Requests that had to wait for a permit.", counters.waited);
     metrics.counter("cap_moved_clients_total", "Clients asked to reconnect, to even out the origins.",
                     counters.moved);
-    metrics.gauge("cap_share", "Requests a second that this gateway may send.", governor.share().total());
-    metrics.gauge("cap_demand", "Requests a second that ask for a permit, without suspects.",
-                  governor.demand());
-    metrics.gauge("cap_waiting", "Requests waiting for a permit.", governor.waiting());
+    metrics.gauge("cap_share", "Requests a second that this gateway may send.", supervisor.share().total());
+    metrics.gauge("cap_demand", "Requests a second that ask for a permit, without flooders.",
+                  supervisor.demand());
+    metrics.gauge("cap_waiting", "Requests waiting for a permit.", shard.waiting());
     metrics.gauge("cap_door_open", "1 while no new connection is turned away.",
-                  governor.door().closed() ? 0 : 1);
+                  supervisor.door().closed() ? 0 : 1);
   }
 
   node::Node& node_;
@@ -127,74 +126,85 @@ class Gate {
   Ticker staker_;
 };
 
-Permit& Permit::operator=(Permit&& other) noexcept {
-  const Permit replaced(std::exchange(gate_, std::move(other.gate_)));
-  return *this;
-}
-
 Permit::~Permit() {
   if (const auto gate = gate_.lock()) {
-    gate->governor.finish(Clock::now());
+    gate->shard.mark_read(request_, Clock::now());
     gate->schedule();
   }
 }
 
 void Permit::return_unused() {
   if (const auto gate = std::exchange(gate_, {}).lock()) {
-    gate->governor.return_unused();
+    gate->shard.return_unused(request_);
     gate->schedule();
   }
+}
+
+Place::~Place() {
+  if (const auto gate = gate_.lock()) gate->shard.finish(request_);
 }
 
 Admission::Admission(node::Node& node) : gate_(std::make_shared<Gate>(node)) {}
 Admission::~Admission() = default;
 
-void Admission::request(const IpAddress& source, Standing standing, OnDecision on_decision) {
-  auto on_permit = [this, on_decision = std::move(on_decision)](bool granted) {
-    on_decision(granted ? std::optional<Permit>(gate_) : std::nullopt);
+void Admission::set_handlers(Handlers handlers) {
+  gate_->handlers = std::move(handlers);
+}
+
+void Admission::set_conditions(Conditions conditions) {
+  gate_->supervisor.set_conditions(std::move(conditions));
+}
+
+bool Admission::admit_connection(const IpAddress& client, bool exempt) {
+  return gate_->shard.admit_connection(source_of(client), exempt, Clock::now());
+}
+
+void Admission::on_opened(std::uint64_t connection, const IpAddress& client) {
+  gate_->supervisor.sockets().open(connection, source_of(client));
+}
+
+void Admission::on_closed(std::uint64_t connection) {
+  gate_->supervisor.sockets().close(connection);
+}
+
+Decision Admission::screen(const Request& request, Instant behind_since, Duration ledger_lag) {
+  const Instant now = Clock::now();
+  return gate_->shard.screen(request, std::max({now - behind_since, ledger_lag, gate_->input_lag(now)}), now);
+}
+
+void Admission::request(const Request& request, Decision screened,
+                        std::function<void(Decision, Grant)> on_decision) {
+  auto grant = [this, request, on_decision = std::move(on_decision)](Decision decision) {
+    if (decision.kind != Decision::Kind::go) return on_decision(decision, {});
+    on_decision(decision,
+                {std::make_shared<Permit>(gate_, request), std::make_unique<Place>(gate_, request)});
   };
-  gate_->governor.request(source, standing, std::move(on_permit), Clock::now());
+  gate_->shard.request(request, screened, std::move(grant), Clock::now());
   gate_->schedule();
 }
 
-Relief Admission::relieve(Instant since, Duration ledger_lag) {
-  const Instant now = Clock::now();
-  return gate_->governor.relieve(std::max({now - since, ledger_lag, gate_->input_lag(now)}));
+bool Admission::may_store(SourceId source, size_t bytes) {
+  return gate_->shard.may_store(source, bytes, Clock::now());
 }
 
-bool Admission::should_move_client() {
-  return gate_->governor.should_move_client();
-}
-
-void Admission::set_connections(std::uint32_t count) {
-  gate_->governor.set_connections(count);
-}
-void Admission::set_withdrawn(bool withdrawn) {
-  gate_->governor.set_withdrawn(withdrawn);
-}
 flows::Room Admission::room() const {
-  return gate_->governor.door().room();
-}
-void Admission::on_room(std::function<void(flows::Room)> handler) {
-  gate_->on_room = std::move(handler);
-}
-std::uint32_t Admission::share_rps() const {
-  return gate_->governor.share().total();
+  return gate_->supervisor.room();
 }
 
-bool Admission::mesh_is_busy() const {
-  return gate_->governor.door().outlook().mesh_is_busy;
-}
-void Admission::count_refusal() {
-  gate_->governor.count_refusal();
+bool Admission::has_room(size_t service) const {
+  return gate_->shard.has_room(service);
 }
 
-void Admission::set_lending(bool lending) {
-  gate_->governor.set_lending(lending);
+bool Admission::is_short_of_permits() const {
+  return gate_->shard.is_short_of_permits();
 }
 
-bool Admission::under_pressure() const {
-  return gate_->governor.waiting() > 0 || gate_->governor.door().closed();
+bool Admission::under_attack() const {
+  return gate_->supervisor.under_attack();
+}
+
+Sources& Admission::sources() {
+  return gate_->supervisor.sources();
 }
 
 }  // namespace seawall::admission

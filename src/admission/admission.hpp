@@ -1,19 +1,11 @@
-// Keeps an origin under its cap, and says when it has no room for new connections. docs/cap.md has the
-// design.
-//
-// A request needs a permit. The permit is taken just before the request's first byte goes to the application,
-// and stays in use until one second after the answer, so no delay can bunch more than the cap into one
-// second.
+// Decides who is served: it keeps an origin under its cap, and shares all that is scarce fairly by source.
+// docs/cap.md has the design. This is the shell that gives one Shard and its Supervisor their clock,
+// timers and datagrams.
 #pragma once
 
-#include <cstdint>
-#include <functional>
 #include <memory>
-#include <optional>
 
-#include "admission/standing.hpp"
-#include "base/address.hpp"
-#include "base/time.hpp"
+#include "admission/request.hpp"
 #include "flows/room.hpp"
 
 namespace seawall::node {
@@ -24,64 +16,80 @@ namespace seawall::admission {
 
 class Gate;
 
-/// The right to send one request, health checks included. Destroy it once the application must have received
-/// the request or never will: when the request is written and its answer begins, or the application has read
-/// on.
+/// The right to send one request, health checks included. Destroy it once the application must have read the
+/// request or never will. It then counts against the cap for one more second.
 class Permit {
  public:
-  explicit Permit(std::weak_ptr<Gate> gate) : gate_(std::move(gate)) {}
-  Permit(Permit&&) noexcept = default;
-  Permit& operator=(Permit&& other) noexcept;
+  Permit(std::weak_ptr<Gate> gate, const Request& request) : gate_(std::move(gate)), request_(request) {}
+  Permit(const Permit&) = delete;
+  Permit& operator=(const Permit&) = delete;
   ~Permit();
 
   /// No byte was sent, so another request may have the permit at once.
   void return_unused();
-  /// For several owners, the last of which gives it up.
-  std::shared_ptr<Permit> shared() && { return std::make_shared<Permit>(std::move(*this)); }
 
  private:
   std::weak_ptr<Gate> gate_;
+  Request request_;
+};
+
+/// One of a service's places in flight. Destroy it when the exchange with the application is over.
+class Place {
+ public:
+  Place(std::weak_ptr<Gate> gate, const Request& request) : gate_(std::move(gate)), request_(request) {}
+  Place(const Place&) = delete;
+  Place& operator=(const Place&) = delete;
+  ~Place();
+
+ private:
+  std::weak_ptr<Gate> gate_;
+  Request request_;
+};
+
+/// Both are null unless the decision is `go`.
+struct Grant {
+  std::shared_ptr<Permit> permit;
+  std::unique_ptr<Place> place;
 };
 
 /// Use it from the loop's thread only.
 class Admission {
  public:
-  /// Gets a permit, or nothing after a wait: then answer 503 with Retry-After.
-  using OnDecision = std::function<void(std::optional<Permit>)>;
+  struct Handlers {
+    std::function<void(const IpAddress& source, Duration lifetime)> on_ban = [](auto&&...) {};
+    /// Close it as soon as that loses no request.
+    std::function<void(std::uint64_t connection)> on_eviction = [](auto) {};
+  };
 
   explicit Admission(node::Node& node);
   ~Admission();
+  void set_handlers(Handlers handlers);
+  void set_conditions(Conditions conditions);
 
-  /// Ask for each request before anything is spent on it. `since` is how far behind its worker is.
-  Relief relieve(Instant since, Duration ledger_lag);
+  /// Whether a client that has finished its TCP handshake may have a socket.
+  bool admit_connection(const IpAddress& client, bool exempt);
+  void on_opened(std::uint64_t connection, const IpAddress& client);
+  void on_closed(std::uint64_t connection);
 
-  /// Calls back exactly once, possibly before it returns. Waiting requests are served by standing and then in
-  /// order, except that no source may crowd out the others. If the client has left, return the permit unused.
-  void request(const IpAddress& source, Standing standing, OnDecision on_decision);
-
-  /// Ask once for each request of an established client. True means: close its connection
-  /// after the answer, because another origin has more room.
-  bool should_move_client();
-
-  /// How many client connections are open. It lets new ones be spread before their requests show.
-  void set_connections(std::uint32_t count);
-  /// This gateway wants no clients, whatever its load. Other origins then do not count on its room.
-  void set_withdrawn(bool withdrawn);
+  /// Ask once for each request, before its key is claimed. `behind_since` is how far behind its worker is.
+  Decision screen(const Request& request, Instant behind_since, Duration ledger_lag);
+  /// For a request that screen() let go, when it is ready to be sent. Calls back exactly once, possibly
+  /// before it returns. If the client has left, return the permit unused.
+  void request(const Request& request, Decision screened, std::function<void(Decision, Grant)> on_decision);
+  /// Whether the ledger should keep an answer of this size, beside its key.
+  bool may_store(SourceId source, size_t bytes);
 
   /// The door. It closes early, so serve a handshake that arrives all the same.
   [[nodiscard]] flows::Room room() const;
-  /// Called ten times a second.
-  void on_room(std::function<void(flows::Room)> handler);
-  /// Whether requests are waiting for permits, or the door is shut.
-  [[nodiscard]] bool under_pressure() const;
-  /// Whether the origins together are granting or refusing 90% of their caps.
-  [[nodiscard]] bool mesh_is_busy() const;
-  /// A request was refused without asking for a permit.
-  void count_refusal();
-  /// Whether siblings may borrow from this gateway.
-  void set_lending(bool lending);
-  /// The requests a second that this gateway may send at present.
-  [[nodiscard]] std::uint32_t share_rps() const;
+  /// Whether all that is asked of a service fits, so that a request is worth preparing for.
+  [[nodiscard]] bool has_room(size_t service) const;
+  /// Whether it matters how soon requests are known to have been read.
+  [[nodiscard]] bool is_short_of_permits() const;
+  /// Whether sources that ignore refusals are being refused.
+  [[nodiscard]] bool under_attack() const;
+
+  /// What the gateway knows of its sources, to be kept across a restart.
+  Sources& sources();
 
  private:
   std::shared_ptr<Gate> gate_;

@@ -50,11 +50,16 @@ void Share::advance(Instant now) {
 }
 
 std::uint32_t Share::lend(NodeId borrower, std::uint32_t wanted, std::uint32_t held, Instant now) {
-  if (!is_lending_) return 0;
   const std::uint32_t idle = own() - std::min(own(), held);
   const std::uint32_t permits = std::min(wanted, lent_.with(borrower) + idle);
   lent_.add(borrower, permits, now + kLoanTerm + kCoolingTime);
   return permits;
+}
+
+std::uint32_t Share::total_at(Instant then) const {
+  Loans lasting = borrowed_;
+  lasting.expire(then);
+  return own() + (home_ > 0 ? lasting.sum() : 0);
 }
 
 void Share::borrow(NodeId lender, std::uint32_t permits, Instant since) {

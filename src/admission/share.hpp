@@ -5,7 +5,7 @@
 // never add up to more than the cap, because
 //  - a borrower counts a loan's term from before it was made, and the lender from after, plus a second;
 //  - a gateway lends only permits that it is not holding;
-//  - borrowed permits never raise the number in flight, so a borrower that freezes in mid-send and wakes
+//  - borrowed permits never raise the number unread, so a borrower that freezes in mid-send and wakes
 //    after its loans have lapsed still fits in its own part;
 //  - a gateway that starts waits until all that its previous run sent or lent has lapsed.
 #pragma once
@@ -21,7 +21,7 @@ namespace seawall::admission {
 using config::NodeId;
 
 /// Of the messages in cap.proto.
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormat = 2;
 constexpr Duration kLoanTerm = 500ms;
 /// The margin lets a killed gateway's last requests leave the kernel's buffers.
 constexpr Duration kStartDelay = kLoanTerm + kCoolingTime + 250ms;
@@ -35,19 +35,17 @@ class Share {
   void set_home(std::uint32_t home, Instant now);
   /// The home is no more than this, from the next advance().
   void set_ceiling(std::uint32_t ceiling) { ceiling_ = ceiling; }
-  void set_lending(bool lending) { is_lending_ = lending; }
   void advance(Instant now);
 
   /// Lends as much of `wanted` as is safe while `held` permits are in use here, and returns how much.
   std::uint32_t lend(NodeId borrower, std::uint32_t wanted, std::uint32_t held, Instant now);
   void borrow(NodeId lender, std::uint32_t permits, Instant since);
 
-  [[nodiscard]] bool allows_another(const PermitPool& pool) const {
-    return pool.held() < total() && pool.in_flight() < own();
-  }
   [[nodiscard]] std::uint32_t home() const { return home_; }
   [[nodiscard]] std::uint32_t own() const { return home_ - std::min(home_, lent_.sum()); }
   [[nodiscard]] std::uint32_t total() const { return own() + (home_ > 0 ? borrowed_.sum() : 0); }
+  /// Counting only the loans that will still hold then.
+  [[nodiscard]] std::uint32_t total_at(Instant then) const;
 
  private:
   /// Loans to or from one sibling overlap in time and do not add up: the largest that has not lapsed counts.
@@ -74,7 +72,6 @@ class Share {
   std::uint32_t ripe_home_ = 0;
   std::uint32_t next_home_ = 0;
   Instant starts_at_;
-  bool is_lending_ = true;
   Loans lent_;
   Loans borrowed_;
 };

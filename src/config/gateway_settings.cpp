@@ -89,6 +89,8 @@ KeySettings read_keys(TomlTable& table) {
 
 ApplicationSettings read_application(TomlTable table) {
   ApplicationSettings settings;
+  table.read("max_in_flight", settings.max_in_flight, 1, 10'000'000);
+  table.read("max_rps", settings.max_rps, 1, 10'000'000);
   if (const auto path = table.find("health_path")) {
     settings.health_path = read_word(*path);
     if (!settings.health_path.starts_with('/')) path->fail("must begin with /");

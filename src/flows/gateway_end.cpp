@@ -48,7 +48,7 @@ GatewayEnd::GatewayEnd(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& c
 GatewayEnd::~GatewayEnd() = default;
 
 void GatewayEnd::set_room(Room room) {
-  parts_->logic.set_room(room, Clock::now());
+  parts_->logic.set_room(std::move(room), Clock::now());
 }
 
 void GatewayEnd::release(FlowId id) {

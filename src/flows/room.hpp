@@ -1,5 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <vector>
+
+#include "base/random.hpp"
+
 namespace seawall::flows {
 
 /// How many new connections a gateway takes, as shares of those that sites would like to send it.
@@ -10,7 +15,12 @@ namespace seawall::flows {
 struct Room {
   double wanted = 0;
   double bearable = 0;
+  std::vector<std::uint64_t>
+      closed_services;  ///< The stable_hash() of the name of each that it cannot serve.
 
+  [[nodiscard]] Room for_service(std::string_view name) const {
+    return std::ranges::count(closed_services, stable_hash(name)) > 0 ? Room() : Room{wanted, bearable};
+  }
   bool operator==(const Room&) const = default;
 };
 

@@ -6,10 +6,6 @@ namespace {
 namespace wire = proxy::wire;
 using proxy::Refusal;
 
-/// Slow uploads must not hold all the permits, or all the connections to the application.
-constexpr long kMinUploads = 4;
-constexpr long kMaxUploads = 500;
-
 /// While its key is held, a retry of the request elsewhere gets 409.
 constexpr Duration kForecastLife = 1s;
 
@@ -44,21 +40,32 @@ Refusal refusal_for(ledger::Verdict verdict) {
   }
 }
 
+Refusal refusal_for(admission::Decision decision) {
+  switch (decision.kind) {
+    case admission::Decision::Kind::slow_down:
+      return Refusal::slow_down;
+    case admission::Decision::Kind::busy:
+      return Refusal::gateway_busy;
+    case admission::Decision::Kind::no_application:
+      return Refusal::no_application;
+    default:
+      return Refusal::over_cap;
+  }
+}
+
 }  // namespace
 
 Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Outbox outbox)
     : admission_(admission), ledger_(ledger), limbo_(limbo), outbox_(std::move(outbox)) {}
 
-void Desk::on_question(proxy::WorkerId worker, const wire::Question& question, admission::Standing standing) {
+void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
+                       const admission::Request& request) {
   const CaseId id(worker, question.ticket());
   const Duration ledger_lag = question.has_keyed() ? ledger_.lag() : Duration();
-  const admission::Relief relief =
-      admission_.relieve(Instant(Duration(question.behind_since_ns())), ledger_lag);
-  if (relief.refuse) return refuse(id, relief.close ? Refusal::gateway_busy : Refusal::over_cap);
-  const long most_uploads = std::clamp<long>(admission_.share_rps() / 4, kMinUploads, kMaxUploads);
-  if (question.long_body() && uploads_.use_count() > most_uploads) return refuse(id, Refusal::gateway_busy);
-  const Case& opened = cases_[id] = {IpAddress::from_bytes(as_bytes(question.client_address())), standing,
-                                     relief.close, question.long_body() ? uploads_ : nullptr};
+  const admission::Decision screened =
+      admission_.screen(request, Instant(Duration(question.behind_since_ns())), ledger_lag);
+  if (screened.is_refusal()) return refuse(id, refusal_for(screened), screened.move_client);
+  const Case& opened = cases_[id] = {request, screened};
   if (!question.has_keyed()) return ask_permit(id, opened);
   const auto forecast = forecasts_.find(id);
   if (forecast == forecasts_.end() || keyed_request(forecast->second.foretold) != keyed_request(question)) {
@@ -78,7 +85,6 @@ void Desk::claim(CaseId id, const wire::Question& question) {
 }
 
 void Desk::on_forecast(proxy::WorkerId worker, const wire::Question& forecast) {
-  if (admission_.room().bearable < 1) return;  // it may well be refused
   const CaseId id(worker, forecast.ticket());
   forecasts_[id].foretold = forecast;
   ledger_.claim(keyed_request(forecast), lifetime_.guard([this, id](ledger::Decision decision) {
@@ -122,35 +128,29 @@ void Desk::on_claim(CaseId id, ledger::Decision decision) {
 }
 
 void Desk::ask_permit(CaseId id, const Case& open_case) {
-  const IpAddress source = open_case.source;  // the case may be gone before the call returns
-  admission_.request(source, open_case.standing,
-                     lifetime_.guard([this, id](std::optional<admission::Permit> permit) {
-                       on_permit(id, std::move(permit));
+  const admission::Request request = open_case.request;  // the case may be gone before the call returns
+  admission_.request(request, open_case.screened,
+                     lifetime_.guard([this, id](admission::Decision decision, admission::Grant grant) {
+                       on_permit(id, decision, std::move(grant));
                      }));
 }
 
-void Desk::on_permit(CaseId id, std::optional<admission::Permit> permit) {
+void Desk::on_permit(CaseId id, admission::Decision decision, admission::Grant grant) {
   const auto found = cases_.find(id);
   if (found == cases_.end()) {
-    if (permit) permit->return_unused();
+    if (grant.permit) grant.permit->return_unused();
     return;
   }
-  if (!permit) {
+  if (decision.is_refusal()) {
     const bool held = found->second.claim && !found->second.claim->can_release();
-    const bool room_elsewhere =
-        !admission_.mesh_is_busy() && found->second.standing != admission::Standing::suspect;
-    return refuse(id, held ? Refusal::key_held : Refusal::over_cap, room_elsewhere);
+    return refuse(id, held ? Refusal::key_held : refusal_for(decision), decision.move_client);
   }
-  found->second.permit = std::move(permit);
+  found->second.permit = std::move(grant.permit);
+  places_[id] = std::move(grant.place);
   if (found->second.claim) found->second.claim->mark_sent();
   wire::Ruling& ruling = rule(id);
   ruling.set_proceed(true);
-  ruling.set_move_on(found->second.closes || (found->second.standing == admission::Standing::established &&
-                                              admission_.should_move_client()));
-}
-
-void Desk::refuse(proxy::WorkerId worker, const wire::Question& question, Refusal refusal) {
-  refuse({worker, question.ticket()}, refusal);
+  ruling.set_move_on(decision.move_client);
 }
 
 void Desk::refuse(CaseId id, Refusal refusal, bool move_on) {
@@ -167,23 +167,32 @@ wire::Ruling& Desk::rule(CaseId id) {
   return ruling;
 }
 
-// Giving a permit up can call on_permit for another case, so it happens outside the table.
+void Desk::on_written(proxy::WorkerId worker, const wire::Written& written) {
+  const auto found = cases_.find(CaseId(worker, written.ticket()));
+  if (found == cases_.end() || !found->second.permit) return;
+  found->second.hold =
+      limbo_.hold(std::move(found->second.permit), Endpoint::parse(written.application()).value());
+}
+
 void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
   forecasts_.erase(CaseId(worker, report.ticket()));
   const auto found = cases_.find(CaseId(worker, report.ticket()));
   if (found == cases_.end()) return;
-  std::optional<admission::Permit> permit = std::exchange(found->second.permit, std::nullopt);
+  std::shared_ptr<admission::Permit> permit = std::move(found->second.permit);
+  if (report.outcome() != wire::Report::LOST) found->second.hold.release();
   if (report.key_unused() && found->second.claim)
     std::exchange(found->second.claim, std::nullopt)->mark_unsent();
   if (report.outcome() == wire::Report::RECEIVED) return;
   std::optional<ledger::Claim> claim = std::move(found->second.claim);
+  const admission::SourceId source = found->second.request.source;
   cases_.erase(found);
   if (report.outcome() == wire::Report::UNSENT) {
+    on_ended(worker, report.ticket());
     if (permit) permit->return_unused();
     if (claim) claim->mark_unsent();
   } else if (permit && report.outcome() == wire::Report::LOST) {
-    limbo_.hold(std::move(*permit).shared(), Endpoint::parse(report.application()).value());
-  } else if (claim && report.has_answer()) {
+    limbo_.hold(std::move(permit), Endpoint::parse(report.application()).value());
+  } else if (claim && report.has_answer() && admission_.may_store(source, report.answer().size())) {
     claim->complete(report.answer());
   } else if (claim && report.outcome() == wire::Report::ANSWERED) {
     claim->complete_without_answer();
@@ -191,14 +200,11 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
 }
 
 void Desk::on_death(proxy::WorkerId worker) {
-  std::vector<Case> orphans;
-  for (auto entry = cases_.begin(); entry != cases_.end();) {
-    const auto here = entry++;
-    if (here->first.first == worker) orphans.push_back(std::move(cases_.extract(here).mapped()));
-  }
-  for (Case& orphan : orphans) {
-    if (orphan.permit) limbo_.hold_for_all(std::move(*orphan.permit).shared());
-  }
+  absl::erase_if(places_, [worker](const auto& entry) { return entry.first.first == worker; });
+  absl::erase_if(cases_, [&](const auto& entry) {
+    if (entry.first.first == worker && entry.second.permit) limbo_.hold_for_all(entry.second.permit);
+    return entry.first.first == worker;
+  });
 }
 
 }  // namespace seawall::gateway

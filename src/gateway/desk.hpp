@@ -1,5 +1,5 @@
-// Rules on each request that a worker wants to send: first the ledger's claim, if it has a key, and then the
-// cap's permit. It holds both until the worker reports how the request ended, or dies.
+// Rules on each request that a worker wants to send: admission screens it, the ledger claims its key if it
+// has one, and admission gives it a permit. The desk holds what it got until the worker reports, or dies.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,13 +22,13 @@ class Desk {
   Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Outbox outbox);
 
   void on_question(proxy::WorkerId worker, const proxy::wire::Question& question,
-                   admission::Standing standing);
+                   const admission::Request& request);
   /// Claims the key of a request that will soon be asked about, and holds it for a second at most.
   void on_forecast(proxy::WorkerId worker, const proxy::wire::Question& forecast);
   void tick(Instant now);
-  /// For a question that is not worth a claim or a permit.
-  void refuse(proxy::WorkerId worker, const proxy::wire::Question& question, proxy::Refusal refusal);
+  void on_written(proxy::WorkerId worker, const proxy::wire::Written& written);
   void on_report(proxy::WorkerId worker, const proxy::wire::Report& report);
+  void on_ended(proxy::WorkerId worker, std::uint64_t ticket) { places_.erase(CaseId(worker, ticket)); }
   /// Any of its requests may have arrived, or may yet.
   void on_death(proxy::WorkerId worker);
 
@@ -41,12 +41,11 @@ class Desk {
   using CaseId = std::pair<proxy::WorkerId, std::uint64_t>;
 
   struct Case {
-    IpAddress source;
-    admission::Standing standing{};
-    bool closes = false;
-    std::shared_ptr<const bool> upload;  // a share of uploads_
+    admission::Request request;
+    admission::Decision screened;
     std::optional<ledger::Claim> claim;
-    std::optional<admission::Permit> permit;
+    std::shared_ptr<admission::Permit> permit;  ///< Until the request is written. Then the Limbo has it.
+    proxy::Limbo::Hold hold;
   };
 
   struct Forecast {
@@ -59,7 +58,7 @@ class Desk {
   void on_early_claim(CaseId id, ledger::Decision decision);
   void on_claim(CaseId id, ledger::Decision decision);
   void ask_permit(CaseId id, const Case& open_case);
-  void on_permit(CaseId id, std::optional<admission::Permit> permit);
+  void on_permit(CaseId id, admission::Decision decision, admission::Grant grant);
   void refuse(CaseId id, proxy::Refusal refusal, bool move_on = false);
   proxy::wire::Ruling& rule(CaseId id);
 
@@ -67,8 +66,8 @@ class Desk {
   ledger::Ledger& ledger_;
   proxy::Limbo& limbo_;
   Outbox outbox_;
-  absl::flat_hash_map<CaseId, Case> cases_;                         // only those of live workers
-  std::shared_ptr<const bool> uploads_ = std::make_shared<bool>();  // counts long bodies by its owners
+  absl::flat_hash_map<CaseId, Case> cases_;                                // only those of live workers
+  absl::flat_hash_map<CaseId, std::unique_ptr<admission::Place>> places_;  // a stream's outlasts its case
   absl::flat_hash_map<CaseId, Forecast> forecasts_;
   std::deque<std::pair<Instant, CaseId>> forecast_deadlines_;
   Lifetime lifetime_;

@@ -10,11 +10,8 @@ namespace seawall::gateway {
 namespace {
 
 namespace wire = proxy::wire;
-using admission::Standing;
 
 constexpr Duration kTicketKeyLifetime = 12h;
-constexpr double kCrowdedShare = 0.8;
-constexpr double kNearlyFullShare = 0.98;
 
 std::vector<std::string> names_of_services(const config::MeshConfig& mesh) {
   std::vector<std::string> names;
@@ -31,12 +28,17 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       admission_(admission),
       handlers_(std::move(handlers)),
       service_names_(names_of_services(node.config())),
-      bots_(node, admission, {handlers_.is_protected, std::bind_front(&Front::ban, this)}),
+      regulars_(node.loop(), node.directories().state / "regulars", admission.sources()),
       crew_(node.loop(), std::move(worker_command), crew_size(), make_setup(node),
             {.on_message = std::bind_front(&Front::on_message, this),
              .on_death = [this](proxy::WorkerId worker) { desk_.on_death(worker); },
-             .on_closed = handlers_.on_closed}),
-      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime),
+             .on_closed =
+                 [this](std::uint64_t connection) {
+                   admission_.on_closed(connection);
+                   handlers_.on_closed(connection);
+                 }}),
+      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime,
+             [this] { return admission_.is_short_of_permits(); }),
       desk_(admission, ledger, limbo_, [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
       ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
       ticket_rotation_(node.loop(), [this](Instant) {
@@ -46,6 +48,8 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
           spdlog::error("{}", error.what());
         }
       }) {
+  admission.set_handlers({.on_ban = std::bind_front(&Front::ban, this),
+                          .on_eviction = [this](std::uint64_t connection) { crew_.evict(connection); }});
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.on_reload([this] { reload(); });
@@ -54,6 +58,10 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
   });
   node.add_status("proxy", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
+}
+
+Front::~Front() {
+  admission_.set_handlers({});
 }
 
 proxy::Crew::Size Front::crew_size() const {
@@ -74,9 +82,11 @@ void Front::reload() {
 
 void Front::check_health(const wire::Setup& setup) {
   health_.emplace(node_.loop(), setup, limbo_, [this](std::function<void(proxy::SharedPermit)> decide) {
-    admission_.request(node_.self().address, Standing::established,
-                       [decide = std::move(decide)](std::optional<admission::Permit> permit) {
-                         decide(permit ? std::move(*permit).shared() : nullptr);
+    // It belongs to no service, so that no service's own limits hold it back.
+    const admission::Request request{.service = service_names_.size(), .exempt = true};
+    admission_.request(request, {.screened = Clock::now()},
+                       [decide = std::move(decide)](admission::Decision, admission::Grant grant) {
+                         decide(std::move(grant.permit));
                        });
   });
 }
@@ -86,39 +96,57 @@ bool Front::admit(const IpAddress& client, size_t service) {
   const bool known =
       service < services.size() && std::ranges::count(service_names_, services[service].name) > 0;
   const bool admitted =
-      known && crew_.has_room() && !has_reached(Drain::Stage::closing) && !bots_.is_banned(client);
+      known && crew_.has_room() && !has_reached(Drain::Stage::closing) &&
+      admission_.admit_connection(client, node_.config().filter.count_only || handlers_.is_protected(client));
   if (!admitted) ++refused_connections_;
   return admitted;
 }
 
 void Front::accept(std::uint64_t connection, const IpAddress& client, size_t service, UniqueFd socket) {
+  admission_.on_opened(connection, client);
   crew_.adopt(connection, node_.config().services[service].name, client, std::move(socket));
 }
 
 void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
   const Instant now = Clock::now();
   for (const wire::Question& forecast : message.forecasts()) {
-    if (!bots_.under_siege()) desk_.on_forecast(worker, forecast);
+    if (admission_.has_room(index_of(forecast.service()))) desk_.on_forecast(worker, forecast);
   }
+  for (const wire::Written& written : message.written()) desk_.on_written(worker, written);
   for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
+  for (const std::uint64_t ticket : message.ended()) desk_.on_ended(worker, ticket);
   for (const wire::Question& question : message.questions()) on_question(now, worker, question);
-  for (const wire::Offence& offence : message.offences()) bots_.on_offence(now, offence);
+}
+
+size_t Front::index_of(const std::string& service) const {
+  const auto& services = node_.config().services;
+  return std::ranges::find(services, service, &config::Service::name) - services.begin();
 }
 
 void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Question& question) {
+  using Kind = admission::Request::Kind;
   if (drain_ && !question.first_on_connection()) drain_->on_request(now);
-  switch (bots_.on_question(now, question)) {
-    case proxy::Treatment::normal:
-      return desk_.on_question(worker, question,
-                               question.first_on_connection() ? Standing::fresh : Standing::established);
-    case proxy::Treatment::spare_only:
-      return desk_.on_question(worker, question, Standing::suspect);
-    case proxy::Treatment::slow_down:
-      return desk_.refuse(worker, question, proxy::Refusal::slow_down);
-  }
+  const IpAddress client = IpAddress::from_bytes(as_bytes(question.client_address()));
+  desk_.on_question(worker, question,
+                    {.source = admission::source_of(client),
+                     .service = index_of(question.service()),
+                     .kind = question.long_body()  ? Kind::upload
+                             : question.may_last() ? Kind::lasting
+                                                   : Kind::brief,
+                     .first = question.first_on_connection(),
+                     // A client with a certificate is never taken for a flooder.
+                     .eager = question.eager() && !question.certified(),
+                     .follows_refusal = question.follows_refusal(),
+                     .exempt = handlers_.is_protected(client)});
 }
 
 void Front::ban(const IpAddress& source, Duration lifetime) {
+  ++bans_;
+  if (const Instant now = Clock::now(); now >= next_ban_told_) {
+    next_ban_told_ = now + 1s;
+    spdlog::info("banning {} for {:.0f} s: it keeps ignoring refusals ({} bans so far)", source.to_string(),
+                 to_seconds(lifetime), bans_);
+  }
   crew_.ban(source);
   handlers_.on_ban(source, lifetime);
 }
@@ -132,17 +160,15 @@ void Front::drain(std::function<void()> on_drained) {
 }
 
 void Front::tick(Instant now) {
-  const config::GatewaySettings& settings = node_.config().gateway;
-  const double fullness = static_cast<double>(crew_.connections()) / settings.max_connections;
   if (drain_) drain_->tick(now, crew_.connections());
 
   wire::Conditions conditions;
-  conditions.set_crowded(fullness >= kCrowdedShare);
   conditions.set_draining(drain_.has_value());
   conditions.set_closing(has_reached(Drain::Stage::closing));
-  bool can_serve = false;
+  std::vector<bool> healthy(node_.config().services.size());
   for (const auto& finding : health_->findings()) {
-    can_serve = can_serve || finding.healthy;
+    if (const size_t index = index_of(finding.service); finding.healthy && index < healthy.size())
+      healthy[index] = true;
     if (finding.healthy) continue;
     wire::Conditions::Sick& sick = *conditions.add_sick_applications();
     sick.set_service(finding.service);
@@ -150,18 +176,24 @@ void Front::tick(Instant now) {
     sick.set_barred(finding.barred);
   }
   crew_.set_conditions(conditions);
-  admission_.set_lending(!limbo_.doubts_previous_run());
-
   desk_.tick(now);
-  admission_.set_connections(crew_.connections());
-  flows::Room room = admission_.room();
+
   const bool shut =
-      !can_serve || has_reached(Drain::Stage::shutting) || fullness >= kNearlyFullShare || !crew_.has_room();
+      std::ranges::count(healthy, true) == 0 || has_reached(Drain::Stage::shutting) || !crew_.has_room();
   const bool withdrawn = shut || drain_ || !desk_.can_claim();
-  if (withdrawn) room.wanted = 0;
-  if (shut) room.bearable = 0;
-  admission_.set_withdrawn(withdrawn);
-  handlers_.on_room(room);
+  // Connections are not spread quite evenly over the workers, and some rest in their pools.
+  const double places = 0.8 * crew_.application_connections() / std::max<size_t>(healthy.size(), 1);
+  admission_.set_conditions({.healthy = healthy,
+                             .places = places,
+                             .withdrawn = withdrawn,
+                             .takes_guests = !drain_ && desk_.can_claim(),
+                             .lends = !limbo_.doubts_previous_run()});
+  flows::Room room = shut ? flows::Room() : admission_.room();
+  for (size_t index = 0; index < healthy.size(); ++index) {
+    if (!shut && !healthy[index])
+      room.closed_services.push_back(stable_hash(node_.config().services[index].name));
+  }
+  handlers_.on_room(std::move(room));
 
   if (on_drained_ && has_reached(Drain::Stage::over)) std::exchange(on_drained_, nullptr)();
 }
@@ -175,8 +207,8 @@ http::Json Front::status() const {
       {"applications", findings.size()},
       {"healthy_applications", std::ranges::count(findings, true, &proxy::HealthChecks::Finding::healthy)},
       {"draining", drain_.has_value()},
-      {"under_siege", bots_.under_siege()},
-      {"bans", bots_.bans()}};
+      {"under_siege", admission_.under_attack()},
+      {"bans", bans_}};
 }
 
 void Front::collect(node::Metrics& metrics) const {
@@ -186,9 +218,10 @@ void Front::collect(node::Metrics& metrics) const {
   metrics.gauge("proxy_requests_in_flight", "Requests that wait for a ruling or an answer.",
                 desk_.in_flight());
   metrics.gauge("proxy_workers", "Worker processes.", crew_.pids().size());
-  metrics.gauge("proxy_under_siege", "Whether hasty strangers are being slowed down.", bots_.under_siege());
+  metrics.gauge("proxy_under_siege", "Whether sources that ignore refusals are being refused.",
+                admission_.under_attack());
   metrics.counter("proxy_worker_deaths_total", "Workers that ended unasked.", crew_.deaths());
-  metrics.counter("proxy_bans_total", "Sources that this gateway has banned.", bots_.bans());
+  metrics.counter("proxy_bans_total", "Sources that this gateway has banned.", bans_);
   metrics.counter("proxy_refused_connections_total",
                   "Handshakes that were reset for lack of room, or for a ban.", refused_connections_);
   for (const wire::Service& service : crew_.setup().services()) {

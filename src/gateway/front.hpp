@@ -1,10 +1,10 @@
 // All of a gateway from a client's socket onward: the workers, the rulings on their requests, health checks,
-// the watch on bots, and the drain. It knows nothing of tunnels.
+// and the drain. It knows nothing of tunnels.
 #pragma once
 
-#include "gateway/bot_watch.hpp"
 #include "gateway/desk.hpp"
 #include "gateway/drain.hpp"
+#include "gateway/regulars.hpp"
 #include "node/node.hpp"
 #include "proxy/health.hpp"
 
@@ -23,6 +23,8 @@ class Front {
   Front(node::Node& node, admission::Admission& admission, ledger::Ledger& ledger,
         std::vector<std::string> worker_command, Handlers handlers);
 
+  ~Front();
+
   /// Whether a client that has finished its TCP handshake can have a socket. `service` is an index.
   bool admit(const IpAddress& client, size_t service);
   /// Must follow admit() at once.
@@ -37,6 +39,7 @@ class Front {
  private:
   void on_message(proxy::WorkerId worker, const proxy::wire::FromWorker& message);
   void on_question(Instant now, proxy::WorkerId worker, const proxy::wire::Question& question);
+  [[nodiscard]] size_t index_of(const std::string& service) const;
   void ban(const IpAddress& source, Duration lifetime);
   void reload();
   void check_health(const proxy::wire::Setup& setup);
@@ -50,7 +53,7 @@ class Front {
   admission::Admission& admission_;
   Handlers handlers_;
   std::vector<std::string> service_names_;  // those that the workers know
-  BotWatch bots_;
+  Regulars regulars_;
   proxy::Crew crew_;
   proxy::Limbo limbo_;
   std::optional<proxy::HealthChecks> health_;
@@ -58,6 +61,8 @@ class Front {
   std::optional<Drain> drain_;
   std::function<void()> on_drained_;
   std::uint64_t refused_connections_ = 0;
+  std::uint64_t bans_ = 0;
+  Instant next_ban_told_;
   Ticker ticker_;
   Timer ticket_rotation_;
 };

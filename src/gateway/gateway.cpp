@@ -55,7 +55,7 @@ class Gateway {
   }
 
   Front::Handlers front_handlers() {
-    return {.on_room = [this](flows::Room room) { tunnels_.set_room(room); },
+    return {.on_room = [this](flows::Room room) { tunnels_.set_room(std::move(room)); },
             .on_closed = [this](std::uint64_t connection) { tunnels_.release({connection}); },
             .on_ban = [this](const IpAddress& source, Duration lifetime) { rules_.block(source, lifetime); },
             .is_protected =

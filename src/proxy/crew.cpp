@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 
 #include "base/error.hpp"
-#include "proxy/worker/worker.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -42,7 +41,7 @@ struct Crew::Member {
 Crew::Crew(Loop& loop, std::vector<std::string> command, Size size, wire::Setup setup, Handlers handlers)
     : command_(std::move(command)),
       size_(size),
-      connections_each_(DescriptorBudget::of_this_process().clients),
+      budget_(DescriptorBudget::of_this_process()),
       setup_(std::move(setup)),
       handlers_(std::move(handlers)),
       loop_(loop),
@@ -72,7 +71,7 @@ void Crew::hire() {
 }
 
 void Crew::keep_staffed(Instant now) {
-  const size_t places = members_.size() * connections_each_;
+  const size_t places = members_.size() * budget_.clients;
   const bool nearly_full = places < size_.max_connections && connections_ > places - places / 8;
   if (now < hire_after_ || (members_.size() >= size_.min_workers && !nearly_full)) return;
   try {
@@ -139,10 +138,20 @@ void Crew::ban(const IpAddress& source) {
   }
 }
 
+void Crew::evict(std::uint64_t connection) {
+  for (const auto& [id, member] : members_) {
+    if (member->clients.contains(connection)) outbox(*member).add_evicted_connections(connection);
+  }
+}
+
+size_t Crew::application_connections() const {
+  return std::max(members_.size(), size_.min_workers) * budget_.applications;
+}
+
 // Sockets that wait for a worker count against this process's own limit, so only a few may.
 bool Crew::can_take(const Member& member) const {
-  const size_t may_wait = std::max<size_t>(connections_each_ / 2 / members_.size(), 1);
-  return member.clients.size() < connections_each_ &&
+  const size_t may_wait = std::max<size_t>(budget_.clients / 2 / members_.size(), 1);
+  return member.clients.size() < budget_.clients &&
          member.channel.queued_sockets() + member.sockets.size() < may_wait;
 }
 

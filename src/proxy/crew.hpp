@@ -12,6 +12,7 @@
 #include "base/loop.hpp"
 #include "base/process.hpp"
 #include "base/tagged.hpp"
+#include "proxy/descriptor_budget.hpp"
 #include "proxy/io/channel.hpp"
 #include "proxy/outcomes.hpp"
 #include "proxy/worker.pb.h"
@@ -29,7 +30,7 @@ class Crew {
   };
 
   struct Handlers {
-    /// Its questions, reports and offences are for the handler.
+    /// What it says about requests is for the handler.
     std::function<void(WorkerId, const wire::FromWorker&)> on_message;
     /// Nothing more will come from it.
     std::function<void(WorkerId)> on_death;
@@ -46,6 +47,8 @@ class Crew {
   void set_conditions(const wire::Conditions& conditions);
   /// Has the workers drop that source's connections.
   void ban(const IpAddress& source);
+  /// Has its worker close it, as soon as that loses no request.
+  void evict(std::uint64_t connection);
 
   [[nodiscard]] bool has_room() const;
   /// Needs has_room().
@@ -56,6 +59,8 @@ class Crew {
 
   [[nodiscard]] const wire::Setup& setup() const { return setup_; }
   [[nodiscard]] size_t connections() const { return connections_; }
+  /// How many connections to the applications its workers have descriptors for.
+  [[nodiscard]] size_t application_connections() const;
   [[nodiscard]] std::vector<pid_t> pids() const;
   /// The clients of about `count` connections, picked evenly.
   [[nodiscard]] std::vector<IpAddress> sample_clients(size_t count) const;
@@ -75,7 +80,7 @@ class Crew {
 
   std::vector<std::string> command_;
   Size size_;
-  size_t connections_each_;
+  DescriptorBudget budget_;  // of each worker
   wire::Setup setup_;
   wire::Conditions conditions_;
   Handlers handlers_;

@@ -19,7 +19,9 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"unsupported", 501, true, "CONNECT, and transfer codings other than chunked, are not supported."},
     {"too_slow", 408, true, "The request did not arrive in time."},
     {"over_cap", 503, false, "The service is at its limit. The request was not carried out."},
-    {"slow_down", 503, false, "Too many requests on this connection. The request was not carried out."},
+    {"slow_down", 503, false,
+     "Too many requests from this address, which did not wait as it was told to. The request was not carried "
+     "out."},
     {"gateway_busy", 503, true, "The gateway is at its limit. The request was not carried out."},
     {"no_application", 503, false, "The service cannot be reached. The request was not carried out."},
     {"ledger_unavailable", 503, false, "The key cannot be recorded now. The request was not carried out."},
@@ -44,7 +46,7 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
 
 constexpr std::array<std::string_view, kEndingCount> kEndings = {
     "client_closed", "finished", "broken",    "tls_failed", "answer_cut", "idle",
-    "silent",        "stalled",  "trickling", "flooding",   "banned"};
+    "silent",        "stalled",  "trickling", "flooding",   "banned",     "evicted"};
 
 const Wording& wording(Refusal refusal) {
   return kRefusals.at(static_cast<size_t>(refusal));

@@ -48,10 +48,11 @@ enum class Ending : std::uint8_t {
   silent,     ///< It never began a request.
   stalled,    ///< It stopped in the middle of a message, which a dead path also causes.
   trickling,  ///< It kept a request open with a byte now and then.
-  flooding,   ///< It kept ignoring slow_down.
+  flooding,   ///< It kept ignoring refusals.
   banned,
+  evicted,  ///< To make room for other sources.
 };
-constexpr size_t kEndingCount = 11;
+constexpr size_t kEndingCount = 12;
 
 std::string_view to_string(Ending ending);
 

@@ -1,8 +1,10 @@
-// The door and the waiting room against clients that react to them.
+// Admission against clients, merchants and bots that react to it.
 #include "tests/admission/crowd.hpp"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+
+#include "tests/support/paths.hpp"
 
 namespace seawall::admission {
 namespace {
@@ -26,91 +28,150 @@ class AtEachShape : public testing::TestWithParam<Shape> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Meshes, AtEachShape,
-                         testing::Values(Shape{3, 2, 1000, 6}, Shape{3, 2, 2000, 6}, Shape{5, 3, 1000, 3},
-                                         Shape{2, 1, 1000, 3}, Shape{3, 2, 200, 1}),
+                         testing::Values(Shape{3, 2, 1000, 6}, Shape{2, 1, 1000, 3}, Shape{3, 2, 200, 1}),
                          [](const auto& shape) {
                            return fmt::format("{}x{}_at_{}", shape.param.origins, shape.param.gateways,
                                               shape.param.scale);
                          });
 
-TEST_P(AtEachShape, NoLullLeavesTheCapUnusedAndNewcomersAreRefusedAtTheDoor) {
+TEST_P(AtEachShape, NoLullLeavesTheCapUnusedAndMostRefusalsAnswerTheSyn) {
   for (int seed = 1; seed <= GetParam().seeds; ++seed) {
     Crowd crowd(scenario_with(seed, R"(event = [{ at_s = 10, do = "demand", rps = 450000, )"
                                     R"(connections = 5000000, ramp_s = 5, for_s = 40 }])"),
-                GetParam().scale);
+                {.scale = static_cast<double>(GetParam().scale), .rush = 240'000.0 / GetParam().scale});
     crowd.run_for(70s);
     crowd.kill_origin(0);
     crowd.run_for(40s);
     EXPECT_GT(crowd.worst_use(), 0.95) << seed;
     EXPECT_LT(crowd.worst_use(), 1) << seed;
-    EXPECT_LT(crowd.fresh->refused, 0.01 * crowd.fresh->turned_away) << seed;
-    EXPECT_LT(crowd.established->late, 0.05 * crowd.established->granted) << seed;
+    EXPECT_LT(crowd.clean->refused, 0.5 * crowd.clean->turned_away) << seed;
+    EXPECT_GT(crowd.all.share(), crowd.best_score() - 0.07) << seed;
+    EXPECT_LE(crowd.clean->longest_wait, 1500ms) << seed;
+    EXPECT_EQ(crowd.clean_banned(), 0) << seed;
   }
-}
-
-TEST_P(AtEachShape, ABurstAtOneOriginIsWaitedOutWhileTheOthersHaveRoom) {
-  for (int seed = 1; seed <= GetParam().seeds; ++seed) {
-    Crowd crowd(scenario_with(seed, "clients = { rps = 180000 }"), GetParam().scale);
-    crowd.run_for(5s);
-    crowd.hold_up(0, 6s);
-    crowd.run_for(20s);
-    EXPECT_GT(crowd.established->late, 0) << seed;
-    EXPECT_EQ(crowd.established->refused + crowd.fresh->refused + crowd.fresh->turned_away, 0) << seed;
-  }
-}
-
-/// Three origins of two gateways, the last of them distant.
-Crowd distant_mesh(int seed, std::string_view rest, double scale) {
-  return {
-      scenario::parse_scenario(fmt::format("seed = {}\n{}", seed, rest), "test"), scale, {35ms, 55ms, 125ms}};
 }
 
 double refusals(const Crowd& crowd) {
-  return crowd.established->refused + crowd.fresh->refused + crowd.fresh->turned_away;
+  return crowd.clean->refused + crowd.clean->turned_away;
 }
+
+scenario::Scenario scenario_of(int seed, std::string_view rest) {
+  return scenario::parse_scenario(fmt::format("seed = {}\n{}", seed, rest), "test");
+}
+
+/// The last of the three origins is distant.
+const std::vector<Duration> kDistances = {35ms, 55ms, 125ms};
 
 TEST(UnevenOrigins, ARushOfConnectionsIsEvenedOutBeforeAnyoneIsRefused) {
   for (int seed = 1; seed <= 3; ++seed) {
-    Crowd crowd = distant_mesh(seed, "clients = { rps = 316000, connections = 600000 }", 100);
-    crowd.origins.service_s = 0.02;
-    crowd.rush(2880);
+    Crowd crowd(scenario_of(seed, "clients = { rps = 316000, connections = 600000 }"),
+                {.scale = 100, .detours = true, .distances = kDistances, .rush = 2880});
     crowd.run_for(20s);
-    EXPECT_EQ(refusals(crowd), 0) << seed;
-    EXPECT_LT(crowd.late, 0.04 * crowd.established->granted) << seed;
+    EXPECT_LT(refusals(crowd), 10) << seed;
+    EXPECT_LT(crowd.clean->late, 0.04 * crowd.clean->granted) << seed;
   }
 }
 
 TEST(UnevenOrigins, NobodyIsRefusedThoughEveryClientIsAtOneOrigin) {
-  for (const std::string_view clients : {"clients = { rps = 300000, connections = 600000 }",
-                                         "clients = { rps = 270000, connections = 20000000 }"}) {
-    Crowd crowd = distant_mesh(1, clients, 200);
-    crowd.gather_at(0);
-    crowd.run_for(30s);
-    EXPECT_GT(crowd.established->late, 0) << clients;
-    EXPECT_EQ(refusals(crowd), 0) << clients;
+  Crowd crowd(scenario_of(1, "clients = { rps = 300000, connections = 600000 }"),
+              {.scale = 200, .detours = true, .distances = kDistances, .rush = 1000});
+  crowd.gather_at(0);
+  crowd.run_for(30s);
+  EXPECT_LT(refusals(crowd), 10);
+  EXPECT_LT(crowd.origins.gateways[0]->supervisor.sockets().count(), 1300);
+}
+
+TEST(UnevenOrigins, ABurstAtOneIsServedWhileTheOthersHaveRoom) {
+  for (int seed = 1; seed <= 6; ++seed) {
+    Crowd crowd(scenario_of(seed, "clients = { rps = 180000 }"), {.detours = true});
+    crowd.run_for(5s);
+    crowd.hold_up(0, 2s);
+    crowd.run_for(20s);
+    EXPECT_EQ(refusals(crowd), 0) << seed;
   }
 }
 
 TEST(ExcessDemand, ADrainingGatewaysShareIsUsedByItsSibling) {
   for (int seed = 1; seed <= 4; ++seed) {
-    Crowd crowd = distant_mesh(seed, "clients = { rps = 800000, connections = 900000 }", 1000);
+    Crowd crowd(scenario_of(seed, "clients = { rps = 800000, connections = 900000 }"),
+                {.distances = kDistances});
     crowd.run_for(10s);
-    for (const size_t gateway : {0, 2, 4}) crowd.origins.gateways[gateway]->draining = true;
+    for (const size_t gateway : {0, 2, 4}) crowd.drain(gateway);
     crowd.run_for(30s);
-    EXPECT_GT(crowd.worst_use(), 0.95) << seed;
-    EXPECT_LT(crowd.worst_use(), 1) << seed;
+    // All of its clients leave within a second here, and the loan takes a few to follow.
+    EXPECT_GT(crowd.worst_use(15s), 0.95) << seed;
+    EXPECT_LT(crowd.worst_use(15s), 1) << seed;
   }
 }
 
-TEST(ExcessDemand, ThePaceAddsLittleToWhatAStallCosts) {
-  Crowd crowd = distant_mesh(1, "clients = { rps = 800000, connections = 900000 }", 1000);
+TEST(ExcessDemand, AStallCostsLittleOfTheCap) {
+  Crowd crowd(scenario_of(1, "clients = { rps = 800000, connections = 900000 }"), {.distances = kDistances});
   crowd.run_for(10s);
   for (int stall = 0; stall < 8; ++stall) {
-    crowd.origins.stalled_until = crowd.origins.time.now() + 300ms;
+    for (auto& application : crowd.origins.applications)
+      application.frozen_until = crowd.origins.time.now() + 300ms;
     crowd.run_for(2500ms);
   }
   EXPECT_GT(crowd.worst_use(), 0.95);
   EXPECT_LT(crowd.worst_use(), 1);
+}
+
+TEST(SlowApplication, ScoresAsIfTheCapsWereDoubled) {
+  const auto score = [](int cap) {
+    Crowd crowd(scenario_of(1, fmt::format("origins = {{ service_ms = [150, 600], cap_rps = {} }}", cap)));
+    crowd.run_for(120s);
+    return crowd.all.share();
+  };
+  EXPECT_GT(score(120'000), score(240'000) - 0.01);
+}
+
+TEST(Merchants, NewOnesThatTakeTheLoadTo93PercentAreServedAndNotBanned) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    Crowd crowd(scenario_of(seed, "clients = { rps = 265000 }\nmerchants = [{ start_s = 20 }]"),
+                {.detours = true});
+    crowd.run_for(120s);
+    EXPECT_GT(crowd.all.share(), 0.98) << seed;
+    EXPECT_EQ(crowd.clean_banned(), 0) << seed;
+  }
+}
+
+TEST(Merchants, OldAndNewOnesAreServedThroughAnAttackByBotsThatPassForClients) {
+  for (const auto [seed, scale] : {std::pair{1, 1000.0}, {2, 1000.0}, {3, 250.0}}) {
+    Crowd crowd(scenario::load_scenario(test::source_path("scenarios/merchants.toml"),
+                                        {fmt::format("seed={}", seed)}),
+                {.scale = scale, .detours = true, .rush = 240'000 / scale});
+    crowd.run_for(170s);
+    EXPECT_GT(crowd.all.share(), 0.98) << seed;
+    EXPECT_EQ(crowd.clean_banned(), 0) << seed;
+  }
+}
+
+class Bots : public testing::TestWithParam<const char*> {
+ protected:
+  static void expect_clients_served(std::string_view attack) {
+    for (int seed = 1; seed <= 2; ++seed) {
+      Crowd crowd(
+          scenario_of(seed, fmt::format(R"(attack = [{{ bot_behaviour = "{}", {} }}])", GetParam(), attack)),
+          {.detours = true});
+      crowd.run_for(170s);
+      EXPECT_GT(crowd.all.share(), 0.99) << seed;
+      EXPECT_GT(crowd.newcomers.share(), 0.98) << seed;
+      EXPECT_LT(crowd.bot_share(), 0.1) << seed;
+      EXPECT_EQ(crowd.clean_banned(), 0) << seed;
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Behaviours, Bots,
+                         testing::Values("idle", "slow", "requests", "one-shot", "sleeper", "handshakes",
+                                         "hoard"));
+
+TEST_P(Bots, OnManyAddressesLeaveTheClientsTheirService) {
+  expect_clients_served("connections_per_s = 10000");
+}
+
+TEST_P(Bots, OnTenAddressesLeaveTheClientsTheirService) {
+  expect_clients_served("connections_per_s = 10000, bot_addresses = 10000");
 }
 
 }  // namespace

@@ -15,19 +15,23 @@ class SlowGateway : public testing::Test {
     for (size_t turn = 0; turn < clients * to_seconds(span); ++turn) {
       origins.time.run_for(Duration(1s) / clients);
       idle_at = std::max(idle_at, origins.time.now());
-      if (outside[turn % clients] && !origins.random.chance(governor.door().room().bearable)) continue;
-      const Relief relief = governor.relieve(lag());
-      outside[turn % clients] = relief.close;
-      ++(relief.refuse ? refused : served);
-      idle_at += relief.refuse ? 625us : 1000us;
+      if (outside[turn % clients] && !origins.random.chance(supervisor.door().room().bearable)) continue;
+      const Decision decision = shard.screen({.source = {turn % clients}}, lag(), origins.time.now());
+      outside[turn % clients] = decision.move_client;
+      ++(decision.is_refusal() ? refused : served);
+      idle_at += decision.is_refusal() ? 625us : 1000us;
+      for (int bot = 0; bot < handshakes_for_each; ++bot)
+        idle_at += shard.admit_connection({clients + turn % 10}, false, origins.time.now()) ? 2000us : 20us;
       longest_lag = std::max(longest_lag, lag());
     }
   }
 
   [[nodiscard]] Duration lag() const { return idle_at - origins.time.now(); }
 
-  Origins origins{1, 1, 100'000};
-  Governor& governor = origins.gateways[0]->governor;
+  Origins origins{{.cap = 100'000}};
+  Supervisor& supervisor = origins.gateways[0]->supervisor;
+  Shard& shard = origins.gateways[0]->shards[0].shard;
+  int handshakes_for_each = 0;  ///< Of ten bots, for each request. One is two requests' work.
   std::vector<bool> outside;
   Instant idle_at;
   Duration longest_lag{};
@@ -41,12 +45,19 @@ TEST_F(SlowGateway, KeepsAnsweringUnderThreeTimesItsCapacityAndRecovers) {
   run(3000, 60s);
   EXPECT_GT(served, 0.7 * 60'000);
   EXPECT_LT(longest_lag, 1500ms);
-  EXPECT_TRUE(governor.door().closed());
+  EXPECT_TRUE(supervisor.door().closed());
 
   run(800, 15s);
   run(800, 1s);
   EXPECT_EQ(served, 800);
-  EXPECT_FALSE(governor.door().closed());
+  EXPECT_FALSE(supervisor.door().closed());
+}
+
+TEST_F(SlowGateway, RefusesTheHandshakesOfHeavySourcesAndNothingElse) {
+  handshakes_for_each = 1;
+  run(500, 120s);
+  EXPECT_EQ(served, 60'000);
+  EXPECT_LT(longest_lag, 750ms);
 }
 
 TEST_F(SlowGateway, RefusesNobodyForAPassingStall) {

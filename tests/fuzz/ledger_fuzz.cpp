@@ -24,7 +24,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
   Owner owner(1, layout, {[](NodeId) { return true; }, [](NodeId, std::string_view) {}});
   owner.claim(
       {}, "", [](Finding finding) { judge(finding, {}, "", keyring, [](auto) { return true; }); }, now);
-  admission::Governor governor({0}, config, now);
+  admission::Governor governor({0}, config, 1, now);
 
   while (input.remaining_bytes() > 0) {
     const NodeId from{input.ConsumeIntegralInRange(0U, 3U)};
@@ -41,7 +41,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
       owner.handle_reply(from, *reply, now);
     }
     if (const auto report = mesh::decode<admission::Report>(as_bytes(bytes)))
-      governor.handle_report(from, *report, now);
+      governor.supervisor.handle_report(from, *report, now);
     owner.tick(now);
     owner.flush();
     governor.tick(now);

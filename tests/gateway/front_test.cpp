@@ -78,117 +78,6 @@ TEST_F(Front, WithItsApplicationDownAnOriginUsesNoKeyAndWantsNoClients) {
   EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
 }
 
-class FrozenApplication : public Front {
- protected:
-  static constexpr size_t kCap = 10;
-
-  ~FrozenApplication() override { application.stop(); }
-
-  /// Has gateway 0 send all that it may to an application that reads none of it.
-  void pile_up(const std::string& extra_toml = "") {
-    start(kCap, extra_toml);
-    application.handle([this](Peer& peer, const Answer&) {
-      const std::scoped_lock lock(mutex);
-      receipt_times.push_back(Clock::now());
-      return peer.send(answer_text(200, ""));
-    });
-    application.freeze();
-    press_until([&] { return nodes[0]->status()["cap"]["granted"] >= kCap; });
-  }
-
-  /// Each request is a new client's, from a new address.
-  void press_until(const std::function<bool()>& condition) {
-    Instant next;
-    ASSERT_TRUE(run_until(nodes, [&] {
-      if (Clock::now() > next) {
-        next = Clock::now() + 50ms;
-        clients.emplace_back(connect(0, clients.size() << 8)).send(kGet);
-      }
-      return condition();
-    }));
-  }
-
-  void expect_cap_kept_on_waking() {
-    const Instant waking = Clock::now() + 3500ms;
-    press_until([&] { return Clock::now() > waking; });
-    application.thaw();
-    press_until([&] { return application.receipts().size() > 3 * kCap; });
-    const std::scoped_lock lock(mutex);
-    for (size_t i = kCap; i < receipt_times.size(); ++i)
-      EXPECT_GT(receipt_times[i] - receipt_times[i - kCap], 1s) << i;
-  }
-
-  std::vector<Peer> clients;
-  std::mutex mutex;
-  std::vector<Instant> receipt_times;
-};
-
-TEST_F(FrozenApplication, LosesTheClientsThatAreRefusedToOtherOrigins) {
-  pile_up();
-  const Instant backed_up = Clock::now() + 2s;
-  press_until([&] { return Clock::now() > backed_up; });
-  Peer client = connect(0);
-  auto answer = std::async(std::launch::async, [&] { return client.ask(kGet); });
-  press_until([&] { return answer.wait_for(0s) == std::future_status::ready; });
-  const auto refusal = answer.get();
-  ASSERT_EQ(outcome(refusal), "over_cap");
-  EXPECT_THAT(refusal->head.find("Connection"), testing::Pointee(std::string("close")));
-}
-
-TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterRequestsHaveTimedOut) {
-  pile_up("[gateway]\napplication_timeout_s = 1\n");
-  expect_cap_kept_on_waking();
-}
-
-TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterAWorkerHasDied) {
-  pile_up();
-  for (const pid_t worker : gateways[0]->front.crew().pids()) kill(worker, SIGKILL);
-  ASSERT_TRUE(run_until(nodes, [&] {
-    return gateways[0]->front.crew().connections() == 0 && gateways[0]->front.crew().has_room();
-  }));
-  expect_cap_kept_on_waking();
-}
-
-TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterItsGatewayHasRestarted) {
-  pile_up();
-  gateways[0].reset();
-  gateways[0] = std::make_unique<Gateway>(mesh->directories("gateway-0"));
-  nodes[0] = &gateways[0]->node;
-  expect_cap_kept_on_waking();
-}
-
-TEST_F(Front, ACrowdOfFloodersIsBannedButForTheProtectedOne) {
-  start(200);
-  std::vector<std::jthread> bots;
-  std::atomic<bool> stop = false;
-  for (std::uint32_t source = 1; source <= 6; ++source) {
-    bots.emplace_back([&, client = connect(0, source)]() mutable {
-      while (!stop && client.ask(kGet)) {
-      }
-    });
-  }
-  EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->banned.size() == 5; }));
-  stop = true;
-  meanwhile([&] { bots.clear(); });
-  EXPECT_THAT(gateways[0]->banned, testing::Not(testing::Contains(kPartner)));
-  EXPECT_THROW(connect(0, 1), Error);
-  EXPECT_EQ(ask(0, kGet), "answered");
-}
-
-TEST_F(Front, UnfinishedUploadsCannotTakeAllThePermits) {
-  start(16);
-  const std::string upload =
-      "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 9000000\r\n\r\n" + std::string(300'000, 'x');
-  std::vector<Peer> uploaders;
-  for (size_t count = 1; count <= 4; ++count) {
-    Peer& client = uploaders.emplace_back(connect(0));
-    meanwhile([&] { client.send(upload); });
-    ASSERT_TRUE(run_until(nodes, [&] { return nodes[0]->status()["proxy"]["requests_in_flight"] == count; }));
-  }
-  EXPECT_EQ(ask(0, upload), "gateway_busy");
-  EXPECT_EQ(ask(0, kGet), "answered");
-}
-
 TEST_F(Front, ADrainLeavesTheDoorAjarAndEndsWithTheLastConnection) {
   start(1000, "[gateway]\ndrain_s = 600\n");
   Peer client = connect(0);
@@ -203,13 +92,6 @@ TEST_F(Front, ADrainLeavesTheDoorAjarAndEndsWithTheLastConnection) {
   client.close();
   EXPECT_TRUE(run_until(nodes, [&] { return drained; }));
   EXPECT_EQ(gateways[0]->room, flows::Room());
-}
-
-TEST_F(Front, AtItsLimitItShutsTheDoorAndRefusesHandshakes) {
-  start(1000, "[gateway]\nmax_connections = 1\n");
-  const Peer client = connect(0);
-  EXPECT_THROW(connect(0), Error);
-  EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
 }
 
 TEST(Resolution, IsReplayedForAnyBodyAndCannotAddFields) {

@@ -38,7 +38,7 @@ struct Gateway {
                        admission,
                        ledger,
                        {program_path("test-worker")},
-                       {.on_room = [this](flows::Room latest) { room = latest; },
+                       {.on_room = [this](flows::Room latest) { room = std::move(latest); },
                         .on_closed = [](std::uint64_t) {},
                         .on_ban = [this](const IpAddress& source, Duration) { banned.push_back(source); },
                         .is_protected = [](const IpAddress& source) { return source == kPartner; }}};

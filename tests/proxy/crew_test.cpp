@@ -151,33 +151,54 @@ TEST(Crew, ABannedSourceIsReset) {
   EXPECT_EQ(client.read_to_end(), Io::failed);
 }
 
-TEST(Crew, AClientThatKeepsIgnoringSlowDownIsDroppedAndReported) {
+TEST(Crew, AClientThatKeepsIgnoringRefusalsIsSeenToAndThenClosed) {
   Application application;
   Rig rig(plain_setup({application.endpoint()}));
   rig.judge_with([](const wire::Question&, wire::Ruling& ruling) {
     ruling.set_refusal(static_cast<int>(proxy::Refusal::slow_down));
   });
   Peer client = rig.connect();
-  ASSERT_TRUE(eventually([&] { return status_of(client.ask(kGet)) != 503; }));
-  ASSERT_TRUE(eventually([&] { return rig.heard().offences_size() == 1; }));
-  EXPECT_EQ(rig.heard().offences(0).ending(), static_cast<int>(proxy::Ending::flooding));
+  ASSERT_TRUE(eventually([&] {
+    while (const auto answer = client.ask(kGet)) {
+      if (answer->head.find("Connection") != nullptr) return true;
+    }
+    return false;
+  }));
+  EXPECT_EQ(client.read_to_end(), Io::closed);
+  const wire::FromWorker heard = rig.heard();
+  EXPECT_GE(std::ranges::count_if(heard.questions(),
+                                  [](const auto& one) { return one.eager() && one.follows_refusal(); }),
+            60);
 }
 
-TEST(Crew, AnIdleConnectionIsClosedInGoodOrderAndOneNeverUsedIsAnOffenceInACrowd) {
+TEST(Crew, AnEvictedConnectionLosesNoRequest) {
+  Application application;
+  Rig rig(plain_setup({application.endpoint()}));
+  Peer idle = rig.connect();
+  Peer unused = rig.connect();
+  Peer spared = rig.connect();
+  ASSERT_EQ(status_of(idle.ask(kGet)), 200);
+  rig.with_crew([](Crew& crew) {
+    crew.evict(2);
+    crew.evict(1);
+  });
+  EXPECT_EQ(idle.read_to_end(), Io::closed);
+  EXPECT_EQ(status_of(unused.ask(kGet)), 200);
+  EXPECT_EQ(unused.read_to_end(), Io::closed);
+  EXPECT_EQ(status_of(spared.ask(kGet)), 200);
+}
+
+TEST(Crew, AnIdleConnectionIsClosedInGoodOrderAndOneNeverUsedIsReset) {
   Application application;
   wire::Setup setup = plain_setup({application.endpoint()});
   Rig rig(setup);
   Peer used = rig.connect();
   Peer unused = rig.connect();
   ASSERT_EQ(status_of(used.ask(kGet)), 200);
-  wire::Conditions conditions;
-  conditions.set_crowded(true);
-  rig.with_crew([&](Crew& crew) { crew.set_conditions(conditions); });
   setup.set_idle_timeout_s(0.1);
   rig.with_crew([&](Crew& crew) { crew.reconfigure({1, 1000}, setup); });
   EXPECT_EQ(used.read_to_end(), Io::closed);
   EXPECT_EQ(unused.read_to_end(), Io::failed);
-  EXPECT_TRUE(eventually([&] { return rig.heard().offences_size() == 1; }));
 }
 
 TEST(Crew, AnIdleTlsConnectionTakesUnder16KbInItsWorker) {

@@ -78,9 +78,10 @@ void GatewayLogic::tick(Instant now) {
 }
 
 void GatewayLogic::set_room(Room room, Instant now) {
-  room_ = room;
-  if (differs_notably(room.wanted, published_room_.wanted) ||
-      differs_notably(room.bearable, published_room_.bearable)) {
+  room_ = std::move(room);
+  if (differs_notably(room_.wanted, published_room_.wanted) ||
+      differs_notably(room_.bearable, published_room_.bearable) ||
+      room_.closed_services != published_room_.closed_services) {
     send_beacons(now);
   }
 }
@@ -91,6 +92,7 @@ std::string GatewayLogic::beacon() {
   beacon.set_number(++beacon_number_);
   beacon.set_wanted(static_cast<float>(room_.wanted));
   beacon.set_bearable(static_cast<float>(room_.bearable));
+  beacon.mutable_closed_services()->Assign(room_.closed_services.begin(), room_.closed_services.end());
   return message.SerializeAsString();
 }
 

@@ -40,7 +40,9 @@ void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beaco
   Entry& entry = entries_[from.id];
   if (entry.run != from.run || beacon.number() <= entry.beacon_number) return;
   entry.beacon_number = beacon.number();
-  entry.room = Room{as_share(beacon.wanted()), as_share(beacon.bearable())};
+  entry.room = Room{as_share(beacon.wanted()),
+                    as_share(beacon.bearable()),
+                    {beacon.closed_services().begin(), beacon.closed_services().end()}};
 }
 
 void Roster::refresh(Instant now) {
@@ -90,7 +92,8 @@ std::optional<Doors> Roster::doors_for(const config::Service& service) const {
       all_gone &= is_gone(fate_of_gateway(gateway.id));
       const auto slot = std::ranges::find(slots_, gateway.id);
       if (slot == slots_.end() || !is_usable(gateway.id)) continue;
-      open.push_back({static_cast<filter::GatewaySlot>(slot - slots_.begin()), *entries_.at(gateway.id).room,
+      open.push_back({static_cast<filter::GatewaySlot>(slot - slots_.begin()),
+                      entries_.at(gateway.id).room->for_service(service.name),
                       mesh_.find_peer(gateway.id)->round_trip});
       round_trip = std::min(round_trip, open.back().round_trip);
     }

@@ -213,8 +213,8 @@ bool Stream::was_reset() const {
   return closing_ && tcp_info_of(socket_).tcpi_state == TCP_CLOSE;
 }
 
-std::uint32_t Stream::retransmissions() const {
-  return tcp_info_of(socket_).tcpi_total_retrans;
+Duration Stream::round_trip() const {
+  return std::chrono::microseconds(tcp_info_of(socket_).tcpi_rtt);
 }
 
 bool Stream::is_closing() const {

@@ -69,8 +69,8 @@ class Stream final : Poller::Listener {
   [[nodiscard]] bool is_closing() const;
   /// Whether the peer's TCP has confirmed all that was sent.
   [[nodiscard]] bool is_acknowledged() const;
-  /// Segments that this end has had to send again.
-  [[nodiscard]] std::uint32_t retransmissions() const;
+  /// As the kernel has measured it.
+  [[nodiscard]] Duration round_trip() const;
   /// Tells the peer that what it has been sent is complete.
   void finish_sending();
   /// While this is on, closing resets the connection, even if the cause is the death of this process.

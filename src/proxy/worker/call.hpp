@@ -28,6 +28,9 @@ class Call {
 
   Parser& answer() { return answer_; }
 
+  /// Called when the last byte of the request has been written.
+  std::function<void()> on_written;
+
  private:
   void take_tail();
   Io try_read();

@@ -5,15 +5,12 @@
 namespace seawall::proxy {
 namespace {
 
-constexpr Duration kUnusedWhenCrowded = 10s;
 constexpr Duration kUnusedWhenClosing = 5s;  // its first request is most likely on its way
 constexpr Duration kLinger = 10s;
 constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
-
-/// A flooded path also keeps clients silent, so silence counts only when it does harm.
-bool is_offence(Ending ending, bool crowded) {
-  return (ending == Ending::silent && crowded) || ending == Ending::trickling || ending == Ending::flooding;
-}
+/// After so many in a row the connection is closed, which costs a client with a backlog only a handshake.
+constexpr int kMostIgnoredRefusals = 60;
+constexpr int kUsualPipeline = 4;
 
 }  // namespace
 
@@ -36,15 +33,17 @@ void Connection::ban() {
   fiber_.wake();
 }
 
+void Connection::evict() {
+  evicted_ = true;
+  fiber_.wake();
+}
+
 Task<> Connection::run(Seat& seat, std::vector<Seat*>& ended) {
   const Ending ending = co_await serve();
   lookahead_.reset();
-  ++context_.counters.endings(ending);
-  if (is_offence(ending, context_.conditions.crowded())) {
-    wire::Offence& offence = *context_.uplink.outbox().add_offences();
-    offence.set_client_address(client_address_.bytes().data(), client_address_.bytes().size());
-    offence.set_ending(static_cast<std::uint32_t>(ending));
-  }
+  const bool floods = ending == Ending::finished && ignored_refusals_ == kMostIgnoredRefusals;
+  const bool gives_way = evicted_ && (ending == Ending::idle || ending == Ending::finished);
+  ++context_.counters.endings(floods ? Ending::flooding : gives_way ? Ending::evicted : ending);
   co_await close(ending);
   ended.push_back(&seat);
 }
@@ -63,9 +62,8 @@ Task<Ending> Connection::serve() {
 }
 
 Instant Connection::idle_deadline() const {
-  if (context_.conditions.closing()) return idle_since_ + (used_ ? 0s : kUnusedWhenClosing);
-  const Duration unused = context_.conditions.crowded() ? kUnusedWhenCrowded : kClientPatience;
-  return idle_since_ + (used_ ? context_.idle_timeout : std::min(unused, context_.idle_timeout));
+  if (is_closing()) return idle_since_ + (used_ ? 0s : kUnusedWhenClosing);
+  return idle_since_ + (used_ ? context_.idle_timeout : std::min(kClientPatience, context_.idle_timeout));
 }
 
 std::optional<Ending> Connection::reason_to_leave(Instant now) const {
@@ -101,21 +99,30 @@ Task<std::optional<Ending>> Connection::await_request() {
   co_return Ending::banned;
 }
 
+bool Connection::is_eager(bool pipelined) {
+  constexpr Duration kNoPause = 20ms;
+  constexpr Duration kLongestRoundTrip = 700ms;  // beyond it, the kernel need not be asked
+  pipelined_ = pipelined ? std::min(pipelined_ + 1, kUsualPipeline) : 0;
+  if (pipelined || !used_) return pipelined_ == kUsualPipeline;
+  const Duration gap = Clock::now() - idle_since_;
+  return gap < kLongestRoundTrip && (gap < kNoPause || gap < client_.round_trip() + kNoPause);
+}
+
 Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
-  const Manner manner =
-      pace_.on_request(Clock::now(), pipelined, [this] { return client_.retransmissions(); });
-  if (manner == Manner::defiant) co_return Ending::flooding;
+  const bool eager = is_eager(pipelined);
+  ignored_refusals_ =
+      last_was_refused_ ? std::min(ignored_refusals_ + (eager ? 1 : 0), kMostIgnoredRefusals) : 0;
+  owes_move_ |= evicted_ || ignored_refusals_ == kMostIgnoredRefusals;
   if (!pipelined || refused_behind_ == kMaxRefusedBehind) waited_in_vain_.reset();
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
   Exchange exchange(context_, service_, fiber_, client_, client_address_,
-                    {!used_, manner, waited_in_vain_, last_was_refused_, owes_move_}, lookahead_);
+                    {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_}, lookahead_);
   const Next next = co_await exchange.run();
   used_ = true;
   last_was_refused_ = exchange.was_refused();
   owes_move_ = exchange.owes_move();
   waited_in_vain_ = exchange.waited_in_vain();
   idle_since_ = Clock::now();
-  pace_.on_answer(idle_since_, exchange.told_to_slow_down());
   co_return next;
 }
 

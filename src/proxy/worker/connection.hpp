@@ -4,7 +4,6 @@
 
 #include <vector>
 
-#include "proxy/abuse/pace.hpp"
 #include "proxy/worker/context.hpp"
 #include "proxy/worker/lookahead.hpp"
 
@@ -31,6 +30,8 @@ class Connection {
   [[nodiscard]] const IpAddress& client_address() const { return client_address_; }
   /// Ends the connection as soon as no request is in flight.
   void ban();
+  /// Ends it as a drain would: when it is idle, or after its next answer.
+  void evict();
 
  private:
   Task<> run(Seat& seat, std::vector<Seat*>& ended);
@@ -39,6 +40,9 @@ class Connection {
   Task<std::optional<Ending>> await_request();
   Task<std::optional<Ending>> exchange(bool pipelined);
   Task<> close(Ending ending);
+  /// Whether its client sent this request without any pause after the last answer.
+  bool is_eager(bool pipelined);
+  [[nodiscard]] bool is_closing() const { return evicted_ || context_.conditions.closing(); }
   [[nodiscard]] Instant idle_deadline() const;
   /// Why a connection with no request in flight should end now, if it should.
   [[nodiscard]] std::optional<Ending> reason_to_leave(Instant now) const;
@@ -48,12 +52,14 @@ class Connection {
   IpAddress client_address_;
   bool used_ = false;
   bool banned_ = false;
+  bool evicted_ = false;
   bool last_was_refused_ = false;
   bool owes_move_ = false;
   std::optional<Refusal> waited_in_vain_;
   std::uint8_t refused_behind_ = 0;
+  std::uint8_t pipelined_ = 0;  // requests in a row, as is the next
+  std::uint8_t ignored_refusals_ = 0;
   Instant idle_since_ = Clock::now();
-  Pace pace_{idle_since_};
   Fiber fiber_;
   Stream client_;
   std::unique_ptr<Lookahead> lookahead_;

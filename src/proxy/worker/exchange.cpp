@@ -7,7 +7,7 @@
 namespace seawall::proxy {
 namespace {
 
-constexpr Duration kLongWait = 1s;
+constexpr Duration kLongWait = 250ms;
 /// How long the rest of a body is read after its answer, so that repeats can be compared with all of it.
 constexpr Duration kTailPatience = 1s;
 
@@ -100,7 +100,9 @@ void Exchange::ask() {
   question.set_behind_since_ns(context_.poller.behind_since().time_since_epoch().count());
   question.set_long_body(request_.is_long());
   question.set_certified(sender_.certificate.has_value());
-  question.set_manner(static_cast<std::uint32_t>(history_.manner));
+  question.set_eager(history_.eager);
+  question.set_follows_refusal(history_.follows_refusal);
+  question.set_may_last(request_.head().method == "GET");
   keyed_ = service_->keys.has_key(request_.head());
   if (!keyed_) return;
   *question.mutable_keyed() = service_->keys.describe(request_.head(), sender_, request_.start_digest());
@@ -109,8 +111,7 @@ void Exchange::ask() {
 
 void Exchange::look_ahead() {
   constexpr size_t kWindowBytes = size_t{32} << 10;
-  if (!request_.parser().done() || !request_.parser().keeps_alive() || history_.manner >= Manner::hasty)
-    return;
+  if (!request_.parser().done() || !request_.parser().keeps_alive() || history_.follows_refusal) return;
   while (client_.input.view().size() < kWindowBytes && client_.try_receive() == Io::done) continue;
   if (client_.input.empty()) return;
   if (!lookahead_) lookahead_ = std::make_unique<Lookahead>(context_);
@@ -147,6 +148,11 @@ Task<Next> Exchange::forward() {
     co_await settle_unfinished_upload(relay.upload_was_cut());
   if (trouble) co_return co_await refuse(*trouble);
   co_return reply_.next();
+}
+
+// The end of a long body may lie in buffers for a while, so only its answer shows that it was read.
+void Exchange::on_written() {
+  if (!request_.is_long()) ticket_.report_written();
 }
 
 bool Exchange::on_head(const Head& head, bool is_whole_answer) {

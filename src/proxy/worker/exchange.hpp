@@ -12,7 +12,7 @@ class Exchange final : Relay::Policy {
   /// What the connection's past says about this request.
   struct History {
     bool is_first = false;
-    Manner manner = Manner::ordinary;
+    bool eager = false;  ///< It came the moment that the client had the last answer.
     /// It has already waited, behind a request that waited in vain and got this.
     std::optional<Refusal> waited_behind;
     bool follows_refusal = false;
@@ -23,7 +23,6 @@ class Exchange final : Relay::Policy {
            const IpAddress& client_address, History history, std::unique_ptr<Lookahead>& lookahead);
 
   Task<Next> run();
-  [[nodiscard]] bool told_to_slow_down() const { return outcome_ == to_string(Refusal::slow_down); }
   [[nodiscard]] bool was_refused() const { return refused_; }
   /// Whether a refusal would have closed the connection, but for the requests behind it.
   [[nodiscard]] bool owes_move() const { return refused_ && reply_.moves_on(); }
@@ -38,6 +37,7 @@ class Exchange final : Relay::Policy {
   void look_ahead();
   Task<Next> replay(const std::string& stored_bytes);
   Task<Next> forward();
+  void on_written() override;
   bool on_head(const Head& head, bool is_whole_answer) override;
   void on_answer(const Answer* copy) override;
   Task<> settle_unfinished_upload(bool was_cut);

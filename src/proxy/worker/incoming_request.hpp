@@ -7,9 +7,9 @@
 #include <optional>
 #include <string>
 
-#include "proxy/abuse/pace.hpp"
 #include "proxy/http/parser.hpp"
 #include "proxy/keys/digests.hpp"
+#include "proxy/worker/arrival.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::proxy {

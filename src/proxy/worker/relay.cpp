@@ -60,6 +60,7 @@ Relay::~Relay() {
 }
 
 Task<std::optional<Trouble>> Relay::run(Policy& policy) {
+  call_.on_written = [&policy] { policy.on_written(); };
   const bool wants_websocket = asks_for_websocket(request_.head());
   // Each holds a connection to the application for as long as it likes, and requests need those too.
   if (wants_websocket && service_.pool.is_half_used()) co_return Trouble{Refusal::gateway_busy};

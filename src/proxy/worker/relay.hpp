@@ -13,6 +13,8 @@ class Relay {
  public:
   class Policy {
    public:
+    /// All of the request has been written.
+    virtual void on_written() = 0;
     /// The application's final head has come. Returns whether to keep a copy of the answer.
     virtual bool on_head(const Head& head, bool is_whole_answer) = 0;
     /// The answer is whole, or has outgrown the copy, and the client has yet to get its end. `copy` is what

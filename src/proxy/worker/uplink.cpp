@@ -17,7 +17,7 @@ void Uplink::on_ruling(wire::Ruling& ruling) {
     return;
   }
   Ticket& ticket = *waiting.mapped();
-  ticket.owes_report_ = ruling.proceed();
+  ticket.owes_report_ = ticket.in_flight_ = ruling.proceed();
   ticket.ruling_.Swap(&ruling);
   ticket.fiber_.wake();
 }
@@ -49,6 +49,12 @@ wire::Report& Ticket::report(wire::Report::Outcome outcome) {
   return report;
 }
 
+void Ticket::report_written() {
+  wire::Written& written = *uplink_.outbox().add_written();
+  written.set_ticket(number_);
+  written.set_application(sent_to_.value_or(Endpoint()).to_string());
+}
+
 void Ticket::report_received() {
   report(wire::Report::RECEIVED);
 }
@@ -61,6 +67,7 @@ void Ticket::report_answered(std::optional<std::string> stored) {
 
 void Ticket::close() {
   if (ruling_.ticket() == 0) uplink_.waiting_.erase(number_);
+  if (std::exchange(in_flight_, false)) uplink_.outbox().add_ended(number_);
   if (!std::exchange(owes_report_, false)) return;
   wire::Report& last = report(sent_to_ ? wire::Report::LOST : wire::Report::UNSENT);
   if (sent_to_) last.set_application(sent_to_->to_string());

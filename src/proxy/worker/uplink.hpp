@@ -58,6 +58,8 @@ class Ticket {
 
   /// Call before the first byte goes to the application.
   void mark_sent(const Endpoint& application) { sent_to_ = application; }
+  /// Call after the last.
+  void report_written();
   /// The next report also frees the key.
   void leave_key_unused() { key_unused_ = true; }
   /// The answer has begun, and the rest is yet to come.
@@ -77,6 +79,7 @@ class Ticket {
   std::uint64_t number_ = 0;
   wire::Ruling ruling_;
   bool owes_report_ = false;
+  bool in_flight_ = false;
   bool key_unused_ = false;
   std::optional<Endpoint> sent_to_;
 };

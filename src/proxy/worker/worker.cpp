@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -29,15 +28,6 @@ void drop_capabilities() {
 }
 
 }  // namespace
-
-DescriptorBudget DescriptorBudget::of_this_process() {
-  constexpr size_t kReserved = 32;
-  constexpr size_t kMostWorthUsing = 100'000;  // so that a sweep stays short
-  rlimit limit{};
-  check_errno(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on descriptors");
-  const size_t usable = std::clamp<size_t>(limit.rlim_cur, 2 * kReserved, kMostWorthUsing) - kReserved;
-  return {.clients = usable - usable / 5, .applications = usable / 5};
-}
 
 Worker::Worker(UniqueFd channel)
     : channel_(context_.poller, std::move(channel), [this](std::string_view bytes) { on_message(bytes); }) {}
@@ -66,6 +56,7 @@ void Worker::on_message(std::string_view bytes) {
   if (inbox_.has_setup() || inbox_.has_conditions()) apply_conditions();
   for (wire::Ruling& ruling : *inbox_.mutable_rulings()) rulings_.push_back(std::move(ruling));
   for (const wire::Adoption& adoption : inbox_.adoptions()) adopt(adoption);
+  newly_evicted_.insert(inbox_.evicted_connections().begin(), inbox_.evicted_connections().end());
   for (const std::string& address : inbox_.banned_addresses()) {
     newly_banned_.insert(IpAddress::from_bytes(as_bytes(address)));
   }
@@ -129,9 +120,11 @@ void Worker::sweep(Instant now) {
     if (!seat.connection) continue;
     if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
       seat.connection->ban();
+    if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number)) seat.connection->evict();
     if (now >= seat.deadline) seat.connection->fiber().wake_if_due(now);
   }
   newly_banned_.clear();
+  newly_evicted_.clear();
   for (const auto& [name, service] : services_) service->pool.close_stale(now);
   context_.access_log.flush();
   const Counters counted = std::exchange(context_.counters, {});

@@ -8,18 +8,11 @@
 #include <deque>
 #include <map>
 
+#include "proxy/descriptor_budget.hpp"
 #include "proxy/io/channel.hpp"
 #include "proxy/worker/connection.hpp"
 
 namespace seawall::proxy {
-
-/// How a worker spends the descriptors that a process may hold.
-struct DescriptorBudget {
-  size_t clients = 0;
-  size_t applications = 0;
-
-  static DescriptorBudget of_this_process();
-};
 
 class Worker {
  public:
@@ -47,6 +40,7 @@ class Worker {
   std::deque<Seat> seats_;
   std::vector<Seat*> free_seats_;
   absl::flat_hash_set<IpAddress> newly_banned_;
+  absl::flat_hash_set<std::uint64_t> newly_evicted_;
 };
 
 /// The whole life of a worker process, whose standard input is its channel. It first gives up every

@@ -9,6 +9,8 @@ namespace {
 using config::NodeId;
 using namespace ledger;
 
+const admission::Request kRequest{.exempt = true};
+
 NodeId id_of(size_t node) {
   return {static_cast<std::uint32_t>(node)};
 }
@@ -33,7 +35,7 @@ void Cluster::start(size_t node) {
   Process& process = *(processes_[node] = std::make_unique<Process>(random_()));
   network.start(node);
   if (node < gateway_count) {
-    process.governor.emplace(id_of(node), config, time.now());
+    process.governor.emplace(id_of(node), config, random_(), time.now());
     const Owner::Links links{[=, this](NodeId to) { return network.reachable(node, to.value); },
                              [=, this](NodeId to, std::string_view bytes) {
                                send_to_voter(node, to.value, *mesh::decode<ToVoter>(as_bytes(bytes)));
@@ -79,9 +81,9 @@ void Cluster::tick(size_t node) {
   if (process.owner) {
     process.owner->tick(time.now());
     process.owner->flush();
-    for (const auto& [to, report] : process.governor->tick(time.now())) {
+    for (const auto& [to, report] : process.governor->tick(time.now()).reports) {
       network.send_datagram(node, to.value, [=, this] {
-        processes_[to.value]->governor->handle_report(id_of(node), report, time.now());
+        processes_[to.value]->governor->supervisor.handle_report(id_of(node), report, time.now());
       });
     }
     serve(node);
@@ -90,7 +92,7 @@ void Cluster::tick(size_t node) {
 }
 
 void Cluster::serve(size_t gateway) {
-  while (processes_[gateway]->governor->serve_one(time.now())) {
+  while (processes_[gateway]->governor->shard.serve_one(time.now())) {
   }
 }
 
@@ -142,15 +144,16 @@ void Cluster::request(size_t gateway, const std::string& key) {
 }
 
 void Cluster::forward(size_t gateway, const std::string& key, const std::optional<Ticket>& ticket) {
-  const auto on_permit = [=, this](bool granted) {
-    if (!granted) return settle(gateway, ticket, RELEASED);
+  const auto on_permit = [=, this](admission::Decision decision) {
+    if (decision.is_refusal()) return settle(gateway, ticket, RELEASED);
     if (ticket) unsent_[gateway].erase(ticket->attempt.number());
     // A pause can fall between the permit and the write, which is sometimes held up by a slow client.
     const Duration hesitation = from_seconds(random_.exponential(slow_clients_s));
     network.after(gateway, hesitation, [=, this] { receive_at_application(gateway, key, ticket); });
   };
-  processes_[gateway]->governor->request(IpAddress::from_v4(random_()), admission::Standing::established,
-                                         on_permit, time.now());
+  admission::Shard& shard = processes_[gateway]->governor->shard;
+  const admission::Decision screened = shard.screen(kRequest, 0s, time.now());
+  screened.is_refusal() ? on_permit(screened) : shard.request(kRequest, screened, on_permit, time.now());
   serve(gateway);
 }
 
@@ -163,7 +166,8 @@ void Cluster::receive_at_application(size_t gateway, const std::string& key,
     if (ticket) history.keys[key].answers.push_back(answer);
   });
   network.after(gateway, transit + from_seconds(random_.exponential(0.01)), [=, this] {
-    processes_[gateway]->governor->finish(time.now());
+    processes_[gateway]->governor->shard.mark_read(kRequest, time.now());
+    processes_[gateway]->governor->shard.finish(kRequest);
     settle(gateway, ticket, random_.chance(0.05) ? LOST : ANSWERED, answer);
     serve(gateway);
   });

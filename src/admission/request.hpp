@@ -1,0 +1,67 @@
+// What admission is told about a request, and what it decides.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "admission/sources.hpp"
+#include "config/mesh_config.hpp"
+
+namespace seawall::admission {
+
+using config::NodeId;
+
+struct Request {
+  enum class Kind : std::uint8_t {
+    brief,
+    lasting,  ///< It may be a long-poll, a stream or a WebSocket: any safe method.
+    upload,   ///< Its body goes on at the client's pace, and it holds its permit meanwhile.
+  };
+
+  SourceId source;
+  size_t service = 0;  ///< An index into MeshConfig::services.
+  Kind kind = Kind::brief;
+  bool first = false;            ///< On its connection.
+  bool eager = false;            ///< Its client sent it the moment that it had the last answer.
+  bool follows_refusal = false;  ///< That answer was a refusal.
+  bool exempt = false;           ///< The operator vouches for the source, so it always has weight 0.
+  bool may_detour = false;
+  /// For a request of another gateway's client: the weight that it has there.
+  std::optional<Weight> guest;
+};
+
+struct Decision {
+  enum class Kind : std::uint8_t {
+    go,      ///< It has a permit and a place in flight.
+    detour,  ///< Try `gateway`, which is at another origin and has reported room for this weight.
+    // Refusals:
+    over_cap,
+    slow_down,       ///< Its source ignores refusals.
+    busy,            ///< No place in flight, or the gateway cannot keep up.
+    no_application,  ///< None here is reading or healthy.
+  };
+
+  Kind kind = Kind::go;
+  Weight weight = 0;
+  NodeId gateway{};
+  /// Close the connection after the answer, so that its client lands where there is more room.
+  bool move_client = false;
+  Instant screened{};  ///< From which its wait counts.
+
+  [[nodiscard]] bool is_refusal() const { return kind > Kind::detour; }
+};
+
+using OnDecision = std::function<void(Decision)>;
+
+/// What only the gateway's other parts can know.
+struct Conditions {
+  /// By service. A service beyond its end is healthy.
+  std::vector<bool> healthy;
+  /// The connections to one service's applications that it has descriptors for.
+  double places = HUGE_VAL;
+  bool withdrawn = false;  ///< It wants no clients, whatever its load.
+  bool takes_guests = true;
+  bool lends = true;
+};
+
+}  // namespace seawall::admission

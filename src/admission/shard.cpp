@@ -1,0 +1,304 @@
+#include "admission/shard.hpp"
+
+namespace seawall::admission {
+namespace {
+
+using Kind = Decision::Kind;
+
+/// A wait that is worth a trip to another origin. The claim of a key passes some of it.
+constexpr Duration kDetourWait = 300ms;
+/// For excess demand. A longer queue would serve no more requests, and make them all late.
+constexpr Duration kShortWait = 600ms;
+/// For demand that fits the mesh, the claim of its key included. A refusal then comes within 2 s.
+constexpr Duration kLongWait = 1500ms;
+/// A guest may have waited at its own gateway, and has the way back before it.
+constexpr Duration kGuestWait = 1s;
+
+// Permits taken in a bunch come free in a bunch, with a gap in which even the lightest request would wait. So
+// heavy sources take them at an even pace.
+constexpr double kPace = 1.15;  // of the permits, a second
+constexpr Duration kBunch = 200ms;
+
+/// Where lighter requests alone would fill the mesh, a heavier one runs only below this share of the permits.
+constexpr double kLull = 0.75;
+
+/// Requests that may last leave the rest of the places in flight to those that will not.
+constexpr double kLastingShare = 0.75;
+constexpr double kUploadShare = 0.25;  // of the permits
+/// An answer up to this size is always stored. Larger ones together may add as much for each permit.
+constexpr double kUsualAnswerBytes = 32 << 10;
+/// In one summary. Heavy sources come early in each tick, so they are among them.
+constexpr size_t kMostSources = 4096;
+
+/// A client that never pauses would send more if it were answered sooner. Waiting must not make it light.
+float cost_of(const Request& request) {
+  return request.eager ? 6 : 1;
+}
+
+}  // namespace
+
+double reserve_for(double permits) {
+  return std::max(2 * std::sqrt(permits) + permits / 10, std::min(8.0, permits));
+}
+
+Usage& Shard::usage_of(SourceId source) {
+  return usage_.size() < kMostSources || usage_.contains(source) ? usage_[source] : unlisted_ = {};
+}
+
+Weight Shard::charge(SourceId source, Resource resource, float cost, Instant now) {
+  Usage& usage = usage_of(source);
+  usage.add(resource, cost, 0);
+  return sources_.weigh(source, resource, usage.asked[index_of(resource)], now);
+}
+
+const Allowance::Service& Shard::terms(size_t service) const {
+  static const Allowance::Service unknown;
+  return service < allowance_.services.size() ? allowance_.services[service] : unknown;
+}
+
+Shard::ServiceState& Shard::state(size_t service) {
+  if (service >= services_.size()) services_.resize(service + 1);
+  return services_[service];
+}
+
+bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
+  if (exempt) return true;
+  if (sources_.is_banned(source, now) || !strain_.admit(charge(source, Resource::handshakes, 1, now)))
+    return false;
+  usage_of(source).add(Resource::handshakes, 0, 1);
+  return true;
+}
+
+Decision Shard::screen(const Request& request, Duration lag, Instant now) {
+  pool_.advance(now);
+  Weight weight = std::min(request.guest.value_or(0), kFlooder);
+  if (!request.guest && !request.exempt) {
+    weight = charge(request.source, Resource::requests, cost_of(request), now);
+    summary_.first_requests += request.first && weight == 0 ? 1 : 0;
+    if (request.first && terms(request.service).excess_from < kHeavy) weight = std::max(weight, kNewcomer);
+    usage_of(request.source).repeats += request.first ? 0 : 1;
+    usage_of(request.source).eager += request.eager ? 1 : 0;
+    usage_of(request.source).ignored += request.eager && request.follows_refusal ? 1 : 0;
+  }
+  ++summary_.asked.by_weight[weight];
+  summary_.guests += request.guest ? 1 : 0;
+
+  const Strain::Relief relief = strain_.relieve(lag, weight);
+  counters_.moved += relief.close ? 1 : 0;
+  counters_.shed += relief.refuse ? 1 : 0;
+  Decision decision{.weight = weight};
+  if (weight == kFlooder && allowance_.refuse_flooders) {
+    decision = refuse(request, weight, Kind::slow_down);
+  } else if (relief.refuse) {
+    decision = refuse(request, weight, relief.close ? Kind::busy : Kind::over_cap);
+  } else if (const auto refusal = reason_to_turn_away(request, weight, now)) {
+    decision = turn_away(request, weight, *refusal);
+  }
+  decision.move_client |= relief.close;
+  decision.screened = now;
+  return decision;
+}
+
+void Shard::request(const Request& request, Decision screened, OnDecision on_decision, Instant now) {
+  pool_.advance(now);
+  if (screened.move_client) {
+    on_decision = [on_decision = std::move(on_decision)](Decision decision) {
+      decision.move_client = true;
+      on_decision(decision);
+    };
+  }
+  const Weight weight = screened.weight;
+  if (queue_.ahead_of(weight) == 0 && turn_of(weight, now) <= now)
+    return on_decision(grant(request, weight, now));
+  ++counters_.waited;
+  queue_.push({request, weight, screened.screened, now, std::move(on_decision)});
+}
+
+std::uint32_t Shard::permits(Instant now) const {
+  return now < allowance_.until ? allowance_.permits : allowance_.own;
+}
+
+// Borrowed permits never raise the number unread, so a shard that freezes in mid-send, and wakes after the
+// loans have lapsed, still fits in its own part.
+Instant Shard::turn_of(Weight weight, Instant now) const {
+  if (pool_.held() >= permits(now) || pool_.unread() >= allowance_.own) return Instant::max();
+  return weight < kHeavy ? now : paced_until_ - kBunch;
+}
+
+std::optional<Kind> Shard::obstacle(const Request& request) {
+  const ServiceState& service = state(request.service);
+  // One service's frozen application must not come to hold the permits of all.
+  const bool hogs = allowance_.services.size() > 1 && service.unread > std::max(allowance_.own / 2.0, 8.0);
+  if (hogs ||
+      (!terms(request.service).healthy && request.may_detour && !terms(request.service).detours.empty()))
+    return Kind::no_application;
+  const double places = terms(request.service).max_in_flight;
+  if (!service.in_flight.has_room(request.source,
+                                  request.kind == Request::Kind::brief ? places : kLastingShare * places))
+    return Kind::busy;
+  if (request.kind == Request::Kind::upload &&
+      !uploads_.has_room(request.source, std::max(kUploadShare * allowance_.own, 1.0)))
+    return Kind::busy;
+  return std::nullopt;
+}
+
+bool Shard::is_excess(const Request& request, Weight weight) const {
+  // The door keeps newcomers to those that fit, and one that it has let in should have its answer.
+  return weight != kNewcomer && weight >= terms(request.service).excess_from;
+}
+
+std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight weight, Instant now) {
+  constexpr double kWhileStarting = 256;
+  if (const auto refusal = obstacle(request)) return refusal;
+  if (weight >= terms(request.service).hopeless_from && pool_.held() >= kLull * permits(now))
+    return Kind::over_cap;
+  const size_t ahead = queue_.ahead_of(weight);
+  if (ahead + pool_.held() < permits(now)) return std::nullopt;
+  const bool is_slow = pool_.next_free(ahead + pool_.held() - permits(now)) > now + kDetourWait;
+  const double longest = is_excess(request, weight) ? reserve_for(permits(now))
+                                                    : to_seconds(kLongWait) * permits(now) + kWhileStarting;
+  if (ahead >= longest || (is_slow && find_detour(request, weight, 0))) return Kind::over_cap;
+  return std::nullopt;
+}
+
+Instant Shard::deadline(const Queue::Waiter& waiter) const {
+  const Request& request = waiter.request;
+  const bool brief = is_excess(request, waiter.weight) || find_detour(request, waiter.weight, 0);
+  return std::min(waiter.screened + (request.guest ? kGuestWait : kLongWait),
+                  brief ? waiter.since + kShortWait : Instant::max());
+}
+
+// In proportion to their room, so that the shards of all gateways do not fall on one.
+std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, double draw) const {
+  // A source that keeps connecting is spread by the sites already, and need not be led to the last free
+  // permits.
+  const Allowance::Service& service = terms(request.service);
+  if (!request.may_detour || weight >= (weight >= kChurner ? service.excess_from : service.hopeless_from))
+    return std::nullopt;
+  const auto room = [&](const Detour& detour) {
+    return std::max(0.0, detour.capacity - detour.demand.below(weight + 1));
+  };
+  double all = 0;
+  for (const Detour& detour : terms(request.service).detours) all += room(detour);
+  draw *= all;
+  for (const Detour& detour : terms(request.service).detours) {
+    draw -= room(detour);
+    if (draw < 0) return detour.gateway;
+  }
+  return std::nullopt;
+}
+
+Decision Shard::grant(const Request& request, Weight weight, Instant now) {
+  if (const auto refusal = obstacle(request)) return turn_away(request, weight, *refusal);
+  ServiceState& service = state(request.service);
+  const double max_rps = terms(request.service).max_rps;
+  if (max_rps > 0 && !service.rate.take(1, weight, max_rps, now))
+    return turn_away(request, weight, Kind::over_cap);
+  pool_.take();
+  paced_until_ =
+      std::min(std::max(paced_until_, now) + from_seconds(1 / (kPace * permits(now))), now + 2 * kBunch);
+  ++service.unread;
+  service.in_flight.take(request.source);
+  if (request.kind == Request::Kind::upload) uploads_.take(request.source);
+  ++counters_.granted;
+  return {.weight = weight, .move_client = !request.guest && count_served(request)};
+}
+
+bool Shard::count_served(const Request& request) {
+  if (!request.exempt)
+    usage_of(request.source).add(Resource::requests, 0, request.follows_refusal ? 0 : cost_of(request));
+  const bool moves = !request.first && random_.chance(allowance_.moving_share);
+  counters_.moved += moves ? 1 : 0;
+  return moves;
+}
+
+Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal) {
+  const auto gateway = find_detour(request, weight, random_.uniform());
+  if (!gateway) {
+    Decision decision = refuse(request, weight, refusal);
+    decision.move_client = !is_excess(request, weight);
+    return decision;
+  }
+  --summary_.asked.by_weight[weight];
+  ++summary_.detours;
+  ++counters_.detoured;
+  return {Kind::detour, weight, *gateway, count_served(request)};
+}
+
+Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
+  ++counters_.refused;
+  if (!request.guest && !request.exempt) ++usage_of(request.source).refused;
+  return {refusal, weight};
+}
+
+void Shard::mark_read(const Request& request, Instant now) {
+  pool_.mark_read(now);
+  --state(request.service).unread;
+}
+
+void Shard::return_unused(const Request& request) {
+  pool_.return_unused();
+  --state(request.service).unread;
+}
+
+void Shard::finish(const Request& request) {
+  state(request.service).in_flight.give_back(request.source);
+  if (request.kind == Request::Kind::upload) uploads_.give_back(request.source);
+}
+
+bool Shard::may_store(SourceId source, size_t bytes, Instant now) {
+  const double cost = bytes / kUsualAnswerBytes;
+  if (cost <= 1) return true;
+  if (!ledger_.take(cost, charge(source, Resource::ledger, cost, now), allowance_.own, now)) return false;
+  usage_of(source).add(Resource::ledger, 0, cost);
+  return true;
+}
+
+bool Shard::serve_one(Instant now) {
+  pool_.advance(now);
+  if (queue_.size() == 0) return false;
+  if (const Weight weight = queue_.lightest(); turn_of(weight, now) <= now) {
+    const Queue::Waiter waiter = queue_.pop(weight);
+    waiter.on_decision(grant(waiter.request, weight, now));
+    return true;
+  }
+  for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1)) {
+    if (deadline(queue_.front(weight)) > now) continue;
+    const Queue::Waiter waiter = queue_.pop(weight);
+    waiter.on_decision(turn_away(waiter.request, weight, Kind::over_cap));
+    return true;
+  }
+  return false;
+}
+
+std::optional<Instant> Shard::next_wake(Instant now) const {
+  if (queue_.size() == 0) return std::nullopt;
+  const Instant turn = turn_of(queue_.lightest(), now);
+  Instant wake = turn == Instant::max() ? pool_.next_free() : turn;
+  for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
+    wake = std::min(wake, deadline(queue_.front(weight)));
+  return wake;
+}
+
+Summary Shard::summarize(Instant now) {
+  pool_.advance(now);
+  strain_.tick();
+  Summary summary = std::exchange(summary_, {});
+  summary.allowance = allowance_.number;
+  summary.held = pool_.held();
+  summary.unread = pool_.unread();
+  summary.waiting = queue_.size();
+  summary.waiting_light = queue_.ahead_of(kNewcomer);
+  for (const ServiceState& service : services_) summary.in_flight.push_back(service.in_flight.count());
+  summary.opening = strain_.opening();
+  summary.sheds = strain_.sheds(kFlooder - 1);
+  summary.usage.assign(usage_.begin(), usage_.end());
+  usage_.clear();
+  return summary;
+}
+
+void Shard::allow(Allowance allowance) {
+  allowance_ = std::move(allowance);
+}
+
+}  // namespace seawall::admission

@@ -1,0 +1,44 @@
+// Who holds a gateway's connections, and so its sockets and its entries in the sites' flow tables.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "admission/sources.hpp"
+#include "base/random.hpp"
+
+namespace seawall::admission {
+
+class Sockets {
+ public:
+  /// Later connections have larger numbers.
+  using ConnectionId = std::uint64_t;
+
+  explicit Sockets(std::uint64_t seed) : random_(seed) {}
+
+  void open(ConnectionId connection, SourceId source);
+  void close(ConnectionId connection);
+
+  [[nodiscard]] size_t count() const { return open_.size(); }
+  /// The most that it has had open at once, since it last had none.
+  [[nodiscard]] std::uint32_t pool_of(SourceId source) const;
+
+  /// Takes up to `most` connections off the sources that hold the most for each time that they used one
+  /// again, the newest first. A source keeps one for each such time, and one more unless room is
+  /// `very_short`.
+  std::vector<ConnectionId> evict(size_t most, bool very_short, const Sources& sources, Instant now);
+
+ private:
+  struct Holding {
+    std::uint32_t count = 0;
+    std::uint32_t peak = 0;
+  };
+
+  std::vector<std::pair<ConnectionId, SourceId>> open_;
+  absl::flat_hash_map<ConnectionId, std::uint32_t> places_;
+  absl::flat_hash_map<SourceId, Holding> holdings_;
+  Random random_;
+};
+
+}  // namespace seawall::admission

@@ -1,0 +1,27 @@
+// Keeps the histories of a gateway's busy clients on disk, so that a restart does not make newcomers of them.
+#pragma once
+
+#include "admission/sources.hpp"
+#include "base/files.hpp"
+#include "base/loop.hpp"
+#include "base/thread_pool.hpp"
+
+namespace seawall::gateway {
+
+class Regulars {
+ public:
+  /// The file is only a head start, so one that is missing or unreadable is no error.
+  Regulars(Loop& loop, Path file, admission::Sources& sources);
+
+ private:
+  void load();
+  void save(Instant now);
+
+  Path file_;
+  admission::Sources& sources_;
+  std::string saved_;
+  ThreadPool disk_;
+  Ticker saving_;
+};
+
+}  // namespace seawall::gateway

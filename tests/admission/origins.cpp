@@ -1,0 +1,182 @@
+#include "tests/admission/origins.hpp"
+
+namespace seawall::admission {
+
+Origins::Gateway::Gateway(NodeId id, const config::MeshConfig& config, size_t shard_count, Random& random,
+                          Instant now)
+    : supervisor(id, config, shard_count, random(), now) {
+  while (shards.size() < shard_count) shards.emplace_back(Shard(supervisor.sources(), random()));
+}
+
+Origins::Origins(const Layout& layout)
+    : random(layout.seed), applications(layout.origins), gateways_each_(layout.gateways) {
+  config_.services = {{.name = "payments"}, {.name = "other"}};
+  for (int origin = 0; origin < layout.origins; ++origin) {
+    config_.origins.push_back({.cap_rps = layout.cap});
+    for (int i = 0; i < layout.gateways; ++i) {
+      config_.origins.back().gateways.push_back({{.id = {static_cast<std::uint32_t>(gateways.size())}}});
+      gateways.emplace_back();
+    }
+  }
+  if (layout.configure) layout.configure(config_);
+  for (size_t i = 0; i < gateways.size(); ++i) {
+    gateways[i] = std::make_unique<Gateway>(NodeId{static_cast<std::uint32_t>(i)}, config_, layout.shards,
+                                            random, time.now());
+    time.after(from_seconds(random.uniform(0, 0.1)), [this, i] { tick(i); });
+  }
+  time.run_for(2200ms);
+}
+
+void Origins::in_shard(size_t gateway, size_t shard, Duration delay, std::function<void(Shard&)> action) {
+  ShardProcess& process = gateways[gateway]->shards[shard];
+  if (delay > 0s || process.paused_until > time.now()) {
+    return time.at(
+        std::max(time.now() + delay, process.paused_until),
+        [=, this, action = std::move(action)]() mutable { in_shard(gateway, shard, 0s, std::move(action)); });
+  }
+  action(process.shard);
+  schedule(gateway, shard);
+}
+
+void Origins::request(size_t gateway, size_t shard, const Request& request,
+                      const std::shared_ptr<Tally>& tally, OnDecision on_end) {
+  in_shard(gateway, shard, 0s, [=, this, on_end = std::move(on_end)](Shard& process) {
+    OnDecision decide = [=, this, asked = time.now()](Decision decision) {
+      on_decision(gateway, shard, request, decision, tally, on_end, asked);
+    };
+    const Decision screened = process.screen(request, 0s, time.now());
+    if (screened.kind != Decision::Kind::go) return decide(screened);
+    in_shard(gateway, shard, claim_time, [=, this, decide = std::move(decide)](Shard& claimed) mutable {
+      claimed.request(request, screened, std::move(decide), time.now());
+    });
+  });
+}
+
+// A request is known to have been read when its answer begins, or a probe shows it some 10 to 20 ms later.
+void Origins::on_decision(size_t gateway, size_t shard, const Request& request, Decision decision,
+                          const std::shared_ptr<Tally>& tally, const OnDecision& on_end, Instant asked) {
+  tally->longest_wait = std::max(tally->longest_wait, time.now() - asked);
+  if (decision.kind == Decision::Kind::detour) {
+    Request guest = request;
+    guest.guest = decision.weight;
+    guest.may_detour = false;
+    const size_t host = decision.gateway.value;
+    return time.after(detour_time, [=, this] {
+      this->request(host, random.below(gateways[host]->shards.size()), guest, tally, [=](Decision there) {
+        there.move_client = decision.move_client;
+        if (on_end) on_end(there);
+      });
+    });
+  }
+  ++(decision.is_refusal() ? tally->refused : tally->granted);
+  if (decision.is_refusal()) return on_end ? time.after(0s, [=] { on_end(decision); }) : void();
+  tally->late += time.now() - asked > claim_time + 500ms ? 1 : 0;
+  // The shard may be paused between the permit and the write.
+  in_shard(gateway, shard, 200us, [=, this](Shard&) {
+    Application& application = applications[origin_of(gateway)];
+    const Instant read =
+        std::max(time.now(), application.frozen_until) + from_seconds(random.uniform(0, 0.001));
+    application.receipts.push_back(read);
+    const Duration service = service_time(request);
+    const Duration proof = from_seconds(random.uniform(0.008, 0.02));
+    if (proof < service)
+      in_shard(gateway, shard, read + proof - time.now(),
+               [=, this](Shard& s) { s.mark_read(request, time.now()); });
+    in_shard(gateway, shard, read + service - time.now() + 1ns, [=, this](Shard& process) {
+      if (proof >= service) process.mark_read(request, time.now());
+      process.finish(request);
+      if (on_end) on_end(decision);
+    });
+  });
+}
+
+std::shared_ptr<Tally> Origins::offer(size_t gateway, double rps, Duration span, Request like) {
+  auto tally = std::make_shared<Tally>();
+  arrive({gateway, rps, time.now() + span, like, tally});
+  return tally;
+}
+
+void Origins::arrive(const Stream& stream) {
+  time.after(from_seconds(random.exponential(1 / stream.rps)), [this, stream] {
+    if (time.now() > stream.end) return;
+    const auto enter = [this, stream] {
+      Request next = stream.like;
+      if (next.source == SourceId()) next.source = source_of(IpAddress::from_v4(random()));
+      request(stream.gateway, random.below(gateways[stream.gateway]->shards.size()), next, stream.tally);
+    };
+    if (!stream.like.first) {
+      enter();
+    } else if (random.chance(gateways[stream.gateway]->supervisor.room().bearable)) {
+      time.after(400ms, enter);
+    } else {
+      ++stream.tally->turned_away;
+    }
+    arrive(stream);
+  });
+}
+
+void Origins::schedule(size_t gateway, size_t shard) {
+  ShardProcess& process = gateways[gateway]->shards[shard];
+  const auto due = process.shard.next_wake(time.now());
+  if (!due || *due >= process.wake) return;
+  process.wake = *due;
+  time.at(*due, [=, this, &process] {
+    if (process.wake != *due) return;
+    in_shard(gateway, shard, 0s, [this, &process](Shard& woken) {
+      while (woken.serve_one(time.now())) {
+      }
+      process.wake = Instant::max();
+    });
+  });
+}
+
+// Summaries and allowances each take a millisecond, and wait while their shard is paused.
+void Origins::tick(size_t index) {
+  Gateway& gateway = *gateways[index];
+  if (gateway.dead) return;
+  for (size_t shard = 0; shard < gateway.shards.size(); ++shard) {
+    if (gateway.shards[shard].paused_until > time.now()) continue;
+    time.after(1ms, [=, this, &gateway, summary = gateway.shards[shard].shard.summarize(time.now())] {
+      gateway.supervisor.handle_summary(shard, summary, time.now());
+    });
+  }
+  time.after(2ms, [=, this, &gateway] {
+    const Supervisor::Orders orders = gateway.supervisor.tick(time.now());
+    for (const auto& [to, report] : orders.reports) {
+      time.after(origin_of(to.value) == origin_of(index) ? 1ms : detour_time / 2, [=, this] {
+        gateways[to.value]->supervisor.handle_report({static_cast<std::uint32_t>(index)}, report, time.now());
+      });
+    }
+    for (size_t shard = 0; shard < gateway.shards.size(); ++shard) {
+      if (const auto& allowance = orders.allowances[shard])
+        in_shard(index, shard, 1ms, [allowance](Shard& process) { process.allow(*allowance); });
+    }
+    banned.insert(banned.end(), orders.bans.begin(), orders.bans.end());
+    if (on_eviction) std::ranges::for_each(orders.evictions, on_eviction);
+  });
+  time.after(kTickPeriod, [this, index] { tick(index); });
+}
+
+size_t Origins::peak_receipts(size_t origin) {
+  std::vector<Instant>& receipts = applications[origin].receipts;
+  std::ranges::sort(receipts);
+  size_t peak = 0;
+  for (size_t first = 0, last = 0; last < receipts.size(); ++last) {
+    while (receipts[last] - receipts[first] > 1s) ++first;
+    peak = std::max(peak, last - first + 1);
+  }
+  return peak;
+}
+
+double Origins::least_rate(size_t origin, Instant from, Instant until) {
+  std::vector<Instant>& receipts = applications[origin].receipts;
+  std::ranges::sort(receipts);
+  double least = HUGE_VAL;
+  for (; from + 5s <= until; from += 250ms) {
+    least = std::min<double>(
+        least, std::ranges::lower_bound(receipts, from + 5s) - std::ranges::lower_bound(receipts, from));
+  }
+  return least / 5;
+}
+
+}  // namespace seawall::admission

@@ -1,0 +1,328 @@
+// The cap and the limits beside it, against clients that do not react. tests/ledger/simulation checks the cap
+// under random faults.
+#include <gtest/gtest.h>
+
+#include "tests/admission/origins.hpp"
+
+namespace seawall::admission {
+namespace {
+
+constexpr SourceId kMerchant{1};
+constexpr SourceId kHog{2};
+
+struct Size {
+  std::uint32_t cap;
+  size_t shards;
+  Duration span;
+};
+
+class AtEachSize : public testing::TestWithParam<Size> {
+ protected:
+  static Layout layout(int gateways) {
+    return {.gateways = gateways, .cap = GetParam().cap, .shards = GetParam().shards};
+  }
+
+  const std::uint32_t cap = GetParam().cap;
+  const Duration span = GetParam().span;
+};
+
+INSTANTIATE_TEST_SUITE_P(Caps, AtEachSize, testing::Values(Size{120, 1, 200s}, Size{6000, 4, 10s}),
+                         [](const auto& size) { return std::to_string(size.param.cap); });
+
+TEST_P(AtEachSize, NobodyIsRefusedBelowNinetyPercentHoweverSkewed) {
+  for (const double skew : {0.5, 0.6, 0.75, 0.9}) {
+    Origins origins(layout(2));
+    for (const double level : {0.4, 0.6, 0.8}) {
+      origins.offer(0, level * cap * skew, 2s);
+      origins.offer(1, level * cap * (1 - skew), 2s);
+      origins.time.run_for(2s);
+    }
+    const auto tallies = {origins.offer(0, 0.82 * cap * skew, span),
+                          origins.offer(1, 0.85 * cap * (1 - skew), span),
+                          origins.offer(0, 0.03 * cap * skew, span, {.first = true})};
+    origins.time.run_for(span + 3s);
+    double late = 0;
+    for (const auto& tally : tallies) {
+      // At the small cap, chance takes single seconds over it.
+      EXPECT_LE(tally->refused + tally->turned_away, cap < 1000 ? 0.0005 * cap * to_seconds(span) : 0)
+          << skew;
+      late += tally->late;
+    }
+    EXPECT_LT(late, 0.02 * cap * to_seconds(span)) << skew;
+  }
+}
+
+TEST_P(AtEachSize, ExcessDemandUsesTheCapWhateverTheApplicationsSpeed) {
+  for (const auto [skew, service] : {std::pair{0.5, 2ms}, {0.65, 150ms}, {0.9, 2000ms}}) {
+    Origins origins(layout(2));
+    origins.service_time = [service](const Request&) { return service; };
+    const Instant settled = origins.time.now() + 10s;
+    const auto first = origins.offer(0, 1.25 * cap * skew, span + 10s);
+    const auto second = origins.offer(1, 1.25 * cap * (1 - skew), span + 10s);
+    origins.time.run_for(span + 10s);
+    EXPECT_GT(origins.least_rate(0, settled, origins.time.now()),
+              (cap < 1000 && skew > 0.8 ? 0.93 : 0.95) * cap)
+        << skew;
+    EXPECT_LE(origins.peak_receipts(0), cap) << skew;
+    EXPECT_TRUE(origins.gateways[0]->supervisor.door().closed()) << skew;
+    EXPECT_LT(first->late + second->late, 0.1 * first->granted) << skew;
+    EXPECT_LE(first->longest_wait, 1500ms) << skew;
+
+    origins.offer(0, 0.4 * cap, 5s);
+    origins.offer(1, 0.4 * cap, 5s);
+    origins.time.run_for(4s);
+    EXPECT_FALSE(origins.gateways[0]->supervisor.door().closed()) << skew;
+  }
+}
+
+TEST_P(AtEachSize, NewcomersAreRefusedAtTheDoorAndOpenConnectionsAreNot) {
+  Origins origins(layout(1));
+  origins.offer(0, cap, 10s, {.first = true});
+  origins.offer(0, 0.7 * cap, 10s);
+  origins.time.run_for(10s);
+  const auto fresh = origins.offer(0, cap, span, {.first = true});
+  const auto established = origins.offer(0, 0.7 * cap, span);
+  origins.time.run_for(span);
+  EXPECT_LT(established->refused, 0.01 * established->granted);
+  EXPECT_GT(established->granted + fresh->granted, 0.95 * cap * to_seconds(span));
+  EXPECT_LT(fresh->refused, 0.05 * fresh->turned_away);
+}
+
+TEST_P(AtEachSize, TheHeaviestSourceGivesWayAndGetsWhatIsLeft) {
+  Origins origins(layout(1));
+  const auto hog = origins.offer(0, 4 * cap, span + 5s, {.source = kHog});
+  origins.offer(0, 0.5 * cap, 5s);
+  origins.time.run_for(5s);
+  const Instant settled = origins.time.now();
+  const auto others = origins.offer(0, 0.4 * cap, span, {.first = true});
+  const auto merchant = origins.offer(0, 0.1 * cap, span, {.source = kMerchant});
+  origins.time.run_for(span);
+  EXPECT_EQ(others->refused + others->turned_away + others->late, 0);
+  EXPECT_EQ(merchant->refused + merchant->late, 0);
+  EXPECT_GT(origins.least_rate(0, settled, origins.time.now()), 0.95 * cap);
+}
+
+TEST_P(AtEachSize, ASourceKeepsWhatItsHistoryHasEarnedAgainstLighterNewcomers) {
+  Origins origins(layout(1));
+  origins.offer(0, 0.6 * cap, 20s, {.source = kMerchant});
+  origins.time.run_for(20s);
+  const auto merchant = origins.offer(0, 0.6 * cap, span, {.source = kMerchant});
+  for (std::uint64_t source = 10; source < 20; ++source)
+    origins.offer(0, 0.2 * cap, span, {.source = {source}});
+  origins.time.run_for(span);
+  EXPECT_LT(merchant->refused, 0.01 * merchant->granted);
+}
+
+// The row "one address opens a connection for each request, to a minor service".
+TEST_P(AtEachSize, ASourceThatConnectsForEachRequestComesLastAndLeavesTheDoorOpen) {
+  Origins origins(layout(1));
+  for (int i = 0; i < 100; ++i) {
+    for (auto& process : origins.gateways[0]->shards)
+      process.shard.admit_connection(kHog, false, origins.time.now());
+  }
+  origins.offer(0, 3 * cap, span, {.source = kHog, .service = 1, .first = true});
+  origins.time.run_for(1s);
+  const auto payments = origins.offer(0, 0.5 * cap, span - 1s, {.first = true});
+  origins.time.run_for(span);
+  EXPECT_EQ(payments->refused + payments->turned_away, 0);
+}
+
+TEST_P(AtEachSize, AFrozenApplicationFindsNoMoreThanTheCapWhenItWakes) {
+  Origins origins({.gateways = 2, .cap = cap, .shards = GetParam().shards, .configure = [](auto& config) {
+                     config.services.resize(1);
+                   }});
+  origins.service_time = [](const Request&) { return 2s; };
+  const auto tally = origins.offer(0, 1.2 * cap, 20s);
+  origins.offer(1, 0.2 * cap, 20s);
+  for (const Duration freeze : {300ms, 1200ms, 4000ms}) {
+    origins.time.run_for(5s);
+    origins.applications[0].frozen_until = origins.time.now() + freeze;
+  }
+  origins.time.run_for(7s);
+  EXPECT_LE(origins.peak_receipts(0), cap);
+  EXPECT_GT(origins.peak_receipts(0), 0.95 * cap);
+  EXPECT_LE(tally->longest_wait, 1500ms);
+}
+
+TEST(Shards, NoPausesOfShardsAndFreezesOfTheApplicationPassTheCap) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Origins origins({.gateways = 2, .cap = 400, .shards = 5, .seed = seed});
+    Random& random = origins.random;
+    for (int round = 0; round < 20; ++round) {
+      for (const size_t gateway : {0, 1}) origins.offer(gateway, random.chance(0.4) ? 10 : 600, 2s);
+      origins.time.run_for(from_seconds(random.uniform(0, 2)));
+      const Instant until = origins.time.now() + from_seconds(random.exponential(1));
+      if (random.chance(0.3)) origins.applications[0].frozen_until = until;
+      if (random.chance(0.7)) origins.gateways[random.below(2)]->shards[random.below(5)].paused_until = until;
+      origins.time.run_for(1s);
+    }
+    origins.time.run_for(10s);
+    EXPECT_LE(origins.peak_receipts(0), 400) << seed;
+    EXPECT_GT(origins.peak_receipts(0), 380) << seed;
+  }
+}
+
+// The mission's size. Each of 4,000 bots asks twenty times a second, and hardly ever twice at one shard.
+TEST(Shards, EightyOfThemShareATightCapOf120000Fairly) {
+  constexpr std::uint32_t kCap = 120'000;
+  Origins origins({.gateways = 2, .cap = kCap, .shards = 40});
+  origins.service_time = [](const Request&) { return 500ms; };
+  for (size_t gateway : {0, 1}) {
+    origins.offer(gateway, 0.4 * kCap, 3s);
+    for (std::uint64_t source = 0; source < 2000; ++source)
+      origins.offer(gateway, 20, 9s, {.source = {10 + 2 * source + gateway}});
+  }
+  origins.time.run_for(3s);
+  const Instant settled = origins.time.now();
+  const auto clean = {origins.offer(0, 0.4 * kCap, 6s), origins.offer(1, 0.35 * kCap, 6s),
+                      origins.offer(1, 0.05 * kCap, 6s, {.first = true})};
+  origins.time.run_for(6s);
+  for (const auto& tally : clean) {
+    EXPECT_EQ(tally->refused + tally->late, 0);
+    EXPECT_EQ(tally->turned_away, 0);
+  }
+  EXPECT_GT(origins.least_rate(0, settled, origins.time.now()), 0.95 * kCap);
+  EXPECT_LE(origins.peak_receipts(0), kCap);
+  RecordProperty("used", std::to_string(origins.least_rate(0, settled, origins.time.now())));
+}
+
+Layout with_limits(std::uint32_t max_in_flight, std::uint32_t max_rps) {
+  return {.cap = 200, .configure = [=](config::MeshConfig& config) {
+            config.gateway.services["other"] = {.max_in_flight = max_in_flight, .max_rps = max_rps};
+          }};
+}
+
+TEST(InFlight, LongPollsStarveNeitherPaymentsNorOtherSources) {
+  Origins origins(with_limits(100, 0));
+  origins.service_time = [](const Request& request) {
+    return request.kind == Request::Kind::lasting ? 60s : 10ms;
+  };
+  const auto hog = origins.offer(0, 50, 10s, {.source = kHog, .service = 1, .kind = Request::Kind::lasting});
+  origins.time.run_for(10s);
+  const auto polls = origins.offer(0, 50, 10s, {.service = 1, .kind = Request::Kind::lasting});
+  const auto unlimited = origins.offer(0, 50, 10s, {.kind = Request::Kind::lasting});
+  const auto payments = {origins.offer(0, 50, 10s), origins.offer(0, 50, 10s, {.service = 1})};
+  origins.time.run_for(11s);
+  EXPECT_GT(polls->granted, 5);
+  EXPECT_EQ(hog->granted + polls->granted, 75);
+  EXPECT_EQ(unlimited->refused, 0);
+  for (const auto& tally : payments) EXPECT_EQ(tally->refused + tally->late, 0);
+}
+
+TEST(Services, OneMayHaveARateOfItsOwnAndSharesItFairly) {
+  Origins origins(with_limits(0, 50));
+  const auto hog = origins.offer(0, 100, 60s, {.source = kHog, .service = 1});
+  const auto others = origins.offer(0, 10, 60s, {.service = 1});
+  const auto payments = origins.offer(0, 50, 60s);
+  origins.time.run_for(61s);
+  EXPECT_NEAR(hog->granted + others->granted, 50 * 60, 100);
+  EXPECT_EQ(others->refused + payments->refused, 0);
+}
+
+TEST(Services, AFrozenOneLeavesPermitsToTheOthers) {
+  Origins origins({.cap = 200});
+  Shard& shard = origins.gateways[0]->shards[0].shard;
+  size_t unread = 0;
+  for (std::uint64_t source = 0; source < 200; ++source) {
+    const Request request{.source = {source}, .service = 1};
+    const Decision screened = shard.screen(request, 0s, origins.time.now());
+    if (!screened.is_refusal())
+      shard.request(request, screened, [&](Decision) { ++unread; }, origins.time.now());
+  }
+  EXPECT_NEAR(unread, 100, 1);
+  const auto payments = origins.offer(0, 60, 10s);
+  origins.time.run_for(11s);
+  EXPECT_EQ(payments->refused, 0);
+}
+
+TEST(Ledger, OneSourceCannotFillItWithLongAnswers) {
+  Origins origins({.cap = 200});
+  Shard& shard = origins.gateways[0]->shards[0].shard;
+  double hog_bytes = 0;
+  for (std::uint64_t turn = 0; turn < 6000; ++turn) {
+    origins.time.run_for(10ms);
+    hog_bytes += shard.may_store(kHog, 900'000, origins.time.now()) ? 900'000 : 0;
+    EXPECT_TRUE(shard.may_store(kHog, 16'000, origins.time.now()));
+    if (turn % 100 == 99) EXPECT_TRUE(shard.may_store({100 + turn}, 100'000, origins.time.now())) << turn;
+  }
+  EXPECT_LT(hog_bytes / 60, 200 * (32 << 10));
+}
+
+TEST(Detours, GoOnlyWhereTheServiceIsHealthyAndHasRoomAndCountUnderThatCap) {
+  Origins origins({.origins = 3, .cap = 1200});
+  origins.gateways[0]->supervisor.set_conditions({.healthy = {true, false}});
+  origins.gateways[1]->supervisor.set_conditions({.healthy = {true, false}});
+  origins.time.run_for(1s);
+  const auto other = origins.offer(0, 500, 10s, {.service = 1, .may_detour = true});
+  origins.time.run_for(11s);
+  EXPECT_EQ(other->refused + other->late, 0);
+  EXPECT_EQ(origins.applications[2].receipts.size(), other->granted);
+
+  origins.offer(1, 1200, 13s);
+  origins.time.run_for(3s);
+  const auto payments = origins.offer(0, 2000, 10s, {.may_detour = true});
+  origins.time.run_for(11s);
+  EXPECT_EQ(payments->refused, 0);
+  EXPECT_LT(payments->late, 0.02 * payments->granted);
+  for (const size_t origin : {0, 1, 2}) EXPECT_LE(origins.peak_receipts(origin), 1200);
+}
+
+TEST(Door, MovesClientsOnlyToWhereThereIsRoom) {
+  const auto moving_share = [](double here_rps, double elsewhere_rps) {
+    Origins origins({.origins = 2, .cap = 1200});
+    origins.offer(0, here_rps, 20s);
+    origins.offer(1, elsewhere_rps, 20s);
+    origins.time.run_for(20s);
+    return origins.gateways[0]->supervisor.door().moving_share();
+  };
+  EXPECT_GT(moving_share(1200, 700), 0.05);
+  EXPECT_EQ(moving_share(1000, 100), 0);
+  EXPECT_EQ(moving_share(1500, 1200), 0);
+}
+
+TEST(Door, SpreadsConnectionsThatHaveSentNothingYet) {
+  Origins origins({.origins = 3});
+  std::array<std::uint32_t, 3> connections{};
+  for (std::uint64_t i = 0; i < 4000; ++i) {
+    const size_t nearest = origins.random.chance(0.6) ? 0 : 1;
+    size_t chosen = nearest;
+    for (const size_t origin : {nearest, 1 - nearest, size_t{2}}) {
+      if (!origins.random.chance(origins.gateways[origin]->supervisor.room().wanted)) continue;
+      chosen = origin;
+      break;
+    }
+    origins.gateways[chosen]->supervisor.sockets().open(i, {i});
+    ++connections[chosen];
+    origins.time.run_for(1ms);
+  }
+  EXPECT_LT(std::ranges::max(connections), 4000 * 0.38);
+}
+
+TEST(Share, AGatewayWaitsOutItsPreviousRun) {
+  const Instant start{1h};
+  Share share;
+  share.set_home(60, start);
+  share.advance(start + kLoanTerm + kCoolingTime);
+  EXPECT_EQ(share.total(), 0);
+  share.advance(start + kStartDelay);
+  EXPECT_EQ(share.total(), 60);
+}
+
+TEST(Share, ALoanLapsesASecondEarlierForTheBorrower) {
+  const Instant now{1h};
+  Share lender;
+  Share borrower;
+  for (Share* share : {&lender, &borrower}) {
+    share->set_home(60, now - kStartDelay);
+    share->advance(now);
+  }
+  borrower.borrow({1}, lender.lend({2}, 50, /*held=*/20, now), now);
+  EXPECT_EQ(borrower.total(), 100);
+  borrower.advance(now + kLoanTerm);
+  lender.advance(now + kLoanTerm + 1s);
+  EXPECT_EQ(borrower.total(), 60);
+  EXPECT_EQ(lender.total(), 20);
+}
+
+}  // namespace
+}  // namespace seawall::admission

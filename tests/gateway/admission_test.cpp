@@ -1,0 +1,214 @@
+// Admission with real workers, probes and applications. tests/admission has its logic, on virtual time.
+#include "tests/gateway/origins.hpp"
+
+namespace seawall::test {
+namespace {
+
+using proxy::Answer;
+
+constexpr std::string_view kGet = "GET / HTTP/1.1\r\nHost: a\r\n\r\n";
+constexpr std::string_view kPoll = "GET /poll HTTP/1.1\r\nHost: a\r\n\r\n";
+constexpr std::string_view kPost = "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n";
+
+class Admission : public Origins {
+ protected:
+  void start_alone(int cap_rps, const std::string& extra_toml = "") {
+    mesh.emplace(MeshShape{
+        .cap_rps = cap_rps, .application = application.endpoint().to_string(), .extra_toml = extra_toml});
+    start_gateways(1);
+  }
+
+  void ignore_polls() {
+    application.handle([](Peer& peer, const Answer& request) {
+      return request.head.target == "/poll" || peer.send(answer_text(200, ""));
+    });
+  }
+
+  std::string ask_from(std::uint32_t source, std::string_view request) {
+    Peer client = connect(0, source);
+    return outcome(meanwhile([&] { return client.ask(request); }));
+  }
+};
+
+class FrozenApplication : public Admission {
+ protected:
+  static constexpr size_t kCap = 10;
+
+  ~FrozenApplication() override { application.stop(); }
+
+  /// Has gateway 0 send all that it may to an application that reads none of it.
+  void pile_up(const std::string& extra_toml = "") {
+    start(kCap, extra_toml);
+    application.handle([this](Peer& peer, const Answer&) {
+      const std::scoped_lock lock(mutex);
+      receipt_times.push_back(Clock::now());
+      return peer.send(answer_text(200, ""));
+    });
+    application.freeze();
+    press_until([&] { return nodes[0]->status()["cap"]["granted"] >= kCap; });
+  }
+
+  /// Each request is a new client's, from a new address.
+  void press_until(const std::function<bool()>& condition) {
+    Instant next;
+    ASSERT_TRUE(run_until(nodes, [&] {
+      if (Clock::now() > next) {
+        next = Clock::now() + 50ms;
+        clients.emplace_back(connect(0, clients.size() << 8)).send(kGet);
+      }
+      return condition();
+    }));
+  }
+
+  void expect_cap_kept_on_waking() {
+    const Instant waking = Clock::now() + 3500ms;
+    press_until([&] { return Clock::now() > waking; });
+    application.thaw();
+    press_until([&] { return application.receipts().size() > 3 * kCap; });
+    const std::scoped_lock lock(mutex);
+    for (size_t i = kCap; i < receipt_times.size(); ++i)
+      EXPECT_GT(receipt_times[i] - receipt_times[i - kCap], 1s) << i;
+  }
+
+  std::vector<Peer> clients;
+  std::mutex mutex;
+  std::vector<Instant> receipt_times;
+};
+
+TEST_F(FrozenApplication, LosesTheClientsThatAreRefusedToOtherOrigins) {
+  pile_up();
+  const Instant backed_up = Clock::now() + 2s;
+  press_until([&] { return Clock::now() > backed_up; });
+  Peer client = connect(0);
+  auto answer = std::async(std::launch::async, [&] { return client.ask(kGet); });
+  press_until([&] { return answer.wait_for(0s) == std::future_status::ready; });
+  const auto refusal = answer.get();
+  ASSERT_EQ(outcome(refusal), "over_cap");
+  EXPECT_THAT(refusal->head.find("Connection"), testing::Pointee(std::string("close")));
+}
+
+TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterRequestsHaveTimedOut) {
+  pile_up("[gateway]\napplication_timeout_s = 1\n");
+  expect_cap_kept_on_waking();
+}
+
+TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterAWorkerHasDied) {
+  pile_up();
+  for (const pid_t worker : gateways[0]->front.crew().pids()) kill(worker, SIGKILL);
+  ASSERT_TRUE(run_until(nodes, [&] {
+    return gateways[0]->front.crew().connections() == 0 && gateways[0]->front.crew().has_room();
+  }));
+  expect_cap_kept_on_waking();
+}
+
+TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterItsGatewayHasRestarted) {
+  pile_up();
+  gateways[0].reset();
+  gateways[0] = std::make_unique<Gateway>(mesh->directories("gateway-0"));
+  nodes[0] = &gateways[0]->node;
+  expect_cap_kept_on_waking();
+}
+
+TEST_F(Admission, FloodersThatIgnoreRefusalsAreBannedButForTheProtectedOne) {
+  start_alone(10);
+  struct Bot {
+    std::optional<Peer> client;
+    std::future<void> flooding;
+  };
+  std::atomic<bool> stop = false;
+  std::array<Bot, 16> bots;
+  const auto& banned = gateways[0]->banned;
+  // Five sources have three connections each, and the protected one has one. Each reconnects when it is
+  // closed.
+  EXPECT_TRUE(run_until(nodes, [&] {
+    for (std::uint32_t index = 0; index < bots.size(); ++index) {
+      Bot& bot = bots[index];
+      const std::uint32_t source = 1 + index / 3;
+      if (bot.flooding.valid() && bot.flooding.wait_for(0s) != std::future_status::ready) continue;
+      if (!gateways[0]->front.admit(IpAddress::from_v4(kSources + source), 0)) continue;
+      auto [client, socket] = connected_pair();
+      gateways[0]->front.accept(++connections, IpAddress::from_v4(kSources + source), 0, std::move(socket));
+      bot.client.emplace(std::move(client));
+      bot.flooding = std::async(std::launch::async, [&] {
+        while (!stop && bot.client->ask(kGet)) continue;
+      });
+    }
+    return banned.size() >= 3;
+  }));
+  stop = true;
+  meanwhile([&] {
+    for (Bot& bot : bots) bot.flooding.wait();
+  });
+  EXPECT_THAT(banned, testing::Not(testing::Contains(kPartner)));
+  EXPECT_FALSE(gateways[0]->front.admit(banned.at(0), 0));
+  EXPECT_EQ(ask_from(0, kGet), "answered");
+}
+
+TEST_F(Admission, UnfinishedUploadsCannotTakeAllThePermits) {
+  start(16);
+  const std::string upload =
+      "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 9000000\r\n\r\n" + std::string(300'000, 'x');
+  std::vector<Peer> uploaders;
+  for (size_t count = 1; count <= 4; ++count) {
+    Peer& client = uploaders.emplace_back(connect(0));
+    meanwhile([&] { client.send(upload); });
+    ASSERT_TRUE(run_until(nodes, [&] { return nodes[0]->status()["proxy"]["requests_in_flight"] == count; }));
+  }
+  EXPECT_EQ(ask(0, upload), "gateway_busy");
+  EXPECT_EQ(ask(0, kGet), "answered");
+}
+
+TEST_F(Admission, AtItsLimitItShutsTheDoorAndRefusesHandshakes) {
+  start(1000, "[gateway]\nmax_connections = 1\n");
+  const Peer client = connect(0);
+  EXPECT_THROW(connect(0), Error);
+  EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
+}
+
+TEST_F(Admission, RequestsThatAreReadAndNotAnsweredGiveTheirPermitsBack) {
+  start_alone(200);
+  ignore_polls();
+  std::vector<Peer> pollers;
+  for (std::uint32_t source = 1; source <= 220; ++source)
+    pollers.emplace_back(connect(0, source)).send(kPoll);
+  ASSERT_TRUE(run_until(nodes, [&] { return application.receipts().size() == 220; }));
+  EXPECT_EQ(ask_from(0, kPost), "answered");
+}
+
+TEST_F(Admission, LongPollsLeavePlacesInFlightToPayments) {
+  start_alone(1000, "[gateway.service.api]\nmax_in_flight = 8\n");
+  ignore_polls();
+  std::vector<Peer> pollers;
+  for (std::uint32_t source = 1; source <= 6; ++source) pollers.emplace_back(connect(0, source)).send(kPoll);
+  ASSERT_TRUE(run_until(nodes, [&] { return application.receipts().size() == 6; }));
+  EXPECT_EQ(ask_from(7, kPoll), "gateway_busy");
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(ask_from(8, kPost), "answered");
+}
+
+TEST_F(Admission, ASourceThatHoardsConnectionsLosesThemAndOthersKeepTheirs) {
+  start_alone(1000, "[gateway]\nmax_connections = 100\n");
+  Peer regular = connect(0, 1);
+  ASSERT_EQ(outcome(meanwhile([&] { return regular.ask(kGet); })), "answered");
+  std::vector<Peer> hoard;
+  while (hoard.size() < 150) {
+    ASSERT_TRUE(run_until(nodes, [&] { return gateways[0]->front.crew().connections() < 97; }));
+    Peer& client = hoard.emplace_back(connect(0, 2));
+    meanwhile([&] { return client.ask(kGet); });
+  }
+  EXPECT_EQ(ask_from(3, kPost), "answered");
+  EXPECT_EQ(outcome(meanwhile([&] { return regular.ask(kGet); })), "answered");
+}
+
+TEST_F(Admission, TheRegularsOfTheFirstReleaseKeepTheirPlace) {
+  mesh.emplace(MeshShape{.application = application.endpoint().to_string()});
+  const Path state = mesh->directories("gateway-0").state;
+  std::filesystem::create_directories(state);
+  write_file(state / "regulars", "seawall regulars 1\n192.0.2.7\n");
+  start_gateways(1);
+  const auto regulars = gateways[0]->admission.sources().regulars(1, Clock::now());
+  ASSERT_EQ(regulars.size(), 1);
+  EXPECT_EQ(admission::address_of(regulars[0].first).to_string(), "192.0.2.7");
+}
+
+}  // namespace
+}  // namespace seawall::test
