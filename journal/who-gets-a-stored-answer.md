@@ -70,3 +70,8 @@ any other attempt: a look-up ends at the first voter with an answer, which may b
 
 stripe-node takes a string in `error` for an OAuth error. Adding `error_description` would have given it a message but kept the wrong
 class. So `error` is an object, and `name` and `message` stand at the top too, where PayPal's SDK reads them.
+
+## In the lab
+
+`quiet.toml` at 1:1000 with 8 sites for 40 s, with 2% of requests declined and 2% of keys borrowed by a stranger: promise 1 was kept in
+21,579 cases, and every request was answered.
