@@ -167,7 +167,7 @@ class TableReader {
     const std::string entry_text = extent_column_ ? join_entry(last_entry_, field_at(fields, *extent_column_))
                                                   : std::string(last_entry_);
     const std::vector<Prefix> entry = parse_list_entry(entry_text);
-    if (entry.empty()) fail_entry(row.line, last_entry_.empty() ? "" : entry_text);
+    if (entry.empty()) fail_entry(row.line, is_entry(last_entry_) ? entry_text : last_entry_);
     if (headings_.empty()) check_one_entry(row, fields);
     if (!extent_column_ && is_network(last_entry_, field_at(fields, *column_ + 1))) ++rows_like_networks_;
     check_prefix_count(prefixes_.size());
