@@ -316,8 +316,8 @@ TEST_F(HelmTest, DropsAPlanThatReliesOnSitesThatHaveSinceFailed) {
 }
 
 TEST_F(HelmTest, ForecastsAndMeasuresANetworkWithoutARouteAsLate) {
-  std::vector<Pull> all;
-  for (LinkIndex link = 0; link < 6; ++link) all.emplace_back(link, Lever::withdraw);
+  std::vector<Pull> all(6);
+  for (LinkIndex link = 0; link < 6; ++link) all[link] = {link, Lever::withdraw};
   const Prospect prospect = look_ahead(helm->situation(Goal::relieve, now), all, false);
   EXPECT_NEAR(prospect.before.missed_share, 0, 1e-3);
   EXPECT_NEAR(prospect.after.missed_share, 1, 1e-3);
