@@ -44,7 +44,8 @@ void check_key_depth(std::string_view text, const std::string& file_name) {
     const char c = text[i];
     if (c == '\n') {
       ++line;
-      dots = closer = 0;
+      dots = 0;
+      closer = 0;
     } else if (closer != 0) {
       if (c == '\\' && closer == '"') ++i;
       if (c == closer) closer = 0;

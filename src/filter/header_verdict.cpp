@@ -31,6 +31,7 @@ Bytes build_packet(const rules::PacketFacts& facts, const IpAddress& destination
 Verdict header_verdict(const config::MeshConfig& mesh, const rules::PacketFacts& facts) {
   if (!facts.source.is_v4()) return Verdict::not_for_us;
   std::vector<Endpoint> services;
+  services.reserve(mesh.services.size());
   for (const config::Service& service : mesh.services) services.push_back(service.endpoint);
   const auto open = std::ranges::find(services, facts.destination_port, &Endpoint::port);
   const IpAddress destination = (open != services.end() ? *open : services.front()).address;
