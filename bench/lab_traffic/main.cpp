@@ -1,5 +1,5 @@
 // What the lab's own clients and application cost, with the mission's shape of load. nginx stands in for the
-// mesh, on the other half of the cores, in a network namespace of its own.
+// mesh, on three quarters of the cores, in a network namespace of its own.
 //
 //   bench-lab-traffic [SCALE [KEY=VALUE...]]
 #include <absl/strings/str_split.h>
@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "base/network_namespace.hpp"
+#include "bench/figures.hpp"
 #include "lab/traffic/application_workers.hpp"
 #include "lab/traffic/worker.hpp"
 #include "lab/traffic/workers.hpp"
@@ -18,17 +19,17 @@
 namespace seawall::lab::traffic {
 namespace {
 
-constexpr double kDefaultScale = 66;
+constexpr double kDefaultScale = 44;
 constexpr Duration kWarmUp = 4s;
 constexpr Duration kMeasured = 10s;
 
-/// Confines this process, and those that it starts, to one half of `cores`.
-void use_half(const cpu_set_t& cores, bool first) {
-  cpu_set_t half{};
+/// Confines this process, and those that it starts, to the lab's quarter of `cores` or to the rest.
+void use_cores(const cpu_set_t& cores, bool for_lab) {
+  cpu_set_t chosen{};
   for (int core = 0, seen = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && (seen++ < CPU_COUNT(&cores) / 2) == first) CPU_SET(core, &half);
+    if (CPU_ISSET(core, &cores) && (seen++ % 4 == 0) == for_lab) CPU_SET(core, &chosen);
   }
-  check_errno(sched_setaffinity(0, sizeof half, &half), "take half of the cores");
+  check_errno(sched_setaffinity(0, sizeof chosen, &chosen), "split the cores, of which it needs two");
 }
 
 Process start_nginx(const Stage& stage, size_t connections) {
@@ -60,18 +61,21 @@ struct Usage {
   double resident_bytes = 0;
 };
 
-/// Of the children, by name.
+/// Of the other processes in this network namespace, by name. nginx's figures show how fast the machine is.
 std::map<std::string, Usage> usage_by_name() {
   std::map<std::string, Usage> usage;
   for (const auto& process : std::filesystem::directory_iterator("/proc")) {
+    std::error_code not_a_process;
     std::string line;
-    if (!std::getline(std::ifstream(process.path() / "stat"), line)) continue;
+    if (!std::filesystem::equivalent(process.path() / "ns/net", "/proc/self/ns/net", not_a_process) ||
+        !std::getline(std::ifstream(process.path() / "stat"), line)) {
+      continue;
+    }
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields[3] != std::to_string(getpid())) continue;
+    if (fields[0] == std::to_string(getpid())) continue;
     usage[fields[1]].cpu_s += (std::stod(fields[13]) + std::stod(fields[14])) / sysconf(_SC_CLK_TCK);
     usage[fields[1]].resident_bytes += std::stod(fields[23]) * getpagesize();
   }
-  usage.erase("(nginx)");
   return usage;
 }
 
@@ -97,9 +101,9 @@ void measure(double scale, const scenario::Overrides& overrides) {
 
   cpu_set_t cores;
   check_errno(sched_getaffinity(0, sizeof cores, &cores), "list the cores");
-  use_half(cores, false);
+  use_cores(cores, false);
   Process nginx = start_nginx(stage, connections);
-  use_half(cores, true);
+  use_cores(cores, true);
 
   const ApplicationWorkers serving(scenario, scale, 0, stage);
   const Population population(scenario, scale,
@@ -107,10 +111,9 @@ void measure(double scale, const scenario::Overrides& overrides) {
   const Instant began = Clock::now();
   Workers workers(scenario, scale, population, stage);
   while (!workers.are_connected()) std::this_thread::sleep_for(100ms);
-  fmt::print("{} connections opened in {:.1f} s\n", connections, to_seconds(Clock::now() - began));
+  fmt::print(stderr, "{} connections opened in {:.1f} s\n", connections, to_seconds(Clock::now() - began));
   for (const auto& [name, usage] : usage_by_name())
-    fmt::print("  {:18} {:6.0f} µs each\n", name, usage.cpu_s * 1e6 / connections);
-  std::fflush(stdout);
+    fmt::print(stderr, "  {:18} {:6.0f} µs each\n", name, usage.cpu_s * 1e6 / connections);
 
   Board& board = workers.board();
   board.zero = Clock::now();
@@ -120,12 +123,17 @@ void measure(double scale, const scenario::Overrides& overrides) {
   const double on_time = board.on_time;
   std::this_thread::sleep_for(kMeasured);
   const double requests = board.due - due;
-  fmt::print("{:.0f} requests/s, {:.2f}% on time\n", requests / to_seconds(kMeasured),
+  fmt::print(stderr, "{:.0f} requests/s, {:.2f}% on time\n", requests / to_seconds(kMeasured),
              100 * (board.on_time - on_time) / requests);
+  double lab_us = 0;
   for (const auto& [name, usage] : usage_by_name()) {
-    fmt::print("  {:18} {:6.1f} µs a request, {:6.0f} bytes a connection\n", name,
-               (usage.cpu_s - before[name].cpu_s) * 1e6 / requests, usage.resident_bytes / connections);
+    const double each_us = (usage.cpu_s - before[name].cpu_s) * 1e6 / requests;
+    fmt::print(stderr, "  {:18} {:6.1f} µs a request, {:6.0f} bytes a connection\n", name, each_us, usage.resident_bytes / connections);
+    if (name != "(nginx)") lab_us += each_us;
   }
+  bench::Figures figures;
+  figures.at_most("lab_clients_and_application_us_per_request", lab_us, 50);
+  figures.print();
   nginx.signal(SIGTERM);
   nginx.wait();
 }

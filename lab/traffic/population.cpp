@@ -16,29 +16,42 @@ size_t divide_up(size_t total, size_t divisor) {
   return (total + divisor - 1) / divisor;
 }
 
-/// Hands out addresses that no other host has, for as long as the networks have any.
+/// Hands out addresses that no other host has. But once clients have half of a network's, later ones share
+/// those, as behind a carrier's NAT, so that a large network keeps its share of them at full size.
 class AddressBook {
  public:
-  AddressBook(std::span<const SourceNetwork> networks, Random& random)
-      : networks_(networks), random_(random) {}
+  AddressBook(std::span<const SourceNetwork> networks, int witnesses, Random& random)
+      : networks_(networks), witnesses_(witnesses), random_(random), clients_(networks.size() * witnesses) {}
 
-  SourceHost take(const internet::Weighted& weights, int witness = 0, int witnesses = 1) {
+  /// A client's address is on the given witness. Without one, it is for a host that shares with nobody.
+  SourceHost take(const internet::Weighted& weights, std::optional<int> witness = {}) {
     for (int tries = 0; !weights.empty() && tries < 10'000; ++tries) {
-      const size_t network = weights.draw(random_);
-      const Prefix& prefix = networks_[network].prefix;
-      const std::uint64_t size = std::uint64_t{1} << (32 - prefix.length());
-      const std::uint32_t drawn = prefix.address().v4() + 1 + random_.below(size - 2);
-      const std::uint32_t address = drawn - witness_of(drawn, witnesses) + witness;
-      if (address - prefix.address().v4() - 1 >= size - 2) continue;
-      if (taken_.insert(address).second) return {IpAddress::from_v4(address), static_cast<int>(network)};
+      const int network = static_cast<int>(weights.draw(random_));
+      if (const auto address = draw_in(network, witness)) return {IpAddress::from_v4(*address), network};
     }
     throw InputError("the networks have too few addresses for this many clients and bots: raise --scale");
   }
 
  private:
+  std::optional<std::uint32_t> draw_in(size_t network, std::optional<int> witness) {
+    const Prefix& prefix = networks_[network].prefix;
+    const std::uint32_t first = prefix.address().v4() + 1;
+    const std::uint64_t size = (std::uint64_t{1} << (32 - prefix.length())) - 2;
+    std::vector<std::uint32_t>& clients = clients_[network * witnesses_ + witness.value_or(0)];
+    if (witness && 2 * clients.size() * witnesses_ >= size) return clients[random_.below(clients.size())];
+
+    std::uint32_t address = first + random_.below(size);
+    if (witness) address += *witness - witness_of(address, witnesses_);
+    if (address - first >= size || !taken_.insert(address).second) return std::nullopt;
+    if (witness) clients.push_back(address);
+    return address;
+  }
+
   std::span<const SourceNetwork> networks_;
+  int witnesses_;
   Random& random_;
   absl::flat_hash_set<std::uint32_t> taken_;
+  std::vector<std::vector<std::uint32_t>> clients_;  // by network and witness
 };
 
 template <class WeightOf>
@@ -55,26 +68,28 @@ Population::Population(const scenario::Scenario& scenario, double scale,
     : parts_(witnesses * std::max<size_t>(1, divide_up(peak_connections(scenario, scale),
                                                        kConnectionsPerPart * witnesses))) {
   Random random(scenario.seed, "population");
-  AddressBook book(networks, random);
+  AddressBook book(networks, witnesses, random);
 
   const internet::Weighted client_weights =
       weigh(networks, [](const SourceNetwork& network) { return network.client_weight; });
   const size_t hosts = 2 * parts_ * divide_up(peak_connections(scenario, scale), parts_);
-  by_address_.reserve(hosts);
+  clients_.reserve(hosts);
   std::vector<std::pair<std::optional<SourceHost>, size_t>> nats(parts_);
   for (size_t index = 0; index < hosts; ++index) {
     auto& [nat, behind_nat] = nats[index % parts_];
     const bool shared = random.chance(scenario.clients.nat_share);
     const bool joins = shared && nat && ++behind_nat % kClientsBehindOneNat != 0;
     SourceHost host =
-        joins ? *nat : book.take(client_weights, static_cast<int>(index % witnesses), witnesses);
-    if (!joins) {  // the world knows both by address
+        joins ? *nat : book.take(client_weights, static_cast<int>(index % witnesses));
+    const auto [earlier, fresh] = by_address_.emplace(host.address.v4(), index);
+    if (!fresh) {  // the world knows both by address
+      host = clients_[earlier->second];
+    } else {
       host.small_mtu = random.chance(scenario.clients.small_mtu_share);
       host.timestamps = !random.chance(scenario.clients.no_timestamps_share);
     }
     host.direct_round_trip = networks[host.network].direct_round_trip;
     if (shared) nat = host;
-    by_address_.emplace(host.address.v4(), index);
     clients_.push_back(host);
   }
 

@@ -1,0 +1,49 @@
+# Playing real customers
+
+The lab's clients paused, its application answered in 2 ms and never said no, and its only leaks were in places that the
+gateway already rewrote. Faults that real users met in the first release could not show in any scenario. This entry has
+what we added, and what that release (ea4fce2) does when it meets it.
+
+## Choices
+
+**An answer describes itself.** The last byte of its fresh value names its style: plain, declined, one of five leaks or
+one of four look-alikes. Status, fields and body all follow from that value, so the client checks them as it reads, and
+the history needs two flags and no bodies. The other way, a hash of each answer in the receipt and in the attempt, cannot
+allow the one change that a leak needs. A leaky body ends in a link, and only the link's host may differ.
+
+**A try is named by `traceparent`.** It used to be a field of our own, `Payment-Attempt`. A gateway that gives a stored
+answer only to a repeat with equal fields would have refused every retry, unless the lab told it about that field, which
+no customer would think to do.
+
+**Credentials come in three forms:** `Authorization`, `Signature`, and a shared `Authorization` with an account field.
+With the first alone, a gateway that knows a few field names passes the check of borrowed keys.
+
+**A key is borrowed only after its answer,** on a connection of its own. Sent earlier, the copy could take the key, and
+the score would fall for a reason that is no fault of the product. On the stranger's usual connection it would delay
+that client's own request.
+
+**A sleeper wakes by the attack's clock,** not 35 s after each connection. The latter is a ramp, and the harder case is
+that addresses with a good history all turn at once.
+
+**A merchant's retry never rejoins the pool.** An ordinary client's retry takes the place of the connection that it
+lost. In a pool, the next request would queue behind it.
+
+Look-alikes and borrowed keys are each 1 in 1,000, so they can move an old scenario's score by 0.1 points at most. The
+clients' addresses and the schedule of a run with up to 4,096 connections on one machine are drawn as before.
+
+## The first release against them
+
+All runs are at 1:1000 on seed 1, with 8 sites and 1,000 rule changes a second, on 4 cores of a busy machine. They show
+causes, and their scores are lower than an idle machine would give.
+
+With look-alikes and borrowed keys raised to 1 in 100, 30 s of `merchants` had 12,500 requests:
+
+| | Found |
+| --- | --- |
+| Borrowed keys | 29 strangers got the stored answer |
+| Look-alikes | All 36 402s and all 35 redirects had their bodies and fields changed, and all 34 plain 200s their `X-Api-Version`. Those in gzip passed |
+| Leaks in 2xx bodies | 4 reached a client |
+
+The runs below had those three switched off.
+
+@RUNS@
