@@ -128,7 +128,8 @@ void measure(double scale, const scenario::Overrides& overrides) {
   double lab_us = 0;
   for (const auto& [name, usage] : usage_by_name()) {
     const double each_us = (usage.cpu_s - before[name].cpu_s) * 1e6 / requests;
-    fmt::print(stderr, "  {:18} {:6.1f} µs a request, {:6.0f} bytes a connection\n", name, each_us, usage.resident_bytes / connections);
+    fmt::print(stderr, "  {:18} {:6.1f} µs a request, {:6.0f} bytes a connection\n", name, each_us,
+               usage.resident_bytes / connections);
     if (name != "(nginx)") lab_us += each_us;
   }
   bench::Figures figures;

@@ -21,8 +21,8 @@ void Merchant::advance(Instant zero, double until_s) {
     if (size_ < pool_.most_connections && (size_ < first_size_ || idle_.empty())) {
       order.slot = pool_.first_number + size_++;
     } else if (!idle_.empty()) {
-      order.slot = idle_.front();
-      idle_.pop_front();
+      order.slot = idle_.back();
+      idle_.pop_back();
     } else {
       order.slot = pool_.first_number + requests_ % size_;
       order.idle_slots = nullptr;

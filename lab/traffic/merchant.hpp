@@ -36,7 +36,7 @@ class Merchant {
   size_t size_ = 0;
   size_t closed_ = 0;
   std::uint64_t requests_ = 0;
-  std::deque<size_t> idle_;  // slots, the longest idle first
+  std::deque<size_t> idle_;  // slots; as in most HTTP libraries, the last one in is used first
 };
 
 }  // namespace seawall::lab::traffic

@@ -79,8 +79,7 @@ Population::Population(const scenario::Scenario& scenario, double scale,
     auto& [nat, behind_nat] = nats[index % parts_];
     const bool shared = random.chance(scenario.clients.nat_share);
     const bool joins = shared && nat && ++behind_nat % kClientsBehindOneNat != 0;
-    SourceHost host =
-        joins ? *nat : book.take(client_weights, static_cast<int>(index % witnesses));
+    SourceHost host = joins ? *nat : book.take(client_weights, static_cast<int>(index % witnesses));
     const auto [earlier, fresh] = by_address_.emplace(host.address.v4(), index);
     if (!fresh) {  // the world knows both by address
       host = clients_[earlier->second];

@@ -157,22 +157,27 @@ TEST(Population, EachPartsHostsAreOnOneMachine) {
 TEST(Population, MerchantsAreCleanClientsThatMoveNobodyElse) {
   const traffic::Population without(scenario_with({}), kScale, source_networks());
   const traffic::Population with(scenario_with({"merchants.count=3"}), kScale, source_networks());
-  EXPECT_TRUE(std::ranges::equal(with.hosts_of(0), without.clients(), {}, &SourceHost::address, &SourceHost::address));
+  EXPECT_TRUE(std::ranges::equal(with.hosts_of(0), without.clients(), {}, &SourceHost::address,
+                                 &SourceHost::address));
   ASSERT_EQ(with.merchants().size(), 3);
-  for (const SourceHost& merchant : with.merchants()) EXPECT_TRUE(with.find_client(merchant.address.v4())->merchant);
+  for (const SourceHost& merchant : with.merchants())
+    EXPECT_TRUE(with.find_client(merchant.address.v4())->merchant);
 }
 
 TEST(Population, ACrowdedNetworkKeepsItsShareOfClientsAndRoomForBots) {
   std::vector<traffic::SourceNetwork> networks = source_networks();
   networks[7] = {*Prefix::parse("240.7.0.0/24"), 255, {1000}};
-  const traffic::Population population(scenario_with({"clients.nat_share=0", "attack.connections_per_s=1", "attack.bot_addresses=50000"}), kScale, networks, 2);
+  const traffic::Population population(
+      scenario_with({"clients.nat_share=0", "attack.connections_per_s=1", "attack.bot_addresses=50000"}),
+      kScale, networks, 2);
   EXPECT_NEAR(std::ranges::count(population.clients(), 7, &SourceHost::network), 4000, 150);
   for (const SourceHost& host : population.hosts_of(1)) {
     ASSERT_EQ(host.witness(2), 1);
     ASSERT_EQ(host.timestamps, population.find_client(host.address.v4())->timestamps);
   }
   EXPECT_GT(std::ranges::count(population.bots(0), 7, &SourceHost::network), 40);
-  for (const SourceHost& bot : population.bots(0)) EXPECT_EQ(population.find_client(bot.address.v4()), nullptr);
+  for (const SourceHost& bot : population.bots(0))
+    EXPECT_EQ(population.find_client(bot.address.v4()), nullptr);
 }
 
 TEST(Population, SharesOfClientsLackTimestampsOrHaveASmallPath) {
