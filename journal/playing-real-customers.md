@@ -46,4 +46,17 @@ With look-alikes and borrowed keys raised to 1 in 100, 30 s of `merchants` had 1
 
 The runs below had those three switched off.
 
-@RUNS@
+| Run | On time | What broke |
+| --- | --- | --- |
+| `slow-app` for 45 s, with a tenth of its flood | 86.8% | 145 retries got a stored 429. With 150 ms answers the usable cap is about the demand, so queues stand and clients get 503 below the cap |
+| `merchants` for 120 s | 72.8%, and 63.4% for merchants | 99.7% until the sleepers woke at 45 s, 70% after, and 58% once the second group of merchants came. Bots did 36% of the origins' work, none was banned, and 15,164 SYNs were refused |
+| `upkeep` | 54.8% | Nothing was on time from 76 s, when the gateway had been deleted, until after 128 s. When a gateway restarted with an origin down, 56 to 65% were, until that origin came back |
+| `quiet` at 265,000 requests/s, and five new merchants, which makes 93% of the caps | 97.3%, and 91.2% for merchants | 169 503s, 44 of them late |
+
+`merchants` and `upkeep` ran with the cores full for part of the time, and a first `slow-app` beside `upkeep` was invalid.
+
+We expected the last run to get merchants banned, as it has with other clients, and it did not. Our first pool took its connections in
+turn, which spreads the load thin, and the `merchants` row is from that pool. Most HTTP libraries reuse the connection that was freed last, so
+ours does now, but that drew no ban either. We do not know why. The watch on bans does work: in a run with four flooding bots it listed four addresses, among them the three that the gateways' logs name.
+
+To check that old scenarios compare, the old lab and the new ran `quiet` side by side at 1:4000 against the same programs. They scored 94.4% and 94.0%.

@@ -1,7 +1,7 @@
 # The lab's clients at full size
 
 The mission is 300,000 requests a second over 4 million connections, and the lab's clients and application were to take
-50 µs of CPU for each request. We got them from about 790 µs to @BEST@, so **the target is missed** on the machine that we had.
+50 µs of CPU for each request. We got them from about 790 µs to 260 at the same light load, and to 145 on a full core, so **the target is missed** on the machine that we had.
 
 ## Method
 
@@ -45,7 +45,14 @@ At this rate the history's compression, run for two receipts at a time, took par
 Our wrong guess was that the work itself was the cost. After the first row the profile is flat: a worker that wakes for two
 requests finds every cache cold. So the cost depends on how busy a core is kept.
 
-@DENSE@
+| Connections | Requests/s | The lab's cores | Clients, µs | Application, µs | On time |
+| --- | --- | --- | --- | --- | --- |
+| 60,000, before | 4,540 | 2, full | 370 | 69 | 27% |
+| 60,000 | 4,550 | 1 | 135 | 51 | 99.6% |
+| 91,000 | 6,830 | 1, full | 115 | 31 | 80% |
+
+In the second of those runs the load average was 50, and nginx took 262 µs a request, so the lab costs 0.7 of a plain proxy. On the full
+core, 55% of the time was the kernel's, and libcrypto, libc and our own code had 12 to 15% each. The kernel's share alone is over the target.
 
 ## A TLS client of our own
 
@@ -55,7 +62,7 @@ requests finds every cache cold. So the cost depends on how busy a core is kept.
 | OpenSSL's handshake, then our own records | It saves the memory, but not the handshake, which was most of the cost. Not built |
 | BoringSSL | Its symbols clash with the OpenSSL that the same program needs. Not built |
 
-Ours is about 500 lines, on OpenSSL's ciphers and libsodium's X25519. The server's work is the same as for any client. We
+Ours is about 600 lines, on OpenSSL's ciphers and libsodium's X25519. The server's work is the same as for any client. We
 save by checking each distinct certificate chain once, and by using one key share for all of a worker's connections, which is
 harmless for made-up payments. It speaks only TLS 1.3, and its tests run it against OpenSSL's server with four kinds of key
 and three suites. The system tests still use curl.
@@ -69,7 +76,8 @@ capped at one request a second, so no part is much heavier than another. At full
 costs 0.4 µs to schedule. All of a part's hosts are on one machine, so a slot's next connection stays in the same worker.
 
 A full-size population showed one more fault. A network has 16,384 addresses, so the largest filled up and had 0.35% of
-the clients where the scenario gives it 11%. Now clients share addresses once they have half of their network's. @POP@
+the clients where the scenario gives it 11%. Now clients share addresses once they have half of their network's. The largest
+then has 11.7%. Drawing the 8 million hosts takes each machine 12.5 s and 514 MB, where the search for free addresses took 26 s.
 
 ## Not known
 

@@ -19,7 +19,7 @@
 namespace seawall::lab::traffic {
 namespace {
 
-constexpr double kDefaultScale = 44;
+constexpr double kDefaultScale = 66;
 constexpr Duration kWarmUp = 4s;
 constexpr Duration kMeasured = 10s;
 
