@@ -37,6 +37,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A gateway cannot reach a majority of the retry ledger. See `seawall ledger`."
+      - alert: SeawallLostOutcomes
+        expr: >-
+          max(seawall_ledger_lost_outcomes) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some requests may or may not have been carried out. See `seawall ledger lost`."
       - alert: SeawallApplicationDown
         expr: >-
           max by (instance, service) (seawall_proxy_application_healthy) == 0

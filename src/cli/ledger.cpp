@@ -1,8 +1,9 @@
-// seawall ledger: the state of the retry ledger, single keys, and retiring an origin.
+// seawall ledger: the state of the retry ledger, single keys, lost outcomes, and retiring an origin.
 #include <fmt/format.h>
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/lost_keys.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -14,6 +15,7 @@ struct Options {
   std::vector<std::string> account;
   std::string outcome;
   std::string answer_file;
+  std::string keys_file;
   int answer_status = 200;
   std::string answer_type = "application/json";
   std::string origin;
@@ -37,8 +39,12 @@ std::map<std::string, Json> node_sections(const Json& mesh, bool gateways_only) 
 std::string note_on(const Json& voter) {
   const auto awaited = voter.value("waits_for", std::vector<std::string>());
   if (voter.contains("error")) return voter["error"];
-  if (!awaited.empty()) return fmt::format("waits for {}", fmt::join(awaited, ", "));
+  if (!awaited.empty()) return fmt::format("reads the logs of {}", fmt::join(awaited, ", "));
   return voter.value("has_all_answers", true) ? "" : "still copying answers";
+}
+
+std::string count_of(const Json& voter, const char* field) {
+  return voter.contains(field) ? voter[field].dump() : "";
 }
 
 void print_ledger(const Json& ledger) {
@@ -46,14 +52,19 @@ void print_ledger(const Json& ledger) {
              ledger.at("seats").get<int>(), ledger.at("retention_s").get<double>());
   const std::vector<std::string> retired = ledger.at("retired");
   if (!retired.empty()) fmt::print("Retired: {}\n", fmt::join(retired, ", "));
+  const int ranges = ledger.at("ranges");
+  if (const int moving = ledger.at("moving_ranges"); moving > 0)
+    fmt::print("{} of {} ranges of keys are being copied.\n", moving, ranges);
+  if (const int stuck = ledger.at("stuck_ranges"); stuck > 0)
+    fmt::print("{} of {} ranges of keys REFUSE requests.\n", stuck, ranges);
   if (ledger.contains("change_held_back"))
-    fmt::print("The change in mesh.toml is HELD BACK: {}.\n", ledger["change_held_back"].get<std::string>());
-  Table rows{{"VOTER", "STATE", "SIZE", "NOTE"}};
+    fmt::print("A change of voters is HELD BACK: {}.\n", ledger["change_held_back"].get<std::string>());
+  Table rows{{"VOTER", "STATE", "RANGES", "SIZE", "LOST OUTCOMES", "NOTE"}};
   for (const Json& voter : ledger.at("voters")) {
     rows.push_back(
-        {voter.at("name"), voter.value("voter", "DOWN"),
+        {voter.at("name"), voter.value("voter", "DOWN"), count_of(voter, "ranges"),
          voter.contains("bytes") ? fmt::format("{:.1f} MB", voter["bytes"].get<double>() / 1e6) : "",
-         note_on(voter)});
+         count_of(voter, "lost_outcomes"), note_on(voter)});
   }
   fmt::print("\n");
   print_table(rows);
@@ -105,6 +116,78 @@ void resolve(Context& context, const Options& options) {
   print_key(context, context.call("POST", path_at_a_gateway(context, "/v1/ledger/resolve"), {}, body));
 }
 
+/// Oldest first.
+Json list_lost(Context& context) {
+  const std::string path = path_at_a_gateway(context, "/v1/ledger/lost");
+  Json lost = Json::array();
+  for (http::Query query;;) {
+    const Json page = context.call("GET", path, query);
+    lost.insert(lost.end(), page.at("lost").begin(), page["lost"].end());
+    if (!page.contains("next")) break;
+    query["after"] = page["next"];
+  }
+  std::ranges::sort(lost.get_ref<Json::array_t&>(), {},
+                    [](const Json& key) { return key.value("time", ""); });
+  return lost;
+}
+
+void print_lost(const Json& lost) {
+  Table rows{{"ID", "TIME", "ORIGIN", "SERVICE", "KEY", "ACCOUNT"}};
+  for (const Json& key : lost) {
+    // Clients chose the last two, so they are quoted.
+    rows.push_back({key.at("id"), key.value("time", "?"), key.value("origin", "?"), key.value("service", "?"),
+                    key.contains("key") ? key["key"].dump(-1, ' ', true) : "?",
+                    key.value("account", "").empty() ? "" : key["account"].dump(-1, ' ', true)});
+  }
+  if (lost.empty()) rows = {{"No outcome is lost."}};
+  print_table(rows);
+}
+
+void resolve_all(Context& context, const Options& options) {
+  constexpr size_t kKeysInACall = 1000;
+  const std::string text = read_file(options.keys_file);
+  const Json lost = list_lost(context);
+  const PickedKeys picked = pick_lost_keys(text, lost);
+  if (picked.ids.empty())
+    throw InputError("no line of {} begins with a key or an id that `seawall ledger lost` shows",
+                     options.keys_file);
+
+  const std::string path = path_at_a_gateway(context, "/v1/ledger/resolve-all");
+  Json refused = Json::array();
+  for (auto next = picked.ids.begin(); next != picked.ids.end();) {
+    Json body{{"outcome", options.outcome}};
+    while (next != picked.ids.end() && body["ids"].size() < kKeysInACall) body["ids"].push_back(*next++);
+    const Json part = context.call("POST", path, {}, body).at("refused");
+    refused.insert(refused.end(), part.begin(), part.end());
+  }
+  const size_t resolved = picked.ids.size() - refused.size();
+  context.print({{"resolved", resolved}, {"refused", refused}, {"other_lines", picked.other_lines}}, [&] {
+    fmt::print("Resolved {} of {} lost outcomes as {}. {} lines named no lost key.\n", resolved, lost.size(),
+               options.outcome, picked.other_lines);
+    for (const Json& key : refused) fmt::print("{}: {}\n", key.value("id", ""), key.value("error", ""));
+  });
+  if (!refused.empty()) throw Error("{} keys were not resolved", refused.size());
+}
+
+void add_outcome_option(CLI::App& command, Options& options) {
+  command.add_option("outcome", options.outcome, "not-run frees the key; done keeps it used")
+      ->required()
+      ->transform(CLI::IsMember({"not-run", "done"}, CLI::ignore_case));
+}
+
+void add_lost_commands(CLI::App& group, Context& context, const std::shared_ptr<Options>& options) {
+  group.add_subcommand("lost", "List the keys whose outcome was lost")->callback([&context] {
+    const Json lost = list_lost(context);
+    context.print({{"lost", lost}}, [&] { print_lost(lost); });
+  });
+  CLI::App* command = group.add_subcommand("resolve-all", "Say what became of many lost outcomes at once");
+  add_outcome_option(*command, *options);
+  command->add_option("file", options->keys_file, "Each line begins with a key, or its id")
+      ->type_name("FILE")
+      ->required();
+  command->callback([&context, options] { resolve_all(context, *options); });
+}
+
 void add_key_commands(CLI::App& group, Context& context, const std::shared_ptr<Options>& options) {
   const auto add = [&](const std::string& name, const std::string& help) {
     CLI::App* command = group.add_subcommand(name, help);
@@ -125,9 +208,7 @@ void add_key_commands(CLI::App& group, Context& context, const std::shared_ptr<O
 
   CLI::App* command = add(
       "resolve", "Say what became of a request whose outcome was lost, or whose stored answer is an error");
-  command->add_option("outcome", options->outcome, "not-run frees the key; done keeps it used")
-      ->required()
-      ->transform(CLI::IsMember({"not-run", "done"}, CLI::ignore_case));
+  add_outcome_option(*command, *options);
   CLI::Option* answer =
       command->add_option("--answer", options->answer_file, "With done: the body that repeats get")
           ->type_name("FILE");
@@ -151,6 +232,7 @@ void add_ledger_commands(CLI::App& app, Context& context) {
     show_ledger(context, context.call("GET", "/v1/ledger"));
   });
   add_key_commands(group, context, options);
+  add_lost_commands(group, context, options);
 
   const auto add_change = [&](const std::string& name, const std::string& help) {
     CLI::App* command = group.add_subcommand(name, help);

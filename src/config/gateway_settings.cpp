@@ -69,6 +69,7 @@ DecliningStatuses read_declining(const TomlValue& list) {
 KeySettings read_keys(TomlTable& table) {
   KeySettings keys;
   table.read("ledger", keys.ledger);
+  table.read("repeat_lost", keys.repeat_lost);
   std::set<std::string> taken;
   if (const auto list = table.find("key_headers")) {
     keys.key_fields = read_field_names(*list, taken);

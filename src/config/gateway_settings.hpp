@@ -28,6 +28,7 @@ struct KeySettings {
   std::optional<std::vector<std::string>> account_fields;  ///< They replace GatewaySettings::account_header.
   std::vector<std::string> varying_fields;                 ///< Besides the usual ones.
   std::optional<DecliningStatuses> declining;
+  bool repeat_lost = false;  ///< An origin's application knows the keys that it has had, and runs none twice.
 };
 
 /// How to treat one service's applications: [gateway.service.NAME].

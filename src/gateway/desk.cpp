@@ -28,6 +28,7 @@ Refusal refusal_for(ledger::Verdict verdict) {
     case ledger::Verdict::held:
       return Refusal::key_held;
     case ledger::Verdict::outcome_lost:
+    case ledger::Verdict::run_elsewhere:
       return Refusal::key_outcome_lost;
     case ledger::Verdict::answer_withheld:
       return Refusal::key_answer_withheld;

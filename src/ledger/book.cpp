@@ -1,170 +1,232 @@
 #include "ledger/book.hpp"
 
-#include <google/protobuf/io/coded_stream.h>
-
-#include <algorithm>
+#include <bit>
 
 namespace seawall::ledger {
 namespace {
 
-/// A release that knows only the first would miss keys while the index lags, so it must refuse such a disk.
-constexpr std::uint32_t kIndexedFormat = 1;
-constexpr std::uint32_t kFormat = 2;
-constexpr size_t kEntryBytes = 64 << 10;  // a replay reads one whole entry
-constexpr int kAgeSteps = 32;             // keys outlive the retention by up to one step
+constexpr std::uint32_t kFormat = 3;
+constexpr int kAgeSteps = 32;  // space is given back up to one step after the retention
 constexpr int kMaxRunStarts = 32;
-constexpr Duration kIdleCommitPeriod = 5s;
+constexpr int kMaxTermStarts = 256;
+constexpr Duration kHeadPeriod = 1s;
+constexpr Duration kIdleHeadPeriod = 5s;
+constexpr std::int32_t kRewriteAfterS = 10;
+constexpr size_t kMaxRewrites = 10'000;  // at a time, since claims wait meanwhile
 
-void parse_stored(std::string_view bytes, google::protobuf::MessageLite& message) {
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
-    throw DiskError("a stored {} is damaged", message.GetTypeName());
-}
-
-/// Adds to the bytes of an Entry, which saves building one.
-void append_update(std::string& entry, const Update& update) {
-  using google::protobuf::io::CodedOutputStream;
-  constexpr std::uint8_t kUpdatesTag = Entry::kUpdatesFieldNumber << 3 | 2;
-  std::array<std::uint8_t, 6> header{kUpdatesTag};
-  const auto* end = CodedOutputStream::WriteVarint32ToArray(update.ByteSizeLong(), &header[1]);
-  entry.append(as_text(ByteView(header.data(), end)));
-  update.AppendToString(&entry);
+std::uint64_t in_ms(Duration span) {
+  return span / 1ms;
 }
 
 }  // namespace
 
-Book::Book(Disk& disk, std::uint64_t run, Duration retention, Instant now)
-    : disk_(disk), retention_(retention) {
+Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now)
+    : store_(store), run_(run), retention_(retention) {
   head_.set_format(kFormat);
-  if (const auto stored = disk.open()) parse_stored(*stored, head_);
-  if (head_.format() != kFormat && head_.format() != kIndexedFormat) {
+  if (const auto stored = store.open(); stored && !head_.ParseFromString(*stored))
+    throw DiskError("the ledger's head is damaged");
+  if (head_.format() != kFormat)
     throw DiskError("it is stored in format {}, and this release reads up to format {}", head_.format(),
                     kFormat);
-  }
   running_since_ = now - std::chrono::milliseconds(head_.running_ms());
+  set_time(now);
+  committed_end_ = end_at_head_ = store.end();
 
   auto& starts = *head_.mutable_run_starts();
   if (starts.size() >= kMaxRunStarts) starts.erase(starts.begin());
-  Mark& start = *starts.Add();
-  start.set_run(run);
-  start.set_entry(head_.next_entry());
-  replay_unindexed();
+  *starts.Add() = end();
+  find_open_keys();
 }
 
-// The index has some of these updates already, and merging one again changes nothing.
-void Book::replay_unindexed() {
-  const std::uint64_t first = std::max(head_.first_entry(), head_.next_entry() - head_.unindexed_entries());
-  for (std::uint64_t number = first; number < head_.next_entry(); ++number) {
-    const Entry entry = read_entry(number);
-    for (const Update& update : entry.updates()) {
-      if (const auto key = parse_key(update.key())) index(*key, update.attempt(), number);
-    }
-  }
+void Book::set_time(Instant now) {
+  running_ = now - running_since_;
+  now_s_ = running_ / 1s;
+  loaded_key_.reset();  // some of its attempts may have expired
 }
 
-Record& Book::load(const Key& key) {
-  if (std::exchange(loaded_key_, key) == key) return loaded_;
-  loaded_.Clear();
-  if (const auto fresh = fresh_.find(key)) {
-    parse_stored(*fresh, loaded_);
-  } else if (const auto stored = disk_.read_record(key)) {
-    parse_stored(*stored, loaded_);
+Attempts& Book::load(const Key& key) {
+  if (loaded_key_ == key) return loaded_;
+  loaded_.erase(loaded_.begin(), loaded_.end());
+  for (const storage::Record& record : store_.find(key)) {
+    const auto attempt = std::bit_cast<Attempt>(record);
+    if (!has_expired(std::int64_t{now_s_} - attempt.time_s)) loaded_.push_back(attempt);
   }
-  auto& attempts = *loaded_.mutable_attempts();
-  const auto expired = [&](const Attempt& attempt) { return attempt.entry() < head_.first_entry(); };
-  attempts.erase(std::remove_if(attempts.begin(), attempts.end(), expired), attempts.end());
+  loaded_key_ = key;
   return loaded_;
 }
 
-bool Book::index(const Key& key, const Attempt& attempt, std::uint64_t entry) {
-  Record& record = load(key);
-  Attempt* changed = merge_attempt(record, attempt);
-  if (changed == nullptr) return false;
-  changed->set_entry(entry);
-  fresh_.put(key, record, entry);
-  return true;
+const Attempts& Book::attempts(const Key& key) {
+  return load(key);
 }
 
-Entry Book::read_entry(std::uint64_t number) {
-  const std::optional<std::string> stored =
-      number < head_.next_entry() ? disk_.read_entry(number) : new_entries_.at(number - head_.next_entry());
-  if (!stored) throw DiskError("entry {} of the log is missing", number);
-  Entry entry;
-  parse_stored(*stored, entry);
-  return entry;
+std::optional<std::string_view> Book::blob(const Attempt& stored) {
+  return stored.blob == storage::kNoBlob ? std::nullopt : store_.read_blob(stored.blob);
 }
 
-std::string Book::answer(const Key& key, const Attempt& attempt) {
-  Entry entry = read_entry(attempt.entry());
-  for (Update& update : *entry.mutable_updates()) {
-    const bool matches = update.key() == as_text(key) && same_attempt(update.attempt(), attempt);
-    if (matches && update.attempt().state() == ANSWERED) return std::move(*update.mutable_answer());
+void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
+  if (has_expired(attempt.time_s)) return;
+  Attempt stored = attempt;
+  stored.time_s = now_s_ - attempt.time_s;
+  Attempts& attempts = load(attempt.key);
+  auto* known = std::ranges::find_if(attempts, [&](const Attempt& one) { return one.is_same(attempt); });
+  const bool had_answer = known != attempts.end() && known->state == State::answered;
+  const bool lacked_note = known != attempts.end() && known->is_open() && known->blob == storage::kNoBlob;
+  Attempt* changed = merge_attempt(attempts, stored, via);
+  if (changed == nullptr && lacked_note && attempt.is_open() && !blob.empty()) changed = known;
+  if (changed == nullptr) return;
+
+  if (changed->is_open()) {
+    if (changed->blob == storage::kNoBlob && !blob.empty()) changed->blob = store_.append_blob(blob);
+  } else if (changed->state != State::answered) {
+    changed->blob = storage::kNoBlob;
+  } else if (!had_answer) {
+    changed->blob = store_.append_blob(blob);
   }
-  throw DiskError("entry {} of the log lacks an answer", attempt.entry());
+  note_stamp(changed->stamp);
+  store_loaded();
 }
 
-void Book::apply(const Key& key, const Update& update) {
-  const bool fits = !new_entries_.empty() && new_entries_.back().size() < kEntryBytes;
-  if (!index(key, update.attempt(), head_.next_entry() + new_entries_.size() - (fits ? 1 : 0))) return;
-  if (!fits) new_entries_.emplace_back().reserve(kEntryBytes * 5 / 4);
-  append_update(new_entries_.back(), update);
+void Book::store_loaded() {
+  records_.clear();
+  for (const Attempt& attempt : loaded_) records_.push_back(std::bit_cast<storage::Record>(attempt));
+  note_if_open(*loaded_key_, store_.end());
+  store_.append(records_);
 }
 
-void Book::set_settled_layout(std::uint64_t layout) {
-  if (head_.settled_layout() == layout) return;
-  head_.set_settled_layout(layout);
-  head_.clear_marks();
+void Book::note_if_open(const Key& key, Position position) {
+  const Attempt* leading = leading_attempt(load(key));
+  if (leading != nullptr && leading->is_open()) {
+    open_[key] = {position, now_s_, leading->state == State::claimed ? leading->owner_run : 0};
+  } else {
+    open_.erase(key);
+  }
+}
+
+void Book::note_stamp(TermNumber stamp) {
+  auto& starts = *head_.mutable_term_starts();
+  if (!starts.empty() && stamp.value <= starts.rbegin()->term()) return;
+  if (starts.size() >= kMaxTermStarts) {
+    starts[1].set_position(starts[0].position());
+    starts.erase(starts.begin());
+  }
+  Head::TermStart& start = *starts.Add();
+  start.set_term(stamp.value);
+  start.set_position(store_.end());
   head_changed_ = true;
 }
 
-bool Book::age(Instant now) {
-  const auto in_ms = [](Duration span) { return static_cast<std::uint64_t>(span / 1ms); };
-  head_.set_running_ms(in_ms(now - running_since_));
+void Book::find_open_keys() {
+  absl::flat_hash_map<Key, Position> candidates;
+  const Position first = std::max(head_.open_from(), store_.begin());
+  for (Position position = first; position < store_.end();) {
+    for (const storage::Record& record : store_.read(position, 4096)) {
+      const auto attempt = std::bit_cast<Attempt>(record);
+      if (attempt.is_open()) {
+        candidates[attempt.key] = position;
+      } else if (attempt.holds_key()) {
+        candidates.erase(attempt.key);
+      }
+      ++position;
+    }
+  }
+  for (const auto& [key, position] : candidates) note_if_open(key, position);
+}
+
+// The note is written again too, since blobs expire sooner than keys. The new stamp is news even to a voter
+// that knows the outcome, so an outcome that we missed at the end of a term comes back in its log.
+void Book::rewrite_open_keys(const ByRange<TermNumber>& stamps) {
+  std::vector<std::pair<Position, Key>> due;
+  for (const auto& [key, open] : open_) {
+    if (now_s_ - open.logged_s >= kRewriteAfterS) due.emplace_back(open.position, key);
+  }
+  std::ranges::sort(due);
+  due.resize(std::min(due.size(), kMaxRewrites));
+  for (const auto& [position, key] : due) {
+    note_if_open(key, position);
+    if (!open_.contains(key)) continue;
+    for (Attempt& attempt : loaded_) {
+      if (const auto note = blob(attempt)) attempt.blob = store_.append_blob(std::string(*note));
+      attempt.stamp = std::max(attempt.stamp, stamps[range_of(key)]);
+      note_stamp(attempt.stamp);
+    }
+    store_loaded();
+  }
+  Position oldest = store_.end();
+  for (const auto& [key, open] : open_) oldest = std::min(oldest, open.position);
+  head_.set_open_from(oldest);
+}
+
+void Book::expire() {
   auto& ages = *head_.mutable_ages();
   while (!ages.empty() && head_.running_ms() - ages[0].running_ms() > in_ms(retention_)) {
-    head_.set_first_entry(ages[0].entry());
+    store_.expire(ages[0].position(), ages[0].blob());
     ages.erase(ages.begin());
   }
   if (!ages.empty() && head_.running_ms() - ages.rbegin()->running_ms() < in_ms(retention_ / kAgeSteps))
-    return false;
+    return;
   Head::Age& step = *ages.Add();
   step.set_running_ms(head_.running_ms());
-  step.set_entry(head_.next_entry());
-  return true;
+  step.set_position(store_.end());
+  step.set_blob(store_.blobs_end());
 }
 
-void Book::commit(Instant now) {
-  if (!head_changed_ && new_entries_.empty() && now - last_commit_ < kIdleCommitPeriod) return;
-  const bool begins_age_step = age(now);
-  loaded_key_.reset();  // some of its attempts may have expired
-  Commit commit{.records = fresh_.take_due(now),
-                .first_entry = head_.first_entry(),
-                .begins_age_step = begins_age_step};
-  for (std::string& entry : new_entries_) {
-    commit.entries.emplace_back(head_.next_entry(), std::move(entry));
-    head_.set_next_entry(head_.next_entry() + 1);
-  }
-  new_entries_.clear();
-  head_.set_unindexed_entries(head_.next_entry() - fresh_.oldest_entry().value_or(head_.next_entry()));
-  head_.set_format(head_.unindexed_entries() == 0 ? kIndexedFormat : kFormat);
-  commit.head = head_.SerializeAsString();
-  disk_.commit(commit);
-  head_changed_ = false;
-  last_commit_ = now;
+bool Book::head_is_due() const {
+  const Duration period = store_.end() == end_at_head_ ? kIdleHeadPeriod : kHeadPeriod;
+  return in_ms(running_) >= head_.running_ms() + in_ms(period);
 }
 
-void Book::commit_whole_index(Instant now) {
-  fresh_.hurry();
+void Book::set_progress(Head::Progress progress) {
+  *head_.mutable_progress() = std::move(progress);
   head_changed_ = true;
-  commit(now);
 }
 
-// If this disk is an old copy, it ends the mark's run early, and later runs have used the numbers since.
-std::uint64_t Book::entry_after(const Mark& mark) const {
-  const auto& starts = head_.run_starts();
-  auto start = std::ranges::find(starts, mark.run(), &Mark::run);
-  if (start == starts.end()) return head_.first_entry();
-  const std::uint64_t run_end = ++start == starts.end() ? head_.next_entry() : start->entry();
-  return std::max(head_.first_entry(), std::min(mark.entry(), run_end));
+void Book::commit() {
+  if (head_is_due()) {
+    records_per_s_ = 1000.0 * (store_.end() - end_at_head_) / (in_ms(running_) - head_.running_ms());
+    head_.set_running_ms(in_ms(running_));
+    expire();
+    end_at_head_ = store_.end();
+    head_changed_ = true;
+  }
+  if (!head_changed_ && store_.end() == committed_end_) return;
+  if (head_changed_) store_.set_head(head_.SerializeAsString());
+  store_.commit();
+  head_changed_ = false;
+  committed_end_ = store_.end();
+}
+
+Mark Book::end() const {
+  Mark end;
+  end.set_run(run_);
+  end.set_position(store_.end());
+  return end;
+}
+
+// If this disk is an old copy, it ends the mark's run early, and later runs have used the positions since.
+Position Book::position_after(const Mark& mark, TermNumber floor) const {
+  Position position = store_.begin();
+  const auto& runs = head_.run_starts();
+  if (auto run = std::ranges::find(runs, mark.run(), &Mark::run); run != runs.end())
+    position =
+        std::max(position, std::min(mark.position(), ++run == runs.end() ? store_.end() : run->position()));
+  const auto& terms = head_.term_starts();
+  const auto term = std::ranges::lower_bound(terms, floor.value, {}, &Head::TermStart::term);
+  return std::max(position, term == terms.end() ? store_.end() : term->position());
+}
+
+void Book::read(Position from, size_t limit, std::vector<Attempt>& out) {
+  out.clear();
+  if (from >= store_.end()) return;
+  for (const storage::Record& record : store_.read(from, limit))
+    out.push_back(std::bit_cast<Attempt>(record));
+}
+
+// The age is rounded down, so that no number of copies makes a key expire early.
+std::optional<Attempt> Book::for_sending(Attempt stored) const {
+  const std::int64_t age_s = std::int64_t{now_s_} - stored.time_s;
+  if (has_expired(age_s)) return std::nullopt;
+  stored.time_s = std::max<std::int64_t>(age_s - 1, 0);
+  return stored;
 }
 
 }  // namespace seawall::ledger

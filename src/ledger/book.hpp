@@ -1,63 +1,96 @@
-// One voter's copy of the ledger: a numbered log of updates, and an index of records by key.
+// One voter's copy of the ledger: attempts by key, in a log that other voters read.
 //
-// Answers, which are most of the bytes, are written only to the log, in order, and leave it by whole files.
-// The log is also what another voter reads to catch up. Age is counted in this voter's running time, so
-// neither a jump of the wall clock nor a long outage makes it forget early.
+// Age is counted in this voter's running time, so neither a jump of the wall clock nor a long outage makes it
+// forget early. A copy brings its age with it.
 //
-// A commit makes the log durable, and the index follows within seconds. Opening replays the difference.
+// The store cannot list keys, so those with an open attempt are also kept in memory. One that stays open is
+// written again every few seconds, and opening finds them all near the log's end.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
 #include "base/time.hpp"
-#include "ledger/disk.hpp"
-#include "ledger/fresh_records.hpp"
-#include "ledger/record.hpp"
+#include "ledger/attempt.hpp"
+#include "ledger/ledger.pb.h"
+#include "ledger/storage/store.hpp"
 
 namespace seawall::ledger {
+
+using storage::DiskError;
+using storage::Position;
 
 /// Every method may throw DiskError, after which the Book must be discarded.
 class Book {
  public:
-  Book(Disk& disk, std::uint64_t run, Duration retention, Instant now);
+  /// A key whose leading attempt is open.
+  struct Open {
+    Position position = 0;        ///< Of its newest records.
+    std::int32_t logged_s = 0;    ///< When those were written.
+    std::uint64_t owner_run = 0;  ///< 0 once the owner has said that the outcome is lost.
+  };
 
-  /// These see updates that are not yet committed. The reference lasts until the next call.
-  const Record& record(const Key& key) { return load(key); }
-  std::string answer(const Key& key, const Attempt& attempt);
+  Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now);
 
-  /// Logs the update if it is news.
-  void apply(const Key& key, const Update& update);
-  /// Makes every change durable, with one sync. Without changes it only saves the age now and then.
-  void commit(Instant now);
-  /// A commit that leaves nothing to replay.
-  void commit_whole_index(Instant now);
+  /// Call it before each round of work.
+  void set_time(Instant now);
+  void set_retention(Duration retention) { retention_ = retention; }
 
-  [[nodiscard]] const Head& head() const { return head_; }
-  void set_settled_layout(std::uint64_t layout);
-  /// Saved with the next commit that happens anyway.
-  void set_mark(std::uint32_t voter, const Mark& mark) { (*head_.mutable_marks())[voter] = mark; }
+  /// These see what is not yet committed. A reference or view lasts until the next call.
+  const Attempts& attempts(const Key& key);
+  std::optional<std::string_view> blob(const Attempt& stored);
+  void prefetch(const Key& key) { store_.prefetch(key); }
+  /// Logs the attempt, which has the form of a message, if it is news.
+  void apply(const Attempt& attempt, std::string_view blob, Via via);
 
-  /// The first entry that may have been written after the mark was made.
-  [[nodiscard]] std::uint64_t entry_after(const Mark& mark) const;
-  Entry read_entry(std::uint64_t number);
+  /// Writes again the keys that have been open for a while, stamped no lower than `stamps`. Call it when the
+  /// head is due.
+  void rewrite_open_keys(const ByRange<TermNumber>& stamps);
+  /// Whether the head will be saved with the next commit. That happens about once a second.
+  [[nodiscard]] bool head_is_due() const;
+  [[nodiscard]] const Head::Progress& progress() const { return head_.progress(); }
+  void set_progress(Head::Progress progress);
+  /// Makes every change durable, with one sync.
+  void commit();
+
+  [[nodiscard]] Mark end() const;
+  /// The first record that may have been written after the mark was made, and is stamped `floor` or later.
+  [[nodiscard]] Position position_after(const Mark& mark, TermNumber floor) const;
+  /// The records from there on: some, unless that is the end.
+  void read(Position from, size_t limit, std::vector<Attempt>& out);
+  /// A stored attempt in the form of a message. Nothing if it has expired.
+  [[nodiscard]] std::optional<Attempt> for_sending(Attempt stored) const;
+
+  [[nodiscard]] const absl::flat_hash_map<Key, Open>& open_keys() const { return open_; }
+  [[nodiscard]] double records_per_s() const { return records_per_s_; }
 
  private:
-  Record& load(const Key& key);
-  /// Returns whether the attempt, which that entry holds, was news.
-  bool index(const Key& key, const Attempt& attempt, std::uint64_t entry);
-  void replay_unindexed();
-  /// Returns whether a new step of age begins.
-  bool age(Instant now);
+  Attempts& load(const Key& key);
+  [[nodiscard]] bool has_expired(std::int64_t age_s) const { return age_s > retention_ / 1s + 1; }
+  void store_loaded();
+  void note_if_open(const Key& key, Position position);
+  void note_stamp(TermNumber stamp);
+  void find_open_keys();
+  void expire();
 
-  Disk& disk_;
+  storage::Store& store_;
+  std::uint64_t run_;
   Duration retention_;
   Head head_;
   bool head_changed_ = true;
   Instant running_since_;  ///< When it would have started, had it never stopped.
-  Instant last_commit_;
+  Duration running_{};
+  std::int32_t now_s_ = 0;
 
-  FreshRecords fresh_;
+  Position committed_end_ = 0;
+  Position end_at_head_ = 0;
+  double records_per_s_ = 0;
+
   std::optional<Key> loaded_key_;
-  Record loaded_;
-  std::vector<std::string> new_entries_;  ///< Serialised.
+  Attempts loaded_;
+  std::vector<storage::Record> records_;  ///< Kept so that its memory is used again.
+  absl::flat_hash_map<Key, Open> open_;
 };
 
 }  // namespace seawall::ledger

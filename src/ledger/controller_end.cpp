@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/roster.hpp"
-
 namespace seawall::ledger {
 namespace {
 
@@ -11,27 +9,24 @@ using http::Response;
 
 constexpr const char* kStoreKey = "ledger/roster";
 constexpr std::string_view kNotReady = "the leading controller is not ready";
-constexpr Duration kPeriod = 1s;
+constexpr Duration kPeriod = 50ms;
+/// A node is down once the mesh cannot reach it, or it has not reported for this long.
+constexpr Duration kReportLifetime = 3s;
+/// A controller that has just started gives the nodes this long to report, and to tell it of a newer roster.
+constexpr Duration kSettling = 2s;
 
 }  // namespace
 
 ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
     : node_(node),
       store_(store),
-      station_(node, {.on_message =
-                          [this](NodeId from, const Envelope& envelope) {
-                            const auto health = mesh::decode<Health>(envelope.body);
-                            if (envelope.kind == Kind::health && health)
-                              heard_[from] = {*health, Clock::now()};
-                          }}),
-      ticker_(node.loop(), kPeriod, [this](Instant) { tick(); }) {
-  store.on_leadership([this](std::optional<store::Term>) {
-    roster_.reset();
-    tick();
-  });
+      station_(node, {.on_message = std::bind_front(&ControllerEnd::receive, this),
+                      .on_session = [this](NodeId peer) { heard_.erase(peer); }}),
+      ticker_(node.loop(), kPeriod, [this](Instant now) { tick(now); }) {
+  store.on_leadership([this](std::optional<store::Term>) { is_loaded_ = false; });
   node.add_status("ledger", [this] { return station_.status(); });
   node.api().add("GET", "/v1/ledger", [this](const http::Request&, const http::Respond& respond) {
-    respond(roster_ ? Response::json(describe()) : Response::error(503, kNotReady));
+    respond(is_loaded_ ? Response::json(describe()) : Response::error(503, kNotReady));
   });
   for (const bool retired : {true, false}) {
     node.api().add(
@@ -41,142 +36,138 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
   node.api().add("POST", "/v1/ledger/force-change", std::bind_front(&ControllerEnd::force_change, this));
 }
 
-void ControllerEnd::tick() {
-  if (!roster_) return load();
-  const std::string message = wrap(Kind::roster, *roster_);
-  for (const config::Member* member : node_.config().members()) {
-    if (member->role != config::Role::site && station_.reachable(member->id))
-      station_.send(member->id, message);
-  }
-  if (is_ready()) follow_config();
+void ControllerEnd::receive(NodeId from, const Envelope& envelope) {
+  if (envelope.kind != Kind::health) return;
+  if (auto health = parse<Health>(envelope.body)) heard_[from] = {std::move(*health), Clock::now()};
+}
+
+void ControllerEnd::tick(Instant now) {
+  if (!is_loaded_) return load();
+  if (!is_ready()) return;
+  const PlacementInputs known = inputs();
+  const size_t nodes = node_.config().gateways().size() + node_.config().controllers.size();
+  if (now - started_ < kSettling && known.healths.size() < nodes) return;
+
+  std::string summary = fmt::format("{} {}", station_.roster().version(), hash_of(known.wish));
+  for (const auto& [node, health] : known.healths)
+    summary += std::to_string(node.value) + health.SerializeAsString();
+  if (std::exchange(last_inputs_, summary) == summary) return;
+
+  const std::string earlier = std::exchange(last_, place_ranges(station_.roster(), known)).obstacle;
+  if (!last_.obstacle.empty() && last_.obstacle != earlier && station_.roster().version() > 0)
+    spdlog::warn("the ledger is waiting: {}", last_.obstacle);
+  if (last_.next) commit(last_, [](const Response&) {});
 }
 
 void ControllerEnd::load() {
-  if (!store_.term() || std::exchange(busy_, true)) return;
-  store_.read(
-      kStoreKey, [this, term = store_.term()](const std::optional<std::vector<store::Entry>>& entries) {
-        busy_ = false;
-        if (!entries || term != store_.term()) return;
-        const auto stored = entries->empty() ? std::nullopt : unwrap(as_bytes(entries->front().value));
-        roster_ = stored ? mesh::decode<Roster>(stored->body) : Roster();
-        // A store restored from a backup may be behind what the nodes were told.
-        if (roster_ && station_.roster().version() > roster_->version()) {
-          roster_ = station_.roster();
-        }
-        if (roster_) tick();
-      });
+  if (!store_.term() || std::exchange(is_busy_, true)) return;
+  store_.read(kStoreKey,
+              [this, term = store_.term()](const std::optional<std::vector<store::Entry>>& entries) {
+                is_busy_ = false;
+                if (!entries || term != store_.term()) return;
+                const auto stored = entries->empty() ? Roster() : decode_stored(entries->front().value);
+                if (!stored) return;
+                station_.follow(*stored);
+                is_loaded_ = true;
+                last_inputs_.clear();
+              });
+}
+
+PlacementInputs ControllerEnd::inputs() const {
+  PlacementInputs inputs{.wish = roster_of(node_.config()), .new_ledger = secret_number() | 1};
+  for (const auto& [node, heard] : heard_) {
+    if (station_.reachable(node) && Clock::now() - heard.at < kReportLifetime)
+      inputs.healths[node] = heard.health;
+  }
+  return inputs;
 }
 
 Roster ControllerEnd::in_force() const {
-  return roster_->version() > 0 ? *roster_ : roster_of(node_.config());
-}
-
-std::optional<Health> ControllerEnd::health_of(NodeId id) const {
-  const auto heard = heard_.find(id);
-  const bool current = heard != heard_.end() && Clock::now() - heard->second.at < 3 * kPeriod &&
-                       heard->second.health.roster_version() >= roster_->version();
-  return current ? std::optional(heard->second.health) : std::nullopt;
-}
-
-void ControllerEnd::follow_config() {
-  const Roster wish = roster_of(node_.config());
-  const std::optional<Roster> next = roster_->version() > 0 ? step_toward(*roster_, wish) : wish;
-  const std::string earlier = std::exchange(obstacle_, next ? obstacle(*next) : "");
-  if (!obstacle_.empty() && obstacle_ != earlier && roster_->version() > 0)
-    spdlog::warn("the ledger's voters stay as they are, though mesh.toml has changed: {}", obstacle_);
-  if (next && obstacle_.empty()) commit(*next, [](const Response&) {});
-}
-
-// Keyed requests stop until every voter has merged, so a change waits until they all can. The first roster
-// waits for that merge too: until then a mistake in the file can simply be mended.
-std::string ControllerEnd::obstacle(const Roster& next) const {
-  const bool is_first = roster_->version() == 0;
-  const Layout layout(next);
-  if (!is_first && layout.id() == Layout(*roster_).id()) return {};
-  if (std::string danger = obstacle_to(in_force(), next, std::bind_front(&ControllerEnd::health_of, this));
-      !danger.empty())
-    return danger;
-  const std::uint64_t wish = wish_of(node_.config());
-  for (const NodeId id : layout.members()) {
-    const std::optional<Health> health = health_of(id);
-    if (!health || (is_first && !health->voting())) return fmt::format("{} is not up", name_in(next, id));
-    if (health->wish() != wish) return fmt::format("{} has another mesh.toml", name_in(next, id));
-  }
-  return {};
-}
-
-// If every other voter is voting, they hold every claim between them, and nothing is lost with this origin.
-void ControllerEnd::check_retirement(const Roster::Origin& origin, bool force) const {
-  const Roster roster = in_force();
-  if (std::ranges::count(roster.origins(), false, &Roster::Origin::retired) == 1)
-    throw InputError("{} is the last origin", origin.name());
-  const Layout layout(roster);
-  for (const NodeId id : layout.members()) {
-    if (force || is_voting(id) || std::ranges::count(origin.gateways(), id.value, &Roster::Node::id) > 0)
-      continue;
-    throw InputError(
-        "{} is not voting, so some keys may be known only to {}. Retiring it now needs force, and a retry "
-        "with such a key would then run a second time",
-        name_in(roster, id), origin.name());
-  }
+  return station_.roster().version() > 0 ? station_.roster() : roster_of(node_.config());
 }
 
 void ControllerEnd::retire(const http::Request& request, bool retired, const http::Respond& respond) {
   const http::Json fields = request.json();
   const std::string name = fields.at("origin");
   if (!is_ready()) return respond(Response::error(503, kNotReady));
-  Roster next = in_force();
-  Roster::Origin* origin = find_origin(next, name);
-  if (origin == nullptr || (!retired && node_.config().find_origin(name) == nullptr))
-    throw InputError("the ledger has no origin called {}", name);
+  Roster roster = in_force();
+  const Roster::Origin* origin = find_origin(roster, name);
+  if (origin == nullptr) throw InputError("the ledger has no origin called {}", name);
   if (origin->retired() == retired) return respond(Response::json(describe()));
-  if (retired) check_retirement(*origin, fields.value("force", false));
-  origin->set_retired(retired);
-  note_leaving_controllers(in_force(), next);
+  if (retired && std::ranges::count(roster.origins(), false, &Roster::Origin::retired) == 1)
+    throw InputError("{} is the last origin", name);
+
+  PlacementInputs change = inputs();
+  change.retirements[name] = retired;
+  change.force = retired && fields.value("force", false);
+  Placement placement = place_ranges(station_.roster(), change);
+  if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
+  if (retired && !change.force && placement.obstacle.starts_with("some keys")) {
+    throw InputError(
+        "{}. Retiring {} now needs force, and a retry with such a key would then run a second time",
+        placement.obstacle, name);
+  }
   spdlog::warn("{} {} {} in the ledger", request.user, retired ? "retires" : "reinstates", name);
-  commit(std::move(next), respond);
+  commit(std::move(placement), respond);
 }
 
 void ControllerEnd::force_change(const http::Request& request, const http::Respond& respond) {
   if (!is_ready()) return respond(Response::error(503, kNotReady));
-  const std::optional<Roster> next = step_toward(in_force(), roster_of(node_.config()));
-  if (!next) throw InputError("the ledger's voters are already those of mesh.toml");
-  spdlog::warn("{} forces a change of the ledger's voters, although {}", request.user, obstacle_);
-  commit(*next, respond);
+  if (last_.obstacle.empty()) throw InputError("the ledger's voters are already those of mesh.toml");
+  PlacementInputs change = inputs();
+  change.force = true;
+  Placement placement = place_ranges(station_.roster(), change);
+  if (!placement.next) throw InputError("force would not help: {}", placement.obstacle);
+  spdlog::warn("{} forces a change of the ledger's voters, although {}", request.user, last_.obstacle);
+  commit(std::move(placement), respond);
 }
 
-void ControllerEnd::commit(Roster next, const http::Respond& respond) {
-  next.set_version(roster_->version() + 1);
-  for (const auto& [id, heard] : heard_)
-    next.set_version(std::max(next.version(), heard.health.roster_version() + 1));
-  busy_ = true;
+// Nobody hears of a roster until it is stored, so no two rosters have one version.
+void ControllerEnd::commit(Placement placement, const http::Respond& respond) {
+  is_busy_ = true;
   const store::Term term = *store_.term();
-  store_.write(term, {.puts = {{kStoreKey, wrap(Kind::roster, next)}}},
-               [this, next, term, respond](bool committed) {
-                 busy_ = false;
-                 if (!committed || store_.term() != term) return respond(Response::error(503, kNotReady));
-                 roster_ = next;
-                 obstacle_.clear();
-                 tick();
-                 respond(Response::json(describe()));
-               });
+  const std::string stored = encode_stored(*placement.next);
+  store_.write(term, {.puts = {{kStoreKey, stored}}}, [this, placement, term, respond](bool committed) {
+    is_busy_ = false;
+    is_loaded_ &= committed && store_.term() == term;
+    if (!is_loaded_) return respond(Response::error(503, kNotReady));
+    if (placement.waived_ranges > 0) {
+      spdlog::error("{} of the ledger's {} ranges go on without keys that they may have had",
+                    placement.waived_ranges, kRangeCount);
+    }
+    last_ = placement;
+    station_.follow(*placement.next);
+    respond(Response::json(describe()));
+  });
 }
 
 http::Json ControllerEnd::describe() const {
   const Roster roster = in_force();
+  const Seats seats(roster);
   const Layout layout(roster);
+  const Healths healths = inputs().healths;
+  std::set<NodeId> nodes = seats.nodes();
+  nodes.insert(layout.all_voters().begin(), layout.all_voters().end());
   std::map<std::string, bool> voting;
-  for (const NodeId id : layout.members()) voting[name_in(roster, id)] = is_voting(id);
-  http::Json ledger{{"seats", layout.seat_count()},
-                    {"majority", layout.majority()},
+  for (const NodeId id : nodes) {
+    const auto health = healths.find(id);
+    voting[name_in(roster, id)] =
+        health != healths.end() && layout.ranges_of({id, health->second.run()}).any();
+  }
+
+  http::Json ledger{{"seats", seats.count()},
+                    {"majority", seats.majority()},
                     {"retention_s", to_seconds(node_.config().ledger.retention)},
                     {"roster_version", roster.version()},
+                    {"ranges", kRangeCount},
+                    {"moving_ranges", last_.moving_ranges},
+                    {"stuck_ranges", last_.stuck_ranges},
                     {"retired", http::Json::array()}};
   for (const auto& [name, votes] : voting) ledger["voters"].push_back({{"name", name}, {"voting", votes}});
   for (const Roster::Origin& origin : roster.origins()) {
     if (origin.retired()) ledger["retired"].push_back(origin.name());
   }
-  if (!obstacle_.empty() && roster.version() > 0) ledger["change_held_back"] = obstacle_;
+  if (!last_.obstacle.empty()) ledger["change_held_back"] = last_.obstacle;
   return ledger;
 }
 

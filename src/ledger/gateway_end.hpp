@@ -1,9 +1,9 @@
-// A gateway's whole part in the ledger: an Owner on the node's loop, beside the Station that may hold its
-// voter.
+// A gateway's whole part in the ledger: an Owner on the node's loop, beside the Station that holds its voter.
 #pragma once
 
+#include "ledger/availability.hpp"
 #include "ledger/inquiries.hpp"
-#include "ledger/station.hpp"
+#include "ledger/surveys.hpp"
 #include "ledger/unsent.hpp"
 #include "ledger/verdict.hpp"
 
@@ -11,47 +11,62 @@ namespace seawall::ledger {
 
 class GatewayEnd {
  public:
+  using OnVerdict = std::function<void(Verdict, Finding)>;
+
   explicit GatewayEnd(node::Node& node);
 
   /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
-  void claim(const KeyedRequest& request, std::function<void(Verdict, Finding)> on_verdict);
+  void claim(const KeyedRequest& request, OnVerdict on_verdict);
   void look_up(const Key& key, Owner::OnFinding on_finding);
-  /// Encrypts the answer, if the state is ANSWERED.
+  /// Encrypts the answer, if the state is answered.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
+  /// Gives a key's open attempts the outcome that an operator has found.
+  void resolve(const Attempts& attempts, State state, std::string_view answer = {});
+  void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
-  void mark_sent(const Ticket& ticket) { unsent_.remove(ticket); }
+  void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
 
   [[nodiscard]] const Owner& owner() const { return owner_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
-  [[nodiscard]] bool available() const { return owner_.available(); }
-  /// The name of the gateway with this run, if it is still going.
-  [[nodiscard]] std::optional<std::string> running_gateway(std::uint64_t run) const;
+  [[nodiscard]] bool available() const { return availability_.available(); }
+  /// The name of a gateway that may still be sending the request of one of these.
+  [[nodiscard]] std::optional<std::string> running_at(const Attempts& attempts) const;
+  /// Empty if the mesh has no such origin any more.
+  [[nodiscard]] std::string name_of(OriginId origin) const;
 
  private:
   struct Case {
-    Key key;
-    std::string binding;
+    Attempt attempt;
+    std::string note;
     Instant start;
-    std::function<void(Verdict, Finding)> on_verdict;
+    OnVerdict on_verdict;
+    bool is_repeatable = false;
     bool asked_again = false;
   };
 
   void try_claim(Case claim);
   void weigh(Case claim, Finding finding);
+  void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
+  void follow_roster();
   void receive(NodeId from, const Envelope& envelope);
+  /// The gateways that are still going, by run.
+  [[nodiscard]] std::map<std::uint64_t, NodeId> live_runs() const;
+  [[nodiscard]] size_t lost_outcomes() const;
   [[nodiscard]] http::Json status() const;
   void collect(node::Metrics& metrics) const;
 
   node::Node& node_;
+  OriginId origin_;
   Keyring keyring_;
   Station station_;
   Unsent unsent_;
   Owner owner_;
+  Availability availability_{owner_};
   Inquiries inquiries_;
+  Surveys surveys_{station_};
   Batcher flush_;
   Ticker ticker_;
-  Reply reply_;  ///< Kept so that its memory is used again.
 
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   Duration claim_time_{};  ///< Summed over the claims that won.

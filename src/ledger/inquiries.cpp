@@ -5,9 +5,9 @@ namespace seawall::ledger {
 constexpr Duration kPatience = 4s;
 
 void Inquiries::ask(const Attempt& attempt, Instant now, OnOutcome on_outcome) {
-  const mesh::RunId run{attempt.owner_run()};
+  const mesh::RunId run{attempt.owner_run};
   if (run == mesh_.run())
-    return on_outcome(owner_.is_open(attempt.number()) ? Outcome::open : Outcome::settled);
+    return on_outcome(owner_.is_open(attempt.number) ? Outcome::open : Outcome::settled);
   const std::vector<mesh::Peer> gateways = mesh_.peers(config::Role::gateway);
   const auto owner = std::ranges::find(gateways, run, &mesh::Peer::run);
   if (owner == gateways.end() || !owner->reachable) return on_outcome(Outcome::out_of_reach);
@@ -16,7 +16,7 @@ void Inquiries::ask(const Attempt& attempt, Instant now, OnOutcome on_outcome) {
   Inquiry inquiry;
   inquiry.set_id(asked_);
   inquiry.set_owner_run(run.value);
-  inquiry.set_number(attempt.number());
+  inquiry.set_number(attempt.number);
   station_.send(owner->id, wrap(Kind::inquiry, inquiry));
 }
 

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "base/bytes.hpp"
 
@@ -12,15 +14,45 @@ namespace seawall::ledger {
 /// A keyed hash of service, account and Idempotency-Key.
 using Key = std::array<std::uint8_t, 16>;
 
-/// Keys are assigned to voters by their first byte.
-using Shard = std::uint8_t;
-constexpr size_t kShardCount = 256;
-
 inline std::optional<Key> parse_key(std::string_view bytes) {
   Key key;
   if (bytes.size() != key.size()) return std::nullopt;
   std::ranges::copy(bytes, key.begin());
   return key;
+}
+
+/// Keys are assigned to voters in ranges, by their first byte.
+using Range = size_t;
+constexpr size_t kRangeCount = 256;
+using RangeSet = std::bitset<kRangeCount>;
+template <class Value>
+using ByRange = std::array<Value, kRangeCount>;
+
+inline Range range_of(const Key& key) {
+  return key.front();
+}
+
+/// In order.
+inline std::vector<Range> ranges_in(const RangeSet& set) {
+  std::vector<Range> ranges;
+  for (Range range = 0; range < kRangeCount; ++range) {
+    if (set[range]) ranges.push_back(range);
+  }
+  return ranges;
+}
+
+/// A bit for each range.
+inline std::string encode_ranges(const RangeSet& set) {
+  std::string bytes(kRangeCount / 8, '\0');
+  for (Range range = 0; range < kRangeCount; ++range) bytes[range / 8] |= set[range] ? 1 << range % 8 : 0;
+  return bytes;
+}
+
+inline RangeSet decode_ranges(std::string_view bytes) {
+  RangeSet set;
+  for (Range range = 0; range < std::min(kRangeCount, 8 * bytes.size()); ++range)
+    set[range] = (bytes[range / 8] >> range % 8 & 1) != 0;
+  return set;
 }
 
 }  // namespace seawall::ledger

@@ -12,7 +12,7 @@ constexpr std::string_view kNoMajority = "the ledger has no majority for this ke
 
 /// What an operator has found out from the application's own records.
 struct Resolution {
-  State state = RELEASED;
+  State state = State::released;
   std::string answer;
 };
 
@@ -34,24 +34,24 @@ Key find_key(const config::MeshConfig& config, const Keyring& keyring, const Jso
 
 Resolution read_resolution(const Json& fields, const EncodeAnswer& encode_answer) {
   const std::string outcome = fields.at("outcome");
-  if (outcome == "not-run" && !fields.contains("answer")) return {RELEASED};
+  if (outcome == "not-run" && !fields.contains("answer")) return {State::released};
   if (outcome != "done") throw InputError(R"(the outcome must be "done", or "not-run" without an answer)");
-  if (!fields.contains("answer")) return {DONE};
+  if (!fields.contains("answer")) return {State::done};
   const Json& answer = fields["answer"];
   const Response response{answer.at("status"), answer.value("content_type", "application/json"),
                           answer.at("body")};
   std::string encoded = encode_answer(response);
   if (encoded.size() > kMaxAnswerBytes)
     throw InputError("an answer may have {} bytes at most", kMaxAnswerBytes);
-  return {ANSWERED, std::move(encoded)};
+  return {State::answered, std::move(encoded)};
 }
 
 /// An operator's view of one key, as the voters knew it a moment ago.
 class KeyView {
  public:
   KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding)
-      : gateway_(gateway), key_(key), finding_(finding), leading_(leading_attempt(finding.record)) {
-    if (leading_ == nullptr || leading_->state() != ANSWERED || !read_status) return;
+      : gateway_(gateway), finding_(finding), leading_(leading_attempt(finding.rivals)) {
+    if (leading_ == nullptr || leading_->state != State::answered || !read_status) return;
     const auto answer = gateway.keyring().open(key, leading_->binding(), finding.answer);
     if (answer) status_ = read_status(*answer);
     is_kept_ = status_.has_value();
@@ -60,14 +60,14 @@ class KeyView {
   [[nodiscard]] Response describe() const {
     if (is_answered()) {
       const bool replays =
-          leading_->state() > DONE && is_kept_ && Keyring::covers_all_fields(leading_->binding());
+          leading_->state > State::done && is_kept_ && Keyring::covers_all_fields(leading_->binding());
       Json state{{"state", replays ? "answered" : "done"}};
       if (status_) state["status"] = *status_;
       return Response::json(state);
     }
     if (!finding_.majority_heard) return Response::error(503, kNoMajority);
     if (leading_ == nullptr) return Response::json({{"state", "unused"}});
-    const auto holder = running_at();
+    const auto holder = gateway_.running_at(finding_.rivals);
     return Response::json(holder ? Json{{"state", "running"}, {"gateway", *holder}}
                                  : Json{{"state", "lost"}});
   }
@@ -76,66 +76,52 @@ class KeyView {
   [[nodiscard]] std::optional<Response> objection(const Resolution& resolution) const {
     const auto conflict = [](std::string_view reason) { return Response::error(409, reason); };
     // The first voter that has an answer ends a look-up.
-    const bool has_answer = is_answered() && leading_->state() > DONE;
+    const bool has_answer = is_answered() && leading_->state > State::done;
     if (has_answer ? is_failure() && !gateway_.available() : !finding_.majority_heard)
       return Response::error(503, kNoMajority);
     if (leading_ == nullptr)
-      return resolution.state == RELEASED ? std::nullopt
-                                          : std::optional(conflict("no request holds this key"));
-    if (resolution.state == ANSWERED && !Keyring::covers_all_fields(leading_->binding()))
+      return resolution.state == State::released ? std::nullopt
+                                                 : std::optional(conflict("no request holds this key"));
+    if (resolution.state == State::answered && !Keyring::covers_all_fields(leading_->binding()))
       return conflict(
           "an earlier release stored this key, so no repeat can be given an answer; resolve it without one");
     if (is_answered()) {
-      if (resolution.state != RELEASED || is_failure()) return std::nullopt;
+      if (resolution.state != State::released || is_failure()) return std::nullopt;
       return conflict("the application has answered this request, and no error is stored for it");
     }
-    const auto holder = running_at();
+    const auto holder = gateway_.running_at(finding_.rivals);
     return holder ? std::optional(conflict(fmt::format("the request is still running at {}", *holder)))
                   : std::nullopt;
   }
 
   void apply(const Resolution& resolution) const {
-    if (is_answered() && leading_->state() > DONE) {
-      if (is_failure() && resolution.state != DONE) set_answer_aside(resolution);
+    if (is_answered() && leading_->state > State::done) {
+      if (is_failure() && resolution.state != State::done) set_answer_aside(resolution);
       return;
     }
-    for (const Attempt& attempt : finding_.record.attempts()) {
-      const bool is_open = holds_key(attempt) && attempt.state() < resolution.state;
-      if (is_open && (resolution.state == RELEASED || &attempt == leading_))
-        gateway_.settle({key_, attempt}, resolution.state, resolution.answer);
-    }
+    gateway_.resolve(finding_.rivals, resolution.state, resolution.answer);
   }
 
  private:
   /// No gateway's run makes this many attempts.
   static constexpr std::uint64_t kSuccessorStep = std::uint64_t{1} << 48;
 
-  [[nodiscard]] bool is_answered() const { return leading_ != nullptr && leading_->state() >= DONE; }
+  [[nodiscard]] bool is_answered() const { return leading_ != nullptr && leading_->state >= State::done; }
   /// Such an answer may have come from a proxy before the application. Any other shows that the request ran.
   [[nodiscard]] bool is_failure() const { return status_ >= 400 || status_ == 307 || status_ == 308; }
 
   // An attempt's answer cannot change, so another attempt takes its place: first, or the key would be free
   // between.
   void set_answer_aside(const Resolution& resolution) const {
-    if (resolution.state == ANSWERED) {
-      Ticket successor{key_, *leading_, kAllSeats};
-      successor.attempt.set_number(leading_->number() + kSuccessorStep);
-      gateway_.settle(successor, ANSWERED, resolution.answer);
+    if (resolution.state == State::answered) {
+      Ticket successor{*leading_};
+      successor.attempt.number += kSuccessorStep;
+      gateway_.settle(successor, State::answered, resolution.answer);
     }
-    gateway_.settle({key_, *leading_, kAllSeats}, FREED);
-  }
-
-  /// The gateway that may still be sending the request.
-  [[nodiscard]] std::optional<std::string> running_at() const {
-    for (const Attempt& attempt : finding_.record.attempts()) {
-      auto name = attempt.state() == CLAIMED ? gateway_.running_gateway(attempt.owner_run()) : std::nullopt;
-      if (name) return name;
-    }
-    return std::nullopt;
+    gateway_.settle({*leading_}, State::freed);
   }
 
   GatewayEnd& gateway_;
-  Key key_;
   const Finding& finding_;
   const Attempt* leading_;
   std::optional<int> status_;
@@ -145,7 +131,7 @@ class KeyView {
 }  // namespace
 
 void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status) {
-  const auto look_up = [&gateway, read_status = std::move(read_status)](const Key& key, auto on_view) {
+  const auto look_up = [&gateway, read_status = std::move(read_status)](const Key& key, const auto& on_view) {
     gateway.look_up(key, [&gateway, read_status, key, on_view](const Finding& finding) {
       on_view(KeyView(gateway, read_status, key, finding));
     });

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "ledger/wire.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -15,6 +16,16 @@ constexpr size_t kHostBytes = 4;
 constexpr size_t kCredentialBytes = 12;  // it covers the host too
 constexpr size_t kBindingBytes = kContentBytes + kHostBytes + kCredentialBytes + 1;
 constexpr size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
+
+// A note is the low bytes of the nonce's counter, and then, encrypted, this and the three texts. The key is
+// the rest of its nonce.
+struct NoteHead {
+  std::uint32_t unix_s;
+  std::uint16_t service_bytes;
+  std::uint16_t key_bytes;
+};
+constexpr size_t kNoteCounterBytes = 8;
+constexpr size_t kNoteAccountBytes = 96;
 
 std::uint8_t* writable(std::string& text) {
   return reinterpret_cast<std::uint8_t*>(text.data());
@@ -30,6 +41,7 @@ Keyring::Keyring(const Secret& secret) {
   if (sodium_init() < 0) throw Error("cannot initialise libsodium");
   crypto_kdf_derive_from_key(hash_secret_.data(), hash_secret_.size(), 1, "swledger", secret.data());
   crypto_kdf_derive_from_key(answer_secret_.data(), answer_secret_.size(), 2, "swledger", secret.data());
+  crypto_kdf_derive_from_key(note_secret_.data(), note_secret_.size(), 3, "swledger", secret.data());
   fill_secret(nonce_);
 }
 
@@ -111,6 +123,40 @@ std::optional<std::string> Keyring::open(const Key& key, std::string_view bindin
       writable(answer), nullptr, nullptr, cipher.data(), cipher.size(), as_bytes(context).data(),
       context.size(), as_bytes(sealed).data(), answer_secret_.data());
   return failed != 0 ? std::nullopt : std::optional(std::move(answer));
+}
+
+std::string Keyring::seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s) {
+  sodium_increment(nonce_.data(), nonce_.size());
+  auto nonce = nonce_;
+  std::ranges::copy(key, nonce.begin() + kNoteCounterBytes);
+  const std::string_view account = request.account.substr(0, kNoteAccountBytes);
+  std::string note;
+  note.reserve(kNoteCounterBytes + sizeof(NoteHead) + request.service.size() + request.key.size() +
+               account.size() + kTagBytes);
+  note.append(as_text(nonce), 0, kNoteCounterBytes);
+  put(note, NoteHead{unix_s, static_cast<std::uint16_t>(request.service.size()),
+                     static_cast<std::uint16_t>(request.key.size())});
+  note.append(request.service).append(request.key).append(account).append(kTagBytes, '\0');
+  std::uint8_t* text = writable(note) + kNoteCounterBytes;
+  crypto_aead_xchacha20poly1305_ietf_encrypt(text, nullptr, text, note.size() - kNoteCounterBytes - kTagBytes,
+                                             nullptr, 0, nullptr, nonce.data(), note_secret_.data());
+  return note;
+}
+
+std::optional<Keyring::Note> Keyring::open_note(const Key& key, std::string_view sealed) const {
+  if (sealed.size() < kNoteCounterBytes + sizeof(NoteHead) + kTagBytes) return std::nullopt;
+  const std::string nonce = std::string(sealed.substr(0, kNoteCounterBytes)).append(as_text(key));
+  const ByteView cipher = as_bytes(sealed).subspan(kNoteCounterBytes);
+  std::string plain(cipher.size() - kTagBytes, '\0');
+  if (crypto_aead_xchacha20poly1305_ietf_decrypt(writable(plain), nullptr, nullptr, cipher.data(),
+                                                 cipher.size(), nullptr, 0, as_bytes(nonce).data(),
+                                                 note_secret_.data()) != 0)
+    return std::nullopt;
+  std::string_view texts = plain;
+  const NoteHead head = *take<NoteHead>(texts);
+  return Note{head.unix_s, std::string(texts.substr(0, head.service_bytes)),
+              std::string(texts.substr(head.service_bytes, head.key_bytes)),
+              std::string(texts.substr(head.service_bytes + head.key_bytes))};
 }
 
 }  // namespace seawall::ledger

@@ -34,12 +34,23 @@ class Keyring {
   [[nodiscard]] std::optional<std::string> open(const Key& key, std::string_view binding,
                                                 std::string_view sealed) const;
 
+  /// What an operator needs to find a request in the application's records. It goes with every claim.
+  struct Note {
+    std::uint32_t unix_s = 0;
+    std::string service;
+    std::string key;
+    std::string account;  ///< Its first 96 bytes.
+  };
+  std::string seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s = 0);
+  [[nodiscard]] std::optional<Note> open_note(const Key& key, std::string_view sealed) const;
+
  private:
   using Digest = std::array<std::uint8_t, 16>;
   [[nodiscard]] Digest hash(std::initializer_list<std::string_view> parts) const;
 
   Secret hash_secret_{};
   Secret answer_secret_{};
+  Secret note_secret_{};
   std::array<std::uint8_t, 24> nonce_{};  ///< Starts at random, and counts.
 };
 

@@ -1,6 +1,7 @@
 #include "ledger/ledger.hpp"
 
 #include "ledger/key_api.hpp"
+#include "ledger/lost_api.hpp"
 
 namespace seawall::ledger {
 
@@ -10,7 +11,7 @@ class Claim::Holder {
       : gateway_(std::move(gateway)), ticket_(std::move(ticket)) {}
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
-  ~Holder() { settle(sent ? LOST : RELEASED); }
+  ~Holder() { settle(sent ? State::lost : State::released); }
 
   /// Only the first call has any effect.
   void settle(State state, std::string_view answer = {}) {
@@ -49,16 +50,17 @@ void Claim::mark_unsent() {
   holder_->sent = false;
 }
 void Claim::complete_without_answer() {
-  holder_->settle(DONE);
+  holder_->settle(State::done);
 }
 
 void Claim::complete(std::string_view answer) {
-  holder_->settle(answer.size() <= kMaxAnswerBytes ? ANSWERED : DONE, answer);
+  holder_->settle(answer.size() <= kMaxAnswerBytes ? State::answered : State::done, answer);
 }
 
 Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status)
     : gateway_(std::make_shared<GatewayEnd>(node)) {
   add_key_api(node, *gateway_, std::move(encode_answer), std::move(read_status));
+  add_lost_api(node, *gateway_);
 }
 
 Ledger::~Ledger() = default;
@@ -69,6 +71,8 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
     if (finding.won)
       decision.claim.emplace(std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won)));
     if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
+    if (verdict == Verdict::run_elsewhere)
+      decision.origin = gateway_->name_of(leading_attempt(finding.rivals)->origin);
     on_decision(std::move(decision));
   });
 }

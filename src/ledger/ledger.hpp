@@ -51,6 +51,7 @@ struct Decision {
   Verdict verdict = Verdict::unavailable;
   std::optional<Claim> claim;  ///< With Verdict::proceed.
   std::string answer;          ///< With Verdict::replay.
+  std::string origin;          ///< With Verdict::run_elsewhere. Any of its gateways can claim the key.
 };
 
 /// Makes the stored form of an answer that an operator supplies for a lost outcome. It may throw InputError.

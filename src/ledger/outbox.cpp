@@ -4,39 +4,41 @@ namespace seawall::ledger {
 namespace {
 
 constexpr size_t kBatchBytes = 1 << 20;
+constexpr size_t kHeadBytes = 2 + sizeof(BatchHead);
 
 }  // namespace
 
-void Outbox::add_update(std::string_view item) {
-  if (updates_.empty() || updates_.back().size() > kBatchBytes) updates_.emplace_back();
-  updates_.back().append(item);
+std::string_view Outbox::Sent::updates() const {
+  return std::string_view(message).substr(kHeadBytes, update_bytes);
 }
 
-void Outbox::flush(std::uint64_t owner_run, std::uint64_t layout,
-                   const std::function<void(std::string_view)>& send) {
-  if (updates_.empty() && !asks_.empty()) updates_.emplace_back();
-  for (; !updates_.empty(); updates_.pop_front()) {
-    Sent& sent = unconfirmed_[++batches_] = {std::move(updates_.front())};
-    sent.update_bytes = sent.message.size();
-    if (updates_.size() == 1) {
+std::string& Outbox::room_for_updates() {
+  if (batches_.empty() || batches_.back().size() > kBatchBytes) batches_.emplace_back(kHeadBytes, '\0');
+  return batches_.back();
+}
+
+void Outbox::flush(std::uint64_t owner_run, const std::function<void(std::string_view)>& send) {
+  if (!asks_.empty()) room_for_updates();
+  for (; !batches_.empty(); batches_.pop_front()) {
+    Sent& sent = unconfirmed_[++last_batch_] = {std::move(batches_.front())};
+    sent.update_bytes = sent.message.size() - kHeadBytes;
+    if (batches_.size() == 1) {
       sent.message.append(asks_);
       asks_.clear();
     }
-    ToVoter head;
-    head.mutable_batch()->set_id(batches_);
-    head.mutable_batch()->set_layout(layout);
-    head.mutable_batch()->set_owner_run(owner_run);
-    head.AppendToString(&sent.message);
+    std::string head = header_for(Kind::batch);
+    put(head, BatchHead{last_batch_, owner_run});
+    sent.message.replace(0, kHeadBytes, head);
     unconfirmed_bytes_ += sent.message.size();
     send(sent.message);
   }
 }
 
-void Outbox::handle_reply(const Reply& reply) {
-  const auto sent = unconfirmed_.find(reply.batch());
+void Outbox::handle_reply(const ReplyHead& reply) {
+  const auto sent = unconfirmed_.find(reply.batch.id);
   if (sent == unconfirmed_.end()) return;
-  sent->second.failed = !reply.stored();
-  if (!reply.stored()) return;
+  sent->second.failed = reply.voter_run == 0;
+  if (sent->second.failed) return;
   unconfirmed_bytes_ -= sent->second.message.size();
   unconfirmed_.erase(sent);
 }
@@ -45,7 +47,7 @@ void Outbox::repeat_failed() {
   std::erase_if(unconfirmed_, [this](const auto& batch) {
     const Sent& sent = batch.second;
     if (!sent.failed) return false;
-    if (sent.update_bytes > 0) add_update(std::string_view(sent.message).substr(0, sent.update_bytes));
+    if (sent.update_bytes > 0) room_for_updates().append(sent.updates());
     unconfirmed_bytes_ -= sent.message.size();
     return true;
   });
@@ -54,6 +56,13 @@ void Outbox::repeat_failed() {
 void Outbox::repeat_all() {
   for (auto& [id, sent] : unconfirmed_) sent.failed = true;
   repeat_failed();
+}
+
+std::string Outbox::unstored() const {
+  std::string updates;
+  for (const auto& [id, sent] : unconfirmed_) updates.append(sent.updates());
+  for (const std::string& batch : batches_) updates.append(batch, kHeadBytes);
+  return updates;
 }
 
 }  // namespace seawall::ledger

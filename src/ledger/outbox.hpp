@@ -1,33 +1,33 @@
 // What an owner has to tell one voter. Asks are sent once, as their attempt repeats them if need be. Updates
 // are kept until the voter has stored them: a lost release would use up the key of a request that was
 // refused.
-//
-// Protocol buffers that are joined end to end parse as one. So each item is kept as the bytes of a ToVoter
-// that holds it alone, and a batch costs no more than copying those.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
 
-#include "ledger/ledger.pb.h"
+#include "ledger/wire.hpp"
 
 namespace seawall::ledger {
 
 class Outbox {
  public:
-  void add_ask(std::string_view item) { asks_.append(item); }
-  void add_update(std::string_view item);
+  void add_ask(const Attempt& attempt, std::string_view note) { put_item(asks_, attempt, note); }
+  void add_update(const Attempt& attempt, std::string_view answer) {
+    put_item(room_for_updates(), attempt, answer);
+  }
 
-  /// Passes what was added to `send`, in messages of bounded size.
-  void flush(std::uint64_t owner_run, std::uint64_t layout,
-             const std::function<void(std::string_view)>& send);
-  void handle_reply(const Reply& reply);
+  /// Passes what was added to `send`, in wrapped batches of bounded size.
+  void flush(std::uint64_t owner_run, const std::function<void(std::string_view)>& send);
+  void handle_reply(const ReplyHead& reply);
 
   /// Queues again the updates that the voter failed to store, or after a new session, all that it has not
   /// stored.
   void repeat_failed();
   void repeat_all();
+  /// The updates that the voter has yet to store.
+  [[nodiscard]] std::string unstored() const;
 
   /// The voter is so far behind that it should be given no new work.
   [[nodiscard]] bool congested() const { return unconfirmed_bytes_ > kMaxUnconfirmedBytes; }
@@ -36,14 +36,18 @@ class Outbox {
   static constexpr size_t kMaxUnconfirmedBytes = size_t{64} << 20;
 
   struct Sent {
-    std::string message;  ///< Its updates come first.
+    std::string message;
     size_t update_bytes = 0;
     bool failed = false;
+
+    [[nodiscard]] std::string_view updates() const;
   };
 
-  std::deque<std::string> updates_;  ///< One for each batch to come.
+  std::string& room_for_updates();
+
+  std::deque<std::string> batches_;  ///< Those to come, with room for their heads, and so far only updates.
   std::string asks_;
-  std::uint64_t batches_ = 0;
+  std::uint64_t last_batch_ = 0;
   std::map<std::uint64_t, Sent> unconfirmed_;
   size_t unconfirmed_bytes_ = 0;
 };

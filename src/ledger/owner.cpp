@@ -1,215 +1,202 @@
 #include "ledger/owner.hpp"
 
-#include <algorithm>
-
-#include "ledger/recovery.hpp"
-
 namespace seawall::ledger {
 namespace {
 
 constexpr Duration kRepeatPeriod = 1s;
 constexpr Duration kMaxQueueing = 1s;
 constexpr Duration kSlow = 750ms;
-/// After this, only votes that are already on their way are waited for.
+/// After this, only votes that are already on their way are waited for. It outlasts the replacement of a
+/// voter that has died.
 constexpr Duration kAskingSpan = 3s;
 
-void learn(Finding& finding, const Vote& vote) {
-  for (const Attempt& attempt : vote.record().attempts()) merge_attempt(finding.record, attempt);
-  const Attempt* theirs = leading_attempt(vote.record());
-  if (theirs != nullptr && theirs->state() == ANSWERED &&
-      same_attempt(*theirs, *leading_attempt(finding.record))) {
-    finding.answer = vote.answer();
-  }
+bool has(const auto& voters, NodeId voter) {
+  return std::ranges::find(voters, voter) != voters.end();
+}
+
+void learn(Finding& finding, const Item& rival) {
+  merge_attempt(finding.rivals, rival.attempt);
+  const Attempt* leading = leading_attempt(finding.rivals);
+  if (rival.attempt.state == State::answered && leading != nullptr && leading->is_same(rival.attempt))
+    finding.answer = rival.blob;
 }
 
 /// Any order would do, so long as all owners use the same.
-bool is_outranked(const Attempt& own, const Record& others) {
-  const auto rank = [](const Attempt& attempt) { return std::pair(attempt.owner_run(), attempt.number()); };
-  return std::ranges::any_of(others.attempts(), [&](const Attempt& other) {
-    return other.state() == CLAIMED && rank(other) > rank(own);
-  });
+bool is_outranked(const Attempt& own, const Attempts& others) {
+  const auto rank = [](const Attempt& attempt) { return std::pair(attempt.owner_run, attempt.number); };
+  return std::ranges::any_of(
+      others, [&](const Attempt& other) { return other.state == State::claimed && rank(other) > rank(own); });
 }
 
 }  // namespace
 
-Owner::Owner(std::uint64_t run, Layout layout, Links links)
-    : run_(run), layout_(std::move(layout)), links_(std::move(links)) {}
-
-void Owner::set_layout(Layout layout) {
-  for (auto& [number, poll] : pending_) {
-    poll.ballots.clear();
-    poll.began = Instant() - kClaimWindow;
+Witnesses Owner::Poll::voters(bool yes, bool no) const {
+  Witnesses voters;
+  for (const Ballot& ballot : ballots) {
+    if ((yes && ballot.vote == Vote::Kind::yes) || (no && ballot.vote == Vote::Kind::no))
+      voters.push_back(ballot.voter);
   }
-  layout_ = std::move(layout);
-  failing_.reset();
+  return voters;
 }
 
-void Owner::claim(const Key& key, std::string binding, OnFinding on_finding, Instant now) {
+void Owner::set_layout(Layout layout) {
+  for (Range range = 0; range < kRangeCount; ++range) {
+    if (layout.open_term(range).number != layout_.open_term(range).number) failing_.reset(range);
+  }
+  layout_ = std::move(layout);
+  redirect_updates();
+  for (auto& [number, poll] : pending_) {
+    if (poll.ticket.attempt.stamp == layout_.open_term(poll.range()).number) continue;
+    enter_open_term(poll);
+    ask_voters(poll);
+  }
+}
+
+// Nobody reads the log of a voter that has left, so what it has not stored goes to those who remain.
+void Owner::redirect_updates() {
+  std::vector<std::pair<NodeId, std::string>> unstored;
+  for (const auto& [voter, outbox] : outboxes_) unstored.emplace_back(voter, outbox.unstored());
+  std::erase_if(outboxes_, [&](const auto& outbox) { return !layout_.all_voters().contains(outbox.first); });
+  for (const auto& [earlier, bytes] : unstored) {
+    for (std::string_view updates = bytes; const auto update = take_item(updates);) {
+      const Range range = range_of(update->attempt.key);
+      if (layout_.lists(earlier, range)) continue;
+      for (const NodeId voter : layout_.voters(range))
+        outboxes_[voter].add_update(update->attempt, update->blob);
+    }
+  }
+}
+
+void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now) {
   if (queue_.empty() && throttle_.allows_another(pending_.size())) {
-    start(key, std::move(binding), false, std::move(on_finding), now);
+    start(attempt, std::move(note), std::move(on_finding), now);
   } else {
-    queue_.push_back({key, std::move(binding), std::move(on_finding), now});
+    queue_.push_back({attempt, std::move(note), std::move(on_finding), now});
   }
 }
 
 void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
-  start(key, {}, true, std::move(on_finding), now);
+  start({.key = key, .request = Request::look}, {}, std::move(on_finding), now);
 }
 
-void Owner::start(const Key& key, std::string binding, bool only_look, OnFinding on_finding, Instant now) {
+void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now) {
   Poll& poll = pending_.try_emplace(pending_.end(), ++attempts_)->second;
-  poll.ticket.key = key;
-  poll.ticket.attempt.set_owner_run(run_);
-  poll.ticket.attempt.set_number(attempts_);
-  poll.ticket.attempt.set_binding(std::move(binding));
-  poll.only_look = only_look;
+  poll.ticket.attempt = attempt;
+  poll.ticket.attempt.owner_run = run_;
+  poll.ticket.attempt.number = attempts_;
+  poll.note = std::move(note);
   poll.began = now;
   poll.on_finding = std::move(on_finding);
-  for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
-    poll.ballots.push_back({layout_.voter(seat, key.front())});
-  }
-  if (!only_look) links_.on_attempt(poll.ticket);
+  if (!poll.only_looks()) links_.on_attempt(poll.ticket.attempt);
+  enter_open_term(poll);
   ask_voters(poll);
+}
+
+void Owner::enter_open_term(Poll& poll) {
+  poll.ticket.attempt.stamp = layout_.open_term(poll.range()).number;
+  poll.ballots.clear();
+  for (const NodeId voter : layout_.voters(poll.range())) poll.ballots.push_back({{{voter}}});
 }
 
 bool Owner::usable(NodeId voter) {
   return links_.reachable(voter) && !outboxes_[voter].congested();
 }
 
-Batch& Owner::begin_item() {
-  item_.mutable_batch()->Clear();
-  return *item_.mutable_batch();
-}
-
-std::string_view Owner::item_bytes() {
-  item_.SerializeToString(&item_bytes_);
-  return item_bytes_;
-}
-
 void Owner::ask_voters(Poll& poll) {
-  Ask& ask = *begin_item().add_asks();
-  ask.mutable_key()->assign(as_text(poll.ticket.key));
-  *ask.mutable_attempt() = poll.ticket.attempt;
-  ask.set_only_look(poll.only_look);
-  const std::string_view item = item_bytes();
-
-  for (size_t seat = 0; seat < poll.ballots.size(); ++seat) {
-    Ballot& ballot = poll.ballots[seat];
-    if (ballot.awaited || !usable(ballot.voter)) continue;
+  for (Ballot& ballot : poll.ballots) {
+    const NodeId voter = ballot.voter.member.node;
+    if (ballot.awaited || !usable(voter)) continue;
     ballot.awaited = true;
-    poll.ticket.asked_seats |= std::uint64_t{1} << seat;
-    outboxes_[ballot.voter].add_ask(item);
+    if (!has(poll.ticket.asked, voter)) poll.ticket.asked.push_back(voter);
+    outboxes_[voter].add_ask(poll.ticket.attempt, poll.note);
   }
 }
 
 void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
-  if (ticket.attempt.owner_run() == run_) won_.erase(ticket.attempt.number());
-  if (state != ANSWERED) return send_update(ticket, kAllSeats, state, {});
-  send_update(ticket, ticket.winning_seats, ANSWERED, answer);
-  send_update(ticket, ~ticket.winning_seats, ANSWERED_ELSEWHERE, {});
-}
+  const bool is_ours = ticket.attempt.owner_run == run_;
+  if (is_ours) won_.erase(ticket.attempt.number);
+  const auto voters = layout_.voters(range_of(ticket.attempt.key));
+  const bool has_winner =
+      std::ranges::any_of(voters, [&](NodeId voter) { return has(ticket.winners, voter); });
+  // A voter that was not asked may have copied the claim, and a key must not stay held for want of a release.
+  const bool all_should_hear = (state == State::released && !ticket.asked.empty()) || !is_ours;
 
-void Owner::send_update(const Ticket& ticket, std::uint64_t seats, State state, std::string_view answer) {
-  Update& update = *begin_item().add_updates();
-  update.mutable_key()->assign(as_text(ticket.key));
-  *update.mutable_attempt() = ticket.attempt;
-  update.mutable_attempt()->set_state(state);
-  update.mutable_answer()->assign(answer);
-  const std::string_view item = item_bytes();
-
-  for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
-    const NodeId voter = layout_.voter(seat, ticket.key.front());
-    const bool must_hear = (ticket.asked_seats >> seat & 1) != 0;
-    // The one voter that was asked may come back with a disk that has the claim and not its release.
-    const bool should_hear = state == RELEASED && ticket.asked_seats != 0 && !outboxes_[voter].congested();
-    if ((seats >> seat & 1) != 0 && (must_hear || should_hear || usable(voter)))
-      outboxes_[voter].add_update(item);
+  Attempt update = ticket.attempt;
+  update.request = Request::update;
+  for (const NodeId voter : voters) {
+    if (!has(ticket.asked, voter) && (all_should_hear ? outboxes_[voter].congested() : !usable(voter)))
+      continue;
+    const bool elsewhere = state == State::answered && has_winner && !has(ticket.winners, voter);
+    update.state = elsewhere ? State::answered_elsewhere : state;
+    outboxes_[voter].add_update(update, update.state == State::answered ? answer : "");
   }
 }
 
-void Owner::handle_reply(NodeId from, const Reply& reply, Instant now) {
-  if (reply.owner_run() != run_) return;
-  outboxes_[from].handle_reply(reply);
-  const auto view = std::make_shared<View>();
-  view->reserve(reply.view_size());
-  for (const VoterRun& known : reply.view()) view->emplace(NodeId{known.node()}, known.run());
+void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
+  const auto head = take<ReplyHead>(reply);
+  if (!head || head->batch.owner_run != run_) return;
+  if (const auto outbox = outboxes_.find(from); outbox != outboxes_.end()) outbox->second.handle_reply(*head);
 
-  for (const Vote& vote : reply.votes()) {
-    const auto found = pending_.find(vote.number());
-    if (found == pending_.end()) continue;
-    Poll& poll = found->second;
-    const auto ballot = std::ranges::find(poll.ballots, from, &Ballot::voter);
-    if (ballot == poll.ballots.end()) continue;
-    *ballot = {.voter = from, .vote = vote.kind(), .view = view};
-    learn(poll.finding, vote);
-    review(vote.number(), now);
+  while (const auto vote = take<Vote>(reply)) {
+    const auto found = pending_.find(vote->number);
+    Poll* poll = found != pending_.end() && found->second.ticket.attempt.stamp == vote->term ? &found->second
+                                                                                             : nullptr;
+    bool has_outcome = false;
+    for (std::uint32_t i = 0; i < vote->rivals; ++i) {
+      const auto rival = take_item(reply);
+      if (!rival) return;
+      has_outcome |= rival->attempt.holds_key() && !rival->attempt.is_open();
+      if (poll != nullptr) learn(poll->finding, *rival);
+    }
+    if (poll == nullptr) continue;
+    auto* ballot =
+        std::ranges::find(poll->ballots, from, [](const Ballot& one) { return one.voter.member.node; });
+    if (ballot == poll->ballots.end()) continue;
+    *ballot = {.voter = {{from, head->voter_run}, vote->complete},
+               .vote = vote->kind,
+               .shows_open = vote->kind == Vote::Kind::no && !has_outcome};
+    review(vote->number, now);
   }
   start_queued(now);
 }
 
-// A voter may say yes, lose its disk, and merge from the others before they have heard of the attempt. Their
-// votes then name its new run, which shows that its yes can no longer be relied on.
-bool Owner::counts(const Ballot& ballot, const Poll& poll) {
-  if (ballot.vote != Vote::YES) return false;
-  const auto run_known_to = [&](const Ballot& witness) {
-    const auto known = witness.view->find(ballot.voter);
-    return known == witness.view->end() ? std::nullopt : std::optional(known->second);
-  };
-  const auto run = run_known_to(ballot);
-  return run && std::ranges::all_of(poll.ballots, [&](const Ballot& other) {
-           return other.vote != Vote::YES || run_known_to(other) == run;
-         });
-}
-
 bool Owner::awaits_votes(const Poll& poll) const {
-  return std::ranges::any_of(
-      poll.ballots, [&](const Ballot& ballot) { return ballot.awaited && links_.reachable(ballot.voter); });
+  return std::ranges::any_of(poll.ballots, [&](const Ballot& ballot) {
+    return ballot.awaited && links_.reachable(ballot.voter.member.node);
+  });
 }
 
-// The voters within reach are a majority, and are divided between this attempt and others.
-bool Owner::is_split(const Poll& poll) const {
-  const auto votes = [&](Vote::Kind kind) {
-    return static_cast<size_t>(std::ranges::count(poll.ballots, kind, &Ballot::vote));
-  };
-  const Attempt* rival = leading_attempt(poll.finding.record);
-  return rival != nullptr && rival->state() == CLAIMED && votes(Vote::NO) < layout_.majority() &&
-         votes(Vote::YES) + votes(Vote::NO) >= layout_.majority();
-}
-
-bool Owner::is_slow(const Poll& poll, Instant now) {
-  return now - poll.began >= kSlow;
+// All within reach have voted, and the attempt has not won. Is it worth asking them again?
+bool Owner::should_wait(const Poll& poll, bool heard, Instant now) const {
+  const Attempt* rival = leading_attempt(poll.finding.rivals);
+  const bool tired = now - poll.began >= kAskingSpan;
+  const bool is_claimed = rival != nullptr && rival->state == State::claimed;
+  // Attempts that split the vote would wait for each other, and give up together. So all but one yield at
+  // once.
+  if (is_claimed && heard && !poll.only_looks() &&
+      !layout_.history(poll.range()).is_quorum(poll.voters(false, true)))
+    return !tired && !is_outranked(poll.ticket.attempt, poll.finding.rivals);
+  // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
+  if ((is_claimed || (rival != nullptr && rival->state == State::answered_elsewhere)) &&
+      now - poll.began < kSlow)
+    return true;
+  return !tired && (heard ? rival == nullptr && !poll.only_looks() : !failing_[poll.range()]);
 }
 
 void Owner::review(std::uint64_t number, Instant now) {
   Poll& poll = pending_.at(number);
-  const auto is_majority = [&](auto matches) {
-    return static_cast<size_t>(std::ranges::count_if(poll.ballots, matches)) >= layout_.majority();
-  };
-  const Shard shard = poll.ticket.key.front();
-  const Attempt* rival = leading_attempt(poll.finding.record);
-  const bool carried_out = rival != nullptr && rival->state() >= DONE;
+  const History& history = layout_.history(poll.range());
+  const Attempt* rival = leading_attempt(poll.finding.rivals);
   const bool late = now - poll.began >= kClaimWindow;
-  const bool tired = now - poll.began >= kAskingSpan;
-  const bool won = !poll.only_look && !carried_out && !late &&
-                   is_majority([&](const Ballot& ballot) { return counts(ballot, poll); });
-  const bool heard = is_majority([](const Ballot& ballot) { return ballot.vote != Vote::ABSTAIN; });
+  const bool decided = !late && history.decides(poll.voters(true, false));
+  const bool won = decided && !poll.only_looks() && (rival == nullptr || rival->is_open());
+  const bool heard = won || history.decides(poll.voters(true, true));
+  const bool ends = won || late || (rival == nullptr ? decided : rival->state == State::answered);
+  if (!ends && (awaits_votes(poll) || should_wait(poll, heard, now))) return;
 
-  if (!won && !late && !(rival != nullptr && rival->state() == ANSWERED)) {
-    if (awaits_votes(poll)) return;
-    const bool worth_asking_again = heard ? rival == nullptr && !poll.only_look : !failing_[shard];
-    // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
-    const bool news_may_follow = rival != nullptr && !is_slow(poll, now) &&
-                                 (rival->state() == CLAIMED || rival->state() == ANSWERED_ELSEWHERE);
-    // Attempts that split the vote would wait for each other, and give up together. So all but one yield at
-    // once.
-    const bool waits = is_split(poll) ? !tired && !is_outranked(poll.ticket.attempt, poll.finding.record)
-                                      : (worth_asking_again && !tired) || news_may_follow;
-    if (waits) return;
-  }
-  if (heard || tired) failing_[shard] = !heard;
-
+  if (heard || now - poll.began >= kAskingSpan) failing_[poll.range()] = !heard;
   poll.finding.majority_heard = heard;
-  if (is_slow(poll, now) && rival == nullptr) {
+  if (now - poll.began >= kSlow && rival == nullptr) {
     throttle_.on_slow(number, attempts_);
   } else {
     throttle_.on_quick(pending_.size());
@@ -219,15 +206,23 @@ void Owner::review(std::uint64_t number, Instant now) {
 
 void Owner::finish(Poll poll, bool won) {
   if (won) {
-    poll.ticket.winning_seats = 0;
-    for (size_t seat = 0; seat < poll.ballots.size(); ++seat) {
-      if (poll.ballots[seat].vote == Vote::YES) poll.ticket.winning_seats |= std::uint64_t{1} << seat;
+    for (const Witness& voter : poll.voters(true, false)) {
+      if (layout_.open_term(poll.range()).has(voter.member)) poll.ticket.winners.push_back(voter.member.node);
     }
-    won_.insert(poll.ticket.attempt.number());
+    won_.insert(poll.ticket.attempt.number);
     poll.finding.won = std::move(poll.ticket);
-  } else if (!poll.only_look) {
+    return poll.on_finding(std::move(poll.finding));
+  }
+  if (!poll.only_looks()) {
     poll.finding.lingers = !can_release(poll.ticket);
-    settle(poll.ticket, RELEASED);
+    settle(poll.ticket, State::released);
+  }
+  // If every voter has spoken and none has the answer or still expects it, it has expired or is lost.
+  const bool may_come = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
+    return ballot.vote == Vote::Kind::abstain || ballot.shows_open;
+  });
+  for (Attempt& rival : poll.finding.rivals) {
+    if (rival.state == State::answered_elsewhere && !may_come) rival.state = State::done;
   }
   poll.on_finding(std::move(poll.finding));
 }
@@ -241,22 +236,22 @@ void Owner::start_queued(Instant now) {
     if (overdue) {
       claim.on_finding({});
     } else {
-      start(claim.key, std::move(claim.binding), false, std::move(claim.on_finding), now);
+      start(claim.attempt, std::move(claim.note), std::move(claim.on_finding), now);
     }
   }
 }
 
 // A voter may be saying no because of an attempt whose release it missed.
 void Owner::repair(const Poll& poll) {
-  for (const Attempt& attempt : poll.finding.record.attempts()) {
-    if (!holds_key(attempt)) settle({poll.ticket.key, attempt}, attempt.state());
+  for (const Attempt& rival : poll.finding.rivals) {
+    if (!rival.holds_key()) settle({rival}, rival.state);
   }
 }
 
 void Owner::handle_session(NodeId voter) {
-  outboxes_[voter].repeat_all();
+  if (const auto outbox = outboxes_.find(voter); outbox != outboxes_.end()) outbox->second.repeat_all();
   for (auto& [number, poll] : pending_) {
-    for (Ballot& ballot : poll.ballots) ballot.awaited &= ballot.voter != voter;
+    for (Ballot& ballot : poll.ballots) ballot.awaited &= ballot.voter.member.node != voter;
   }
 }
 
@@ -278,31 +273,16 @@ void Owner::tick(Instant now) {
 }
 
 void Owner::flush() {
-  for (auto& [voter, outbox] : outboxes_) {
-    outbox.flush(run_, layout_.id(), [&](std::string_view message) { links_.send(voter, message); });
-  }
+  for (auto& [voter, outbox] : outboxes_)
+    outbox.flush(run_, [&](std::string_view message) { links_.send(voter, message); });
 }
 
 bool Owner::can_release(const Ticket& ticket) const {
-  size_t lost = 0;
-  bool lost_one_asked = false;
-  for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
-    if (links_.reachable(layout_.voter(seat, ticket.key.front()))) continue;
-    ++lost;
-    lost_one_asked |= (ticket.asked_seats >> seat & 1) != 0;
-  }
-  return lost < layout_.majority() || !lost_one_asked;
-}
-
-bool Owner::available() const {
-  for (size_t shard = 0; shard < kShardCount; ++shard) {
-    size_t reachable = 0;
-    for (size_t seat = 0; seat < layout_.seat_count(); ++seat) {
-      reachable += links_.reachable(layout_.voter(seat, shard)) ? 1 : 0;
-    }
-    if (reachable < layout_.majority()) return false;
-  }
-  return true;
+  const Term& term = layout_.open_term(range_of(ticket.attempt.key));
+  const auto is_reachable = [this](NodeId voter) { return links_.reachable(voter); };
+  return std::ranges::all_of(ticket.asked, is_reachable) ||
+         std::cmp_greater_equal(std::ranges::count_if(term.members, is_reachable, &Member::node),
+                                term.quorum);
 }
 
 }  // namespace seawall::ledger

@@ -1,44 +1,41 @@
 // The asking end of the claim protocol (models/claim.pml). The gateway that has a request owns its attempt:
-// it asks the key's voters all at once, may send the request when a majority has said yes, and is the only
-// one that can release the attempt, since only it knows that nothing was sent.
+// it asks the key's voters all at once, may send the request when enough have said yes, and is the only one
+// that can release the attempt, since only it knows that nothing was sent.
 //
 // It has no sockets or clock. Call flush() after any other call, and tick() every kOwnerTick.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
 
-#include <bitset>
-#include <boost/container/flat_map.hpp>
 #include <deque>
-#include <memory>
 
 #include "base/time.hpp"
 #include "ledger/layout.hpp"
 #include "ledger/outbox.hpp"
-#include "ledger/record.hpp"
 #include "ledger/throttle.hpp"
 
 namespace seawall::ledger {
 
 constexpr Duration kOwnerTick = 100ms;
-constexpr std::uint64_t kAllSeats = ~std::uint64_t{0};
+/// Votes that are on their way are waited for this long.
+constexpr Duration kClaimWindow = 6s;
 
-/// An attempt, and who knows of it. The sets have a bit for each seat.
+/// An attempt, and who knows of it.
 struct Ticket {
-  Key key{};
+  using Voters = absl::InlinedVector<NodeId, 4>;
+
   Attempt attempt;
-  std::uint64_t asked_seats = 0;
-  std::uint64_t winning_seats = kAllSeats;  ///< The first majority to say yes. Only they store the answer.
+  Voters asked;
+  Voters winners;  ///< The first quorum to say yes. Only they store the answer, if there are any.
 };
 
 /// How asking ended. If the attempt did not win it has been released.
 struct Finding {
   std::optional<Ticket> won;
-  bool majority_heard = false;
-  bool lingers = false;  ///< Its release cannot reach enough voters for now.
-  Record record;         ///< The other attempts, from all voters that answered.
-  std::string answer;    ///< Of the record's leading attempt.
+  bool majority_heard = false;  ///< Those who voted know of every claim that has won.
+  bool lingers = false;         ///< Its release cannot reach enough voters for now.
+  Attempts rivals;              ///< The other attempts, from all voters that answered.
+  std::string answer;           ///< Of the leading one.
 };
 
 class Owner {
@@ -47,23 +44,24 @@ class Owner {
 
   struct Links {
     std::function<bool(NodeId)> reachable;
-    /// Takes a serialised ToVoter. In order, and without loss within a session.
+    /// Takes a wrapped batch. In order, and without loss within a session.
     std::function<void(NodeId, std::string_view)> send;
     /// Before any voter hears of it.
-    std::function<void(const Ticket&)> on_attempt = [](const Ticket&) {};
+    std::function<void(const Attempt&)> on_attempt = [](const Attempt&) {};
   };
 
-  Owner(std::uint64_t run, Layout layout, Links links);
+  Owner(std::uint64_t run, Links links) : run_(run), links_(std::move(links)) {}
+  /// Claims whose term has closed are asked again in the new one.
   void set_layout(Layout layout);
 
-  /// Both call back once, from a later call.
-  void claim(const Key& key, std::string binding, OnFinding on_finding, Instant now);
+  /// Both call back once, from a later call. `attempt` has its key, binding, origin and request.
+  void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now);
   void look_up(const Key& key, OnFinding on_finding, Instant now);
-  /// Tells the voters what became of an attempt.
+  /// Tells the voters what became of an attempt, which need not be ours.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
 
   /// `now` is read after the reply arrived.
-  void handle_reply(NodeId from, const Reply& reply, Instant now);
+  void handle_reply(NodeId from, std::string_view reply, Instant now);
   void handle_session(NodeId voter);
   void tick(Instant now);
   void flush();
@@ -77,65 +75,59 @@ class Owner {
   [[nodiscard]] bool is_open(std::uint64_t number) const {
     return won_.contains(number) || pending_.contains(number);
   }
-  /// Whether every majority that could hold this attempt would hear of its release.
+  /// Whether every quorum that could hold this attempt would hear of its release.
   [[nodiscard]] bool can_release(const Ticket& ticket) const;
-  /// Whether every key has a majority of voters within reach.
-  [[nodiscard]] bool available() const;
 
  private:
-  using View = boost::container::flat_map<NodeId, std::uint64_t>;
-
   struct Ballot {
-    NodeId voter;
+    Witness voter;
     bool awaited = false;
-    Vote::Kind vote = Vote::ABSTAIN;
-    std::shared_ptr<const View> view;
+    Vote::Kind vote = Vote::Kind::abstain;
+    bool shows_open = false;  ///< As far as it knows, the key has no outcome yet.
   };
 
   struct Poll {
     Ticket ticket;
-    bool only_look = false;
+    std::string note;
     Instant began;
-    absl::InlinedVector<Ballot, 3> ballots;  ///< By seat.
+    absl::InlinedVector<Ballot, 4> ballots;  ///< Of the term in the attempt's stamp.
     Finding finding;
     OnFinding on_finding;
+
+    [[nodiscard]] Range range() const { return range_of(ticket.attempt.key); }
+    [[nodiscard]] bool only_looks() const { return ticket.attempt.request == Request::look; }
+    /// Those who said yes, no, or either.
+    [[nodiscard]] Witnesses voters(bool yes, bool no) const;
   };
 
   struct Queued {
-    Key key;
-    std::string binding;
+    Attempt attempt;
+    std::string note;
     OnFinding on_finding;
     Instant since;
   };
 
-  void start(const Key& key, std::string binding, bool only_look, OnFinding on_finding, Instant now);
-  Batch& begin_item();
-  std::string_view item_bytes();
+  void start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now);
+  void enter_open_term(Poll& poll);
   void ask_voters(Poll& poll);
-  void send_update(const Ticket& ticket, std::uint64_t seats, State state, std::string_view answer);
+  void redirect_updates();
   [[nodiscard]] bool usable(NodeId voter);
-  [[nodiscard]] static bool counts(const Ballot& ballot, const Poll& poll);
   [[nodiscard]] bool awaits_votes(const Poll& poll) const;
-  [[nodiscard]] bool is_split(const Poll& poll) const;
-  [[nodiscard]] static bool is_slow(const Poll& poll, Instant now);
+  [[nodiscard]] bool should_wait(const Poll& poll, bool heard, Instant now) const;
   void review(std::uint64_t number, Instant now);
   void finish(Poll poll, bool won);
   void repair(const Poll& poll);
   void start_queued(Instant now);
 
   std::uint64_t run_;
-  Layout layout_;
   Links links_;
+  Layout layout_;
   std::uint64_t attempts_ = 0;
   std::map<std::uint64_t, Poll> pending_;  ///< By attempt number.
   absl::flat_hash_set<std::uint64_t> won_;
   std::map<NodeId, Outbox> outboxes_;
-  std::bitset<kShardCount>
-      failing_;  ///< Their last claim found no majority, so the next does not wait for one.
+  RangeSet failing_;  ///< Their last claim found no majority, so the next does not wait for one.
   Instant next_repeat_;
-
-  ToVoter item_;  ///< Kept, with its bytes, so that their memory is used again.
-  std::string item_bytes_;
 
   Throttle throttle_;
   std::deque<Queued> queue_;  ///< Claims that the throttle is holding back.

@@ -38,8 +38,10 @@ enum class Verdict : std::uint8_t {
   mismatch,         ///< 422: the key was used for another method, host, target or body.
   unavailable,      ///< 503 with Retry-After: no majority, or the ledger is full. The key is not used up.
   in_use,           ///< 409: a request with another credential was answered, and nothing says whose it was.
+  run_elsewhere,    ///< The outcome is lost, but the origin that had the request knows its key and can repeat
+                    ///< it.
 };
-constexpr size_t kVerdictCount = 9;
+constexpr size_t kVerdictCount = 10;
 
 std::string_view to_string(Verdict verdict);
 

@@ -1,13 +1,12 @@
 #include "ledger/roster.hpp"
 
-#include <fmt/format.h>
-
-#include <algorithm>
-
-#include "ledger/layout.hpp"
+#include "base/random.hpp"
+#include "ledger/wire.hpp"
 
 namespace seawall::ledger {
 namespace {
+
+constexpr std::string_view kStoredPrefix = "\x01\x02";
 
 void enrol(google::protobuf::RepeatedPtrField<Roster::Node>& nodes, const auto& members) {
   for (const config::Member& member : members) {
@@ -18,19 +17,10 @@ void enrol(google::protobuf::RepeatedPtrField<Roster::Node>& nodes, const auto& 
   std::ranges::sort(nodes, {}, &Roster::Node::id);
 }
 
-/// Voters that would leave with a majority of some key's seats, so that nobody who stays need know of the
-/// key.
-std::vector<std::string> leaving_majority(const Roster& current, const Layout& next) {
-  const Layout layout(current);
-  for (size_t shard = 0; shard < kShardCount; ++shard) {
-    std::vector<std::string> leaving;
-    for (size_t seat = 0; seat < layout.seat_count(); ++seat) {
-      const NodeId voter = layout.voter(seat, shard);
-      if (!next.members().contains(voter)) leaving.push_back(name_in(current, voter));
-    }
-    if (leaving.size() >= layout.majority()) return leaving;
-  }
-  return {};
+std::vector<NodeId> ids_of(const auto& nodes) {
+  std::vector<NodeId> ids;
+  for (const Roster::Node& node : nodes) ids.push_back({node.id()});
+  return ids;
 }
 
 }  // namespace
@@ -47,8 +37,12 @@ Roster roster_of(const config::MeshConfig& config) {
   return roster;
 }
 
-std::uint64_t wish_of(const config::MeshConfig& config) {
-  return stable_hash(roster_of(config).SerializeAsString());
+std::uint64_t hash_of(const Roster& wish) {
+  return stable_hash(wish.SerializeAsString());
+}
+
+OriginId origin_id(std::string_view name) {
+  return {static_cast<std::uint32_t>(Random(0, name)()) | 1};
 }
 
 Roster::Origin* find_origin(Roster& roster, std::string_view name) {
@@ -59,54 +53,62 @@ Roster::Origin* find_origin(Roster& roster, std::string_view name) {
 std::string name_in(const Roster& roster, NodeId id) {
   auto nodes = roster.controllers();
   for (const Roster::Origin& origin : roster.origins()) nodes.MergeFrom(origin.gateways());
-  return std::ranges::find(nodes, id.value, &Roster::Node::id)->name();
+  nodes.MergeFrom(roster.former());
+  const auto found = std::ranges::find(nodes, id.value, &Roster::Node::id);
+  return found == nodes.end() ? "" : found->name();
 }
 
-std::optional<Roster> step_toward(const Roster& current, const Roster& wish) {
-  Roster next = wish;
-  next.set_version(current.version());
-  for (const Roster::Origin& origin : current.origins()) {
-    if (Roster::Origin* staying = find_origin(next, origin.name())) {
-      staying->set_retired(origin.retired());
-    } else if (!origin.retired()) {
-      (*next.add_origins() = origin).set_retired(true);
-    }
+Roster with_nodes_of(const Roster& wish, Roster roster) {
+  auto origins = wish.origins();
+  for (Roster::Origin& origin : origins) {
+    const Roster::Origin* known = find_origin(roster, origin.name());
+    origin.set_retired(known != nullptr && known->retired());
   }
-  if (std::ranges::all_of(next.origins(), &Roster::Origin::retired)) {
-    // The file has lost every origin that was not retired, so the retired ones are all there is.
-    for (const Roster::Origin& origin : wish.origins()) find_origin(next, origin.name())->set_retired(false);
-  }
-  note_leaving_controllers(current, next);
-  return next.SerializeAsString() == current.SerializeAsString() ? std::nullopt : std::optional(next);
+  // If the file has lost every origin that was not retired, the retired ones are all there is.
+  *roster.mutable_origins() =
+      std::ranges::all_of(origins, &Roster::Origin::retired) ? wish.origins() : origins;
+  *roster.mutable_controllers() = wish.controllers();
+  return roster;
 }
 
-void note_leaving_controllers(const Roster& current, Roster& next) {
-  next.set_controllers_leaving(false);
-  next.set_controllers_leaving(!leaving_majority(current, Layout(next)).empty());
+std::string encode_stored(const Roster& roster) {
+  return std::string(kStoredPrefix) + roster.SerializeAsString();
 }
 
-std::string obstacle_to(const Roster& current, const Roster& next, const HealthOf& health_of) {
-  const Layout before(current);
-  const Layout after(next);
-  if (before.id() == after.id()) return {};
-  if (const auto leaving = leaving_majority(current, after); !leaving.empty()) {
-    return fmt::format("some keys are known only to {}, which cannot all leave at once",
-                       fmt::join(leaving, " and "));
+std::optional<Roster> decode_stored(std::string_view bytes) {
+  return bytes.starts_with(kStoredPrefix) ? parse<Roster>(bytes.substr(kStoredPrefix.size())) : std::nullopt;
+}
+
+Seats::Seats(const Roster& roster) {
+  for (const Roster::Origin& origin : roster.origins()) {
+    if (!origin.retired()) pools_.push_back({ids_of(origin.gateways())});
   }
-  // A voter that has only just started may have an old disk. That is one lost seat, and a whole origin is
-  // another.
-  const bool loses_origin = std::ranges::any_of(next.origins(), [&](const Roster::Origin& origin) {
-    const auto was = std::ranges::find(current.origins(), origin.name(), &Roster::Origin::name);
-    return origin.retired() && was != current.origins().end() && !was->retired();
-  });
-  for (const NodeId id : after.members()) {
-    if (!before.members().contains(id)) continue;
-    const std::optional<Health> health = health_of(id);
-    if (health && (loses_origin ? health->voting() : health->settled())) continue;
-    return fmt::format("{} is not voting, so it may lack keys that only the others know",
-                       name_in(current, id));
+  if (pools_.size() == 1) pools_[0].seats = std::min<size_t>(pools_[0].nodes.size(), 3);
+  if (count() == 2 && !roster.controllers().empty()) pools_.push_back({ids_of(roster.controllers())});
+}
+
+size_t Seats::count() const {
+  size_t count = 0;
+  for (const Pool& pool : pools_) count += pool.seats;
+  return count;
+}
+
+std::set<NodeId> Seats::nodes() const {
+  std::set<NodeId> nodes;
+  for (const Pool& pool : pools_) nodes.insert(pool.nodes.begin(), pool.nodes.end());
+  return nodes;
+}
+
+std::vector<NodeId> Seats::place(Range range, const std::function<bool(NodeId)>& can_vote) const {
+  std::vector<NodeId> voters;
+  for (const Pool& pool : pools_) {
+    std::vector<NodeId> able;
+    std::ranges::copy_if(pool.nodes, back_inserter(able), can_vote);
+    std::ranges::sort(able, {}, [&](NodeId node) { return Random(node.value * kRangeCount + range)(); });
+    voters.insert(voters.end(), able.begin(), able.begin() + std::min(able.size(), pool.seats));
   }
-  return {};
+  std::ranges::sort(voters);
+  return voters;
 }
 
 }  // namespace seawall::ledger

@@ -1,37 +1,51 @@
-// Which changes of the voters are safe. The leading controller keeps the Roster, and the nodes follow it and
-// not their own mesh.toml, so the order in which an operator edits, reloads and stops them cannot forget a
-// key.
+// The nodes that may vote, as the leading controller has taken them from mesh.toml, and their seats.
+//
+// A range has one voter in each seat, and a claim needs a majority of seats. With three origins or more,
+// each origin is a seat. Smaller meshes still get three where they can, so that one may fail: two origins and
+// the controllers, or the gateways of one origin, with the controllers if there are only two of those.
 #pragma once
 
 #include <functional>
-#include <optional>
+#include <set>
 
-#include "config/mesh_config.hpp"
-#include "ledger/ledger.pb.h"
+#include "ledger/layout.hpp"
 
 namespace seawall::ledger {
 
 /// What a mesh.toml asks for, in an order of its own, with no version and nothing retired.
 Roster roster_of(const config::MeshConfig& config);
 /// Equal for nodes whose files ask for the same.
-std::uint64_t wish_of(const config::MeshConfig& config);
+std::uint64_t hash_of(const Roster& wish);
+OriginId origin_id(std::string_view name);
 
 Roster::Origin* find_origin(Roster& roster, std::string_view name);
-/// The name of a gateway or controller that is in the roster.
-std::string name_in(const Roster& roster, config::NodeId id);
+/// Empty if the roster does not know the node.
+std::string name_in(const Roster& roster, NodeId id);
+/// The roster with the wish's origins, gateways and controllers. Those that were retired stay so.
+Roster with_nodes_of(const Roster& wish, Roster roster);
 
-/// The next roster on the way from `current` to `wish`, whether or not it is safe, or nothing once it is
-/// there. Origins and controllers take two steps to leave.
-std::optional<Roster> step_toward(const Roster& current, const Roster& wish);
+/// The form on a node's disk and in the controllers' store, which is the same in every release.
+std::string encode_stored(const Roster& roster);
+std::optional<Roster> decode_stored(std::string_view bytes);
 
-/// If controllers lose their seat, and are a majority with the others who leave, their logs must still be
-/// read.
-void note_leaving_controllers(const Roster& current, Roster& next);
+class Seats {
+ public:
+  explicit Seats(const Roster& roster);
 
-/// What a node has lately said under the current roster. Empty if it is down.
-using HealthOf = std::function<std::optional<Health>(config::NodeId)>;
+  [[nodiscard]] size_t count() const;
+  [[nodiscard]] size_t majority() const { return count() / 2 + 1; }
+  [[nodiscard]] std::set<NodeId> nodes() const;
+  /// The range's voters among the nodes that can vote. Each range ranks a seat's nodes in an order of its
+  /// own, so a node that comes or goes moves only its own ranges, and those spread over all the others.
+  [[nodiscard]] std::vector<NodeId> place(Range range, const std::function<bool(NodeId)>& can_vote) const;
 
-/// Why the voters may not go from `current` to `next` now, in words for an operator. Empty if they may.
-std::string obstacle_to(const Roster& current, const Roster& next, const HealthOf& health_of);
+ private:
+  struct Pool {
+    std::vector<NodeId> nodes;
+    size_t seats = 1;
+  };
+
+  std::vector<Pool> pools_;
+};
 
 }  // namespace seawall::ledger

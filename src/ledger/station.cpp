@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/health.hpp"
 #include "ledger/roster.hpp"
 
 namespace seawall::ledger {
@@ -13,11 +14,17 @@ Path roster_file(const node::Node& node) {
   return node.directories().state / "ledger-roster";
 }
 
-/// Only a cache: the controllers repeat it every second, and the voters are safe without it.
+/// The voters are safe without it. It lets them put right a controller whose store has gone back in time.
 Roster load_roster(const Path& file) {
-  const std::string bytes = std::filesystem::exists(file) ? read_file(file) : "";
-  const auto envelope = unwrap(as_bytes(bytes));
-  return envelope ? mesh::decode<Roster>(envelope->body).value_or(Roster()) : Roster();
+  return decode_stored(std::filesystem::exists(file) ? read_file(file) : "").value_or(Roster());
+}
+
+std::string_view state_of(const VoterThread::Status& voter) {
+  if (!voter.disk_error.empty()) return "disk failed";
+  if (voter.is_opening) return "opening";
+  if (voter.full) return "full";
+  if (voter.ranges.none()) return "not voting";
+  return voter.lacking_keys.any() ? "merging" : "voting";
 }
 
 }  // namespace
@@ -26,17 +33,26 @@ Station::Station(node::Node& node, Handlers handlers)
     : node_(node),
       handlers_(std::move(handlers)),
       roster_(load_roster(roster_file(node))),
-      layout_(current_layout()) {
-  node.mesh().on_receive(mesh::Topic::ledger, [this](const mesh::Peer& from, ByteView bytes) {
-    receive(from.id, from.role, bytes);
-  });
+      reporter_(node.loop(), 100ms, [this](Instant now) { report(now); }) {
+  for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log}) {
+    node.mesh().on_receive(topic, [this](const mesh::Peer& from, ByteView bytes) {
+      if (from.role == Role::gateway || from.role == Role::controller) receive(from.id, as_text(bytes));
+    });
+  }
   node.mesh().on_session([this](const mesh::Peer& peer) {
-    if (peer.role == Role::site) return;
-    if (voter_) voter_->deliver(peer.id, {});
-    if (handlers_.on_session) handlers_.on_session(peer.id);
+    if (peer.role != Role::site) handle_session(peer.id);
   });
-  node.add_need("its vote in the ledger", [this] { return !voter_ || voter_->status().voting; });
-  node.on_reload([this] { update_layout(); });
+  node.add_need("its part of the ledger", [this] {
+    const http::Json voter = status();
+    return voter["voter"] == "no seat" || (voter["voter"] == "voting" && voter["has_all_answers"]);
+  });
+  node.on_reload([this] { seat_voter(); });
+  // Its ranges then move while it still votes.
+  node.on_shutdown([this](const std::function<void()>& done) {
+    is_stopping_ = true;
+    report(Clock::now());
+    done();
+  });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
   seat_voter();
 }
@@ -47,88 +63,115 @@ bool Station::reachable(NodeId id) const {
 }
 
 void Station::send(NodeId to, std::string_view bytes) {
-  if (to == node_.self().id) return receive(to, node_.self().role, as_bytes(bytes));
-  node_.mesh().send_message(to, mesh::Topic::ledger, as_bytes(bytes));
+  if (to == node_.self().id) return receive(to, bytes);
+  const bool is_page = unwrap(bytes)->kind == Kind::page;
+  node_.mesh().send_message(to, is_page ? mesh::Topic::ledger_log : mesh::Topic::ledger, as_bytes(bytes));
 }
 
-void Station::receive(NodeId from, Role role, ByteView bytes) {
+void Station::receive(NodeId from, std::string_view bytes) {
   const auto envelope = unwrap(bytes);
-  if (!envelope || (role != Role::gateway && role != Role::controller)) return;
-  if (envelope->kind == Kind::to_voter) {
-    if (voter_) voter_->deliver(from, envelope->body);
-  } else if (envelope->kind == Kind::roster) {
-    const auto roster = mesh::decode<Roster>(envelope->body);
-    if (roster && role == Role::controller) follow(from, *roster);
-  } else {
+  if (!envelope) return;
+  const Kind kind = envelope->kind;
+  if (kind == Kind::batch || kind == Kind::pull || kind == Kind::page || kind == Kind::survey) {
+    if (voter_) voter_->deliver(from, bytes);
+  } else if (kind == Kind::roster) {
+    if (const auto roster = parse<Roster>(envelope->body)) follow(*roster);
+  } else if (handlers_.on_message) {
     handlers_.on_message(from, *envelope);
   }
 }
 
-void Station::follow(NodeId controller, const Roster& roster) {
-  if (roster.version() > roster_.version()) {
-    roster_ = roster;
-    try {
-      write_file(roster_file(node_), wrap(Kind::roster, roster));
-    } catch (const Error& error) {
-      spdlog::warn("{}", error.what());
-    }
-    update_layout();
+void Station::handle_session(NodeId peer) {
+  send(peer, wrap(Kind::roster, roster_));
+  next_report_ = {};
+  if (voter_) voter_->deliver(peer, {});
+  if (handlers_.on_session) handlers_.on_session(peer);
+}
+
+// Everyone hands it on before acting on it. So it is ahead of every ask and vote that needs it, and a
+// controller that dies in mid-announcement splits nobody.
+void Station::follow(const Roster& roster) {
+  if (roster.version() <= roster_.version()) return;
+  roster_ = roster;
+  const std::string message = wrap(Kind::roster, roster_);
+  for (const Role role : {Role::gateway, Role::controller}) {
+    for (const mesh::Peer& peer : node_.mesh().peers(role)) send(peer.id, message);
   }
-  Health health;
-  health.set_roster_version(roster_.version());
-  health.set_voting(!voter_ || voter_->status().voting);
-  health.set_settled(!voter_ || voter_->status().settled);
-  health.set_wish(wish_of(node_.config()));
-  send(controller, wrap(Kind::health, health));
-}
-
-Layout Station::current_layout() const {
-  return Layout(roster_.version() > 0 ? roster_ : roster_of(node_.config()));
-}
-
-void Station::update_layout() {
-  Layout layout = current_layout();
-  if (layout.id() == layout_.id() && retention_ == node_.config().ledger.retention) return;
-  layout_ = std::move(layout);
-  spdlog::info("the ledger now has {} seats and {} voters", layout_.seat_count(), layout_.members().size());
   seat_voter();
-  if (handlers_.on_layout) handlers_.on_layout(layout_);
+  if (handlers_.on_roster) handlers_.on_roster();
+  const auto save = [file = roster_file(node_), bytes = encode_stored(roster_)] {
+    write_file(file, bytes);
+    return true;
+  };
+  saver_.run(save, [](const Outcome<bool>& saved) {
+    if (!saved.value) spdlog::warn("{}", saved.error);
+  });
 }
 
+// A voter that is no longer needed runs on, so that its keys expire.
 void Station::seat_voter() {
-  voter_.reset();
-  retention_ = node_.config().ledger.retention;
-  if (!layout_.members().contains(node_.self().id)) return;
-  const auto send_all = lifetime_.guard([this](const VoterThread::Letters& letters) {
-    for (const auto& [to, bytes] : letters) send(to, bytes);
-  });
-  const auto send_from_loop = [&loop = node_.loop(), send_all](VoterThread::Letters letters) {
-    post(loop, std::bind_front(send_all, std::move(letters)));
-  };
-  voter_.emplace(node_.self().id, layout_, node_.directories().state / "ledger", retention_, send_from_loop);
+  const NodeId self = node_.self().id;
+  const Roster wish = roster_of(node_.config());
+  wish_ = hash_of(wish);
+  const Duration retention = node_.config().ledger.retention;
+  const bool is_needed = node_.self().role == Role::gateway || roster_.controllers_leaving() ||
+                         Seats(with_nodes_of(wish, roster_)).nodes().contains(self) ||
+                         Seats(roster_).nodes().contains(self) || Layout(roster_).all_voters().contains(self);
+  if (is_needed && !voter_) {
+    const auto send_all = lifetime_.guard([this](const Letters& letters) {
+      for (const auto& [to, bytes] : letters) send(to, bytes);
+    });
+    const auto send_from_loop = [&loop = node_.loop(), send_all](Letters letters) {
+      post(loop, std::bind_front(send_all, std::move(letters)));
+    };
+    const bool has_copies = Seats(with_nodes_of(wish, roster_)).count() > 1;
+    voter_.emplace(self, node_.directories().state / "ledger", has_copies, retention, send_from_loop);
+  }
+  if (!voter_) return;
+  voter_->set_retention(retention);
+  voter_->deliver(self, wrap(Kind::roster, roster_));
+}
+
+void Station::report(Instant now) {
+  std::string health =
+      wrap(Kind::health, health_of(voter_status().value_or(VoterThread::Status()), wish_, is_stopping_));
+  if (health == reported_ && now < next_report_) return;
+  reported_ = std::move(health);
+  next_report_ = now + 1s;
+  for (const config::Controller& controller : node_.config().controllers) {
+    if (reachable(controller.id)) send(controller.id, reported_);
+  }
+}
+
+std::optional<VoterThread::Status> Station::voter_status() const {
+  return voter_ ? std::optional(voter_->status()) : std::nullopt;
 }
 
 http::Json Station::status() const {
-  if (!voter_) return {{"voter", "no seat"}};
+  const bool has_seat = roster_.version() == 0 || Seats(roster_).nodes().contains(node_.self().id);
+  if (!voter_ || !has_seat) return {{"voter", "no seat"}};
   const VoterThread::Status voter = voter_->status();
-  http::Json status{{"voter", voter.voting ? "voting" : "merging"}, {"bytes", voter.size_bytes}};
-  status["has_all_answers"] = voter.has_all_answers;
-  if (voter.full) status["voter"] = "full";
-  if (!voter.disk_error.empty()) status.update({{"voter", "disk failed"}, {"error", voter.disk_error}});
-  for (const NodeId id : voter.awaited) {
-    const config::Member* member = node_.config().find_member(id);
-    status["waits_for"].push_back(member != nullptr ? member->name : name_in(roster_, id));
-  }
+  http::Json status{{"voter", state_of(voter)},
+                    {"bytes", voter.size_bytes},
+                    {"ranges", voter.ranges.count()},
+                    {"has_all_answers", voter.run != 0 && voter.lacking_answers.none()}};
+  if (!voter.disk_error.empty()) status["error"] = voter.disk_error;
+  for (const NodeId id : voter.awaited) status["waits_for"].push_back(name_in(roster_, id));
   return status;
 }
 
 void Station::collect(node::Metrics& metrics) const {
-  if (!voter_) return;
+  if (status()["voter"] == "no seat") return;
   const VoterThread::Status voter = voter_->status();
-  metrics.gauge("ledger_voting", "1 while this node votes on new keys.", voter.voting ? 1 : 0);
+  metrics.gauge("ledger_voting", "1 while this node votes on new keys.",
+                voter.run != 0 && !voter.full && voter.ranges.any() ? 1 : 0);
+  metrics.gauge("ledger_ranges", "Of 256 ranges of keys, those that this node votes on.",
+                voter.ranges.count());
+  metrics.gauge("ledger_merging_ranges", "Those of its ranges whose keys or answers it is still copying.",
+                voter.lacking_answers.count());
   metrics.gauge("ledger_bytes", "The size of this node's copy of the ledger.", voter.size_bytes);
   metrics.counter("ledger_merged_updates_total", "Updates read from other voters' logs.",
-                  voter.merged_updates);
+                  voter.copied_records);
 }
 
 }  // namespace seawall::ledger

@@ -1,9 +1,9 @@
-// What gateways and controllers have in common: they follow the layout, pass the ledger's messages, and run a
-// voter if the layout gives them a seat.
+// What gateways and controllers have in common: they follow the roster and hand it on, pass the ledger's
+// messages, run a voter if they may be given a seat, and tell the controllers how that is doing.
 #pragma once
 
+#include "base/thread_pool.hpp"
 #include "ledger/voter_thread.hpp"
-#include "ledger/wire.hpp"
 #include "node/node.hpp"
 
 namespace seawall::ledger {
@@ -11,9 +11,9 @@ namespace seawall::ledger {
 class Station {
  public:
   struct Handlers {
-    std::function<void(NodeId from, const Envelope&)> on_message;  ///< Replies and health reports.
+    std::function<void(NodeId from, const Envelope&)> on_message;  ///< Those that are not for the voter.
     std::function<void(NodeId peer)> on_session;
-    std::function<void(const Layout&)> on_layout;  ///< When it changes.
+    std::function<void()> on_roster;  ///< When it changes.
   };
 
   Station(node::Node& node, Handlers handlers);
@@ -21,26 +21,31 @@ class Station {
   /// Sends a wrapped message, which may be to this node itself.
   void send(NodeId to, std::string_view bytes);
   [[nodiscard]] bool reachable(NodeId id) const;
+  /// Takes it up if it is newer.
+  void follow(const Roster& roster);
 
-  [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] std::optional<VoterThread::Status> voter_status() const;
   [[nodiscard]] http::Json status() const;
 
  private:
-  void receive(NodeId from, config::Role role, ByteView bytes);
-  void follow(NodeId controller, const Roster& roster);
-  [[nodiscard]] Layout current_layout() const;
-  void update_layout();
+  void receive(NodeId from, std::string_view bytes);
+  void handle_session(NodeId peer);
   void seat_voter();
+  void report(Instant now);
   void collect(node::Metrics& metrics) const;
 
   node::Node& node_;
   Handlers handlers_;
   Roster roster_;
-  Layout layout_;
-  Duration retention_{};
+  std::uint64_t wish_ = 0;
+  bool is_stopping_ = false;
+  std::string reported_;
+  Instant next_report_;
   Lifetime lifetime_;
   std::optional<VoterThread> voter_;
+  ThreadPool saver_{node_.loop(), 1};
+  Ticker reporter_;
 };
 
 }  // namespace seawall::ledger

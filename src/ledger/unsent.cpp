@@ -37,7 +37,7 @@ struct Unsent::Table {
   std::uint64_t run;
   std::array<Slot, 65'536> slots;
 
-  Slot& slot_of(const Ticket& ticket) { return slots[ticket.attempt.number() % slots.size()]; }
+  Slot& slot_of(const Attempt& attempt) { return slots[attempt.number % slots.size()]; }
 };
 
 Unsent::Unsent(const Path& file, std::uint64_t run) {
@@ -70,23 +70,21 @@ void Unsent::read_orphans(const Path& file) {
   if (table->format != kFormat || table->inode != inode) return;
   for (const Table::Slot& slot : table->slots) {
     if (slot.number == 0) continue;
-    Ticket& ticket = orphans_.emplace_back(Ticket{.key = slot.key, .asked_seats = kAllSeats});
-    ticket.attempt.set_owner_run(table->run);
-    ticket.attempt.set_number(slot.number);
+    orphans_.push_back({.key = slot.key, .owner_run = table->run, .number = slot.number});
   }
 }
 
-void Unsent::add(const Ticket& ticket) {
+void Unsent::add(const Attempt& attempt) {
   if (table_ == nullptr) return;
-  Table::Slot& slot = table_->slot_of(ticket);
+  Table::Slot& slot = table_->slot_of(attempt);
   slot.number = 0;
-  slot.key = ticket.key;
-  slot.number = ticket.attempt.number();
+  slot.key = attempt.key;
+  slot.number = attempt.number;
 }
 
-void Unsent::remove(const Ticket& ticket) {
-  if (table_ != nullptr && table_->slot_of(ticket).number == ticket.attempt.number())
-    table_->slot_of(ticket).number = 0;
+void Unsent::remove(const Attempt& attempt) {
+  if (table_ != nullptr && table_->slot_of(attempt).number == attempt.number)
+    table_->slot_of(attempt).number = 0;
 }
 
 }  // namespace seawall::ledger

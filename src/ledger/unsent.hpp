@@ -6,12 +6,12 @@
 // written.
 #pragma once
 
-#include <span>
+#include <utility>
 #include <vector>
 
 #include "base/files.hpp"
 #include "base/unique_fd.hpp"
-#include "ledger/owner.hpp"
+#include "ledger/attempt.hpp"
 
 namespace seawall::ledger {
 
@@ -23,19 +23,19 @@ class Unsent {
   ~Unsent();
 
   /// What the previous run left, if it has ended.
-  std::vector<Ticket> take_orphans() { return std::exchange(orphans_, {}); }
+  std::vector<Attempt> take_orphans() { return std::exchange(orphans_, {}); }
 
   /// Only the newest 65,536 attempts are kept.
-  void add(const Ticket& ticket);
+  void add(const Attempt& attempt);
   /// Call it before the request may leave.
-  void remove(const Ticket& ticket);
+  void remove(const Attempt& attempt);
 
  private:
   struct Table;
 
   void read_orphans(const Path& file);
 
-  std::vector<Ticket> orphans_;
+  std::vector<Attempt> orphans_;
   UniqueFd file_;  ///< Locked while this run lives.
   Table* table_ = nullptr;
 };

@@ -10,7 +10,7 @@ namespace seawall::ledger {
 using IsAlive = std::function<bool(std::uint64_t owner_run)>;
 
 inline bool is_running(const Attempt& attempt, const IsAlive& is_alive) {
-  return attempt.state() == CLAIMED && is_alive(attempt.owner_run());
+  return attempt.state == State::claimed && is_alive(attempt.owner_run);
 }
 
 /// For a request with this key and binding. With Verdict::replay, the finding's answer is decrypted in place.

@@ -1,97 +1,94 @@
 // The voting end of the claim protocol (models/claim.pml). A voter says yes to an attempt only if it knows of
-// no other that is unreleased, and says nothing until that is on its disk.
+// no other that holds the key, and says nothing until that is on its disk.
 //
-// It has no sockets, threads or clock. Call step() with whatever has arrived, and every kVoterTick at least.
+// It has no sockets, threads or clock. Call step() with whatever has arrived, and at next_step().
 #pragma once
 
-#include <deque>
 #include <functional>
 
-#include "ledger/book.hpp"
-#include "ledger/recovery.hpp"
+#include "base/random.hpp"
+#include "ledger/log_server.hpp"
+#include "ledger/wire.hpp"
 
 namespace seawall::ledger {
 
-constexpr Duration kVoterTick = 500ms;
+/// A wrapped message, and whom it is from or for. An empty one says that a new session has begun.
+struct Letter {
+  NodeId peer;
+  std::string bytes;
+};
+using Letters = std::vector<Letter>;
 
 class Voter {
  public:
-  /// An empty message says that a new session has begun with its sender.
-  struct Input {
-    NodeId from;
-    std::string message;  ///< A serialised ToVoter.
-  };
-
-  struct Output {
-    std::vector<std::pair<NodeId, Reply>> replies;
-    std::vector<std::pair<NodeId, ToVoter>> gossip;
+  struct Settings {
+    Duration retention = 1h;
+    size_t page_bytes = 64 << 10;
+    /// Called when the book has been opened, to bring in what an earlier release stored.
+    std::function<void(Book&)> on_open = [](Book&) {};
   };
 
   struct Status {
-    bool voting = false;
-    bool settled = false;  ///< Its disk has voted under this layout, in this run or an earlier one.
-    bool has_all_answers = false;
-    bool full = false;
+    std::uint64_t run = 0;  ///< 0 until its disk is open.
     std::string disk_error;
+    bool full = false;
+    RangeSet ranges;  ///< In whose open terms it votes.
+    RangeSet lacking_keys;
+    RangeSet lacking_answers;
+    ByRange<TermNumber> complete{};
+    std::uint64_t ledger = 0;     ///< Whose terms those are.
     std::vector<NodeId> awaited;  ///< Whose logs it has yet to read.
-    std::uint64_t merged_updates = 0;
+    std::uint64_t copied_records = 0;
+    /// The keys of its ranges that have an open attempt, by the owner's run. Under 0 are those known as lost.
+    std::map<std::uint64_t, size_t> open_keys;
   };
 
-  /// `run` is random, and new for each Voter.
-  Voter(NodeId self, std::uint64_t run, Layout layout, Disk& disk, Duration retention);
+  /// `seed` is random, and new for each Voter.
+  Voter(NodeId self, std::uint64_t seed, storage::Store& store, Settings settings);
   Voter(const Voter&) = delete;
   Voter& operator=(const Voter&) = delete;
 
-  /// All inputs share one commit. `now` is read after they arrived.
-  Output step(const std::vector<Input>& inputs, Instant now);
-  /// Optional, after the last step: the next start then has nothing to replay.
-  void close(Instant now);
+  /// All inputs share one commit. `now` is read after they arrived. Rosters are among them, in their turn.
+  Letters step(const Letters& inputs, Instant now);
+  [[nodiscard]] Instant next_step() const { return next_step_; }
+  void set_retention(Duration retention) { settings_.retention = retention; }
   [[nodiscard]] Status status() const;
 
  private:
-  void open_book(Instant now);
-  void parse_each(const std::vector<Input>& inputs, const std::function<void(NodeId, ToVoter&)>& use);
-  void work(const std::vector<Input>& inputs, Output& output, Instant now);
-  void apply(const google::protobuf::RepeatedPtrField<Update>& updates);
-  Reply answer_batch(const Batch& batch);
-  void cast_vote(const Ask& ask, bool same_layout, Vote& vote);
+  /// What lasts while the disk works. One that failed may come back with less, so each opening is a new run.
+  struct Run {
+    Run(Member self, storage::Store& store, const Settings& settings, Instant now);
 
-  void handle_gossip(NodeId from, const Gossip& gossip, Output& output, Instant now);
-  Gossip& add_gossip(NodeId to, Output& output) const;
-  void send_pulls(Output& output, Instant now);
-  void pull_again(NodeId source);
-  void fill_page(NodeId reader, const Pull& pull, Page& page);
-  void save_marks(Instant now);
-
-  struct HeardMark {
-    Instant at;
-    NodeId from;
-    Mark mark;
+    Member self;
+    Book book;
+    Follower follower;
+    LogServer server;
   };
 
-  NodeId self_;
-  std::uint64_t run_;
-  Layout layout_;
-  Disk& disk_;
-  Duration retention_;
+  Letters work(const Letters& inputs, Instant now);
+  Letters abstain(const Letters& inputs);
+  void handle(NodeId from, const Envelope& envelope, Letters& outputs, Instant now);
+  void take_roster(std::string_view body);
+  void for_each_item(std::string_view items, const std::function<void(Item&)>& use);
+  std::string answer_batch(std::string_view batch);
+  void cast_vote(const Item& ask, std::string& reply);
+  Vote::Kind decide(const Item& ask, const Attempts& rivals, bool is_over);
+  SurveyReply answer_survey(const Survey& survey);
 
-  std::optional<Book> book_;  ///< Absent while the disk is failing.
-  /// The logs are read twice: in a hurry for the claims, which voting waits for, and then gently for the
-  /// answers.
-  std::optional<Recovery> recovery_;
-  std::optional<Recovery> answer_recovery_;
+  NodeId self_;
+  Random runs_;
+  storage::Store& store_;
+  Settings settings_;
+  std::uint64_t roster_version_ = 0;
+  Layout layout_;
+
+  std::optional<Run> run_;
   Instant next_open_;
+  Instant next_step_;
   std::string disk_error_;
   bool full_ = false;
-
-  /// Kept, so that their memory is used again.
-  Update claim_;
-  std::vector<char> parsing_space_;
-
-  std::map<NodeId, std::uint64_t> view_;
-  std::deque<HeardMark> heard_marks_;
-  Instant next_announcement_;
-  std::uint64_t merged_updates_ = 0;
+  std::uint64_t copied_records_ = 0;
+  Attempts rivals_;  ///< Kept so that its memory is used again.
 };
 
 }  // namespace seawall::ledger

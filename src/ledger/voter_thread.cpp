@@ -4,25 +4,29 @@
 #include <spdlog/spdlog.h>
 
 #include "base/cadence.hpp"
-#include "ledger/wire.hpp"
+#include "ledger/old_store.hpp"
+#include "ledger/storage/rocks_store.hpp"
 
 namespace seawall::ledger {
 
 constexpr Duration kCommitPeriod = 2ms;
+constexpr Duration kStatusPeriod = 200ms;
 constexpr Duration kStall = 3s;
 
-VoterThread::VoterThread(NodeId self, Layout layout, const Path& directory, Duration retention,
+VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, Duration retention,
                          std::function<void(Letters)> send)
-    : disk_(directory, layout.seat_count() > 1, retention),
-      voter_(self, secret_number(), std::move(layout), disk_, retention),
+    : store_(std::make_unique<storage::RocksStore>(directory / "store", has_copies, retention)),
+      voter_(self, secret_number(), *store_,
+             {.retention = retention, .on_open = std::bind_front(import_old_store, directory, has_copies)}),
       send_(std::move(send)),
+      retention_(retention),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void VoterThread::deliver(NodeId from, ByteView message) {
-  std::string copy(as_text(message));
+void VoterThread::deliver(NodeId from, std::string_view message) {
+  Letter letter{from, std::string(message)};
   {
     const std::lock_guard lock(mutex_);
-    inbox_.emplace_back(from, std::move(copy));
+    inbox_.push_back(std::move(letter));
   }
   arrived_.notify_one();
 }
@@ -30,8 +34,8 @@ void VoterThread::deliver(NodeId from, ByteView message) {
 VoterThread::Status VoterThread::status() const {
   const std::lock_guard lock(mutex_);
   Status status = status_;
-  if (Clock::now() - published_ > kStall) {
-    status.voting = false;
+  if (!status.is_opening && Clock::now() - published_ > kStall) {
+    status.run = 0;
     status.disk_error = "it has not finished a read or a write for seconds";
   }
   return status;
@@ -39,40 +43,31 @@ VoterThread::Status VoterThread::status() const {
 
 void VoterThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "ledger");
-  std::vector<Voter::Input> arrivals;
-  Instant next_status;
+  Letters arrivals;
   Cadence commits(kCommitPeriod);
   while (!stop.stop_requested() || !arrivals.empty()) {
-    const Voter::Output output = voter_.step(std::exchange(arrivals, {}), Clock::now());
-
-    Letters letters;
-    for (const auto& [to, reply] : output.replies) letters.emplace_back(to, wrap(Kind::reply, reply));
-    for (const auto& [to, gossip] : output.gossip) letters.emplace_back(to, wrap(Kind::to_voter, gossip));
+    voter_.set_retention(retention_);
+    Letters letters = voter_.step(std::exchange(arrivals, {}), Clock::now());
     if (!letters.empty()) send_(std::move(letters));
-    if (!status_.voting || Clock::now() >= next_status) {
-      publish_status();
-      next_status = Clock::now() + kVoterTick / 2;
-    }
+    if (Clock::now() >= published_ + kStatusPeriod) publish_status();
 
     std::this_thread::sleep_until(commits.next());
     std::unique_lock lock(mutex_);
-    arrived_.wait_for(lock, stop, kVoterTick, [this] { return !inbox_.empty(); });
+    arrived_.wait_until(lock, stop, voter_.next_step(), [this] { return !inbox_.empty(); });
     arrivals.swap(inbox_);
     commits.beat(Clock::now());
   }
-  voter_.close(Clock::now());
 }
 
 void VoterThread::publish_status() {
-  const Status status{voter_.status(), disk_.size_bytes()};
+  const Status status{voter_.status(), store_->size_bytes(), false};
   if (!status.disk_error.empty() && status_.disk_error.empty()) {
     spdlog::error("the ledger's disk failed, and will be tried again every second: {}", status.disk_error);
   }
   if (status.full && !status_.full)
     spdlog::error("the ledger's disk is nearly full, so it takes no new keys");
-  if (status.voting && !status_.voting) {
-    spdlog::info("the ledger is voting, having merged {} updates", status.merged_updates);
-  }
+  if (status.lacking_keys.none() && status_.lacking_keys.any())
+    spdlog::info("the ledger has every key of its {} ranges", status.ranges.count());
   const std::lock_guard lock(mutex_);
   status_ = status;
   published_ = Clock::now();

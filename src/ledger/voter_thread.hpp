@@ -6,40 +6,40 @@
 #include <mutex>
 #include <thread>
 
-#include "ledger/rocks_disk.hpp"
+#include "base/files.hpp"
 #include "ledger/voter.hpp"
 
 namespace seawall::ledger {
 
 class VoterThread {
  public:
-  using Letters = std::vector<std::pair<NodeId, std::string>>;
-
   struct Status : Voter::Status {
     std::uint64_t size_bytes = 0;
+    bool is_opening = true;  ///< Its first step may take long.
   };
 
-  /// `send` is called on the thread, with wrapped messages.
-  VoterThread(NodeId self, Layout layout, const Path& directory, Duration retention,
+  /// `send` is called on the thread. `has_copies` says that other voters could refill a damaged store.
+  VoterThread(NodeId self, const Path& directory, bool has_copies, Duration retention,
               std::function<void(Letters)> send);
 
-  /// Takes a serialised ToVoter.
-  void deliver(NodeId from, ByteView message);
+  void deliver(NodeId from, std::string_view message);
+  void set_retention(Duration retention) { retention_ = retention; }
   [[nodiscard]] Status status() const;
 
  private:
   void run(const std::stop_token& stop);
   void publish_status();
 
-  RocksDisk disk_;
+  std::unique_ptr<storage::Store> store_;
   Voter voter_;
   std::function<void(Letters)> send_;
+  std::atomic<Duration> retention_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any arrived_;
-  std::vector<Voter::Input> inbox_;  ///< Bounded by the owners' outboxes.
+  Letters inbox_;  ///< Bounded by the owners' outboxes, and by the rate of its own pulls.
   Status status_;
-  Instant published_ = Clock::now();
+  Instant published_;
   std::jthread thread_;
 };
 

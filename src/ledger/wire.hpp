@@ -1,21 +1,27 @@
-// A ledger message is a format byte, a kind byte and a protocol buffer. The kind lets the loop hand a voter's
-// messages to its thread without parsing them.
+// A ledger message is a format byte, a kind byte and a body. What is sent for every key is plain structs,
+// which cost no allocation:
+//
+//   batch   BatchHead, then attempts: updates first, then asks
+//   reply   ReplyHead, then for each ask a Vote and its rivals
+//
+// An attempt is followed by its blob. The other bodies are protocol buffers.
 #pragma once
 
-#include <optional>
-#include <string>
+#include <bit>
+#include <cstring>
 
-#include "base/bytes.hpp"
+#include "ledger/attempt.hpp"
 
 namespace seawall::ledger {
 
-constexpr std::uint8_t kWireFormat = 1;
+static_assert(std::endian::native == std::endian::little);
+constexpr std::uint8_t kWireFormat = 2;
 
-enum class Kind : std::uint8_t { to_voter, reply, roster, health, inquiry };
+enum class Kind : std::uint8_t { batch, reply, roster, health, inquiry, pull, page, survey, survey_reply };
 
 struct Envelope {
   Kind kind;
-  ByteView body;
+  std::string_view body;
 };
 
 inline std::string header_for(Kind kind) {
@@ -28,9 +34,76 @@ std::string wrap(Kind kind, const auto& message) {
   return bytes;
 }
 
-inline std::optional<Envelope> unwrap(ByteView bytes) {
+inline std::optional<Envelope> unwrap(std::string_view bytes) {
   if (bytes.size() < 2 || bytes[0] != kWireFormat) return std::nullopt;
-  return Envelope{static_cast<Kind>(bytes[1]), bytes.subspan(2)};
+  return Envelope{static_cast<Kind>(bytes[1]), bytes.substr(2)};
+}
+
+template <class Message>
+std::optional<Message> parse(std::string_view body) {
+  Message message;
+  if (!message.ParseFromArray(body.data(), static_cast<int>(body.size()))) return std::nullopt;
+  return message;
+}
+
+struct BatchHead {
+  std::uint64_t id = 0;
+  std::uint64_t owner_run = 0;
+};
+
+struct ReplyHead {
+  BatchHead batch;  ///< A slow voter may answer when the owner has restarted and uses the same numbers.
+  std::uint64_t voter_run = 0;  ///< 0 if its disk has failed, so that it stored nothing.
+};
+
+struct Vote {
+  enum class Kind : std::uint32_t { abstain, yes, no };
+
+  std::uint64_t number = 0;
+  TermNumber term;      ///< In which it was asked. A voter that is in another abstains.
+  TermNumber complete;  ///< The voter has every claim that won before this term.
+  Kind kind = Kind::abstain;
+  std::uint32_t rivals = 0;  ///< The key's other attempts. The leading one brings its answer.
+};
+
+template <class Struct>
+void put(std::string& out, const Struct& value) {
+  static_assert(std::has_unique_object_representations_v<Struct>);
+  out.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+/// Removes it from the front of `in`, if it is all there.
+template <class Struct>
+std::optional<Struct> take(std::string_view& in) {
+  if (in.size() < sizeof(Struct)) return std::nullopt;
+  Struct value;
+  std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);
+  in.remove_prefix(sizeof value);
+  return value;
+}
+
+struct Item {
+  Attempt attempt;
+  std::string_view blob;
+};
+
+inline void put_item(std::string& out, Attempt attempt, std::string_view blob = {}) {
+  attempt.blob = blob.size();
+  put(out, attempt);
+  out.append(blob);
+}
+
+/// Nothing at the end, or at one that is malformed.
+inline std::optional<Item> take_item(std::string_view& in) {
+  constexpr size_t kMaxBlobBytes = size_t{2} << 20;
+  const auto attempt = take<Attempt>(in);
+  if (!attempt || attempt->blob > std::min(in.size(), kMaxBlobBytes) || attempt->state > State::freed ||
+      attempt->request > Request::look || attempt->binding_size > attempt->binding_bytes.size() ||
+      attempt->time_s < 0)
+    return std::nullopt;
+  const Item item{*attempt, in.substr(0, attempt->blob)};
+  in.remove_prefix(item.blob.size());
+  return item;
 }
 
 }  // namespace seawall::ledger

@@ -1,2 +1,2 @@
-seawall_tests(cli_tests SYSTEM http)
+seawall_tests(cli_tests SYSTEM cli)
 add_dependencies(cli_tests seawall)

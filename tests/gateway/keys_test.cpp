@@ -9,6 +9,7 @@ using testing::HasSubstr;
 
 const std::string kKey = "Idempotency-Key: order-1001\r\n";
 const std::string kToken = "Authorization: Bearer t1\r\n";
+const std::string kKeyAndToken = kKey + kToken;
 
 std::string post(std::string_view fields, std::string_view body = "5 EUR", std::string_view host = "a") {
   return fmt::format("POST /charge HTTP/1.1\r\nHost: {}\r\n{}Content-Length: {}\r\n\r\n{}", host, fields,
@@ -39,11 +40,12 @@ class Keys : public Origins {
   }
 
   /// Each of its connections goes to the next origin.
-  std::string curl(std::vector<std::string> arguments) {
-    arguments.insert(arguments.begin(), {"curl", "-q", "--silent", "--noproxy", "*", "--max-time", "30",
-                                         "--data", "5 EUR", "--header", "Idempotency-Key: k"});
-    arguments.push_back(fmt::format("http://{}/charge", front_door.endpoint().to_string()));
-    return run_client({arguments}, [this] { return static_cast<int>(connections % 3); }).output;
+  std::string curl(const std::vector<std::string>& options) {
+    Command command{{"curl", "-q", "--silent", "--noproxy", "*", "--max-time", "30", "--data", "5 EUR",
+                     "--header", "Idempotency-Key: k",
+                     fmt::format("http://{}/charge", front_door.endpoint().to_string())}};
+    command.arguments.insert(command.arguments.end(), options.begin(), options.end());
+    return run_client(command, [this] { return static_cast<int>(connections % 3); }).output;
   }
 
   http::Response resolve(http::Json body) {
@@ -51,7 +53,8 @@ class Keys : public Origins {
     std::optional<http::Response> result;
     http::Request request{.method = "POST", .path = "/v1/ledger/resolve", .body = body.dump()};
     request.may_write = true;
-    nodes.back()->api().dispatch(request, [&](http::Response response) { result = std::move(response); });
+    gateways.back()->node.api().dispatch(request,
+                                         [&](http::Response response) { result = std::move(response); });
     EXPECT_TRUE(run_until(nodes, [&] { return result.has_value(); }));
     return result.value();
   }
@@ -73,7 +76,7 @@ TEST_F(Keys, AnAnswerGoesOnlyToARepeatWithTheSameFields) {
 
 TEST_F(Keys, AStrangerIsNotToldThatItsRequestWasCarriedOut) {
   start();
-  ASSERT_EQ(ask(0, post(kKey + kToken)), "answered");
+  ASSERT_EQ(ask(0, post(kKeyAndToken)), "answered");
   const Answer refusal = fetch(1, post(kKey + "Authorization: Bearer t2\r\n")).value();
   EXPECT_EQ(refusal.head.status, 409);
   EXPECT_THAT(refusal.body, testing::AllOf(HasSubstr("was not carried out"), HasSubstr("account_header")));
@@ -81,7 +84,7 @@ TEST_F(Keys, AStrangerIsNotToldThatItsRequestWasCarriedOut) {
 
 TEST_F(Keys, ARepeatMayDifferInTracingFramingOrderAndAddress) {
   start_with("varying_headers = ['X-Try']\n");
-  ASSERT_EQ(ask(0, post(kKey + kToken + "Accept: */*\r\ntraceparent: 1\r\nDate: Mon\r\nX-Try: 1\r\n")),
+  ASSERT_EQ(ask(0, post(kKeyAndToken + "Accept: */*\r\ntraceparent: 1\r\nDate: Mon\r\nX-Try: 1\r\n")),
             "answered");
   const std::string repeat = chunked_post(
       "accept: */*\r\nX-B3-SpanId: 2\r\nX-Try: 2\r\nIdempotency-Key: \"order-1001\"\r\n" + kToken, "5 EUR");
@@ -100,11 +103,11 @@ TEST_F(Keys, TheHostIsPartOfTheRequest) {
 TEST_F(Keys, EachAccountHasItsOwn) {
   start_with("account_header = ['Platform', 'Shop']\n");
   for (const std::string account : {"Platform: A\r\n", "Shop: A\r\n", "Shop: B\r\nPlatform: A\r\n"}) {
-    EXPECT_EQ(ask(0, post(kKey + kToken + account)), "answered") << account;
-    EXPECT_EQ(ask(1, post(kKey + kToken + account)), "replayed") << account;
+    EXPECT_EQ(ask(0, post(kKeyAndToken + account)), "answered") << account;
+    EXPECT_EQ(ask(1, post(kKeyAndToken + account)), "replayed") << account;
     EXPECT_EQ(ask(1, post(kKey + account)), "key_answer_withheld") << account;
   }
-  ASSERT_EQ(ask(0, post(kKey + kToken)), "answered");
+  ASSERT_EQ(ask(0, post(kKeyAndToken)), "answered");
   EXPECT_EQ(ask(0, post(kKey)), "key_in_use");
 }
 
@@ -357,11 +360,11 @@ TEST_F(Keys, ThoseOfTheFirstReleaseStopARepeatAndReplayNothing) {
   std::filesystem::rename(folders.state / "ledger.key", folders.config / "ledger.key");
   start_gateways(1);
 
-  EXPECT_EQ(ask(0, post(kKey + kToken + "Stripe-Account: A\r\n")), "key_in_use");
-  EXPECT_EQ(ask(0, post(kKey + kToken + "Stripe-Account: B\r\n")), "key_in_use");
-  EXPECT_EQ(ask(0, post(kKey + kToken)), "key_in_use");
-  EXPECT_EQ(ask(0, post(kKey + kToken + "Stripe-Account: A\r\n", "6 EUR")), "key_mismatch");
-  EXPECT_EQ(ask(0, post(kKey + kToken + "Merchant: m1\r\n")), "key_answer_withheld");
+  EXPECT_EQ(ask(0, post(kKeyAndToken + "Stripe-Account: A\r\n")), "key_in_use");
+  EXPECT_EQ(ask(0, post(kKeyAndToken + "Stripe-Account: B\r\n")), "key_in_use");
+  EXPECT_EQ(ask(0, post(kKeyAndToken)), "key_in_use");
+  EXPECT_EQ(ask(0, post(kKeyAndToken + "Stripe-Account: A\r\n", "6 EUR")), "key_mismatch");
+  EXPECT_EQ(ask(0, post(kKeyAndToken + "Merchant: m1\r\n")), "key_answer_withheld");
   EXPECT_EQ(ask(0, post(key("lost") + kToken)), "key_outcome_lost");
   EXPECT_EQ(ask(0, post(key("declined") + kToken)), "key_in_use");  // it got 429
   EXPECT_EQ(runs(), 0);

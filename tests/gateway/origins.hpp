@@ -13,6 +13,7 @@
 #include "base/process.hpp"
 #include "gateway/front.hpp"
 #include "proxy/keys/stored_answer.hpp"
+#include "tests/ledger/lone_controller.hpp"
 #include "tests/proxy_support/peers.hpp"
 #include "tests/support/loopback_mesh.hpp"
 #include "tests/support/paths.hpp"
@@ -65,6 +66,7 @@ class Origins : public testing::Test {
       gateways.push_back(std::make_unique<Gateway>(mesh->directories(fmt::format("gateway-{}", i))));
       nodes.push_back(&gateways.back()->node);
     }
+    nodes.push_back(&controller.emplace(mesh->directories("controller-0")).node);
     ASSERT_TRUE(run_until(nodes, [&] {
       return std::ranges::all_of(
           gateways, [](const auto& one) { return one->ledger.available() && one->room.wanted > 0; });
@@ -126,6 +128,7 @@ class Origins : public testing::Test {
   Listener front_door;
   Application application;
   std::optional<LoopbackMesh> mesh;
+  std::optional<ledger::LoneController> controller;
   std::vector<std::unique_ptr<Gateway>> gateways;
   std::vector<node::Node*> nodes;
   std::uint64_t connections = 0;

@@ -1,96 +1,103 @@
-// The index lags the log, and a Book must hide that.
 #include "ledger/book.hpp"
 
 #include <gtest/gtest.h>
 
-#include "base/random.hpp"
-#include "tests/ledger/fake_disk.hpp"
+#include "tests/ledger/fake_store.hpp"
+#include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {
 namespace {
 
-class LaggingIndex : public testing::Test {
+class BookTest : public testing::Test {
  protected:
-  LaggingIndex() { restart(); }
+  BookTest() { restart(); }
 
-  void restart() { book.emplace(disk, 1, 1h, now); }
-
-  static Key key(std::uint64_t number) {
-    Random random(number);
-    return std::bit_cast<Key>(std::array{random(), random()});
+  void restart() { book.emplace(store, ++runs, 1h, now); }
+  void apply(std::uint64_t key, State state, std::string_view blob = {}) {
+    book->apply({.key = key_number(key), .number = 1, .state = state}, blob, Via::owner);
+  }
+  void pass(Duration span) {
+    book->set_time(now += span);
+    if (book->head_is_due()) book->rewrite_open_keys({});
+    book->commit();
   }
 
-  static Update update(std::uint64_t key_number, std::uint64_t attempt, State state) {
-    Update update;
-    update.set_key(std::string(as_text(key(key_number))));
-    update.mutable_attempt()->set_number(attempt);
-    update.mutable_attempt()->set_state(state);
-    if (state == ANSWERED) update.set_answer(std::string(key_number * 100, 'a'));
-    return update;
-  }
-
-  /// Every 10 ms a key is claimed, and it is answered 100 ms later.
-  void run_keys(std::uint64_t count) {
-    for (std::uint64_t number = 0; number < count + 10; ++number) {
-      if (number < count) book->apply(key(number), update(number, 1, CLAIMED));
-      if (number >= 10) book->apply(key(number - 10), update(number - 10, 1, DONE));
-      book->commit(now += 10ms);
-    }
-  }
-
-  FakeDisk disk;
+  FakeStore store;
   Instant now{1h};
+  std::uint64_t runs = 0;
   std::optional<Book> book;
 };
 
-TEST_F(LaggingIndex, ACrashChangesNoRecordAndLosesNoAnswer) {
+TEST_F(BookTest, ARestartFindsExactlyTheKeysThatAreOpen) {
   constexpr std::uint64_t kKeys = 400;
   Random random(1);
   for (int crash = 0; crash < 30; ++crash) {
-    for (std::uint64_t commits = random() % 100; commits > 0; --commits) {
-      for (int i = 0; i < 5; ++i) {
-        const std::uint64_t number = random() % kKeys;
-        const std::uint64_t attempt = random() % 8;
-        book->apply(key(number), update(number, attempt, static_cast<State>(random() % State_ARRAYSIZE)));
-      }
-      book->commit(now += random() % 160 * 1ms);
+    for (std::uint64_t commits = random.below(100); commits > 0; --commits) {
+      const Attempt attempt{.key = key_number(random.below(kKeys)),
+                            .number = random.below(3),
+                            .state = static_cast<State>(random.below(7))};
+      book->apply(attempt, "blob", Via::owner);
+      pass(random.below(900) * 1ms);
     }
-    std::vector<std::string> before(kKeys);
-    for (std::uint64_t number = 0; number < kKeys; ++number)
-      before[number] = book->record(key(number)).SerializeAsString();
-
     restart();
-    for (std::uint64_t number = 0; number < kKeys; ++number) {
-      const Record record = book->record(key(number));
-      ASSERT_EQ(record.SerializeAsString(), before[number]) << "crash " << crash << ", key " << number;
-      for (const Attempt& attempt : record.attempts()) {
-        if (attempt.state() != ANSWERED) continue;
-        ASSERT_EQ(book->answer(key(number), attempt).size(), number * 100);
-      }
+    for (std::uint64_t key = 0; key < kKeys; ++key) {
+      const Attempt* leading = leading_attempt(book->attempts(key_number(key)));
+      const bool is_open = leading != nullptr && leading->is_open();
+      ASSERT_EQ(book->open_keys().contains(key_number(key)), is_open) << "crash " << crash << ", key " << key;
+      if (is_open) ASSERT_EQ(book->blob(*leading), "blob");
     }
   }
 }
 
-TEST_F(LaggingIndex, MostKeysAreWrittenOnceAndLittleIsLeftToReplay) {
-  run_keys(1000);
-  EXPECT_LE(book->head().unindexed_entries(), 401);
-  book->commit_whole_index(now);
-  disk.finish_sync();
-  size_t writes = 0;
-  for (const auto& commit : disk.image()) writes += commit->records.size();
-  EXPECT_LT(writes, 1050);
+TEST_F(BookTest, AnOldOpenKeyDoesNotMakeARestartReadTheWholeLog) {
+  apply(0, State::claimed, "note");
+  for (std::uint64_t key = 1; key < 1000; ++key) {
+    apply(key, State::done);
+    pass(1s);
+  }
+  store.records_read = 0;
+  restart();
+  EXPECT_EQ(book->open_keys().size(), 1);
+  EXPECT_LT(store.records_read, 20);
 }
 
-TEST_F(LaggingIndex, TheFirstFormatIsClaimedOnlyWhenTheIndexIsWhole) {
-  run_keys(200);
-  EXPECT_EQ(book->head().format(), 2);
-  book->commit_whole_index(now);
-  EXPECT_EQ(book->head().format(), 1);
-  for (std::uint64_t number = 0; number < 200; ++number) {
-    Record record;
-    ASSERT_TRUE(record.ParseFromString(disk.read_record(key(number)).value()));
-    EXPECT_EQ(record.attempts(0).state(), DONE);
+TEST_F(BookTest, AnOpenKeyExpiresThoughItIsWrittenAgain) {
+  apply(0, State::lost, "note");
+  for (int step = 0; step < 360; ++step) pass(10s);
+  EXPECT_EQ(book->blob(book->attempts(key_number(0)).at(0)), "note");
+  pass(10s);
+  EXPECT_TRUE(book->attempts(key_number(0)).empty());
+  EXPECT_TRUE(book->open_keys().empty());
+}
+
+TEST_F(BookTest, ACopyKeepsItsAge) {
+  book->apply({.key = key_number(0), .time_s = 3000, .state = State::done}, "", Via::log);
+  pass(600s);
+  EXPECT_EQ(book->for_sending(book->attempts(key_number(0)).at(0))->time_s, 3599);
+  pass(2s);
+  EXPECT_TRUE(book->attempts(key_number(0)).empty());
+}
+
+TEST_F(BookTest, AKeyThatIsRetriedWithoutEndStaysSmall) {
+  for (std::uint64_t number = 0; number < 1000; ++number) {
+    for (const State state : {State::claimed, State::released})
+      book->apply({.number = number, .state = state}, "", Via::owner);
   }
+  EXPECT_LT(book->attempts({}).size(), storage::kMaxGroup + 1);
+  EXPECT_LT(store.end(), 20'000);
+}
+
+TEST_F(BookTest, AMarkInALostPartOfTheLogGoesBackToWhereThatBegan) {
+  apply(0, State::done);
+  pass(1s);
+  store.finish_sync();
+  apply(1, State::done);
+  pass(1s);
+  const Mark mark = book->end();
+  store.crash();
+  restart();
+  apply(2, State::done);
+  EXPECT_EQ(book->position_after(mark, {}), 1);
 }
 
 }  // namespace

@@ -4,9 +4,9 @@
 
 #include <thread>
 
-#include "base/random.hpp"
 #include "ledger/book.hpp"
-#include "ledger/rocks_disk.hpp"
+#include "ledger/storage/rocks_store.hpp"
+#include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -26,20 +26,17 @@ class DiskUse : public testing::Test {
 
   void run_round(std::uint64_t new_keys) {
     for (const std::uint64_t end = keys_ + new_keys; keys_ < end; ++keys_) {
-      Update update;
-      update.set_key(std::string(as_text(key(keys_))));
-      update.mutable_attempt()->set_state(ANSWERED);
-      update.set_answer(answer(keys_));
-      book_->apply(key(keys_), update);
+      book_->apply({.key = key_number(keys_), .state = State::answered}, answer(keys_), Via::owner);
     }
-    book_->commit(now_ += kRound);
+    book_->set_time(now_ += kRound);
+    book_->commit();
   }
 
   void expect_all_within_retention_kept() {
     for (std::uint64_t number = keys_ - kRoundsKept * kKeysEachRound; number < keys_; ++number) {
-      const Record record = book_->record(key(number));
-      ASSERT_EQ(record.attempts_size(), 1) << number;
-      ASSERT_EQ(book_->answer(key(number), record.attempts(0)), answer(number));
+      const Attempts attempts = book_->attempts(key_number(number));
+      ASSERT_EQ(attempts.size(), 1) << number;
+      ASSERT_EQ(book_->blob(attempts[0]), answer(number));
     }
   }
 
@@ -63,14 +60,10 @@ class DiskUse : public testing::Test {
   }
 
  private:
-  static Key key(std::uint64_t number) {
-    Random random(number);
-    return std::bit_cast<Key>(std::array{random(), random()});
-  }
   static std::string answer(std::uint64_t number) { return fmt::format("{:{}}", number, kAnswerBytes); }
 
   TempDirectory folder_;
-  RocksDisk disk_{folder_.path(), false, kRetention};
+  storage::RocksStore disk_{folder_.path(), false, kRetention};
   std::optional<Book> book_;
   Instant now_{1h};
   std::uint64_t keys_ = 0;

@@ -3,9 +3,9 @@
 
 #include <gmock/gmock.h>
 
-#include "ledger/controller_end.hpp"
 #include "ledger/keyring.hpp"
 #include "ledger/roster.hpp"
+#include "tests/ledger/lone_controller.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
 namespace seawall::ledger {
@@ -13,31 +13,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The store of a controller that always leads.
-class LoneStore : public store::Store {
- public:
-  void on_leadership(std::function<void(std::optional<store::Term>)> /*handler*/) override {}
-  [[nodiscard]] std::optional<store::Term> term() const override { return store::Term{1}; }
-  [[nodiscard]] std::optional<NodeId> leader() const override { return std::nullopt; }
-  void read(const std::string& /*prefix*/,
-            std::function<void(std::optional<std::vector<store::Entry>>)> done) override {
-    done(entries_);
-  }
-  void write(store::Term /*term*/, store::Write write, std::function<void(bool)> done) override {
-    entries_ = write.puts;
-    done(true);
-  }
-
- private:
-  std::vector<store::Entry> entries_;
-};
-
 class Mesh {
  public:
-  Mesh(int origins, int gateways_each)
-      : profiles_({.sites = 1, .origins = origins, .gateways_per_origin = gateways_each}),
-        controller(config::Role::controller, profiles_.directories("controller-0")),
-        controller_end_(controller, store_),
+  Mesh(int origins, int gateways_each, const std::string& extra_toml = "")
+      : profiles_(
+            {.sites = 1, .origins = origins, .gateways_per_origin = gateways_each, .extra_toml = extra_toml}),
+        controller_(profiles_.directories("controller-0")),
         gateways_(origins * gateways_each) {
     for (size_t i = 0; i < gateways_.size(); ++i) start(i);
     await_voters();
@@ -132,6 +113,19 @@ class Mesh {
     reload(controller);
   }
 
+  /// Until every range has just one term, of so many voters in all.
+  void await_rest(int voters) {
+    await_overview([=](const http::Json& ledger) {
+      const auto votes = [](const http::Json& voter) { return voter["voting"] == true; };
+      return ledger["moving_ranges"] == 0 && std::ranges::count_if(ledger["voters"], votes) == voters;
+    });
+  }
+
+  http::Json lost(size_t index) {
+    return http::Json::parse(call(gateway(index), {.method = "GET", .path = "/v1/ledger/lost"}).body)
+        .at("lost");
+  }
+
   /// Asks once a turn, since await() cannot be nested.
   void await_overview(const std::function<bool(const http::Json&)>& done) {
     for (const Instant limit = Clock::now() + 60s; !done(overview());) {
@@ -161,14 +155,11 @@ class Mesh {
 
   test::LoopbackMesh profiles_;
   TempDirectory memory_{"/dev/shm"};
-  LoneStore store_;
+  LoneController controller_;
+  std::vector<std::unique_ptr<Gateway>> gateways_;
 
  public:
-  node::Node controller;
-
- private:
-  ControllerEnd controller_end_;
-  std::vector<std::unique_ptr<Gateway>> gateways_;
+  node::Node& controller = controller_.node;
 };
 
 void carry_out(Mesh& mesh, size_t gateway, std::string_view key, std::string_view answer) {
@@ -208,8 +199,9 @@ TEST(Ledger, StatusSaysWhenAVoterCannotVote) {
   mesh.stop(2);
   mesh.stop(0);
   mesh.start(0);
-  mesh.await([&] { return mesh.gateway(0).status()["ledger"]["available"] == true; });
-  EXPECT_EQ(state(), "merging");
+  mesh.await([&] {
+    return state() == "no majority" && mesh.gateway(1).status()["ledger"]["state"] == "no majority";
+  });
 
   mesh.stop(0);
   fs::remove_all(mesh.disk(0));
@@ -228,16 +220,15 @@ TEST(Ledger, ARequestThatWasNotSentDoesNotUseUpItsKey) {
 TEST(Ledger, ARetryIsNotToldThatARefusedRequestIsRunning) {
   Mesh mesh(3, 1);
   const Keyring keyring = Keyring::load(mesh.directories(0).config / "ledger.key");
-  ToVoter message;
-  Update& update = *message.mutable_batch()->add_updates();
-  update.set_key(std::string(as_text(keyring.key_of(mesh.payment("k")))));
-  update.mutable_attempt()->set_owner_run(mesh.gateway(0).mesh().run().value);
-  update.mutable_attempt()->set_number(1000);
-  update.mutable_attempt()->set_binding(keyring.binding_of(mesh.payment("k")));
-  for (const size_t voter : {1, 2}) {
-    mesh.gateway(0).mesh().send_message(mesh.gateway(voter).self().id, mesh::Topic::ledger,
-                                        as_bytes(wrap(Kind::to_voter, message)));
-  }
+  Attempt attempt{.key = keyring.key_of(mesh.payment("k")),
+                  .owner_run = mesh.gateway(0).mesh().run().value,
+                  .number = 1'000'000};
+  attempt.set_binding(keyring.binding_of(mesh.payment("k")));
+  std::string batch = header_for(Kind::batch);
+  put(batch, BatchHead());
+  put_item(batch, attempt);
+  for (const size_t voter : {1, 2})
+    mesh.gateway(0).mesh().send_message(mesh.gateway(voter).self().id, mesh::Topic::ledger, as_bytes(batch));
   ASSERT_EQ(mesh.state_of("k"), "running");
   EXPECT_EQ(mesh.claim_once(0, mesh.payment("k")).verdict, Verdict::unavailable);
   EXPECT_EQ(mesh.claim_once(1, mesh.payment("k")).verdict, Verdict::unavailable);
@@ -277,7 +268,8 @@ TEST(Ledger, ItsDiskShowsNothingInTheClear) {
   Mesh mesh(1, 1);
   carry_out(mesh, 0, "a-telling-key", "a-telling-answer");
   mesh.stop(0);
-  for (const auto& file : fs::directory_iterator(mesh.disk(0))) {
+  for (const auto& file : fs::recursive_directory_iterator(mesh.disk(0))) {
+    if (file.is_directory()) continue;
     EXPECT_THAT(read_file(file.path()), testing::Not(testing::HasSubstr("a-telling"))) << file.path();
   }
   mesh.start(0);
@@ -290,7 +282,7 @@ TEST(Ledger, SurvivesLosingEveryDiskInTurn) {
   for (size_t i = 0; i < 3; ++i) {
     mesh.stop(i);
     if (i == 1) {
-      write_file(mesh.disk(i) / "CURRENT", "rubbish");
+      write_file(mesh.disk(i) / "store" / "CURRENT", "rubbish");
     } else {
       fs::remove_all(mesh.disk(i));
     }
@@ -379,14 +371,79 @@ TEST(Ledger, AnOriginThatIsDeletedIsRetiredByItself) {
   mesh.await_overview([](const http::Json& ledger) { return ledger["roster_version"] > 0; });
   carry_out(mesh, 2, "k", "receipt");
   mesh.delete_origin(2);
-  mesh.await_overview([](const http::Json& ledger) {
-    const auto votes = [](const http::Json& voter) { return voter["voting"] == true; };
-    return ledger["roster_version"] == 3 && std::ranges::all_of(ledger["voters"], votes);
-  });
+  mesh.await([&] { return mesh.controller.status()["ledger"]["voter"] == "voting"; });
+  mesh.await_rest(3);
   mesh.await_voters();
   mesh.stop(1);
   EXPECT_NE(mesh.claim(0, mesh.payment("k")).verdict, Verdict::proceed);
   EXPECT_EQ(mesh.claim(0, mesh.payment("new")).verdict, Verdict::proceed);
+}
+
+TEST(Ledger, AGatewayComesBackEmptyWhileAnOriginIsDown) {
+  Mesh mesh(3, 1);
+  carry_out(mesh, 0, "before", "receipt");
+  mesh.stop(2);
+  mesh.await_rest(2);
+  mesh.stop(1);
+  fs::remove_all(mesh.disk(1));
+  mesh.start(1);
+  carry_out(mesh, 1, "after", "second receipt");
+  EXPECT_NE(mesh.claim_once(1, mesh.payment("before")).verdict, Verdict::proceed);
+}
+
+TEST(Ledger, LostOutcomesAreListedAndResolvedInBulk) {
+  Mesh mesh(3, 1);
+  carry_out(mesh, 2, "answered", "receipt");
+  const Decision running = mesh.claim(0, mesh.payment("running"));
+  std::vector<Decision> in_flight;
+  for (const std::string key : {"ran", "never ran"}) {
+    KeyedRequest request = mesh.payment(key);
+    request.account = "shop";
+    in_flight.emplace_back(mesh.claim(2, request)).claim->mark_sent();
+  }
+  mesh.stop(2);
+  mesh.start(2);
+  mesh.await([&] { return mesh.gateway(0).status()["ledger"]["lost_outcomes"] == 2; });
+  mesh.await_voters();
+
+  std::map<std::string, std::string> ids;
+  for (const http::Json& lost : mesh.lost(0)) {
+    EXPECT_EQ(lost["origin"], "origin-2");
+    EXPECT_EQ(lost["account"], "shop");
+    EXPECT_THAT(lost.value("time", ""), testing::MatchesRegex("2...-..-..T..:..:..Z"));
+    ids[lost["key"]] = lost["id"];
+  }
+  ASSERT_THAT(ids, testing::ElementsAre(testing::Key("never ran"), testing::Key("ran")));
+  const auto resolve = [&](const std::string& outcome, const std::vector<std::string>& keys) {
+    return http::Json::parse(
+        mesh.post(mesh.gateway(1), "resolve-all", {{"outcome", outcome}, {"ids", keys}}).body);
+  };
+  EXPECT_EQ(resolve("done", {ids["ran"]})["resolved"], 1);
+  EXPECT_EQ(resolve("not-run", {ids["ran"], ids["never ran"]})["refused"].at(0)["id"], ids["ran"]);
+  EXPECT_EQ(mesh.lost(0).size(), 0);
+  mesh.await([&] { return mesh.gateway(0).status()["ledger"]["lost_outcomes"] == 0; });
+  KeyedRequest retry = mesh.payment("never ran");
+  retry.account = "shop";
+  EXPECT_EQ(mesh.claim(0, retry).verdict, Verdict::proceed);
+  retry.key = "ran";
+  EXPECT_EQ(mesh.claim(0, retry).verdict, Verdict::answer_withheld);
+}
+
+TEST(Ledger, AnApplicationThatKnowsItsKeysGetsTheRepeatOfALostRequest) {
+  Mesh mesh(3, 2, "[gateway.service.api]\nrepeat_lost = true\n");
+  mesh.claim(2, mesh.payment("k")).claim->mark_sent();
+  const Decision elsewhere = mesh.claim(0, mesh.payment("k"));
+  EXPECT_EQ(elsewhere.verdict, Verdict::run_elsewhere);
+  EXPECT_EQ(elsewhere.origin, "origin-1");
+
+  EXPECT_EQ(mesh.claim(3, mesh.payment("k")).verdict, Verdict::proceed);  // and it is not sent
+  EXPECT_EQ(mesh.claim(0, mesh.payment("k")).verdict, Verdict::run_elsewhere);
+  Decision repeat = mesh.claim(3, mesh.payment("k"));
+  EXPECT_EQ(mesh.claim_once(2, mesh.payment("k")).verdict, Verdict::running);
+  repeat.claim.value().mark_sent();
+  repeat.claim->complete("receipt");
+  EXPECT_EQ(mesh.claim(0, mesh.payment("k")).answer, "receipt");
+  EXPECT_EQ(mesh.lost(0).size(), 0);
 }
 
 TEST(Ledger, RetiringADeadOriginLetsARestartedVoterResume) {

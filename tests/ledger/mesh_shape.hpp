@@ -1,6 +1,8 @@
 #pragma once
 
-#include "ledger/layout.hpp"
+#include <bit>
+
+#include "base/random.hpp"
 #include "ledger/roster.hpp"
 
 namespace seawall::ledger {
@@ -19,11 +21,28 @@ inline config::MeshConfig mesh_of(int origins, int gateways_each, std::uint32_t 
   return mesh;
 }
 
-inline Layout layout_of(const config::MeshConfig& mesh, const std::set<std::string>& retired = {}) {
-  Roster roster = roster_of(mesh);
-  for (const std::string& origin : retired) find_origin(roster, origin)->set_retired(true);
-  note_leaving_controllers(roster_of(mesh), roster);
-  return Layout(roster);
+/// A roster in which every range has this history.
+inline Roster roster_with(const History& history) {
+  ByRange<History> histories;
+  histories.fill(history);
+  Roster roster;
+  roster.set_version(history.open().number.value);
+  roster.set_ledger(1);
+  set_histories(roster, histories);
+  return roster;
+}
+
+/// Node N's run is N + 1.
+inline Term term_of(std::uint32_t number, std::initializer_list<std::uint32_t> nodes, size_t quorum = 2) {
+  Term term{{number}, quorum};
+  for (const std::uint32_t node : nodes) term.members.push_back({{node}, node + 1});
+  return term;
+}
+
+/// Keys that are spread evenly.
+inline Key key_number(std::uint64_t number) {
+  Random random(number);
+  return std::bit_cast<Key>(std::array{random(), random()});
 }
 
 }  // namespace seawall::ledger

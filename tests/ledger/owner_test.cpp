@@ -3,92 +3,151 @@
 
 #include <gtest/gtest.h>
 
-#include "ledger/recovery.hpp"
 #include "ledger/verdict.hpp"
-#include "mesh/mesh.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {
 namespace {
 
+const History kThreeVoters{{2}, {term_of(2, {0, 1, 2})}};
+const Attempt kClaim{.request = Request::claim};
+
+size_t count_in(std::string_view batch, Request request) {
+  std::string_view items = unwrap(batch)->body;
+  take<BatchHead>(items);
+  size_t count = 0;
+  while (const auto item = take_item(items)) count += item->attempt.request == request ? 1 : 0;
+  return count;
+}
+
 class OneClaim : public testing::Test {
  protected:
   static constexpr std::uint64_t kRun = 77;
 
+  struct Says {
+    Vote::Kind kind = Vote::Kind::yes;
+    std::uint32_t term = 2;
+    std::uint32_t complete = 2;
+    bool has_restarted = false;
+    std::uint64_t owner_run = kRun;
+    std::optional<Attempt> rival;
+  };
+
   OneClaim() {
-    owner.claim({}, "", [this](const Finding& finding) { won = finding.won.has_value(); }, now);
+    set_history(kThreeVoters);
+    owner.claim(kClaim, "", [this](const Finding& found) { won = (finding = found).won.has_value(); }, now);
   }
 
-  /// `view` is the run that the voter knows of each of the three.
-  void say_yes(std::uint32_t voter, std::array<std::uint64_t, 3> view, std::uint64_t owner_run = kRun) {
-    Reply reply;
-    reply.set_owner_run(owner_run);
-    reply.add_votes()->set_number(1);
-    reply.mutable_votes(0)->set_kind(Vote::YES);
-    for (std::uint32_t node = 0; node < view.size(); ++node) {
-      VoterRun& known = *reply.add_view();
-      known.set_node(node);
-      known.set_run(view[node]);
-    }
+  void set_history(const History& history) { owner.set_layout(Layout(roster_with(history))); }
+
+  void vote(std::uint32_t voter, const Says& says) {
+    std::string reply;
+    put(reply, ReplyHead{{0, says.owner_run}, voter + (says.has_restarted ? 100 : 1)});
+    put(reply, Vote{1, {says.term}, {says.complete}, says.kind, says.rival ? 1U : 0U});
+    if (says.rival) put_item(reply, *says.rival);
     owner.handle_reply({voter}, reply, now);
+  }
+  void say_yes(std::uint32_t voter) { vote(voter, {}); }
+  void say_no(std::uint32_t voter, const Attempt& rival) {
+    vote(voter, {.kind = Vote::Kind::no, .rival = rival});
   }
 
   /// The third voter is dead, and the second has said yes to an attempt of that run.
   void split_vote_with(std::uint64_t rival_run) {
     third_is_up = false;
-    say_yes(0, {1, 1, 1});
-    Reply no;
-    no.set_owner_run(kRun);
-    Vote& vote = *no.add_votes();
-    vote.set_number(1);
-    vote.set_kind(Vote::NO);
-    vote.mutable_record()->add_attempts()->set_owner_run(rival_run);
-    owner.handle_reply({1}, no, now);
+    say_yes(0);
+    say_no(1, {.owner_run = rival_run});
   }
 
   Instant now{1h};
   bool third_is_up = true;
   Owner owner{kRun,
-              layout_of(mesh_of(3, 1)),
               {[this](NodeId id) { return id.value != 2 || third_is_up; }, [](NodeId, std::string_view) {}}};
   std::optional<bool> won;
+  Finding finding;
 };
 
 TEST_F(OneClaim, WinsOnTheSecondYesWithoutWaitingForTheThird) {
-  say_yes(0, {1, 1, 1});
-  say_yes(0, {1, 1, 1});
+  say_yes(0);
+  say_yes(0);
   EXPECT_FALSE(won.has_value());
-  say_yes(1, {1, 1, 1});
+  say_yes(1);
   EXPECT_EQ(won, true);
 }
 
-TEST_F(OneClaim, DoesNotCountAVoterThatHasRestartedSince) {
-  say_yes(0, {1, 1, 1});
-  say_yes(1, {2, 1, 1});
+TEST_F(OneClaim, DoesNotCountAVoterThatHasRestarted) {
+  say_yes(0);
+  vote(1, {.has_restarted = true});
   EXPECT_FALSE(won.has_value());
-  say_yes(0, {2, 1, 1});
+  say_yes(2);
   EXPECT_EQ(won, true);
 }
 
 TEST_F(OneClaim, DoesNotCountAVoteMeantForItsPreviousRun) {
-  say_yes(0, {1, 1, 1}, kRun - 1);
-  say_yes(1, {1, 1, 1});
+  vote(0, {.owner_run = kRun - 1});
+  say_yes(1);
   EXPECT_FALSE(won.has_value());
 }
 
+TEST_F(OneClaim, CountsOnlyVotesOfTheOpenTerm) {
+  say_yes(0);
+  set_history({{2}, {term_of(2, {0, 1, 2}), term_of(4, {0, 1, 3})}});
+  say_yes(0);
+  vote(1, {.term = 4});
+  EXPECT_FALSE(won.has_value());
+  vote(0, {.term = 4});
+  EXPECT_EQ(won, true);
+}
+
+TEST_F(OneClaim, NeedsVotersThatKnowThePastBesideANewOne) {
+  set_history({{2}, {term_of(2, {0, 1, 2}), term_of(4, {0, 1, 3})}});
+  vote(3, {.term = 4, .complete = 0});
+  vote(0, {.term = 4});
+  EXPECT_FALSE(won.has_value());
+  vote(2, {.term = 4});
+  ASSERT_EQ(won, true);
+  EXPECT_EQ(finding.won->winners, (Ticket::Voters{{0}, {3}}));
+}
+
+TEST_F(OneClaim, TakesOneCompleteVoterForThePast) {
+  set_history({{2}, {term_of(2, {0, 1, 2}), term_of(4, {0, 1, 3})}});
+  vote(3, {.term = 4, .complete = 0});
+  vote(0, {.term = 4, .complete = 4});
+  EXPECT_EQ(won, true);
+}
+
+TEST_F(OneClaim, TakesRestartedVotersForThePastOnlyInRunsThatOverlapped) {
+  Term open = term_of(4, {0, 1});
+  open.bystanders = {{{2}, 3}};
+  set_history({{2}, {{{2}, 2, {{{0}, 50}, {{1}, 51}, {{2}, 52}}}, open}});
+  vote(0, {.term = 4});
+  vote(2, {.term = 4, .has_restarted = true});
+  vote(1, {.term = 4});
+  EXPECT_FALSE(won.has_value());
+  vote(2, {.term = 4});
+  EXPECT_EQ(won, true);
+}
+
 TEST_F(OneClaim, WaitsForAReleaseThatItHasOvertaken) {
-  Reply no;
-  no.set_owner_run(kRun);
-  Vote& vote = *no.add_votes();
-  vote.set_number(1);
-  vote.set_kind(Vote::NO);
-  vote.mutable_record()->add_attempts()->set_state(CLAIMED);
-  for (const std::uint32_t voter : {0, 1, 2}) owner.handle_reply({voter}, no, now);
+  for (const std::uint32_t voter : {0, 1, 2}) say_no(voter, {});
   owner.tick(now += kOwnerTick);
   EXPECT_FALSE(won.has_value());
-  say_yes(0, {1, 1, 1});
-  say_yes(1, {1, 1, 1});
+  say_yes(0);
+  say_yes(1);
   EXPECT_EQ(won, true);
+}
+
+TEST_F(OneClaim, StopsExpectingAnAnswerThatNoVoterHas) {
+  now += 1s;
+  for (const std::uint32_t voter : {0, 1, 2}) say_no(voter, {.state = State::answered_elsewhere});
+  EXPECT_EQ(finding.rivals.at(0).state, State::done);
+}
+
+TEST_F(OneClaim, ExpectsAnAnswerThatASilentVoterMayHave) {
+  now += 1s;
+  third_is_up = false;
+  for (const std::uint32_t voter : {0, 1}) say_no(voter, {.state = State::answered_elsewhere});
+  EXPECT_EQ(finding.rivals.at(0).state, State::answered_elsewhere);
 }
 
 TEST_F(OneClaim, YieldsASplitVoteAtOnceToAHigherAttempt) {
@@ -100,7 +159,7 @@ TEST_F(OneClaim, OutlastsALowerAttemptInASplitVote) {
   split_vote_with(kRun - 1);
   owner.tick(now += 2s);
   EXPECT_FALSE(won.has_value());
-  say_yes(1, {1, 1, 1});
+  say_yes(1);
   EXPECT_EQ(won, true);
 }
 
@@ -111,65 +170,75 @@ TEST_F(OneClaim, GivesUpASplitVoteIfTheOtherNeverYields) {
 }
 
 TEST_F(OneClaim, DoesNotWinAfterItsWindow) {
-  say_yes(0, {1, 1, 1});
+  say_yes(0);
   now += kClaimWindow;
-  say_yes(1, {1, 1, 1});
+  say_yes(1);
   EXPECT_EQ(won, false);
 }
 
 TEST_F(OneClaim, WaitsForVotersThatAreFarAway) {
-  say_yes(0, {1, 1, 1});
+  say_yes(0);
   owner.tick(now += 4s);
-  say_yes(1, {1, 1, 1});
+  say_yes(1);
   EXPECT_EQ(won, true);
 }
 
 TEST_F(OneClaim, IsOpenUntilItIsSettled) {
-  say_yes(0, {1, 1, 1});
-  say_yes(1, {1, 1, 1});
+  say_yes(0);
+  say_yes(1);
   EXPECT_TRUE(owner.is_open(1));
-  Ticket ticket;
-  ticket.attempt.set_owner_run(kRun);
-  ticket.attempt.set_number(1);
-  owner.settle(ticket, RELEASED);
+  owner.settle(*finding.won, State::released);
   EXPECT_FALSE(owner.is_open(1));
 }
 
 TEST(Owner, SaysSoIfAPartitionStopsItsRelease) {
   bool cut_off = false;
-  Owner owner(1, layout_of(mesh_of(3, 1)),
-              {[&](NodeId id) { return id.value == 0 || !cut_off; }, [](NodeId, std::string_view) {}});
+  Owner owner(1, {[&](NodeId id) { return id.value == 0 || !cut_off; }, [](NodeId, std::string_view) {}});
+  owner.set_layout(Layout(roster_with(kThreeVoters)));
   std::vector<bool> lingering;
   const auto note = [&](const Finding& finding) { lingering.push_back(finding.lingers); };
   const Instant now{1h};
-  owner.claim({}, "", note, now);
+  owner.claim(kClaim, "", note, now);
   cut_off = true;
-  owner.claim({}, "", note, now);
+  owner.claim(kClaim, "", note, now);
   owner.tick(now + kClaimWindow);
   EXPECT_EQ(lingering, (std::vector{true, false}));
 }
 
-TEST(Owner, RepeatsAReleaseToAVoterThatWasAwayWhenItAsked) {
-  int releases = 0;
-  const auto count = [&](NodeId to, std::string_view bytes) {
-    if (to.value == 2) releases += mesh::decode<ToVoter>(as_bytes(bytes))->batch().updates_size();
-  };
-  Owner owner(1, layout_of(mesh_of(3, 1)), {[](NodeId id) { return id.value != 2; }, count});
-  const Instant now{1h};
-  owner.claim({}, "", [](const Finding&) {}, now);
-  owner.tick(now + kClaimWindow);
-  owner.flush();
-  releases = 0;
+class UnstoredRelease : public testing::Test {
+ protected:
+  UnstoredRelease() {
+    owner.set_layout(Layout(roster_with(kThreeVoters)));
+    owner.claim(kClaim, "", [](const Finding&) {}, Instant(1h));
+    owner.tick(Instant(1h) + kClaimWindow);
+    owner.flush();
+    releases.clear();
+  }
+
+  std::map<std::uint32_t, size_t> releases;
+  Owner owner{1,
+              {[](NodeId id) { return id.value != 2; },
+               [this](NodeId to, std::string_view batch) {
+                 releases[to.value] += count_in(batch, Request::update);
+               }}};
+};
+
+TEST_F(UnstoredRelease, IsRepeatedToAVoterThatWasAwayWhenItAsked) {
   owner.handle_session({2});
   owner.flush();
-  EXPECT_EQ(releases, 1);
+  EXPECT_EQ(releases[2], 1);
+}
+
+TEST_F(UnstoredRelease, FollowsItsRangeToNewVoters) {
+  owner.set_layout(Layout(roster_with({{8}, {term_of(8, {3, 4})}})));
+  owner.flush();
+  EXPECT_GT(releases[3], 0);
 }
 
 TEST(Verdict, ABareClaimIsNoConflictWithoutAMajority) {
   const Keyring keyring({});
   const auto alive = [](std::uint64_t) { return true; };
-  Finding finding;
-  finding.record.add_attempts()->set_state(CLAIMED);
+  Finding finding{.rivals = {Attempt()}};
   EXPECT_EQ(judge(finding, {}, "", keyring, alive), Verdict::unavailable);
   finding.majority_heard = true;
   EXPECT_EQ(judge(finding, {}, "", keyring, alive), Verdict::running);
@@ -177,14 +246,13 @@ TEST(Verdict, ABareClaimIsNoConflictWithoutAMajority) {
 
 TEST(Owner, HoldsClaimsBackFromSilentVotersAndStillEndsThemAll) {
   constexpr int kClaims = 10'000;
-  int asked = 0;
+  size_t asked = 0;
   int ended = 0;
-  const auto count_asks = [&](NodeId, std::string_view bytes) {
-    asked += mesh::decode<ToVoter>(as_bytes(bytes))->batch().asks_size();
-  };
-  Owner owner(1, layout_of(mesh_of(1, 1)), {[](NodeId) { return true; }, count_asks});
+  Owner owner(1, {[](NodeId) { return true; },
+                  [&](NodeId, std::string_view batch) { asked += count_in(batch, Request::claim); }});
+  owner.set_layout(Layout(roster_with({{2}, {term_of(2, {0}, 1)}})));
   const Instant now{1h};
-  for (int i = 0; i < kClaims; ++i) owner.claim({}, "", [&](const Finding&) { ++ended; }, now);
+  for (int i = 0; i < kClaims; ++i) owner.claim(kClaim, "", [&](const Finding&) { ++ended; }, now);
   owner.tick(now + kClaimWindow);
   owner.flush();
   EXPECT_LT(asked, kClaims / 4);

@@ -7,12 +7,10 @@ namespace {
 
 class UnsentAttempts : public testing::Test {
  protected:
-  UnsentAttempts() { first_run->add(ticket(1)); }
+  UnsentAttempts() { first_run->add(attempt(1)); }
 
-  static Ticket ticket(std::uint64_t number) {
-    Ticket ticket{.key = {static_cast<std::uint8_t>(number)}};
-    ticket.attempt.set_number(number);
-    return ticket;
+  static Attempt attempt(std::uint64_t number) {
+    return {.key = {static_cast<std::uint8_t>(number)}, .number = number};
   }
 
   TempDirectory memory{"/dev/shm"};
@@ -21,14 +19,14 @@ class UnsentAttempts : public testing::Test {
 };
 
 TEST_F(UnsentAttempts, PassToTheNextRun) {
-  first_run->add(ticket(2));
-  first_run->remove(ticket(1));
+  first_run->add(attempt(2));
+  first_run->remove(attempt(1));
   first_run.reset();
-  const std::vector<Ticket> orphans = Unsent(file, 8).take_orphans();
+  const std::vector<Attempt> orphans = Unsent(file, 8).take_orphans();
   ASSERT_EQ(orphans.size(), 1);
-  EXPECT_EQ(orphans[0].key, ticket(2).key);
-  EXPECT_EQ(orphans[0].attempt.number(), 2);
-  EXPECT_EQ(orphans[0].attempt.owner_run(), 7);
+  EXPECT_EQ(orphans[0].key, attempt(2).key);
+  EXPECT_EQ(orphans[0].number, 2);
+  EXPECT_EQ(orphans[0].owner_run, 7);
 }
 
 TEST_F(UnsentAttempts, AreNotTakenFromARunThatMayYetSendThem) {
@@ -37,7 +35,7 @@ TEST_F(UnsentAttempts, AreNotTakenFromARunThatMayYetSendThem) {
 
 TEST_F(UnsentAttempts, AreNotBelievedOfARestoredCopy) {
   std::filesystem::copy_file(file, memory.path() / "backup");
-  first_run->remove(ticket(1));
+  first_run->remove(attempt(1));
   first_run.reset();
   std::filesystem::rename(memory.path() / "backup", file);
   EXPECT_TRUE(Unsent(file, 8).take_orphans().empty());

@@ -1,4 +1,4 @@
-// One voter alone in its layout, so that it votes at once.
+// One voter alone, which is given a new term whenever it has a new run.
 #include "ledger/voter.hpp"
 
 #include <gtest/gtest.h>
@@ -7,8 +7,8 @@
 #include <fstream>
 #include <thread>
 
-#include "ledger/rocks_disk.hpp"
-#include "tests/ledger/fake_disk.hpp"
+#include "ledger/storage/rocks_store.hpp"
+#include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {
@@ -18,17 +18,23 @@ constexpr NodeId kSelf{0};
 
 class LoneVoter {
  public:
-  explicit LoneVoter(Disk& disk) : disk_(disk) { restart(); }
+  explicit LoneVoter(storage::Store& disk) : disk_(disk) { restart(); }
 
-  void restart() { voter_.emplace(kSelf, ++attempts_, layout_, disk_, 1h); }
+  void restart() { voter_.emplace(kSelf, ++attempts_, disk_, Voter::Settings()); }
 
-  Vote::Kind claim(char key) {
-    ToVoter message;
-    message.mutable_batch()->set_layout(layout_.id());
-    Ask& ask = *message.mutable_batch()->add_asks();
-    ask.set_key(std::string(sizeof(Key), key));
-    ask.mutable_attempt()->set_number(++attempts_);
-    return voter_->step({{kSelf, message.SerializeAsString()}}, now).replies.at(0).second.votes(0).kind();
+  Vote::Kind claim(char key, Request request = Request::claim, OriginId origin = {}) {
+    voter_->step({}, now);
+    const Term term{{++terms_}, 1, {{kSelf, voter_->status().run}}};
+    Attempt attempt{.number = ++attempts_, .stamp = term.number, .origin = origin, .request = request};
+    attempt.key.fill(key);
+    std::string batch = header_for(Kind::batch);
+    put(batch, BatchHead());
+    put_item(batch, attempt);
+    const Letters replies =
+        voter_->step({{kSelf, wrap(Kind::roster, roster_with({{}, {term}}))}, {kSelf, batch}}, now);
+    std::string_view reply = unwrap(replies.at(0).bytes)->body;
+    take<ReplyHead>(reply);
+    return take<Vote>(reply).value().kind;
   }
 
   void run_for(Duration span) {
@@ -38,51 +44,51 @@ class LoneVoter {
   Instant now{1h};
 
  private:
-  Disk& disk_;
-  Layout layout_ = layout_of(mesh_of(1, 1));
+  storage::Store& disk_;
+  std::uint32_t terms_ = 0;
   std::optional<Voter> voter_;
   std::uint64_t attempts_ = 0;
 };
 
 TEST(Voter, KeepsAKeyForItsRetentionInRunningTime) {
   const TempDirectory folder;
-  RocksDisk disk(folder.path(), false, 1h);
+  storage::RocksStore disk(folder.path(), false, 1h);
   LoneVoter voter(disk);
-  EXPECT_EQ(voter.claim('a'), Vote::YES);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
   voter.run_for(30min);
-  EXPECT_EQ(voter.claim('b'), Vote::YES);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::yes);
 
   voter.now += 1000h;  // switched off
   voter.restart();
   voter.run_for(30min);
-  EXPECT_EQ(voter.claim('a'), Vote::NO);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
   voter.run_for(4min);
-  EXPECT_EQ(voter.claim('a'), Vote::YES);
-  EXPECT_EQ(voter.claim('b'), Vote::NO);
-  EXPECT_FALSE(disk.read_entry(0));
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::no);
+  EXPECT_GT(disk.begin(), 0);
 }
 
 TEST(Voter, AFullDiskRefusesNewKeysAndForgetsNone) {
-  FakeDisk disk;
+  FakeStore disk;
   LoneVoter voter(disk);
-  EXPECT_EQ(voter.claim('a'), Vote::YES);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
   disk.full = true;
-  EXPECT_EQ(voter.claim('b'), Vote::ABSTAIN);
-  EXPECT_EQ(voter.claim('a'), Vote::NO);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::abstain);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
   disk.full = false;
-  EXPECT_EQ(voter.claim('b'), Vote::YES);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::yes);
 }
 
 TEST(Voter, SaysNothingThatIsNotOnItsDiskAndResumesByItself) {
-  FakeDisk disk;
+  FakeStore disk;
   LoneVoter voter(disk);
-  EXPECT_EQ(voter.claim('a'), Vote::YES);
-  disk.failure = FakeDisk::Failure::before_writing;
-  EXPECT_EQ(voter.claim('b'), Vote::ABSTAIN);
-  disk.failure = FakeDisk::Failure::none;
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  disk.failure = FakeStore::Failure::before_writing;
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::abstain);
+  disk.failure = FakeStore::Failure::none;
   voter.run_for(1min);
-  EXPECT_EQ(voter.claim('a'), Vote::NO);
-  EXPECT_EQ(voter.claim('b'), Vote::YES);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::yes);
 }
 
 /// Fills a small file system under a voter, then frees it. Returns the votes on new and old keys along the
@@ -91,12 +97,12 @@ std::string votes_as_a_disk_fills(const Path& folder) {
   check_errno(unshare(CLONE_NEWNS), "make a mount namespace");
   check_errno(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make mounts private");
   check_errno(mount("tmpfs", folder.c_str(), "tmpfs", 0, "size=16m"), "mount a small file system");
-  RocksDisk disk(folder / "ledger", false, 1h);
+  storage::RocksStore disk(folder / "ledger", false, 1h);
   LoneVoter voter(disk);
   std::string votes;
   const auto vote_on = [&](char key) {
     std::this_thread::sleep_for(150ms);  // free space is read ten times a second
-    votes += Vote::Kind_Name(voter.claim(key)) + ' ';
+    votes += std::array{"ABSTAIN ", "YES ", "NO "}.at(static_cast<size_t>(voter.claim(key)));
   };
   vote_on('a');
   std::ofstream(folder / "filler") << std::string(20 << 20, 'x');
@@ -123,26 +129,17 @@ TEST(VoterDeathTest, RocksDbResumesAfterItsFileSystemWasFull) {
 TEST(Voter, WithoutCopiesItNeverDiscardsADamagedDisk) {
   const TempDirectory folder;
   write_file(folder.path() / "CURRENT", "rubbish");
-  RocksDisk disk(folder.path(), false, 1h);
-  EXPECT_EQ(LoneVoter(disk).claim('a'), Vote::ABSTAIN);
+  storage::RocksStore disk(folder.path(), false, 1h);
+  EXPECT_EQ(LoneVoter(disk).claim('a'), Vote::Kind::abstain);
 }
 
-TEST(Layout, HasThreeSeatsWheneverItCan) {
-  for (const auto& [origins, gateways, seats, members] :
-       {std::array{1, 1, 1, 1}, {1, 2, 3, 3}, {1, 5, 3, 5}, {2, 2, 3, 5}, {3, 2, 3, 6}, {5, 1, 5, 5}}) {
-    const Layout layout = layout_of(mesh_of(origins, gateways));
-    EXPECT_EQ(layout.seat_count(), seats) << origins << " x " << gateways;
-    EXPECT_EQ(layout.members().size(), members) << origins << " x " << gateways;
-  }
-}
-
-TEST(Layout, IgnoresTheOrderOfTheFile) {
-  config::MeshConfig mesh = mesh_of(3, 2);
-  const std::uint64_t id = layout_of(mesh).id();
-  std::ranges::reverse(mesh.origins);
-  std::ranges::reverse(mesh.origins[0].gateways);
-  EXPECT_EQ(layout_of(mesh).id(), id);
-  EXPECT_NE(layout_of(mesh, {"1"}).id(), id);
+TEST(Voter, ARepeatMayJoinOnlyAttemptsAtItsOwnOrigin) {
+  FakeStore disk;
+  LoneVoter voter(disk);
+  EXPECT_EQ(voter.claim('a', Request::claim, {1}), Vote::Kind::yes);
+  EXPECT_EQ(voter.claim('a', Request::claim, {1}), Vote::Kind::no);
+  EXPECT_EQ(voter.claim('a', Request::repeat, {2}), Vote::Kind::no);
+  EXPECT_EQ(voter.claim('a', Request::repeat, {1}), Vote::Kind::yes);
 }
 
 }  // namespace

@@ -1,11 +1,13 @@
-// Gateways and controllers made of the product's own Owner, Voter and Governor, in front of an application
-// that logs every receipt. Only the network, the disks and the clock are stand-ins.
+// Gateways and a controller made of the product's own Owner, Voter, placement and Governor, in front of an
+// application that logs every receipt. Only the network, the disks, the clock and the controllers' store are
+// stand-ins.
 #pragma once
 
 #include "admission/governor.hpp"
+#include "ledger/placement.hpp"
 #include "ledger/verdict.hpp"
 #include "ledger/voter.hpp"
-#include "tests/ledger/fake_disk.hpp"
+#include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/simulation/network.hpp"
 
 namespace seawall::simulation {
@@ -14,10 +16,12 @@ namespace seawall::simulation {
 struct History {
   struct OfKey {
     std::vector<std::string> answers;  ///< One for each receipt.
+    std::set<std::string> origins;     ///< Those that had a receipt.
     std::vector<std::string> replays;
     std::vector<ledger::Verdict> verdicts;
-    bool owner_died =
-        false;  ///< A gateway that had seen the key was killed, and may have left a claim behind.
+    Duration longest_wait{};
+    /// A gateway that had seen the key was killed, and may have left a claim behind.
+    bool owner_died = false;
   };
 
   std::map<std::string, OfKey> keys;
@@ -26,45 +30,66 @@ struct History {
 
 class Cluster {
  public:
+  /// The application knows the keys that begin with this, so a lost one is repeated at its origin.
+  static constexpr char kRepeatable = 'r';
+
   /// A node's id is its index, gateways first.
   Cluster(config::MeshConfig mesh, Random& random);
 
   void start(size_t node);
   void kill(size_t node);
-  /// The node takes up `retired`, as it does when it starts.
-  void follow_retirements(size_t node);
+  /// Takes a gateway out of every node's file, or puts it back. It may go on running.
+  void set_listed(size_t gateway, bool listed);
   /// An empty key means none.
   void request(size_t gateway, const std::string& key);
+  /// The keys that the voters list as lost.
+  std::set<ledger::Key> survey();
+  [[nodiscard]] ledger::Key hash_of(const std::string& key) const { return keyring_.key_of({.key = key}); }
 
   [[nodiscard]] size_t size() const { return disks.size(); }
-  /// True also of a running node that has no seat.
-  [[nodiscard]] bool is_voting(size_t node) const;
+  [[nodiscard]] const ledger::Roster& roster() const { return stored_roster_; }
+  /// Whether nothing that the node's disk has lost is lost to the ledger any more.
+  [[nodiscard]] bool has_caught_up(size_t node) const;
+  /// Whether every range has one term, with voters that are up in all seats.
+  [[nodiscard]] bool is_at_rest() const;
 
   const config::MeshConfig config;
   const size_t gateway_count;
-  std::set<std::string> retired;
+  std::map<std::string, bool> retirements;
+  size_t waived_ranges = 0;
+  size_t page_bytes = 64 << 10;
   test::VirtualTime time;
-  std::vector<ledger::FakeDisk> disks;
+  std::vector<ledger::FakeStore> disks;
   Network network;
   History history;
   double slow_clients_s = 0.001;  ///< The mean time from a permit to its request being written.
+  double lost_share = 0.05;       ///< Of answers.
 
  private:
   struct Process {
     std::uint64_t run = 0;
-    std::uint64_t layout = 0;
+    ledger::Roster roster;
     std::optional<ledger::Voter> voter;
-    std::vector<ledger::Voter::Input> inbox;
+    ledger::Letters inbox;
+    ledger::Voter::Status synced;  ///< As of its last sync.
     bool syncing = false;
+    int ticks = 0;
     std::optional<ledger::Owner> owner;
     std::optional<admission::Governor> governor;
     std::set<std::string> keys_seen;
+    std::vector<ledger::Attempt> orphans;
+    std::map<ledger::NodeId, ledger::Health> heard;
   };
 
   void tick(size_t node);
-  void serve(size_t gateway);
-  void send_to_voter(size_t from, size_t to, const ledger::ToVoter& message);
+  void place(size_t controller);
+  void handle_session(size_t at, size_t peer);
+  void send(size_t from, size_t to, std::string bytes);
+  void receive(size_t from, size_t to, const std::string& bytes);
+  void follow(size_t node, const ledger::Roster& roster);
   void step_voter(size_t node);
+  void serve(size_t gateway);
+  void claim(size_t gateway, const std::string& key, ledger::Request request, Instant began);
   void forward(size_t gateway, const std::string& key, const std::optional<ledger::Ticket>& ticket);
   void receive_at_application(size_t gateway, const std::string& key,
                               const std::optional<ledger::Ticket>& ticket);
@@ -73,9 +98,14 @@ class Cluster {
 
   Random& random_;
   ledger::Keyring keyring_{{}};
+  std::set<size_t> unlisted_;
+  ledger::Roster wish_;
+  ledger::Roster stored_roster_;
+  std::string last_inputs_;
+  std::set<ledger::Key> surveyed_;
   std::vector<std::unique_ptr<Process>> processes_;
   /// By gateway and attempt. Like ledger::Unsent, it outlives a crash but not a power cut.
-  std::map<size_t, std::map<std::uint64_t, ledger::Ticket>> unsent_;
+  std::map<size_t, std::map<std::uint64_t, ledger::Attempt>> unsent_;
 };
 
 }  // namespace seawall::simulation

@@ -1,10 +1,8 @@
 #include "tests/ledger/simulation/nemesis.hpp"
 
-#include "tests/ledger/mesh_shape.hpp"
-
 namespace seawall::simulation {
 
-using ledger::FakeDisk;
+using ledger::FakeStore;
 
 Nemesis::Nemesis(Cluster& cluster, Random& random)
     : cluster_(cluster),
@@ -43,7 +41,7 @@ void Nemesis::strike() {
   for (size_t node = 0; node < cluster_.size(); ++node)
     backups_[node].push_back(cluster_.disks[node].image());
   const size_t node = any_node();
-  const std::uint64_t draw = random_.below(40);
+  const std::uint64_t draw = random_.below(46);
   if (draw < 14) {
     crash(node, true);
   } else if (draw < 15) {
@@ -56,8 +54,12 @@ void Nemesis::strike() {
     slow_down(node);
   } else if (draw < 38) {
     spoil_disk(node);
+  } else if (draw < 40) {
+    retire(node);
+  } else if (draw < 43) {
+    remove(node);
   } else {
-    change_retirements();
+    crash_origin(node);
   }
   cluster_.time.after(from_seconds(random_.exponential(mean_gap_s_)), [this] { strike(); });
 }
@@ -74,31 +76,33 @@ void Nemesis::crash(size_t node, bool may_lose) {
   });
 }
 
-// A change of layout is allowed for as one lost seat: a retired origin takes its disks with it.
-bool Nemesis::may_lose_disk(size_t node) {
-  std::erase_if(lacking_, [&](size_t lacking) { return cluster_.is_voting(lacking); });
-  bool all_vote = true;
-  for (size_t each = 0; each < cluster_.size(); ++each) all_vote &= cluster_.is_voting(each);
-  changing_layout_ &= !all_vote;
-
-  const ledger::Layout layout = ledger::layout_of(cluster_.config, cluster_.retired);
-  size_t seats_lacking = changing_layout_ ? layout.seat_count() : 0;
-  for (size_t seat = 0; seat < layout.seat_count(); ++seat) {
-    bool lacks = false;
-    for (size_t shard = 0; shard < cluster_.size(); ++shard) {
-      const size_t voter = layout.voter(seat, shard).value;
-      lacks |= voter == node || lacking_.contains(voter);
-    }
-    seats_lacking += lacks ? 1 : 0;
+void Nemesis::crash_origin(size_t node) {
+  for (size_t each = 0; node < cluster_.gateway_count && each < cluster_.gateway_count; ++each) {
+    if (cluster_.config.gateways()[each]->origin == cluster_.config.gateways()[node]->origin)
+      crash(each, true);
   }
-  return seats_lacking <= layout.seat_count() - layout.majority();
+}
+
+bool Nemesis::may_lose_disk(size_t node) {
+  std::erase_if(lacking_, [&](size_t lacking) { return cluster_.has_caught_up(lacking); });
+  const ledger::Layout layout(cluster_.roster());
+  const auto lacks = [&](const ledger::Member& member) {
+    return member.node.value == node || lacking_.contains(member.node.value);
+  };
+  for (const ledger::Range range : layout.samples()) {
+    for (const ledger::Term& term : layout.history(range).terms) {
+      const size_t lacking = std::ranges::count_if(term.members, lacks);
+      if (lacking > 0 && lacking >= term.quorum) return false;
+    }
+  }
+  return true;
 }
 
 void Nemesis::lose_disk(size_t node) {
   const auto& backups = backups_[node];
   const size_t age = random_.chance(0.5) ? random_.below(3) + 1 : random_.below(2 * backups.size()) + 1;
   note(age < backups.size() ? "old disk at" : "empty disk at", node);
-  cluster_.disks[node].restore(age < backups.size() ? backups[backups.size() - 1 - age] : FakeDisk::Image());
+  cluster_.disks[node].restore(age < backups.size() ? backups[backups.size() - 1 - age] : FakeStore::Image());
   lacking_.insert(node);
 }
 
@@ -138,33 +142,39 @@ void Nemesis::slow_down(size_t node) {
 
 void Nemesis::spoil_disk(size_t node) {
   note("failing or full disk at", node);
-  FakeDisk& disk = cluster_.disks[node];
-  disk.failure = static_cast<FakeDisk::Failure>(random_.below(3));
-  disk.full = disk.failure == FakeDisk::Failure::none;
+  FakeStore& disk = cluster_.disks[node];
+  disk.failure = static_cast<FakeStore::Failure>(random_.below(3));
+  disk.full = disk.failure == FakeStore::Failure::none;
   undo_later([&disk] {
-    disk.failure = FakeDisk::Failure::none;
+    disk.failure = FakeStore::Failure::none;
     disk.full = false;
   });
 }
 
-// Only as the controllers allow it without force. The nodes hear of it at different times.
-void Nemesis::change_retirements() {
-  for (size_t node = 0; node < cluster_.size(); ++node) {
-    if (cluster_.config.origins.size() == 1 || !cluster_.is_voting(node)) return;
-  }
-  if (cluster_.retired.empty()) {
-    const size_t origin = random_.below(cluster_.config.origins.size());
-    note("retire origin", origin);
-    cluster_.retired.insert(cluster_.config.origins[origin].name);
-  } else {
-    note("reinstate origins:", std::exchange(cluster_.retired, {}).size());
-  }
-  changing_layout_ = true;
-  for (size_t node = 0; node < cluster_.size(); ++node) {
-    undo_later([this, node] {
-      cluster_.network.after(node, {}, [this, node] { cluster_.follow_retirements(node); });
-    });
-  }
+// Without force, and whatever else is going on.
+void Nemesis::retire(size_t node) {
+  if (node >= cluster_.gateway_count || retired_.size() + 1 >= cluster_.config.origins.size()) return;
+  const std::string origin = cluster_.config.gateways()[node]->origin;
+  note("retire the origin of", node);
+  retired_.insert(origin);
+  cluster_.retirements[origin] = true;
+  undo_later([this, node, origin] {
+    note("reinstate the origin of", node);
+    retired_.erase(origin);
+    cluster_.retirements[origin] = false;
+  });
+}
+
+void Nemesis::remove(size_t node) {
+  if (node >= cluster_.gateway_count || !removed_.insert(node).second) return;
+  note("remove", node);
+  cluster_.set_listed(node, false);
+  if (random_.chance(0.5)) crash(node, true);
+  undo_later([this, node] {
+    note("add", node);
+    removed_.erase(node);
+    cluster_.set_listed(node, true);
+  });
 }
 
 }  // namespace seawall::simulation

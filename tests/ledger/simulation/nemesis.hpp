@@ -1,5 +1,5 @@
-// Draws faults for a Cluster. Anything may fail at any time, except that disks are lost at no more than a
-// minority of seats at once, which is the limit of the ledger's promise.
+// Draws faults for a Cluster. Anything may fail at any time, except that disks are lost by no quorum of
+// any term at once, which is the limit of the ledger's promise.
 #pragma once
 
 #include "tests/ledger/simulation/cluster.hpp"
@@ -23,7 +23,9 @@ class Nemesis {
   void partition(size_t node);
   void slow_down(size_t node);
   void spoil_disk(size_t node);
-  void change_retirements();
+  void retire(size_t node);
+  void remove(size_t node);
+  void crash_origin(size_t node);
 
   void note(std::string_view what, size_t node);
   /// Runs it after a span from milliseconds to many seconds, or at stop().
@@ -37,9 +39,10 @@ class Nemesis {
   Instant start_;
   bool stopped_ = false;
   std::vector<std::function<void()>> undos_;
-  std::vector<std::vector<ledger::FakeDisk::Image>> backups_;
-  std::set<size_t> lacking_;  ///< Nodes that have lost a disk and not voted since.
-  bool changing_layout_ = false;
+  std::vector<std::vector<ledger::FakeStore::Image>> backups_;
+  std::set<size_t> lacking_;  ///< Nodes that have lost a disk and not caught up since.
+  std::set<std::string> retired_;
+  std::set<size_t> removed_;
   std::string diary_;
 };
 

@@ -15,8 +15,8 @@ constexpr Duration kStormSpan = 25s;
 constexpr std::uint32_t kCap = 24;
 
 config::MeshConfig draw_mesh(Random& random) {
-  constexpr std::array<std::pair<int, int>, 10> kShapes{
-      {{3, 1}, {3, 1}, {3, 2}, {3, 2}, {2, 1}, {2, 2}, {1, 2}, {1, 4}, {4, 1}, {5, 1}}};
+  constexpr std::array<std::pair<int, int>, 12> kShapes{
+      {{3, 1}, {3, 1}, {3, 2}, {3, 2}, {2, 1}, {2, 2}, {1, 2}, {1, 4}, {4, 1}, {5, 1}, {3, 3}, {1, 1}}};
   const auto [origins, gateways] = kShapes[random.below(kShapes.size())];
   return ledger::mesh_of(origins, gateways, kCap);
 }
@@ -26,12 +26,16 @@ class Run {
   explicit Run(std::uint64_t seed)
       : random_(seed), cluster_(draw_mesh(random_), random_), nemesis_(cluster_, random_) {
     cluster_.slow_clients_s = random_.chance(0.3) ? 0.7 : 0.001;
+    cluster_.page_bytes = random_.chance(0.5) ? 300 : cluster_.page_bytes;
     for (size_t node = 0; node < cluster_.size(); ++node) cluster_.start(node);
     storm();
     nemesis_.stop();
     cluster_.slow_clients_s = 0.001;
     cluster_.time.run_for(15s);
+    if (!cluster_.is_at_rest()) violations += "the voters did not come to rest\n";
+    if (cluster_.waived_ranges > 0) violations += "the controller gave up on keys\n";
     check_recovery();
+    check_lost_outcomes();
     check_keys();
     check_cap();
   }
@@ -50,11 +54,11 @@ class Run {
     for (int step = 0; step < kStormSpan / 50ms; ++step) {
       if (random_.chance(0.01)) busy = any_gateway();
       for (int i = 0; i < 2; ++i) cluster_.request(busy, "");
+      const std::string key = fmt::format("{}{}", step % 5 == 0 ? Cluster::kRepeatable : 'k', step);
       const int tries = random_.chance(0.4) ? 3 : 0;
       for (int i = 0; i < tries; ++i) {
         const double delay_s = i == 0 ? 0 : 0.005 * std::pow(2000, random_.uniform());
-        cluster_.time.after(from_seconds(delay_s),
-                            [this, step] { cluster_.request(any_gateway(), std::to_string(step)); });
+        cluster_.time.after(from_seconds(delay_s), [this, key] { cluster_.request(any_gateway(), key); });
       }
       cluster_.time.run_for(50ms);
     }
@@ -82,11 +86,25 @@ class Run {
     }
   }
 
+  /// A key is listed, with its note, exactly if a repeat finds it neither free nor answered.
+  void check_lost_outcomes() {
+    const std::set<ledger::Key> listed = cluster_.survey();
+    for (const auto& [key, seen] : history().keys) {
+      if (seen.verdicts.empty() || seen.verdicts.back() == Verdict::proceed) continue;
+      const bool is_lost =
+          seen.verdicts.back() == Verdict::outcome_lost || seen.verdicts.back() == Verdict::running;
+      if (is_lost != listed.contains(cluster_.hash_of(key)))
+        violations +=
+            fmt::format("key {} got {}, and the list disagrees\n", key, to_string(seen.verdicts.back()));
+    }
+  }
+
   void check_keys() {
     for (const auto& [key, seen] : history().keys) {
-      if (seen.answers.size() > 1) violations += fmt::format("key {} reached an application twice\n", key);
+      if ((key[0] == Cluster::kRepeatable ? seen.origins.size() : seen.answers.size()) > 1)
+        violations += fmt::format("key {} reached an application twice\n", key);
       for (const std::string& replay : seen.replays) {
-        if (seen.answers.empty() || replay != seen.answers[0])
+        if (std::ranges::count(seen.answers, replay) == 0)
           violations += fmt::format("key {} got a wrong answer\n", key);
       }
     }

@@ -1,5 +1,6 @@
-#include "ledger/rocks_disk.hpp"
+#include "ledger/storage/rocks_store.hpp"
 
+#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
@@ -14,17 +15,47 @@
 #include <bit>
 
 #include "base/unique_fd.hpp"
-#include "ledger/ledger.pb.h"
 
-namespace seawall::ledger {
+namespace seawall::ledger::storage {
 namespace {
 
 constexpr std::string_view kHeadKey = "head";
+constexpr std::string_view kExtentKey = "extent";
+constexpr size_t kChunkRecords = 256;
 constexpr Duration kSpaceCheckPeriod = 100ms;
 
 /// Big-endian, so that the log's keys sort in the order of writing and its files never overlap.
-std::string entry_key(std::uint64_t number) {
+std::string number_key(std::uint64_t number) {
   return std::string(as_text(std::bit_cast<std::array<std::uint8_t, 8>>(htobe64(number))));
+}
+
+struct Extent {
+  Position begin = 0;
+  Position end = 0;
+  BlobId blobs_begin = 1;
+  BlobId blobs_end = 1;
+};
+
+template <class Value>
+std::string_view bytes_of(std::span<const Value> values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
+}
+
+/// A value in the log or the index is a position, and the records from there on.
+std::string encode_run(Position position, std::span<const Record> records) {
+  return std::string(bytes_of<Position>({&position, 1})).append(bytes_of(records));
+}
+
+Position position_in(std::string_view run) {
+  Position position = 0;
+  run.copy(reinterpret_cast<char*>(&position), sizeof position);
+  return position;
+}
+
+void decode_run(std::string_view run, std::vector<Record>& records) {
+  records.resize(run.size() / sizeof(Record));
+  if (!records.empty())
+    run.copy(reinterpret_cast<char*>(records.data()), records.size() * sizeof(Record), sizeof(Position));
 }
 
 /// RocksDB takes damage in its write-ahead log for a torn last write, and silently drops all commits from
@@ -52,18 +83,13 @@ class LastCommit {
 /// Drops expired records as compaction passes them, which costs no extra writes.
 class Expiry final : public rocksdb::CompactionFilter {
  public:
-  std::atomic<std::uint64_t> first_entry = 0;
+  std::atomic<Position> begin = 0;
 
   [[nodiscard]] const char* Name() const override { return "seawall.expiry"; }
 
   bool Filter(int /*level*/, const rocksdb::Slice& key, const rocksdb::Slice& value,
               std::string* /*replacement*/, bool* /*replaced*/) const override {
-    const std::uint64_t first = first_entry;
-    Record record;
-    return first > 0 && key != kHeadKey &&
-           record.ParseFromArray(value.data(), static_cast<int>(value.size())) &&
-           std::ranges::all_of(record.attempts(),
-                               [&](const Attempt& attempt) { return attempt.entry() < first; });
+    return key.size() == sizeof(Key) && position_in(value.ToStringView()) < begin;
   }
 };
 
@@ -142,12 +168,26 @@ rocksdb::ColumnFamilyOptions index_options(size_t buffer_bytes, Duration retenti
 
 }  // namespace
 
-struct RocksDisk::Database {
+struct RocksStore::Database {
   Expiry expiry;
   size_t buffer_bytes = 0;
   std::unique_ptr<rocksdb::DB> db;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> index;
-  std::unique_ptr<rocksdb::ColumnFamilyHandle> log;
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> log;  ///< By the position that follows each chunk.
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> blobs;
+  Extent extent;
+  bool has_expired = false;
+
+  /// What is not yet committed.
+  std::vector<Record> new_records;
+  absl::flat_hash_map<Key, std::pair<Position, size_t>> new_groups;
+  std::vector<std::string> new_blobs;
+  std::optional<std::string> new_head;
+
+  /// What the last read returned.
+  std::vector<Record> records;
+  std::optional<std::string> blob;
+
   std::optional<LastCommit> last_commit;
   bool has_room = true;
   Instant next_space_check;
@@ -162,7 +202,8 @@ struct RocksDisk::Database {
   rocksdb::Status open(const Path& directory, Duration retention) {
     const std::vector<rocksdb::ColumnFamilyDescriptor> families{
         {rocksdb::kDefaultColumnFamilyName, index_options(buffer_bytes, retention, expiry)},
-        {"log", log_options(buffer_bytes)}};
+        {"log", log_options(buffer_bytes)},
+        {"blobs", log_options(buffer_bytes)}};
     std::vector<rocksdb::ColumnFamilyHandle*> handles;
     rocksdb::DB* opened = nullptr;
     rocksdb::Status status =
@@ -171,6 +212,7 @@ struct RocksDisk::Database {
     db.reset(opened);
     index.reset(handles[0]);
     log.reset(handles[1]);
+    blobs.reset(handles[2]);
     return status;
   }
 
@@ -188,23 +230,25 @@ struct RocksDisk::Database {
     rocksdb::FlushOptions options;
     options.wait = false;
     options.allow_write_stall = true;  // or else it waits here until there would be none
-    const rocksdb::Status status = db->Flush(options, {index.get(), log.get()});
+    const rocksdb::Status status = db->Flush(options, {index.get(), log.get(), blobs.get()});
     if (!status.IsTryAgain()) check(status);  // which means that it is behind with earlier ones
   }
 
-  void expire_below(std::uint64_t first_entry) {
-    expiry.first_entry = first_entry;
-    const std::string first_kept = entry_key(first_entry);
+  void delete_below(rocksdb::ColumnFamilyHandle& family, std::uint64_t number) {
+    const std::string first_kept = number_key(number);
     const rocksdb::Slice end(first_kept);
-    check(rocksdb::DeleteFilesInRange(db.get(), log.get(), nullptr, &end, /*include_end=*/false));
+    check(rocksdb::DeleteFilesInRange(db.get(), &family, nullptr, &end, /*include_end=*/false));
   }
+
+  [[nodiscard]] Position first_new() const { return extent.end - new_records.size(); }
+  [[nodiscard]] BlobId first_new_blob() const { return extent.blobs_end - new_blobs.size(); }
 };
 
-RocksDisk::RocksDisk(Path directory, bool has_copies, Duration retention)
+RocksStore::RocksStore(Path directory, bool has_copies, Duration retention)
     : directory_(std::move(directory)), has_copies_(has_copies), retention_(retention) {}
-RocksDisk::~RocksDisk() = default;
+RocksStore::~RocksStore() = default;
 
-std::optional<std::string> RocksDisk::open() {
+std::optional<std::string> RocksStore::open() {
   rocksdb::Status status = has_copies_ && database_ ? database_->damage : rocksdb::Status::OK();
   database_ = std::make_unique<Database>();
   std::error_code ignored;  // opening reports whatever matters
@@ -224,39 +268,116 @@ std::optional<std::string> RocksDisk::open() {
   database_->check(status);
   if (!has_copies_)
     database_->last_commit.emplace(directory_).require_at_most(database_->db->GetLatestSequenceNumber());
+  if (const auto extent = database_->get(*database_->index, kExtentKey))
+    extent->copy(reinterpret_cast<char*>(&database_->extent), sizeof(Extent));
   return database_->get(*database_->index, kHeadKey);
 }
 
-std::optional<std::string> RocksDisk::read_record(const Key& key) {
-  return database_->get(*database_->index, as_text(key));
-}
-
-std::optional<std::string> RocksDisk::read_entry(std::uint64_t number) {
-  if (number < database_->expiry.first_entry) return std::nullopt;
-  return database_->get(*database_->log, entry_key(number));
-}
-
-void RocksDisk::commit(const Commit& commit) {
+Group RocksStore::find(const Key& key) {
   Database& database = *database_;
-  if (commit.begins_age_step) database.begin_flush();
+  if (const auto fresh = database.new_groups.find(key); fresh != database.new_groups.end())
+    return std::span(database.new_records)
+        .subspan(fresh->second.first - database.first_new(), fresh->second.second);
+  const auto run = database.get(*database.index, as_text(key));
+  if (!run || position_in(*run) < begin()) return {};
+  decode_run(*run, database.records);
+  return database.records;
+}
+
+std::span<const Record> RocksStore::read(Position from, size_t limit) {
+  Database& database = *database_;
+  std::span<const Record> records = database.new_records;
+  Position first = database.first_new();
+  if (from < first) {
+    const std::unique_ptr<rocksdb::Iterator> chunk(database.db->NewIterator({}, database.log.get()));
+    chunk->Seek(number_key(from + 1));
+    database.check(chunk->status());
+    if (!chunk->Valid()) throw DiskError("record {} of the log is missing", from);
+    first = position_in(chunk->value().ToStringView());
+    decode_run(chunk->value().ToStringView(), database.records);
+    records = database.records;
+  }
+  if (from - first >= records.size()) throw DiskError("record {} of the log is missing", from);
+  records = records.subspan(from - first);
+  return records.first(std::min(limit, records.size()));
+}
+
+std::optional<std::string_view> RocksStore::read_blob(BlobId id) {
+  Database& database = *database_;
+  if (id < database.extent.blobs_begin || id >= blobs_end()) return std::nullopt;
+  if (id >= database.first_new_blob()) return database.new_blobs[id - database.first_new_blob()];
+  return database.blob = database.get(*database.blobs, number_key(id));
+}
+
+Position RocksStore::begin() const {
+  return database_->extent.begin;
+}
+Position RocksStore::end() const {
+  return database_->extent.end;
+}
+BlobId RocksStore::blobs_end() const {
+  return database_->extent.blobs_end;
+}
+
+void RocksStore::append(Group group) {
+  database_->new_groups[group.front().key] = {end(), group.size()};
+  database_->new_records.insert(database_->new_records.end(), group.begin(), group.end());
+  database_->extent.end += group.size();
+}
+
+BlobId RocksStore::append_blob(std::string_view bytes) {
+  database_->new_blobs.emplace_back(bytes);
+  return database_->extent.blobs_end++;
+}
+
+void RocksStore::set_head(std::string head) {
+  database_->new_head = std::move(head);
+}
+
+void RocksStore::expire(Position records, BlobId blobs) {
+  database_->extent.begin = records;
+  database_->extent.blobs_begin = blobs;
+  database_->has_expired = true;
+}
+
+void RocksStore::commit() {
+  Database& database = *database_;
+  if (const Instant now = Clock::now(); database.has_expired || now >= next_flush_) {
+    next_flush_ = now + retention_ / 32;
+    database.begin_flush();
+  }
 
   rocksdb::WriteBatch batch;
-  database.check(batch.Put(database.index.get(), kHeadKey, commit.head));
-  for (const auto& [key, record] : commit.records)
-    database.check(batch.Put(database.index.get(), as_text(key), record));
-  for (const auto& [number, entry] : commit.entries)
-    database.check(batch.Put(database.log.get(), entry_key(number), entry));
+  const auto put = [&](const auto& family, std::string_view key, std::string_view value) {
+    database.check(batch.Put(family.get(), key, value));
+  };
+  if (database.new_head) put(database.index, kHeadKey, *database.new_head);
+  put(database.index, kExtentKey, bytes_of<Extent>({&database.extent, 1}));
+  for (const auto& [key, place] : database.new_groups)
+    put(database.index, as_text(key), encode_run(place.first, find(key)));
+  for (Position position = database.first_new(); position < end();) {
+    const auto chunk = read(position, kChunkRecords);
+    put(database.log, number_key(position + chunk.size()), encode_run(position, chunk));
+    position += chunk.size();
+  }
+  for (BlobId id = database.first_new_blob(); id < blobs_end(); ++id)
+    put(database.blobs, number_key(id), *read_blob(id));
   rocksdb::WriteOptions options;
   options.sync = true;
   database.check(database.db->Write(options, &batch));
   if (database.last_commit) database.last_commit->note(database.db->GetLatestSequenceNumber());
+  database.new_records.clear();
+  database.new_groups.clear();
+  database.new_blobs.clear();
+  database.new_head.reset();
 
-  // A table that was being moved is passed over, so this is repeated even if nothing more has expired.
-  if (commit.first_entry > database.expiry.first_entry || commit.begins_age_step)
-    database.expire_below(commit.first_entry);
+  if (!std::exchange(database.has_expired, false)) return;
+  database.expiry.begin = begin();
+  database.delete_below(*database.log, begin() + 1);
+  database.delete_below(*database.blobs, database.extent.blobs_begin);
 }
 
-std::uint64_t RocksDisk::size_bytes() const {
+std::uint64_t RocksStore::size_bytes() const {
   std::uint64_t files = 0;
   std::uint64_t buffers = 0;
   if (!database_ || !database_->db) return 0;
@@ -267,7 +388,7 @@ std::uint64_t RocksDisk::size_bytes() const {
 
 // The reserve is for flushing, compacting and the answers of claims already made. Without it a full ledger
 // could not even record that its oldest keys have expired.
-bool RocksDisk::has_room() {
+bool RocksStore::has_room() {
   const Instant now = Clock::now();
   if (now < database_->next_space_check) return database_->has_room;
   database_->next_space_check = now + kSpaceCheckPeriod;
@@ -276,4 +397,4 @@ bool RocksDisk::has_room() {
   return database_->has_room = available > 4 * database_->buffer_bytes + size_bytes() / 20;
 }
 
-}  // namespace seawall::ledger
+}  // namespace seawall::ledger::storage

@@ -1,19 +1,21 @@
-// What RocksDB does with files that have rotted, and what RocksDisk makes of it.
-#include "ledger/rocks_disk.hpp"
+// What RocksDB does with files that have rotted, and what RocksStore makes of it.
+#include "ledger/storage/rocks_store.hpp"
 
 #include <gtest/gtest.h>
 
-namespace seawall::ledger {
+namespace seawall::ledger::storage {
 namespace {
 
 class RottenDisk : public testing::Test {
  protected:
   static constexpr std::uint64_t kCommits = 100;
 
-  void fill(RocksDisk& disk) {
+  void fill(RocksStore& disk) {
     disk.open();
     for (std::uint64_t number = 0; number < kCommits; ++number) {
-      disk.commit({.head = std::to_string(number), .entries = {{number, std::string(1000, 'e')}}});
+      disk.set_head(std::to_string(number));
+      disk.append_blob(std::string(1000, 'e'));
+      disk.commit();
     }
   }
 
@@ -32,8 +34,8 @@ class RottenDisk : public testing::Test {
     write_file(file, content);
   }
 
-  static void read_everything(RocksDisk& disk) {
-    for (std::uint64_t number = 0; number < kCommits; ++number) disk.read_entry(number);
+  static void read_everything(RocksStore& disk) {
+    for (std::uint64_t number = 0; number < kCommits; ++number) disk.read_blob(number + 1);
   }
 
   TempDirectory folder;
@@ -42,12 +44,12 @@ class RottenDisk : public testing::Test {
 
 TEST_F(RottenDisk, DamageThatOnlyAReadFindsIsSetAsideToo) {
   {
-    RocksDisk disk(directory, true, 1h);
+    RocksStore disk(directory, true, 1h);
     fill(disk);
     disk.open();  // moves the commits into tables
   }
   flip_a_bit_in(largest_file(".sst"));
-  RocksDisk disk(directory, true, 1h);
+  RocksStore disk(directory, true, 1h);
   ASSERT_EQ(disk.open(), "99");
   ASSERT_THROW(read_everything(disk), DiskError);
   EXPECT_EQ(disk.open(), std::nullopt);
@@ -56,11 +58,11 @@ TEST_F(RottenDisk, DamageThatOnlyAReadFindsIsSetAsideToo) {
 
 TEST_F(RottenDisk, WithoutCopiesItNeverGoesBackToAnEarlierCommit) {
   {
-    RocksDisk disk(directory, false, 1h);
+    RocksStore disk(directory, false, 1h);
     fill(disk);
   }
   flip_a_bit_in(largest_file(".log"));
-  RocksDisk disk(directory, false, 1h);
+  RocksStore disk(directory, false, 1h);
   EXPECT_THROW(disk.open(), DiskError);
   EXPECT_THROW(disk.open(), DiskError);
   remove(directory / "last-commit");
@@ -69,13 +71,13 @@ TEST_F(RottenDisk, WithoutCopiesItNeverGoesBackToAnEarlierCommit) {
 
 TEST_F(RottenDisk, ACommitTornByAPowerCutIsNoDamage) {
   {
-    RocksDisk disk(directory, false, 1h);
+    RocksStore disk(directory, false, 1h);
     fill(disk);
   }
   const Path log = largest_file(".log");
   write_file(log, read_file(log) + std::string("torn\x40\0\1", 7) + std::string(100, '\0'));
-  EXPECT_EQ(RocksDisk(directory, false, 1h).open(), "99");
+  EXPECT_EQ(RocksStore(directory, false, 1h).open(), "99");
 }
 
 }  // namespace
-}  // namespace seawall::ledger
+}  // namespace seawall::ledger::storage

@@ -1,0 +1,78 @@
+// What is known of one key is a set of attempts. Copies of it merge in any order, to the same result.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/tagged.hpp"
+#include "ledger/key.hpp"
+
+namespace seawall::ledger {
+
+/// The version of the roster that opened a term.
+using TermNumber = Tagged<struct TermNumberTag, std::uint32_t>;
+/// A hash of the origin's name, or 0 if that is not known.
+using OriginId = Tagged<struct OriginIdTag, std::uint32_t>;
+
+/// It only rises. The numbers are stored.
+enum class State : std::uint8_t {
+  claimed = 0,
+  lost = 1,                ///< It was sent, and no answer came.
+  released = 2,            ///< It was never sent, or the application declined it.
+  done = 3,                ///< The application answered, but the answer is not stored.
+  answered_elsewhere = 4,  ///< Other voters store the answer.
+  answered = 5,
+  freed = 6,  ///< It was answered, and an operator has said that it did not run.
+};
+
+/// What an owner wants of a voter.
+enum class Request : std::uint8_t {
+  update,  ///< Store this state.
+  claim,
+  repeat,  ///< A claim that may stand beside unfinished attempts at the same origin.
+  look,
+};
+
+/// One gateway's try at sending one keyed request. These very bytes are stored and sent. Its blob is the
+/// encrypted answer once it is answered, and while it is open, an encrypted note of which request it is.
+struct Attempt {
+  Key key{};
+  std::uint64_t blob = 0;  ///< Stored, the blob's id. In a message, the size of the blob, which follows.
+  std::uint64_t owner_run = 0;
+  std::uint64_t number = 0;  ///< Unique within the owner's run.
+  TermNumber stamp;          ///< The latest term in which a voter heard of it from an owner.
+  std::int32_t time_s = 0;   ///< Of its last change. Stored, the voter's running time. In a message, the age.
+  OriginId origin;
+  State state = State::claimed;
+  Request request = Request::update;  ///< Only from an owner.
+  std::uint8_t binding_size = 0;
+  std::array<char, 33> binding_bytes{};
+
+  /// Keyed hashes of the request's content and fields.
+  [[nodiscard]] std::string_view binding() const { return {binding_bytes.data(), binding_size}; }
+  void set_binding(std::string_view binding) {
+    binding_size = binding.copy(binding_bytes.data(), binding_bytes.size());
+  }
+
+  [[nodiscard]] bool is_same(const Attempt& other) const {
+    return number == other.number && owner_run == other.owner_run;
+  }
+  [[nodiscard]] bool is_open() const { return state <= State::lost; }
+  [[nodiscard]] bool holds_key() const { return state != State::released && state != State::freed; }
+};
+
+using Attempts = absl::InlinedVector<Attempt, 2>;
+
+/// Where news of an attempt comes from.
+enum class Via : std::uint8_t { owner, log };
+
+/// Returns the set's copy of the attempt if that changed, and otherwise null. The blob is left to the caller.
+Attempt* merge_attempt(Attempts& attempts, const Attempt& attempt, Via via = Via::owner);
+
+/// The attempt that decides what a repeat is told: the furthest on, of those that hold the key. Null if the
+/// key is free.
+const Attempt* leading_attempt(const Attempts& attempts);
+
+/// The origin that has every attempt that holds the key, if they are all open and a repeat may join them.
+std::optional<OriginId> origin_for_repeat(const Attempts& attempts);
+
+}  // namespace seawall::ledger

@@ -1,0 +1,188 @@
+#include "ledger/placement.hpp"
+
+#include <fmt/format.h>
+
+namespace seawall::ledger {
+namespace {
+
+/// Claims may be on any one of these nodes, so all of them must be read.
+History history_of_unknown(const std::set<NodeId>& nodes, TermNumber number) {
+  History history{.terms = {{number, 1}}};
+  for (const NodeId node : nodes) history.terms[0].members.push_back({node});
+  return history;
+}
+
+class Placer {
+ public:
+  Placer(const Roster& current, const PlacementInputs& inputs)
+      : current_(current), inputs_(inputs), next_(current) {
+    for (const auto& [node, health] : inputs.healths) {
+      if (health.run() != 0 && health.complete_size() == kRangeCount)
+        voters_[node] = {&health, decode_ranges(health.whole_ranges())};
+    }
+  }
+
+  Placement run() && {
+    take_nodes();
+    const Seats seats(next_);
+    const Layout layout(current_);
+    const bool is_first = current_.histories().empty();
+    ByRange<History> histories;
+    for (Range range = 0; range < kRangeCount; ++range) {
+      histories[range] = is_first ? first_history() : layout.history(range);
+      advance(histories[range], range, seats);
+    }
+    if (result_.stuck_ranges > 0) describe_stuck(is_first);
+    // Until the first roster is stored, a mistake in the file can simply be mended.
+    if (is_first && !result_.obstacle.empty()) return std::move(result_);
+
+    set_histories(next_, histories);
+    name_former_voters();
+    next_.clear_controllers_leaving();
+    if (is_first) next_.set_ledger(inputs_.new_ledger);
+    if (next_.SerializeAsString() != current_.SerializeAsString()) {
+      next_.set_version(new_term().value);
+      result_.next = std::move(next_);
+    }
+    return std::move(result_);
+  }
+
+ private:
+  struct Voter {
+    const Health* health = nullptr;
+    RangeSet whole;
+  };
+
+  /// Versions rise by two, which leaves a number for a history_of_unknown().
+  [[nodiscard]] TermNumber spare_term() const { return {static_cast<std::uint32_t>(current_.version() + 1)}; }
+  [[nodiscard]] TermNumber new_term() const { return spare_term().next(); }
+
+  [[nodiscard]] TermNumber complete(const Voter& voter, Range range) const {
+    return {voter.health->ledger() == current_.ledger() ? voter.health->complete(range) : 0};
+  }
+
+  // A voter is of no use to gateways whose files lack it, and more seats are of no use until they are filled.
+  void take_nodes() {
+    const Roster wished = with_nodes_of(inputs_.wish, current_);
+    const std::uint64_t wish = hash_of(inputs_.wish);
+    const bool differs = wished.SerializeAsString() != current_.SerializeAsString();
+    for (const NodeId node : differs && !inputs_.force ? Seats(wished).nodes() : std::set<NodeId>()) {
+      const auto health = inputs_.healths.find(node);
+      if (health == inputs_.healths.end()) {
+        if (name_in(current_, node).empty()) result_.obstacle = name_in(wished, node) + " is not up";
+      } else if (health->second.wish() != wish) {
+        result_.obstacle = name_in(wished, node) + " has another mesh.toml";
+      }
+    }
+    if (result_.obstacle.empty() || current_.version() == 0) next_ = wished;
+    for (const auto& [name, retired] : inputs_.retirements) {
+      if (Roster::Origin* origin = find_origin(next_, name)) origin->set_retired(retired);
+    }
+  }
+
+  /// The disks may hold keys from before there were terms, or from a ledger whose roster is lost.
+  [[nodiscard]] History first_history() const {
+    const Roster& earlier = current_.version() > 0 ? current_ : next_;
+    std::set<NodeId> nodes = Seats(earlier).nodes();
+    for (const Roster::Node& controller : earlier.controllers()) {
+      if (earlier.controllers_leaving()) nodes.insert({controller.id()});
+    }
+    return history_of_unknown(nodes, spare_term());
+  }
+
+  void advance(History& history, Range range, const Seats& seats) {
+    drop_past(history, range);
+    Term wanted{new_term(), seats.majority()};
+    const auto can_vote = [&](NodeId node) {
+      return voters_.contains(node) && voters_[node].health->willing();
+    };
+    for (const NodeId node : seats.place(range, can_vote))
+      wanted.members.push_back({node, voters_[node].health->run()});
+    const bool has_quorum = wanted.members.size() >= wanted.quorum;
+
+    Witnesses witnesses;
+    std::set<NodeId> heard;
+    std::set<NodeId> unheard;
+    for (const NodeId node : history.nodes()) {
+      const auto voter = voters_.find(node);
+      (voter == voters_.end() ? unheard : heard).insert(node);
+      if (voter == voters_.end()) continue;
+      witnesses.push_back({{node, voter->second.health->run()}, complete(voter->second, range)});
+    }
+
+    for (const Witness& witness : witnesses) {
+      if (!wanted.has(witness.member)) wanted.bystanders.push_back(witness.member);
+    }
+    History extended = history;
+    extended.terms.push_back(wanted);
+    const bool is_known = extended.past_is_known_to(witnesses);
+    const bool differs = wanted.members != history.open().members || wanted.quorum != history.open().quorum;
+    if (has_quorum && is_known) {
+      if (differs || !history.decides(witnesses)) history = std::move(extended);
+    } else if (has_quorum && (inputs_.force || unheard.empty())) {
+      // With everyone heard, too many disks have been lost, and waiting would bring nothing back.
+      history = history_of_unknown(heard, spare_term());
+      history.terms.push_back(std::move(wanted));
+      ++result_.waived_ranges;
+    } else if (!history.decides(witnesses)) {
+      ++result_.stuck_ranges;
+      awaited_.merge(unheard);
+    }
+    result_.moving_ranges += history.terms.size() > 1 ? 1 : 0;
+  }
+
+  /// Earlier terms' nodes are asked and read until every member can do without them.
+  void drop_past(History& history, Range range) {
+    const Term open = history.open();
+    const auto is_whole = [&](const Member& member) {
+      const auto voter = voters_.find(member.node);
+      return voter != voters_.end() && voter->second.health->run() == member.run &&
+             voter->second.whole[range] && complete(voter->second, range) >= open.number;
+    };
+    if (std::ranges::all_of(open.members, is_whole))
+      history = {open.number, {{open.number, open.quorum, open.members}}};
+  }
+
+  void describe_stuck(bool is_first) {
+    std::set<std::string> names;
+    for (const NodeId node : awaited_) names.insert(name_of(node));
+    if (names.empty()) {
+      result_.obstacle = "too few seats have a voter that can take keys";
+    } else if (is_first) {
+      result_.obstacle = *names.begin() + " is not up";
+    } else {
+      result_.obstacle = fmt::format("some keys may be known only to {}", fmt::join(names, " and "));
+    }
+  }
+
+  [[nodiscard]] std::string name_of(NodeId node) const {
+    const std::string name = name_in(next_, node);
+    return name.empty() ? name_in(current_, node) : name;
+  }
+
+  void name_former_voters() {
+    next_.clear_former();
+    const Layout layout(next_);
+    for (const NodeId node : layout.all_voters()) {
+      if (!name_in(next_, node).empty()) continue;
+      Roster::Node& former = *next_.add_former();
+      former.set_name(name_in(current_, node));
+      former.set_id(node.value);
+    }
+  }
+
+  const Roster& current_;
+  const PlacementInputs& inputs_;
+  std::map<NodeId, Voter> voters_;
+  std::set<NodeId> awaited_;
+  Roster next_;
+  Placement result_;
+};
+
+}  // namespace
+
+Placement place_ranges(const Roster& current, const PlacementInputs& inputs) {
+  return Placer(current, inputs).run();
+}
+
+}  // namespace seawall::ledger

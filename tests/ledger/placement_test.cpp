@@ -1,0 +1,152 @@
+#include "ledger/placement.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/ledger/mesh_shape.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+using testing::HasSubstr;
+
+/// A controller, and voters that are complete a moment after each change.
+class Placing {
+ public:
+  Placing(int origins, int gateways_each) : file(mesh_of(origins, gateways_each)) {
+    for (const config::Member* member : file.members()) start(member->id.value);
+    settle();
+  }
+
+  void start(std::uint32_t node) {
+    Health& health = healths[{node}];
+    health.set_run(++runs_);
+    health.set_willing(true);
+    health.mutable_complete()->Resize(kRangeCount, 0);
+  }
+
+  /// Stops the gateways, and deletes them from every file.
+  void remove(const std::set<std::uint32_t>& deleted) {
+    for (const std::uint32_t node : deleted) healths.erase({node});
+    for (config::Origin& origin : file.origins)
+      std::erase_if(origin.gateways, [&](const auto& gateway) { return deleted.contains(gateway.id.value); });
+    std::erase_if(file.origins, [](const auto& origin) { return origin.gateways.empty(); });
+  }
+
+  Placement step(bool force = false) {
+    for (auto& [node, health] : healths) health.set_wish(node == stale ? 0 : hash_of(roster_of(file)));
+    Placement placement = place_ranges(roster, {.wish = roster_of(file), .healths = healths, .force = force});
+    roster = placement.next.value_or(roster);
+    return placement;
+  }
+
+  /// Returns what stopped it.
+  std::string settle() {
+    for (Placement placement = step();; placement = step()) {
+      if (!placement.next) return placement.obstacle;
+      const Layout layout(roster);
+      for (auto& [node, health] : healths) {
+        const RangeSet ranges = layout.ranges_of({node, health.run()});
+        for (const Range range : ranges_in(ranges))
+          health.set_complete(range, layout.open_term(range).number.value);
+        health.set_ledger(roster.ledger());
+        health.set_whole_ranges(encode_ranges(ranges));
+      }
+    }
+  }
+
+  [[nodiscard]] RangeSet ranges_of(std::uint32_t node) const {
+    return Layout(roster).ranges_of({{node}, healths.at({node}).run()});
+  }
+
+  config::MeshConfig file;
+  Roster roster;
+  Healths healths;
+  std::optional<NodeId> stale;
+
+ private:
+  std::uint64_t runs_ = 0;
+};
+
+TEST(Seats, AreThreeWheneverTheyCanBe) {
+  for (const auto& [origins, gateways, seats, nodes] :
+       {std::array{1, 1, 1, 1}, {1, 2, 3, 3}, {1, 5, 3, 5}, {2, 2, 3, 5}, {3, 2, 3, 6}, {5, 1, 5, 5}}) {
+    const Layout layout(Placing(origins, gateways).roster);
+    EXPECT_EQ(layout.voters(0).size(), seats) << origins << " x " << gateways;
+    EXPECT_EQ(layout.all_voters().size(), nodes) << origins << " x " << gateways;
+  }
+}
+
+TEST(Seats, IgnoreTheOrderOfTheFile) {
+  Placing placing(3, 2);
+  std::ranges::reverse(placing.file.origins);
+  std::ranges::reverse(placing.file.origins[0].gateways);
+  EXPECT_FALSE(placing.step().next);
+}
+
+TEST(Placement, AGatewayThatLeavesMovesOnlyItsOwnRanges) {
+  Placing placing(3, 3);
+  const RangeSet first = placing.ranges_of(0);
+  const RangeSet leaving = placing.ranges_of(1);
+  placing.remove({1});
+  EXPECT_EQ(placing.step().moving_ranges, leaving.count());
+  EXPECT_EQ(placing.ranges_of(0) & ~leaving, first);
+  EXPECT_NEAR(placing.ranges_of(0).count(), kRangeCount / 2.0, 24);
+}
+
+TEST(Placement, AMajorityOfAKeysVotersCannotLeaveTogether) {
+  Placing placing(3, 1);
+  placing.remove({1, 2});
+  EXPECT_THAT(placing.settle(), HasSubstr("known only to g1 and g2"));
+  EXPECT_EQ(placing.step(true).waived_ranges, kRangeCount);
+  EXPECT_EQ(placing.settle(), "");
+}
+
+TEST(Placement, TheyCanLeaveInTurn) {
+  Placing placing(3, 1);
+  for (const std::uint32_t gateway : {2, 1}) {
+    placing.remove({gateway});
+    EXPECT_EQ(placing.settle(), "");
+  }
+  EXPECT_EQ(Layout(placing.roster).all_voters(), (std::set<NodeId>{{0}}));
+}
+
+TEST(Placement, ARestartedVoterRejoinsOnlyIfTheOriginThatIsAwayWasDroppedFirst) {
+  for (const bool was_dropped : {true, false}) {
+    Placing placing(3, 1);
+    placing.healths.erase({2});
+    if (was_dropped) placing.settle();
+    placing.start(1);
+    EXPECT_EQ(placing.settle(), was_dropped ? "" : "some keys may be known only to g2");
+    EXPECT_EQ(placing.ranges_of(1).count(), was_dropped ? kRangeCount : 0);
+  }
+}
+
+TEST(Placement, ANewGatewayWaitsUntilEveryFileHasIt) {
+  Placing placing(3, 2);
+  placing.remove({1});
+  placing.settle();
+  placing.file = mesh_of(3, 2);
+  EXPECT_EQ(placing.settle(), "g1 is not up");
+  placing.start(1);
+  placing.stale = NodeId{4};
+  EXPECT_EQ(placing.settle(), "g4 has another mesh.toml");
+  placing.stale.reset();
+  EXPECT_EQ(placing.settle(), "");
+  EXPECT_TRUE(placing.ranges_of(1).any());
+}
+
+TEST(Placement, ARosterFromBeforeTermsHasEveryVoterRead) {
+  Placing placing(3, 2);
+  placing.roster = roster_of(placing.file);
+  placing.roster.set_version(7);
+  placing.healths.erase({3});
+  EXPECT_EQ(placing.step().obstacle, "g3 is not up");
+  placing.start(3);
+  EXPECT_GT(placing.step().next.value().version(), 7);
+  const Term past = Layout(placing.roster).history(0).terms.at(0);
+  EXPECT_EQ(past.members.size(), 6);
+  EXPECT_EQ(past.quorum, 1);
+}
+
+}  // namespace
+}  // namespace seawall::ledger
