@@ -82,11 +82,10 @@ Part of the cause came to light later: that machine's OpenSSL offered P-384 firs
 the opening round, open-loop at 2,880 handshakes a second, left 33,754 of 40,000 clients without an answer on 8 cores. That round
 is not scored, so it now waits for answers.
 
-## The history is text
+## The history was text
 
-Fixed binary records would load faster. JSON lines were chosen because a developer who is told "connection 449 hung" can grep for
-it, and every false violation above was settled that way. The fields are listed once, with Boost.Describe, which also gives the
-shift of every time onto another machine's clock.
+JSON lines were chosen because a developer who is told "connection 449 hung" can grep for it, and every false violation above was
+settled that way. They did not survive the full size ([judging-in-parts.md](judging-in-parts.md)), but `seawall-lab history` prints the same lines.
 
 ## The excuses were reviewed, and most were taken back
 
@@ -148,3 +147,32 @@ A gateway that is cut off in mid-claim answers 409 `key_held`, since a 503 would
 whenever a 503 had come before, and then only if the ledger had been in trouble at the 503. `rule-failures.toml` still gave 22 of them. In the five
 examples the 503 was for the cap, and the retry's own claim met the loss of the majority. A retry that finds an earlier claim gets `key_running`
 or `key_outcome_lost`, so those are what the check now looks for. This one distinction rests on the product's own word in `Seawall-Status`.
+
+## Deadlines from the promises alone
+
+A review found that the deadlines for a stalled connection, 25 s and 70 s, were the gateway's own plus 5 s, and that one commit had moved both
+together. Such a judge cannot fail the product for being slow. The promises' numbers now stand in one header, `limits.hpp`.
+
+| Check | Was | Is | Why that number |
+| --- | --- | --- | --- |
+| A stall ends in a timeout | A hang after 25 s or 70 s | After 5 s | The only deadline in promise 5 |
+| Demand that excuses a refusal | From 4 s before the request, for "word of a closing door" | From 3 s | An excess request's 2 s, and the cap's window |
+| Announcing but silent; every site withdrawn | 3 s | 2 s | Promise 2 |
+| Use of the cap | With answers under 50 ms | Up to 2 s | Promise 3 |
+| Clients that reached only a dead site | Counted towards the 95% | Left out of the share | They are "no violation", but they did not survive |
+
+The 10 s that a node gets to rejoin, and the 20 s for an acknowledgement, have no counterpart in the promises. They stay as allowances.
+
+**Two counts of hangs.** The promise excuses a timeout only if no packet could arrive. By those words a client that is first heard a second
+before it gives up has hung, and so has one whose only packets bore no cookie, which the design forbids answering. `hung_strict` counts them all.
+I considered making that the verdict. Then a full link would break promise 5 for any mesh, and the verdict would stop telling a fault from bad luck.
+So the verdict gives the mesh the promise's 5 s from when it could have known, and the strict count is printed under it. In a minute of `over-cap.toml`,
+whose clients wait 10 s, ea4fce2 had 0 by the one count and 23 by the other.
+
+**Timing a refusal.** The lab sees a request reach a site and the client read the 503, but not the gateway's queue. So the way back and the longest
+round trip on the backhaul are taken off, and a lost packet restarts the clock. A check of refusals alone would reward a gateway that never refuses
+and serves after 12 s, so receipts are timed too while the caps are tight. The same run, starved on 3 cores and so not valid, gave 3,566 late refusals and
+1,531 late receipts, none of which the old checks could see.
+
+**One condition became gentler.** An application slowed to over 2 s still counted in the live caps, so any refusal was needless, even with the other
+origins full. It now has no live cap, and its clients are owed whatever room the others have.

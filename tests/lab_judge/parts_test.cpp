@@ -32,6 +32,7 @@ class Parts : public testing::Test {
   void judge_on_machines(int parts) {
     const std::vector<Endpoint> machines = free_endpoints(directories.size());
     std::vector<std::future<void>> running;
+    running.reserve(machines.size());
     for (int own = 0; own < std::ssize(machines); ++own) {
       running.push_back(std::async(std::launch::async, [&, own] {
         const TempDirectory folder(scratch.path());
@@ -127,6 +128,7 @@ TEST_F(Parts, AMachineThatIsSlowToDealIsWaitedFor) {
   listening.get_future().wait();
   std::filesystem::create_directory(history::part_folder(scratch.path(), 0));
   EXPECT_THAT(history::exchange_parts({machines, 0, 1, 7, scratch.path(), 2s}, [] {}), IsEmpty());
+  slow.get();
   EXPECT_EQ(history::read_records(history::part_file(scratch.path(), 0, 1), {}), std::nullopt);
 }
 

@@ -35,12 +35,12 @@ class SyntheticRun {
 
   /// Each kind of violation that the judge must find, with the request that it must name.
   [[nodiscard]] std::map<std::string, std::uint64_t> planted() const {
-    return {{"duplicate", planted_[kDuplicate]},
-            {"lost request", planted_[kLost]},
-            {"wrong answer", planted_[kWrong]},
-            {"changed request", planted_[kChanged]},
-            {"refused but received", planted_[kRefused]},
-            {"needless refusal", planted_[kRefused]},
+    return {{"duplicate", planted_[duplicate]},
+            {"lost request", planted_[lost]},
+            {"wrong answer", planted_[wrong]},
+            {"changed request", planted_[changed]},
+            {"refused but received", planted_[refused]},
+            {"needless refusal", planted_[refused]},
             {"over the cap", kBurstRequest}};
   }
 
@@ -54,7 +54,7 @@ class SyntheticRun {
   }
 
  private:
-  enum Fault : std::uint8_t { kDuplicate, kLost, kWrong, kChanged, kRefused, kFaults };
+  enum Fault : std::uint8_t { duplicate, lost, wrong, changed, refused, faults };
   static constexpr int kOrigins = 3;
   static constexpr int kSites = 60;
   static constexpr std::uint64_t kBurstRequest = 3'000'000'000'000;
@@ -160,13 +160,13 @@ class SyntheticRun {
                                    .position = static_cast<int>(facts.position),
                                    .new_connection = facts.position == 0,
                                    .status = 200,
-                                   .retry_after = facts.id == planted_[kRefused],
+                                   .retry_after = facts.id == planted_[refused],
                                    .answer_for = facts.hash,
                                    .nonce = facts.nonce,
                                    .body_bytes = facts.body_bytes};
-          if (facts.id == planted_[kWrong]) attempt.nonce += 2;
-          if (facts.id == planted_[kChanged]) ++attempt.answer_for;
-          if (facts.id == planted_[kRefused]) std::tie(attempt.status, attempt.nonce) = std::pair(503, 0);
+          if (facts.id == planted_[wrong]) attempt.nonce += 2;
+          if (facts.id == planted_[changed]) ++attempt.answer_for;
+          if (facts.id == planted_[refused]) std::tie(attempt.status, attempt.nonce) = std::pair(503, 0);
           own.add(attempt);
           if (facts.position > 0) return;
           own.add(history::Connection{own.at(shape_.seconds + 4), own.at(facts.due_s), own.at(facts.due_s),
@@ -181,7 +181,7 @@ class SyntheticRun {
                               .origin = index % kOrigins,
                               .sender = history::Sender::client,
                               .request = facts.id,
-                              .hash = facts.hash + (facts.id == planted_[kChanged] ? 1 : 0),
+                              .hash = facts.hash + (facts.id == planted_[changed] ? 1 : 0),
                               .nonce = facts.nonce,
                               .status = 200,
                               .body_bytes = facts.body_bytes,
@@ -193,9 +193,9 @@ class SyntheticRun {
       return spread(connection, shape_.applications) == index;
     };
     for_each_request(is_here, [&](const Facts& facts) {
-      if (facts.id != planted_[kLost]) own.add(receipt_of(facts));
+      if (facts.id != planted_[lost]) own.add(receipt_of(facts));
     });
-    const Facts repeated = facts_of(planted_[kDuplicate]);
+    const Facts repeated = facts_of(planted_[duplicate]);
     if ((spread(repeated.connection, shape_.applications) + 1) % shape_.applications == index)
       own.add(receipt_of(repeated));
 
@@ -227,7 +227,7 @@ class SyntheticRun {
 
   Shape shape_;
   std::uint64_t seed_;
-  std::array<std::uint64_t, kFaults> planted_{};
+  std::array<std::uint64_t, faults> planted_{};
 };
 
 }  // namespace seawall::lab::test
