@@ -1,11 +1,11 @@
 // What it costs to record and judge a full-size run. One process plays each machine in turn, on a synthetic
 // history with faults planted in it, so the exchange over the network is left out.
-#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
 
+#include "bench/figures.hpp"
 #include "lab/checks/judge.hpp"
 #include "lab/checks/parts.hpp"
 #include "lab/history/recorder.hpp"
@@ -27,7 +27,8 @@ double bytes_in(const Path& folder) {
   return bytes;
 }
 
-void record_and_deal(const test::SyntheticRun& run, const Path& parts) {
+/// Returns the seconds that the slowest machine took to deal.
+double record_and_deal(const test::SyntheticRun& run, const Path& parts, bench::Figures& figures) {
   double recording_s = 0;
   double recorded = 0;
   double slowest_deal_s = 0;
@@ -41,10 +42,9 @@ void record_and_deal(const test::SyntheticRun& run, const Path& parts) {
     slowest_deal_s = std::max(slowest_deal_s,
                               cpu_seconds([&] { checks::deal(history::MachineHistory(out.path()), parts); }));
   }
-  fmt::print("Making and recording: {:.2f} µs and {:.0f} bytes a request, {:.1f} GB in all\n",
-             1e6 * recording_s / run.requests(), recorded / run.requests(), recorded / 1e9);
-  fmt::print("Dealing: {:.1f} s on the slowest machine, {:.1f} GB in all\n", slowest_deal_s,
-             bytes_in(parts) / 1e9);
+  figures.at_most("judge.recording_us_per_request", 1e6 * recording_s / run.requests(), 5);
+  figures.at_most("judge.history_bytes_per_request", recorded / run.requests(), 200);
+  return slowest_deal_s;
 }
 
 bool found_what_was_planted(const test::SyntheticRun& run, const report::Report& report) {
@@ -60,32 +60,40 @@ bool found_what_was_planted(const test::SyntheticRun& run, const report::Report&
          report.promises->exactly_once.violations + report.promises->cap.violations == run.planted().size();
 }
 
-int measure(const test::SyntheticRun::Shape& shape, std::uint64_t seed) {
+void measure(int scale, std::uint64_t seed) {
+  test::SyntheticRun::Shape shape;
+  shape.rps /= scale;
+  shape.connections /= scale;
   const test::SyntheticRun run(shape, seed);
   const TempDirectory scratch;
   const Path parts = scratch.path() / "parts";
-  record_and_deal(run, parts);
+  bench::Figures figures;
+  const double deal_s = record_and_deal(run, parts, figures);
 
   std::vector<Path> summaries;
+  double slowest_part_s = 0;
+  double summary_bytes = 0;
   for (int part = 0; part < shape.clients; ++part) {
     const Path file = summaries.emplace_back(scratch.path() / std::to_string(part)) / checks::kSummaryFile;
     std::filesystem::create_directory(file.parent_path());
-    const double seconds = cpu_seconds([&] { checks::write_summary(checks::summarise(parts, part), file); });
-    rusage usage{};
-    ::getrusage(RUSAGE_SELF, &usage);
-    fmt::print(
-        "Part {}: {:.0f} MB of records, {:.1f} s, a summary of {} kB; at most {:.1f} GB of memory so far\n",
-        part, bytes_in(history::part_folder(parts, part)) / 1e6, seconds,
-        std::filesystem::file_size(file) / 1000, usage.ru_maxrss / 1e6);
-    (void)std::fflush(stdout);
+    slowest_part_s = std::max(
+        slowest_part_s, cpu_seconds([&] { checks::write_summary(checks::summarise(parts, part), file); }));
+    summary_bytes += std::filesystem::file_size(file);
   }
   report::Report report;
-  fmt::print("Merging: {:.2f} s\n",
-             cpu_seconds([&] { report = checks::judge_directories(summaries, scratch.path()); }));
-  const bool found = found_what_was_planted(run, report);
-  fmt::print("{}\nThe violations are {}the planted ones.\n", report::verdict_text(report),
-             found ? "" : "NOT ");
-  return found ? 0 : 1;
+  const double merge_s = cpu_seconds([&] { report = checks::judge_directories(summaries, scratch.path()); });
+  fmt::print(stderr,
+             "{}\nThe slowest deal took {:.1f} s, the slowest part {:.1f} s, and the merge {:.2f} s.\n",
+             report::verdict_text(report), deal_s, slowest_part_s, merge_s);
+
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  const std::string size = fmt::format("judge.at_1_to_{}", scale);
+  figures.at_most(size + ".verdict_s", deal_s + slowest_part_s + merge_s, 300.0 / scale);
+  figures.at_most(size + ".memory_gb", usage.ru_maxrss / 1e6, 32.0 / scale);
+  figures.at_most(size + ".summaries_mb", summary_bytes / 1e6, 50);
+  figures.at_least("judge.found_what_was_planted", found_what_was_planted(run, report) ? 1 : 0, 1);
+  figures.print();
 }
 
 }  // namespace
@@ -93,17 +101,17 @@ int measure(const test::SyntheticRun::Shape& shape, std::uint64_t seed) {
 
 int main(int argc, char** argv) try {
   CLI::App app(
-      "Records and judges a synthetic run of 90 million requests. It needs 15 GB in TMPDIR, and 8 GB of "
-      "memory.");
-  seawall::lab::test::SyntheticRun::Shape shape;
+      "Records and judges a synthetic run. At --scale 1 that is 90 million requests, and takes half an hour "
+      "and 13 GB in TMPDIR.");
   std::uint64_t seed = 1;
-  int scale = 1;
-  app.add_option("--scale", scale, "Divides the requests and the connections")->check(CLI::Range(1, 100));
+  int scale = 10;
+  app.add_option("--scale", scale, "Divides the requests and the connections")
+      ->check(CLI::Range(1, 100))
+      ->capture_default_str();
   app.add_option("--seed", seed, "Where the faults are planted");
   CLI11_PARSE(app, argc, argv);
-  shape.rps /= scale;
-  shape.connections /= scale;
-  return seawall::lab::measure(shape, seed);
+  seawall::lab::measure(scale, seed);
+  return 0;
 } catch (const std::exception& error) {
   (void)std::fputs(error.what(), stderr);
   return 2;
