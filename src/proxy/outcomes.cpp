@@ -25,7 +25,7 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"gateway_busy", 503, true, "The gateway is at its limit. The request was not carried out."},
     {"no_application", 503, false, "The service cannot be reached. The request was not carried out."},
     {"ledger_unavailable", 503, false, "The key cannot be recorded now. The request was not carried out."},
-    {"key_running", 409, true, "A request with this key is still running."},
+    {"key_running", 409, true, "An earlier request with this key may still be running. Try again."},
     {"key_held", 409, true,
      "The request was not carried out, but its key is held until a network fault ends."},
     {"key_outcome_lost", 409, true,
