@@ -19,8 +19,10 @@ class Gate : public Governor {
         ticker_(node.loop(), kTickPeriod, [this](Instant) { on_tick(); }),
         staker_(node.loop(), 1s, [this](Instant) { stake_everywhere(); }) {
     node.mesh().on_receive(mesh::Topic::cap, [this](const mesh::Peer& from, ByteView payload) {
-      if (const auto report = mesh::decode<Report>(payload))
-        supervisor.handle_report(from.id, *report, Clock::now());
+      auto report = mesh::decode<Report>(payload);
+      if (!report) return;
+      if (!from.reachable) report->clear_services();  // it would not hear of a guest
+      supervisor.handle_report(from.id, *report, Clock::now());
     });
     node.mesh().on_receive(mesh::Topic::attestations, [this](const mesh::Peer& from, ByteView payload) {
       const auto attestation = mesh::decode<Attestation>(payload);

@@ -129,7 +129,7 @@ std::optional<Kind> Shard::obstacle(const Request& request) {
   const ServiceState& service = state(request.service);
   // One service's frozen application must not come to hold the permits of all.
   const bool hogs = allowance_.services.size() > 1 && service.unread > std::max(allowance_.own / 2.0, 8.0);
-  if (hogs ||
+  if (hogs || request.found_no_application ||
       (!terms(request.service).healthy && request.may_detour && !terms(request.service).detours.empty()))
     return Kind::no_application;
   const double places = terms(request.service).max_in_flight;
@@ -164,8 +164,9 @@ std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight we
 Instant Shard::deadline(const Queue::Waiter& waiter) const {
   const Request& request = waiter.request;
   const bool brief = is_excess(request, waiter.weight) || find_detour(request, waiter.weight, 0);
-  return std::min(waiter.screened + (request.guest ? kGuestWait : kLongWait),
-                  brief ? waiter.since + kShortWait : Instant::max());
+  return std::min(
+      waiter.screened + std::min(request.guest ? kGuestWait : kLongWait, kLongWait - request.spent),
+      brief ? waiter.since + kShortWait : Instant::max());
 }
 
 // In proportion to their room, so that the shards of all gateways do not fall on one.

@@ -181,6 +181,7 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
   for (const auto& [origin, gateways] : hosts) {
     serving += origins.at(origin);
     for (const NodeId id : gateways) {
+      if (now - *peers_.at(id).heard > 4 * kTickPeriod) continue;  // a detour to a dead host ends in doubt
       const Load load(peers_.at(id).report);
       terms.detours.push_back({id, load.demand, load.capacity() - load.waiting});
     }

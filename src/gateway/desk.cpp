@@ -28,7 +28,6 @@ Refusal refusal_for(ledger::Verdict verdict) {
     case ledger::Verdict::held:
       return Refusal::key_held;
     case ledger::Verdict::outcome_lost:
-    case ledger::Verdict::run_elsewhere:
       return Refusal::key_outcome_lost;
     case ledger::Verdict::answer_withheld:
       return Refusal::key_answer_withheld;
@@ -56,8 +55,9 @@ Refusal refusal_for(admission::Decision decision) {
 
 }  // namespace
 
-Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Outbox outbox)
-    : admission_(admission), ledger_(ledger), limbo_(limbo), outbox_(std::move(outbox)) {}
+Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Detours& detours,
+           Outbox outbox)
+    : admission_(admission), ledger_(ledger), limbo_(limbo), detours_(detours), outbox_(std::move(outbox)) {}
 
 void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
                        const admission::Request& request) {
@@ -66,9 +66,15 @@ void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
   const admission::Decision screened =
       admission_.screen(request, Instant(Duration(question.behind_since_ns())), ledger_lag);
   if (screened.is_refusal()) return refuse(id, refusal_for(screened), screened.move_client);
-  const Case& opened = cases_[id] = {request, screened};
-  if (!question.has_keyed()) return ask_permit(id, opened);
+  const Case& opened = cases_[id] = {request, screened, question.passage().hops()};
   const auto forecast = forecasts_.find(id);
+  if (screened.kind == admission::Decision::Kind::detour) {
+    // The host would take a claim that is still being made for a running request.
+    if (forecast == forecasts_.end() || forecast->second.claim) return detour(id, screened);
+    forecast->second.question = question;
+    return;
+  }
+  if (!question.has_keyed()) return ask_permit(id, opened);
   if (forecast == forecasts_.end() || keyed_request(forecast->second.foretold) != keyed_request(question)) {
     forecasts_.erase(id);
     claim(id, question);
@@ -98,6 +104,11 @@ void Desk::on_early_claim(CaseId id, ledger::Decision decision) {
   auto forecast = forecasts_.extract(id);
   if (!forecast) return;
   const std::optional<wire::Question>& question = forecast.mapped().question;
+  const auto found = cases_.find(id);
+  if (found != cases_.end() && found->second.screened.kind == admission::Decision::Kind::detour) {
+    found->second.claim = std::move(decision.claim);
+    return detour(id, found->second.screened);
+  }
   if (question && (decision.claim || decision.verdict == ledger::Verdict::held))
     return on_claim(id, std::move(decision));
   if (question) return claim(id, *question);
@@ -123,6 +134,8 @@ void Desk::on_claim(CaseId id, ledger::Decision decision) {
   } else if (decision.verdict == ledger::Verdict::replay) {
     cases_.erase(found);
     rule(id).set_replay(std::move(decision.answer));
+  } else if (decision.verdict == ledger::Verdict::run_elsewhere) {
+    detour(id, detours_.gateway_at(decision.origin), Refusal::key_outcome_lost, false);
   } else {
     refuse(id, refusal_for(decision.verdict));
   }
@@ -142,6 +155,7 @@ void Desk::on_permit(CaseId id, admission::Decision decision, admission::Grant g
     if (grant.permit) grant.permit->return_unused();
     return;
   }
+  if (decision.kind == admission::Decision::Kind::detour) return detour(id, decision);
   if (decision.is_refusal()) {
     const bool held = found->second.claim && !found->second.claim->can_release();
     return refuse(id, held ? Refusal::key_held : refusal_for(decision), decision.move_client);
@@ -152,6 +166,24 @@ void Desk::on_permit(CaseId id, admission::Decision decision, admission::Grant g
   wire::Ruling& ruling = rule(id);
   ruling.set_proceed(true);
   ruling.set_move_on(decision.move_client);
+}
+
+void Desk::detour(CaseId id, admission::Decision decision) {
+  detour(id, decision.gateway, Refusal::no_application, decision.move_client);
+}
+
+void Desk::detour(CaseId id, std::optional<config::NodeId> gateway, Refusal otherwise, bool move_on) {
+  const Case& open_case = cases_.at(id);
+  if (open_case.claim && !open_case.claim->can_release()) return refuse(id, Refusal::key_held, move_on);
+  const Duration spent = open_case.request.spent + (Clock::now() - open_case.screened.screened);
+  auto detour =
+      gateway ? detours_.begin(*gateway, open_case.hops, open_case.screened.weight, spent) : std::nullopt;
+  if (!detour) return refuse(id, otherwise, true);
+  cases_.erase(id);  // which frees its key for the host
+  forecasts_.erase(id);
+  wire::Ruling& ruling = rule(id);
+  *ruling.mutable_detour() = std::move(*detour);
+  ruling.set_move_on(move_on);
 }
 
 void Desk::refuse(CaseId id, Refusal refusal, bool move_on) {

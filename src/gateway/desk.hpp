@@ -1,5 +1,6 @@
 // Rules on each request that a worker wants to send: admission screens it, the ledger claims its key if it
-// has one, and admission gives it a permit. The desk holds what it got until the worker reports, or dies.
+// has one, and admission gives it a permit. The desk holds what it got until the worker reports, or dies. For
+// a request that takes a detour it holds nothing.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,6 +9,7 @@
 #include <functional>
 
 #include "admission/admission.hpp"
+#include "gateway/detours.hpp"
 #include "ledger/ledger.hpp"
 #include "proxy/crew.hpp"
 #include "proxy/limbo.hpp"
@@ -19,7 +21,8 @@ class Desk {
   /// Gives the next message to a worker, or null if it has died.
   using Outbox = std::function<proxy::wire::ToWorker*(proxy::WorkerId)>;
 
-  Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Outbox outbox);
+  Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Detours& detours,
+       Outbox outbox);
 
   void on_question(proxy::WorkerId worker, const proxy::wire::Question& question,
                    const admission::Request& request);
@@ -36,6 +39,8 @@ class Desk {
   [[nodiscard]] bool can_claim() const { return ledger_.available(); }
   /// Requests that have been asked about and have not ended.
   [[nodiscard]] size_t in_flight() const { return cases_.size(); }
+  /// Requests that an application is working on, streams included.
+  [[nodiscard]] size_t at_applications() const { return places_.size(); }
 
  private:
   using CaseId = std::pair<proxy::WorkerId, std::uint64_t>;
@@ -43,6 +48,7 @@ class Desk {
   struct Case {
     admission::Request request;
     admission::Decision screened;
+    std::uint32_t hops = 0;
     std::optional<ledger::Claim> claim;
     std::shared_ptr<admission::Permit> permit;  ///< Until the request is written. Then the Limbo has it.
     proxy::Limbo::Hold hold;
@@ -59,12 +65,16 @@ class Desk {
   void on_claim(CaseId id, ledger::Decision decision);
   void ask_permit(CaseId id, const Case& open_case);
   void on_permit(CaseId id, admission::Decision decision, admission::Grant grant);
+  /// Refuses it so if that gateway is out of reach.
+  void detour(CaseId id, std::optional<config::NodeId> gateway, proxy::Refusal otherwise, bool move_on);
+  void detour(CaseId id, admission::Decision decision);
   void refuse(CaseId id, proxy::Refusal refusal, bool move_on = false);
   proxy::wire::Ruling& rule(CaseId id);
 
   admission::Admission& admission_;
   ledger::Ledger& ledger_;
   proxy::Limbo& limbo_;
+  Detours& detours_;
   Outbox outbox_;
   absl::flat_hash_map<CaseId, Case> cases_;                                // only those of live workers
   absl::flat_hash_map<CaseId, std::unique_ptr<admission::Place>> places_;  // a stream's outlasts its case

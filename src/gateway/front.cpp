@@ -31,7 +31,11 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       regulars_(node.loop(), node.directories().state / "regulars", admission.sources()),
       crew_(node.loop(), std::move(worker_command), crew_size(), make_setup(node),
             {.on_message = std::bind_front(&Front::on_message, this),
-             .on_death = [this](proxy::WorkerId worker) { desk_.on_death(worker); },
+             .on_death =
+                 [this](proxy::WorkerId worker) {
+                   desk_.on_death(worker);
+                   detours_.on_death(worker);
+                 },
              .on_closed =
                  [this](std::uint64_t connection) {
                    admission_.on_closed(connection);
@@ -39,7 +43,9 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
                  }}),
       limbo_(node.loop(), crew_.setup(), admission::kCoolingTime,
              [this] { return admission_.is_short_of_permits(); }),
-      desk_(admission, ledger, limbo_, [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
+      detours_(node, crew_),
+      desk_(admission, ledger, limbo_, detours_,
+            [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
       ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
       ticket_rotation_(node.loop(), [this](Instant) {
         try {
@@ -112,6 +118,7 @@ void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) 
   for (const wire::Question& forecast : message.forecasts()) {
     if (admission_.has_room(index_of(forecast.service()))) desk_.on_forecast(worker, forecast);
   }
+  for (const detour::wire::Parcel& parcel : message.parcels()) detours_.send(worker, parcel);
   for (const wire::Written& written : message.written()) desk_.on_written(worker, written);
   for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
   for (const std::uint64_t ticket : message.ended()) desk_.on_ended(worker, ticket);
@@ -125,6 +132,8 @@ size_t Front::index_of(const std::string& service) const {
 
 void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Question& question) {
   using Kind = admission::Request::Kind;
+  const detour::wire::Passage& passage = question.passage();
+  const bool is_guest = passage.hops() > 0;
   if (drain_ && !question.first_on_connection()) drain_->on_request(now);
   const IpAddress client = IpAddress::from_bytes(as_bytes(question.client_address()));
   desk_.on_question(worker, question,
@@ -137,7 +146,11 @@ void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Questio
                      // A client with a certificate is never taken for a flooder.
                      .eager = question.eager() && !question.certified(),
                      .follows_refusal = question.follows_refusal(),
-                     .exempt = handlers_.is_protected(client)});
+                     .exempt = handlers_.is_protected(client),
+                     .may_detour = !is_guest,
+                     .found_no_application = question.found_no_application(),
+                     .spent = passage.spent_ms() * 1ms,
+                     .guest = is_guest ? std::optional<admission::Weight>(passage.weight()) : std::nullopt});
 }
 
 void Front::ban(const IpAddress& source, Duration lifetime) {
@@ -160,7 +173,8 @@ void Front::drain(std::function<void()> on_drained) {
 }
 
 void Front::tick(Instant now) {
-  if (drain_) drain_->tick(now, crew_.connections());
+  if (drain_)
+    drain_->tick(now, crew_.connections() + desk_.in_flight() + desk_.at_applications());  // guests too
 
   wire::Conditions conditions;
   conditions.set_draining(drain_.has_value());
@@ -177,6 +191,7 @@ void Front::tick(Instant now) {
   }
   crew_.set_conditions(conditions);
   desk_.tick(now);
+  detours_.tick(now);
 
   const bool shut =
       std::ranges::count(healthy, true) == 0 || has_reached(Drain::Stage::shutting) || !crew_.has_room();
@@ -186,7 +201,7 @@ void Front::tick(Instant now) {
   admission_.set_conditions({.healthy = healthy,
                              .places = places,
                              .withdrawn = withdrawn,
-                             .takes_guests = !drain_ && desk_.can_claim(),
+                             .takes_guests = !drain_ && desk_.can_claim() && !detours_.is_congested(),
                              .lends = !limbo_.doubts_previous_run()});
   flows::Room room = shut ? flows::Room() : admission_.room();
   for (size_t index = 0; index < healthy.size(); ++index) {

@@ -57,6 +57,7 @@ class Front {
   proxy::Crew crew_;
   proxy::Limbo limbo_;
   std::optional<proxy::HealthChecks> health_;
+  Detours detours_;
   Desk desk_;
   std::optional<Drain> drain_;
   std::function<void()> on_drained_;

@@ -24,6 +24,7 @@ enum class Topic : std::uint8_t {
   suspects = 22,      ///< Gateways asking each other whether a hasty stranger has a past.
   stakes = 23,        ///< The part of its origin's cap that a gateway means to use.
   attestations = 24,  ///< The replies to those.
+  detours = 25,       ///< Requests that run at another origin, and their answers.
   ledger_log = 29,    ///< Pages of a voter's log, which must not stand in the way of claims.
 };
 

@@ -184,6 +184,12 @@ void Crew::adopt(std::uint64_t connection, const std::string& service, const IpA
   if (chosen->sockets.size() == Channel::kMaxSockets) chosen->flush();
 }
 
+std::optional<WorkerId> Crew::next_worker() {
+  if (members_.empty()) return std::nullopt;
+  const auto next = members_.upper_bound(last_named_);
+  return last_named_ = (next == members_.end() ? members_.begin() : next)->first;
+}
+
 wire::ToWorker* Crew::outbox(WorkerId id) {
   const auto found = members_.find(id);
   return found == members_.end() ? nullptr : &outbox(*found->second);

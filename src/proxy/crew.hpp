@@ -54,6 +54,8 @@ class Crew {
   /// Needs has_room().
   void adopt(std::uint64_t connection, const std::string& service, const IpAddress& client, UniqueFd socket);
 
+  /// Each living worker in turn.
+  std::optional<WorkerId> next_worker();
   /// The next message to a worker, which leaves when the loop's turn ends. Null if that worker has died.
   wire::ToWorker* outbox(WorkerId id);
 
@@ -88,6 +90,7 @@ class Crew {
   std::map<WorkerId, std::unique_ptr<Member>> members_;
   WorkerId last_hired_;
   WorkerId last_dealt_;
+  WorkerId last_named_;
   Instant hire_after_;
   size_t connections_ = 0;
   Counters counters_;

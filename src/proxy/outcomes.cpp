@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace seawall::proxy {
 namespace {
 
@@ -67,6 +69,12 @@ std::string json_for(const Wording& words) {
 
 std::string_view to_string(Refusal refusal) {
   return wording(refusal).name;
+}
+
+std::optional<Refusal> refusal_named(std::string_view name) {
+  const auto* const found = std::ranges::find(kRefusals, name, &Wording::name);
+  if (found == kRefusals.end()) return std::nullopt;
+  return static_cast<Refusal>(found - kRefusals.begin());
 }
 
 Answer answer_for(Refusal refusal) {

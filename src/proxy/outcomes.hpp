@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "proxy/http/message.hpp"
@@ -33,6 +34,7 @@ enum class Refusal : std::uint8_t {
 constexpr size_t kRefusalCount = 18;
 
 std::string_view to_string(Refusal refusal);
+std::optional<Refusal> refusal_named(std::string_view name);
 /// Carries the refusal's name in Seawall-Status and in a JSON body.
 Answer answer_for(Refusal refusal);
 /// True where the stream cannot be trusted any more, or a later request might overtake this one.
@@ -55,6 +57,10 @@ enum class Ending : std::uint8_t {
 constexpr size_t kEndingCount = 12;
 
 std::string_view to_string(Ending ending);
+/// Whether the other end may take what it has been sent as complete.
+constexpr bool is_orderly(Ending ending) {
+  return ending == Ending::client_closed || ending == Ending::finished || ending == Ending::idle;
+}
 
 /// All counters in one array, so that they cross from a worker and add up in one line.
 class Counters {
@@ -64,10 +70,14 @@ class Counters {
   std::uint64_t& replays() { return values[4]; }
   /// Answers in which an address was hidden.
   std::uint64_t& masked() { return values[5]; }
-  std::uint64_t& refusals(Refusal refusal) { return values[6 + static_cast<size_t>(refusal)]; }
-  std::uint64_t& endings(Ending ending) { return values[6 + kRefusalCount + static_cast<size_t>(ending)]; }
+  /// Requests of other gateways' clients.
+  std::uint64_t& guests() { return values[6]; }
+  /// Detours from which neither an answer nor a refusal came back.
+  std::uint64_t& lost_detours() { return values[7]; }
+  std::uint64_t& refusals(Refusal refusal) { return values[8 + static_cast<size_t>(refusal)]; }
+  std::uint64_t& endings(Ending ending) { return values[8 + kRefusalCount + static_cast<size_t>(ending)]; }
 
-  std::array<std::uint64_t, 6 + kRefusalCount + kEndingCount> values{};
+  std::array<std::uint64_t, 8 + kRefusalCount + kEndingCount> values{};
 };
 
 }  // namespace seawall::proxy

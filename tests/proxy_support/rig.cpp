@@ -48,7 +48,12 @@ void Rig::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
   for (const wire::Question& question : message.questions()) {
     wire::Ruling& ruling = *crew_->outbox(worker)->add_rulings();
     ruling.set_ticket(question.ticket());
-    judge_(question, ruling);
+    if (question.found_no_application()) {
+      ruling.set_refusal(static_cast<std::uint32_t>(proxy::Refusal::no_application));
+      ruling.set_move_on(true);
+    } else {
+      judge_(question, ruling);
+    }
   }
 }
 

@@ -60,7 +60,7 @@ std::string tidied_answer_head(std::string_view head) {
 
 class Parser::Core {
  public:
-  explicit Core(bool is_request) : is_request_(is_request) {}
+  Core(bool is_request, From from) : scale(from == From::gateway ? 2 : 1), is_request_(is_request) {}
   virtual ~Core() = default;
 
   size_t feed(std::string_view bytes) {
@@ -70,6 +70,7 @@ class Parser::Core {
     return used;
   }
 
+  const size_t scale;  // of the limits on a head
   State state = State::in_head;
   Head head;
   Framing framing;
@@ -100,7 +101,8 @@ class Parser::Core {
  private:
   /// Beast gets the head only once it is whole. Until then this checks line ends and the size.
   size_t feed_head(std::string_view bytes) {
-    for (size_t feed = bytes.find('\n', scanned_); feed < kMaxHeadBytes; feed = bytes.find('\n', scanned_)) {
+    for (size_t feed = bytes.find('\n', scanned_); feed < scale * kMaxHeadBytes;
+         feed = bytes.find('\n', scanned_)) {
       const std::string_view line = bytes.substr(scanned_, feed - scanned_);
       const size_t line_start = std::exchange(scanned_, feed + 1);
       const bool is_empty = line.empty() || line == "\r";
@@ -127,7 +129,7 @@ class Parser::Core {
       if (state == State::in_head) state = State::malformed;
       return scanned_;
     }
-    if (bytes.size() >= kMaxHeadBytes) state = State::head_too_large;
+    if (bytes.size() >= scale * kMaxHeadBytes) state = State::head_too_large;
     return 0;
   }
 
@@ -169,8 +171,8 @@ class Parser::Core {
 template <bool IsRequest>
 class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<IsRequest> {
  public:
-  explicit BeastCore(bool skip_body) : Core(IsRequest) {
-    this->header_limit(kMaxHeadBytes);
+  BeastCore(bool skip_body, From from) : Core(IsRequest, from) {
+    this->header_limit(scale * kMaxHeadBytes);
     this->body_limit(std::numeric_limits<std::uint64_t>::max());
     this->skip(skip_body);
   }
@@ -209,7 +211,7 @@ class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<I
     std::vector<Field>& fields = is_trailer ? trailers : head.fields;
     if (fields.empty()) fields.reserve(16);
     fields.push_back({std::string(name), std::string(value)});
-    if (fields.size() <= kMaxFields) return;
+    if (fields.size() <= scale * kMaxFields) return;
     state = State::head_too_large;
     error = beast::http::error::header_limit;
   }
@@ -246,12 +248,12 @@ class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<I
   void on_finish_impl(ErrorCode&) override {}
 };
 
-Parser Parser::for_request() {
-  return Parser(std::make_unique<BeastCore<true>>(false));
+Parser Parser::for_request(From from) {
+  return Parser(std::make_unique<BeastCore<true>>(false, from));
 }
 
-Parser Parser::for_answer(std::string_view request_method) {
-  return Parser(std::make_unique<BeastCore<false>>(request_method == "HEAD"));
+Parser Parser::for_answer(std::string_view request_method, From from) {
+  return Parser(std::make_unique<BeastCore<false>>(request_method == "HEAD", from));
 }
 
 Parser::Parser(std::unique_ptr<Core> core) : core_(std::move(core)) {}

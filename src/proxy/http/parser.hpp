@@ -17,8 +17,11 @@ class Parser {
  public:
   enum class State : std::uint8_t { in_head, in_body, done, malformed, head_too_large, unknown_coding };
 
-  static Parser for_request();
-  static Parser for_answer(std::string_view request_method);
+  /// Another gateway has applied the limits, and then added fields of its own, so it gets twice as much.
+  enum class From : std::uint8_t { outside, gateway };
+
+  static Parser for_request(From from = From::outside);
+  static Parser for_answer(std::string_view request_method, From from = From::outside);
   Parser(Parser&&) noexcept;
   Parser& operator=(Parser&&) noexcept;
   ~Parser();

@@ -11,6 +11,8 @@
 
 #include <array>
 
+#include "detour/pipes.hpp"
+
 namespace seawall::proxy {
 namespace {
 
@@ -75,8 +77,12 @@ Stream::Stream(Poller& poller, UniqueFd socket, TlsSession tls)
   SSL_set_bio(tls_.get(), bio, bio);
 }
 
+Stream::Stream(Poller& poller, std::unique_ptr<detour::Pipe> pipe) : poller_(poller), pipe_(std::move(pipe)) {
+  pipe_->on_news = [this] { on_ready(0); };
+}
+
 Stream::~Stream() {
-  poller_.remove(socket_.get());
+  if (!pipe_) poller_.remove(socket_.get());
 }
 
 void Stream::on_ready(std::uint32_t events) {
@@ -119,6 +125,19 @@ Io Stream::write_socket(const char* bytes, size_t size, size_t& count) {
   return Io::failed;
 }
 
+Io Stream::read_pipe(char* into, size_t room, size_t& count) {
+  count = pipe_->read({into, room});
+  if (count > 0) return Io::done;
+  if (pipe_->is_finished()) return Io::closed;
+  return pipe_->is_closed() ? Io::failed : Io::blocked;
+}
+
+Io Stream::write_pipe(std::string_view bytes, size_t& count) {
+  count = pipe_->write(bytes);
+  if (count > 0) return Io::done;
+  return pipe_->is_closed() ? Io::failed : Io::blocked;
+}
+
 // SSL_get_error takes whatever is in the thread's queue for this connection's failure.
 SSL* Stream::tls_for_io() {
   if (ERR_peek_error() != 0) ERR_clear_error();
@@ -153,7 +172,9 @@ Io Stream::try_receive() {
   std::array<char, 16384> bytes;
   size_t count = 0;
   Io result = Io::done;
-  if (!tls_) {
+  if (pipe_) {
+    result = read_pipe(bytes.data(), bytes.size(), count);
+  } else if (!tls_) {
     result = read_socket(bytes.data(), bytes.size(), count);
   } else if (!readable_ && !failed_ && SSL_has_pending(tls_.get()) == 0) {
     result = Io::blocked;
@@ -165,7 +186,7 @@ Io Stream::try_receive() {
 }
 
 bool Stream::must_give_way() {
-  if (++reads_in_a_row_ <= kReadsPerTurn) return false;
+  if (pipe_ || ++reads_in_a_row_ <= kReadsPerTurn) return false;  // a pipe holds only its window
   poller_.repeat_events(socket_.get());
   return true;
 }
@@ -182,7 +203,9 @@ Io Stream::try_send(std::string_view& bytes) {
   while (!bytes.empty()) {
     size_t count = 0;
     Io result = Io::done;
-    if (!tls_) {
+    if (pipe_) {
+      result = write_pipe(bytes, count);
+    } else if (!tls_) {
       result = write_socket(bytes.data(), bytes.size(), count);
     } else if (SSL_write_ex(tls_for_io(), bytes.data(), bytes.size(), &count) != 1) {
       result = tls_failure(0) == Io::blocked ? Io::blocked : Io::failed;
@@ -210,6 +233,7 @@ bool Stream::is_quiet() {
 }
 
 bool Stream::was_reset() const {
+  if (pipe_) return pipe_->is_closed();
   return closing_ && tcp_info_of(socket_).tcpi_state == TCP_CLOSE;
 }
 
@@ -228,6 +252,7 @@ bool Stream::is_acknowledged() const {
 }
 
 void Stream::finish_sending() {
+  if (pipe_) return pipe_->finish();
   if (tls_ && SSL_shutdown(tls_.get()) < 0) ERR_clear_error();
   shutdown(socket_.get(), SHUT_WR);
 }

@@ -1,9 +1,10 @@
-// A TCP connection, with or without TLS, as a fiber sees it. An idle one holds no buffer.
+// A TCP connection, with or without TLS, or a detour's pipe, as a fiber sees it. An idle one holds no buffer.
 #pragma once
 
 #include <openssl/bio.h>
 
 #include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -11,6 +12,10 @@
 #include "proxy/io/poller.hpp"
 #include "proxy/io/task.hpp"
 #include "proxy/io/tls.hpp"
+
+namespace seawall::detour {
+class Pipe;
+}
 
 namespace seawall::proxy {
 
@@ -38,6 +43,7 @@ class Stream final : Poller::Listener {
  public:
   /// Takes a non-blocking socket. With `tls`, call handshake() first.
   Stream(Poller& poller, UniqueFd socket, TlsSession tls);
+  Stream(Poller& poller, std::unique_ptr<detour::Pipe> pipe);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
   ~Stream();
@@ -77,6 +83,8 @@ class Stream final : Poller::Listener {
   void reset_on_close(bool reset);
 
   [[nodiscard]] SSL* tls() const { return tls_.get(); }
+  /// Null for a TCP connection.
+  [[nodiscard]] detour::Pipe* pipe() const { return pipe_.get(); }
 
   InputBuffer input;
 
@@ -86,12 +94,15 @@ class Stream final : Poller::Listener {
   void on_ready(std::uint32_t events) override;
   Io read_socket(char* into, size_t room, size_t& count);
   Io write_socket(const char* bytes, size_t size, size_t& count);
+  Io read_pipe(char* into, size_t room, size_t& count);
+  Io write_pipe(std::string_view bytes, size_t& count);
   SSL* tls_for_io();
   Io tls_failure(int result);
 
   Poller& poller_;
   Fiber* fiber_ = nullptr;
   TlsSession tls_;
+  std::unique_ptr<detour::Pipe> pipe_;
   UniqueFd socket_;
   int reads_in_a_row_ = 0;
   bool readable_ = false;

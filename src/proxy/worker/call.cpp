@@ -2,8 +2,6 @@
 
 #include <charconv>
 
-#include "proxy/http/forwarding.hpp"
-
 namespace seawall::proxy {
 namespace {
 
@@ -23,14 +21,13 @@ std::optional<Duration> announced_idle_timeout(const Head& head) {
 
 }  // namespace
 
-Call::Call(Context& context, Fiber& fiber, Pool::Lease& lease, IncomingRequest& request)
+Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request)
     : context_(context),
       fiber_(fiber),
-      lease_(lease),
-      application_(lease.stream()),
+      application_(application),
       request_(request),
       framing_(request.parser().framing()),
-      answer_(Parser::for_answer(request.head().method)) {
+      answer_(Parser::for_answer(request.head().method, sender_of(application))) {
   // A body that is already whole gets a plain length, which every application understands.
   if (framing_.kind == Framing::Kind::chunked && !request.is_long() && request.parser().trailers().empty())
     framing_ = Framing::of_length(request.start_of_body().size());
@@ -42,7 +39,6 @@ Call::Call(Context& context, Fiber& fiber, Pool::Lease& lease, IncomingRequest& 
 
 void Call::take_tail() {
   Parser& parser = request_.parser();
-  if (parser.done()) std::erase_if(parser.trailers(), describes_client);
   write_body(outgoing_, request_.tail(), framing_, parser.done(), parser.trailers());
   request_.tail().clear();
   unsent_ = outgoing_;
@@ -83,8 +79,9 @@ void Call::parse() {
     has_final_head_ = true;
     idle_timeout_ = announced_idle_timeout(answer_.head());
   }
-  if (has_final_head_ && answer_.done() && sent_whole_ && answer_.keeps_alive() && application_.input.empty())
-    lease_.give_back(idle_timeout_);
+  if (on_reusable && has_final_head_ && answer_.done() && sent_whole_ && answer_.keeps_alive() &&
+      application_.input.empty())
+    on_reusable(idle_timeout_);
 }
 
 Io Call::try_read() {
@@ -98,7 +95,7 @@ Io Call::try_read() {
 
 Task<std::optional<Trouble>> Call::read_head() {
   if (answer_.done()) {
-    answer_ = Parser::for_answer(request_.head().method);
+    answer_ = Parser::for_answer(request_.head().method, sender_of(application_));
     parse();
   }
   Instant deadline = Clock::now() + context_.application_timeout;

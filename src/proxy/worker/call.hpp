@@ -8,8 +8,8 @@ namespace seawall::proxy {
 
 class Call {
  public:
-  /// The lease holds a connection, and must outlive this.
-  Call(Context& context, Fiber& fiber, Pool::Lease& lease, IncomingRequest& request);
+  /// `application` may be the pipe to another gateway.
+  Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request);
 
   /// Reads the answer's next head, which may be an interim one.
   Task<std::optional<Trouble>> read_head();
@@ -30,16 +30,17 @@ class Call {
 
   /// Called when the last byte of the request has been written.
   std::function<void()> on_written;
+  /// Called as soon as the exchange is over and has left the connection clean, with the idle timeout that the
+  /// application announced. The call no longer touches the stream.
+  std::function<void(std::optional<Duration>)> on_reusable;
 
  private:
   void take_tail();
   Io try_read();
-  /// Gives the connection back as soon as the exchange on it is over and has left it clean.
   void parse();
 
   Context& context_;
   Fiber& fiber_;
-  Pool::Lease& lease_;
   Stream& application_;
   IncomingRequest& request_;
 

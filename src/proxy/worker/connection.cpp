@@ -115,8 +115,10 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   owes_move_ |= evicted_ || ignored_refusals_ == kMostIgnoredRefusals;
   if (!pipelined || refused_behind_ == kMaxRefusedBehind) waited_in_vain_.reset();
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
-  Exchange exchange(context_, service_, fiber_, client_, client_address_,
-                    {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_}, lookahead_);
+  Exchange exchange(
+      context_, service_, fiber_, client_,
+      {client_address_, service_->endpoint, client_.tls() != nullptr, client_certificate(client_.tls())},
+      {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_}, lookahead_);
   const Next next = co_await exchange.run();
   used_ = true;
   last_was_refused_ = exchange.was_refused();
@@ -129,9 +131,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
 Task<> Connection::close(Ending ending) {
   // A cut answer ends without TLS's closing alert, and short of its length. A reset would also destroy the
   // whole answers before it that are still on their way.
-  const bool orderly =
-      ending == Ending::client_closed || ending == Ending::finished || ending == Ending::idle;
-  if (orderly) {
+  if (is_orderly(ending)) {
     client_.finish_sending();
   } else if (ending != Ending::answer_cut && ending != Ending::tls_failed) {
     client_.reset_on_close(true);

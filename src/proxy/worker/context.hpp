@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "base/random.hpp"
+#include "detour/pipes.hpp"
 #include "proxy/hiding/hider.hpp"
 #include "proxy/keys/policy.hpp"
 #include "proxy/outcomes.hpp"
@@ -31,6 +33,7 @@ std::optional<TlsContext> application_tls(const wire::Service& service);
 struct Context {
   Poller poller;
   Uplink uplink;
+  detour::Pipes pipes{secret_number()};
   AccessLog access_log;
   Counters counters;
   wire::Conditions conditions;

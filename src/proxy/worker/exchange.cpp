@@ -3,6 +3,7 @@
 #include "proxy/http/codings.hpp"
 #include "proxy/http/forwarding.hpp"
 #include "proxy/keys/stored_answer.hpp"
+#include "proxy/worker/detour.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -14,12 +15,12 @@ constexpr Duration kTailPatience = 1s;
 }  // namespace
 
 Exchange::Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
-                   const IpAddress& client_address, History history, std::unique_ptr<Lookahead>& lookahead)
+                   Sender sender, History history, std::unique_ptr<Lookahead>& lookahead)
     : context_(context),
       service_(std::move(service)),
       fiber_(fiber),
       client_(client),
-      sender_{client_address, service_->endpoint, client.tls() != nullptr, client_certificate(client.tls())},
+      sender_(std::move(sender)),
       history_(history),
       lookahead_(lookahead),
       request_(context, client, began_),
@@ -44,19 +45,23 @@ Task<Next> Exchange::serve() {
   if (lookahead_ && lookahead_->empty()) lookahead_.reset();
   if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
   if (has_bad_key_) co_return co_await refuse({Refusal::bad_key});
-  if (auto answer = count_hop(request_.head())) {
+  if (auto answer = is_guest() ? std::nullopt : count_hop(request_.head())) {
     outcome_ = "last_hop";
     co_return co_await reply_.send_whole(std::move(*answer));
   }
   // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
   waited_in_vain_ = history_.waited_behind;
   if (waited_in_vain_) co_return co_await refuse({waited_in_vain_});
-  const bool held_back = history_.follows_refusal && !client_.is_acknowledged();
-  if (held_back) {
+  held_back_ = history_.follows_refusal && !client_.is_acknowledged();
+  if (held_back_) {
     if (const auto trouble = co_await await_acknowledgement()) co_return co_await refuse(*trouble);
   }
-  const Instant asked = Clock::now();
+  asked_ = Clock::now();
   ask();
+  co_return co_await obey_ruling();
+}
+
+Task<Next> Exchange::obey_ruling() {
   while (keyed_ && !ticket_.has_ruling()) {
     look_ahead();
     co_await fiber_.wait(Fiber::kNever);
@@ -64,19 +69,19 @@ Task<Next> Exchange::serve() {
   const wire::Ruling& ruling = *co_await ticket_.ruling();
   if (ruling.move_on()) reply_.move_on();
   if (ruling.has_replay()) co_return co_await replay(ruling.replay());
-  if (ruling.has_refusal()) {
-    const auto refusal = static_cast<Refusal>(ruling.refusal());
-    const bool for_shortage = refusal == Refusal::over_cap || refusal == Refusal::ledger_unavailable;
-    if (for_shortage && (held_back || Clock::now() - asked >= kLongWait)) waited_in_vain_ = refusal;
-    co_return co_await refuse({refusal});
-  }
+  if (ruling.has_refusal()) co_return co_await refuse_after_wait({static_cast<Refusal>(ruling.refusal())});
+  if (ruling.has_detour()) co_return co_await take_detour(ruling.detour());
   co_return co_await forward();
 }
 
 Task<std::optional<Trouble>> Exchange::read_request() {
   if (const auto trouble = co_await request_.read_head()) co_return trouble;
   has_bad_key_ = service_->keys.has_bad_key(request_.head());
-  if (const auto refusal = prepare_request(request_.head(), sender_)) co_return Trouble{refusal};
+  if (is_guest()) {
+    request_.head().remove("Transfer-Encoding");
+  } else if (const auto refusal = prepare_request(request_.head(), sender_)) {
+    co_return Trouble{refusal};
+  }
   co_return co_await request_.read_start_of_body();
 }
 
@@ -92,7 +97,7 @@ Task<std::optional<Trouble>> Exchange::await_acknowledgement() {
   co_return std::nullopt;
 }
 
-void Exchange::ask() {
+wire::Question& Exchange::ask() {
   wire::Question& question = ticket_.ask();
   question.set_service(service_->name);
   question.set_client_address(sender_.address.bytes().data(), sender_.address.bytes().size());
@@ -103,10 +108,12 @@ void Exchange::ask() {
   question.set_eager(history_.eager);
   question.set_follows_refusal(history_.follows_refusal);
   question.set_may_last(request_.head().method == "GET");
+  if (is_guest()) *question.mutable_passage() = *history_.passage;
   keyed_ = service_->keys.has_key(request_.head());
-  if (!keyed_) return;
+  if (!keyed_) return question;
   *question.mutable_keyed() = service_->keys.describe(request_.head(), sender_, request_.start_digest());
   key_ = question.keyed().key();
+  return question;
 }
 
 void Exchange::look_ahead() {
@@ -133,13 +140,17 @@ Task<Next> Exchange::replay(const std::string& stored_bytes) {
 }
 
 Task<Next> Exchange::forward() {
-  if (client_.was_reset()) co_return Ending::broken;
   std::optional<Pool::Lease> lease;
   co_await service_->pool.take(fiber_, lease);
   if (!lease) {
-    reply_.move_on();  // so that the retry can reach another origin
-    co_return co_await refuse({Refusal::no_application});
+    ticket_.close();
+    wire::Question& question = ask();
+    question.set_found_no_application(true);
+    detour::wire::Passage& passage = *question.mutable_passage();
+    passage.set_spent_ms(passage.spent_ms() + (Clock::now() - asked_) / 1ms);
+    co_return co_await obey_ruling();
   }
+  if (client_.was_reset()) co_return Ending::broken;
   ticket_.mark_sent(lease->application());
   Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
   const auto trouble = co_await relay.run(*this);
@@ -147,6 +158,18 @@ Task<Next> Exchange::forward() {
   if (keyed_ && (answered_early_ || !request_.parser().done()))
     co_await settle_unfinished_upload(relay.upload_was_cut());
   if (trouble) co_return co_await refuse(*trouble);
+  co_return reply_.next();
+}
+
+Task<Next> Exchange::take_detour(const wire::Ruling::Detour& ruling) {
+  if (client_.was_reset()) co_return Ending::broken;
+  outcome_ = "detoured";
+  std::optional<Trouble> trouble;
+  {
+    Detour detour(context_, *service_, fiber_, ruling, sender_, request_, reply_);
+    trouble = co_await detour.run();
+  }
+  if (trouble) co_return co_await refuse_after_wait(*trouble);
   co_return reply_.next();
 }
 
@@ -180,12 +203,23 @@ Task<> Exchange::settle_unfinished_upload(bool was_cut) {
   ticket_.report_answered(encode_stored(early_answer_ ? &*early_answer_ : nullptr, request_.tail_digest()));
 }
 
+Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
+  const bool for_shortage =
+      trouble.refusal == Refusal::over_cap || trouble.refusal == Refusal::ledger_unavailable;
+  if (for_shortage && (held_back_ || Clock::now() - asked_ >= kLongWait)) waited_in_vain_ = trouble.refusal;
+  return refuse(trouble);
+}
+
 Task<Next> Exchange::refuse(Trouble trouble) {
   ticket_.close();
   if (!trouble.refusal) co_return trouble.ending;
   refused_ = true;
-  ++context_.counters.refusals(*trouble.refusal);
   outcome_ = to_string(*trouble.refusal);
+  if (is_guest()) {
+    client_.pipe()->close(outcome_);
+    co_return Ending::finished;
+  }
+  ++context_.counters.refusals(*trouble.refusal);
   // A client that has closed may never read this, so nothing behind it may be carried out.
   if (closes_connection(*trouble.refusal) || client_.is_closing()) reply_.end_with(trouble.ending);
   co_return co_await reply_.send_whole(answer_for(*trouble.refusal));

@@ -1,4 +1,5 @@
-// One request and its answer: read it, ask the main process, then refuse it, replay it or pass it on.
+// One request and its answer: read it, ask the main process, then refuse it, replay it, or pass it on
+// to an application or another origin.
 #pragma once
 
 #include "proxy/http/request.hpp"
@@ -17,10 +18,12 @@ class Exchange final : Relay::Policy {
     std::optional<Refusal> waited_behind;
     bool follows_refusal = false;
     bool owes_move = false;
+    /// For a guest, which its home has prepared and will answer if it is refused.
+    const detour::wire::Passage* passage = nullptr;
   };
 
-  Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
-           const IpAddress& client_address, History history, std::unique_ptr<Lookahead>& lookahead);
+  Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client, Sender sender,
+           History history, std::unique_ptr<Lookahead>& lookahead);
 
   Task<Next> run();
   [[nodiscard]] bool was_refused() const { return refused_; }
@@ -30,17 +33,23 @@ class Exchange final : Relay::Policy {
   [[nodiscard]] std::optional<Refusal> waited_in_vain() const { return waited_in_vain_; }
 
  private:
+  [[nodiscard]] bool is_guest() const { return history_.passage != nullptr; }
+
   Task<Next> serve();
   Task<std::optional<Trouble>> read_request();
   Task<std::optional<Trouble>> await_acknowledgement();
-  void ask();
+  wire::Question& ask();
+  Task<Next> obey_ruling();
   void look_ahead();
   Task<Next> replay(const std::string& stored_bytes);
   Task<Next> forward();
+  Task<Next> take_detour(const wire::Ruling::Detour& ruling);
   void on_written() override;
   bool on_head(const Head& head, bool is_whole_answer) override;
   void on_answer(const Answer* copy) override;
   Task<> settle_unfinished_upload(bool was_cut);
+  /// For a refusal that came after the question.
+  Task<Next> refuse_after_wait(Trouble trouble);
   Task<Next> refuse(Trouble trouble);
 
   Context& context_;
@@ -54,6 +63,8 @@ class Exchange final : Relay::Policy {
   IncomingRequest request_;
   Ticket ticket_;
   Reply reply_;
+  Instant asked_;
+  bool held_back_ = false;
   bool has_bad_key_ = false;
   bool keyed_ = false;  // until the application declines
   std::string key_;

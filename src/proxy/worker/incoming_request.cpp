@@ -1,14 +1,17 @@
 #include "proxy/worker/incoming_request.hpp"
 
+#include "proxy/http/forwarding.hpp"
+
 namespace seawall::proxy {
 
 IncomingRequest::IncomingRequest(Context& context, Stream& client, Instant began)
-    : client_(client), arrival_(began), held_(context) {}
+    : client_(client), parser_(Parser::for_request(sender_of(client))), arrival_(began), held_(context) {}
 
 std::optional<Trouble> IncomingRequest::parse() {
   const size_t hashed = tail().size();
   client_.input.consume(parser_.feed(client_.input.view()));
   if (is_long()) tail_hasher_->add(std::string_view(tail()).substr(hashed));
+  if (parser_.done()) std::erase_if(parser_.trailers(), describes_client);
   if (parser_.done() && !parser_.trailers().empty()) {
     std::string text;
     write_body(text, {}, {Framing::Kind::chunked}, true, parser_.trailers());

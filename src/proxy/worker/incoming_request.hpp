@@ -16,6 +16,10 @@ namespace seawall::proxy {
 
 constexpr size_t kHeldBodyBytes = size_t{256} << 10;
 
+inline Parser::From sender_of(const Stream& stream) {
+  return stream.pipe() != nullptr ? Parser::From::gateway : Parser::From::outside;
+}
+
 /// Why a request cannot go on: what to answer, if anything, and how the connection ends.
 struct Trouble {
   std::optional<Refusal> refusal;
@@ -59,7 +63,7 @@ class IncomingRequest {
   Task<std::optional<Trouble>> read_more(Instant give_up = Instant::max());
 
   Stream& client_;
-  Parser parser_ = Parser::for_request();
+  Parser parser_;
   Arrival arrival_;
   HeldBytes held_;
   std::string start_of_body_;

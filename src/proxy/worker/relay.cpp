@@ -49,8 +49,9 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       reply_(reply),
       viewer_{sender.uses_tls, request.head(), request.start_of_body()},
       field_masker_(service.hider, viewer_),
-      call_(context, fiber, lease, without_extensions(request, service)),
+      call_(context, fiber, lease.stream(), without_extensions(request, service)),
       held_(context) {
+  call_.on_reusable = [&lease](std::optional<Duration> idle_timeout) { lease.give_back(idle_timeout); };
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
 }
 

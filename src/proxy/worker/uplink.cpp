@@ -31,6 +31,7 @@ wire::Report& Uplink::report(std::uint64_t ticket, wire::Report::Outcome outcome
 
 wire::Question& Ticket::ask() {
   if (!std::exchange(owes_report_, false)) number_ = uplink_.new_ticket();
+  ruling_.Clear();
   uplink_.waiting_[number_] = this;
   wire::Question& question = *uplink_.outbox().add_questions();
   question.set_ticket(number_);

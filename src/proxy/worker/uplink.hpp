@@ -51,7 +51,7 @@ class Ticket {
     number_ = number;
     owes_report_ = number != 0;
   }
-  /// Fill the question in at once, and then await ruling().
+  /// Fill the question in at once, and then await ruling(). After close() it can ask anew.
   wire::Question& ask();
   Task<const wire::Ruling*> ruling();
   [[nodiscard]] bool has_ruling() const { return ruling_.ticket() != 0; }

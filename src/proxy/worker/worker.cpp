@@ -56,6 +56,8 @@ void Worker::on_message(std::string_view bytes) {
   if (inbox_.has_setup() || inbox_.has_conditions()) apply_conditions();
   for (wire::Ruling& ruling : *inbox_.mutable_rulings()) rulings_.push_back(std::move(ruling));
   for (const wire::Adoption& adoption : inbox_.adoptions()) adopt(adoption);
+  for (const detour::wire::Parcel& parcel : inbox_.parcels())
+    context_.pipes.receive(parcel, std::bind_front(&Worker::receive_guest, this));
   newly_evicted_.insert(inbox_.evicted_connections().begin(), inbox_.evicted_connections().end());
   for (const std::string& address : inbox_.banned_addresses()) {
     newly_banned_.insert(IpAddress::from_bytes(as_bytes(address)));
@@ -115,7 +117,18 @@ void Worker::adopt(const wire::Adoption& adoption) {
                                                  channel_.take_socket(), seat, ended_);
 }
 
+void Worker::receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening) {
+  const auto service = services_.find(opening.service());
+  const size_t address_bytes = opening.client_address().size();
+  if (service == services_.end() || (address_bytes != 4 && address_bytes != 16))
+    return pipe->close(to_string(Refusal::no_application));
+  auto guest = std::make_unique<Guest>(context_, service->second, std::move(pipe), opening, ended_guests_);
+  const Guest* key = guest.get();
+  guests_.emplace(key, std::move(guest));
+}
+
 void Worker::sweep(Instant now) {
+  for (const auto& [key, guest] : guests_) guest->fiber().wake_if_due(now);
   for (const Seat& seat : seats_) {
     if (!seat.connection) continue;
     if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
@@ -137,6 +150,9 @@ void Worker::finish_turn() {
     free_seats_.push_back(seat);
     context_.uplink.outbox().add_closed_connections(seat->number);
   }
+  for (const Guest* guest : std::exchange(ended_guests_, {})) guests_.erase(guest);
+  for (detour::wire::Parcel& parcel : context_.pipes.take_parcels())
+    *context_.uplink.outbox().add_parcels() = std::move(parcel);
   if (const auto message = context_.uplink.take_message()) channel_.send(*message);
 }
 

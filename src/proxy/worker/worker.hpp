@@ -11,6 +11,7 @@
 #include "proxy/descriptor_budget.hpp"
 #include "proxy/io/channel.hpp"
 #include "proxy/worker/connection.hpp"
+#include "proxy/worker/guest.hpp"
 
 namespace seawall::proxy {
 
@@ -28,6 +29,7 @@ class Worker {
   void set_up(const wire::Setup& setup);
   void apply_conditions();
   void adopt(const wire::Adoption& adoption);
+  void receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening);
   void sweep(Instant now);
   void finish_turn();
 
@@ -39,6 +41,8 @@ class Worker {
   std::vector<Seat*> ended_;
   std::deque<Seat> seats_;
   std::vector<Seat*> free_seats_;
+  std::vector<const Guest*> ended_guests_;
+  absl::flat_hash_map<const Guest*, std::unique_ptr<Guest>> guests_;
   absl::flat_hash_set<IpAddress> newly_banned_;
   absl::flat_hash_set<std::uint64_t> newly_evicted_;
 };

@@ -1,0 +1,107 @@
+// One worker's byte pipes to workers at other gateways. A pipe carries one request and its answer. Its reader
+// gets a prefix of what was written, and is told whether that was all. Nothing is ever sent twice.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "detour/detour.pb.h"
+
+namespace seawall::detour {
+
+/// How far a writer may run ahead of its reader.
+constexpr size_t kWindowBytes = size_t{256} << 10;
+
+/// The other end of a worker's pipes, as a Parcel names it.
+struct Link {
+  std::uint32_t gateway = 0;
+  std::uint32_t home_worker = 0;  ///< At the home this is left to the Router.
+  bool is_host = false;           ///< This end.
+
+  auto operator<=>(const Link&) const = default;
+};
+
+class Pipes;
+
+class Pipe {
+ public:
+  Pipe(Pipes& pipes, Link link, std::uint64_t id);
+  Pipe(const Pipe&) = delete;
+  Pipe& operator=(const Pipe&) = delete;
+  ~Pipe() { close(); }
+
+  /// Both return how many bytes they moved.
+  size_t read(std::span<char> into);
+  size_t write(std::string_view bytes);
+  /// All has been written.
+  void finish();
+  /// What was written is still delivered. A host names its refusal, if it has made one.
+  void close(std::string_view refusal = {});
+
+  /// Whether the other end has written all that it meant to. Some may still be unread.
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  /// Whether either end has closed, or the link has broken. What had arrived can still be read.
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  /// Empty unless the host has said so. Without it, the request may have run.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
+
+  /// Called after anything has arrived. It may destroy the pipe.
+  std::function<void()> on_news;
+
+ private:
+  friend class Pipes;
+
+  wire::Frame& next_frame();
+  void receive(wire::Frame& frame);
+
+  Pipes& pipes_;
+  Link link_;
+  std::uint64_t id_;
+  std::uint64_t written_ = 0;
+  std::uint64_t consumed_there_ = 0;
+  std::string input_;
+  size_t input_start_ = 0;
+  std::uint64_t received_ = 0;
+  std::uint64_t consumed_told_ = 0;
+  bool is_finished_ = false;
+  bool is_closed_ = false;
+  std::string refusal_;
+};
+
+/// It must outlive its pipes.
+class Pipes {
+ public:
+  using OnGuest = std::function<void(std::unique_ptr<Pipe>, const wire::Opening&)>;
+
+  /// `first_id` must be random, so that an answer to a worker that has died fits no pipe of its successor.
+  explicit Pipes(std::uint64_t first_id) : next_id_(first_id) {}
+
+  std::unique_ptr<Pipe> open(std::uint32_t gateway, wire::Opening opening);
+  void receive(const wire::Parcel& parcel, const OnGuest& on_guest);
+  /// All that has been said since the last call, in the order in which it must be sent.
+  std::vector<wire::Parcel> take_parcels();
+
+ private:
+  friend class Pipe;
+
+  struct Outbox {
+    wire::Frames frames;
+    size_t bytes = 0;
+  };
+
+  void seal(const Link& link, Outbox& outbox);
+  void break_link(const Link& link);
+  static void tell(const Pipe& pipe);
+
+  std::uint64_t next_id_;
+  absl::flat_hash_map<std::uint64_t, Pipe*> pipes_;  // those that are not closed
+  std::map<Link, Outbox> outboxes_;
+  std::vector<wire::Parcel> parcels_;
+};
+
+}  // namespace seawall::detour

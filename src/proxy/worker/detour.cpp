@@ -1,0 +1,87 @@
+#include "proxy/worker/detour.hpp"
+
+#include "proxy/worker/websocket.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+detour::wire::Opening opening_for(const Service& service, const wire::Ruling::Detour& ruling,
+                                  const Sender& sender) {
+  detour::wire::Opening opening;
+  opening.set_service(service.name);
+  opening.set_client_address(sender.address.bytes().data(), sender.address.bytes().size());
+  opening.set_uses_tls(sender.uses_tls);
+  if (sender.certificate) opening.set_certificate_subject(sender.certificate->subject);
+  *opening.mutable_passage() = ruling.passage();
+  return opening;
+}
+
+}  // namespace
+
+Detour::Detour(Context& context, const Service& service, Fiber& fiber, const wire::Ruling::Detour& ruling,
+               const Sender& sender, IncomingRequest& request, Reply& reply)
+    : context_(context),
+      fiber_(fiber),
+      request_(request),
+      reply_(reply),
+      host_(context.poller, context.pipes.open(ruling.gateway(), opening_for(service, ruling, sender))),
+      call_(context, fiber, host_, request) {
+  host_.attach(&fiber);
+  if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
+}
+
+Task<std::optional<Trouble>> Detour::run() {
+  if (const auto trouble = co_await read_final_head()) co_return trouble;
+  Parser& parser = call_.answer();
+  const int status = parser.head().status;
+  if (status == 101) {
+    const Hider done_by_host;
+    const Viewer viewer{.request = request_.head()};
+    reply_.begin_tunnel(parser.head());
+    reply_.end_with(
+        co_await carry_websocket(context_, fiber_, request_.client(), reply_, host_, done_by_host, viewer));
+    co_return std::nullopt;
+  }
+  parser.head().remove_hop_by_hop();
+  if (parser.done()) {
+    co_await reply_.send_whole(parser.take_message());
+  } else if (const auto trouble = co_await pass_in_parts()) {
+    co_return trouble;
+  }
+  if (status < 300) co_await call_.finish_upload();
+  co_return std::nullopt;
+}
+
+Task<std::optional<Trouble>> Detour::read_final_head() {
+  while (true) {
+    std::optional<Trouble> trouble = co_await call_.read_head();
+    if (trouble && trouble->refusal == Refusal::outcome_unknown) {
+      const auto refusal = refusal_named(host_.pipe()->refusal());
+      context_.counters.lost_detours() += !refusal;
+      trouble->refusal = refusal.value_or(Refusal::outcome_unknown);
+    }
+    if (trouble) co_return trouble;
+    const Head& head = call_.answer().head();
+    if (head.status >= 200 || head.status == 101) co_return std::nullopt;
+    if (head.status != 100) co_await reply_.send_interim(head);
+  }
+}
+
+Task<std::optional<Trouble>> Detour::pass_in_parts() {
+  Parser& parser = call_.answer();
+  const Framing framing = parser.framing();
+  reply_.begin(parser.head(),
+               framing.kind == Framing::Kind::length ? std::optional(framing.length) : std::nullopt);
+  const Duration patience = std::max(context_.application_timeout, context_.idle_timeout);  // the host's most
+  while (true) {
+    const std::string part = std::exchange(parser.body(), {});
+    if (const Next broken =
+            co_await reply_.send_part(part, parser.done(), kClientPatience, parser.trailers()))
+      co_return Trouble{std::nullopt, *broken};
+    if (parser.done()) co_return std::nullopt;
+    if (co_await call_.read_more(Fiber::kNever, patience, true) != Io::done)
+      co_return Trouble{std::nullopt, request_.client().was_reset() ? Ending::broken : Ending::answer_cut};
+  }
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,34 @@
+// Sends one request to another gateway, and passes its answer to the client. That gateway has claimed the
+// key, hidden the addresses and stored the answer, so this one only frames it for its own connection.
+#pragma once
+
+#include "proxy/http/request.hpp"
+#include "proxy/worker/call.hpp"
+#include "proxy/worker/reply.hpp"
+
+namespace seawall::proxy {
+
+class Detour {
+ public:
+  Detour(Context& context, const Service& service, Fiber& fiber, const wire::Ruling::Detour& ruling,
+         const Sender& sender, IncomingRequest& request, Reply& reply);
+  Detour(const Detour&) = delete;
+  Detour& operator=(const Detour&) = delete;
+  ~Detour() { reply_.while_blocked = nullptr; }
+
+  /// As Relay::run(). A refusal says that the request did not run only if the host has said so.
+  Task<std::optional<Trouble>> run();
+
+ private:
+  Task<std::optional<Trouble>> read_final_head();
+  Task<std::optional<Trouble>> pass_in_parts();
+
+  Context& context_;
+  Fiber& fiber_;
+  IncomingRequest& request_;
+  Reply& reply_;
+  Stream host_;
+  Call call_;
+};
+
+}  // namespace seawall::proxy

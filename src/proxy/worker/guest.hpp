@@ -1,0 +1,26 @@
+// A request that another gateway's client made. It is one ordinary exchange, with a pipe for its connection.
+#pragma once
+
+#include "proxy/http/request.hpp"
+#include "proxy/worker/context.hpp"
+
+namespace seawall::proxy {
+
+class Guest {
+ public:
+  /// When the exchange is over it adds itself to `ended`, and can be destroyed.
+  Guest(Context& context, std::shared_ptr<Service> service, std::unique_ptr<detour::Pipe> pipe,
+        const detour::wire::Opening& opening, std::vector<const Guest*>& ended);
+
+  Fiber& fiber() { return fiber_; }
+
+ private:
+  Task<> run(Context& context, std::shared_ptr<Service> service, detour::wire::Opening opening,
+             std::vector<const Guest*>& ended);
+
+  Fiber fiber_;
+  Stream home_;
+  Task<> task_;
+};
+
+}  // namespace seawall::proxy
