@@ -38,7 +38,7 @@ class FrozenApplication : public Admission {
 
   /// Has gateway 0 send all that it may to an application that reads none of it.
   void pile_up(const std::string& extra_toml = "") {
-    start(kCap, extra_toml);
+    start_apart(kCap, extra_toml);
     application.handle([this](Peer& peer, const Answer&) {
       const std::scoped_lock lock(mutex);
       receipt_times.push_back(Clock::now());
@@ -75,16 +75,11 @@ class FrozenApplication : public Admission {
   std::vector<Instant> receipt_times;
 };
 
-TEST_F(FrozenApplication, LosesTheClientsThatAreRefusedToOtherOrigins) {
+TEST_F(FrozenApplication, CostsItsClientsADetourAndNoRefusal) {
   pile_up();
-  const Instant backed_up = Clock::now() + 2s;
-  press_until([&] { return Clock::now() > backed_up; });
   Peer client = connect(0);
-  auto answer = std::async(std::launch::async, [&] { return client.ask(kGet); });
-  press_until([&] { return answer.wait_for(0s) == std::future_status::ready; });
-  const auto refusal = answer.get();
-  ASSERT_EQ(outcome(refusal), "over_cap");
-  EXPECT_THAT(refusal->head.find("Connection"), testing::Pointee(std::string("close")));
+  EXPECT_EQ(outcome(meanwhile([&] { return client.ask(kPost); })), "answered");
+  EXPECT_THAT(application.receipts(), testing::IsEmpty());
 }
 
 TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterRequestsHaveTimedOut) {

@@ -12,6 +12,7 @@
 #include "base/error.hpp"
 #include "base/process.hpp"
 #include "gateway/front.hpp"
+#include "identity/provision.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "tests/ledger/lone_controller.hpp"
 #include "tests/proxy_support/peers.hpp"
@@ -22,6 +23,12 @@ namespace seawall::test {
 
 constexpr std::uint32_t kSources = 0xc6336400;
 inline const IpAddress kPartner = IpAddress::from_v4(kSources + 6);
+
+constexpr const char* kPlaceholder = "192.0.2.9:9";
+
+inline void replace_first(std::string& text, std::string_view part, std::string_view replacement) {
+  text.replace(text.find(part), part.size(), replacement);
+}
 
 struct Gateway {
   explicit Gateway(const node::Directories& directories) : node(config::Role::gateway, directories) {}
@@ -58,6 +65,20 @@ class Origins : public testing::Test {
                            .cap_rps = cap_rps,
                            .application = application.endpoint().to_string(),
                            .extra_toml = extra_toml});
+    start_gateways(3);
+  }
+
+  /// Only origin 0 has `application`, and the others have one each `elsewhere`. `edit` may change mesh.toml.
+  void start_apart(
+      int cap_rps = 1000, const std::string& extra_toml = "",
+      const std::function<void(std::string&)>& edit = [](std::string&) {}) {
+    mesh.emplace(MeshShape{.origins = 3, .cap_rps = cap_rps, .application = kPlaceholder});
+    std::string text = read_file(mesh->description()) + extra_toml;
+    for (const Application* one : {&application, &elsewhere.front(), &elsewhere.back()})
+      replace_first(text, kPlaceholder, one->endpoint().to_string());
+    edit(text);
+    write_file(mesh->description(), text);
+    identity::provision(mesh->description(), mesh->profiles());
     start_gateways(3);
   }
 
@@ -127,6 +148,7 @@ class Origins : public testing::Test {
 
   Listener front_door;
   Application application;
+  std::array<Application, 2> elsewhere;
   std::optional<LoopbackMesh> mesh;
   std::optional<ledger::LoneController> controller;
   std::vector<std::unique_ptr<Gateway>> gateways;
