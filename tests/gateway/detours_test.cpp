@@ -28,10 +28,19 @@ std::string noise(size_t bytes) {
 
 class Detours : public Origins {
  protected:
-  /// Returns once the home knows where to send requests.
+  void pause() {
+    const Instant end = Clock::now() + 50ms;
+    run_until(nodes, [&] { return Clock::now() > end; });
+  }
+
+  /// Returns once the home knows of both hosts.
   void stop_application_at_home() {
     application.stop();
-    for (const Instant end = Clock::now() + 30s; ask(0, kGet) != "answered";) ASSERT_LT(Clock::now(), end);
+    const Instant end = Clock::now() + 30s;
+    for (; elsewhere[0].receipts().empty() || elsewhere[1].receipts().empty(); pause()) {
+      ASSERT_LT(Clock::now(), end);
+      ask(0, kGet);
+    }
     for (Application& one : elsewhere) one.take_receipts();
   }
 
@@ -91,8 +100,7 @@ TEST_F(Detours, OneServiceLeavesAndAnotherStays) {
   for (int after = 0; after < 5; after += gateways[0]->room.closed_services.empty() ? 0 : 1) {
     ASSERT_EQ(outcome(meanwhile([&] { return payer.ask(charge(std::to_string(++rounds))); })), "answered");
     ASSERT_EQ(outcome(meanwhile([&] { return shopper.ask(kGet); })), "answered");
-    const Instant next = Clock::now() + 50ms;
-    run_until(nodes, [&] { return Clock::now() > next; });
+    pause();
   }
   EXPECT_THAT(guests(), SizeIs(rounds));
   EXPECT_THAT(shop.receipts(), SizeIs(rounds));

@@ -169,8 +169,9 @@ Task<Next> Exchange::take_detour(const wire::Ruling::Detour& ruling) {
     Detour detour(context_, *service_, fiber_, ruling, sender_, request_, reply_);
     trouble = co_await detour.run();
   }
-  if (trouble) co_return co_await refuse_after_wait(*trouble);
-  co_return reply_.next();
+  if (!trouble) co_return reply_.next();
+  if (trouble->refusal == Refusal::no_application) reply_.move_on();  // so that the retry starts elsewhere
+  co_return co_await refuse_after_wait(*trouble);
 }
 
 // The end of a long body may lie in buffers for a while, so only its answer shows that it was read.
