@@ -96,10 +96,15 @@ class Gate : public Governor {
   }
 
   [[nodiscard]] http::Json status() const {
-    return {{"share_rps", supervisor.share().total()},       {"home_rps", supervisor.share().home()},
-            {"demand_rps", std::round(supervisor.demand())}, {"waiting", shard.waiting()},
-            {"door_open", !supervisor.door().closed()},      {"granted", shard.counters().granted},
-            {"refused", shard.counters().refused},           {"shed", shard.counters().shed}};
+    return {{"share_rps", supervisor.share().total()},
+            {"home_rps", supervisor.share().home()},
+            {"demand_rps", std::round(supervisor.demand())},
+            {"waiting", shard.waiting()},
+            {"door_open", !supervisor.door().closed()},
+            {"granted", shard.counters().granted},
+            {"refused", shard.counters().refused},
+            {"shed", shard.counters().shed},
+            {"hosts", shard.hosts()}};
   }
 
   void collect(node::Metrics& metrics) const {
@@ -116,6 +121,8 @@ class Gate : public Governor {
     metrics.gauge("cap_share", "Requests a second that this gateway may send.", supervisor.share().total());
     metrics.gauge("cap_demand", "Requests a second that ask for a permit, without flooders.",
                   supervisor.demand());
+    metrics.gauge("cap_hosts", "Gateways at other origins that would take a detour of any service.",
+                  shard.hosts());
     metrics.gauge("cap_waiting", "Requests waiting for a permit.", shard.waiting());
     metrics.gauge("cap_door_open", "1 while no new connection is turned away.",
                   supervisor.door().closed() ? 0 : 1);

@@ -56,6 +56,13 @@ const Allowance::Service& Shard::terms(size_t service) const {
   return service < allowance_.services.size() ? allowance_.services[service] : unknown;
 }
 
+size_t Shard::hosts() const {
+  size_t fewest = terms(0).detours.size();
+  for (const Allowance::Service& service : allowance_.services)
+    fewest = std::min(fewest, service.detours.size());
+  return fewest;
+}
+
 Shard::ServiceState& Shard::state(size_t service) {
   if (service >= services_.size()) services_.resize(service + 1);
   return services_[service];

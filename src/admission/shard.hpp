@@ -43,7 +43,11 @@ class Shard {
   /// Whether the ledger should keep an answer of this size, beside its key.
   bool may_store(SourceId source, size_t bytes, Instant now);
   /// Whether all that is asked of the service fits.
-  [[nodiscard]] bool has_room(size_t service) const { return terms(service).excess_from == kFlooder; }
+  [[nodiscard]] bool has_room(size_t service) const {
+    return terms(service).healthy && terms(service).excess_from == kFlooder;
+  }
+  /// The gateways that would take a guest, for the service that has fewest.
+  [[nodiscard]] size_t hosts() const;
 
   /// Decides for one waiting request. False if none is ready.
   bool serve_one(Instant now);

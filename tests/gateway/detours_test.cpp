@@ -33,20 +33,9 @@ class Detours : public Origins {
     run_until(nodes, [&] { return Clock::now() > end; });
   }
 
-  /// Returns once the home knows of both hosts.
-  void stop_application_at_home() {
-    application.stop();
-    const Instant end = Clock::now() + 30s;
-    for (; elsewhere[0].receipts().empty() || elsewhere[1].receipts().empty(); pause()) {
-      ASSERT_LT(Clock::now(), end);
-      ask(0, kGet);
-    }
-    for (Application& one : elsewhere) one.take_receipts();
-  }
-
   void start_without_application(const std::string& extra_toml = "") {
     start_apart(1000, extra_toml);
-    stop_application_at_home();
+    application.stop();
   }
 
   void handle_elsewhere(const Application::Handler& handler) {
@@ -153,17 +142,11 @@ TEST_F(Detours, TheGatewaysOwnFieldsDoNotCountAgainstTheLimit) {
       while (peer.receive() == proxy::Io::done) peer.send(answer_text(200, "", fields));
     });
   }
-  start_apart();
-  application.stop();
-  std::string answer;
-  for (const Instant end = Clock::now() + 30s; Clock::now() < end;) {
-    Peer client = connect(0);
-    client.send("GET / HTTP/1.1\r\nHost: a\r\n" + fields + "\r\n");
-    meanwhile([&] { return client.receive(); });
-    answer = client.input.view();
-    if (!answer.starts_with("HTTP/1.1 503")) break;
-  }
-  EXPECT_THAT(answer, testing::StartsWith("HTTP/1.1 200"));
+  start_without_application();
+  Peer client = connect(0);
+  client.send("GET / HTTP/1.1\r\nHost: a\r\n" + fields + "\r\n");
+  meanwhile([&] { return client.receive(); });
+  EXPECT_THAT(std::string(client.input.view()), testing::StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(Detours, APipelineKeepsItsOrderAcrossOrigins) {
@@ -196,7 +179,7 @@ TEST_F(Detours, APipelineKeepsItsOrderAcrossOrigins) {
 TEST_F(Detours, GuestsCountUnderTheHostsCapAndTheRestAreRefused) {
   constexpr size_t kCap = 10;
   start_apart(kCap);
-  stop_application_at_home();
+  application.stop();
   std::mutex mutex;
   std::array<std::vector<Instant>, 2> times;
   for (size_t i = 0; i < 2; ++i) {

@@ -80,6 +80,10 @@ class Origins : public testing::Test {
     write_file(mesh->description(), text);
     identity::provision(mesh->description(), mesh->profiles());
     start_gateways(3);
+    ASSERT_TRUE(run_until(nodes, [&] {
+      return std::ranges::all_of(gateways,
+                                 [](const auto& one) { return one->node.status()["cap"]["hosts"] == 2; });
+    }));
   }
 
   void start_gateways(int count) {
