@@ -125,10 +125,14 @@ std::uint32_t Shard::permits(Instant now) const {
   return now < allowance_.until ? allowance_.permits : allowance_.own;
 }
 
+std::uint32_t Shard::permits_for(Weight weight, Instant now) const {
+  return permits(now) - (weight >= kChurner ? std::min(allowance_.headroom, permits(now)) : 0);
+}
+
 // Borrowed permits never raise the number unread, so a shard that freezes in mid-send, and wakes after the
 // loans have lapsed, still fits in its own part.
 Instant Shard::turn_of(Weight weight, Instant now) const {
-  if (pool_.held() >= permits(now) || pool_.unread() >= allowance_.own) return Instant::max();
+  if (pool_.held() >= permits_for(weight, now) || pool_.unread() >= allowance_.own) return Instant::max();
   return weight < kHeavy ? now : paced_until_ - kBunch;
 }
 
@@ -160,8 +164,9 @@ std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight we
   if (weight >= terms(request.service).hopeless_from && pool_.held() >= kLull * permits(now))
     return Kind::over_cap;
   const size_t ahead = queue_.ahead_of(weight);
-  if (ahead + pool_.held() < permits(now)) return std::nullopt;
-  const bool is_slow = pool_.next_free(ahead + pool_.held() - permits(now)) > now + kDetourWait;
+  const std::uint32_t usable = permits_for(weight, now);
+  if (ahead + pool_.held() < usable) return std::nullopt;
+  const bool is_slow = pool_.next_free(ahead + pool_.held() - usable) > now + kDetourWait;
   const double longest = is_excess(request, weight) ? reserve_for(permits(now))
                                                     : to_seconds(kLongWait) * permits(now) + kWhileStarting;
   if (ahead >= longest || (is_slow && find_detour(request, weight, 0))) return Kind::over_cap;

@@ -74,6 +74,7 @@ class Shard {
   ServiceState& state(size_t service);
 
   [[nodiscard]] std::uint32_t permits(Instant now) const;
+  [[nodiscard]] std::uint32_t permits_for(Weight weight, Instant now) const;
   /// When a request of this weight may have a permit that is free, or Instant::max() if none is.
   [[nodiscard]] Instant turn_of(Weight weight, Instant now) const;
   /// What keeps a request from running here, even with a permit.

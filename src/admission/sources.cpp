@@ -101,7 +101,7 @@ Weight Sources::weight_of(const Entry& entry, Resource resource, float unreporte
   const double over = beyond(resource) + unreported;
   const double excess = (over - 2 * std::sqrt(usual(resource))) / kFree;
   if (resource == Resource::requests) {
-    if (entry.floods ? over > 0 : under_attack_ && entry.eagerness > kManyIgnored && excess > 1)
+    if (entry.floods ? over > 0 : under_attack_ && entry.eagerness > 2 * kManyIgnored && excess > 1)
       return kFlooder;
     const double handshakes = beyond(Resource::handshakes) - 2 * std::sqrt(1 + usual(Resource::handshakes));
     if (handshakes > 1 && entry.repeats < entry.recent[index_of(Resource::handshakes)])

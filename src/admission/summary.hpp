@@ -50,6 +50,9 @@ struct Allowance {
   std::uint32_t own = 0;      ///< Permits, out of the gateway's own share.
   std::uint32_t permits = 0;  ///< With those that it has borrowed. It holds only `until` then.
   Instant until;
+  /// The last permits, which churners and flooders leave free so that a bunch of light requests need not
+  /// wait.
+  std::uint32_t headroom = 0;
   bool refuse_flooders = false;
   double moving_share = 0;  ///< Of the answers, after which the connection should close.
   std::vector<Service> services;

@@ -257,6 +257,7 @@ std::vector<std::optional<Allowance>> Supervisor::divide(const Allowance& whole,
     allowance.permits = permits[index];
     allowance.own = std::min(own[index], permits[index]);
     allowance.until = until;
+    allowance.headroom = std::lround(std::sqrt(std::max(0.0, demand_.below(kHeavy)) * needs[index].part) / 2);
     for (Allowance::Service& service : allowance.services) {
       service.max_in_flight /= shards_.size();
       service.max_rps *= needs[index].part;
@@ -293,7 +294,9 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   door_.update(loads, tick);
   sources_.count_time(tick.elapsed, !sheds && loads.mesh.demand.below() < loads.mesh.capacity());
   refuse_flooders_ = loads.mesh.demand.below(kWeights) > kBusyLoad * loads.mesh.home;
-  sources_.set_under_attack(refuse_flooders_ &&
+  // The busy mesh is what lets a suspect be refused, and so shows whether it is a flooder.
+  if (loads.mesh.demand.below() > kBusyLoad * loads.mesh.home) busy_until_ = now + 1s;
+  sources_.set_under_attack(now < busy_until_ &&
                             loads.mesh.demand.by_weight[kFlooder] > (1 - kBusyLoad) * loads.mesh.home);
 
   Orders orders{.bans = std::exchange(bans_, {}), .evictions = choose_evictions(flows, now)};

@@ -108,6 +108,7 @@ class Supervisor {
   Average need_{2};
   Average settled_connections_{60};
   double on_loan_ = 0;
+  Instant busy_until_;  ///< Without its flooders.
   bool refuse_flooders_ = false;
 };
 

@@ -19,8 +19,8 @@ constexpr Duration kSoon = 10ms;
 constexpr Duration kLater = 250ms;
 /// A probe speaks for requests that had this much of a start on it.
 constexpr Duration kHeadStart = 3ms;
-/// An application that took longer has a backlog, and may have got to the probe first. It is given as long
-/// again to catch up, within a limit, and must then answer another.
+/// An application may get to a probe before the end of its backlog, so it is given a quarter as long again to
+/// catch up. If it took longer than this, it must then answer another.
 constexpr Duration kPrompt = 50ms;
 constexpr Duration kLongestCatchingUp = 500ms;
 
@@ -92,7 +92,7 @@ class Limbo::Prober {
     patience_.cancel();
     const Instant now = Clock::now();
     took_ = is_deaf_ && !last_answered_ ? kPatience : now - began_;
-    catching_up_.set(now + std::min(took_, kLongestCatchingUp));
+    catching_up_.set(now + std::min(took_ / 4, kLongestCatchingUp));
   }
 
   void on_caught_up(Instant now) {
