@@ -85,7 +85,8 @@ void Door::update(const Surroundings& loads, const Tick& tick) {
   const double fits = share_that_fits(loads, tick);
   const double wanted = share_wanted(loads, tick);
   const double threshold = rationing_ ? kBusyLoad : kFullLoad;
-  rationing_ = fits < 1 && light_load(loads.origin) > threshold && light_load(loads.mesh) > threshold;
+  rationing_ = fits < 1 && light_load(loads.origin) > threshold &&
+               loads.mesh.demand.below(kHeavy) > threshold * loads.mesh.home;
   moving_share_ = share_to_move(loads, tick);
   room_ = rationing_ ? flows::Room{0, fits} : flows::Room{moving_share_ > 0 ? 0 : wanted, 1};
   // A gateway that has withdrawn has lent its share, and the newcomers that fit are its siblings' to take.

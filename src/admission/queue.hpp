@@ -1,4 +1,4 @@
-// Requests that found no permit free: the lightest first, and within a weight in the order of arrival.
+// Requests that found no permit free: the lightest first. Within a weight they stand in the order of arrival.
 #pragma once
 
 #include <bit>
@@ -26,9 +26,9 @@ class Queue {
 
   /// The one of that weight that has waited longest.
   [[nodiscard]] const Waiter& front(Weight weight) const { return by_weight_[weight].front(); }
-  Waiter pop(Weight weight) {
-    Waiter waiter = std::move(by_weight_[weight].front());
-    by_weight_[weight].pop_front();
+  Waiter pop(Weight weight, bool newest = false) {
+    Waiter waiter = std::move(newest ? by_weight_[weight].back() : by_weight_[weight].front());
+    newest ? by_weight_[weight].pop_back() : by_weight_[weight].pop_front();
     if (by_weight_[weight].empty()) occupied_ &= ~(1U << weight);
     --size_;
     return waiter;

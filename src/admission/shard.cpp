@@ -70,7 +70,9 @@ Shard::ServiceState& Shard::state(size_t service) {
 
 bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
   if (exempt) return true;
-  if (sources_.is_banned(source, now) || !strain_.admit(charge(source, Resource::handshakes, 1, now)))
+  usage_of(source).add(Resource::handshakes, 1, 0);
+  if (sources_.is_banned(source, now) ||
+      !strain_.admit_handshake(sources_.weigh(source, Resource::requests, 0, now), now))
     return false;
   usage_of(source).add(Resource::handshakes, 0, 1);
   return true;
@@ -228,6 +230,7 @@ bool Shard::count_served(const Request& request) {
 Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal) {
   const auto gateway = find_detour(request, weight, random_.uniform());
   if (!gateway) {
+    ++counters_.refused;
     Decision decision = refuse(request, weight, refusal);
     decision.move_client = !is_excess(request, weight);
     return decision;
@@ -239,7 +242,6 @@ Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal) {
 }
 
 Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
-  ++counters_.refused;
   if (!request.guest && !request.exempt) ++usage_of(request.source).refused;
   return {refusal, weight};
 }
@@ -271,7 +273,9 @@ bool Shard::serve_one(Instant now) {
   pool_.advance(now);
   if (queue_.size() == 0) return false;
   if (const Weight weight = queue_.lightest(); turn_of(weight, now) <= now) {
-    const Queue::Waiter waiter = queue_.pop(weight);
+    // When some must be refused in any case, the newest go first, and are on time. The others fill the lulls.
+    const Queue::Waiter waiter =
+        queue_.pop(weight, weight >= terms(queue_.front(weight).request.service).excess_from);
     waiter.on_decision(grant(waiter.request, weight, now));
     return true;
   }
@@ -295,7 +299,7 @@ std::optional<Instant> Shard::next_wake(Instant now) const {
 
 Summary Shard::summarize(Instant now) {
   pool_.advance(now);
-  strain_.tick();
+  strain_.tick(kTickPeriod);
   Summary summary = std::exchange(summary_, {});
   summary.allowance = allowance_.number;
   summary.held = pool_.held();
@@ -304,7 +308,7 @@ Summary Shard::summarize(Instant now) {
   summary.waiting_light = queue_.ahead_of(kNewcomer);
   for (const ServiceState& service : services_) summary.in_flight.push_back(service.in_flight.count());
   summary.opening = strain_.opening();
-  summary.sheds = strain_.sheds(kFlooder - 1);
+  summary.sheds = strain_.sheds();
   summary.usage.assign(usage_.begin(), usage_.end());
   usage_.clear();
   return summary;

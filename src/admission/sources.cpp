@@ -17,6 +17,9 @@ constexpr std::uint64_t kV4 = 0xffff'ffff'0000'0000;  // no unicast /64 begins s
 constexpr float kFree = 6;
 /// A source may exceed its history by this factor, and by what chance explains.
 constexpr float kGrowth = 1.25;
+/// A churner opens more. A client whose every request is refused, and retried twice on new connections,
+/// opens 2.
+constexpr float kOpenedForEachRepeat = 4;
 
 // A flooder has answered many refusals, and over this share of all, by asking again at once. A pipeline of
 // four that is refused whole stays under it.
@@ -72,7 +75,7 @@ void Sources::fade(Entry& entry, Instant now) const {
   const auto past =
       static_cast<float>(std::exp((std::exchange(entry.history_at_s, roomy_s_) - roomy_s_) / kHistoryS));
   for (float& count : entry.history) count *= past;
-  for (float* count : {&entry.repeats, &entry.refused, &entry.ignored}) *count *= slow;
+  for (float* count : {&entry.opened, &entry.repeats, &entry.refused, &entry.ignored}) *count *= slow;
   entry.ignored_recently *= fast;
   entry.floods &= entry.ignored >= kManyIgnored;
 }
@@ -104,7 +107,7 @@ Weight Sources::weight_of(const Entry& entry, Resource resource, float unreporte
     if (entry.floods ? over > 0 : under_attack_ && entry.eagerness > 2 * kManyIgnored && excess > 1)
       return kFlooder;
     const double handshakes = beyond(Resource::handshakes) - 2 * std::sqrt(1 + usual(Resource::handshakes));
-    if (handshakes > 1 && entry.repeats < entry.recent[index_of(Resource::handshakes)])
+    if (handshakes > 1 && entry.opened > kOpenedForEachRepeat * entry.repeats)
       return doublings(handshakes, kChurner, kFlooder - 1);
   }
   return excess <= 1 ? 0 : doublings(excess, kHeavy, kChurner - 1);
@@ -134,6 +137,7 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
   std::ranges::transform(entry.recent, usage.asked, entry.recent.begin(), std::plus());
   if (has_room_ && !entry.floods)
     std::ranges::transform(entry.history, usage.served, entry.history.begin(), std::plus());
+  entry.opened += usage.asked[index_of(Resource::handshakes)];
   entry.repeats += usage.repeats;
   const float eagerness =
       entry.eagerness + (usage.eager - kIgnoredShare * usage.repeats) / (1 - kIgnoredShare);

@@ -87,6 +87,7 @@ class Sources {
     double history_at_s = 0;  ///< By the clock of count_time().
     std::array<float, kResources> recent{};
     std::array<float, kResources> history{};
+    float opened = 0;  ///< Connections.
     float repeats = 0;
     float refused = 0;
     float ignored = 0;

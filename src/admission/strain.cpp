@@ -6,6 +6,7 @@
 namespace seawall::admission {
 namespace {
 
+constexpr Duration kDelayed = 50ms;
 constexpr Duration kLate = 200ms;
 constexpr Duration kVeryLate = 400ms;
 constexpr Duration kHopeless = 2s;
@@ -14,6 +15,7 @@ constexpr double kFirstOpening = 0.05;
 constexpr double kWideningATick = 1.06;
 constexpr int kTicksToBegin = 10;
 constexpr int kTicksToEnd = 5;
+constexpr double kLeastChurners = 10;  // handshakes a second
 
 double way_between(Duration lag, Duration from, Duration to) {
   return std::clamp(to_seconds(lag - from) / to_seconds(to - from), 0.0, 1.0);
@@ -30,28 +32,43 @@ bool comes_due(double& owed, double share) {
 }  // namespace
 
 Strain::Relief Strain::relieve(Duration lag, Weight weight) {
-  ++requests_;
-  late_requests_ += lag > kLate ? 1 : 0;
-  if (!admit(weight)) return {.refuse = true};
+  ++seen_.requests;
+  seen_.delayed += lag > kDelayed ? 1 : 0;
+  seen_.late += lag > kLate ? 1 : 0;
+  if (weight >= level_) return {.refuse = true};
+  seen_.heaviest = std::max(seen_.heaviest, weight);
   if (ticks_left_ == 0) return {};
   return {.refuse = comes_due(refusals_owed_, kMostRefused * way_between(lag, kLate, kVeryLate)),
           .close = comes_due(closings_owed_, way_between(lag, kVeryLate, kHopeless))};
 }
 
-bool Strain::admit(Weight weight) {
-  if (sheds(weight)) return false;
-  heaviest_ = std::max(heaviest_, weight);
-  return true;
+bool Strain::admit_handshake(Weight weight, Instant now) {
+  if (weight >= level_) return false;
+  if (weight < kChurner) return true;
+  const bool admitted = churners_.take(1, weight, most_churners_, now);
+  seen_.churners += admitted ? 1 : 0;
+  seen_.refused_churners |= !admitted;
+  return admitted;
 }
 
-void Strain::tick() {
+void Strain::tick(Duration elapsed) {
+  const Seen seen = std::exchange(seen_, {});
   // One worker of several may be the one that is behind.
-  const bool late = 8 * std::exchange(late_requests_, 0) > std::exchange(requests_, 0);
+  const auto is_common = [&](int count) { return 8 * count > seen.requests; };
+
+  // The limit falls to half of what they were taking, and takes half a minute to double.
+  churner_rate_.add(seen.churners / to_seconds(elapsed), elapsed);
+  most_churners_ = is_common(seen.delayed)
+                       ? std::max(std::min(most_churners_, churner_rate_.value / 2), kLeastChurners)
+                       : most_churners_ * std::exp2(to_seconds(elapsed) / (refused_churners_ ? 30 : 1));
+  refused_churners_ = seen.refused_churners;
+
+  const bool late = is_common(seen.late);
   late_ticks_ = std::clamp(late_ticks_ + (late ? 1 : -1), 0, kTicksToBegin);
-  // From the third late tick on, each cuts off the heavier half of the weights. One comes back every 4 s.
-  const double half = (kHeavy + std::max(kHeavy, std::exchange(heaviest_, 0))) / 2.0;
-  level_ = late && late_ticks_ >= 3 ? std::min(level_, std::floor(half))
-                                    : std::min<double>(level_ + 0.025, kWeights);
+  // Each late tick cuts off the heavier half of the weights, and they come back within a few seconds.
+  const int half = (kHeavy + std::max(kHeavy, seen.heaviest)) / 2;
+  level_ = late && 2 * late_ticks_ >= kTicksToBegin ? std::min<double>(level_, half)
+                                                    : std::min<double>(level_ + 0.25, kWeights);
   // While the door is still widening, lateness needs no second look.
   const bool strained = late && (opening_ < 1 || late_ticks_ == kTicksToBegin);
   ticks_left_ = strained ? kTicksToEnd : std::max(0, ticks_left_ - 1);

@@ -1,16 +1,16 @@
-// Sheds load when the gateway runs out of CPU or disk before it reaches its cap.
+// Sheds load when a shard runs out of CPU or disk before it reaches its cap.
 //
 // Being busy is no sign of that, since batches grow with the load. Work that waits is, unless it is a burst
-// or the backlog of a pause. So nothing is shed until work has been late for a second of running time.
-//
-// The heaviest sources lose their handshakes and requests first. But a refusal costs over half as much as an
-// answer, so refusing alone would end with nobody served. What costs a gateway nothing is a client outside
-// its door. So of the light sources' requests it refuses a few, and then closes connections as it answers
-// them.
+// or the backlog of a pause. So the longer work has been late, the more is shed:
+//  - at once, some of the churners' handshakes, which cost the most and serve the fewest;
+//  - after half a second, all that the heaviest sources ask;
+//  - after a second, light requests too. A refusal costs over half as much as an answer, so refusing alone
+//    would end with nobody served. What costs a gateway nothing is a client outside its door. So it refuses a
+//    few, and if that is not enough it closes connections as it answers them.
 #pragma once
 
-#include "admission/weight.hpp"
-#include "base/time.hpp"
+#include "admission/average.hpp"
+#include "admission/limits.hpp"
 
 namespace seawall::admission {
 
@@ -23,19 +23,31 @@ class Strain {
 
   /// Call it for each request, before any work is spent on it. `lag` is how long work is waiting at present.
   Relief relieve(Duration lag, Weight weight);
-  /// For a handshake. False if it should be refused.
-  bool admit(Weight weight);
-  [[nodiscard]] bool sheds(Weight weight) const { return weight >= level_; }
-  void tick();
+  bool admit_handshake(Weight weight, Instant now);
+  void tick(Duration elapsed);
 
+  /// Whether it has lately refused heavy sources.
+  [[nodiscard]] bool sheds() const { return level_ < kWeights || refused_churners_; }
   /// How far the door may be open. It widens slowly, as those who were turned away are still knocking.
   [[nodiscard]] double opening() const { return opening_; }
 
  private:
-  double level_ = kWeights;
-  Weight heaviest_ = 0;  ///< That was admitted in this tick.
-  int requests_ = 0;
-  int late_requests_ = 0;
+  /// Counts of the present tick.
+  struct Seen {
+    int requests = 0;
+    int delayed = 0;
+    int late = 0;
+    int churners = 0;  ///< Handshakes that were admitted.
+    bool refused_churners = false;
+    Weight heaviest = 0;
+  };
+
+  Seen seen_;
+  Bucket churners_;
+  Average churner_rate_;
+  double most_churners_ = HUGE_VAL;  ///< Handshakes a second.
+  bool refused_churners_ = false;
+  double level_ = kWeights;  ///< Weights from here up are refused.
   int late_ticks_ = 0;
   int ticks_left_ = 0;
   double refusals_owed_ = 0;

@@ -12,8 +12,9 @@ namespace {
 
 using Tcp = asio::ip::tcp;
 
-/// For an answer, before the application is barred and probed afresh.
-constexpr Duration kPatience = 3s;
+/// For an answer, before the application is barred and probed afresh. They are counted one by one, so that a
+/// pause of this process is not blamed on it.
+constexpr int kSecondsOfPatience = 3;
 /// How long a request has been waiting when it gets a probe, if permits are short and if they are not.
 constexpr Duration kSoon = 10ms;
 constexpr Duration kLater = 250ms;
@@ -65,7 +66,8 @@ class Limbo::Prober {
   void probe(Instant now) {
     hang_up();
     began_ = now;
-    patience_.set(now + kPatience);
+    silent_s_ = 0;
+    patience_.set(now + 1s);
     socket_.async_connect(to_asio<Tcp::endpoint>(application_),
                           attempt_.emplace().guard([this](boost::system::error_code error) {
                             if (error == asio::error::connection_refused) return on_answer();
@@ -82,6 +84,7 @@ class Limbo::Prober {
   }
 
   void on_silence(Instant now) {
+    if (++silent_s_ < kSecondsOfPatience) return patience_.set(now + 1s);
     if (!std::exchange(is_deaf_, true))
       spdlog::warn("the application at {} is not reading, and gets no requests", application_.to_string());
     last_answered_.reset();
@@ -91,7 +94,7 @@ class Limbo::Prober {
   void on_answer() {
     patience_.cancel();
     const Instant now = Clock::now();
-    took_ = is_deaf_ && !last_answered_ ? kPatience : now - began_;
+    took_ = is_deaf_ && !last_answered_ ? kSecondsOfPatience * 1s : now - began_;
     catching_up_.set(now + std::min(took_ / 4, kLongestCatchingUp));
   }
 
@@ -115,6 +118,7 @@ class Limbo::Prober {
   bool is_deaf_ = false;
 
   Instant began_;  // of the probe that is under way
+  int silent_s_ = 0;
   Duration took_{};
   std::optional<Instant> last_answered_;  // when the one before it began
   Tcp::socket socket_;

@@ -57,7 +57,7 @@ TEST_F(SlowGateway, RefusesTheHandshakesOfHeavySourcesAndNothingElse) {
   handshakes_for_each = 1;
   run(500, 120s);
   EXPECT_EQ(served, 60'000);
-  EXPECT_LT(longest_lag, 750ms);
+  EXPECT_LT(longest_lag, 400ms);
 }
 
 TEST_F(SlowGateway, RefusesNobodyForAPassingStall) {
