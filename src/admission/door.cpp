@@ -38,7 +38,7 @@ double Door::share_that_fits(const Surroundings& loads, const Tick& tick) {
   later_requests_.add(tick.later_requests, tick.elapsed);
   // Bounded, so that the door opens soon after demand has fallen.
   later_requests_.value = std::min(later_requests_.value, tick.share / kBusyLoad);
-  const double missing = reserve_for(tick.share) / 3 - loads.gateway.waiting;
+  const double missing = 0.7 * reserve_for(tick.share) - loads.gateway.waiting;
   // Few come in while the door is nearly shut, so the count of those outside is then a poor guess.
   const double widest = std::min(1.0, 2 * recent_opening_.value + 0.2);
   return std::clamp((tick.share - later_requests_.value + missing / kRefillS) / knocking, 0.0, widest);

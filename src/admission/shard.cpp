@@ -169,7 +169,7 @@ std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight we
   const std::uint32_t usable = permits_for(weight, now);
   if (ahead + pool_.held() < usable) return std::nullopt;
   const bool is_slow = pool_.next_free(ahead + pool_.held() - usable) > now + kDetourWait;
-  const double longest = is_excess(request, weight) ? reserve_for(permits(now))
+  const double longest = is_excess(request, weight) ? reserve_for(permits(now)) * (weight < kHeavy ? 1.5 : 1)
                                                     : to_seconds(kLongWait) * permits(now) + kWhileStarting;
   if (ahead >= longest || (is_slow && find_detour(request, weight, 0))) return Kind::over_cap;
   return std::nullopt;
