@@ -1,6 +1,5 @@
 // One origin's keyed requests through the whole ledger. Afterwards a sample of the keys is retried at another
 // origin, and each must get the answer that was stored.
-#include <rocksdb/env.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
@@ -44,13 +43,6 @@ void check_sample(Gateway& elsewhere, int width, std::uint64_t count) {
   }
 }
 
-/// RocksDB's threads belong to the process. Each voter gets as many as it would have in one of its own.
-void add_threads_for(int voters) {
-  rocksdb::Env& process = *rocksdb::Env::Default();
-  for (const auto pool : {rocksdb::Env::HIGH, rocksdb::Env::LOW})
-    process.SetBackgroundThreads(voters * process.GetBackgroundThreads(pool), pool);
-}
-
 double process_cpu_seconds() {
   return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
 }
@@ -63,7 +55,6 @@ int usable_cores() {
 
 Result measure(double rps, double seconds, int width) {
   bench::Testbed mesh(width, true);
-  add_threads_for(kOrigins * width);
   const double cpu_before_s = process_cpu_seconds();
 
   const auto count = static_cast<std::uint64_t>(rps / width * seconds);

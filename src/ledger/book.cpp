@@ -167,7 +167,7 @@ void Book::expire() {
   Head::Age& step = *ages.Add();
   step.set_running_ms(head_.running_ms());
   step.set_position(store_.end());
-  step.set_blob(store_.blobs_end());
+  step.set_blob(store_.cut());
 }
 
 bool Book::head_is_due() const {

@@ -5,7 +5,7 @@
 
 #include "base/cadence.hpp"
 #include "ledger/old_store.hpp"
-#include "ledger/storage/rocks_store.hpp"
+#include "ledger/storage/log_store.hpp"
 
 namespace seawall::ledger {
 
@@ -15,7 +15,7 @@ constexpr Duration kStall = 3s;
 
 VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, Duration retention,
                          std::function<void(Letters)> send)
-    : store_(std::make_unique<storage::RocksStore>(directory / "store", has_copies, retention)),
+    : store_(std::make_unique<storage::LogStore>(directory / "store", has_copies)),
       voter_(self, secret_number(), *store_,
              {.retention = retention, .on_open = std::bind_front(import_old_store, directory, has_copies)}),
       send_(std::move(send)),

@@ -1,11 +1,11 @@
-// How much of its disk a voter holds as keys come and expire: real RocksDB, on virtual time.
+// How much of its disk a voter holds as keys come and expire: real files, on virtual time.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <thread>
 
 #include "ledger/book.hpp"
-#include "ledger/storage/rocks_store.hpp"
+#include "ledger/storage/log_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {
@@ -50,7 +50,7 @@ class DiskUse : public testing::Test {
     return bytes;
   }
 
-  /// RocksDB's threads run on real time, so they are given a few idle rounds to catch up.
+  /// Files are deleted on real time, so that is given a few idle rounds to catch up.
   bool falls_below(std::uint64_t bytes) {
     for (int round = 0; round < 8 && bytes_used() >= bytes; ++round) {
       std::this_thread::sleep_for(500ms);
@@ -63,7 +63,7 @@ class DiskUse : public testing::Test {
   static std::string answer(std::uint64_t number) { return fmt::format("{:{}}", number, kAnswerBytes); }
 
   TempDirectory folder_;
-  storage::RocksStore disk_{folder_.path(), false, kRetention};
+  storage::LogStore disk_{folder_.path(), false};
   std::optional<Book> book_;
   Instant now_{1h};
   std::uint64_t keys_ = 0;

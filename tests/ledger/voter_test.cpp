@@ -7,7 +7,7 @@
 #include <fstream>
 #include <thread>
 
-#include "ledger/storage/rocks_store.hpp"
+#include "ledger/storage/log_store.hpp"
 #include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
@@ -52,7 +52,7 @@ class LoneVoter {
 
 TEST(Voter, KeepsAKeyForItsRetentionInRunningTime) {
   const TempDirectory folder;
-  storage::RocksStore disk(folder.path(), false, 1h);
+  storage::LogStore disk(folder.path(), false);
   LoneVoter voter(disk);
   EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
   voter.run_for(30min);
@@ -97,11 +97,10 @@ std::string votes_as_a_disk_fills(const Path& folder) {
   check_errno(unshare(CLONE_NEWNS), "make a mount namespace");
   check_errno(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make mounts private");
   check_errno(mount("tmpfs", folder.c_str(), "tmpfs", 0, "size=16m"), "mount a small file system");
-  storage::RocksStore disk(folder / "ledger", false, 1h);
+  storage::LogStore disk(folder / "ledger", false);
   LoneVoter voter(disk);
   std::string votes;
   const auto vote_on = [&](char key) {
-    std::this_thread::sleep_for(150ms);  // free space is read ten times a second
     votes += std::array{"ABSTAIN ", "YES ", "NO "}.at(static_cast<size_t>(voter.claim(key)));
   };
   vote_on('a');
@@ -116,7 +115,7 @@ std::string votes_as_a_disk_fills(const Path& folder) {
   return votes;
 }
 
-TEST(VoterDeathTest, RocksDbResumesAfterItsFileSystemWasFull) {
+TEST(VoterDeathTest, ResumesAfterItsFileSystemWasFull) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");  // a fresh process, all of whose threads see the mount
   const auto run = [] {
     const TempDirectory folder;
@@ -128,8 +127,12 @@ TEST(VoterDeathTest, RocksDbResumesAfterItsFileSystemWasFull) {
 
 TEST(Voter, WithoutCopiesItNeverDiscardsADamagedDisk) {
   const TempDirectory folder;
-  write_file(folder.path() / "CURRENT", "rubbish");
-  storage::RocksStore disk(folder.path(), false, 1h);
+  {
+    storage::LogStore earlier(folder.path(), false);
+    EXPECT_EQ(LoneVoter(earlier).claim('a'), Vote::Kind::yes);
+  }
+  write_file(folder.path() / "journal-0000000000000001", "rubbish");
+  storage::LogStore disk(folder.path(), false);
   EXPECT_EQ(LoneVoter(disk).claim('a'), Vote::Kind::abstain);
 }
 

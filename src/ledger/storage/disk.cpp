@@ -1,0 +1,143 @@
+#include "ledger/storage/disk.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/unique_fd.hpp"
+
+namespace seawall::ledger::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+void check(std::error_code error, std::string_view verb, const Path& path) {
+  if (error) throw DiskError("cannot {} {}: {}", verb, path.string(), error.message());
+}
+
+template <std::integral Result>
+Result check(Result result, std::string_view verb, const Path& path) {
+  if (result < 0) check(std::error_code(errno, std::generic_category()), verb, path);
+  return result;
+}
+
+void sync_directory(const Path& path) {
+  const UniqueFd directory(check(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open", path));
+  check(::fsync(directory.get()), "sync", path);
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int fd, Path path) : fd_(fd), path_(std::move(path)) {}
+
+  [[nodiscard]] bool read(std::uint64_t offset, std::span<std::byte> out) const override {
+    while (!out.empty()) {
+      const size_t count = check(::pread(fd_.get(), out.data(), out.size(), offset), "read", path_);
+      if (count == 0) return false;
+      offset += count;
+      out = out.subspan(count);
+    }
+    return true;
+  }
+
+  void write(std::uint64_t offset, std::span<const std::byte> bytes) override {
+    while (!bytes.empty()) {
+      const size_t count = check(::pwrite(fd_.get(), bytes.data(), bytes.size(), offset), "write", path_);
+      offset += count;
+      bytes = bytes.subspan(count);
+    }
+  }
+
+  void sync() override { check(::fdatasync(fd_.get()), "sync", path_); }
+
+  [[nodiscard]] std::uint64_t size() const override {
+    struct stat status{};
+    check(::fstat(fd_.get(), &status), "read", path_);
+    return status.st_size;
+  }
+
+ private:
+  UniqueFd fd_;
+  Path path_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(Path directory) : directory_(fs::absolute(std::move(directory))) {}
+
+  Listing list() override {
+    make_durably(directory_);
+    Listing listing;
+    std::error_code error;
+    for (fs::directory_iterator file(directory_, error); file != fs::directory_iterator();
+         file.increment(error)) {
+      listing[file->path().filename()] = file->is_regular_file(error) ? file->file_size(error) : 0;
+      check(error, "read", file->path());
+    }
+    check(error, "list", directory_);
+    return listing;
+  }
+
+  std::unique_ptr<File> open(const std::string& name) override {
+    const Path path = directory_ / name;
+    const int fd = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
+    if (fd < 0 && errno == ENOENT) return nullptr;
+    return std::make_unique<PosixFile>(check(fd, "open", path), path);
+  }
+
+  std::unique_ptr<File> create(const std::string& name) override {
+    const Path path = directory_ / name;
+    const int fd = ::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+    return std::make_unique<PosixFile>(check(fd, "create", path), path);
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    std::error_code error;
+    fs::rename(directory_ / from, directory_ / to, error);
+    check(error, "rename", directory_ / from);
+  }
+
+  void remove(const std::string& name) override {
+    std::error_code error;
+    fs::remove(directory_ / name, error);
+    check(error, "remove", directory_ / name);
+  }
+
+  void sync_names() override { sync_directory(directory_); }
+
+  void set_aside() override {
+    const Path aside = directory_.string() + ".damaged";
+    std::error_code error;
+    fs::remove_all(aside, error);
+    fs::rename(directory_, aside, error);
+    check(error, "set aside", directory_);
+  }
+
+  Space space() override {
+    std::error_code error;
+    const fs::space_info space = fs::space(directory_, error);
+    check(error, "measure", directory_);
+    return {space.capacity, space.available};
+  }
+
+  [[nodiscard]] Path path() const override { return directory_; }
+
+ private:
+  static void make_durably(const Path& directory) {
+    std::error_code error;
+    if (fs::is_directory(directory, error)) return;
+    make_durably(directory.parent_path());
+    fs::create_directory(directory, error);
+    check(error, "create", directory);
+    sync_directory(directory.parent_path());
+  }
+
+  Path directory_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> disk_at(Path directory) {
+  return std::make_unique<PosixDisk>(std::move(directory));
+}
+
+}  // namespace seawall::ledger::storage

@@ -1,0 +1,188 @@
+#include "ledger/storage/journal.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+namespace seawall::ledger::storage {
+namespace {
+
+constexpr std::array kMagic{'s', 'w', 'l', 'j'};
+constexpr std::uint32_t kFormat = 3;
+constexpr std::uint32_t kNoHead = UINT32_MAX;
+constexpr size_t kLargeBlobBytes = 16 << 10;
+constexpr size_t kMaxBlobBytes = 2 << 20;
+
+/// Later formats must keep the first four fields, so that this release refuses them.
+struct FrameHeader {
+  std::array<char, 4> magic = kMagic;
+  std::uint32_t size = 0;
+  std::uint64_t checksum = 0;  ///< Of all that follows it in the frame.
+  std::uint32_t format = kFormat;
+  std::uint32_t blob_bytes = 0;
+  std::uint32_t records = 0;
+  std::uint32_t head_bytes = kNoHead;
+  Position first = 0;
+  StoreState state;
+};
+constexpr size_t kUncheckedBytes = offsetof(FrameHeader, format);
+
+/// The blob follows, or if it is large, its offset in the other file.
+struct BlobHeader {
+  std::uint32_t size = 0;
+  std::uint32_t checksum = 0;
+};
+
+std::span<const std::byte> bytes_in(std::string_view text) {
+  return std::as_bytes(std::span(text));
+}
+
+void append(std::string& out, std::span<const std::byte> bytes) {
+  out.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
+/// Reads the frame at `place` if it is whole.
+std::optional<FrameHeader> read_frame(const File& file, std::uint64_t file_size, BlobId place,
+                                      std::string& frame) {
+  const std::uint32_t offset = place;
+  FrameHeader header;
+  if (!file.read(offset, writable_bytes_of(header)) || header.magic != kMagic ||
+      header.size < sizeof header || header.size > file_size - offset)
+    return std::nullopt;
+  frame.resize(header.size);
+  if (!file.read(offset, std::as_writable_bytes(std::span(frame))) ||
+      header.checksum != checksum(bytes_in(frame).subspan(kUncheckedBytes), place))
+    return std::nullopt;
+  if (header.format != kFormat)
+    throw DiskError("it is stored in format {}, and this release reads up to {}", header.format, kFormat);
+  return header;
+}
+
+void apply_frame(const FrameHeader& header, std::string_view frame, Replay& replay) {
+  if (!replay.table) replay.table = std::make_unique<Memtable>(header.first);
+  const std::uint64_t records_at = sizeof header + header.blob_bytes;
+  const std::uint64_t sizes_at = records_at + header.records * sizeof(Record);
+  const std::uint64_t head_at = sizes_at + header.records;
+  if (head_at + (header.head_bytes == kNoHead ? 0 : header.head_bytes) != frame.size() ||
+      header.first != replay.table->extent().end || header.first > INT64_MAX ||
+      header.state.begin > header.first + header.records)
+    throw Damage("a commit in the journal makes no sense");
+
+  std::array<Record, kMaxGroup> group;
+  for (size_t index = 0, size = 0; index < header.records; index += size) {
+    size = static_cast<std::uint8_t>(frame[sizes_at + index]);
+    if (size == 0 || size > std::min(kMaxGroup, header.records - index))
+      throw Damage("a group in the journal makes no sense");
+    std::memcpy(group.data(), &frame[records_at + index * sizeof(Record)], size * sizeof(Record));
+    replay.table->append(std::span(group).first(size));
+  }
+  if (header.head_bytes != kNoHead) replay.head = frame.substr(head_at);
+  replay.state = header.state;
+}
+
+bool has_frame_after(const File& file, std::uint64_t file_size, BlobId place) {
+  const std::uint32_t offset = place;
+  std::string rest(file_size - offset, '\0');
+  std::ignore = file.read(offset, std::as_writable_bytes(std::span(rest)));
+  const std::string_view magic(kMagic.data(), kMagic.size());
+  std::string frame;
+  for (size_t at = rest.find(magic, 1); at != std::string::npos; at = rest.find(magic, at + 1)) {
+    if (read_frame(file, file_size, place + at, frame)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+JournalWriter::JournalWriter(Disk& disk, Generation generation)
+    : disk_(disk),
+      generation_(generation),
+      file_(disk.create(file_name(kJournalKind, generation))),
+      frame_(sizeof(FrameHeader), '\0') {}
+
+BlobId JournalWriter::append_blob(std::string_view bytes) {
+  const BlobId id = blobs_end();
+  append(frame_, bytes_of(BlobHeader{static_cast<std::uint32_t>(bytes.size()),
+                                     static_cast<std::uint32_t>(checksum(bytes_in(bytes), id))}));
+  if (bytes.size() < kLargeBlobBytes) {
+    frame_.append(bytes);
+    return id;
+  }
+  if (!large_file_) {
+    large_file_ = disk_.create(file_name(kLargeKind, generation_));
+    disk_.sync_names();
+  }
+  append(frame_, bytes_of(large_size_));
+  large_file_->write(large_size_, bytes_in(bytes));
+  large_size_ += bytes.size();
+  has_new_large_ = true;
+  return id;
+}
+
+void JournalWriter::commit(const StoreState& state, const Memtable& table, Position first,
+                           const std::string* head) {
+  FrameHeader header{.blob_bytes = static_cast<std::uint32_t>(frame_.size() - sizeof header),
+                     .records = static_cast<std::uint32_t>(table.extent().end - first),
+                     .first = first,
+                     .state = state};
+  append(frame_, std::as_bytes(table.records_from(first)));
+  append(frame_, std::as_bytes(table.group_sizes_from(first)));
+  if (head != nullptr) {
+    header.head_bytes = head->size();
+    frame_.append(*head);
+  }
+  if (size_ + frame_.size() > INT32_MAX) throw DiskError("a commit of {} bytes is too large", frame_.size());
+  header.size = frame_.size();
+  std::memcpy(frame_.data(), &header, sizeof header);
+  header.checksum = checksum(bytes_in(frame_).subspan(kUncheckedBytes), committed_end());
+  std::memcpy(frame_.data(), &header, sizeof header);
+
+  if (std::exchange(has_new_large_, false)) large_file_->sync();
+  file_->write(size_, bytes_in(frame_));
+  file_->sync();
+  if (size_ == 0) disk_.sync_names();
+  size_ += frame_.size();
+  frame_.resize(sizeof header);
+}
+
+bool JournalWriter::read_blob(BlobId id, OpenFiles& files, std::string& out) const {
+  const auto read = [&](BlobId place, std::span<std::byte> into) {
+    if (place < committed_end())
+      return files.read(file_name(kJournalKind, generation_of(id)), static_cast<std::uint32_t>(place), into);
+    if (place > blobs_end() || into.size() > blobs_end() - place) return false;
+    std::ranges::copy(bytes_in(frame_).subspan(place - committed_end(), into.size()), into.begin());
+    return true;
+  };
+  BlobHeader header;
+  if (!read(id, writable_bytes_of(header))) return false;
+  out.resize(std::min<size_t>(header.size, kMaxBlobBytes));
+  const auto blob = std::as_writable_bytes(std::span(out));
+  if (header.size < kLargeBlobBytes) {
+    if (!read(id + sizeof header, blob)) return false;
+  } else if (std::uint64_t offset = 0; !read(id + sizeof header, writable_bytes_of(offset)) ||
+                                       offset > INT64_MAX / 2 ||
+                                       !files.read(file_name(kLargeKind, generation_of(id)), offset, blob)) {
+    return false;
+  }
+  if (header.size == out.size() && header.checksum == static_cast<std::uint32_t>(checksum(blob, id)))
+    return true;
+  spdlog::warn("an answer in the ledger's {} is damaged", file_name(kJournalKind, generation_of(id)));
+  return false;
+}
+
+Replay replay_journal(Disk& disk, Generation generation) {
+  Replay replay{.end = place_in(generation)};
+  const std::unique_ptr<File> file = disk.open(file_name(kJournalKind, generation));
+  if (!file) return replay;
+  file->sync();  // a process that was killed may have left a commit that is whole, but only in memory
+  const std::uint64_t size = std::min<std::uint64_t>(file->size(), INT32_MAX);
+  std::string frame;
+  while (const auto header = read_frame(*file, size, replay.end, frame)) {
+    apply_frame(*header, frame, replay);
+    replay.end += header->size;
+  }
+  replay.has_gap = has_frame_after(*file, size, replay.end);
+  return replay;
+}
+
+}  // namespace seawall::ledger::storage

@@ -1,0 +1,71 @@
+// The file that a generation's commits go to, each as one frame with one sync:
+//
+//   FrameHeader, blobs, records, their group sizes, the head if it has changed
+//
+// Once the generation has ended and its records are archived, the file stays only for its blobs. Large blobs
+// are in a second file, which can be deleted sooner. No journal is written to again after a restart.
+#pragma once
+
+#include "ledger/storage/memtable.hpp"
+
+namespace seawall::ledger::storage {
+
+using Generation = std::uint32_t;
+constexpr std::string_view kJournalKind = "journal";
+constexpr std::string_view kLargeKind = "large";
+
+/// A blob's id is its place in a journal. Commits are told apart in the same way.
+constexpr BlobId place_in(Generation generation, std::uint32_t offset = 0) {
+  return BlobId{generation} << 32 | offset;
+}
+constexpr Generation generation_of(BlobId place) {
+  return place >> 32;
+}
+
+/// What each commit says of the whole store.
+struct StoreState {
+  StoreId id = 0;
+  Position begin = 0;
+  BlobId blobs_begin = 0;
+};
+
+class JournalWriter {
+ public:
+  JournalWriter(Disk& disk, Generation generation);
+
+  BlobId append_blob(std::string_view bytes);
+  /// Makes durable the blobs so far, and the table's records from `first`.
+  void commit(const StoreState& state, const Memtable& table, Position first, const std::string* head);
+  /// It sees what is not yet committed. Nothing if the blob's file is gone or damaged.
+  bool read_blob(BlobId id, OpenFiles& files, std::string& out) const;
+
+  [[nodiscard]] Generation generation() const { return generation_; }
+  [[nodiscard]] BlobId committed_end() const { return place_in(generation_, size_); }
+  [[nodiscard]] BlobId blobs_end() const { return committed_end() + frame_.size(); }
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::uint64_t large_size() const { return large_size_; }
+
+ private:
+  Disk& disk_;
+  Generation generation_;
+  std::unique_ptr<File> file_;
+  std::unique_ptr<File> large_file_;
+  std::uint64_t size_ = 0;
+  std::uint64_t large_size_ = 0;
+  bool has_new_large_ = false;
+  std::string frame_;
+};
+
+/// The commits at the start of a journal that are whole.
+struct Replay {
+  StoreState state;
+  std::optional<std::string> head;
+  std::unique_ptr<Memtable> table;  ///< Null if there are none.
+  BlobId end = 0;
+  /// A whole commit follows one that is not. A power cut can tear only the last.
+  bool has_gap = false;
+};
+
+Replay replay_journal(Disk& disk, Generation generation);
+
+}  // namespace seawall::ledger::storage

@@ -1,0 +1,285 @@
+#include "ledger/storage/log_store.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "ledger/storage/blob_files.hpp"
+#include "ledger/storage/index.hpp"
+#include "ledger/storage/recovery.hpp"
+
+namespace seawall::ledger::storage {
+namespace {
+
+/// Commits wait if the disk falls further behind than this.
+constexpr size_t kMaxUnarchived = 4;
+
+/// A generation that has ended.
+struct Ended {
+  Generation generation;
+  std::unique_ptr<Memtable> table;
+  std::future<IndexFile::Ptr> archiving;  ///< Not valid once it is archived.
+};
+
+}  // namespace
+
+struct LogStore::Open {
+  Open(Disk& disk, const Jobs& jobs, const Disk::Listing& listing, const Replay& last)
+      : state(last.state),
+        head(last.head),
+        committed(last.table->extent().end),
+        table(std::make_unique<Memtable>(committed)),
+        blob_files(listing),
+        files(disk),
+        archive(disk, state.id, listing, committed),
+        index(disk, state.id, jobs) {}
+
+  /// The journals below it are needed only for their blobs.
+  [[nodiscard]] Generation first_unarchived() const {
+    const auto first = std::ranges::find_if(ended, [](const Ended& one) { return one.archiving.valid(); });
+    return std::min(first == ended.end() ? UINT32_MAX : first->generation, generation_of(last_end));
+  }
+
+  StoreState state;
+  std::optional<std::string> head;
+  bool has_new_head = false;
+  bool is_cut = false;
+  Position committed;
+  BlobId last_end = 0;  ///< Of the last commit.
+  Disk::Space space;
+
+  std::unique_ptr<Memtable> table;
+  std::optional<JournalWriter> journal;
+  std::optional<LastCommit> last_commit;
+  BlobFiles blob_files;
+  OpenFiles files;
+  Archive archive;
+  Index index;
+  /// Oldest first. The newest stays even once it is archived, for the outcomes of its claims.
+  std::deque<Ended> ended;
+  std::future<void> deleting;
+
+  std::string blob;  ///< What the last read returned.
+};
+
+std::uint64_t LogStore::reserve_bytes(std::uint64_t capacity) {
+  return std::min<std::uint64_t>(capacity / 16, 1 << 30);
+}
+
+LogStore::LogStore(std::shared_ptr<Disk> disk, Options options)
+    : disk_(std::move(disk)), options_(std::move(options)) {}
+LogStore::LogStore(const Path& directory, bool has_copies)
+    : LogStore(disk_at(directory), {.has_copies = has_copies}) {}
+LogStore::~LogStore() = default;
+
+std::optional<std::string> LogStore::open() {
+  if (open_) damage_ = open_->archive.damage();
+  open_.reset();
+  try {
+    if (damage_ && options_.has_copies) throw Damage("{}", *damage_);
+    load();
+  } catch (const Damage& damage) {
+    if (!options_.has_copies) throw;
+    spdlog::error("{}; moving the ledger to {}.damaged and starting afresh", damage.what(),
+                  disk_->path().string());
+    disk_->set_aside();
+    damage_.reset();
+    load();
+  }
+  return open_->head;
+}
+
+// All that was found is archived before anything is added. After a failed sync the kernel may show a commit
+// that is not on the disk, and later ones must not rest on that.
+void LogStore::load() {
+  Disk::Listing listing = disk_->list();
+  const Replay last = find_last_commit(*disk_, listing);
+  disk_->sync_names();
+  auto store = std::make_unique<Open>(*disk_, options_.jobs, listing, last);
+  store->last_end = last.end;
+  store->space = disk_->space();
+
+  // On a full disk, first make the room to go on. The last few journals may not be archived.
+  std::vector<std::string> unwanted;
+  const std::uint64_t reserve = reserve_bytes(store->space.capacity);
+  const Generation generation = generation_of(last.end);
+  const bool is_archived = store->archive.first_missing(last.state.begin) >= last.table->extent().first;
+  store->blob_files.evict(reserve - std::min(reserve, store->space.available),
+                          generation - (is_archived ? 0 : std::min<Generation>(generation, kMaxUnarchived + 1)),
+                          unwanted);
+  for (const std::string& name : unwanted) disk_->remove(name);
+
+  complete_archive(*disk_, last, store->archive);
+  store->index.open(listing, {last.state.begin, store->committed}, store->archive);
+  store->last_commit.emplace(*disk_);
+  disk_->sync_names();
+  store->journal.emplace(*disk_, generation + 1);
+  store->space = disk_->space();
+  open_ = std::move(store);
+}
+
+Group LogStore::find(const Key& key) {
+  const auto live = [&](const Memtable& table, Position position) {
+    return position < begin() ? Group() : table.group_at(position);
+  };
+  if (const auto position = open_->table->find(key)) return live(*open_->table, *position);
+  for (auto ended = open_->ended.rbegin(); ended != open_->ended.rend(); ++ended) {
+    if (const auto position = ended->table->find(key)) return live(*ended->table, *position);
+  }
+  Group found;
+  open_->index.find(hash_of(key), [&](Position position) {
+    if (position < begin()) return true;
+    const Group group = open_->archive.group_at(position);
+    if (group.front().key == key) found = group;
+    return !found.empty();
+  });
+  return found;
+}
+
+void LogStore::prefetch(const Key& key) {
+  open_->table->prefetch(key);
+  for (const Ended& ended : open_->ended) ended.table->prefetch(key);
+  open_->index.prefetch(hash_of(key));
+}
+
+std::span<const Record> LogStore::read(Position from, size_t limit) {
+  const Memtable* table = open_->table.get();
+  for (auto ended = open_->ended.rbegin(); from < table->extent().first; ++ended) {
+    if (ended == open_->ended.rend()) return open_->archive.records_from(from, limit);
+    table = ended->table.get();
+  }
+  const std::span<const Record> records = table->records_from(from);
+  return records.first(std::min(limit, records.size()));
+}
+
+std::optional<std::string_view> LogStore::read_blob(BlobId id) {
+  const bool is_there =
+      id >= open_->state.blobs_begin && open_->journal->read_blob(id, open_->files, open_->blob);
+  return is_there ? std::optional<std::string_view>(open_->blob) : std::nullopt;
+}
+
+Position LogStore::begin() const {
+  return open_->state.begin;
+}
+
+Position LogStore::end() const {
+  return open_->table->extent().end;
+}
+
+BlobId LogStore::blobs_end() const {
+  return open_->journal->blobs_end();
+}
+
+void LogStore::append(Group group) {
+  open_->table->append(group);
+}
+
+BlobId LogStore::append_blob(std::string_view bytes) {
+  return open_->journal->append_blob(bytes);
+}
+
+void LogStore::set_head(std::string head) {
+  open_->head = std::move(head);
+  open_->has_new_head = true;
+}
+
+BlobId LogStore::cut() {
+  open_->is_cut = true;
+  return place_in(open_->journal->generation() + 1);
+}
+
+void LogStore::expire(Position records, BlobId blobs) {
+  open_->state.begin = std::clamp(records, begin(), end());
+  open_->state.blobs_begin = std::max(blobs, open_->state.blobs_begin);
+}
+
+void LogStore::commit() {
+  Open& store = *open_;
+  JournalWriter& journal = *store.journal;
+  const bool needs_head = std::exchange(store.has_new_head, false) || journal.size() == 0;
+  journal.commit(store.state, *store.table, store.committed,
+                 needs_head && store.head ? &*store.head : nullptr);
+  store.committed = end();
+  store.last_end = journal.committed_end();
+  store.last_commit->note(store.last_end);
+
+  // On a small disk, the reserve must hold a few generations.
+  const std::uint64_t byte_limit = std::min(options_.generation_bytes, reserve_bytes(store.space.capacity) / 4);
+  if (std::exchange(store.is_cut, false) || store.table->extent().size() >= options_.generation_records ||
+      journal.size() + journal.large_size() >= byte_limit)
+    end_generation();
+  take_archived();
+  tidy();
+}
+
+void LogStore::end_generation() {
+  Open& store = *open_;
+  const Generation generation = store.journal->generation();
+  store.blob_files.add(*store.journal);
+  store.journal.emplace(*disk_, generation + 1);
+  const Extent extent = store.table->extent();
+  Ended& ended = store.ended.emplace_back(Ended{generation, std::move(store.table)});
+  store.table = std::make_unique<Memtable>(extent.end, extent.size());
+  ended.archiving = options_.jobs.start([this, &store, &table = *ended.table, id = store.state.id, extent] {
+    if (extent.size() == 0) return IndexFile::Ptr();
+    store.archive.write(table);
+    return IndexFile::write(*disk_, id, extent, table.index_entries());
+  });
+}
+
+void LogStore::take_archived() {
+  std::deque<Ended>& ended = open_->ended;
+  while (!ended.empty()) {
+    if (Ended& oldest = ended.front(); oldest.archiving.valid()) {
+      if (ended.size() <= kMaxUnarchived && !options_.jobs.is_done(oldest.archiving)) return;
+      if (IndexFile::Ptr index = oldest.archiving.get()) {
+        open_->archive.add(index->extent());
+        open_->index.add(std::move(index));
+      }
+    }
+    if (ended.size() == 1) return;
+    ended.pop_front();
+  }
+}
+
+// Only what the last commit has declared expired may go. Freeing a large file or filter takes milliseconds.
+void LogStore::tidy() {
+  Open& store = *open_;
+  store.space = disk_->space();
+  if (store.deleting.valid()) {
+    if (!options_.jobs.is_done(store.deleting)) return;
+    store.deleting.get();
+    store.space = disk_->space();
+  }
+  const std::uint64_t reserve = reserve_bytes(store.space.capacity);
+  std::vector<IndexFile::Ptr> index_files;
+  store.index.maintain(begin(), store.space.available - std::min(store.space.available, reserve), index_files);
+  std::vector<std::string> names;
+  for (const IndexFile::Ptr& file : index_files) names.push_back(file->name());
+  store.archive.expire(begin(), names);
+  const Generation unarchived = store.first_unarchived();
+  store.blob_files.expire(std::min(generation_of(store.state.blobs_begin), unarchived), names);
+
+  const std::uint64_t wanted = 2 * reserve + store.index.size_bytes() / Index::kMinFiles;
+  if (names.empty() && store.space.available < wanted)
+    store.blob_files.evict(wanted - store.space.available, unarchived, names);
+  if (names.empty()) return;
+  for (const std::string& name : names) store.files.close(name);
+  store.deleting = options_.jobs.start([&disk = *disk_, names, held = std::move(index_files)]() mutable {
+    for (const std::string& name : names) disk.remove(name);
+    held.clear();
+  });
+}
+
+bool LogStore::has_room() {
+  const Disk::Space space = disk_->space();
+  return space.available > reserve_bytes(space.capacity);
+}
+
+std::uint64_t LogStore::size_bytes() const {
+  if (!open_) return 0;
+  return open_->journal->size() + open_->journal->large_size() + open_->blob_files.size_bytes() +
+         open_->archive.size_bytes() + open_->index.size_bytes();
+}
+
+}  // namespace seawall::ledger::storage

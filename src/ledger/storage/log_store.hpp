@@ -1,0 +1,67 @@
+// The voter's Store (docs/internals/ledger-store.md). Its life is cut into generations.
+//
+//   commit --> journal + memtable --generation ends--> records file + index file --> merged index files
+//                 |
+//                 +-- stays for its blobs, until they expire or the disk is short
+//
+// A commit is one write and one sync. All else is written once, in the background, and deleted whole. Opening
+// reads the index's filters and the last journal or two, however many keys there are.
+#pragma once
+
+#include "ledger/storage/disk.hpp"
+#include "ledger/storage/jobs.hpp"
+
+namespace seawall::ledger::storage {
+
+class LogStore final : public Store {
+ public:
+  struct Options {
+    /// Other voters can fill it, so if it is damaged it is set aside and begun afresh.
+    bool has_copies = false;
+    /// A generation ends at either limit. They bound the memtables, and the work of opening.
+    size_t generation_records = 512 << 10;
+    std::uint64_t generation_bytes = 256 << 20;
+    Jobs jobs;
+  };
+
+  /// The space that it leaves free for its own work. Below twice this it drops blobs.
+  static std::uint64_t reserve_bytes(std::uint64_t capacity);
+
+  LogStore(std::shared_ptr<Disk> disk, Options options);
+  LogStore(const Path& directory, bool has_copies);
+  ~LogStore() override;
+
+  std::optional<std::string> open() override;
+  Group find(const Key& key) override;
+  void prefetch(const Key& key) override;
+  std::span<const Record> read(Position from, size_t limit) override;
+  std::optional<std::string_view> read_blob(BlobId id) override;
+  [[nodiscard]] Position begin() const override;
+  [[nodiscard]] Position end() const override;
+  [[nodiscard]] BlobId blobs_end() const override;
+
+  void append(Group group) override;
+  BlobId append_blob(std::string_view bytes) override;
+  void set_head(std::string head) override;
+  BlobId cut() override;
+  void expire(Position records, BlobId blobs) override;
+  void commit() override;
+
+  bool has_room() override;
+  [[nodiscard]] std::uint64_t size_bytes() const override;
+
+ private:
+  struct Open;
+
+  void load();
+  void end_generation();
+  void take_archived();
+  void tidy();
+
+  std::shared_ptr<Disk> disk_;
+  Options options_;
+  std::optional<std::string> damage_;  ///< Opening reads no old record, so most damage shows later.
+  std::unique_ptr<Open> open_;
+};
+
+}  // namespace seawall::ledger::storage

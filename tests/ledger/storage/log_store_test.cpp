@@ -1,0 +1,204 @@
+// The store against a plain reference, while its disk loses power, fails, fills and rots.
+#include <gtest/gtest.h>
+
+#include "tests/ledger/storage/exercise.hpp"
+
+namespace seawall::ledger::storage {
+namespace {
+
+using Blobs = Reference::Blobs;
+using Image = SimulatedDisk::Image;
+
+class Seeded : public testing::TestWithParam<int> {
+ protected:
+  Seeded() {
+    run.job_speed = std::array{0.05, 0.5, 1.0}.at(GetParam() % 3);
+    run.reopen();
+  }
+
+  void steps(int count) {
+    for (int step = 0; step < count; ++step) run.step();
+  }
+
+  Exercise run{static_cast<std::uint64_t>(GetParam())};
+  Random random{static_cast<std::uint64_t>(GetParam()), "faults"};
+};
+INSTANTIATE_TEST_SUITE_P(LogStore, Seeded, testing::Range(0, 6));
+
+TEST_P(Seeded, HoldsWhatTheReferenceDoes) {
+  run.kept_records = 1500;
+  for (int round = 0; round < 20; ++round) {
+    steps(40);
+    run.current.check_all(run.store);
+    if (random.chance(0.2)) run.reopen();
+  }
+  EXPECT_LT(run.disk->list().size(), 400) << "files are left behind";
+}
+
+// Some of the recoveries are cut too, at each of their own changes.
+TEST_P(Seeded, SurvivesAPowerCutBeforeEveryWriteAndSync) {
+  int cuts = 0;
+  std::function<void(const SimulatedDisk&, bool)> cut = [&](const SimulatedDisk& from, bool cut_again) {
+    const auto disk = std::make_shared<SimulatedDisk>(from.after_power_cut(random));
+    if (cut_again) disk->before_change = [&] { cut(*disk, false); };
+    LogStore store(disk, run.options());
+    run.open(store).check_all(store);
+    ++cuts;
+  };
+  run.disk->before_change = [&] { cut(*run.disk, random.chance(0.03)); };
+  for (int round = 0; round < 5; ++round) {
+    steps(25);
+    run.reopen();
+  }
+  EXPECT_GT(cuts, 1000);
+}
+
+TEST_P(Seeded, GoesOnAfterFailedWritesAndSyncs) {
+  int failures = 0;
+  run.disk->before_change = [&] {
+    if (random.chance(0.02)) throw DiskError("input/output error");
+  };
+  for (bool has_failed = false; run.committed.commits < 400;) {
+    try {
+      if (has_failed) run.reopen(), run.current.check_all(run.store);
+      has_failed = false;
+      run.step();
+    } catch (const DiskError& error) {
+      ASSERT_STREQ(error.what(), "input/output error");
+      has_failed = true;
+      ++failures;
+      LogStore other(std::make_shared<SimulatedDisk>(run.disk->after_power_cut(random)), run.options());
+      run.open(other).check_all(other);
+    }
+  }
+  EXPECT_GT(failures, 20);
+}
+
+void damage(Image& image, const std::string& name, Random& random) {
+  std::string& bytes = image[name];
+  const size_t at = random.below(bytes.size());
+  const auto way = bytes.empty() ? 0 : random.below(8);
+  if (way == 0) {
+    image.erase(name);
+  } else if (way == 1) {
+    bytes.resize(at);
+  } else if (way == 2) {
+    std::fill_n(bytes.begin() + at, std::min<size_t>(512, bytes.size() - at), '\0');
+  } else if (way == 3) {
+    bytes = std::next(image.begin(), random.below(image.size()))->second;
+  } else {
+    bytes[at] ^= 1 << random.below(8);
+  }
+}
+
+TEST_P(Seeded, DamageNeverGivesAWrongAnswer) {
+  steps(120);
+  const Image whole = run.disk->image();
+  int detected = 0;
+  for (const auto& [name, bytes] : whole) {
+    for (int trial = 0; trial < 10; ++trial) {
+      SCOPED_TRACE(name);
+      Image image = whole;
+      damage(image, name, random);
+      LogStore store(std::make_shared<SimulatedDisk>(image), run.options());
+      const bool has_blobs = name.starts_with("journal") || name.starts_with("large");
+      const auto check = [&] {
+        run.open(store).check_all(store, has_blobs ? Blobs::may_be_gone : Blobs::all_kept);
+      };
+      try {
+        check();
+      } catch (const DiskError&) {
+        ++detected;
+        if (name.starts_with("index")) check();  // it is made again
+      }
+    }
+  }
+  EXPECT_GT(detected, 100);
+}
+
+TEST_P(Seeded, AFullDiskCostsAnswersAndNeverKeys) {
+  run.disk->capacity = 1 << 20;
+  run.kept_records = SIZE_MAX;
+  run.job_speed = 1;
+  run.large_share = 0;
+  while (run.store.has_room()) run.step();
+  run.current.check_all(run.store, Blobs::may_be_gone);
+  EXPECT_GT(run.current.log.size() * sizeof(Record), run.disk->capacity / 3);
+
+  run.disk->used_by_others = run.disk->capacity;
+  EXPECT_THROW(run.step(), DiskError);
+  run.disk->used_by_others = 0;
+  run.reopen();
+  run.current.check_all(run.store, Blobs::may_be_gone);
+  run.kept_records = 100;
+  for (int step = 0; step < 3; ++step) {
+    run.store.expire(run.store.end(), 0);
+    run.store.commit();
+  }
+  EXPECT_TRUE(run.store.has_room());
+}
+
+TEST(LogStore, ShortOfSpaceTheOldestAndLargestAnswersGoFirst) {
+  const auto disk = std::make_shared<SimulatedDisk>();
+  disk->capacity = 4 << 20;
+  LogStore store(disk, {.jobs = {[] { return true; }}});
+  store.open();
+  std::vector<BlobId> small;
+  std::vector<BlobId> large;
+  for (int round = 0; round < 1000; ++round) {
+    small.push_back(store.append_blob(std::string(8000, 's')));
+    large.push_back(store.append_blob(std::string(20'000, 'l')));
+    store.commit();
+    ASSERT_TRUE(store.has_room());
+  }
+  const auto is_gone = [&](BlobId id) { return !store.read_blob(id); };
+  ASSERT_TRUE(std::ranges::is_partitioned(small, is_gone) && std::ranges::is_partitioned(large, is_gone));
+  const auto kept = [&](const auto& ids) { return ids.end() - std::ranges::partition_point(ids, is_gone); };
+  EXPECT_GT(kept(large), 20);
+  EXPECT_GT(kept(small), 6 * kept(large));
+}
+
+class Damaged : public testing::Test {
+ protected:
+  Damaged() {
+    run.kept_records = SIZE_MAX;
+    run.reopen();
+    for (int step = 0; step < 30; ++step) run.step();
+    run.reopen();
+    for (int step = 0; step < 3; ++step) run.store.commit();
+    image = run.disk->image();
+  }
+
+  std::string& newest(std::string_view kind) {
+    return std::ranges::find_if(image.rbegin(), image.rend(), [&](const auto& file) {
+             return file.first.starts_with(kind);
+           })->second;
+  }
+
+  Exercise run{1};
+  Image image;
+};
+
+TEST_F(Damaged, WithCopiesItIsSetAsideEvenIfOnlyAReadFindsIt) {
+  newest("records")[5] ^= 1;
+  const auto disk = std::make_shared<SimulatedDisk>(image);
+  LogStore store(disk, run.options(true));
+  EXPECT_THROW(run.open(store).check_all(store), Damage);
+  EXPECT_EQ(store.open(), std::nullopt);
+  EXPECT_EQ(store.end(), 0);
+  EXPECT_EQ(disk->times_set_aside, 1);
+}
+
+TEST_F(Damaged, WithoutCopiesOnlyAnOperatorAcceptsTheLossOfCommits) {
+  newest("journal")[20] ^= 1;
+  image["last-commit"] = "";  // as after a power cut, so that only the later commits show the loss
+  const auto disk = std::make_shared<SimulatedDisk>(image);
+  LogStore store(disk, run.options());
+  EXPECT_THROW(store.open(), Damage);
+  EXPECT_THROW(store.open(), Damage);
+  disk->remove("last-commit");
+  run.open(store).check_all(store);
+}
+
+}  // namespace
+}  // namespace seawall::ledger::storage
