@@ -10,6 +10,9 @@ LedgerSettings read_ledger_settings(TomlTable table) {
   LedgerSettings settings;
   if (const auto value = table.find("retention_s"))
     settings.retention = from_seconds(value->number(kShortestS, kLongestS));
+  settings.answer_retention = settings.retention;
+  if (const auto value = table.find("answer_retention_s"))
+    settings.answer_retention = from_seconds(value->number(kShortestS, to_seconds(settings.retention)));
   table.finish();
   return settings;
 }

@@ -8,7 +8,8 @@ class TomlTable;
 
 /// The [ledger] section.
 struct LedgerSettings {
-  Duration retention = 1h;  ///< Of running time.
+  Duration retention = 1h;         ///< Of keys, in running time.
+  Duration answer_retention = 1h;  ///< No longer than that.
 };
 
 LedgerSettings read_ledger_settings(TomlTable table);

@@ -157,17 +157,30 @@ void Book::rewrite_open_keys(const ByRange<TermNumber>& stamps) {
 }
 
 void Book::expire() {
-  auto& ages = *head_.mutable_ages();
-  while (!ages.empty() && head_.running_ms() - ages[0].running_ms() > in_ms(retention_)) {
-    store_.expire(ages[0].position(), ages[0].blob());
-    ages.erase(ages.begin());
-  }
-  if (!ages.empty() && head_.running_ms() - ages.rbegin()->running_ms() < in_ms(retention_ / kAgeSteps))
-    return;
-  Head::Age& step = *ages.Add();
-  step.set_running_ms(head_.running_ms());
-  step.set_position(store_.end());
-  step.set_blob(store_.cut());
+  const std::uint64_t now_ms = head_.running_ms();
+  const auto expired_end = [&](auto& ages, Duration retention) {
+    std::uint64_t end = 0;
+    for (; !ages.empty() && now_ms - ages[0].running_ms() > in_ms(retention); ages.erase(ages.begin()))
+      end = ages[0].end();
+    return end;
+  };
+  const auto is_step_due = [&](const auto& ages, Duration retention) {
+    return ages.empty() || now_ms - ages.rbegin()->running_ms() >= in_ms(retention / kAgeSteps);
+  };
+  const auto add_step = [&](auto& ages, std::uint64_t end) {
+    Head::Age& step = *ages.Add();
+    step.set_running_ms(now_ms);
+    step.set_end(end);
+  };
+  const Duration blob_retention = std::min(answer_retention_, retention_);
+  store_.expire(expired_end(*head_.mutable_ages(), retention_),
+                expired_end(*head_.mutable_blob_ages(), blob_retention));
+
+  // Keys age in steps that are at least as long, so one cut serves both.
+  auto& blob_ages = *head_.mutable_blob_ages();
+  if (!is_step_due(blob_ages, blob_retention)) return;
+  add_step(blob_ages, store_.cut());
+  if (is_step_due(head_.ages(), retention_)) add_step(*head_.mutable_ages(), store_.end());
 }
 
 bool Book::head_is_due() const {

@@ -36,6 +36,8 @@ class Book {
   /// Call it before each round of work.
   void set_time(Instant now);
   void set_retention(Duration retention) { retention_ = retention; }
+  /// Answers may go sooner than their keys.
+  void set_answer_retention(Duration retention) { answer_retention_ = retention; }
 
   /// These see what is not yet committed. A reference or view lasts until the next call.
   const Attempts& attempts(const Key& key);
@@ -77,6 +79,7 @@ class Book {
   storage::Store& store_;
   std::uint64_t run_;
   Duration retention_;
+  Duration answer_retention_ = Duration::max();
   Head head_;
   bool head_changed_ = true;
   Instant running_since_;  ///< When it would have started, had it never stopped.

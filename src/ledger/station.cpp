@@ -113,7 +113,7 @@ void Station::seat_voter() {
   const NodeId self = node_.self().id;
   const Roster wish = roster_of(node_.config());
   wish_ = hash_of(wish);
-  const Duration retention = node_.config().ledger.retention;
+  const config::LedgerSettings& settings = node_.config().ledger;
   const bool is_needed = node_.self().role == Role::gateway || roster_.controllers_leaving() ||
                          Seats(with_nodes_of(wish, roster_)).nodes().contains(self) ||
                          Seats(roster_).nodes().contains(self) || Layout(roster_).all_voters().contains(self);
@@ -125,10 +125,10 @@ void Station::seat_voter() {
       post(loop, std::bind_front(send_all, std::move(letters)));
     };
     const bool has_copies = Seats(with_nodes_of(wish, roster_)).count() > 1;
-    voter_.emplace(self, node_.directories().state / "ledger", has_copies, retention, send_from_loop);
+    voter_.emplace(self, node_.directories().state / "ledger", has_copies, settings, send_from_loop);
   }
   if (!voter_) return;
-  voter_->set_retention(retention);
+  voter_->configure(settings);
   voter_->deliver(self, wrap(Kind::roster, roster_));
 }
 

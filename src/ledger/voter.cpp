@@ -48,6 +48,7 @@ Letters Voter::work(const Letters& inputs, Instant now) {
   auto& [self, book, follower, server] = *run_;
   book.set_time(now);
   book.set_retention(settings_.retention);
+  book.set_answer_retention(settings_.answer_retention);
   full_ = !store_.has_room();
   Letters outputs;
   for (const auto& [from, bytes] : inputs) {

@@ -23,6 +23,7 @@ class Voter {
  public:
   struct Settings {
     Duration retention = 1h;
+    Duration answer_retention = Duration::max();
     size_t page_bytes = 64 << 10;
     /// Called when the book has been opened, to bring in what an earlier release stored.
     std::function<void(Book&)> on_open = [](Book&) {};
@@ -51,7 +52,10 @@ class Voter {
   /// All inputs share one commit. `now` is read after they arrived. Rosters are among them, in their turn.
   Letters step(const Letters& inputs, Instant now);
   [[nodiscard]] Instant next_step() const { return next_step_; }
-  void set_retention(Duration retention) { settings_.retention = retention; }
+  void set_retention(Duration keys, Duration answers) {
+    settings_.retention = keys;
+    settings_.answer_retention = answers;
+  }
   [[nodiscard]] Status status() const;
 
  private:

@@ -13,13 +13,13 @@ constexpr Duration kCommitPeriod = 2ms;
 constexpr Duration kStatusPeriod = 200ms;
 constexpr Duration kStall = 3s;
 
-VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, Duration retention,
+VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
                          std::function<void(Letters)> send)
     : store_(std::make_unique<storage::LogStore>(directory / "store", has_copies)),
       voter_(self, secret_number(), *store_,
-             {.retention = retention, .on_open = std::bind_front(import_old_store, directory, has_copies)}),
+             {.retention = settings.retention, .answer_retention = settings.answer_retention, .on_open = std::bind_front(import_old_store, directory, has_copies)}),
       send_(std::move(send)),
-      retention_(retention),
+      settings_(settings),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void VoterThread::deliver(NodeId from, std::string_view message) {
@@ -29,6 +29,11 @@ void VoterThread::deliver(NodeId from, std::string_view message) {
     inbox_.push_back(std::move(letter));
   }
   arrived_.notify_one();
+}
+
+void VoterThread::configure(config::LedgerSettings settings) {
+  const std::lock_guard lock(mutex_);
+  settings_ = settings;
 }
 
 VoterThread::Status VoterThread::status() const {
@@ -46,7 +51,6 @@ void VoterThread::run(const std::stop_token& stop) {
   Letters arrivals;
   Cadence commits(kCommitPeriod);
   while (!stop.stop_requested() || !arrivals.empty()) {
-    voter_.set_retention(retention_);
     Letters letters = voter_.step(std::exchange(arrivals, {}), Clock::now());
     if (!letters.empty()) send_(std::move(letters));
     if (Clock::now() >= published_ + kStatusPeriod) publish_status();
@@ -55,6 +59,7 @@ void VoterThread::run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     arrived_.wait_until(lock, stop, voter_.next_step(), [this] { return !inbox_.empty(); });
     arrivals.swap(inbox_);
+    voter_.set_retention(settings_.retention, settings_.answer_retention);
     commits.beat(Clock::now());
   }
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/files.hpp"
+#include "config/ledger_settings.hpp"
 #include "ledger/voter.hpp"
 
 namespace seawall::ledger {
@@ -19,11 +20,11 @@ class VoterThread {
   };
 
   /// `send` is called on the thread. `has_copies` says that other voters could refill a damaged store.
-  VoterThread(NodeId self, const Path& directory, bool has_copies, Duration retention,
+  VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
               std::function<void(Letters)> send);
 
   void deliver(NodeId from, std::string_view message);
-  void set_retention(Duration retention) { retention_ = retention; }
+  void configure(config::LedgerSettings settings);
   [[nodiscard]] Status status() const;
 
  private:
@@ -33,11 +34,11 @@ class VoterThread {
   std::unique_ptr<storage::Store> store_;
   Voter voter_;
   std::function<void(Letters)> send_;
-  std::atomic<Duration> retention_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any arrived_;
   Letters inbox_;  ///< Bounded by the owners' outboxes, and by the rate of its own pulls.
+  config::LedgerSettings settings_;
   Status status_;
   Instant published_;
   std::jthread thread_;

@@ -24,6 +24,8 @@ class DiskUse : public testing::Test {
 
   void restart() { book_.emplace(disk_, keys_, kRetention, now_); }
 
+  Book& book() { return *book_; }
+
   void run_round(std::uint64_t new_keys) {
     for (const std::uint64_t end = keys_ + new_keys; keys_ < end; ++keys_) {
       book_->apply({.key = key_number(keys_), .state = State::answered}, answer(keys_), Via::owner);
@@ -82,6 +84,19 @@ TEST_F(DiskUse, RestartsLeaveNothingBehind) {
   }
   expect_all_within_retention_kept();
   EXPECT_TRUE(falls_below(kLiveBytes * 5 / 4)) << bytes_used();
+}
+
+TEST_F(DiskUse, KeysOutliveTheirAnswers) {
+  book().set_answer_retention(kRetention / 8);
+  for (std::uint64_t round = 0; round < kRoundsKept; ++round) run_round(kKeysEachRound);
+  const auto has_answer = [&](std::uint64_t round) {
+    const Attempt attempt = book().attempts(key_number(round * kKeysEachRound)).at(0);
+    return book().blob(attempt).has_value();
+  };
+  EXPECT_FALSE(has_answer(0));
+  EXPECT_FALSE(has_answer(kRoundsKept * 3 / 4));
+  EXPECT_TRUE(has_answer(kRoundsKept * 7 / 8));
+  EXPECT_TRUE(falls_below(kLiveBytes / 3)) << bytes_used();
 }
 
 TEST_F(DiskUse, IsGivenBackWhenTrafficStops) {

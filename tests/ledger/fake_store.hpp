@@ -86,7 +86,9 @@ class FakeStore final : public storage::Store {
   }
 
   void set_head(std::string head) override { next_.head = std::move(head); }
-  void expire(Position records, BlobId blobs) override { expired_ = {records, blobs}; }
+  void expire(Position records, BlobId blobs) override {
+    expired_ = {std::max(records, expired_.first), std::max(blobs, expired_.second)};
+  }
 
   void commit() override {
     next_.expired = expired_;
