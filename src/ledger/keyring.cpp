@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "ledger/compression.hpp"
 #include "ledger/wire.hpp"
 
 namespace seawall::ledger {
@@ -31,8 +32,9 @@ std::uint8_t* writable(std::string& text) {
   return reinterpret_cast<std::uint8_t*>(text.data());
 }
 
-std::string context_of(const Key& key, std::string_view binding) {
-  return std::string(as_text(key)).append(binding);
+/// Only the tag shows that an answer is compressed, so those of the first release open as they are.
+std::string context_of(const Key& key, std::string_view binding, bool is_compressed) {
+  return std::string(as_text(key)).append(binding).append(is_compressed ? "zstd" : "");
 }
 
 }  // namespace
@@ -104,7 +106,9 @@ bool Keyring::covers_all_fields(std::string_view binding) {
 
 std::string Keyring::seal(const Key& key, std::string_view binding, std::string_view answer) {
   sodium_increment(nonce_.data(), nonce_.size());
-  const std::string context = context_of(key, binding);
+  const std::optional<std::string> compressed = compress_answer(answer);
+  if (compressed) answer = *compressed;
+  const std::string context = context_of(key, binding, compressed.has_value());
   std::string sealed(nonce_.size() + answer.size() + kTagBytes, '\0');
   std::ranges::copy(nonce_, sealed.begin());
   crypto_aead_xchacha20poly1305_ietf_encrypt(writable(sealed) + nonce_.size(), nullptr,
@@ -116,13 +120,16 @@ std::string Keyring::seal(const Key& key, std::string_view binding, std::string_
 std::optional<std::string> Keyring::open(const Key& key, std::string_view binding,
                                          std::string_view sealed) const {
   if (sealed.size() < nonce_.size() + kTagBytes) return std::nullopt;
-  const std::string context = context_of(key, binding);
   const ByteView cipher = as_bytes(sealed).subspan(nonce_.size());
   std::string answer(cipher.size() - kTagBytes, '\0');
-  const int failed = crypto_aead_xchacha20poly1305_ietf_decrypt(
-      writable(answer), nullptr, nullptr, cipher.data(), cipher.size(), as_bytes(context).data(),
-      context.size(), as_bytes(sealed).data(), answer_secret_.data());
-  return failed != 0 ? std::nullopt : std::optional(std::move(answer));
+  const auto opens = [&](bool is_compressed) {
+    const std::string context = context_of(key, binding, is_compressed);
+    return crypto_aead_xchacha20poly1305_ietf_decrypt(
+               writable(answer), nullptr, nullptr, cipher.data(), cipher.size(), as_bytes(context).data(),
+               context.size(), as_bytes(sealed).data(), answer_secret_.data()) == 0;
+  };
+  if (opens(true)) return expand_answer(answer);
+  return opens(false) ? std::optional(std::move(answer)) : std::nullopt;
 }
 
 std::string Keyring::seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s) {
