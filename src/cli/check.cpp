@@ -5,6 +5,7 @@
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
 #include "base/process.hpp"
+#include "cli/check_ledger.hpp"
 #include "cli/commands.hpp"
 #include "filter/preflight.hpp"
 #include "gateway/setup.hpp"
@@ -113,6 +114,7 @@ std::vector<Finding> check_machine(const Context& context) {
   if (self == nullptr) return findings;
   add(check_access(profile, *self));
   add(filter::check_backhaul(*self));
+  add(check_ledger(mesh, self->id, measure_ledger_room(context.directories.state)));
   if (self->role == config::Role::controller) add({check_installed("etcd", "etcd-server")});
   if (self->role == config::Role::site) {
     add({check_installed("bird", "bird2")});

@@ -16,15 +16,16 @@ constexpr size_t kMinBytes = 64;
 
 /// Stored answers refer to it, so it must never change.
 constexpr std::string_view kDictionary =
-R"("error":{"code":"message":"reason":"type":"object":"reference":"description":"metadata":{"status":"pending",)"
-R"("succeeded","failed","authorized","captured":true,"refunded":false,"livemode":"created_at":"updated_at":)"
-R"("created":"amount":"value":"currency":"balance":"transaction_id":"payment_method":"payment_id":"order_id":)"
-R"("customer":"merchant":"account":"card":{"brand":"last4":"exp_month":"exp_year":"billing_address":{"name":)"
-R"("email":"phone":"line1":"city":"state":"postal_code":"country":"url":"https://":null,"data":[{"id":")"
-"HTTP/1.1 201 Created\r\nLocation: \r\nServer: \r\nVary: Accept-Encoding, Origin\r\nSet-Cookie: \r\n"
-"Access-Control-Allow-Origin: *\r\nX-Content-Type-Options: nosniff\r\nX-Request-Id: \r\nIdempotency-Key: "
-"\r\nStrict-Transport-Security: max-age=31536000; includeSubDomains\r\nCache-Control: no-cache, no-store\r\n"
-"HTTP/1.1 200 OK\r\nDate:  GMT\r\nContent-Type: application/json; charset=utf-8\r\nContent-Length: ";
+    R"("error":{"code":"message":"reason":"type":"object":"reference":"description":"metadata":{"status":"pending",)"
+    R"("succeeded","failed","authorized","captured":true,"refunded":false,"livemode":"created_at":"updated_at":)"
+    R"("created":"amount":"value":"currency":"balance":"transaction_id":"payment_method":"payment_id":"order_id":)"
+    R"("customer":"merchant":"account":"card":{"brand":"last4":"exp_month":"exp_year":"billing_address":{"name":)"
+    R"("email":"phone":"line1":"city":"state":"postal_code":"country":"url":"https://":null,"data":[{"id":")"
+    "HTTP/1.1 201 Created\r\nLocation: \r\nServer: \r\nVary: Accept-Encoding, Origin\r\nSet-Cookie: \r\n"
+    "Access-Control-Allow-Origin: *\r\nX-Content-Type-Options: nosniff\r\nX-Request-Id: \r\nIdempotency-Key: "
+    "\r\nStrict-Transport-Security: max-age=31536000; includeSubDomains\r\nCache-Control: no-cache, "
+    "no-store\r\n"
+    "HTTP/1.1 200 OK\r\nDate:  GMT\r\nContent-Type: application/json; charset=utf-8\r\nContent-Length: ";
 
 }  // namespace
 

@@ -124,9 +124,9 @@ std::optional<std::string> Keyring::open(const Key& key, std::string_view bindin
   std::string answer(cipher.size() - kTagBytes, '\0');
   const auto opens = [&](bool is_compressed) {
     const std::string context = context_of(key, binding, is_compressed);
-    return crypto_aead_xchacha20poly1305_ietf_decrypt(
-               writable(answer), nullptr, nullptr, cipher.data(), cipher.size(), as_bytes(context).data(),
-               context.size(), as_bytes(sealed).data(), answer_secret_.data()) == 0;
+    return crypto_aead_xchacha20poly1305_ietf_decrypt(writable(answer), nullptr, nullptr, cipher.data(),
+                                                      cipher.size(), as_bytes(context).data(), context.size(),
+                                                      as_bytes(sealed).data(), answer_secret_.data()) == 0;
   };
   if (opens(true)) return expand_answer(answer);
   return opens(false) ? std::optional(std::move(answer)) : std::nullopt;

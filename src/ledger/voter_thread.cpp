@@ -17,7 +17,9 @@ VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, co
                          std::function<void(Letters)> send)
     : store_(std::make_unique<storage::LogStore>(directory / "store", has_copies)),
       voter_(self, secret_number(), *store_,
-             {.retention = settings.retention, .answer_retention = settings.answer_retention, .on_open = std::bind_front(import_old_store, directory, has_copies)}),
+             {.retention = settings.retention,
+              .answer_retention = settings.answer_retention,
+              .on_open = std::bind_front(import_old_store, directory, has_copies)}),
       send_(std::move(send)),
       settings_(settings),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}

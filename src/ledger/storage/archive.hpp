@@ -1,4 +1,5 @@
-// The records of generations that have ended: a file for each, in which every record has a checksum of its own.
+// The records of generations that have ended: a file for each, in which every record has a checksum of its
+// own.
 #pragma once
 
 #include "ledger/storage/memtable.hpp"

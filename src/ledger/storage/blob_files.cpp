@@ -38,7 +38,8 @@ void BlobFiles::evict(std::uint64_t bytes, Generation end, std::vector<std::stri
   const auto age_of = [&](const Kind& kind) -> std::uint64_t {
     return kind.sizes.empty() ? 0 : end - std::min(end, kind.sizes.begin()->first);
   };
-  for (const std::uint64_t before = bytes_; before - bytes_ < bytes && age_of(journals_) + age_of(large_) > 0;)
+  for (const std::uint64_t before = bytes_;
+       before - bytes_ < bytes && age_of(journals_) + age_of(large_) > 0;)
     drop_oldest(kLargeAgeFactor * age_of(large_) >= age_of(journals_) ? large_ : journals_, unwanted);
 }
 

@@ -29,7 +29,8 @@ class Filter {
 
   /// It has pages of its own: huge ones spare a look-up its TLB misses, and all go back when it does.
   explicit Filter(std::uint64_t keys) : size_(bytes_for(keys) / sizeof(Line)) {
-    void* pages = ::mmap(nullptr, bytes_for(keys), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    void* pages =
+        ::mmap(nullptr, bytes_for(keys), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (pages == MAP_FAILED) throw std::bad_alloc();
     ::madvise(pages, bytes_for(keys), MADV_HUGEPAGE);
     lines_ = static_cast<Line*>(pages);
@@ -51,7 +52,9 @@ class Filter {
   }
 
   void prefetch(std::uint64_t hash) const { __builtin_prefetch(&line_for(hash)); }
-  [[nodiscard]] std::span<std::byte> bytes() const { return std::as_writable_bytes(std::span(lines_, size_)); }
+  [[nodiscard]] std::span<std::byte> bytes() const {
+    return std::as_writable_bytes(std::span(lines_, size_));
+  }
 
  private:
   using Line = std::array<std::uint64_t, 8>;

@@ -18,7 +18,8 @@ class Index {
   Index(Disk& disk, StoreId id, const Jobs& jobs) : disk_(disk), id_(id), jobs_(jobs) {}
   ~Index() { stop_.request_stop(); }
 
-  /// Loads the listed files that `live` needs, deletes the others, and makes from the records what is lacking.
+  /// Loads the listed files that `live` needs, deletes the others, and makes from the records what is
+  /// lacking.
   void open(const Disk::Listing& listing, Extent live, Archive& archive);
   /// It starts where the last one ends.
   void add(IndexFile::Ptr file) { files_.push_back(std::move(file)); }

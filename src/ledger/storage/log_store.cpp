@@ -104,9 +104,9 @@ void LogStore::load() {
   const std::uint64_t reserve = reserve_bytes(store->space.capacity);
   const Generation generation = generation_of(last.end);
   const bool is_archived = store->archive.first_missing(last.state.begin) >= last.table->extent().first;
-  store->blob_files.evict(reserve - std::min(reserve, store->space.available),
-                          generation - (is_archived ? 0 : std::min<Generation>(generation, kMaxUnarchived + 1)),
-                          unwanted);
+  store->blob_files.evict(
+      reserve - std::min(reserve, store->space.available),
+      generation - (is_archived ? 0 : std::min<Generation>(generation, kMaxUnarchived + 1)), unwanted);
   for (const std::string& name : unwanted) disk_->remove(name);
 
   complete_archive(*disk_, last, store->archive);
@@ -204,7 +204,8 @@ void LogStore::commit() {
   store.last_commit->note(store.last_end);
 
   // On a small disk, the reserve must hold a few generations.
-  const std::uint64_t byte_limit = std::min(options_.generation_bytes, reserve_bytes(store.space.capacity) / 4);
+  const std::uint64_t byte_limit =
+      std::min(options_.generation_bytes, reserve_bytes(store.space.capacity) / 4);
   if (std::exchange(store.is_cut, false) || store.table->extent().size() >= options_.generation_records ||
       journal.size() + journal.large_size() >= byte_limit)
     end_generation();
@@ -253,7 +254,8 @@ void LogStore::tidy() {
   }
   const std::uint64_t reserve = reserve_bytes(store.space.capacity);
   std::vector<IndexFile::Ptr> index_files;
-  store.index.maintain(begin(), store.space.available - std::min(store.space.available, reserve), index_files);
+  store.index.maintain(begin(), store.space.available - std::min(store.space.available, reserve),
+                       index_files);
   std::vector<std::string> names;
   for (const IndexFile::Ptr& file : index_files) names.push_back(file->name());
   store.archive.expire(begin(), names);

@@ -1,5 +1,5 @@
-// One generation's records in memory. A key's outcome follows its claim within a second, and other voters read
-// the log's end, so nearly all that is found is found here.
+// One generation's records in memory. A key's outcome follows its claim within a second, and other voters
+// read the log's end, so nearly all that is found is found here.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

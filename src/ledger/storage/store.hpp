@@ -67,9 +67,11 @@ class Store {
   virtual BlobId append_blob(std::string_view bytes) = 0;
   /// Up to a few hundred KB, about once a second.
   virtual void set_head(std::string head) = 0;
-  /// Says, just before a commit, that all so far will expire together. Returns what blobs_end() would after it.
+  /// Says, just before a commit, that all so far will expire together. Returns what blobs_end() would after
+  /// it.
   virtual BlobId cut() { return blobs_end(); }
-  /// What lies below is no longer needed. A lower bound than before changes nothing, and the store may keep more than it must.
+  /// What lies below is no longer needed. A lower bound than before changes nothing, and the store may keep
+  /// more than it must.
   virtual void expire(Position records, BlobId blobs) = 0;
   /// Makes all changes durable together. Called up to 500 times a second.
   virtual void commit() = 0;
