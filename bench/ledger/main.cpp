@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "bench/figures.hpp"
+#include "bench/ledger/store.hpp"
 #include "bench/ledger/testbed.hpp"
 
 using namespace seawall;
@@ -43,10 +44,6 @@ void check_sample(Gateway& elsewhere, int width, std::uint64_t count) {
   }
 }
 
-double process_cpu_seconds() {
-  return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
-}
-
 int usable_cores() {
   cpu_set_t allowed;
   check_errno(::sched_getaffinity(0, sizeof allowed, &allowed), "count the cores");
@@ -55,7 +52,7 @@ int usable_cores() {
 
 Result measure(double rps, double seconds, int width) {
   bench::Testbed mesh(width, true);
-  const double cpu_before_s = process_cpu_seconds();
+  const double cpu_before_s = bench::process_cpu_seconds();
 
   const auto count = static_cast<std::uint64_t>(rps / width * seconds);
   std::vector<std::future<bench::Result>> running(width);
@@ -69,11 +66,42 @@ Result measure(double rps, double seconds, int width) {
     total.loop_cpu_s += part.loop_cpu_s;
     total.refused += part.refused.size();
   }
-  total.all_cpu_s = process_cpu_seconds() - cpu_before_s;
+  total.all_cpu_s = bench::process_cpu_seconds() - cpu_before_s;
   std::ranges::sort(total.waits_ms);
   std::this_thread::sleep_for(1s);
   if (total.refused == 0) check_sample(mesh.gateway(kOrigins * width - 1), width, count);
   return total;
+}
+
+void add_store_commands(CLI::App& app, bench::Figures& figures) {
+  static bench::VoterLoad load;
+  CLI::App& voters = *app.add_subcommand("voters", "Only voters, with their network and disk");
+  voters.add_option("--rate", load.keys_per_s)->check(CLI::Range(100, 10'000'000));
+  voters.add_option("--seconds", load.seconds)->check(CLI::Range(1, 86'400));
+  voters.add_option("--seats", load.seats)->check(CLI::IsMember({1, 3}));
+  voters.add_option("--retention", load.retention_s)->check(CLI::Range(1, 86'400));
+  voters.add_option("--answer-retention", load.answer_retention_s)->check(CLI::Range(1, 86'400));
+  voters.add_option("--answer-bytes", load.median_answer_bytes, "Their median")
+      ->check(CLI::Range(0, 100'000));
+  voters.callback([&] { bench::measure_voters(load, figures); });
+
+  static std::uint64_t keys = 0;
+  const auto add_with_keys = [&](const char* name, const char* description, auto measure) {
+    CLI::App& command = *app.add_subcommand(name, description);
+    command.add_option("keys", keys)->required()->check(CLI::Range(1000UL, 100'000'000'000UL));
+    command.callback([&figures, measure] { measure(keys, figures); });
+  };
+  add_with_keys("index", "Memory for so many keys; each takes 17 bytes of disk", bench::measure_index);
+  add_with_keys("recovery", "From a crash to voting; a key takes 115 bytes of disk", bench::measure_recovery);
+
+  static Path directory;
+  static Path witness;
+  static double seconds = 3600;
+  CLI::App& cuts = *app.add_subcommand("power-cuts", "Check that nothing confirmed is lost, and write on");
+  cuts.add_option("directory", directory, "Which loses power; it needs 1 GB")->required();
+  cuts.add_option("witness", witness, "A file that does not")->required();
+  cuts.add_option("--seconds", seconds, "0 only checks");
+  cuts.callback([] { bench::check_and_write(directory, witness, seconds); });
 }
 
 }  // namespace
@@ -93,12 +121,23 @@ int main(int argc, char** argv) {
   app.add_option("--upkeep", stored_keys,
                  "Store so many keys, then remove, add and restart voters under the load")
       ->check(CLI::Range(1UL, 2'000'000'000UL));
+  bench::Figures figures;
+  add_store_commands(app, figures);
   CLI11_PARSE(app, argc, argv);
+  if (!app.get_subcommands().empty()) {
+    figures.print();
+    return 0;
+  }
   if (stored_keys > 0) {
     bench::measure_upkeep(stored_keys, rps, std::max(width, 2));
     return 0;
   }
 
+  if (argc == 1) {
+    bench::measure_recovery(10'000'000, figures);
+    bench::measure_index(50'000'000, figures);
+    bench::measure_voters({}, figures);
+  }
   const Result result = measure(rps, seconds, width);
   const auto count = static_cast<double>(result.waits_ms.size());
   const double won = count - result.refused;
@@ -111,7 +150,6 @@ int main(int argc, char** argv) {
       stderr,
       "ledger: CPU for each request: {:.1f} us on its gateway's loop, {:.1f} us over all three origins\n",
       result.loop_cpu_s * 1e6 / won, result.all_cpu_s * 1e6 / won);
-  bench::Figures figures;
   figures.at_least("ledger_keyed_requests_per_s_at_one_origin", won / result.seconds, kTargetRps);
   figures.at_most("ledger_refused_requests", result.refused, 0);
   figures.at_most("ledger_wait_ms_p99", wait_ms(0.99), 10);

@@ -24,7 +24,8 @@ TEST(Compression, ASealedAnswerComesBackWhetherOrNotItShrank) {
 }
 
 TEST(Compression, OneAnswerLeavesNoTraceInTheNext) {
-  const std::string answer = R"(HTTP/1.1 200 OK, {"status":"succeeded","secret":"8fj39dk20slq7vn4", "amount":1})";
+  const std::string answer =
+      R"(HTTP/1.1 200 OK, {"status":"succeeded","secret":"8fj39dk20slq7vn4", "amount":1})";
   const auto first = compress_answer(answer);
   ASSERT_TRUE(first);
   compress_answer(answer + answer);

@@ -47,7 +47,8 @@ struct Reference {
     for (Position position = begin; position < log.size();) {
       const auto records = store.read(position, 7);
       if (records.empty()) throw WrongAnswer("nothing at {}", position);
-      require_same(records, std::span(log).subspan(position, std::min(records.size(), log.size() - position)));
+      require_same(records,
+                   std::span(log).subspan(position, std::min(records.size(), log.size() - position)));
       position += records.size();
     }
   }
@@ -65,9 +66,9 @@ class Exercise {
       : random(seed), disk(std::move(on)), store(disk, options()) {}
 
   [[nodiscard]] LogStore::Options options(bool has_copies = false) {
-    return {.has_copies = has_copies,
-            .generation_records = 12,
-            .jobs = {[this] { return random.chance(job_speed); }}};
+    return {.has_copies = has_copies, .generation_records = 12, .jobs = {[this] {
+                                                                  return random.chance(job_speed);
+                                                                }}};
   }
 
   /// Opens another store, and returns which of the two commits it is at. It must be at one.
@@ -132,7 +133,8 @@ class Exercise {
     std::string bytes(random.chance(large_share) ? 20'000 : random.below(300), static_cast<char>(random()));
     const BlobId next = store.blobs_end();
     const BlobId id = store.append_blob(bytes);
-    if (id < next || id >= store.blobs_end() || (!current.blobs.empty() && id <= current.blobs.rbegin()->first))
+    if (id < next || id >= store.blobs_end() ||
+        (!current.blobs.empty() && id <= current.blobs.rbegin()->first))
       throw WrongAnswer("blob {:x} is out of order", id);
     current.blobs[id] = std::make_shared<const std::string>(std::move(bytes));
     current.check_blob(store, id, Reference::Blobs::all_kept);

@@ -170,9 +170,9 @@ class Damaged : public testing::Test {
   }
 
   std::string& newest(std::string_view kind) {
-    return std::ranges::find_if(image.rbegin(), image.rend(), [&](const auto& file) {
-             return file.first.starts_with(kind);
-           })->second;
+    return std::ranges::find_if(image.rbegin(), image.rend(),
+                                [&](const auto& file) { return file.first.starts_with(kind); })
+        ->second;
   }
 
   Exercise run{1};
