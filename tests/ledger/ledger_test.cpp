@@ -1,4 +1,4 @@
-// Whole Ledgers on real nodes: loopback UDP, voter threads and RocksDB.
+// Whole Ledgers on real nodes: loopback UDP, voter threads and real files.
 #include "ledger/ledger.hpp"
 
 #include <gmock/gmock.h>
