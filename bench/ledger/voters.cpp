@@ -65,6 +65,8 @@ class Sender {
   void send_due(Instant now) {
     const double due = to_seconds(now - start) * load_.keys_per_s;
     while (claimed_ + 1 <= due && due_times_.size() < kMaxOpenBatches * term_.members.size()) {
+      sent_.emplace_back(now, claimed_);
+      while (now - sent_.front().first > from_seconds(0.7 * load_.retention_s)) sent_.pop_front();
       const std::uint64_t claims_end = std::min<std::uint64_t>(due, claimed_ + kMaxBatchKeys);
       const std::uint64_t lag = to_seconds(kApplicationTime) * load_.keys_per_s;
       const std::uint64_t outcomes_end = claims_end - std::min(claims_end, lag);
@@ -104,7 +106,7 @@ class Sender {
       put_item(batch_, attempt(number, State::claimed, Request::claim),
                std::string_view(filler_).substr(0, kNoteBytes));
       if (number % kRepeatEvery != kRepeatEvery - 1) continue;
-      const std::uint64_t kept = std::min<std::uint64_t>(number, 0.7 * load_.retention_s * load_.keys_per_s);
+      const std::uint64_t kept = number - sent_.front().second;
       Attempt repeat = attempt(number - random_.below(kept), State::claimed, Request::claim);
       repeat.number = number | kRepeatBit;
       put_item(batch_, repeat);
@@ -133,6 +135,7 @@ class Sender {
   std::uint64_t claimed_ = 0;
   std::uint64_t settled_ = 0;
   std::uint64_t batches_ = 0;
+  std::deque<std::pair<Instant, std::uint64_t>> sent_;  ///< When, and from which key on. All are still kept.
   std::map<std::uint64_t, Instant> due_times_;
 };
 
@@ -161,6 +164,7 @@ void measure_voters(const VoterLoad& load, Figures& figures) {
   });
   std::uint64_t yeses_before = 0;
   const Ticker reporter(node.loop(), 60s, [&](Instant now) {
+    if (sender.yeses == 0) return;
     fmt::print(stderr, "ledger: at {:.0f} s, {} keys/s, {:.2f} GB stored\n", to_seconds(now - sender.start),
                (sender.yeses - std::exchange(yeses_before, sender.yeses)) / 60 / load.seats,
                seats.front().voter.status().size_bytes / 1e9);
