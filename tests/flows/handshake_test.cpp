@@ -96,6 +96,7 @@ TEST_F(Handshakes, ThatLoseTheRaceAreResetWithNothingAcknowledged) {
   inject(1, first_with_payload(from_clients));
   settle();
   EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty()) << "a refused request must stay refused";
+  EXPECT_TRUE(sites[0]->edge.flows.empty());
 }
 
 TEST_F(Handshakes, ThatAreForgedGetNoSocketAndAreForgotten) {
@@ -188,6 +189,15 @@ TEST_F(Handshakes, GoToTheNearestOriginWithRoomAndAreThenRefused) {
   settle();
   EXPECT_TRUE(was_reset(dial()));
   EXPECT_TRUE(converses(elsewhere));
+}
+
+TEST_F(Handshakes, AvoidAGatewayThatCannotServeTheirService) {
+  sites[0]->mesh.sessions[gateways[1]->mesh.self()].round_trip = 80ms;
+  gateways[0]->logic.set_room({1, 1, {stable_hash(config.services[0].name)}}, now);
+  gateways[1]->logic.set_room({1, 1, {stable_hash("another")}}, now);
+  settle();
+  EXPECT_TRUE(converses(call(2)));
+  EXPECT_EQ(gateways[0]->logic.connections().open_count(), 0);
 }
 
 TEST_F(Handshakes, WhoseResetWasLostAreResetAgain) {

@@ -176,6 +176,9 @@ void SiteLogic::send_reply(RunId sender, const Frame& frame, const packet::TcpPa
   }
   ++counts_.replies;
   recent_.note_reply(segment, sender, frame.link);
+  // A refused handshake is never published, and would keep its entry for as long as a silent one.
+  if ((segment.flags & packet::kRst) != 0 && provisional_.contains(segment.outbound_flow()))
+    follow(segment.outbound_flow(), {.cookie = segment.sequence - 1}, false);
   if (segment.ip.ttl == kReplyTtl) return edge_.send(frame.ip, frame.link);
   Bytes copy(frame.ip.begin(), frame.ip.end());
   reinterpret_cast<packet::Ipv4Header*>(copy.data())->ttl = kReplyTtl;
