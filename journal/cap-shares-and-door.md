@@ -1,5 +1,7 @@
 # The cap: loans that lapse, and a door that rations
 
+The waiting room described here has been replaced: see [one order of sources](one-order-of-sources.md).
+
 ## Shares
 
 The gateways of an origin must never send more than its cap between them, though any may freeze between taking a permit

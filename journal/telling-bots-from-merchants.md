@@ -1,5 +1,7 @@
 # Telling bots from merchants
 
+This design has been replaced: see [one order of sources](one-order-of-sources.md).
+
 ## The problem
 
 In `bots.toml`, 10,000 connections a second finish their handshakes and send valid payments as fast as they are

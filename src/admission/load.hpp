@@ -19,6 +19,7 @@ struct Load {
   double unread = 0;
   double connections = 0;
   double new_connections = 0;
+  double lingering = 0;
   bool takes_clients = false;
 
   Load() = default;
@@ -29,13 +30,14 @@ struct Load {
         unread(report.unread()),
         connections(report.connections()),
         new_connections(report.new_connections()),
+        lingering(report.lingering()),
         takes_clients(!report.withdrawn()) {
     std::ranges::copy(report.demand(), demand.by_weight.begin());
   }
 
   Load& operator+=(const Load& other) {
     for (double Load::* sum : {&Load::home, &Load::sent_away, &Load::waiting, &Load::unread,
-                               &Load::connections, &Load::new_connections})
+                               &Load::connections, &Load::new_connections, &Load::lingering})
       this->*sum += other.*sum;
     demand += other.demand;
     takes_clients |= other.takes_clients;

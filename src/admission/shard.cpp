@@ -71,9 +71,10 @@ Shard::ServiceState& Shard::state(size_t service) {
 bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
   if (exempt) return true;
   usage_of(source).add(Resource::handshakes, 1, 0);
-  if (sources_.is_banned(source, now) ||
-      !strain_.admit_handshake(sources_.weigh(source, Resource::requests, 0, now), now))
-    return false;
+  const Weight weight = sources_.weigh(source, Resource::requests, 0, now);
+  // Eight connections too many in a few seconds. A client that retries opens fewer.
+  const bool fills_tables = allowance_.short_of_flows && weight >= kChurner + 3;
+  if (fills_tables || sources_.is_banned(source, now) || !strain_.admit_handshake(weight, now)) return false;
   usage_of(source).add(Resource::handshakes, 0, 1);
   return true;
 }
@@ -84,7 +85,7 @@ Decision Shard::screen(const Request& request, Duration lag, Instant now) {
   if (!request.guest && !request.exempt) {
     weight = charge(request.source, Resource::requests, cost_of(request), now);
     summary_.first_requests += request.first && weight == 0 ? 1 : 0;
-    if (request.first && terms(request.service).excess_from < kHeavy) weight = std::max(weight, kNewcomer);
+    if (request.first && allowance_.overloaded) weight = std::max(weight, kNewcomer);
     usage_of(request.source).repeats += request.first ? 0 : 1;
     usage_of(request.source).eager += request.eager ? 1 : 0;
     usage_of(request.source).ignored += request.eager && request.follows_refusal ? 1 : 0;

@@ -12,6 +12,7 @@ void Sockets::open(ConnectionId connection, SourceId source) {
 void Sockets::close(ConnectionId connection) {
   const auto place = places_.extract(connection);
   if (!place) return;
+  ++closed_;
   const auto holding = holdings_.find(open_[place.mapped()].second);
   if (--holding->second.count == 0) holdings_.erase(holding);
   open_[place.mapped()] = open_.back();

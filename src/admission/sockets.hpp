@@ -21,6 +21,8 @@ class Sockets {
   void close(ConnectionId connection);
 
   [[nodiscard]] size_t count() const { return open_.size(); }
+  /// How many have closed since the last call.
+  size_t take_closed() { return std::exchange(closed_, 0); }
   /// The most that it has had open at once, since it last had none.
   [[nodiscard]] std::uint32_t pool_of(SourceId source) const;
 
@@ -38,6 +40,7 @@ class Sockets {
   std::vector<std::pair<ConnectionId, SourceId>> open_;
   absl::flat_hash_map<ConnectionId, std::uint32_t> places_;
   absl::flat_hash_map<SourceId, Holding> holdings_;
+  size_t closed_ = 0;
   Random random_;
 };
 

@@ -56,11 +56,11 @@ void Strain::tick(Duration elapsed) {
   // One worker of several may be the one that is behind.
   const auto is_common = [&](int count) { return 8 * count > seen.requests; };
 
-  // The limit falls to half of what they were taking, and takes half a minute to double.
+  // The limit falls to half of what they were taking, and then doubles in 5 s while they press on it.
   churner_rate_.add(seen.churners / to_seconds(elapsed), elapsed);
   most_churners_ = is_common(seen.delayed)
                        ? std::max(std::min(most_churners_, churner_rate_.value / 2), kLeastChurners)
-                       : most_churners_ * std::exp2(to_seconds(elapsed) / (refused_churners_ ? 30 : 1));
+                       : most_churners_ * std::exp2(to_seconds(elapsed) / (refused_churners_ ? 5 : 1));
   refused_churners_ = seen.refused_churners;
 
   const bool late = is_common(seen.late);
@@ -68,7 +68,7 @@ void Strain::tick(Duration elapsed) {
   // Each late tick cuts off the heavier half of the weights, and they come back within a few seconds.
   const int half = (kHeavy + std::max(kHeavy, seen.heaviest)) / 2;
   level_ = late && 2 * late_ticks_ >= kTicksToBegin ? std::min<double>(level_, half)
-                                                    : std::min<double>(level_ + 0.25, kWeights);
+                                                    : std::min<double>(level_ * 1.1, kWeights);
   // While the door is still widening, lateness needs no second look.
   const bool strained = late && (opening_ < 1 || late_ticks_ == kTicksToBegin);
   ticks_left_ = strained ? kTicksToEnd : std::max(0, ticks_left_ - 1);

@@ -53,8 +53,10 @@ struct Allowance {
   /// The last permits, which churners and flooders leave free so that a bunch of light requests need not
   /// wait.
   std::uint32_t headroom = 0;
+  bool overloaded = false;  ///< Light demand has exceeded the caps for longer than a burst would.
   bool refuse_flooders = false;
-  double moving_share = 0;  ///< Of the answers, after which the connection should close.
+  bool short_of_flows = false;  ///< The sites' tables are nearly full.
+  double moving_share = 0;      ///< Of the answers, after which the connection should close.
   std::vector<Service> services;
 };
 

@@ -11,6 +11,8 @@ constexpr double kRecallPerSecond = 0.03;  // of the home share
 // Shares of the sockets, or of the flow entries.
 constexpr double kCrowded = 0.94;  // above it, heavy sources lose connections
 constexpr double kNearlyFull = 0.98;
+/// About how long a connection keeps its flow entry after it has closed.
+constexpr double kLingerS = 2;
 
 constexpr size_t kFloodersInAReport = 100;
 constexpr size_t kMostFloodersToTell = 100 * kFloodersInAReport;
@@ -113,6 +115,7 @@ Tick Supervisor::measure(Duration elapsed) {
   }
   detours_.add(counts.detours / seconds, elapsed);
   guests_.add(counts.guests / seconds, elapsed);
+  closings_.add(sockets_.take_closed() / seconds, elapsed);
   settled_connections_.add(sockets_.count(), elapsed);
 
   double opening = 0;
@@ -154,6 +157,7 @@ Report Supervisor::own_report(Instant now) {
   }
   report.set_connections(sockets_.count());
   report.set_new_connections(std::max(0.0, sockets_.count() - settled_connections_.value));
+  report.set_lingering(std::lround(closings_.value * kLingerS));
   report.set_withdrawn(conditions_.withdrawn || sockets_.count() >= kNearlyFull * max_connections_);
   for (size_t index = 0; index < services_.size(); ++index) {
     if (conditions_.takes_guests && keeps_up && is_healthy(index) &&
@@ -286,23 +290,27 @@ Supervisor::Orders Supervisor::tick(Instant now) {
     if (peer.is_live(now)) origins[peer.origin] += Load(peer.report);
   }
   Surroundings loads{Load(own), origins.at(origin_)};
-  double flows = 0;
+  Load all;
   for (const auto& [index, origin] : origins) {
     if (index == origin_ || origin.takes_clients) loads.mesh += origin;
-    flows += origin.connections;
+    all += origin;
   }
   door_.update(loads, tick);
   sources_.count_time(tick.elapsed, !sheds && loads.mesh.demand.below() < loads.mesh.capacity());
+  overload_.add(loads.mesh.demand.below(kHeavy) > loads.mesh.capacity() ? 1 : 0, tick.elapsed);
   refuse_flooders_ = loads.mesh.demand.below(kWeights) > kBusyLoad * loads.mesh.home;
   // The busy mesh is what lets a suspect be refused, and so shows whether it is a flooder.
   if (loads.mesh.demand.below() > kBusyLoad * loads.mesh.home) busy_until_ = now + 1s;
   sources_.set_under_attack(now < busy_until_ &&
                             loads.mesh.demand.by_weight[kFlooder] > (1 - kBusyLoad) * loads.mesh.home);
 
-  Orders orders{.bans = std::exchange(bans_, {}), .evictions = choose_evictions(flows, now)};
+  Orders orders{.bans = std::exchange(bans_, {}), .evictions = choose_evictions(all.connections, now)};
   for (const auto& [id, peer] : peers_) orders.reports.emplace_back(id, own);
   const std::uint32_t set_aside = add_loans(orders.reports, loads, tick.elapsed, now);
-  Allowance whole{.refuse_flooders = refuse_flooders_, .moving_share = door_.moving_share()};
+  Allowance whole{.overloaded = overload_.value > 0.6,
+                  .refuse_flooders = refuse_flooders_,
+                  .short_of_flows = all.connections + all.lingering > kCrowded * max_flows_,
+                  .moving_share = door_.moving_share()};
   for (size_t service = 0; service < services_.size(); ++service)
     whole.services.push_back(terms_for(service, own, origins, now));
   orders.allowances = divide(whole, set_aside, now);

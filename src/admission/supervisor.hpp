@@ -106,9 +106,11 @@ class Supervisor {
   Average detours_;
   Average guests_;
   Average need_{2};
+  Average closings_{0.5};
   Average settled_connections_{60};
   double on_loan_ = 0;
-  Instant busy_until_;  ///< Without its flooders.
+  Instant busy_until_;   ///< Without its flooders.
+  Average overload_{3};  ///< The share of the time in which light demand exceeded the caps.
   bool refuse_flooders_ = false;
 };
 

@@ -13,7 +13,7 @@ namespace seawall::admission {
 using Weight = std::uint8_t;
 
 constexpr size_t kWeights = 32;
-/// For a connection's first request, while even sources within their histories ask for more than fits. Most
+/// For a connection's first request, while even sources within their histories keep asking for too much. Most
 /// such requests are retries, and late already.
 constexpr Weight kNewcomer = 1;
 /// Weights below it are *light*.

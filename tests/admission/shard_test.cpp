@@ -250,6 +250,24 @@ TEST(Ledger, OneSourceCannotFillItWithLongAnswers) {
   EXPECT_LT(hog_bytes / 60, 200 * (32 << 10));
 }
 
+TEST(FlowEntries, ASourceThatOpensAndClosesConnectionsCannotFillTheTables) {
+  Origins origins({.configure = [](config::MeshConfig& config) { config.filter.flows = 1000; }});
+  Sockets& sockets = origins.gateways[0]->supervisor.sockets();
+  Shard& shard = origins.gateways[0]->shards[0].shard;
+  for (std::uint64_t id = 0; id < 800; ++id) sockets.open(id, {100 + id});
+  int admitted = 0;
+  for (std::uint64_t id = 1000; id < 21'000; ++id) {
+    origins.time.run_for(1ms);
+    EXPECT_TRUE(shard.admit_connection({id}, false, origins.time.now()));
+    if (!shard.admit_connection(kHog, false, origins.time.now())) continue;
+    ++admitted;
+    sockets.open(id, kHog);
+    sockets.close(id);
+  }
+  EXPECT_LT(admitted / 20, 200);  // a second, and each holds an entry for as long
+  EXPECT_EQ(sockets.count(), 800);
+}
+
 TEST(Detours, GoOnlyWhereTheServiceIsHealthyAndHasRoomAndCountUnderThatCap) {
   Origins origins({.origins = 3, .cap = 1200});
   origins.gateways[0]->supervisor.set_conditions({.healthy = {true, false}});

@@ -60,6 +60,15 @@ TEST_F(SlowGateway, RefusesTheHandshakesOfHeavySourcesAndNothingElse) {
   EXPECT_LT(longest_lag, 400ms);
 }
 
+TEST_F(SlowGateway, ServesItsHeaviestSourcesAgainSoonAfterALongStall) {
+  for (int i = 0; i < 1000; ++i) shard.admit_connection({1}, false, origins.time.now());
+  idle_at = origins.time.now() + 2s;
+  run(100, 1s);
+  EXPECT_TRUE(shard.screen({.source = {1}}, lag(), origins.time.now()).is_refusal());
+  run(100, 4s);
+  EXPECT_FALSE(shard.screen({.source = {1}}, lag(), origins.time.now()).is_refusal());
+}
+
 TEST_F(SlowGateway, RefusesNobodyForAPassingStall) {
   idle_at = origins.time.now() + 500ms;
   run(500, 5s);
