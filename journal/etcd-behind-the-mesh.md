@@ -37,8 +37,8 @@ a copy from before the write. A and B are a majority, elect B, and the write is 
 etcd answers no status call until it has a quorum, so we read the end of its write-ahead log ourselves. That is 30
 lines tied to etcd's file format, and `tests/store` plays the case above on real etcd to hold it.
 
-What this gives up: after quorum is lost, two controllers of three do not resume without the third. They cannot tell
-that case from the dangerous one. `seawall controller --force-store` is the operator's way out.
+By themselves, two controllers of three cannot tell a missing third from the dangerous case. At first they therefore waited for it or for
+`--force-store`. [Now they ask the gateways](witnesses-of-the-store.md).
 
 ## Terms
 

@@ -4,6 +4,7 @@
 #include "gateway/front.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "rollout/gateway_end.hpp"
+#include "store/gateway_end.hpp"
 
 namespace seawall::gateway {
 namespace {
@@ -23,6 +24,7 @@ class Gateway {
             },
             proxy::stored_status),
         rules_(node_, [this] { return sample_clients(); }),
+        store_witness_(node_),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), tunnel_handlers(), directories.state),
         // By this path, a worker is the same program as its parent even after an upgrade has replaced the
         // file.
@@ -80,6 +82,7 @@ class Gateway {
   admission::Admission admission_;
   ledger::Ledger ledger_;
   rollout::GatewayEnd rules_;
+  store::GatewayEnd store_witness_;
   flows::GatewayEnd tunnels_;
   Front front_;
   Timer farewell_;

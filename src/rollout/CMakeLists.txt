@@ -1,1 +1,1 @@
-seawall_library(rollout rules node filter)
+seawall_library(rollout rules node filter store)

@@ -69,6 +69,7 @@ MemberStatus EtcdClient::status() const {
   return {.id = {number(answer.at("header"), "member_id")},
           .leader = {number(answer, "leader")},
           .revision = number(answer.at("header"), "revision"),
+          .committed = {number(answer, "raftTerm"), number(answer, "raftIndex")},
           .is_learner = answer.value("isLearner", false)};
 }
 

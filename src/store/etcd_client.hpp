@@ -4,6 +4,7 @@
 #include "base/files.hpp"
 #include "base/time.hpp"
 #include "http/api.hpp"
+#include "store/entrance.hpp"
 #include "store/store.hpp"
 
 namespace seawall::store {
@@ -14,6 +15,7 @@ struct MemberStatus {
   MemberId id;
   MemberId leader;  ///< Zero while there is none.
   std::uint64_t revision = 0;
+  LogPosition committed;  ///< It covers every write that this member has confirmed.
   bool is_learner = false;
 };
 

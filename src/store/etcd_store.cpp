@@ -14,17 +14,21 @@ Entry guard_for(Term term) {
   return {kTermKey, std::to_string(term.value)};
 }
 
-/// The wall clock only ever raises a term. It puts the terms of a store that was founded again, after all its
-/// disks were lost, above those that the sites remember.
-Term take_next_term(const EtcdClient& etcd) {
+/// Throws Error unless the write has committed.
+Mark commit(const EtcdClient& etcd, const Entry& guard, Term term, const Write& write) {
+  if (!etcd.write_if(guard, write)) throw Error("another controller has taken a term");
+  return {term, etcd.status().committed};
+}
+
+/// The wall clock and the gateways only ever raise a term. They put the terms of a store that was founded
+/// again, after all its disks were lost, above those that the other nodes remember.
+Mark take_next_term(const EtcdClient& etcd, Term witnessed) {
   const auto held = etcd.read(kTermKey);
   const Entry before = held.empty() ? Entry{kTermKey, ""} : held.front();
   const std::int64_t unix_s = std::chrono::system_clock::now().time_since_epoch() / 1s;
-  const Term next{
-      std::max<std::uint64_t>(std::max<std::int64_t>(unix_s, 1), std::stoull("0" + before.value) + 1)};
-  if (!etcd.write_if(before, {.puts = {guard_for(next)}}))
-    throw Error("another controller took a term first");
-  return next;
+  const Term next = std::max({Term{std::stoull("0" + before.value)}.next(), witnessed.next(),
+                              Term{static_cast<std::uint64_t>(std::max<std::int64_t>(unix_s, 0))}});
+  return commit(etcd, before, next, {.puts = {guard_for(next)}});
 }
 
 }  // namespace
@@ -36,6 +40,8 @@ EtcdStore::EtcdStore(node::Node& node, Force force)
       member_(node, force),
       ticker_(node.loop(), 50ms, [this](Instant now) { follow_member(now); }) {
   node.add_need("a quorum", [this] { return member_.serving_status() && member_.leader(); });
+  node.add_need("the last writes, which only an absent controller has",
+                [this] { return !member_.is_outdated(); });
   node.add_status("store",
                   [this] { return http::Json{{"state", member_.describe()}, {"leads", term_.has_value()}}; });
   node.add_metrics([this](node::Metrics& metrics) {
@@ -52,7 +58,8 @@ void EtcdStore::on_leadership(std::function<void(std::optional<Term>)> handler) 
 void EtcdStore::follow_member(Instant now) {
   const auto& status = member_.serving_status();
   if (!status || status->leader != status->id) return set_term(std::nullopt);
-  if (!term_) return claim_term();
+  if (!term_ && member_.may_lead(now)) claim_term();
+  if (!term_) return;
   if (now >= next_housekeeping_) {
     next_housekeeping_ = now + kHousekeepingInterval;
     keep_house(status->revision);
@@ -61,12 +68,28 @@ void EtcdStore::follow_member(Instant now) {
 
 void EtcdStore::claim_term() {
   if (std::exchange(is_claiming_, true)) return;
-  writers_.run([etcd = member_.client()] { return take_next_term(etcd); },
-               [this](const Outcome<Term>& term) {
-                 is_claiming_ = false;
-                 if (!term.value) spdlog::warn("cannot take the lead: {}", term.error);
-                 set_term(term.value);
-               });
+  const auto take = [etcd = member_.client(), witnessed = member_.witnessed_term()] {
+    return take_next_term(etcd, witnessed);
+  };
+  writers_.run(take, [this, began = Clock::now()](const Outcome<Mark>& mark) {
+    if (!mark.value) {
+      is_claiming_ = false;
+      return spdlog::warn("cannot take the lead: {}", mark.error);
+    }
+    confirm(*mark.value, began, [this, term = mark.value->term](bool counts) {
+      is_claiming_ = false;
+      if (counts) set_term(term);
+    });
+  });
+}
+
+void EtcdStore::confirm(Mark mark, Instant began, std::function<void(bool)> done) {
+  member_.witness(mark, began, [this, term = mark.term, done = std::move(done)](Proof proof) {
+    if (proof == Proof::witnessed) return done(true);
+    read(kTermKey, [term, done](const std::optional<std::vector<Entry>>& held) {
+      done(held && !held->empty() && held->front().value == guard_for(term).value);
+    });
+  });
 }
 
 void EtcdStore::set_term(std::optional<Term> term) {
@@ -99,13 +122,16 @@ void EtcdStore::read(const std::string& prefix, std::function<void(std::optional
 }
 
 void EtcdStore::write(Term term, Write write, std::function<void(bool)> done) {
+  const auto finish = [this, term, done = std::move(done)](bool counts) {
+    if (!counts && term_ == term) set_term(std::nullopt);
+    done(counts);
+  };
   writers_.run([etcd = member_.client(), term,
-                write = std::move(write)] { return etcd.write_if(guard_for(term), write); },
-               [this, term, done = std::move(done)](const Outcome<bool>& outcome) {
-                 const bool committed = outcome.value.value_or(false);
-                 if (!outcome.value) spdlog::warn("{}", outcome.error);
-                 if (!committed && term_ == term) set_term(std::nullopt);
-                 done(committed);
+                write = std::move(write)] { return commit(etcd, guard_for(term), term, write); },
+               [this, finish, began = Clock::now()](const Outcome<Mark>& mark) {
+                 if (mark.value) return confirm(*mark.value, began, finish);
+                 spdlog::warn("{}", mark.error);
+                 finish(false);
                });
 }
 

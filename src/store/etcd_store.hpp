@@ -2,7 +2,8 @@
 // trip.
 //
 // etcd's own leadership fences nothing, because a deposed member passes writes on. So a leader first puts its
-// term under a key, and each of its writes is conditional on that key.
+// term under a key, and each of its writes is conditional on that key. A write, and a term, count once
+// the gateways have witnessed them.
 #pragma once
 
 #include "store/member.hpp"
@@ -23,6 +24,7 @@ class EtcdStore final : public Store {
  private:
   void follow_member(Instant now);
   void claim_term();
+  void confirm(Mark mark, Instant began, std::function<void(bool)> done);
   void set_term(std::optional<Term> term);
   void keep_house(std::uint64_t revision);
 

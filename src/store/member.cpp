@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "store/marks.hpp"
 #include "store/sockets.hpp"
-#include "store/store.pb.h"
 #include "store/write_ahead_log.hpp"
 
 namespace seawall::store {
@@ -58,17 +58,37 @@ std::optional<config::NodeId> Member::leader() const {
   return leader == members_.end() ? std::nullopt : std::optional(config::node_id(leader->controller));
 }
 
+bool Member::may_lead(Instant now) const {
+  return status_ && status_->leader == status_->id &&
+         std::ranges::count(standings(now), Phase::resuming, &Standing::phase) == 0;
+}
+
+void Member::witness(Mark mark, Instant began, std::function<void(Proof)> done) {
+  const Instant now = Clock::now();
+  witnesses_.await(mark, began, now, std::move(done));
+  ask_gateways(now);
+}
+
 std::string_view Member::describe() const {
-  constexpr std::array kWords = {"absent", "waiting", "founding", "no quorum", "serving"};
+  constexpr std::array kWords = {"absent", "waiting", "founding", "no quorum", "serving", "resuming"};
+  if (is_outdated_) return "outdated";
   if (own_.phase == Phase::running && serving_peer(Clock::now())) return "catching up";
   return kWords.at(static_cast<size_t>(own_.phase));
 }
 
 void Member::receive(const mesh::Peer& from, ByteView payload) {
+  if (from.role == config::Role::gateway) {
+    if (const auto answer = mesh::decode<wire::MarkExchange>(payload))
+      witnesses_.hear(from.id, from_wire(answer->mark()), Instant(answer->asked_ns() * 1ns), Clock::now());
+  }
   if (from.role != config::Role::controller) return;
   const auto envelope = mesh::decode<wire::Envelope>(payload);
   if (!envelope) return;
-  if (envelope->has_chunk()) return bridge_.receive(from.id, envelope->chunk());
+  if (envelope->has_chunk()) {
+    // One that was only paused or cut off could win the election with a shorter log.
+    if (!left_out_.contains(from.id)) bridge_.receive(from.id, envelope->chunk());
+    return;
+  }
   const wire::Beacon& beacon = envelope->beacon();
   Standing standing{from.id, static_cast<Phase>(beacon.phase())};
   if (beacon.knows_log()) standing.log = {beacon.log_term(), beacon.log_index()};
@@ -85,6 +105,25 @@ void Member::send_beacons() {
   for (const mesh::Peer& peer : node_.mesh().peers(config::Role::controller)) {
     node_.mesh().send_datagram(peer.id, mesh::Topic::store, as_bytes(envelope.SerializeAsString()));
   }
+}
+
+void Member::ask_gateways(Instant now) {
+  wire::MarkExchange question;
+  question.set_asked_ns(now.time_since_epoch() / 1ns);
+  // A former leader's mark would pass for proof at a gateway that has lost its disk.
+  if (may_lead(now)) *question.mutable_mark() = to_wire(witnesses_.committed());
+  const std::string payload = question.SerializeAsString();
+  std::vector<config::NodeId> gateways;
+  size_t reachable = 0;
+  for (const config::Gateway* gateway : node_.config().gateways()) {
+    gateways.push_back(gateway->id);
+    const mesh::Peer* peer = node_.mesh().find_peer(gateway->id);
+    if (peer == nullptr) continue;
+    reachable += peer->reachable ? 1 : 0;
+    node_.mesh().send_datagram(gateway->id, mesh::Topic::store, as_bytes(payload));
+  }
+  witnesses_.set_gateways(std::move(gateways));
+  witnesses_.tick(reachable, now);
 }
 
 std::vector<Standing> Member::standings(Instant now) const {
@@ -107,6 +146,18 @@ std::optional<EtcdClient> Member::serving_peer(Instant now) const {
   return std::nullopt;
 }
 
+void Member::follow_absences(Instant now) {
+  std::set<config::NodeId> absent;
+  for (const Standing& one : standings(now)) {
+    if (one.phase == Phase::absent) absent.insert(one.controller);
+  }
+  if (std::exchange(absent_, absent) != absent || status_ || serving_peer(now)) last_unstalled_ = now;
+  if (!is_busy_ && !std::ranges::includes(absent_, left_out_)) {
+    spdlog::info("an absent controller is back, so the store starts again with it");
+    stop_etcd();
+  }
+}
+
 void Member::step(Instant now) {
   if (const auto exit_code = etcd_ ? etcd_->poll() : std::nullopt; exit_code && !is_busy_) {
     spdlog::error("etcd exited with {}", *exit_code);
@@ -114,10 +165,8 @@ void Member::step(Instant now) {
     next_step_ = now + kRetryPause;
   }
   send_beacons();
-  const auto ends_stall = [](const Standing& one) {
-    return one.phase == Phase::serving || one.phase == Phase::absent;
-  };
-  if (std::ranges::any_of(standings(now), ends_stall)) last_unstalled_ = now;
+  ask_gateways(now);
+  follow_absences(now);
   if (is_busy_ || now < next_step_) return;
   etcd_ ? inspect(now) : enter(now);
 }
@@ -125,8 +174,15 @@ void Member::step(Instant now) {
 void Member::enter(Instant now) {
   std::vector<std::string> everyone;
   for (const auto& controller : node_.config().controllers) everyone.push_back(controller.name);
-  switch (choose_entrance(own_.controller, standings(now), now - last_unstalled_)) {
+  const Entrance entrance = choose_entrance(own_.controller, standings(now), now - last_unstalled_,
+                                            witnesses_.testimony(last_unstalled_));
+  const bool was_outdated = std::exchange(is_outdated_, entrance == Entrance::outdated);
+  switch (entrance) {
     case Entrance::wait:
+      return;
+    case Entrance::outdated:
+      if (!was_outdated)
+        spdlog::error("only an absent controller has the store's last writes; waiting for it");
       return;
     case Entrance::found:
       spdlog::info("founding the store");
@@ -135,8 +191,12 @@ void Member::enter(Instant now) {
       own_.phase = Phase::founding;
       return;
     case Entrance::resume:
-      spdlog::info("resuming the store from this disk");
-      return start_etcd(everyone, Start::existing);
+      spdlog::info("resuming the store from this disk, with {} of {} controllers present",
+                   everyone.size() - absent_.size(), everyone.size());
+      start_etcd(everyone, Start::existing);
+      left_out_ = absent_;
+      if (!left_out_.empty()) own_.phase = Phase::resuming;
+      return;
     case Entrance::rejoin:
       return rejoin(serving_peer(now).value());
   }
@@ -177,12 +237,21 @@ void Member::rejoin(const EtcdClient& peer) {
 
 void Member::inspect(Instant now) {
   is_busy_ = true;
+  // Raft drops a change of members that meets another, so only the first of those that resume makes one.
+  const std::vector<Standing> all = standings(now);
+  const auto first = std::ranges::find(all, Phase::resuming, &Standing::phase);
+  const bool removes = first != all.end() && first->controller == own_.controller;
   const auto look = [own = client(), peer = serving_peer(now), known = members_, data = data_,
-                     joined_as = joined_as_] {
+                     joined_as = joined_as_, left_out = left_out_, removes] {
     Inspection found{.status = try_call([&] { return own.status(); }), .members = known};
     if (found.status && found.status->leader != MemberId{} && !found.status->is_learner) {
       const bool knows_leader = std::ranges::count(known, found.status->leader, &EtcdMember::id) > 0;
-      if (!knows_leader) found.members = own.members();
+      if (!knows_leader || !left_out.empty()) found.members = own.members();
+      for (const EtcdMember& member : found.members) {
+        if (!left_out.contains(config::node_id(member.controller))) continue;
+        if (!removes) return Inspection{};
+        own.remove(member.id);
+      }
       return found;
     }
     if (!peer) {
@@ -212,6 +281,7 @@ void Member::adopt(Inspection inspection) {
   status_ = inspection.status;
   members_ = std::move(inspection.members);
   own_.log = inspection.log;
+  if (status_) left_out_.clear();
   if (status_ && own_.phase != Phase::serving) spdlog::info("the store is serving");
   if (!status_ && own_.phase == Phase::serving) spdlog::warn("the store has no quorum here");
   if (status_ || own_.phase == Phase::serving) own_.phase = status_ ? Phase::serving : Phase::running;
@@ -233,6 +303,7 @@ void Member::stop_etcd() {
   etcd_.reset();
   status_.reset();
   joined_as_.reset();
+  left_out_.clear();
   own_ = {own_.controller, Phase::waiting, read_log_position(data_)};
 }
 

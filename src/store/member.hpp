@@ -1,6 +1,8 @@
 // This controller's etcd member: starts it when that is safe (see entrance.hpp), and watches it.
 #pragma once
 
+#include <set>
+
 #include "base/process.hpp"
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
@@ -8,6 +10,7 @@
 #include "store/entrance.hpp"
 #include "store/etcd_client.hpp"
 #include "store/etcd_command.hpp"
+#include "store/witnesses.hpp"
 
 namespace seawall::store {
 
@@ -23,6 +26,14 @@ class Member {
   [[nodiscard]] const std::optional<MemberStatus>& serving_status() const { return status_; }
   /// The controller whose member leads.
   [[nodiscard]] std::optional<config::NodeId> leader() const;
+  /// Whether it leads etcd, and no member remains of a controller that the store resumed without.
+  [[nodiscard]] bool may_lead(Instant now) const;
+  /// The highest term that a gateway is known to have witnessed.
+  [[nodiscard]] Term witnessed_term() const { return witnesses_.highest_term(); }
+  /// Has the gateways witness a write that was sent at `began`, and has committed.
+  void witness(Mark mark, Instant began, std::function<void(Proof)> done);
+  /// Whether it waits for an absent controller, which alone has the last writes.
+  [[nodiscard]] bool is_outdated() const { return is_outdated_; }
   /// One word for the operator.
   [[nodiscard]] std::string_view describe() const;
 
@@ -44,6 +55,8 @@ class Member {
   [[nodiscard]] std::optional<EtcdClient> serving_peer(Instant now) const;
   void receive(const mesh::Peer& from, ByteView payload);
   void send_beacons();
+  void ask_gateways(Instant now);
+  void follow_absences(Instant now);
   void step(Instant now);
   void enter(Instant now);
   void rejoin(const EtcdClient& peer);
@@ -63,6 +76,10 @@ class Member {
   std::optional<MemberId> joined_as_;
   std::vector<EtcdMember> members_;
   std::map<config::NodeId, Heard> heard_;
+  Witnesses witnesses_;
+  std::set<config::NodeId> absent_;
+  std::set<config::NodeId> left_out_;  // absent when this one resumed, and not yet removed
+  bool is_outdated_ = false;
   Instant last_unstalled_;
   Instant next_step_;
   bool is_busy_ = false;

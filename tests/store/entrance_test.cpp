@@ -11,8 +11,8 @@ Standing waiting(std::uint32_t id, std::uint64_t index) {
   return {{id}, Phase::waiting, LogPosition{index == 0 ? 0U : 1U, index}};
 }
 
-Entrance choose(const std::vector<Standing>& all) {
-  return choose_entrance(all.front().controller, all, 0s);
+Entrance choose(const std::vector<Standing>& all, std::optional<LogPosition> witnessed = {}) {
+  return choose_entrance(all.front().controller, all, 0s, witnessed);
 }
 
 TEST(Entrance, FoundsOnlyWhenEveryDiskIsEmpty) {
@@ -29,6 +29,13 @@ TEST(Entrance, WaitsForAControllerThatMayHoldMore) {
   EXPECT_EQ(choose({waiting(1, 99), waiting(2, 50), {{3}}}), Entrance::wait);
 }
 
+TEST(Entrance, DoesWithoutItOnTheGatewaysWord) {
+  EXPECT_EQ(choose({waiting(1, 99), waiting(2, 50), {{3}}}, {{1, 99}}), Entrance::resume);
+  EXPECT_EQ(choose({waiting(1, 99), waiting(2, 50), {{3}}}, {{1, 100}}), Entrance::outdated);
+  EXPECT_EQ(choose({waiting(1, 99), {{2}}, {{3}}}, {{1, 99}}), Entrance::wait);
+  EXPECT_EQ(choose({waiting(1, 0), waiting(2, 0), {{3}}}, {{1, 99}}), Entrance::outdated);
+}
+
 TEST(Entrance, TheFirstMajorityToStartHoldsTheLongestLog) {
   for (std::uint64_t seed = 0; seed < 500; ++seed) {
     Random random(seed);
@@ -37,7 +44,7 @@ TEST(Entrance, TheFirstMajorityToStartHoldsTheLongestLog) {
     for (std::uint32_t id = 1; id <= count; ++id) all.push_back(waiting(id, 1 + random.below(5)));
     for (int step = 0; step < 200; ++step) {
       Standing& one = all[random.below(count)];
-      if (one.phase == Phase::waiting && choose_entrance(one.controller, all, 1s) == Entrance::resume) {
+      if (one.phase == Phase::waiting && choose_entrance(one.controller, all, 1s, {}) == Entrance::resume) {
         one.phase = Phase::running;
       }
     }

@@ -1,10 +1,12 @@
-// Three controllers in this process, each with a real etcd that talks to the others through the mesh.
+// Three controllers in this process, each with a real etcd that talks to the others through the mesh,
+// and gateways as their witnesses.
 #include "store/etcd_store.hpp"
 
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include "http/client.hpp"
+#include "store/gateway_end.hpp"
 #include "store/sockets.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
@@ -20,6 +22,12 @@ class EtcdStoreTest : public testing::Test {
         : node(config::Role::controller, folders), store(node, force) {}
     node::Node node;
     EtcdStore store;
+  };
+
+  struct Gateway {
+    explicit Gateway(const node::Directories& folders) : node(config::Role::gateway, folders) {}
+    node::Node node;
+    GatewayEnd witness{node};
   };
 
   void SetUp() override {
@@ -41,6 +49,7 @@ class EtcdStoreTest : public testing::Test {
     for (const auto& [index, controller] : running) {
       if (index != frozen) nodes.push_back(&controller->node);
     }
+    for (const auto& gateway : gateways) nodes.push_back(&gateway->node);
     return test::run_until(nodes, done, limit);
   }
 
@@ -108,7 +117,8 @@ class EtcdStoreTest : public testing::Test {
     return std::stod(text.substr(text.find(kMetric) + kMetric.size()));
   }
 
-  test::LoopbackMesh mesh{{.controllers = 3}};
+  test::LoopbackMesh mesh{{.origins = 3, .controllers = 3}};
+  std::vector<std::unique_ptr<Gateway>> gateways;
   std::map<int, std::unique_ptr<Controller>> running;
   int frozen = -1;
 };
@@ -226,6 +236,83 @@ TEST_F(EtcdStoreTest, AWebProxyInTheEnvironmentIsIgnored) {
   const absl::Cleanup unset = [] { ::unsetenv("http_proxy"); };
   for (const int index : {0, 1, 2}) start(index);
   ASSERT_TRUE(all_serve());
+}
+
+class WitnessedStoreTest : public EtcdStoreTest {
+ protected:
+  void SetUp() override {
+    restart_gateways();
+    EtcdStoreTest::SetUp();
+    writer = leader();
+    laggard = (writer + 1) % 3;
+    holder = (writer + 2) % 3;
+  }
+
+  void restart_gateways() {
+    gateways.clear();
+    for (const char* name : {"gateway-0", "gateway-1", "gateway-2"})
+      gateways.push_back(std::make_unique<Gateway>(mesh.directories(name)));
+  }
+
+  bool is_outdated(int index) { return running.at(index)->node.status()["store"]["state"] == "outdated"; }
+
+  int writer = 0;
+  int laggard = 0;
+  int holder = 0;
+};
+
+TEST_F(WitnessedStoreTest, AMajorityResumesAfterEverythingRestartsAndTheMissingOneRejoinsLater) {
+  running.erase(laggard);
+  put("/a", "1");
+  running.clear();
+  restart_gateways();
+  gateways.pop_back();
+  start(laggard);
+  start(holder);
+  ASSERT_TRUE(all_serve());
+  put("/b", "2");
+
+  running.clear();
+  start(laggard);
+  start(holder);
+  ASSERT_TRUE(all_serve());
+  start(writer);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(writer, "/a") + get(writer, "/b"), "12");
+}
+
+TEST_F(WitnessedStoreTest, AnOldDiskAndALaggardWaitForTheOnlyCopyOfAWrite) {
+  const Path disk = folders(writer).state;
+  fs::copy(disk, disk.string() + ".old", fs::copy_options::recursive);
+  running.erase(laggard);
+  put("/k", "committed");
+  running.clear();
+  restart_gateways();
+  fs::remove_all(disk);
+  fs::rename(disk.string() + ".old", disk);
+
+  start(writer);
+  start(laggard);
+  ASSERT_TRUE(run_until([&] { return is_outdated(writer) && is_outdated(laggard); }));
+  start(holder);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(writer, "/k"), "committed");
+}
+
+TEST_F(WitnessedStoreTest, ALeaderThatWasOnlyFrozenIsFencedAndRejoins) {
+  put("/a", "1");
+  frozen = writer;
+  const Term old_term = *running.at(frozen)->store.term();
+  for (const int index : {laggard, holder}) running.erase(index);
+  for (const int index : {laggard, holder}) start(index);
+  put("/b", "2");
+  EXPECT_EQ(EtcdClient(socket_of(leader())).members().size(), 2);
+
+  frozen = -1;
+  EXPECT_FALSE(write_at(writer, old_term, {.puts = {{"/b", "stale"}}}));
+  ASSERT_TRUE(run_until([&] { return !running.at(writer)->store.leader(); }));
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(writer, "/a") + get(writer, "/b"), "12");
 }
 
 }  // namespace

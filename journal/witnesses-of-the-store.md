@@ -1,0 +1,49 @@
+# The gateways witness the store, so that a majority can resume it
+
+## The problem
+
+All three controllers restarted and one never came back. The other two waited for ever, by [design](etcd-behind-the-mesh.md#old-disks): one of them might have
+an old disk, and the other might lack the last write. A site and three gateways then restarted, found no quorum to catch up from, and no site announced.
+
+The two cannot settle this between them. Somebody else has to remember how far the store had come, and on disk, because the usual cause is a power cut.
+
+## What to remember
+
+| Option | Outcome |
+| --- | --- |
+| Ordinary etcd, and a rule against restoring disks | Not built. A controller cannot tell that the rule was broken, and a snapshot of a virtual machine breaks it unasked |
+| The newest released rule version, which gateways know already | Not built. It says nothing of drains or of the ledger's roster, and each later user of the store would need a witness of its own. It can also be compared only once etcd runs, and by then the stale pair has a higher Raft term than the good disk |
+| Each controller's position, reported in the background | Not built, though it was the favourite for a while: it costs a write nothing, and with disks shown to be good the rest is plain Raft. But the test that we already had defeats it: copy a disk, write once, kill everything at once |
+| A mark sent alongside the write, to save the round trip | Not built. After a crash the mark may be of a write that never committed, and under a busy feed it always is. The store would never resume |
+| The committed position in Raft's log, which half of the gateways sync before the write counts | Chosen |
+
+A position can be compared with the end of a write-ahead log before etcd starts, and `Store::write` is the one place through which every user goes. None of them changed.
+Writes need half of the gateways and testimony a majority. The two always meet, and a mesh of two equal origins stays witnessed with one of them down.
+
+A gateway's disk proves only a lower bound. An empty one must abstain, or it passes for "nothing was written". An old one cannot be told from a good one, but then two disks have gone back, and the store promises to survive one.
+
+## How to resume
+
+Forcing the longest log, as the operator would, was tempting. It also works when the membership is half changed. But a store of one member can commit alone, so two
+could be forced at once, and preventing that takes a round of promises at the gateways: a second consensus. The majority instead starts from its disks as it does when all are present.
+With good disks that is plain Raft, and is safe whatever the gateways say.
+
+"Absent" may mean paused or cut off, which took three more rules. Spin finds a loss without either of the first two.
+
+1. **The absent are not heard.** Otherwise a laggard that wakes is elected by the old disk's vote, beside the member that has the write.
+2. **Late witnesses prove nothing.** A leader commits, freezes, and has its write witnessed after the others have taken testimony. So a write that takes over 2 s also needs a
+   quorum read, and testimony is taken 3 s into a stall.
+3. **The absent lose their members before any term is taken.** One may have applied a write that was never witnessed and is now gone. Raft takes a follower's word for what it has
+   committed, so it would never repair that. A removed member's etcd exits, and its controller joins afresh.
+
+At first both resuming controllers removed the absent one. Raft dropped one change, its call timed out, and one resumption in three took 3 s longer. Now only the first does.
+
+## What is left open
+
+With fewer than half of the gateways up, a write cannot be witnessed. Waiting would be exact, but would stop steering, and the retirement of the very origins that are down. A new
+leader could take no term either, so that two dead origins and one dead controller would withdraw every site. Writes therefore go on. To lose one takes four faults together: most gateways
+down, one controller lagging, a second with an old disk, and the third away. No rule can close that, since gateways that come back cannot know whether the controllers outlived them.
+
+When a majority of disks really is lost, the rule log goes on hold if a gateway has a later version. After a restart of everything none had, and sites announced with the old rules. Gateways
+now note that number on disk too.
+

@@ -1,0 +1,61 @@
+#include "store/witnesses.hpp"
+
+#include <algorithm>
+
+namespace seawall::store {
+
+void Witnesses::hear(config::NodeId gateway, Mark mark, Instant asked, Instant now) {
+  const Answer answer{asked, mark};
+  Answer& latest = answers_.try_emplace(gateway, answer).first->second;
+  latest = std::max(latest, answer);
+  settle(now);
+}
+
+void Witnesses::await(Mark mark, Instant began, Instant now, std::function<void(Proof)> done) {
+  committed_ = std::max(committed_, mark);
+  waiting_.emplace(mark, Waiting{began, now, std::move(done)});
+  settle(now);
+}
+
+void Witnesses::tick(size_t reachable_gateways, Instant now) {
+  reachable_ = reachable_gateways;
+  settle(now);
+}
+
+void Witnesses::settle(Instant now) {
+  while (!waiting_.empty()) {
+    const auto& [mark, write] = *waiting_.begin();
+    const auto covers = [mark](const Answer& answer) { return answer.mark >= mark; };
+    const bool is_witnessed = static_cast<size_t>(std::ranges::count_if(answers(), covers)) >= half();
+    if (!is_witnessed && reachable_ >= half() && now - write.committed < kPatience) return;
+    const Proof proof =
+        is_witnessed && now - write.began < kPatience ? Proof::witnessed : Proof::needs_quorum;
+    waiting_.extract(waiting_.begin()).mapped().done(proof);
+  }
+}
+
+std::vector<Witnesses::Answer> Witnesses::answers() const {
+  std::vector<Answer> all;
+  for (const config::NodeId gateway : gateways_) {
+    if (const auto answer = answers_.find(gateway); answer != answers_.end()) all.push_back(answer->second);
+  }
+  return all;
+}
+
+Term Witnesses::highest_term() const {
+  Term highest;
+  for (const Answer& answer : answers()) highest = std::max(highest, answer.mark.term);
+  return highest;
+}
+
+std::optional<LogPosition> Witnesses::testimony(Instant stalled_since) const {
+  Mark newest;
+  size_t count = 0;
+  for (const Answer& answer : answers()) {
+    newest = std::max(newest, answer.mark);
+    if (answer.mark != Mark{} && answer.asked >= stalled_since + kSettling) ++count;
+  }
+  return 2 * count > gateways_.size() ? std::optional(newest.log) : std::nullopt;
+}
+
+}  // namespace seawall::store
