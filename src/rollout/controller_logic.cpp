@@ -98,7 +98,7 @@ void ControllerLogic::handle_ask(const mesh::Peer& from, ByteView payload, Insta
   if (from.role != Role::site && from.role != Role::gateway) return;
   const auto ask = decode<wire::Ask>(payload);
   if (!ask) return;
-  received_[from.id] = {ask->received()};
+  received_[from.id] = {std::max(ask->received(), ask->once_received())};
   if (term_) witness_.handle_ask(from.id, *ask);
   if (leader()) leader_->handle_ask(from.id, *ask, now);
 }

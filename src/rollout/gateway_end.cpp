@@ -1,5 +1,6 @@
 #include "rollout/gateway_end.hpp"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "base/files.hpp"
@@ -20,11 +21,14 @@ class GatewayEnd::Shell {
   Shell(node::Node& node, std::function<ClientSample()> sample_clients)
       : mesh_(node.mesh()),
         partners_file_(node.directories().state / "partners"),
+        version_file_(node.directories().state / "rules-version"),
         thread_(node.loop(), 1),
         logic_(mesh_, on_thread(thread_)),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) { tick(now); }),
-        sampler_(node.loop(), kSamplePeriod,
-                 [this, sample = std::move(sample_clients)](Instant) { send(sample()); }) {
+        sampler_(node.loop(), kSamplePeriod, [this, sample = std::move(sample_clients)](Instant) {
+          send(sample());
+          save_version();
+        }) {
     mesh_.on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
       logic_.handle_datagram(from, payload, Clock::now());
     });
@@ -32,9 +36,11 @@ class GatewayEnd::Shell {
       logic_.handle_page(from, payload, Clock::now());
     });
     mesh_.on_receive(mesh::Topic::abuse, [this](const mesh::Peer& from, ByteView payload) {
-      if (logic_.handle_partners(from, payload)) save_partners();
+      if (logic_.handle_partners(from, payload)) save(partners_file_, partners().message());
     });
     load_partners();
+    if (exists(version_file_) && absl::SimpleAtoi(read_file(version_file_), &saved_version_.value))
+      logic_.remember(saved_version_);
     mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
 
     node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
@@ -71,10 +77,16 @@ class GatewayEnd::Shell {
                  partners_file_.string());
   }
 
-  void save_partners() {
+  void save_version() {
+    if (logic_.archive().newest() <= saved_version_) return;
+    saved_version_ = logic_.archive().newest();
+    save(version_file_, fmt::format("{}\n", saved_version_.value));
+  }
+
+  void save(Path file, std::string content) {
     thread_.run(
-        [file = partners_file_, message = partners().message()] {
-          write_file(file, message);
+        [file = std::move(file), content = std::move(content)] {
+          write_file(file, content);
           return true;
         },
         [](const Outcome<bool>& outcome) {
@@ -108,6 +120,8 @@ class GatewayEnd::Shell {
 
   mesh::Mesh& mesh_;
   Path partners_file_;
+  Path version_file_;
+  Version saved_version_;
   ThreadPool thread_;
   GatewayLogic logic_;
   wire::Abusers abusers_;

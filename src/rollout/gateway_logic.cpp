@@ -65,6 +65,7 @@ void GatewayLogic::ask(NodeId controller, Instant now) {
   wire::Ask ask = make_ask(mesh_, now);
   ask.set_wants_log(true);
   ask.set_received(subscriber_.received().value);
+  ask.set_once_received(once_received_.value);
   ask.set_holds(archive_.newest().value);
   ask.set_released(released_.value);
   ask.set_in_service(vouches_);

@@ -20,6 +20,8 @@ class GatewayLogic {
   bool handle_partners(const mesh::Peer& from, ByteView payload);
   /// Those that an earlier run knew.
   void restore(Partners partners) { partners_ = std::move(partners); }
+  /// What an earlier run had received. It shows a loss of the store even if every node has restarted.
+  void remember(Version version) { once_received_ = version; }
   void handle_session(const mesh::Peer& peer, Instant now);
   void tick(Instant now);
 
@@ -42,6 +44,7 @@ class GatewayLogic {
   Archive archive_;
   Feed feed_{mesh_, archive_};
   Partners partners_;
+  Version once_received_;
   Version released_;
   bool vouches_ = false;
   NodeId leader_;

@@ -298,6 +298,24 @@ TEST_F(RolloutTest, AfterALossOfTheStoreSitesKeepTheirRulesUntilTheOperatorResum
   EXPECT_EQ(mesh.withdrawals(), 0);
 }
 
+TEST_F(RolloutTest, ALossOfTheStoreIsNoticedEvenIfEverythingRestarts) {
+  mesh.churn = 0;
+  const auto old_disk = mesh.quorum.entries;
+  mesh.write(100, 2000);
+  mesh.run_for(2s);
+  mesh.kill("");
+  mesh.run_for(1s);
+  mesh.quorum.entries = old_disk;
+  mesh.start("");
+  mesh.run_for(6s);
+  ASSERT_TRUE(mesh.leader()->is_on_hold());
+  EXPECT_EQ(mesh.announcing(), 0);
+
+  mesh.leader()->resume();
+  mesh.checks_content = false;
+  mesh.expect_convergence();
+}
+
 void inject_fault(Simulation& mesh, Random& random) {
   const auto any = [&](const char* role, int count) {
     return fmt::format("{}-{}", role, random.below(count));

@@ -89,6 +89,7 @@ void Simulation::start_site(const std::string& name, mesh::Mesh& mesh) {
 
 void Simulation::start_gateway(const std::string& name, mesh::Mesh& mesh) {
   GatewayLogic& logic = *(gateways_[name] = std::make_unique<GatewayLogic>(mesh, background()));
+  logic.remember(gateway_disks_[name]);
   mesh.on_receive(Topic::lease,
                   [&](const Peer& from, ByteView bytes) { logic.handle_datagram(from, bytes, now()); });
   mesh.on_receive(Topic::rules,
@@ -117,7 +118,8 @@ void Simulation::kill(const std::string& nodes) {
   for (const std::string& name : names_of(nodes)) {
     dead_.insert(name);
     network.start(name);  // Its new switchboard knows none of the old handlers, and is cut off.
-    gateways_.erase(name);
+    if (const auto gateway = gateways_.extract(name))
+      gateway_disks_[name] = std::max(gateway_disks_[name], gateway.mapped()->archive().newest());
     if (controllers_.erase(name) > 0) {
       for (auto& [id, write] : open_writes_) write.sent_to = nullptr;
     }

@@ -103,6 +103,7 @@ class Simulation {
   std::set<std::pair<std::string, std::string>> partitions_;
   Setup setup_;
   std::map<std::string, std::unique_ptr<GatewayLogic>> gateways_;
+  std::map<std::string, Version> gateway_disks_;
   std::map<std::string, Controller> controllers_;
   std::string elected_;
   Instant next_election_;
