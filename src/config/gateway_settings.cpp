@@ -76,6 +76,11 @@ KeySettings read_keys(TomlTable& table) {
     if (keys.key_fields.empty()) list->fail("must name a header. To do without keys, set ledger = false");
   }
   if (const auto list = table.find("account_header")) keys.account_fields = read_field_names(*list, taken);
+  if (const auto list = table.find("former_account_header")) {
+    std::set<std::string> formerly_taken;
+    keys.former_account_fields = read_field_names(*list, formerly_taken);
+  }
+  if (const auto name = table.find("former_name")) keys.former_name = read_word(*name);
   if (const auto list = table.find("varying_headers")) {
     keys.varying_fields = read_field_names(*list, taken);
     for (const std::string& name : keys.varying_fields) {

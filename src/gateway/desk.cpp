@@ -18,7 +18,9 @@ ledger::KeyedRequest keyed_request(const wire::Question& question) {
           .method = keyed.method(),
           .target = keyed.target(),
           .body = keyed.body_digest(),
-          .host = keyed.host()};
+          .host = keyed.host(),
+          .former_service = keyed.former_service(),
+          .former_account = keyed.former_account()};
 }
 
 Refusal refusal_for(ledger::Verdict verdict) {

@@ -1,6 +1,7 @@
 #include "gateway/setup.hpp"
 
 #include "base/error.hpp"
+#include "config/key_scope.hpp"
 #include "proxy/io/certificates.hpp"
 #include "proxy/worker/context.hpp"
 
@@ -21,14 +22,15 @@ void add_client_tls(wire::Service& out, const config::ServiceTls& tls) {
 }
 
 void add_key_settings(wire::KeySettings& out, const config::KeySettings& keys,
-                      const std::string& account_header) {
+                      const std::vector<config::KeyScope>& scopes) {
   out.set_ledger_off(!keys.ledger);
   out.mutable_key_fields()->Assign(keys.key_fields.begin(), keys.key_fields.end());
   out.mutable_varying_fields()->Assign(keys.varying_fields.begin(), keys.varying_fields.end());
-  if (keys.account_fields) {
-    out.mutable_account_fields()->Assign(keys.account_fields->begin(), keys.account_fields->end());
-  } else if (!account_header.empty()) {
-    out.add_account_fields(account_header);
+  for (const std::string& name : scopes.front().account_fields) out.add_account_fields(name);
+  if (scopes.size() > 1) {
+    out.mutable_former()->set_service(scopes.back().service);
+    for (const std::string& name : scopes.back().account_fields)
+      out.mutable_former()->add_account_fields(name);
   }
   if (keys.declining) {
     const auto& [always, with_retry_after] = *keys.declining;
@@ -78,7 +80,7 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
     const auto settings =
         found != mesh.gateway.services.end() ? found->second : config::ApplicationSettings();
     add_application_settings(out, settings, profile);
-    add_key_settings(*out.mutable_keys(), settings.keys, mesh.gateway.account_header);
+    add_key_settings(*out.mutable_keys(), settings.keys, config::key_scopes(mesh, service.name));
   } catch (const InputError& error) {
     throw InputError("service {}: {}", service.name, error.what());
   }

@@ -16,19 +16,22 @@ class Claim::Holder {
   /// Only the first call has any effect.
   void settle(State state, std::string_view answer = {}) {
     if (const auto gateway = std::exchange(gateway_, {}).lock()) gateway->settle(ticket_, state, answer);
+    if (twin) twin->settle(state, answer);
   }
 
   void mark_sent() {
     sent = true;
     if (const auto gateway = gateway_.lock()) gateway->mark_sent(ticket_);
+    if (twin) twin->mark_sent();
   }
 
   [[nodiscard]] bool can_release() const {
     const auto gateway = gateway_.lock();
-    return gateway && gateway->owner().can_release(ticket_);
+    return gateway && gateway->owner().can_release(ticket_) && (!twin || twin->can_release());
   }
 
   bool sent = false;
+  std::unique_ptr<Holder> twin;  ///< The same key in its former scope, which ends as this one does.
 
  private:
   std::weak_ptr<GatewayEnd> gateway_;
@@ -40,6 +43,9 @@ Claim::Claim(Claim&&) noexcept = default;
 Claim& Claim::operator=(Claim&&) noexcept = default;
 Claim::~Claim() = default;
 
+void Claim::join(Claim former) {
+  holder_->twin = std::move(former.holder_);
+}
 bool Claim::can_release() const {
   return holder_->can_release();
 }
@@ -66,6 +72,26 @@ Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_sta
 Ledger::~Ledger() = default;
 
 void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
+  KeyedRequest former = request;
+  former.service = request.former_service;
+  former.account = request.former_account;
+  if (former.service.empty() || former == request) return claim_one(request, std::move(on_decision));
+
+  // Both at once, so that the change costs no round trip. A claim that is not passed on is released.
+  const auto decisions = std::make_shared<std::array<std::optional<Decision>, 2>>();
+  const auto gather = [decisions, on_decision = std::move(on_decision)](size_t index, Decision decision) {
+    (*decisions)[index] = std::move(decision);
+    if (!(*decisions)[1 - index]) return;
+    auto [present, earlier] = std::exchange(*decisions, {});
+    if (present->claim && !earlier->claim) return on_decision(std::move(*earlier));
+    if (present->claim) present->claim->join(std::move(*earlier->claim));
+    on_decision(std::move(*present));
+  };
+  claim_one(request, std::bind_front(gather, 0));
+  claim_one(former, std::bind_front(gather, 1));
+}
+
+void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
   gateway_->claim(request, [this, on_decision = std::move(on_decision)](Verdict verdict, Finding finding) {
     Decision decision{.verdict = verdict};
     if (finding.won)

@@ -31,6 +31,8 @@ class Claim {
   Claim& operator=(Claim&&) noexcept;
   ~Claim();
 
+  /// Makes it stand for the same request's claim in a former scope too.
+  void join(Claim former);
   /// False if a retry elsewhere would not learn in time that the key is free again.
   [[nodiscard]] bool can_release() const;
   /// Call it just before the first byte goes to the application.
@@ -74,6 +76,8 @@ class Ledger {
   [[nodiscard]] bool available() const;
 
  private:
+  void claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision);
+
   std::shared_ptr<GatewayEnd> gateway_;
 };
 

@@ -24,6 +24,9 @@ struct KeyedRequest {
   std::string_view target;
   std::string_view body;  ///< The decoded body, or a digest of it if that is how the proxy always passes it.
   std::string_view host;
+  /// If a service is given, the key is claimed under these two as well, where earlier attempts may be.
+  std::string_view former_service;
+  std::string_view former_account;
 
   bool operator==(const KeyedRequest&) const = default;
 };

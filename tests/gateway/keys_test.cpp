@@ -1,4 +1,5 @@
 // What clients get when they repeat a key, through real workers and a real ledger.
+#include "identity/provision.hpp"
 #include "tests/gateway/origins.hpp"
 
 namespace seawall::test {
@@ -109,6 +110,33 @@ TEST_F(Keys, EachAccountHasItsOwn) {
   }
   ASSERT_EQ(ask(0, post(kKeyAndToken)), "answered");
   EXPECT_EQ(ask(0, post(kKey)), "key_in_use");
+}
+
+TEST_F(Keys, ARetryIsKnownAtEveryStepOfAChangeOfAccountHeader) {
+  start();
+  const std::string original = read_file(mesh->description());
+  const auto reload = [&](int gateway, const std::string& settings) {
+    write_file(mesh->description(), original + "[gateway.service.api]\naccount_header = 'Shop'\n" + settings);
+    identity::provision(mesh->description(), mesh->profiles());
+    const std::string name = fmt::format("gateway-{}", gateway);
+    ASSERT_EQ(meanwhile([&] { return run({mesh->command(name, {"reload"})}); }).exit_code, 0);
+  };
+  const auto charge = [](std::string_view name, const std::string& shop = "A") {
+    return post(key(name) + "Shop: " + shop + "\r\n");
+  };
+  ASSERT_EQ(ask(0, charge("before")), "answered");
+  for (const int gateway : {1, 2}) reload(gateway, "former_account_header = []\n");
+  EXPECT_EQ(ask(1, charge("before")), "replayed");
+  answer_once(answer_text(429, "no"));
+  ASSERT_EQ(fetch(1, charge("during")).value().head.status, 429);
+  ASSERT_EQ(ask(1, charge("during")), "answered");
+  EXPECT_EQ(ask(0, charge("during")), "replayed");
+
+  reload(2, "");
+  EXPECT_EQ(ask(2, charge("during")), "replayed");
+  EXPECT_EQ(ask(2, charge("during", "B")), "answered");
+  EXPECT_EQ(ask(1, charge("during", "B")), "replayed");
+  EXPECT_EQ(runs(), 4);
 }
 
 TEST_F(Keys, ADeclinedRequestLeavesItsKeyUnused) {

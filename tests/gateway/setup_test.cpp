@@ -33,9 +33,9 @@ TEST(GatewaySetup, HidesGatewaysAndApplicationsAndWhatTheOperatorAdds) {
 
 TEST(GatewaySetup, AServicesAccountFieldsReplaceTheGateways) {
   const std::string common = "[gateway]\naccount_header = 'X-Merchant'\n[gateway.service.api]\n";
-  EXPECT_THAT(setup_with(common).services(0).keys().account_fields(), testing::ElementsAre("X-Merchant"));
+  EXPECT_THAT(setup_with(common).services(0).keys().account_fields(), testing::ElementsAre("x-merchant"));
   EXPECT_THAT(setup_with(common + "account_header = ['A', 'B']\n").services(0).keys().account_fields(),
-              testing::ElementsAre("A", "B"));
+              testing::ElementsAre("a", "b"));
   EXPECT_THAT(setup_with(common + "account_header = []\n").services(0).keys().account_fields(),
               testing::IsEmpty());
 }

@@ -49,6 +49,25 @@ std::string host_of(const Head& request, const Sender& sender) {
   return host;
 }
 
+// Stored keys are hashes of this text, so its form must stay. Several fields are told apart by their names.
+std::string account_of(const Head& request, const Sender& sender,
+                       const std::vector<std::string>& account_fields) {
+  std::string account = sender.certificate ? sender.certificate->subject : "";
+  std::vector<std::string> named;
+  for (const Field& field : request.fields) {
+    if (std::ranges::none_of(account_fields, [&](const std::string& name) { return field.is(name); }))
+      continue;
+    if (account_fields.size() == 1) {
+      absl::StrAppend(&account, account.empty() ? "" : "\n", field.value);
+    } else if (!field.value.empty()) {
+      named.push_back(absl::StrCat(absl::AsciiStrToLower(field.name), ": ", field.value));
+    }
+  }
+  std::ranges::sort(named);
+  for (const std::string& line : named) absl::StrAppend(&account, account.empty() ? "" : "\n", line);
+  return account;
+}
+
 template <class Range>
 auto to_vector(const Range& range) {
   return std::vector(range.begin(), range.end());
@@ -59,6 +78,8 @@ auto to_vector(const Range& range) {
 KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
     : key_fields_(to_vector(settings.key_fields())),
       account_fields_(to_vector(settings.account_fields())),
+      former_service_(settings.former().service()),
+      former_account_fields_(to_vector(settings.former().account_fields())),
       varying_fields_(to_vector(settings.varying_fields())),
       declining_(to_vector(settings.declining().always())),
       declining_with_retry_after_(to_vector(settings.declining().with_retry_after())) {
@@ -90,31 +111,17 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
   const std::string& name = *key_field(request);
   wire::Question::Keyed keyed;
   keyed.set_key(std::string(without_quotes(*request.find(name))));
-  keyed.set_account(account_of(request, sender));
+  keyed.set_account(account_of(request, sender, account_fields_));
+  if (!former_service_.empty()) {
+    keyed.set_former_service(former_service_);
+    keyed.set_former_account(account_of(request, sender, former_account_fields_));
+  }
   keyed.set_credential(digest_of_fields(request, name));
   keyed.set_method(request.method);
   keyed.set_host(host_of(request, sender));
   keyed.set_target(request.target);
   keyed.set_body_digest(std::move(body_digest));
   return keyed;
-}
-
-// Stored keys are hashes of this text, so its form must stay. Several fields are told apart by their names.
-std::string KeyPolicy::account_of(const Head& request, const Sender& sender) const {
-  std::string account = sender.certificate ? sender.certificate->subject : "";
-  std::vector<std::string> named;
-  for (const Field& field : request.fields) {
-    if (std::ranges::none_of(account_fields_, [&](const std::string& name) { return field.is(name); }))
-      continue;
-    if (account_fields_.size() == 1) {
-      absl::StrAppend(&account, account.empty() ? "" : "\n", field.value);
-    } else if (!field.value.empty()) {
-      named.push_back(absl::StrCat(absl::AsciiStrToLower(field.name), ": ", field.value));
-    }
-  }
-  std::ranges::sort(named);
-  for (const std::string& line : named) absl::StrAppend(&account, account.empty() ? "" : "\n", line);
-  return account;
 }
 
 // Only fields of one name have an order that means anything.

@@ -27,12 +27,13 @@ class KeyPolicy {
  private:
   /// The first of the key fields that the request has, or null if it does not concern the ledger.
   [[nodiscard]] const std::string* key_field(const Head& request) const;
-  [[nodiscard]] std::string account_of(const Head& request, const Sender& sender) const;
   [[nodiscard]] std::string digest_of_fields(const Head& request, std::string_view key_field) const;
   [[nodiscard]] bool may_vary(const Field& field) const;
 
   std::vector<std::string> key_fields_;
   std::vector<std::string> account_fields_;
+  std::string former_service_;
+  std::vector<std::string> former_account_fields_;
   std::vector<std::string> varying_fields_;
   std::vector<int> declining_;
   std::vector<int> declining_with_retry_after_;
