@@ -48,6 +48,18 @@ std::vector<const Gateway*> MeshConfig::gateways() const {
   return all;
 }
 
+std::vector<const Gateway*> MeshConfig::gateway_slots() const {
+  std::vector<const Gateway*> slots;
+  slots.reserve(recorded_slots.size());
+  for (const std::string& gateway : recorded_slots) slots.push_back(find_gateway(node_id(gateway)));
+  for (const Gateway* gateway : gateways()) {
+    if (std::ranges::count(slots, gateway) > 0) continue;
+    const auto free = std::ranges::find(slots, nullptr);
+    (free == slots.end() ? slots.emplace_back() : *free) = gateway;
+  }
+  return slots;
+}
+
 std::vector<const Member*> MeshConfig::members() const {
   std::vector<const Member*> all;
   all.reserve(sites.size());

@@ -123,6 +123,8 @@ struct MeshConfig {
   GatewaySettings gateway;
   LedgerSettings ledger;
   RulesSettings rules;
+  /// Not in the file: gateway_slots() as `seawall init` last recorded it.
+  std::vector<std::string> recorded_slots;
 
   /// Each returns null for a name or id that the mesh does not have.
   [[nodiscard]] const Member* find_member(NodeId id) const;
@@ -133,6 +135,9 @@ struct MeshConfig {
   /// In the order of the file.
   [[nodiscard]] std::vector<const Gateway*> gateways() const;
   [[nodiscard]] std::vector<const Member*> members() const;
+  /// The gateways by their number in SYN cookies, with null for a free one. Each keeps the slot that is
+  /// recorded for it, and the others take the lowest free ones.
+  [[nodiscard]] std::vector<const Gateway*> gateway_slots() const;
 };
 
 /// Throws InputError, naming `file_name` and the line.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/random.hpp"
+#include "filter/cookie.hpp"
 
 namespace seawall::identity {
 namespace {
@@ -33,6 +34,16 @@ std::string fingerprint_of(const Path& folder) {
       "{:08x}", stable_hash(read_file(folder / files::kMesh) + read_file(folder / files::kRevoked)) >> 32);
 }
 
+std::vector<std::string> read_slots(const Path& folder) {
+  const Path file = folder / files::kSlots;
+  if (!exists(file)) return {};
+  std::vector<std::string> names =
+      absl::StrSplit(read_file(file), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  if (names.size() > filter::kGatewaySlots)
+    throw InputError("{} has more than {} lines", file.string(), filter::kGatewaySlots);
+  return names;
+}
+
 Profile Profile::load(const Path& folder) {
   const Path description = folder / files::kMesh;
   if (std::error_code error; !exists(description, error)) {
@@ -43,6 +54,7 @@ Profile Profile::load(const Path& folder) {
   }
   Profile profile{.folder = absolute(folder)};
   profile.mesh = config::parse_mesh_config(read_file(description), absolute(description));
+  profile.mesh.recorded_slots = read_slots(folder);
   profile.fingerprint = fingerprint_of(folder);
   profile.revoked_serials =
       absl::StrSplit(read_file(folder / files::kRevoked), absl::ByAnyChar("\r\n"), absl::SkipEmpty());

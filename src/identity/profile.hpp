@@ -15,6 +15,8 @@ constexpr const char* kMesh = "mesh.toml";
 constexpr const char* kAuthority = "ca.pem";
 constexpr const char* kOwnStem = "node";
 constexpr const char* kRevoked = "revoked.txt";
+/// A line for each slot of a SYN cookie: the name of its gateway, or "-".
+constexpr const char* kSlots = "slots.txt";
 /// Nodes only. It marks handshakes as coming from inside the mesh, so that strangers get no answer.
 constexpr const char* kKnockKey = "knock.key";
 /// Gateways only. It hides the retry ledger's keys and answers.
@@ -23,6 +25,9 @@ constexpr const char* kLedgerKey = "ledger.key";
 
 /// The same for every profile of one `seawall init`, and another once the mesh or the revocations change.
 std::string fingerprint_of(const Path& folder);
+
+/// The content of files::kSlots, which a profile of the first release lacks.
+std::vector<std::string> read_slots(const Path& folder);
 
 struct Profile {
   Path folder;

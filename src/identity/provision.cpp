@@ -1,7 +1,9 @@
 #include "identity/provision.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 
+#include "config/key_scope.hpp"
 #include "identity/profile.hpp"
 
 namespace seawall::identity {
@@ -14,6 +16,13 @@ constexpr const char* kAuthorityFolder = ".authority";
 
 void make_private_folder(const Path& folder) {
   if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
+}
+
+std::vector<std::string> slot_names(const config::MeshConfig& mesh) {
+  std::vector<std::string> names;
+  for (const config::Gateway* gateway : mesh.gateway_slots())
+    names.push_back(gateway != nullptr ? gateway->name : "-");
+  return names;
 }
 
 /// The secrets that stay with the operator, and a record of every certificate in force.
@@ -59,6 +68,28 @@ class Authority {
     write_file(record(subject.name), read_file(profile / (std::string(files::kOwnStem) + ".pem")));
   }
 
+  /// The description as of the last run. The first release left it only in the profiles.
+  [[nodiscard]] std::optional<config::MeshConfig> earlier_mesh() const {
+    std::vector<Path> folders = {folder_};
+    for (const std::string& holder : holders()) folders.push_back(folder_.parent_path() / holder);
+    for (const Path& folder : folders) {
+      const Path file = folder / files::kMesh;
+      if (exists(file)) return config::parse_mesh_config(read_file(file), file);
+    }
+    return std::nullopt;
+  }
+
+  /// Checks the change from the earlier description, and gives each gateway the slot that it had.
+  void adopt(config::MeshConfig mesh, const std::string& text) {
+    if (auto earlier = earlier_mesh()) {
+      config::check_key_scopes(*earlier, mesh);
+      earlier->recorded_slots = read_slots(folder_);
+      mesh.recorded_slots = slot_names(*earlier);
+    }
+    write_file(folder_ / files::kSlots, absl::StrJoin(slot_names(mesh), "\n") + "\n");
+    write_file(folder_ / files::kMesh, text, 0600);
+  }
+
   void share(const char* file, const Path& profile, mode_t mode = 0644) const {
     write_file(profile / file, read_file(folder_ / file), mode);
   }
@@ -100,6 +131,7 @@ Provisioned provision(const Path& description, const Path& out, const std::set<s
 
   Provisioned result{.profile_count = holders.size(), .is_new_mesh = !exists(out / kAuthorityFolder)};
   Authority authority(out, mesh.name);
+  authority.adopt(mesh, text);
   for (const std::string& name : authority.holders()) {
     if (!holders.contains(name) && authority.revoke(name)) result.revoked.push_back(name);
   }
@@ -115,6 +147,7 @@ Provisioned provision(const Path& description, const Path& out, const std::set<s
     write_file(out / name / files::kMesh, text, 0600);
     authority.share(files::kAuthority, out / name);
     authority.share(files::kRevoked, out / name);
+    if (holder.role == Role::site) authority.share(files::kSlots, out / name);
     if (!is_user(holder.role)) authority.share(files::kKnockKey, out / name, 0600);
     if (holder.role == Role::gateway) authority.share(files::kLedgerKey, out / name, 0600);
   }

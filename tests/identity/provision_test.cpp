@@ -11,6 +11,7 @@ namespace seawall::identity {
 namespace {
 
 using testing::ElementsAre;
+using testing::EndsWith;
 using testing::IsEmpty;
 
 class ProvisionTest : public testing::Test {
@@ -56,6 +57,70 @@ TEST_F(ProvisionTest, RunningItAgainChangesNoSecret) {
   EXPECT_EQ(load("site-0").self.serial, before.self.serial);
   EXPECT_EQ(load("site-0").knock_key, before.knock_key);
 }
+
+TEST_F(ProvisionTest, AChangeThatWouldHideEarlierKeysIsRefusedWithItsRemedy) {
+  const std::string original = read_file(mesh.description());
+  const auto refusal_of = [&](const std::string& service, const std::string& settings) -> std::string {
+    const std::string fingerprint = load("gateway-0").fingerprint;
+    write_file(mesh.description(),
+               absl::StrReplaceAll(original + "[gateway.service.api]\n", {{"api", service}}) + settings);
+    try {
+      provision(mesh.description(), mesh.profiles());
+      return "";
+    } catch (const InputError& error) {
+      EXPECT_EQ(load("gateway-0").fingerprint, fingerprint);
+      return error.what();
+    }
+  };
+  EXPECT_THAT(refusal_of("api", "account_header = 'Shop'\n"), EndsWith("\nformer_account_header = []"));
+  EXPECT_EQ(refusal_of("api", "account_header = 'Shop'\nformer_account_header = []\n"), "");
+  EXPECT_EQ(refusal_of("api", "account_header = ['SHOP']\n"), "");
+  const std::string remedy = "\nformer_name = \"api\"\nformer_account_header = [\"shop\"]";
+  EXPECT_THAT(refusal_of("pay", ""), EndsWith(remedy));
+  EXPECT_EQ(refusal_of("pay", remedy), "");
+}
+
+class SlotsTest : public testing::TestWithParam<bool> {
+ protected:
+  /// Each change replaces text in the description, as an operator would.
+  std::vector<std::string> slots_after(const std::map<std::string, std::string>& changes) {
+    write_file(mesh.description(), absl::StrReplaceAll(read_file(mesh.description()), changes));
+    provision(mesh.description(), mesh.profiles());
+    return slots();
+  }
+  std::vector<std::string> slots() {
+    const Profile profile = Profile::load(mesh.profiles() / "site-0");
+    std::vector<std::string> names;
+    for (const config::Gateway* gateway : profile.mesh.gateway_slots())
+      names.push_back(gateway != nullptr ? gateway->name : "");
+    return names;
+  }
+  [[nodiscard]] std::string entry_of(const std::string& gateway) const {
+    const std::string text = read_file(mesh.description());
+    const size_t start = text.rfind("[[", text.find(gateway));
+    return text.substr(start, text.find("[[", start + 2) - start);
+  }
+
+  test::LoopbackMesh mesh{{.gateways_per_origin = 3}};
+};
+
+TEST_P(SlotsTest, AGatewayKeepsItsSlotWhateverBecomesOfTheOthers) {
+  if (GetParam()) {
+    for (const auto& folder : std::filesystem::directory_iterator(mesh.profiles()))
+      remove(folder.path() / files::kSlots);
+    remove(mesh.profiles() / ".authority" / files::kMesh);
+  }
+  EXPECT_THAT(slots(), ElementsAre("gateway-0", "gateway-1", "gateway-2"));
+  const std::string first = entry_of("gateway-0");
+  EXPECT_THAT(slots_after({{first, ""}}), ElementsAre("", "gateway-1", "gateway-2"));
+  const std::string second = entry_of("gateway-1");
+  const std::string third = entry_of("gateway-2");
+  EXPECT_THAT(slots_after({{second, third}, {third, second}}), ElementsAre("", "gateway-1", "gateway-2"));
+  EXPECT_THAT(slots_after({{second, second + absl::StrReplaceAll(first, {{"gateway-0", "gateway-3"}})}}),
+              ElementsAre("gateway-3", "gateway-1", "gateway-2"));
+}
+
+INSTANTIATE_TEST_SUITE_P(OfTheFirstRelease, SlotsTest, testing::Bool());
 
 TEST_F(ProvisionTest, ARetiredNameStaysRevokedWhenItIsUsedAgain) {
   const Identity retired = load("site-1").self;

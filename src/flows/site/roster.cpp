@@ -48,7 +48,12 @@ void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beaco
 void Roster::refresh(Instant now) {
   const size_t slots_before = slots_.size();
   slots_.clear();
-  for (const config::Gateway* gateway : config_.gateways()) {
+  for (const config::Gateway* gateway : config_.gateway_slots()) {
+    if (gateway == nullptr) {
+      edge_.set_keys(slots_.size(), {}, {});
+      slots_.emplace_back();
+      continue;
+    }
     Entry& entry = entries_[gateway->id];
     if (is_reachable(mesh_, gateway->id)) entry.accusers.clear();
     entry.declared_dead = quorum_accuses(entry, now);

@@ -58,7 +58,7 @@ class Roster {
   const Directory& directory_;
   Edge& edge_;
   std::map<NodeId, Entry> entries_;
-  std::vector<NodeId> slots_;  // the gateways in the order of the config, on which all sites agree
+  std::vector<NodeId> slots_;  // the gateways by their number in cookies, and zero for a free one
 };
 
 }  // namespace seawall::flows
