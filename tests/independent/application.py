@@ -1,15 +1,21 @@
-"""An application that logs every receipt, removes no duplicates, and names its own address when asked to."""
+"""An application that logs every receipt, removes no duplicates, and declines or names its own address when asked to."""
 import asyncio
 import gzip
 import os
+import random
 import sys
 import time
+from pathlib import Path
 
+import nginx
 from common import APPLICATIONS, Log, digest, fields_of, filler, planned
 
 ORIGIN = int(sys.argv[2])
 log = Log(sys.argv[1], f"application-{ORIGIN}")
 SLOW = [(start, end, delay) for start, end, origin, delay in planned(log.plan, "slow") if origin == ORIGIN]
+WALL_ZERO = time.time() - log.now()
+LOOK_ALIKES = b'{"ip":"81.2.69.160","agent":"Chrome/120.0.0.0","limit":"Rp 1.000.000.000","next":"http://10.9.8.7/"}'
+writers: set[asyncio.StreamWriter] = set()
 
 
 def leak(form: str, peer: str) -> tuple[int, str, bytes]:
@@ -19,6 +25,8 @@ def leak(form: str, peer: str) -> tuple[int, str, bytes]:
         "redirect": (302, f"Location: http://{own}:9090/next\r\n", b""),
         "header": (200, f"X-Backend: {own}\r\nVia: 1.1 {peer}\r\n", b"ok"),
         "cookie": (200, f"Set-Cookie: node=ip-{own.replace('.', '-')}; Domain={own}\r\n", b"ok"),
+        "next": (200, "Content-Type: application/json\r\n", f'{{"next":"http://{own}:9090/pay?page=2"}}'.encode()),
+        "packed": (201, "Content-Encoding: gzip\r\n", gzip.compress(filler(own, 40000) + b" " + page)),
         "page": (500, "Content-Type: text/html\r\n", page),
         "json": (400, "Content-Type: application/json\r\n", b'{"error":"' + page + b'"}'),
         "gzip": (502, "Content-Encoding: gzip\r\n", gzip.compress(page)),
@@ -28,18 +36,24 @@ def leak(form: str, peer: str) -> tuple[int, str, bytes]:
 
 
 async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    writers.add(writer)
     try:
         while True:
             fields = fields_of(await reader.readuntil(b"\r\n\r\n"))
-            log("arrival", origin=ORIGIN)
+            log("arrival", origin=ORIGIN, t=float(fields["x-read-at"]) - WALL_ZERO if "x-read-at" in fields else log.now())
             body = await reader.readexactly(int(fields.get("content-length", 0)))
-            peer = writer.get_extra_info("peername")[0]
+            peer = fields.get("x-peer") or writer.get_extra_info("peername")[0]
             nonce = os.urandom(8).hex()
             status, extra, answer = 200, "", filler(nonce, int(fields["x-size"]))
-            if "x-leak" in fields:
+            declined = "x-decline" in fields and random.random() < 0.6
+            if declined:
+                status, extra = int(fields["x-decline"]), "Retry-After: 1\r\nX-Declined: yes\r\n"
+            elif "x-look-alike" in fields:
+                status, answer = int(fields["x-look-alike"]), LOOK_ALIKES
+            elif "x-leak" in fields:
                 status, extra, answer = leak(fields["x-leak"], peer)
-            log("receipt", origin=ORIGIN, id=fields["x-id"], attempt=fields["x-attempt"], body=digest(body),
-                nonce=nonce, answer=digest(answer), peer=peer)
+            log("declined" if declined else "receipt", origin=ORIGIN, id=fields["x-id"], attempt=fields["x-attempt"],
+                body=digest(body), nonce=nonce, answer=digest(answer), peer=peer)
             delays = [delay for start, end, delay in SLOW if start <= log.now() < end]
             await asyncio.sleep(max([float(fields["x-delay"]), *delays]))
             writer.write(f"HTTP/1.1 {status} X\r\nX-Nonce: {nonce}\r\n{extra}"
@@ -47,14 +61,23 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             await writer.drain()
     except (OSError, asyncio.IncompleteReadError):
         writer.close()
+    finally:
+        writers.discard(writer)
 
 
 async def main() -> None:
-    await asyncio.start_server(serve, APPLICATIONS[ORIGIN], 9090, backlog=1024)
+    port = nginx.start(log, Path(sys.argv[1]), ORIGIN) or 9090
     for start, end, origin in planned(log.plan, "freeze"):
         if origin == ORIGIN and start > log.now():
             asyncio.get_running_loop().call_later(start - log.now(), time.sleep, end - start)
-    await asyncio.sleep(log.plan["end"] + 100 - log.now())
+    deaths = [(start, end) for start, end, origin in planned(log.plan, "dead") if origin == ORIGIN and start > log.now()]
+    for start, end in [*deaths, (log.plan["end"] + 100, 0)]:
+        server = await asyncio.start_server(serve, APPLICATIONS[ORIGIN], port, backlog=1024)
+        await asyncio.sleep(start - log.now())
+        server.close()
+        for writer in writers:
+            writer.transport.abort()
+        await asyncio.sleep(end - log.now())
 
 
 os.nice(-10)  # On a busy machine, the record's times should still be true.

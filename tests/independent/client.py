@@ -19,7 +19,9 @@ from tap import Tap
 
 NETWORK = int(sys.argv[2])
 ADDRESS = f"240.{NETWORK}.255.255"
-LEAKS = ["redirect", "header", "cookie", "page", "json", "gzip", "wide", "long"]
+LEAKS = ["redirect", "header", "cookie", "page", "json", "gzip", "wide", "long", "next", "packed"]
+DECLINING = [307, 401, 429, 503]
+CREDENTIALS = ["Authorization", "Signature", "Cookie", "X-Tenant"]
 BROKEN = (OSError, asyncio.IncompleteReadError, asyncio.TimeoutError)
 GARBLED = (ValueError, IndexError, EOFError, zlib.error, gzip.BadGzipFile, asyncio.LimitOverrunError)
 log = Log(sys.argv[1], f"client-{NETWORK}")
@@ -45,10 +47,12 @@ async def until(moment: float) -> None:
 
 def new_request(**changes: Any) -> Record:
     large = dice.random() < 0.01
-    return {"id": f"r{NETWORK}-{next(serial)}", "keyed": dice.random() < 0.85, "delay": 0.002,
+    name = changes.get("id", f"r{NETWORK}-{next(serial)}")
+    odd = dice.choices([{}, {"X-Decline": dice.choice(DECLINING)}, {"X-Look-Alike": dice.choice([200, 402])}], [92, 5, 3])[0]
+    return {"id": name, "key": name, "keyed": dice.random() < 0.85, "delay": 0.002, "fields": odd, "stranger": False,
             "up": 300000 if large else dice.choice([200, 600, 4000]),
             "down": 200000 if dice.random() < 0.01 else dice.choice([100, 600, 16000]),
-            "leak": dice.choice(LEAKS) if dice.random() < 0.05 else None, **changes}
+            "leak": dice.choice(LEAKS) if dice.random() < 0.05 and not odd else None, **changes}
 
 
 class Connection:
@@ -93,14 +97,15 @@ class Connection:
         connections.discard(self)
 
     def send(self, request: Record) -> str:
-        attempt, body = f"a{NETWORK}-{next(serial)}", filler(request["id"], request["up"])
+        attempt, body = f"a{NETWORK}-{next(serial)}", filler(request["key"], request["up"])
         head = (f"POST /pay HTTP/1.1\r\nHost: {SERVICE}\r\nX-Id: {request['id']}\r\nX-Attempt: {attempt}\r\n"
                 f"X-Size: {request['down']}\r\nX-Delay: {request['delay']}\r\nAccept-Encoding: gzip\r\n"
                 f"Content-Length: {len(body)}\r\n")
-        head += f"Idempotency-Key: {request['id']}\r\n" if request["keyed"] else ""
+        head += f"Idempotency-Key: {request['key']}\r\n" if request["keyed"] else ""
+        head += "".join(f"{name}: {value}\r\n" for name, value in request["fields"].items())
         head += f"X-Leak: {request['leak']}\r\n" if request["leak"] else ""
         log("send", conn=self.name, attempt=attempt, id=request["id"], body=digest(body), leak=request["leak"],
-            keyed=request["keyed"])
+            keyed=request["keyed"], stranger=request["stranger"], size=len(body))
         self.writer.write(head.encode() + b"\r\n" + body)
         return attempt
 
@@ -123,16 +128,19 @@ class Connection:
         else:
             while size := int(await self.reader.readuntil(b"\r\n"), 16):
                 body += (await self.reader.readexactly(size + 2))[:-2]
-            await self.reader.readuntil(b"\r\n")
+            while (trailer := await self.reader.readuntil(b"\r\n")) != b"\r\n":
+                head += trailer
+            fields = fields_of(head)
         plain = gzip.decompress(body) if fields.get("content-encoding") == "gzip" else body
         text = (head + plain).replace(b"\0", b"").decode("latin-1")
         log("answer", conn=self.name, attempt=attempt, id=request["id"], status=int(head.split()[1]),
             nonce=fields.get("x-nonce"), answer=digest(body), own=fields.get("seawall-status"),
-            replaced="seawall-replaced" in fields, replayed="idempotent-replayed" in fields,
+            replaced="seawall-replaced" in fields, replayed="idempotent-replayed" in fields, declined="x-declined" in fields,
             retry_after=fields.get("retry-after"), addresses=re.findall(r"\b10(?:[.-]\d{1,3}){3}", text))
         if fields.get("connection") == "close":
             self.close("asked")
-        return fields.get("seawall-status") in (None, "key_answer_withheld", "key_in_use", "key_mismatch")
+        final = (None, "key_answer_withheld", "key_in_use", "key_mismatch")
+        return fields.get("seawall-status") in final and "x-declined" not in fields
 
     async def exchange(self, requests: list[Record], timeout: float = 80) -> list[Record]:
         """Pipelines the requests, and returns those without a final answer."""
@@ -188,7 +196,8 @@ async def rush(start: float, end: float, rate: float, *networks: float) -> None:
 
 async def shared(second: int) -> None:
     """Several networks race with one key, some giving up early; others repeat it later, one with another body."""
-    request = new_request(id=f"shared-{PORT}-{second}", keyed=True, delay=second % 3 * 0.1, up=500, down=900, leak=None)
+    request = new_request(id=f"shared-{PORT}-{second}", keyed=True, delay=second % 3 * 0.1, up=500, down=900, leak=None,
+                          fields={})
     turn = (second + log.plan["networks"].index(NETWORK)) % 10
     moment = second / 2 + [0, 0, 0, 8, 25, 60, 12, END, END, END][turn]
     request["up"] += 2 * (turn == 6)
@@ -196,6 +205,19 @@ async def shared(second: int) -> None:
         await until(moment)
         if not await once(request, "impatient" if turn == 0 else "shared", dice.uniform(0.01, 0.3) if turn == 0 else 80):
             await retry(request)
+
+
+async def borrow(moment: float) -> None:
+    """Once a request has its answer, a stranger repeats it with other credentials, and another account uses its key."""
+    await until(moment)
+    credential = dice.choice(CREDENTIALS)
+    first = new_request(keyed=True, leak=None, up=200, fields={credential: "first", "X-Account": "a"})
+    if await once(first, "lender"):
+        await asyncio.sleep(dice.uniform(0, min(30, max(0, END - log.now()))))
+        await once({**first, "stranger": True, "fields": {credential: "second", "X-Account": "a"}}, "stranger")
+        if PORT == TLS_PORT:  # Only that service tells accounts apart.
+            await once({**first, "id": first["id"] + "-b", "fields": {credential: "first", "X-Account": "b"}}, "lender")
+        await once(first, "lender")
 
 
 async def doomed(step: int) -> None:
@@ -236,6 +258,8 @@ async def main() -> None:
             spawn(steady("burst", (0.9, 1.3), start + dice.uniform(0, 3), end))
     for second in range(int(END * 2)):
         spawn(shared(second))
+    for moment in range(0, int(END), 10):
+        spawn(borrow(moment + dice.uniform(0, 10)))
     for step in range(10 + NETWORK % 10, int(END * STEPS_PER_S) - 20, 10):
         spawn(doomed(step))
     while len(tasks) > 1 and log.now() < END + 85:  # The probes never end.

@@ -17,7 +17,7 @@ STEPS_PER_S = 2
 PROBED, DOOMED, WINDOW, CONTROL = 20000, 10000, 100, 19000
 
 # The lines of a schedule that this check's clients and applications play, and the lab knows nothing of.
-OWN_LINES = ("burst", "rush", "slow", "freeze")
+OWN_LINES = ("burst", "rush", "slow", "freeze", "dead", "nginx", "freeze_workers")
 TIMEOUTS = ("TimeoutError", "over")  # The client gave up on a request, or the run ended while it waited.
 
 Record = dict[str, Any]

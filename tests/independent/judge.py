@@ -12,9 +12,11 @@ from world import FOREVER, LINGERING_S, History, Outage, World, group, load
 
 UNJUDGED = ("doomed", "impatient")  # Connections that a rule stops, or that give up early on purpose.
 CUTS = ("ConnectionResetError", "BrokenPipeError", "IncompleteReadError")
-CASES = ("1 acknowledged requests", "1 replayed answers", "1 pipelined pairs", "2 SYNs owed a drop, on a clean path",
+CASES = ("1 acknowledged requests", "1 replayed answers", "1 pipelined pairs", "1 declined attempts",
+         "1 repeats by a stranger", "1 requests run away from home", "2 SYNs owed a drop, on a clean path",
          "3 refusals", "3 spans of 5 s with excess demand", "4 answers that named an address", "5 cases", "5 cut answers")
 SHARE = CAP / 2  # Of one gateway.
+LONGEST_ROUND_TRIP_S = 0.5  # From a client through a site to an origin, by the lab's delays.
 LOSSY = " on a lossy path"
 
 
@@ -33,27 +35,37 @@ class Judge:
         self.violations: dict[str, list] = defaultdict(list)
         self.sends = {s["attempt"]: s for s in history["send"]}
         self.answers = {a["attempt"]: a for a in history["answer"]}
-        self.received = {r["attempt"]: r for r in history["receipt"]}
+        self.received = {r["attempt"]: r for r in history["receipt"] + history["declined"]}
         self.closes = {c["conn"]: c for c in history["close"]}
         self.sent_on = group(history["send"], "conn")
         self.world = World(history)
         self.opened = {o["conn"]: o for o in history["open"]}
-        self.gateway_of = {self.sends[r["attempt"]]["conn"]: GATEWAYS.index(r["peer"])
-                           for r in history["receipt"] if r["attempt"] in self.sends}
+        self.gateway_of = self.homes()
         self.refusals = self.list_refusals()
         # Demand is what was served or refused, at the time of its sending.
         self.asked = sorted([self.sends[a]["t"] for a in self.received if a in self.sends] + [r["began"] for r in self.refusals])
-        for check in (self.whole, self.once, self.keys, self.order, self.rules, self.open_rules, self.rule_log,
-                      self.silence, self.darkness, self.cap, self.admission, self.needless_refusals, self.cap_use, self.hidden,
-                      self.survival, self.endings, self.prefixes):
+        for check in (self.whole, self.once, self.declines, self.keys, self.order, self.rules, self.open_rules, self.rule_log,
+                      self.silence, self.darkness, self.cap, self.admission, self.needless_refusals, self.late_refusals,
+                      self.cap_use, self.hidden, self.survival, self.endings, self.prefixes):
             check()
 
     def expect(self, holds: Any, violation: str, *evidence: Any) -> None:
         if not holds:
             self.violations[violation].append(evidence)
 
+    def homes(self) -> dict[str, int]:
+        """Each connection's gateway, by its packets there. Its requests may have run through any other."""
+        sightings = group(self.h["home"], "client")
+        homes = {}
+        for conn, opened in self.opened.items():
+            seen = [s["gateway"] for s in sightings[f"{opened['network']}:{opened['port']}"]
+                    if opened["began"] < s["t"] < self.closes[conn]["t"]]
+            if seen:
+                homes[conn] = seen[0]
+        return homes
+
     def gateway_faults(self, conn: str, start: float, end: float) -> list[Outage]:
-        """The faults of that connection's gateway, or of any if no request of it has shown which that is."""
+        """The faults of that connection's gateway, or of any if no gateway was seen to have it."""
         return self.world.faults(f"gateway:{self.gateway_of.get(conn, '')}", start, end, LINGERING_S)
 
     def last_served(self, conn: str) -> float:
@@ -62,6 +74,17 @@ class Judge:
 
     def lost_gateway(self, conn: str, start: float, end: float) -> bool:
         return any(o.fatal() for o in self.gateway_faults(conn, start, end))
+
+    def lost_host(self, close: Record) -> bool:
+        """Whether an answer was cut while it came from an application that died, or through another origin that failed."""
+        receipts = [self.received[cut["attempt"]] for cut in self.h["cut"]
+                    if cut["attempt"] in self.received and self.sends[cut["attempt"]]["conn"] == close["conn"]]
+        return any(o.action == "dead" or self.away(r) for r in receipts
+                   for o in self.world.faults(f"gateway:{GATEWAYS.index(r['peer'])}", r["t"], close["t"], 0))
+
+    def away(self, receipt: Record) -> bool:
+        home = self.gateway_of.get(self.sends.get(receipt["attempt"], {}).get("conn"))
+        return home is not None and home // 2 != receipt["origin"]
 
     def drained(self, close: Record) -> bool:
         """A draining gateway closes idle connections. A request that crosses that close must reach no application."""
@@ -76,7 +99,7 @@ class Judge:
     def list_refusals(self) -> list[Record]:
         """Every 503, and every reset that acknowledged nothing, whether or not the client thought itself connected."""
         refusals = [{**a, "network": self.opened[a["conn"]]["network"], "began": self.sends[a["attempt"]]["t"]}
-                    for a in self.h["answer"] if a["status"] == 503]
+                    for a in self.h["answer"] if a["status"] == 503 and not a["declined"]]
         closes = [{**self.opened[conn], **close} for conn, close in self.closes.items() if close["why"] != "done"]
         ends = self.h["unopened"] + [c for c in closes if not (c["role"] == "impatient" and c["why"] in TIMEOUTS)]
         return refusals + [e for e in ends if e["reset_at"] and not e["bytes_acknowledged"] and e["role"] != "doomed"]
@@ -105,18 +128,31 @@ class Judge:
         for same in receipts.values():
             self.expect(len(same) == 1, "1 duplicate", *same)
             self.expect(self.sends.get(same[0]["attempt"], {}).get("body") == same[0]["body"], "1 changed", same[0])
-        acknowledged = [a for a in self.h["answer"] if not a["own"]]
+        acknowledged = [a for a in self.h["answer"] if not a["own"] and not a["declined"]]
         for answer in acknowledged:
             same = receipts.get(answer["id"])
             self.expect(same, "1 lost", answer)
-            if same and not answer["replaced"]:
+            self.expect(not self.sends[answer["attempt"]]["stranger"] or self.received.get(answer["attempt"]),
+                        "1 answer to a stranger", answer)
+            self.expect(not answer["replaced"] or self.sends[answer["attempt"]]["leak"], "4 innocent answer changed", answer)
+            if same:
                 intact = self.sends[answer["attempt"]]["leak"] or answer["answer"] == same[0]["answer"]
                 intact = intact and self.sends[answer["attempt"]]["body"] == same[0]["body"]
                 self.expect(intact and answer["nonce"] == same[0]["nonce"], "1 wrong answer", answer, same[0])
         self.counts["1 acknowledged requests"] = len({a["id"] for a in acknowledged})
         self.counts["1 keys sent more than once"] = sum(len(s) > 1 for s in group(self.h["send"], "id").values())
+        self.counts["1 repeats by a stranger"] = sum(self.sends[a]["stranger"] for a in self.answers)
+        self.counts["1 requests run away from home"] = sum(map(self.away, self.received.values()))
         self.counts["1 replayed answers"] = sum(a["replayed"] for a in acknowledged)
         self.counts.update(f"1 own answer {a['own']}" for a in self.h["answer"] if a["own"])
+
+    def declines(self) -> None:
+        """An answer that declines was made for that very attempt."""
+        self.counts["1 declined attempts"] = len(self.h["declined"])
+        for answer in self.h["answer"]:
+            if answer["declined"]:
+                made = self.received.get(answer["attempt"], {})
+                self.expect(made.get("nonce") == answer["nonce"], "1 declined answer stored", answer)
 
     def keys(self) -> None:
         """Only a fault may leave an outcome unknown, and only another body may be a mismatch."""
@@ -129,7 +165,11 @@ class Judge:
             if answer["own"] in ("key_running", "key_outcome_lost", "key_answer_withheld", "key_in_use", "key_mismatch"):
                 others = [self.answers.get(s["attempt"], {}) for s in earlier if s["attempt"] != answer["attempt"]]
                 sent = self.sends[answer["attempt"]]["t"]
-                self.expect(not all(a.get("status") == 503 and a["t"] < sent for a in others), "3 key used up", answer)
+                self.expect(not all((a.get("status") == 503 or a.get("declined")) and a["t"] < sent for a in others),
+                            "3 key used up", answer)
+            if answer["own"] in ("key_answer_withheld", "key_in_use"):
+                self.expect(any(s["stranger"] for s in earlier if s["attempt"] == answer["attempt"] or s["attempt"] in self.received),
+                            "1 answer withheld from its owner", answer)
             if answer["own"] and answer["status"] not in (409, 422, 502, 503, 504):
                 path = self.path(self.opened[answer["conn"]]["network"], self.sends[answer["attempt"]]["t"], answer["t"])
                 self.expect(False, "3 clean request rejected" + path, answer)
@@ -239,7 +279,7 @@ class Judge:
             self.counts[f"3 busiest second at origin {origin}"] = most
             self.expect(most <= CAP, "3 over the cap", origin, most, moment)
         for answer in self.h["answer"]:
-            if answer["status"] == 503:
+            if answer["status"] == 503 and not answer["declined"]:
                 self.counts["3 refused requests"] += 1
                 self.expect(answer["retry_after"], "3 no Retry-After", answer)
                 self.expect(answer["attempt"] not in self.received, "3 refused but received", answer)
@@ -295,16 +335,29 @@ class Judge:
                 excused = self.world.cut_off(refusal["network"], began, end) or (
                     refusal.get("stage") != "tcp" and self.lost_gateway(conn, began, end))
             self.counts["3 refusals"] += 1
-            self.expect(excused or len(self.world.origins_in_order(began, end)) < 2 or not had_room,
+            self.expect(excused or not self.world.ledger_majority(began, end) or not had_room,
                         "3 needless refusal" + manner, refusal, f"{busiest} asked of {len(live)} gateways")
         for start in range(int(self.world.end)):
             live = len(self.world.gateways_in_order(start, start + 1)) * SHARE
             self.counts["3 seconds at 80 to 90% of the live caps"] += (
                 count(self.asked, start, start + 1) >= 0.8 * live and self.busiest(start - 3, start + 1) < 0.9 * live)
 
+    def late_refusals(self) -> None:
+        """An excess request waits at most 2 s, from when it is whole and first in its connection."""
+        for refusal in self.refusals:
+            if refusal.get("own") in ("over_cap", "no_application", "gateway_busy", "slow_down"):
+                conn, end = refusal["conn"], refusal["t"]
+                ahead = [self.answers[s["attempt"]]["t"] for s in self.sent_on[conn]
+                         if s["t"] < refusal["began"] and s["attempt"] in self.answers]
+                began = max([refusal["began"], *ahead])
+                troubled = any(o.action not in ("freeze", "dead") for o in self.gateway_faults(conn, began, end))
+                if (self.sends[refusal["attempt"]]["size"] < 10000 and not troubled
+                        and self.world.delivery(refusal["network"], began - 1, end) == 1):
+                    self.expect(end - began < 2 + LONGEST_ROUND_TRIP_S, "3 late refusal", refusal, round(end - began, 2))
+
     def cap_use(self) -> None:
-        """In 5 s of demand over their shares, the gateways that are in order and answer promptly use 95% of them."""
-        slow = [line[:3] for line in planned(self.h["plan"][0], "slow") if line[3] >= 0.05]
+        """In 5 s of demand over their shares, the gateways that are in order and answer within 2 s use 95% of them."""
+        slow = [line[:3] for line in planned(self.h["plan"][0], "slow") if line[3] > 2]
         served = {origin: [a["t"] for a in arrivals] for origin, arrivals in group(self.h["arrival"], "origin").items()}
 
         def use(gateways: list[int], start: int) -> float:
@@ -424,7 +477,7 @@ class Judge:
                 self.expect(self.unreachable(network, close), "5 hang" + self.manner(network, close), *evidence)
             elif why in CUTS:
                 since = self.last_served(conn)
-                faults = self.lost_gateway(conn, since, close["t"]) or self.drained(close)
+                faults = self.lost_gateway(conn, since, close["t"]) or self.drained(close) or self.lost_host(close)
                 self.expect(faults or not close["bytes_acknowledged"],
                             f"5 broken{self.path(network, since, close['t'])}, though its gateway was well", *evidence)
                 self.expect(not self.ignored(network, close), "5 late reset", *evidence)
@@ -432,11 +485,12 @@ class Judge:
     def prefixes(self) -> None:
         """What was read of a cut answer is the beginning of the answer that was made."""
         nonces = {r["id"]: r["nonce"] for r in self.h["receipt"]}
+        declines = {r["attempt"]: r["nonce"] for r in self.h["declined"]}
         for cut in self.h["cut"]:
             send = self.sends[cut["attempt"]]
             if cut["nonce"] and not send["leak"]:
                 self.counts["5 cut answers"] += 1
-                made = filler(nonces.get(send["id"], ""), cut["length"] + 1)[:cut["length"]]
+                made = filler(declines.get(cut["attempt"]) or nonces.get(send["id"], ""), cut["length"] + 1)[:cut["length"]]
                 self.expect(cut["answer"] == digest(made), "5 damaged answer", cut)
 
 

@@ -63,6 +63,7 @@ def settings() -> str:
     tls = "certificate = '/run/lab/mesh/service.pem'\nkey = '/run/lab/mesh/service.key'\n"
     text = "".join(f"[[service]]\nname = '{name}'\naddress = '{SERVICE}'\nport = {port}\n{keys}"
                    for name, port, keys in (("payments", 443, tls), ("secure", TLS_PORT, tls), ("plain", PLAIN_PORT, "")))
+    text += "[gateway.service.secure]\naccount_header = 'X-Account'\n"
     for i, address in enumerate(APPLICATIONS):
         text += (f"[[origin]]\nname = 'origin-{i}'\ncap_rps = {CAP}\nlocation = {PLACES[i]}\n"
                  f"applications = {{ payments = ['{address}:8080'], secure = ['{address}:9090'], "
@@ -90,16 +91,17 @@ def program(place: list[str], name: str, *words: str) -> None:
         print(name, *words, result.stderr[-600:], file=sys.stderr)
 
 
-def application(origin: int) -> None:
+def keep_running(kind: str, index: int, name: str) -> None:
     while not over.wait(0.5):
-        program(["--node", f"application-{origin}"], "application.py", str(origin))
+        program(["--node", f"{kind}-{index}"], name, str(index))
 
 
-def watch_routes() -> None:
-    """One question at a time, because the lab plays no event while it is answering."""
+def watch_routes(rows: list[list[str]]) -> None:
+    """One question at a time, because the lab plays no event while it is answering. Few, if nothing can move a route."""
+    moving = any(re.search("attack|shift|site:|controller:|origin:all", " ".join(row)) for row in rows)
     log = Log(str(OUT), "routes")
     for network in itertools.cycle(NETWORKS):
-        time.sleep(0.15)
+        time.sleep(0.15 if moving else 1)
         shown = lab("show", "--network", str(network), "--json")
         if shown.returncode == 0:
             log("route", network=network, site=json.loads(shown.stdout)["network"]["site"])
@@ -151,7 +153,10 @@ def play(rows: list[list[str]], world: subprocess.Popen) -> None:
     log("hosts", targets=list(names))
     for origin in range(len(APPLICATIONS)):
         if f"gateway:{2 * origin}" in names:
-            background(application, origin)
+            background(keep_running, "application", origin, "application.py")
+    for gateway in range(len(GATEWAYS)):
+        if f"gateway:{gateway}" in names:
+            background(keep_running, "gateway", gateway, "homes.py")
     for moment, action, *words in rows:
         here = options.machine == 0 if action == "ctl" else action in CHORES and words[0] in names
         if here and float(moment) > log.now():
@@ -162,7 +167,7 @@ def play(rows: list[list[str]], world: subprocess.Popen) -> None:
         return
     time.sleep(max(0, -3 - log.now()))
     background(program, ["--node", "console-0"], "writer.py")
-    background(watch_routes)
+    background(watch_routes, rows)
     for client in [background(program, ["--network", str(n)], "client.py", str(n)) for n in NETWORKS]:
         client.join()
     (OUT / "status.txt").write_text(lab("ctl", "--", "status").stdout)

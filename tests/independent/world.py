@@ -63,7 +63,7 @@ class Outage:
         """Whether a gateway's connections may be reset for it: the gateway ended, or nobody heard it for about 3 s."""
         if self.action in ("pause", "partition", "machine"):
             return not self.peers and self.end - self.start > 3
-        return self.action not in ("fill", "freeze", "drain", "exit", "degrade")
+        return self.action not in ("fill", "freeze", "dead", "drain", "exit", "degrade")
 
     def disabling(self) -> bool:
         """Whether a gateway is out of order. It is not while it drains, loses some packets, or misses no gateway and few sites."""
@@ -124,8 +124,10 @@ class World:
         return outages
 
     def freezes(self) -> list[Outage]:
-        """An origin whose application reads nothing has no cap to offer."""
-        return [Outage(node, "freeze", start, end) for start, end, origin in planned(self.h["plan"][0], "freeze")
+        """An origin whose application is gone, or reads nothing, has no cap to offer."""
+        lines = {"freeze": "freeze", "freeze_workers": "freeze", "dead": "dead"}
+        return [Outage(node, action, start, end) for line, action in lines.items()
+                for start, end, origin, *_ in planned(self.h["plan"][0], line)
                 for node in nodes_of({"kind": "origin", "index": int(origin)})]
 
     def silent_machines(self) -> list[tuple[set[int], float, float]]:
@@ -171,6 +173,18 @@ class World:
     def origins_in_order(self, start: float, end: float) -> set[int]:
         gateways = self.gateways_in_order(start, end)
         return {g // 2 for g in gateways if g ^ 1 in gateways}
+
+    def ledger_majority(self, start: float, end: float) -> bool:
+        """Most origins vote. A gateway stands in for its sibling, if the controllers are there and that one failed by itself."""
+        faults = [o for o in self.unsettled if o.start <= end and start <= o.end and o.action not in ("freeze", "dead")]
+        away = {int(o.node[8:]) for o in faults}
+        if len({g // 2 for g in away}) < 2:
+            return True
+        apart = all(abs(a.start - b.start) > SETTLING_S for a in faults for b in faults
+                    if int(a.node[8:]) // 2 != int(b.node[8:]) // 2)
+        ended = all(o.action in (*RESTARTS, "remove") for o in faults)
+        whole = {g // 2 for g in away if g ^ 1 in away}
+        return apart and ended and len(whole) < 2 and self.controller_quorum(min(o.start for o in faults), end)
 
     def sites(self, network: int, start: float, end: float) -> set[int]:
         """The sites of the samples in that time, and of the one on either side."""
