@@ -15,6 +15,8 @@ class GatewayEnd::Parts {
                    logic.connections().publish();
                  }),
         ticker_(loop, GatewayLogic::kTickPeriod, [this](Instant now) { logic.tick(now); }),
+        connections_ticker_(loop, ConnectionTable::kTickPeriod,
+                            [this](Instant now) { logic.connections().tick(now, idle_share(now)); }),
         kernel_(loop, logic.connections().kernel_fd(), [this] { logic.connections().pump(Clock::now()); }) {
     mesh.on_session([this](const mesh::Peer& peer) { logic.handle_session(peer, Clock::now()); });
     for (const auto topic : {mesh::Topic::tunnel, mesh::Topic::directory, mesh::Topic::gateways}) {
@@ -35,9 +37,21 @@ class GatewayEnd::Parts {
     return handlers;
   }
 
+  /// Of this thread, since the last call.
+  double idle_share(Instant now) {
+    timespec used{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+    const Duration total = std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+    const Duration busy = total - std::exchange(cpu_time_, total);
+    return 1 - std::min(to_seconds(busy) / to_seconds(now - std::exchange(last_measured_, now)), 1.0);
+  }
+
+  Duration cpu_time_{};
+  Instant last_measured_;
   Instant last_published_;
   Timer publish_;
   Ticker ticker_;
+  Ticker connections_ticker_;
   ReadWatch kernel_;
 };
 

@@ -7,7 +7,7 @@
 namespace seawall::flows {
 
 inline Bytes segment_to_client(const packet::Flow& flow, std::uint8_t flags, std::uint32_t sequence,
-                               std::uint32_t acknowledgement) {
+                               std::uint32_t acknowledgement, ByteView payload = {}) {
   constexpr std::uint16_t kSomeWindow = 512;
   return packet::build_tcp({.ip = {.source = flow.service, .destination = flow.client},
                             .source_port = flow.service_port,
@@ -15,7 +15,8 @@ inline Bytes segment_to_client(const packet::Flow& flow, std::uint8_t flags, std
                             .sequence = sequence,
                             .acknowledgement = acknowledgement,
                             .flags = flags,
-                            .window = kSomeWindow});
+                            .window = kSomeWindow,
+                            .payload = payload});
 }
 
 /// A client accepts a reset only at the exact number that it last acknowledged (RFC 5961). This one
@@ -30,6 +31,13 @@ inline Bytes reset_to_client(const packet::Flow& flow, std::uint32_t clients_ack
 inline Bytes probe_to_client(const packet::Flow& flow, std::uint32_t old_sequence,
                              std::uint32_t acknowledgement) {
   return segment_to_client(flow, packet::kAck, old_sequence, acknowledgement);
+}
+
+/// Linux answers two bare probes a second, and every one that repeats a byte (RFC 1122, 4.2.3.6).
+inline Bytes probe_with_a_byte(const packet::Flow& flow, std::uint32_t old_sequence,
+                               std::uint32_t acknowledgement) {
+  constexpr std::array<std::uint8_t, 1> kByte{};
+  return segment_to_client(flow, packet::kAck, old_sequence, acknowledgement, kByte);
 }
 
 inline Bytes segment_from_client(const packet::Flow& flow, std::uint8_t flags, std::uint32_t sequence) {

@@ -170,8 +170,7 @@ TEST(Tracker, TellsANewCookieThatLiesCloseToItsOwnFromALateSegment) {
   const Bytes answer(3000);
   tracker.note_outbound(
       {.sequence = kCookie + 1, .acknowledgement = 7401, .flags = packet::kAck, .payload = answer}, {});
-  tracker.note_inbound({.sequence = 7401, .acknowledgement = kCookie + 3001, .flags = packet::kAck},
-                       Instant());
+  tracker.note_inbound({.sequence = 7401, .acknowledgement = kCookie + 3001, .flags = packet::kAck});
 
   EXPECT_TRUE(tracker.surely_fits({.sequence = 7001, .acknowledgement = kCookie + 1, .flags = packet::kAck}));
   EXPECT_TRUE(

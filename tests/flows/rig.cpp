@@ -185,8 +185,10 @@ void Rig::advance(Duration span) {
     const bool slow_tick = ++ticks_ % (GatewayLogic::kTickPeriod / SiteLogic::kTickPeriod) == 0;
     for (size_t i = 0; i < kCount; ++i) {
       if (sites[i]) sites[i]->logic.tick(now);
-      if (slow_tick && gateways[i] && !paused_.contains(gateways[i]->mesh.self()))
-        gateways[i]->logic.tick(now);
+      if (gateways[i] && !paused_.contains(gateways[i]->mesh.self())) {
+        gateways[i]->logic.connections().tick(now);
+        if (slow_tick) gateways[i]->logic.tick(now);
+      }
       if (slow_tick && i < controllers.size()) controllers[i]->witness.tick();
     }
   }

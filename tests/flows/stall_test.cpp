@@ -107,7 +107,7 @@ TEST_F(Stalls, EndForAnAnswerOnKernelsThatCannotCapTheirBackoff) {
   ::setsockopt(made.server.socket.get(), IPPROTO_TCP, kRtoMaxMs, &usual_ms, sizeof usual_ms);
   delivers = [left = kLosses](ByteView ip) mutable {
     const auto segment = packet::parse_tcp(ip);
-    return !segment || segment->payload.empty() || left-- <= 0;
+    return !segment || segment->payload.size() <= 1 || left-- <= 0;  // a probe has one byte
   };
   say(made.server.socket, "answer");
   EXPECT_TRUE(comes_out_of([&] { return made.client.get(); }));
@@ -139,7 +139,7 @@ TEST_F(Stalls, LeaveNoDoubledTimerBehindASegmentThatWasMissed) {
   };
   say(made.client, "pay");
   gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
-  advance(6s);
+  advance(3s);
   ASSERT_GT(counts().nudges, 0);
   ASSERT_TRUE(eventually([&] { return info_of(made.client).tcpi_backoff > 0; }));  // no tick comes meanwhile
   is_full = false;

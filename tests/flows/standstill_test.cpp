@@ -3,7 +3,6 @@
 // minutes.
 #include <gmock/gmock.h>
 
-#include "flows/patience.hpp"
 #include "flows/segments.hpp"
 #include "tests/flows/rig.hpp"
 
@@ -11,10 +10,11 @@ namespace seawall::flows {
 namespace {
 
 using packet::TcpPacket;
+using Verdict = Stall::Verdict;
 
 bool has_data(ByteView ip) {
   const auto segment = packet::parse_tcp(ip);
-  return segment && !segment->payload.empty();
+  return segment && segment->payload.size() > 1;  // a probe has one byte
 }
 
 class Standstills : public Rig {
@@ -43,41 +43,66 @@ class Standstills : public Rig {
   void suspect_the_site() { gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self()); }
 };
 
-TEST_F(Standstills, EndBeforeTheTimeoutOfAClientThatSitsOnHalfARequest) {
+TEST_F(Standstills, EndWithinFiveSecondsForAClientThatSitsOnHalfARequest) {
   const Call made = call();
   leave_gap(made.client);
-  advance(60s);
+  advance(4s);
   EXPECT_FALSE(was_reset(made.client));
-  advance(7s);
+  advance(600ms);
   EXPECT_TRUE(was_reset(made.client));
   EXPECT_TRUE(was_reset(made.server.socket));
   advance(5s);
   EXPECT_EQ(sites[0]->logic.directory().size(), 0);
 }
 
-TEST_F(Standstills, AreBorneForAsLongAsTheClientCanBeSureToWait) {
+TEST_F(Standstills, AreTimedFromThePacketThatShowsThem) {
   const Call made = call();
-  advance(10min);
-  suspect_the_site();
-  advance(4s);  // the client answers a probe, so its request begins later
-  lose_data();
+  lose_all();
   say(made.client, "pay");
-  gateways[0]->logic.connections().stalls().suspect(sites[1]->mesh.self());
-  advance(55s);
+  suspect_the_site();
+  advance(30s);
+  lose_data();
+  advance(4s);
   EXPECT_FALSE(was_reset(made.client));
-  advance(12s);
+  advance(1s);
   EXPECT_TRUE(was_reset(made.client));
 }
 
-TEST_F(Standstills, AreBorneFor20SecondsIfTheRequestMayBeOld) {
+TEST_F(Standstills, EndInTimeHoweverManyThereAre) {
+  config.gateway.max_connections = 40;  // which leaves too few nudges for all
+  std::vector<Call> calls(40);
+  std::ranges::generate(calls, [this] { return call(); });
+  for (const Call& made : calls) leave_gap(made.client);
+  advance(4600ms);
+  for (const Call& made : calls) EXPECT_TRUE(was_reset(made.client));
+  EXPECT_LT(gateways[0]->logic.connections().stalls().counts().nudges, 6 * 40);
+}
+
+TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDead) {
   const Call made = call();
-  advance(10min);
-  lose_data();
-  say(made.client, "pay");
-  suspect_the_site();
-  advance(kStallPatience);
+  leave_gap(made.client);
+  kill_site(0);
+  advance(30s);
   EXPECT_FALSE(was_reset(made.client));
+  route = [](const TcpPacket& segment) {
+    return segment.payload.empty() ? std::optional<size_t>(1) : std::nullopt;
+  };
   advance(4s);
+  EXPECT_FALSE(was_reset(made.client));
+  advance(1s);
+  EXPECT_TRUE(was_reset(made.client));
+}
+
+TEST_F(Standstills, AreNotTimedWhileTheirGatewayIsPaused) {
+  const Call made = call();
+  leave_gap(made.client);
+  advance(3s);
+  pause_gateway(0, true);
+  advance(1500ms);
+  pause_gateway(0, false);
+  advance(3s);
+  EXPECT_FALSE(was_reset(made.client));
+  advance(3s);
   EXPECT_TRUE(was_reset(made.client));
 }
 
@@ -90,7 +115,7 @@ TEST_F(Standstills, EndThoughTheWayInIsFullAndTheFirstResetsAreLost) {
   delivers = [](ByteView) { return false; };
   advance(kStallPatience - 1s);
   EXPECT_FALSE(was_reset(made.server.socket));
-  advance(3s);
+  advance(1500ms);
   EXPECT_TRUE(was_reset(made.server.socket));
   delivers = [](ByteView) { return true; };
   advance(3s);
@@ -104,7 +129,7 @@ TEST_F(Standstills, EndIfTheAnswerNeverReachesAClientThatIsHeard) {
   suspect_the_site();
   advance(kStallPatience);
   EXPECT_FALSE(was_reset(made.client));
-  advance(5s);
+  advance(3s);
   EXPECT_TRUE(was_reset(made.client));
 }
 
@@ -121,14 +146,17 @@ TEST_F(Standstills, EndIfNothingFollowsTheHandshake) {
   EXPECT_TRUE(was_reset(client));
 }
 
-TEST_F(Standstills, AreFoundByAProbeThatIsAnsweredLongAfterTheHandshake) {
+TEST_F(Standstills, AreTimedFromTheHandshakeThoughAProbeIsAnsweredLater) {
   const UniqueFd client = dial();
   lose_all();
   say(client, "hello");
-  advance(kStallPatience - 3s);
+  advance(3s);
   lose_data();
-  advance(2s);
+  advance(1s);
   EXPECT_EQ(gateways[0]->accepted.size(), 1);
+  EXPECT_FALSE(was_reset(client));
+  advance(600ms);
+  EXPECT_TRUE(was_reset(client));
 }
 
 TEST_F(Standstills, AreNotInferredFromLostAcknowledgements) {
@@ -152,7 +180,7 @@ TEST_F(Standstills, AreNotInferredFromAForgedSegment) {
   forged.payload = payload;
   inject(0, packet::build_tcp(forged));
   advance(2min);
-  EXPECT_GT(gateways[0]->logic.connections().stalls().counts().nudges, 0) << "the forgery must have fitted";
+  EXPECT_GT(gateways[0]->logic.connections().stalls().counts().probes, 0) << "the forgery must have fitted";
   EXPECT_TRUE(converses(made));
 }
 
@@ -164,34 +192,63 @@ TEST(Stall, IsNoneWhileTheReceiverHasNoRoom) {
       const Bytes data(inbound ? 0 : 100);
       tracker.note_outbound({.sequence = 1000, .acknowledgement = 2000, .window = window, .payload = data},
                             now);
-      tracker.note_inbound({.sequence = inbound ? 2100U : 2000U, .acknowledgement = 1000, .window = window},
-                           Instant());
+      tracker.note_inbound({.sequence = inbound ? 2100U : 2000U, .acknowledgement = 1000, .window = window});
       Stall stall(tracker, now);
-      for (int second = 0; second < 70; ++second) stall.look(tracker, true, now += 1s);
-      EXPECT_EQ(stall.is_hopeless(tracker, now), window > 0);
+      Verdict verdict = Verdict::waiting;
+      while (verdict == Verdict::waiting) verdict = stall.look(tracker, {.heard = true}, now += 1s);
+      EXPECT_EQ(verdict, window > 0 ? Verdict::hopeless : Verdict::over);
     }
   }
 }
 
-TEST(Stall, IsNoneWhileBytesKeepComingHoweverSlowly) {
-  Instant now;
-  Tracker tracker(999, 1999, now);
-  tracker.note_inbound({.sequence = 50'000, .acknowledgement = 1000}, Instant());
-  Stall stall(tracker, now);
-  for (std::uint32_t second = 1; second < 120; ++second) {
-    const bool data = second % 15 == 0;
-    if (data) tracker.note_outbound({.sequence = 1000, .acknowledgement = 2000 + second}, now);
-    stall.look(tracker, data, now += 1s);
-    EXPECT_FALSE(stall.is_hopeless(tracker, now));
-  }
+TEST(Stall, IsNotShownByAPacketThatCrossedTheAnswer) {
+  Tracker tracker(999, 1999, Instant());
+  const Bytes data(100);
+  tracker.note_outbound({.sequence = 1000, .acknowledgement = 2000, .window = 100, .payload = data},
+                        Instant());
+  Stall stall(tracker, Instant());
+  EXPECT_EQ(stall.look(tracker, {.heard = true}, Instant(200ms)), Verdict::waiting);
+  EXPECT_EQ(stall.look(tracker, {}, Instant(5s)), Verdict::unheard);
 }
 
-TEST(Stall, DoesNotCountThePauseOfItsGateway) {
-  Tracker tracker(999, 1999, Instant());
-  tracker.note_inbound({.sequence = 2100, .acknowledgement = 1000}, Instant());
-  Stall stall(tracker, Instant());
-  stall.look(tracker, false, Instant(2min));
-  EXPECT_FALSE(stall.is_hopeless(tracker, Instant(2min)));
+struct Upload {
+  size_t bytes_a_second = 1000;
+  std::uint8_t flags = packet::kAck;
+  bool after_heavy_loss = true;
+  bool loses_probes = false;
+
+  /// For a minute, or until the first other verdict than to wait.
+  [[nodiscard]] std::pair<Verdict, Duration> play() const {
+    Instant now;
+    Tracker tracker(999, 1999, now);
+    if (after_heavy_loss) tracker.note_heavy_loss();
+    const Bytes data(bytes_a_second);
+    const auto send = [&] {
+      const std::uint32_t next = tracker.received();
+      tracker.note_inbound({.sequence = next, .acknowledgement = 1000, .flags = flags, .payload = data});
+      const auto end = static_cast<std::uint32_t>(next + data.size());
+      tracker.note_outbound({.sequence = 1000, .acknowledgement = end, .window = 100}, now);
+    };
+    send();
+    Stall stall(tracker, now);
+    Verdict verdict = Verdict::waiting;
+    while (verdict == Verdict::waiting && now < Instant(1min)) {
+      send();
+      verdict = stall.look(tracker, {.heard = true, .lost = loses_probes}, now += 1s);
+    }
+    return {verdict, now - Instant()};
+  }
+};
+
+TEST(Stall, IsATrickleThatOutlastsTheLoss) {
+  EXPECT_THAT(Upload{}.play(), testing::Pair(Verdict::hopeless, 5s));
+}
+
+TEST(Stall, IsNoOtherSlowUpload) {
+  EXPECT_EQ(Upload{.bytes_a_second = 10'000}.play().first, Verdict::waiting);
+  EXPECT_EQ(Upload{.loses_probes = true}.play().first, Verdict::waiting);
+  EXPECT_EQ(Upload{.flags = packet::kAck | packet::kPsh}.play().first, Verdict::over);
+  EXPECT_EQ(Upload{.after_heavy_loss = false}.play().first, Verdict::over);
 }
 
 }  // namespace

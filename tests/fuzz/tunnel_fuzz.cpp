@@ -53,6 +53,7 @@ class World {
         now_ += 1s;
         site.tick(now_);
         gateway_.tick(now_);
+        gateway_.connections().tick(now_);
       }
     }
     for (const FlowId id : std::exchange(open_, {})) gateway_.connections().release(id, now_);

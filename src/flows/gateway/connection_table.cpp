@@ -1,6 +1,5 @@
 #include "flows/gateway/connection_table.hpp"
 
-#include "flows/patience.hpp"
 #include "flows/segments.hpp"
 #include "flows/sequence.hpp"
 
@@ -13,8 +12,9 @@ constexpr Duration kLongestWait = 32s;
 constexpr int kResetsForTheSilent = 3;
 /// Of `max_connections`, as is the next.
 constexpr double kSilentShare = 0.25;
-/// Not counting the first probe of each, or a flood of bare handshakes would be answered twentyfold.
-constexpr double kSilentProbeShareInASecond = 0.01;
+/// With more silent handshakes than this, each is prompted less often, or a flood of them would be answered
+/// fortyfold.
+constexpr double kPromptedShare = 0.02;
 constexpr int kMostPacketsInATurn = 2048;
 
 Handshake handshake_of(const packet::TcpPacket& first) {
@@ -54,7 +54,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   if (known != flows_.end() &&
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.way = way;
-    known->second.tracker.note_inbound(*segment, now);
+    known->second.tracker.note_inbound(*segment);
     stalls_.note_heard(known->first, known->second, *segment, now);
     stack_.write(frame.ip);
   } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
@@ -68,7 +68,7 @@ void ConnectionTable::handle_stale_frame(NodeId sender, const Frame& frame, Inst
   const auto segment = packet::parse_tcp(frame.ip);
   if (!segment) return;
   if (const auto known = flows_.find(segment->inbound_flow()); known != flows_.end())
-    return stalls_.watch(known->first, known->second, now);
+    return stalls_.doubt(known->first, known->second, now);
   const Handshake handshake = handshake_of(*segment);
   if (keys_.signed_here(handshake) && !keys_.is_spent(handshake))
     keep_waiting(handshake, {router_.note_sender(sender), frame.link}, now);
@@ -116,8 +116,8 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
   if (silent_reminders_.size() < kSilentShare * config_.gateway.max_connections) {
     silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now});
-    silent_reminders_.emplace(now + kFirstWait,
-                              Reminder{handshake.flow, handshake.cookie.value(), kFirstWait});
+    silent_reminders_.emplace(now + StallWatch::kVisitPeriod,
+                              Reminder{handshake.flow, handshake.cookie.value()});
   }
   return true;
 }
@@ -138,10 +138,10 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   const FlowId id = last_id_ = last_id_.next();
   const std::uint32_t cookie = handshake.cookie.value();
   Tracker tracker(cookie, handshake.client_isn, now);
-  tracker.note_inbound(first, now);
+  tracker.note_inbound(first);
   FlowState& state = flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second;
-  if (silent.empty()) stalls_.note_late_start(flow, state, first, now);
-  stalls_.note_heard(flow, state, first, now);
+  const bool still_waits = !silent.empty() && first.sequence != handshake.client_isn + 1;
+  stalls_.note_heard(flow, state, first, still_waits ? silent.mapped().since : now);
   open_.emplace(id, flow);
   publisher_.open(flow, cookie);
   stack_.write(ip);
@@ -222,9 +222,9 @@ void ConnectionTable::release(FlowId id, Instant now) {
   lingering_reminders_.emplace(now + kFirstWait, Reminder{flow, flows_.at(flow).cookie, kFirstWait});
 }
 
-void ConnectionTable::tick(Instant now) {
+void ConnectionTable::tick(Instant now, double idle_share) {
   router_.reconsider();
-  for (const packet::Flow& flow : stalls_.tick(now)) abort(flow, now);
+  for (const packet::Flow& flow : stalls_.tick(now, idle_share)) abort(flow, now);
   const auto revisit_due = [now](auto& reminders, const auto& revisit) {
     while (!reminders.empty() && reminders.begin()->first <= now) {
       const Reminder reminder = reminders.begin()->second;
@@ -245,10 +245,11 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
   Silent& silent = found->second;
   if (!silent.probed || now - silent.since < kStallPatience) {
     silent.probed = true;
-    router_.reply(silent.way,
-                  probe_to_client(reminder.flow, reminder.cookie, silent.handshake.client_isn + 1));
-    const double probes_per_s = kSilentProbeShareInASecond * config_.gateway.max_connections;
-    return kFirstWait * (1 + static_cast<int>(silent_.size() / probes_per_s));
+    stalls_.prompt(silent.handshake, silent.way, now);
+    const auto crowding =
+        static_cast<int>(silent_.size() / (kPromptedShare * config_.gateway.max_connections));
+    const Duration left = silent.since + kStallPatience - now;
+    return left > Duration() ? std::min(StallWatch::kVisitPeriod * (1 + crowding), left) : kFirstWait;
   }
   if (silent.resets == 0) {
     ++counts_.never_spoke;

@@ -18,6 +18,9 @@ namespace seawall::flows {
 
 class ConnectionTable {
  public:
+  /// Short, so that probes and nudges go out in small bursts.
+  static constexpr Duration kTickPeriod = 25ms;
+
   struct Counts {
     std::uint64_t adopted = 0;
     std::uint64_t refused = 0;
@@ -41,8 +44,8 @@ class ConnectionTable {
   /// off a client's segments, so if the gateway died in between, no site would know whom to reset.
   void publish();
   void release(FlowId id, Instant now);
-  /// Call a few times a second.
-  void tick(Instant now);
+  /// Call every kTickPeriod, with the share of that time in which this thread had nothing to do.
+  void tick(Instant now, double idle_share = 1);
 
   StallWatch& stalls() { return stalls_; }
   [[nodiscard]] const Counts& counts() const { return counts_; }

@@ -15,14 +15,17 @@ struct FlowState {
     bool anything = false;
     bool data = false;
     bool all_clear = false;
+    std::uint8_t acknowledgements = 0;  ///< Bare ones.
   };
-  enum class Care : std::uint8_t { none, watched, given_up };
+  /// While it is open or answered, the flow has a place in the queue for probes.
+  enum class Doubt : std::uint8_t { none, open, answered, given_up };
 
   FlowId id;
   std::uint32_t cookie = 0;
   WayIn way;
   Tracker tracker;
-  Care care = Care::none;
+  Doubt doubt = Doubt::none;
+  bool is_stalled = false;
   bool is_nudged = false;
   News news;
 };

@@ -70,7 +70,6 @@ void GatewayLogic::tick(Instant now) {
   just_woke(now);
   if (keys_.tick(now)) publisher_.set_keys(keys_.keys());
   if (now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
-  connections_.tick(now);
   connections_.publish();
   publisher_.tick(now);
   subscriber_.tick(now);

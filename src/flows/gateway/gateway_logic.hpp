@@ -19,6 +19,7 @@ class GatewayLogic {
 
   void handle_session(const mesh::Peer& peer, Instant now);
   void handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now);
+  /// The connections have a tick of their own.
   void tick(Instant now);
   void set_room(Room room, Instant now);
 

@@ -33,6 +33,7 @@ class ReplyRouter {
   void disown(WayIn way, ByteView ip) {
     send_frame(mesh_, carrier_of(way.site), {Frame::Kind::disowned, way.link, ip});
   }
+  [[nodiscard]] bool reaches(mesh::NodeId site) const { return is_reachable(mesh_, carrier_of(site)); }
   /// Call a few times a second.
   void reconsider() { stand_ins_.clear(); }
 

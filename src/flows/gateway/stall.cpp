@@ -1,47 +1,60 @@
 #include "flows/gateway/stall.hpp"
 
-#include "flows/patience.hpp"
+#include <algorithm>
+#include <utility>
 
 namespace seawall::flows {
 namespace {
 
-/// Payment SDKs wait 80 s. The rest is for what a request may have spent unseen, such as on its SYNs.
-constexpr Duration kPatienceWithARequest = 65s;
-constexpr int kLooksBeforeNudging = 2;
-/// Time in which the gateway was paused or too busy to help does not count by itself.
-constexpr int kLeastLooks = 5;
+/// A packet that comes sooner may have crossed our answer on the way.
+constexpr Duration kLongestRoundTrip = 1s;
+/// What counts as progress on a path that loses nothing. After heavy loss BBR paces a client to far less, and
+/// a new connection is quicker than its recovery.
+constexpr std::uint32_t kLeastBytesOnAClearPath = 32 << 10;
+
+std::uint32_t awaited_byte(const Tracker& tracker) {
+  return tracker.awaits_bytes() ? tracker.received() : tracker.acknowledged();
+}
 
 }  // namespace
 
-bool Stall::Standstill::is_too_long(Instant now) const {
-  return looks >= kLeastLooks && now - since >= kStallPatience;
-}
+Stall::Stall(const Tracker& tracker, Instant since)
+    : inbound_(tracker.awaits_bytes()),
+      awaited_(awaited_byte(tracker)),
+      since_(since),
+      clear_since_(since),
+      received_when_clear_(tracker.received()) {}
 
-void Stall::look(const Tracker& tracker, bool heard, Instant now) {
-  heard_ = heard;
-
-  if (tracker.misses_bytes() && tracker.received() == inbound_.mark) {
-    ++inbound_.looks;
-  } else {
-    inbound_ = {tracker.received(), now};
+Stall::Verdict Stall::look(const Tracker& tracker, News news, Instant now) {
+  if (tracker.has_ended()) return Verdict::over;
+  if (tracker.awaits_bytes() != inbound_) {
+    *this = Stall(tracker, now);
+  } else if (std::exchange(awaited_, awaited_byte(tracker)) != awaited_byte(tracker)) {
+    since_ = now;
+    first_heard_.reset();
+    is_confirmed_ = false;
   }
+  if (inbound_) return await_request(tracker, news, now);
+  if (!tracker.awaits_acknowledgement() || !tracker.client_has_room()) return Verdict::over;
+  return await_acknowledgement(news, now);
+}
 
-  // Silence says nothing here: the client may have its answer, and only its acknowledgements be lost.
-  answer_is_stuck_ = tracker.awaits_acknowledgement() && tracker.acknowledged() == outbound_.mark;
-  if (!answer_is_stuck_ || !tracker.client_has_room()) {
-    outbound_ = {tracker.acknowledged(), now};
-  } else if (heard_ && outbound_.looks++ == 0) {
-    outbound_.since = now;
+Stall::Verdict Stall::await_request(const Tracker& tracker, News news, Instant now) {
+  if (news.lost || tracker.misses_bytes() ||
+      tracker.received() - received_when_clear_ >= kLeastBytesOnAClearPath) {
+    clear_since_ = now;
+    received_when_clear_ = tracker.received();
   }
+  return now - std::min(since_, clear_since_) >= kStallPatience ? Verdict::hopeless : Verdict::waiting;
 }
 
-bool Stall::client_needs_nudging() const {
-  return inbound_.looks >= kLooksBeforeNudging;
-}
-
-bool Stall::is_hopeless(const Tracker& tracker, Instant now) const {
-  const bool runs_out = inbound_.is_too_long(now) && now - tracker.last_in_step() >= kPatienceWithARequest;
-  return runs_out || (heard_ && outbound_.is_too_long(now));
+Stall::Verdict Stall::await_acknowledgement(News news, Instant now) {
+  if (news.heard && now > since_) {
+    first_heard_ = first_heard_.value_or(now);
+    is_confirmed_ = now - since_ >= kLongestRoundTrip;
+  }
+  if (!is_confirmed_) return now - since_ >= kStallPatience ? Verdict::unheard : Verdict::waiting;
+  return now - first_heard_.value_or(now) >= kStallPatience ? Verdict::hopeless : Verdict::waiting;
 }
 
 }  // namespace seawall::flows

@@ -1,39 +1,47 @@
-// Judges, from one look at a connection to the next, whether it has stalled and whether it is past saving.
+// The deadline on a connection's progress, judged from one look at it to the next.
 #pragma once
+
+#include <optional>
 
 #include "flows/gateway/tracker.hpp"
 
 namespace seawall::flows {
 
+/// How long a connection or a handshake may stand still once a packet has shown it. A gateway cannot see how
+/// long a client will wait, so it keeps to the promised 5 s, less the way in and out.
+constexpr Duration kStallPatience = 4300ms;
+
 class Stall {
  public:
-  Stall(const Tracker& tracker, Instant now)
-      : inbound_{tracker.received(), now}, outbound_{tracker.acknowledged(), now} {}
-
-  /// `heard`: anything has come from the client since the last look.
-  void look(const Tracker& tracker, bool heard, Instant now);
-
-  /// The same bytes from the client have been missing for longer than TCP needs to mend a single loss.
-  [[nodiscard]] bool client_needs_nudging() const;
-  /// Nothing more was acknowledged since the last look, though something is outstanding.
-  [[nodiscard]] bool answer_is_stuck() const { return answer_is_stuck_; }
-  /// As of the last look. The client is then better served by a reset than by its own timeout.
-  [[nodiscard]] bool is_hopeless(const Tracker& tracker, Instant now) const;
-
- private:
-  /// One direction's time without progress.
-  struct Standstill {
-    std::uint32_t mark = 0;  // the byte that is awaited
-    Instant since;
-    int looks = 0;
-
-    [[nodiscard]] bool is_too_long(Instant now) const;
+  /// What has happened since the last look.
+  struct News {
+    bool heard = false;  ///< Anything came from the client.
+    bool lost = false;   ///< A probe, or its answer, was lost.
+  };
+  enum class Verdict : std::uint8_t {
+    over,      ///< Neither end lacks anything.
+    waiting,   ///< There is still time.
+    unheard,   ///< The client may have its answer, and only its acknowledgements be lost.
+    hopeless,  ///< It is better served by a reset than by its own timeout.
   };
 
-  Standstill inbound_;
-  Standstill outbound_;
-  bool answer_is_stuck_ = false;
-  bool heard_ = false;
+  Stall(const Tracker& tracker, Instant since);
+
+  [[nodiscard]] Verdict look(const Tracker& tracker, News news, Instant now);
+  /// When the byte that is awaited became so.
+  [[nodiscard]] Instant since() const { return since_; }
+
+ private:
+  Verdict await_request(const Tracker& tracker, News news, Instant now);
+  Verdict await_acknowledgement(News news, Instant now);
+
+  bool inbound_;
+  std::uint32_t awaited_;
+  Instant since_;
+  std::optional<Instant> first_heard_;  // since then
+  bool is_confirmed_ = false;
+  Instant clear_since_;  // the path has lost nothing, as far as is known
+  std::uint32_t received_when_clear_;
 };
 
 }  // namespace seawall::flows

@@ -1,79 +1,82 @@
 #include "flows/gateway/stall_watch.hpp"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "flows/segments.hpp"
+#include "flows/sequence.hpp"
 
 namespace seawall::flows {
 namespace {
 
-/// Linux answers one probe in 500 ms. This is every third tick, even if that comes a little early.
-constexpr Duration kVisitPeriod = 550ms;
+/// Packets a second for each of `max_connections` that an idle gateway spends on doubts, and again on stalls.
+constexpr double kPacketRate = 1;
+/// Fewer unanswered probes than this may still be on their way.
+constexpr int kProbesInFlight = 2;
 /// Two minutes, the longest that TCP waits between tries.
-constexpr int kMostSilences = 200;
-/// Of `max_connections`, for each visit and each nudge in a tick. With more flows in trouble than that
-/// allows, each is seen to less often.
-constexpr size_t kConnectionsPerVisit = 500;
+constexpr int kMostProbes = 2min / StallWatch::kVisitPeriod;
 /// That fit into a client's timeout.
 constexpr int kMostDoublings = 8;
+/// Within this, TCP mends a loss by itself and a busy gateway gets round to its work.
+constexpr Duration kMoment = 1s;
 
 constexpr Duration kSweepPeriod = 2s;
-constexpr double kWeightOfAPacket = 1.0 / 8;
-constexpr double kTroubledLoss = 0.5;
-constexpr double kTroubledBackhaulLoss = 0.2;
-/// For each sweep, so that a way which nobody takes any more is forgiven.
-constexpr double kFading = 0.9;
-constexpr double kNegligibleLoss = 0.05;
-
-/// While any way is troubled, routes may take an idle flow there unseen. So each sweep also checks a slice of
-/// all flows: a fifth, or less if that would be too many.
+/// For so long after trouble on any way, each sweep also doubts a slice of all flows, since routes may take
+/// an idle one there unseen.
 constexpr Duration kUnrest = 1min;
 constexpr size_t kLeastSlices = 5;
-constexpr size_t kTicksOfWorkInASlice = 2;
+constexpr double kLargestSlice = 0.05;  // of `max_connections`
 
 }  // namespace
 
 void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment,
                             Instant now) {
-  if (state.care == FlowState::Care::given_up) state.care = FlowState::Care::none;
-  if (losses_.contains(state.way)) weigh(state.way, 0);
-  if (state.tracker.misses_bytes()) watch(flow, state, now);
-  if (state.is_nudged && !state.news.data) unwind_timer(flow, state, segment);
+  using enum FlowState::Doubt;
+  const bool was_doubted = state.doubt == open || state.doubt == given_up;
+  state.doubt = state.doubt == open || state.doubt == answered ? answered : none;
   state.news.anything = true;
   state.news.data |= !segment.payload.empty();
   state.news.all_clear |= state.tracker.is_all_clear(segment);
-}
+  state.news.acknowledgements += is_bare(segment) ? 1 : 0;
+  losses_.note_arrival(state.way);
 
-void StallWatch::note_late_start(const packet::Flow& flow, const FlowState& state,
-                                 const packet::TcpPacket& first, Instant now) {
-  if (now < unrest_until_ || losses_.contains(state.way)) unwind_timer(flow, state, first);
-}
+  // The segment may be a late retransmission. Without timestamps its ACK measures no round trip, so the
+  // client keeps the doubled timer for its next loss, and by then nudges no longer shorten it.
+  const bool is_next = !segment.payload.empty() && segment.sequence == state.tracker.received();
+  if (is_next && !segment.options.timestamps && (state.is_nudged || losses_.is_full(state.way)))
+    nudge(flow, state, 2, now);
 
-// The segment may be a late retransmission. Without timestamps its ACK measures no round trip, so the client
-// would keep the doubled timer for its next loss, and by then nudges no longer shorten it.
-void StallWatch::unwind_timer(const packet::Flow& flow, const FlowState& state,
-                              const packet::TcpPacket& segment) {
-  if (segment.options.timestamps || segment.payload.empty() || segment.sequence != state.tracker.received())
-    return;
-  for (int count = 0; count < kMostDoublings; ++count) nudge(flow, state);
+  if (state.is_nudged || state.tracker.awaits_bytes() ||
+      (was_doubted && state.tracker.awaits_acknowledgement())) {
+    begin_visits(flow, state, now);
+  } else if (state.tracker.is_in_mid_write() && losses_.is_full(state.way)) {
+    doubt(flow, state, now);
+  }
 }
 
 void StallWatch::note_retransmission(const packet::Flow& flow, FlowState& state, Instant now) {
-  if (state.care == FlowState::Care::given_up) return;
-  weigh(state.way, 1);
-  watch(flow, state, now);
+  if (state.doubt == FlowState::Doubt::open || state.doubt == FlowState::Doubt::given_up) return;
+  losses_.note_loss(state.way);
+  begin_visits(flow, state, now);
 }
 
-void StallWatch::weigh(WayIn way, double loss) {
-  double& average = losses_[way];
-  average += kWeightOfAPacket * (loss - average);
+void StallWatch::prompt(const Handshake& handshake, WayIn way, Instant now) {
+  const std::uint32_t first_byte = handshake.client_isn + 1;
+  ++counts_.probes;
+  router_.reply(way, probe_with_a_byte(handshake.flow, handshake.cookie.value(), first_byte));
+  if (now >= unrest_until_) return;
+  ++counts_.nudges;
+  router_.nudge(way, segment_from_client(handshake.flow, packet::kAck, first_byte));
 }
 
-void StallWatch::watch(const packet::Flow& flow, FlowState& state, Instant now) {
-  if (state.care != FlowState::Care::none || state.tracker.has_ended()) return;
-  state.care = FlowState::Care::watched;
+void StallWatch::doubt(const packet::Flow& flow, FlowState& state, Instant now) {
+  using enum FlowState::Doubt;
+  if (state.is_stalled || state.doubt == given_up || state.tracker.has_ended()) return;
+  if (std::exchange(state.doubt, open) == none) doubts_.push_back({now + kVisitPeriod, flow, state.id});
+}
+
+void StallWatch::begin_visits(const packet::Flow& flow, FlowState& state, Instant since) {
+  if (state.tracker.has_ended() || std::exchange(state.is_stalled, true)) return;
   state.news = {};
-  visits_.push_back({now + kVisitPeriod, flow, state.id, Stall(state.tracker, now)});
+  visits_.push_back(
+      {std::max(since, last_tick_) + kVisitPeriod, flow, state.id, Stall(state.tracker, since)});
 }
 
 FlowState* StallWatch::find(const packet::Flow& flow, FlowId id) const {
@@ -81,100 +84,137 @@ FlowState* StallWatch::find(const packet::Flow& flow, FlowId id) const {
   return found != flows_.end() && found->second.id == id ? &found->second : nullptr;
 }
 
-size_t StallWatch::budget_of_a_tick() const {
-  return (settings_.max_connections + kConnectionsPerVisit - 1) / kConnectionsPerVisit;
+double StallWatch::fullest_budget() const {
+  return kPacketRate * settings_.max_connections * to_seconds(kVisitPeriod);
 }
 
-std::vector<packet::Flow> StallWatch::tick(Instant now) {
+std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
+  // An overloaded gateway loses packets too, and must not answer that with more work.
+  const double earned = idle_share * kPacketRate * settings_.max_connections * to_seconds(now - last_tick_);
+  for (double* budget : {&budget_for_doubts_, &budget_for_stalls_})
+    *budget = std::min(*budget + earned, fullest_budget());
+  last_tick_ = now;
+
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
     if (site.reachable && site.id == mesh::principal_of(site.id)) {
       reachable_.insert(site.id);
-      if (site.loss > kTroubledBackhaulLoss) suspects_.insert(site.id);
+      if (site.loss > LinkLosses::kTroubledLoss) suspects_.insert(site.id);
     } else {
       suspect(site.id);
     }
   }
   if (now >= next_sweep_) sweep(now);
+  probe_doubted(now);
+
   std::vector<packet::Flow> hopeless;
-  for (size_t count = 0; count < budget_of_a_tick() && !visits_.empty() && visits_.front().due <= now;
-       ++count, visits_.pop_front()) {
+  for (; !visits_.empty() && visits_.front().due <= now; visits_.pop_front()) {
     Visit visit = visits_.front();
     FlowState* state = find(visit.flow, visit.id);
     if (state == nullptr) continue;
-    const Outcome outcome = attend(visit, *state, now);
-    if (outcome == Outcome::come_again) {
-      visit.due = now + kVisitPeriod;
-      ++visit.number;
+    const Stall::Verdict verdict = judge(visit, *state, now);
+    if (verdict == Stall::Verdict::waiting) {
+      help(visit, *state, now);
+      visit.due = std::max(visit.due + kVisitPeriod, now + kVisitPeriod / 2);
       visits_.push_back(visit);
       continue;
     }
-    state->care = outcome == Outcome::unheard ? FlowState::Care::given_up : FlowState::Care::none;
-    if (outcome == Outcome::hopeless) hopeless.push_back(visit.flow);
+    state->is_stalled = state->is_nudged = false;
+    if (verdict == Stall::Verdict::unheard) doubt(visit.flow, *state, now);
+    if (verdict == Stall::Verdict::hopeless) hopeless.push_back(visit.flow);
   }
   counts_.hopeless += hopeless.size();
-  nudge_clients();
   return hopeless;
 }
 
 void StallWatch::sweep(Instant now) {
   next_sweep_ = now + kSweepPeriod;
-  absl::flat_hash_set<WayIn> troubled;
-  for (auto& [way, loss] : losses_) {
-    if (loss > kTroubledLoss) troubled.insert(way);
-    loss *= kFading;
-  }
-  absl::erase_if(losses_, [](const auto& entry) { return entry.second < kNegligibleLoss; });
-  if (!troubled.empty() || !suspects_.empty()) unrest_until_ = now + kUnrest;
-  if (now >= unrest_until_) return;
-  const size_t slices = std::max(kLeastSlices, flows_.size() / (kTicksOfWorkInASlice * budget_of_a_tick()));
-  slice_ = (slice_ + 1) % slices;
-  for (auto& [flow, state] : flows_) {
-    if (state.id.value % slices == slice_ || troubled.contains(state.way) ||
-        suspects_.contains(state.way.site))
-      watch(flow, state, now);
+  if (losses_.any_is_full() || !suspects_.empty()) unrest_until_ = now + kUnrest;
+  if (now < unrest_until_) {
+    const auto most_in_a_slice = static_cast<size_t>(kLargestSlice * settings_.max_connections) + 1;
+    const size_t slices = std::max(kLeastSlices, flows_.size() / most_in_a_slice);
+    slice_ = (slice_ + 1) % slices;
+    for (auto& [flow, state] : flows_) {
+      if (state.id.value % slices == slice_ || losses_.is_full(state.way) ||
+          suspects_.contains(state.way.site))
+        doubt(flow, state, now);
+    }
   }
   suspects_.clear();
+  losses_.fade();
 }
 
-StallWatch::Outcome StallWatch::attend(Visit& visit, FlowState& state, Instant now) {
-  Tracker& tracker = state.tracker;
-  if (tracker.has_ended()) return Outcome::well;
+void StallWatch::probe_doubted(Instant now) {
+  using enum FlowState::Doubt;
+  for (; budget_for_doubts_ > 0 && !doubts_.empty() && doubts_.front().due <= now; doubts_.pop_front()) {
+    const Doubt next = doubts_.front();
+    FlowState* state = find(next.flow, next.id);
+    if (state == nullptr) continue;
+    if (state->doubt == answered || state->is_stalled || state->tracker.has_ended()) {
+      state->doubt = none;
+    } else if (next.probes == kMostProbes) {
+      state->doubt = given_up;
+    } else {
+      // A client that has vanished says little about its link.
+      if (next.probes >= kProbesInFlight && next.probes * kVisitPeriod < kStallPatience)
+        losses_.note_loss(state->way);
+      --budget_for_doubts_;
+      probe(next.flow, *state);
+      doubts_.push_back({now + kVisitPeriod, next.flow, next.id, next.probes + 1});
+    }
+  }
+}
+
+Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
+  // Time in which its site was gone, or the gateway paused, is not the client's.
+  if (!router_.reaches(state.way.site) || now - visit.due > kMoment) return Stall::Verdict::unheard;
+
   const FlowState::News news = std::exchange(state.news, {});
   // The client's own word outranks a gap that a forged segment made, once it can no longer be an overtaken
   // ACK.
-  if (news.all_clear && !news.data && visit.stall.client_needs_nudging()) tracker.forget_missing_bytes();
-  visit.stall.look(tracker, news.anything, now);
-  if (visit.stall.is_hopeless(tracker, now)) return Outcome::hopeless;
-  if (news.anything && !tracker.misses_bytes() && !visit.stall.answer_is_stuck()) return Outcome::well;
-
-  visit.silences = news.anything ? 0 : visit.silences + 1;
-  if (visit.silences > kMostSilences) return Outcome::unheard;
-  if (!news.anything && visit.number > 1) weigh(state.way, 1);
-  ++counts_.probes;
-  router_.reply(state.way, probe_to_client(visit.flow, tracker.acknowledged() - 1, tracker.received()));
-  if (visit.stall.client_needs_nudging() && !std::exchange(state.is_nudged, true))
-    nudged_.emplace_back(visit.flow, visit.id);
-  if (visit.stall.answer_is_stuck() && news.anything)
-    stack_.write(nudge_about(segment_to_client(visit.flow, packet::kAck, tracker.acknowledged(), 0)));
-  return Outcome::come_again;
+  if (news.all_clear && !news.data && now - visit.stall.since() >= kMoment)
+    state.tracker.forget_missing_bytes();
+  visit.unanswered = std::max(visit.unanswered - news.acknowledgements, 0);
+  const bool lost = visit.unanswered > kProbesInFlight;
+  if (lost) {
+    --visit.unanswered;
+    losses_.note_loss(state.way);
+  }
+  return visit.stall.look(state.tracker, {.heard = news.anything, .lost = lost}, now);
 }
 
-// A tick is no longer than the shortest retransmission timer, so each doubling is undone before it counts.
-void StallWatch::nudge_clients() {
-  for (size_t left = std::min(nudged_.size(), budget_of_a_tick()); left > 0; --left, nudged_.pop_front()) {
-    const auto [flow, id] = nudged_.front();
-    FlowState* state = find(flow, id);
-    if (state == nullptr) continue;
-    state->is_nudged = state->tracker.misses_bytes() && !state->tracker.has_ended();
-    if (!state->is_nudged) continue;
-    nudge(flow, *state);
-    nudged_.emplace_back(flow, id);
+void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
+  const Tracker& tracker = state.tracker;
+  const Duration stood = now - visit.stall.since();
+  // Short of budget, those nearer to their deadline come first.
+  if (stood < kMoment && budget_for_stalls_ < fullest_budget() / 2) return;
+  const bool is_urgent = stood >= kMoment || (stood > Duration() && now < unrest_until_);
+  if (state.is_nudged ? stood > Duration() : tracker.awaits_bytes() && is_urgent)
+    nudge(visit.flow, state, 1, now);
+  if (tracker.awaits_acknowledgement() && stood >= kMoment)
+    stack_.write(nudge_about(segment_to_client(visit.flow, packet::kAck, tracker.acknowledged(), 0)));
+  // A known gap needs probes only in case it was forged.
+  if (budget_for_stalls_ > 0 && (!tracker.misses_bytes() || ++visit.number % 4 == 0)) {
+    --budget_for_stalls_;
+    ++visit.unanswered;
+    probe(visit.flow, state);
   }
 }
 
-void StallWatch::nudge(const packet::Flow& flow, const FlowState& state) {
-  ++counts_.nudges;
-  router_.nudge(state.way, segment_from_client(flow, packet::kAck, state.tracker.received()));
+void StallWatch::probe(const packet::Flow& flow, const FlowState& state) {
+  ++counts_.probes;
+  router_.reply(state.way,
+                probe_with_a_byte(flow, state.tracker.acknowledged() - 1, state.tracker.received()));
+}
+
+void StallWatch::nudge(const packet::Flow& flow, FlowState& state, int doublings, Instant now) {
+  if (budget_for_stalls_ <= 0) return;
+  if (now < unrest_until_ && state.tracker.misses_bytes()) state.tracker.note_heavy_loss();
+  const Bytes missing = segment_from_client(flow, packet::kAck, state.tracker.received());
+  for (int left = std::exchange(state.is_nudged, true) ? doublings : kMostDoublings; left > 0; --left) {
+    --budget_for_stalls_;
+    ++counts_.nudges;
+    router_.nudge(state.way, missing);
+  }
 }
 
 }  // namespace seawall::flows

@@ -1,16 +1,19 @@
 // Gets connections moving again when TCP's backoff would outlast the client's patience.
 //
-// A client whose request meets a dead site or a full link doubles its wait each time, so it makes about nine
-// tries in 80 s, and the gateway may see none of them. The watch therefore probes the flows that last came a
-// troubled way. An answer shows how much the client has sent and received. Whichever end is sitting on lost
-// bytes is then nudged: told by ICMP that its segment did not arrive, which undoes one doubling (RFC 6069).
-// A connection that still does not move is handed back, to be reset.
+//           trouble on its way            a gap, or a retransmission         no progress
+//   (well) ───────────────────▶ doubted ───────────────────────────▶ stalled ───────────▶ reset
+//
+// A client whose request meets a dead site or a full link doubles its wait each time, and the gateway may see
+// none of its tries. So a doubted flow is probed until its client answers, which shows how much it has sent
+// and received. In a stalled flow, whichever end is sitting on lost bytes is nudged: told by ICMP that its
+// segment did not arrive, which undoes one doubling (RFC 6069).
 #pragma once
 
 #include <deque>
 #include <set>
 
 #include "flows/gateway/flow_state.hpp"
+#include "flows/gateway/link_losses.hpp"
 #include "flows/gateway/stall.hpp"
 #include "flows/gateway/tcp_stack.hpp"
 
@@ -18,6 +21,9 @@ namespace seawall::flows {
 
 class StallWatch {
  public:
+  /// TCP's shortest retransmission timer, so each doubling is undone before it counts.
+  static constexpr Duration kVisitPeriod = 200ms;
+
   struct Counts {
     std::uint64_t probes = 0;
     std::uint64_t nudges = 0;
@@ -30,54 +36,64 @@ class StallWatch {
              ReplyRouter& router, const TcpStack& stack)
       : mesh_(mesh), settings_(settings), flows_(flows), router_(router), stack_(stack) {}
 
-  /// Visits a flow until its client has been heard from and neither end lacks bytes.
-  void watch(const packet::Flow& flow, FlowState& state, Instant now);
-  /// Call after the flow's tracker has seen a segment from the client, and before the kernel does.
+  /// Probes a flow until its client has been heard from.
+  void doubt(const packet::Flow& flow, FlowState& state, Instant now);
+  /// Call after the flow's tracker has seen a segment from the client, and before the kernel does. `now` may
+  /// be earlier for a flow that has only just been adopted: when its handshake was.
   void note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment, Instant now);
-  /// Call before a connection's first segment is acknowledged, if the handshake's own ACK never came.
-  void note_late_start(const packet::Flow& flow, const FlowState& state, const packet::TcpPacket& first,
-                       Instant now);
   void note_retransmission(const packet::Flow& flow, FlowState& state, Instant now);
+  /// For a handshake that nothing has followed.
+  void prompt(const Handshake& handshake, WayIn way, Instant now);
   /// The site has been down or cut off, so its clients may have sent into the void.
   void suspect(mesh::NodeId site) {
     if (reachable_.erase(site) > 0) suspects_.insert(site);
   }
-  /// Call a few times a second. Returns the flows that are past saving.
-  [[nodiscard]] std::vector<packet::Flow> tick(Instant now);
+  /// Call several times in each kVisitPeriod. Returns the flows that are past saving.
+  [[nodiscard]] std::vector<packet::Flow> tick(Instant now, double idle_share);
 
   [[nodiscard]] const Counts& counts() const { return counts_; }
-  [[nodiscard]] size_t watched_count() const { return visits_.size(); }
+  [[nodiscard]] size_t watched_count() const { return doubts_.size() + visits_.size(); }
 
  private:
+  struct Doubt {
+    Instant due;
+    packet::Flow flow;
+    FlowId id;
+    int probes = 0;
+  };
   struct Visit {
     Instant due;
     packet::Flow flow;
     FlowId id;
     Stall stall;
-    int number = 1;
-    int silences = 0;  // in a row
+    int number = 0;
+    int unanswered = 0;  // probes, beyond those that may be on their way or were already counted as lost
   };
-  enum class Outcome : std::uint8_t { come_again, well, unheard, hopeless };
 
   [[nodiscard]] FlowState* find(const packet::Flow& flow, FlowId id) const;
-  [[nodiscard]] size_t budget_of_a_tick() const;
+  [[nodiscard]] double fullest_budget() const;
+  void begin_visits(const packet::Flow& flow, FlowState& state, Instant since);
   void sweep(Instant now);
-  Outcome attend(Visit& visit, FlowState& state, Instant now);
-  void nudge_clients();
-  void unwind_timer(const packet::Flow& flow, const FlowState& state, const packet::TcpPacket& segment);
-  void nudge(const packet::Flow& flow, const FlowState& state);
-  void weigh(WayIn way, double loss);
+  void probe_doubted(Instant now);
+  Stall::Verdict judge(Visit& visit, FlowState& state, Instant now);
+  void help(Visit& visit, FlowState& state, Instant now);
+  void probe(const packet::Flow& flow, const FlowState& state);
+  /// Undoes so many doublings or, the first time in a stall, all.
+  void nudge(const packet::Flow& flow, FlowState& state, int doublings, Instant now);
 
   const mesh::Mesh& mesh_;
   const config::GatewaySettings& settings_;
   FlowStates& flows_;
   ReplyRouter& router_;
   const TcpStack& stack_;
+  std::deque<Doubt> doubts_;
   std::deque<Visit> visits_;
-  std::deque<std::pair<packet::Flow, FlowId>> nudged_;
-  absl::flat_hash_map<WayIn, double> losses_;  // of recent packets, the share that was a repeat of ours
+  double budget_for_doubts_ = 0;  // in packets
+  double budget_for_stalls_ = 0;
+  LinkLosses losses_;
   std::set<mesh::NodeId> reachable_;
   std::set<mesh::NodeId> suspects_;
+  Instant last_tick_;
   Instant next_sweep_;
   Instant unrest_until_;
   size_t slice_ = 0;

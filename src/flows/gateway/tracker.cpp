@@ -31,7 +31,7 @@ bool Tracker::surely_fits(const packet::TcpPacket& segment) const {
   return fits(segment) && (is_overtaken || is_between(segment.acknowledgement, acknowledged_, sent_));
 }
 
-void Tracker::note_inbound(const packet::TcpPacket& segment, Instant now) {
+void Tracker::note_inbound(const packet::TcpPacket& segment) {
   if ((segment.flags & packet::kRst) != 0) {
     client_reset_ |= is_between(segment.sequence, received_ - 1, received_ + kAcknowledgementSlack);
     return;
@@ -39,7 +39,8 @@ void Tracker::note_inbound(const packet::TcpPacket& segment, Instant now) {
   advance(acknowledged_, segment.acknowledgement);
   advance(client_sent_, end_of(segment));
   if (!is_after(segment.sequence, arrived_)) advance(arrived_, end_of(segment));
-  if (is_all_clear(segment)) last_in_step_ = now;
+  if (!is_bare(segment) && end_of(segment) == client_sent_)
+    mid_write_ = (segment.flags & (packet::kPsh | packet::kFin)) == 0;
   client_window_is_open_ = segment.window != 0;
   client_finished_ |= (segment.flags & packet::kFin) != 0;
 }
@@ -57,7 +58,6 @@ bool Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
   advance(received_, segment.acknowledgement);
   advance(arrived_, received_);
   advance(client_sent_, received_);
-  if (!is_bare(segment) && !repeats && !misses_bytes()) last_in_step_ = now;
   return repeats;
 }
 
@@ -67,6 +67,10 @@ void Tracker::note_our_reset(Instant now) {
 
 bool Tracker::is_all_clear(const packet::TcpPacket& segment) const {
   return is_bare(segment) && segment.sequence == arrived_;
+}
+
+void Tracker::forget_missing_bytes() {
+  if (std::exchange(client_sent_, arrived_) != arrived_) mid_write_ = false;
 }
 
 bool Tracker::is_over(Instant now) const {

@@ -15,8 +15,7 @@ class Tracker {
         received_(client_isn + 1),
         arrived_(received_),
         client_sent_(received_),
-        last_sent_(now),
-        last_in_step_(now) {}
+        last_sent_(now) {}
 
   /// Whether a segment from the client can belong to this connection.
   [[nodiscard]] bool fits(const packet::TcpPacket& segment) const;
@@ -24,7 +23,7 @@ class Tracker {
   /// each other, so a new connection on the same ports would often pass fits().
   [[nodiscard]] bool surely_fits(const packet::TcpPacket& segment) const;
   /// Takes a segment that fits.
-  void note_inbound(const packet::TcpPacket& segment, Instant now);
+  void note_inbound(const packet::TcpPacket& segment);
   /// True if it is a retransmission.
   bool note_outbound(const packet::TcpPacket& segment, Instant now);
   void note_our_reset(Instant now);
@@ -41,10 +40,12 @@ class Tracker {
   [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_ && our_window_is_open_; }
   /// Whether a segment from the client says that all it has sent has come.
   [[nodiscard]] bool is_all_clear(const packet::TcpPacket& segment) const;
-  /// When the client last said so, or was last sent something new with no bytes known to be missing. A
-  /// request that is stuck now began later.
-  [[nodiscard]] Instant last_in_step() const { return last_in_step_; }
-  void forget_missing_bytes() { client_sent_ = arrived_; }
+  void forget_missing_bytes();
+  /// The client's furthest segment lacked PSH, which the last that it has queued must bear (RFC 9293).
+  [[nodiscard]] bool is_in_mid_write() const { return mid_write_ && our_window_is_open_; }
+  /// From now on the client may be pacing itself to a trickle, which leaves no gap.
+  void note_heavy_loss() { may_trickle_ = true; }
+  [[nodiscard]] bool awaits_bytes() const { return misses_bytes() || (may_trickle_ && is_in_mid_write()); }
   [[nodiscard]] bool client_has_room() const { return client_window_is_open_; }
   /// Either end has reset the connection, or the client has all that we will ever send.
   [[nodiscard]] bool has_ended() const { return we_reset_ || client_reset_ || is_told(); }
@@ -62,6 +63,8 @@ class Tracker {
   std::uint32_t received_;
   std::uint32_t arrived_;  // without a gap; ahead of received_ while the kernel delays its acknowledgement
   std::uint32_t client_sent_;
+  bool mid_write_ = false;
+  bool may_trickle_ = false;
   bool our_window_is_open_ = true;
   bool client_window_is_open_ = true;
   bool we_finished_ = false;
@@ -69,7 +72,6 @@ class Tracker {
   bool client_finished_ = false;
   bool client_reset_ = false;
   Instant last_sent_;
-  Instant last_in_step_;
 };
 
 }  // namespace seawall::flows

@@ -1,7 +1,6 @@
 #include "flows/site/site_logic.hpp"
 
 #include "flows/directory/copies.hpp"
-#include "flows/patience.hpp"
 #include "flows/segments.hpp"
 #include "flows/site/split.hpp"
 
@@ -9,7 +8,7 @@ namespace seawall::flows {
 namespace {
 
 /// Outlasts the wait for a verdict on a gateway that never confirms, and a gateway's for a silent handshake.
-constexpr Duration kProvisionalLife = kStallPatience + 2s;
+constexpr Duration kProvisionalLife = 22s;
 /// Outlasts the longest gap between retransmissions, 120 s.
 constexpr int kMostRenewals = 5;
 constexpr size_t kMostProvisional = size_t{1} << 20;
