@@ -15,7 +15,6 @@ struct FlowState {
     bool anything = false;
     bool data = false;
     bool all_clear = false;
-    std::uint8_t acknowledgements = 0;  ///< Bare ones.
   };
   /// While it is open or answered, the flow has a place in the queue for probes.
   enum class Doubt : std::uint8_t { none, open, answered, given_up };

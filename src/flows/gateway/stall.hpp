@@ -9,7 +9,7 @@ namespace seawall::flows {
 
 /// How long a connection or a handshake may stand still once a packet has shown it. A gateway cannot see how
 /// long a client will wait, so it keeps to the promised 5 s, less the way in and out.
-constexpr Duration kStallPatience = 4300ms;
+constexpr Duration kStallPatience = 4100ms;
 
 class Stall {
  public:

@@ -1,7 +1,6 @@
 #include "flows/gateway/stall_watch.hpp"
 
 #include "flows/segments.hpp"
-#include "flows/sequence.hpp"
 
 namespace seawall::flows {
 namespace {
@@ -34,7 +33,6 @@ void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const pa
   state.news.anything = true;
   state.news.data |= !segment.payload.empty();
   state.news.all_clear |= state.tracker.is_all_clear(segment);
-  state.news.acknowledgements += is_bare(segment) ? 1 : 0;
   losses_.note_arrival(state.way);
 
   // The segment may be a late retransmission. Without timestamps its ACK measures no round trip, so the
@@ -173,12 +171,9 @@ Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
   // ACK.
   if (news.all_clear && !news.data && now - visit.stall.since() >= kMoment)
     state.tracker.forget_missing_bytes();
-  visit.unanswered = std::max(visit.unanswered - news.acknowledgements, 0);
-  const bool lost = visit.unanswered > kProbesInFlight;
-  if (lost) {
-    --visit.unanswered;
-    losses_.note_loss(state.way);
-  }
+  if (news.anything) visit.unanswered = 0;
+  const bool lost = visit.unanswered >= kProbesInFlight;
+  if (lost) losses_.note_loss(state.way);
   return visit.stall.look(state.tracker, {.heard = news.anything, .lost = lost}, now);
 }
 

@@ -67,7 +67,7 @@ class StallWatch {
     FlowId id;
     Stall stall;
     int number = 0;
-    int unanswered = 0;  // probes, beyond those that may be on their way or were already counted as lost
+    int unanswered = 0;  // probes since the client was last heard
   };
 
   [[nodiscard]] FlowState* find(const packet::Flow& flow, FlowId id) const;
