@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <cstring>
+
 #include "base/unique_fd.hpp"
 
 namespace seawall::ledger::storage {
@@ -25,7 +27,7 @@ void sync_directory(const Path& path) {
   check(::fsync(directory.get()), "sync", path);
 }
 
-class PosixFile final : public File {
+class PosixFile : public File {
  public:
   PosixFile(int fd, Path path) : fd_(fd), path_(std::move(path)) {}
 
@@ -60,6 +62,39 @@ class PosixFile final : public File {
   Path path_;
 };
 
+/// Filling the page cache would be the largest cost of a commit, and would push the index out of it.
+class DirectFile final : public PosixFile {
+ public:
+  DirectFile(int fd, Path path) : PosixFile(fd, std::move(path)) {
+    ::fcntl(fd, F_SETFL, O_DIRECT);  // where that is refused, the same writes go through the cache
+  }
+
+  /// The last block is written again with what follows it.
+  void write(std::uint64_t offset, std::span<const std::byte> bytes) override {
+    const std::span<std::byte> buffer = buffer_->bytes;
+    while (!bytes.empty()) {
+      const size_t kept = offset % kBlockBytes;
+      const size_t count = std::min(bytes.size(), buffer.size() - kept);
+      const size_t filled = kept + count;
+      const size_t padded = (filled + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+      std::memcpy(&buffer[kept], bytes.data(), count);
+      std::memset(buffer.data() + filled, 0, padded - filled);
+      PosixFile::write(offset - kept, buffer.first(padded));
+      std::memmove(buffer.data(), &buffer[padded - kBlockBytes], kBlockBytes);
+      offset += count;
+      bytes = bytes.subspan(count);
+    }
+  }
+
+ private:
+  static constexpr size_t kBlockBytes = 4096;
+  struct alignas(kBlockBytes) Buffer {
+    std::array<std::byte, 2 << 20> bytes;
+  };
+
+  std::unique_ptr<Buffer> buffer_ = std::make_unique_for_overwrite<Buffer>();
+};
+
 class PosixDisk final : public Disk {
  public:
   explicit PosixDisk(Path directory) : directory_(fs::absolute(std::move(directory))) {}
@@ -84,10 +119,9 @@ class PosixDisk final : public Disk {
     return std::make_unique<PosixFile>(check(fd, "open", path), path);
   }
 
-  std::unique_ptr<File> create(const std::string& name) override {
-    const Path path = directory_ / name;
-    const int fd = ::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-    return std::make_unique<PosixFile>(check(fd, "create", path), path);
+  std::unique_ptr<File> create(const std::string& name) override { return create_as<PosixFile>(name); }
+  std::unique_ptr<File> create_uncached(const std::string& name) override {
+    return create_as<DirectFile>(name);
   }
 
   void rename(const std::string& from, const std::string& to) override {
@@ -122,6 +156,13 @@ class PosixDisk final : public Disk {
   [[nodiscard]] Path path() const override { return directory_; }
 
  private:
+  template <class Kind>
+  std::unique_ptr<File> create_as(const std::string& name) {
+    const Path path = directory_ / name;
+    const int fd = ::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+    return std::make_unique<Kind>(check(fd, "create", path), path);
+  }
+
   static void make_durably(const Path& directory) {
     std::error_code error;
     if (fs::is_directory(directory, error)) return;

@@ -43,6 +43,8 @@ class Disk {
   virtual std::unique_ptr<File> open(const std::string& name) = 0;
   /// Empties a file that exists.
   virtual std::unique_ptr<File> create(const std::string& name) = 0;
+  /// For a file that is only appended to, and seldom read. Zeros may follow what was written.
+  virtual std::unique_ptr<File> create_uncached(const std::string& name) { return create(name); }
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
   /// Until then, a power cut may undo any of the three above.

@@ -97,7 +97,7 @@ bool has_frame_after(const File& file, std::uint64_t file_size, BlobId place) {
 JournalWriter::JournalWriter(Disk& disk, Generation generation)
     : disk_(disk),
       generation_(generation),
-      file_(disk.create(file_name(kJournalKind, generation))),
+      file_(disk.create_uncached(file_name(kJournalKind, generation))),
       frame_(sizeof(FrameHeader), '\0') {}
 
 BlobId JournalWriter::append_blob(std::string_view bytes) {
@@ -108,14 +108,8 @@ BlobId JournalWriter::append_blob(std::string_view bytes) {
     frame_.append(bytes);
     return id;
   }
-  if (!large_file_) {
-    large_file_ = disk_.create(file_name(kLargeKind, generation_));
-    disk_.sync_names();
-  }
-  append(frame_, bytes_of(large_size_));
-  large_file_->write(large_size_, bytes_in(bytes));
-  large_size_ += bytes.size();
-  has_new_large_ = true;
+  append(frame_, bytes_of(large_size_ + new_large_.size()));
+  new_large_.append(bytes);
   return id;
 }
 
@@ -131,13 +125,14 @@ void JournalWriter::commit(const StoreState& state, const Memtable& table, Posit
     header.head_bytes = head->size();
     frame_.append(*head);
   }
-  if (size_ + frame_.size() > INT32_MAX) throw DiskError("a commit of {} bytes is too large", frame_.size());
+  if (std::max(size_ + frame_.size(), large_size_ + new_large_.size()) > INT32_MAX)
+    throw DiskError("a commit is too large");
   header.size = frame_.size();
   std::memcpy(frame_.data(), &header, sizeof header);
   header.checksum = checksum(bytes_in(frame_).subspan(kUncheckedBytes), committed_end());
   std::memcpy(frame_.data(), &header, sizeof header);
 
-  if (std::exchange(has_new_large_, false)) large_file_->sync();
+  if (!new_large_.empty()) commit_large();
   file_->write(size_, bytes_in(frame_));
   file_->sync();
   if (size_ == 0) disk_.sync_names();
@@ -145,28 +140,38 @@ void JournalWriter::commit(const StoreState& state, const Memtable& table, Posit
   frame_.resize(sizeof header);
 }
 
+void JournalWriter::commit_large() {
+  if (!large_file_) large_file_ = disk_.create_uncached(file_name(kLargeKind, generation_));
+  large_file_->write(large_size_, bytes_in(new_large_));
+  large_file_->sync();
+  if (large_size_ == 0) disk_.sync_names();
+  large_size_ += new_large_.size();
+  new_large_.clear();
+}
+
 bool JournalWriter::read_blob(BlobId id, OpenFiles& files, std::string& out) const {
-  const auto read = [&](BlobId place, std::span<std::byte> into) {
-    if (place < committed_end())
-      return files.read(file_name(kJournalKind, generation_of(id)), static_cast<std::uint32_t>(place), into);
-    if (place > blobs_end() || into.size() > blobs_end() - place) return false;
-    std::ranges::copy(bytes_in(frame_).subspan(place - committed_end(), into.size()), into.begin());
-    return true;
+  const Generation generation = generation_of(id);
+  const auto read = [&](std::string_view kind, std::uint64_t offset, std::span<std::byte> into) {
+    const std::uint64_t committed = kind == kLargeKind ? large_size_ : size_;
+    if (generation != generation_ || offset < committed)
+      return offset <= INT32_MAX && files.read(file_name(kind, generation), offset, into);
+    const std::string& fresh = kind == kLargeKind ? new_large_ : frame_;
+    offset -= committed;
+    return offset <= fresh.size() &&
+           fresh.copy(reinterpret_cast<char*>(into.data()), into.size(), offset) == into.size();
   };
   BlobHeader header;
-  if (!read(id, writable_bytes_of(header))) return false;
+  std::uint64_t offset = static_cast<std::uint32_t>(id);
+  if (!read(kJournalKind, offset, writable_bytes_of(header))) return false;
+  offset += sizeof header;
+  const bool is_large = header.size >= kLargeBlobBytes;
+  if (is_large && !read(kJournalKind, offset, writable_bytes_of(offset))) return false;
   out.resize(std::min<size_t>(header.size, kMaxBlobBytes));
   const auto blob = std::as_writable_bytes(std::span(out));
-  if (header.size < kLargeBlobBytes) {
-    if (!read(id + sizeof header, blob)) return false;
-  } else if (std::uint64_t offset = 0; !read(id + sizeof header, writable_bytes_of(offset)) ||
-                                       offset > INT64_MAX / 2 ||
-                                       !files.read(file_name(kLargeKind, generation_of(id)), offset, blob)) {
-    return false;
-  }
+  if (!read(is_large ? kLargeKind : kJournalKind, offset, blob)) return false;
   if (header.size == out.size() && header.checksum == static_cast<std::uint32_t>(checksum(blob, id)))
     return true;
-  spdlog::warn("an answer in the ledger's {} is damaged", file_name(kJournalKind, generation_of(id)));
+  spdlog::warn("an answer in the ledger's {} is damaged", file_name(kJournalKind, generation));
   return false;
 }
 

@@ -46,14 +46,17 @@ class JournalWriter {
   [[nodiscard]] std::uint64_t large_size() const { return large_size_; }
 
  private:
+  void commit_large();
+
   Disk& disk_;
   Generation generation_;
   std::unique_ptr<File> file_;
   std::unique_ptr<File> large_file_;
   std::uint64_t size_ = 0;
   std::uint64_t large_size_ = 0;
-  bool has_new_large_ = false;
+  /// What is not yet committed.
   std::string frame_;
+  std::string new_large_;
 };
 
 /// The commits at the start of a journal that are whole.
