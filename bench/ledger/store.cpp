@@ -81,7 +81,7 @@ void measure_index(std::uint64_t keys, Figures& figures) {
   };
 
   const std::uint64_t each = LogStore::Options().generation_records / 2;
-  std::array tables{Memtable(0, 2 * each), Memtable(0, 2 * each)};
+  std::vector tables(6, Memtable(0));
   for (Memtable& table : tables) {
     for (std::uint64_t record = 0; record < 2 * each; ++record)
       table.append(std::array{Record{key_number(record / 2)}});

@@ -23,7 +23,7 @@ struct VoterLoad {
 
 /// Claims and outcomes over the mesh, to voters that do nothing else.
 void measure_voters(const VoterLoad& load, Figures& figures);
-/// Memory and look-ups, with so many keys in the index and both memtables full.
+/// Memory and look-ups, with so many keys in the index and as many full memtables as there can be.
 void measure_index(std::uint64_t keys, Figures& figures);
 /// From SIGKILL in mid-write to the first vote, with none of the files in the page cache.
 void measure_recovery(std::uint64_t keys, Figures& figures);

@@ -17,7 +17,7 @@ constexpr std::uint64_t kRepeatBit = 1ULL << 63;
 constexpr size_t kNoteBytes = 75;
 constexpr size_t kSealBytes = 40;
 constexpr size_t kMaxBatchKeys = 2000;
-constexpr size_t kMaxOpenBatches = 200;
+constexpr size_t kMaxOpenBatches = 50;
 
 class Seat {
  public:

@@ -42,7 +42,10 @@ class Book {
   /// These see what is not yet committed. A reference or view lasts until the next call.
   const Attempts& attempts(const Key& key);
   std::optional<std::string_view> blob(const Attempt& stored);
-  void prefetch(const Key& key) { store_.prefetch(key); }
+  void prefetch(const Key& key) {
+    store_.prefetch(key);
+    open_.prefetch(key);
+  }
   /// Logs the attempt, which has the form of a message, if it is news.
   void apply(const Attempt& attempt, std::string_view blob, Via via);
 

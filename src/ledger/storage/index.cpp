@@ -57,6 +57,12 @@ void Index::rebuild(Extent extent, Archive& archive) {
   }
 }
 
+bool Index::may_have(std::uint64_t hash) const {
+  const Filter::Probe probe(hash);
+  return std::any_of(files_.rbegin(), files_.rend(),
+                     [&](const auto& file) { return file->filter().may_have(probe); });
+}
+
 void Index::find(std::uint64_t hash, absl::FunctionRef<bool(Position)> take) const {
   const Filter::Probe probe(hash);
   for (auto file = files_.rbegin(); file != files_.rend(); ++file) {

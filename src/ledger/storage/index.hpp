@@ -29,6 +29,7 @@ class Index {
 
   /// Offers the positions that may have the key, newest first, until one is taken.
   void find(std::uint64_t hash, absl::FunctionRef<bool(Position)> take) const;
+  [[nodiscard]] bool may_have(std::uint64_t hash) const;
   void prefetch(std::uint64_t hash) const {
     for (const IndexFile::Ptr& file : files_) file->filter().prefetch(hash);
   }

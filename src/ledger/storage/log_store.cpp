@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <deque>
-
 #include "ledger/storage/blob_files.hpp"
 #include "ledger/storage/index.hpp"
 #include "ledger/storage/recovery.hpp"
@@ -11,12 +9,13 @@
 namespace seawall::ledger::storage {
 namespace {
 
-/// Commits wait if the disk falls further behind than this.
-constexpr size_t kMaxUnarchived = 4;
+/// The most memtables beside the active one. Commits wait if archiving falls further behind.
+constexpr size_t kMaxEnded = 4;
 
 /// A generation that has ended.
 struct Ended {
   Generation generation;
+  Instant time;
   std::unique_ptr<Memtable> table;
   std::future<IndexFile::Ptr> archiving;  ///< Not valid once it is archived.
 };
@@ -55,8 +54,8 @@ struct LogStore::Open {
   OpenFiles files;
   Archive archive;
   Index index;
-  /// Oldest first. The newest stays even once it is archived, for the outcomes of its claims.
-  std::deque<Ended> ended;
+  std::vector<Ended> ended;  ///< Oldest first.
+  std::unique_ptr<Memtable> spare_table;
   std::future<void> deleting;
 
   std::string blob;  ///< What the last read returned.
@@ -104,9 +103,9 @@ void LogStore::load() {
   const std::uint64_t reserve = reserve_bytes(store->space.capacity);
   const Generation generation = generation_of(last.end);
   const bool is_archived = store->archive.first_missing(last.state.begin) >= last.table->extent().first;
-  store->blob_files.evict(
-      reserve - std::min(reserve, store->space.available),
-      generation - (is_archived ? 0 : std::min<Generation>(generation, kMaxUnarchived + 1)), unwanted);
+  store->blob_files.evict(reserve - std::min(reserve, store->space.available),
+                          generation - (is_archived ? 0 : std::min<Generation>(generation, kMaxEnded + 1)),
+                          unwanted);
   for (const std::string& name : unwanted) disk_->remove(name);
 
   complete_archive(*disk_, last, store->archive);
@@ -118,14 +117,18 @@ void LogStore::load() {
   open_ = std::move(store);
 }
 
+// A new key is looked for only in the memtables that the index does not cover yet.
 Group LogStore::find(const Key& key) {
   const auto live = [&](const Memtable& table, Position position) {
     return position < begin() ? Group() : table.group_at(position);
   };
   if (const auto position = open_->table->find(key)) return live(*open_->table, *position);
+  const bool may_be_indexed = open_->index.may_have(hash_of(key));
   for (auto ended = open_->ended.rbegin(); ended != open_->ended.rend(); ++ended) {
+    if (!may_be_indexed && !ended->archiving.valid()) break;
     if (const auto position = ended->table->find(key)) return live(*ended->table, *position);
   }
+  if (!may_be_indexed) return {};
   Group found;
   open_->index.find(hash_of(key), [&](Position position) {
     if (position < begin()) return true;
@@ -137,9 +140,10 @@ Group LogStore::find(const Key& key) {
 }
 
 void LogStore::prefetch(const Key& key) {
-  open_->table->prefetch(key);
-  for (const Ended& ended : open_->ended) ended.table->prefetch(key);
-  open_->index.prefetch(hash_of(key));
+  const std::uint64_t hash = hash_of(key);
+  open_->table->prefetch(hash);
+  for (const Ended& ended : open_->ended) ended.table->prefetch(hash);
+  open_->index.prefetch(hash);
 }
 
 std::span<const Record> LogStore::read(Position from, size_t limit) {
@@ -219,8 +223,10 @@ void LogStore::end_generation() {
   store.blob_files.add(*store.journal);
   store.journal.emplace(*disk_, generation + 1);
   const Extent extent = store.table->extent();
-  Ended& ended = store.ended.emplace_back(Ended{generation, std::move(store.table)});
-  store.table = std::make_unique<Memtable>(extent.end, extent.size());
+  Ended& ended = store.ended.emplace_back(Ended{generation, Clock::now(), std::move(store.table)});
+  store.table = store.spare_table ? std::move(store.spare_table) : std::make_unique<Memtable>(extent.end);
+  store.table->reuse(extent.end);
+  store.table->reserve(std::bit_ceil(extent.size() * 5 / 4));
   ended.archiving = options_.jobs.start([this, &store, &table = *ended.table, id = store.state.id, extent] {
     if (extent.size() == 0) return IndexFile::Ptr();
     store.archive.write(table);
@@ -229,18 +235,21 @@ void LogStore::end_generation() {
 }
 
 void LogStore::take_archived() {
-  std::deque<Ended>& ended = open_->ended;
-  while (!ended.empty()) {
-    if (Ended& oldest = ended.front(); oldest.archiving.valid()) {
-      if (ended.size() <= kMaxUnarchived && !options_.jobs.is_done(oldest.archiving)) return;
-      if (IndexFile::Ptr index = oldest.archiving.get()) {
-        open_->archive.add(index->extent());
-        open_->index.add(std::move(index));
-      }
+  std::vector<Ended>& all = open_->ended;
+  const auto is_surplus = [&](const Ended& ended) { return &ended == all.data() && all.size() > kMaxEnded; };
+  for (Ended& ended : all) {
+    if (!ended.archiving.valid()) continue;
+    if (!is_surplus(ended) && !options_.jobs.is_done(ended.archiving)) break;
+    if (IndexFile::Ptr index = ended.archiving.get()) {
+      open_->archive.add(index->extent());
+      open_->index.add(std::move(index));
     }
-    if (ended.size() == 1) return;
-    ended.pop_front();
   }
+  if (all.empty() || all.front().archiving.valid()) return;
+  if (!is_surplus(all.front()) && Clock::now() - all.front().time < options_.linger) return;
+  if (all.front().table->extent().size() >= options_.generation_records / 4)
+    open_->spare_table = std::move(all.front().table);
+  all.erase(all.begin());
 }
 
 // Only what the last commit has declared expired may go. Freeing a large file or filter takes milliseconds.

@@ -8,6 +8,7 @@
 // reads the index's filters and the last journal or two, however many keys there are.
 #pragma once
 
+#include "base/time.hpp"
 #include "ledger/storage/disk.hpp"
 #include "ledger/storage/jobs.hpp"
 
@@ -21,6 +22,8 @@ class LogStore final : public Store {
     /// A generation ends at either limit. They bound the memtables, and the work of opening.
     size_t generation_records = 512 << 10;
     std::uint64_t generation_bytes = 256 << 20;
+    /// How long its memtable then stays, for the outcomes of its claims and for other voters' copies of them.
+    Duration linger = 3s;
     Jobs jobs;
   };
 

@@ -2,9 +2,8 @@
 // read the log's end, so nearly all that is found is found here.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "ledger/storage/files.hpp"
+#include "ledger/storage/paged_vector.hpp"
 
 namespace seawall::ledger::storage {
 
@@ -23,24 +22,19 @@ struct [[gnu::packed]] IndexEntry {
 
 class Memtable {
  public:
-  explicit Memtable(Position first, size_t expected_records = 0) : first_(first) {
-    records_.reserve(2 * expected_records);  // what is not used is never touched
-    group_sizes_.reserve(2 * expected_records);
-    newest_.reserve(expected_records / 2);
-  }
+  explicit Memtable(Position first) : first_(first) {}
 
-  void append(Group group) {
-    newest_.insert_or_assign(group.front().key, records_.size());
-    records_.insert(records_.end(), group.begin(), group.end());
-    group_sizes_.push_back(group.size());
-    group_sizes_.resize(records_.size());
-  }
+  /// Empties it and keeps its memory, since fresh pages cost more than all that is done with them.
+  void reuse(Position first);
+  /// So that it need not be copied as it grows. What is not used is never touched.
+  void reserve(size_t records) { records_.reserve(records); }
+  void append(Group group);
 
   [[nodiscard]] std::optional<Position> find(const Key& key) const {
-    const auto found = newest_.find(key);
-    return found == newest_.end() ? std::nullopt : std::optional(first_ + found->second);
+    const Slot slot = slots_[slot_for(key, hash_of(key))];
+    return slot.offset == kFree ? std::nullopt : std::optional(first_ + slot.offset);
   }
-  void prefetch(const Key& key) const { newest_.prefetch(key); }
+  void prefetch(std::uint64_t hash) const { __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]); }
 
   [[nodiscard]] Extent extent() const { return {first_, first_ + records_.size()}; }
   [[nodiscard]] std::span<const Record> records_from(Position position) const {
@@ -54,18 +48,32 @@ class Memtable {
     return records_from(position).first(group_sizes_[position - first_]);
   }
 
-  [[nodiscard]] std::vector<IndexEntry> index_entries() const {
-    std::vector<IndexEntry> entries;
-    entries.reserve(newest_.size());
-    for (const auto& [key, offset] : newest_) entries.push_back({hash_of(key), offset});
-    return entries;
-  }
+  /// Of each key's newest group.
+  [[nodiscard]] std::vector<IndexEntry> index_entries() const;
 
  private:
+  static constexpr std::uint32_t kFree = UINT32_MAX;
+  struct Slot {
+    std::uint32_t hash = 0;
+    std::uint32_t offset = kFree;
+  };
+
+  /// The key's own, or the free one that it would take.
+  [[nodiscard]] size_t slot_for(const Key& key, std::uint32_t hash) const {
+    for (size_t index = hash;; ++index) {
+      index &= slots_.size() - 1;
+      const Slot slot = slots_[index];
+      if (slot.offset == kFree || (slot.hash == hash && records_[slot.offset].key == key)) return index;
+    }
+  }
+  void grow();
+
   Position first_;
-  std::vector<Record> records_;
+  PagedVector<Record> records_;
   std::vector<std::uint8_t> group_sizes_;
-  absl::flat_hash_map<Key, std::uint32_t> newest_;
+  /// Open addressing, at most half full, so that a look-up reads one cache line.
+  PagedVector<Slot> slots_ = PagedVector<Slot>(512);
+  size_t keys_ = 0;
 };
 
 }  // namespace seawall::ledger::storage

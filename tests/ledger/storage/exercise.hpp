@@ -66,9 +66,10 @@ class Exercise {
       : random(seed), disk(std::move(on)), store(disk, options()) {}
 
   [[nodiscard]] LogStore::Options options(bool has_copies = false) {
-    return {.has_copies = has_copies, .generation_records = 12, .jobs = {[this] {
-                                                                  return random.chance(job_speed);
-                                                                }}};
+    return {.has_copies = has_copies,
+            .generation_records = 12,
+            .linger = random.chance(0.5) ? 0h : 1h,
+            .jobs = {[this] { return random.chance(job_speed); }}};
   }
 
   /// Opens another store, and returns which of the two commits it is at. It must be at one.
