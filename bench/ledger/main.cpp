@@ -79,6 +79,7 @@ void add_store_commands(CLI::App& app, bench::Figures& figures) {
   voters.add_option("--rate", load.keys_per_s)->check(CLI::Range(100, 10'000'000));
   voters.add_option("--seconds", load.seconds)->check(CLI::Range(1, 86'400));
   voters.add_option("--seats", load.seats)->check(CLI::IsMember({1, 3}));
+  voters.add_option("--senders", load.senders)->check(CLI::Range(1, 8));
   voters.add_option("--retention", load.retention_s)->check(CLI::Range(1, 86'400));
   voters.add_option("--answer-retention", load.answer_retention_s)->check(CLI::Range(1, 86'400));
   voters.add_option("--answer-bytes", load.median_answer_bytes, "Their median")

@@ -18,13 +18,6 @@ namespace {
 using namespace ledger;
 using namespace ledger::storage;
 
-double resident_bytes() {
-  double all_pages = 0;
-  double resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> all_pages >> resident_pages;
-  return resident_pages * ::sysconf(_SC_PAGESIZE);
-}
-
 void drop_from_page_cache(const Path& directory) {
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const UniqueFd file(check_errno(::open(entry.path().c_str(), O_RDONLY), "open a file of the store"));
@@ -66,6 +59,13 @@ double time_new_keys(const Index& index, std::uint64_t first, std::uint64_t coun
 }
 
 }  // namespace
+
+double resident_bytes() {
+  double all_pages = 0;
+  double resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> all_pages >> resident_pages;
+  return resident_pages * ::sysconf(_SC_PAGESIZE);
+}
 
 // Without their records, which would take 200 GB for a billion.
 void measure_index(std::uint64_t keys, Figures& figures) {

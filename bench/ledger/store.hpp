@@ -10,11 +10,15 @@ inline double process_cpu_seconds() {
   return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
 }
 
+double resident_bytes();
+
 struct VoterLoad {
   double keys_per_s = 330'000;
   double seconds = 15;
   /// With three, each also reads the others' logs, and two of them store each answer.
   int seats = 1;
+  /// Each can send about 100 MB/s, and takes a core for it.
+  int senders = 4;
   double retention_s = 8;
   double answer_retention_s = 2;
   /// The mission's answers, compressed to half. 0 stores none.
