@@ -6,8 +6,10 @@
 
 #include "ledger/old_store.pb.h"
 #include "ledger/roster.hpp"
+#include "ledger/storage/log_store.hpp"
 #include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"
+#include "tests/ledger/storage/simulated_disk.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -54,12 +56,13 @@ class OldStore : public testing::Test {
     import_old_store(directory, has_copies, book.emplace(store, 1, 1h, now));
   }
 
-  size_t keys_with_answers() {
+  size_t keys_with_answers() { return keys_with_answers(*book); }
+  static size_t keys_with_answers(Book& book) {
     size_t count = 0;
     for (std::uint64_t number = 0; number < kKeys; ++number) {
-      const Attempts attempts = book->attempts(key_number(number));
+      const Attempts attempts = book.attempts(key_number(number));
       count += attempts.size() == 1 && attempts[0].binding().size() == 32 &&
-               book->blob(attempts[0]) == answer(number);
+               book.blob(attempts[0]) == answer(number);
     }
     return count;
   }
@@ -91,6 +94,36 @@ TEST_F(OldStore, AnImportThatIsCutShortIsTakenUpAgain) {
   store.failure = FakeStore::Failure::none;
   import(true);
   EXPECT_EQ(keys_with_answers(), kKeys - 1);
+}
+
+TEST_F(OldStore, AnImportSurvivesAPowerCutBeforeEveryWriteAndSync) {
+  using storage::SimulatedDisk;
+  const auto import_from = [&](const Path& from, const std::shared_ptr<SimulatedDisk>& disk) {
+    storage::LogStore log(disk, {.jobs = {[] { return true; }}});
+    Book into(log, 1, 1h, now);
+    import_old_store(from, false, into);
+    EXPECT_EQ(keys_with_answers(into), kKeys - 1);
+    EXPECT_TRUE(std::filesystem::is_empty(from));
+  };
+  write(2);
+  Random random(1);
+  const Path copy = folder.path() / "copy";
+  std::filesystem::copy(directory, copy);
+  const auto disk = std::make_shared<SimulatedDisk>();
+  int cuts = 0;
+  disk->before_change = [&] {
+    const Path again = folder.path() / std::to_string(++cuts);
+    std::filesystem::copy(
+        directory, again,
+        std::filesystem::copy_options::create_hard_links | std::filesystem::copy_options::recursive);
+    import_from(again, std::make_shared<SimulatedDisk>(disk->after_power_cut(random)));
+  };
+  import_from(directory, disk);
+  EXPECT_GT(cuts, 20);
+
+  // And one while the old files are being deleted.
+  remove(copy / "CURRENT");
+  import_from(copy, std::make_shared<SimulatedDisk>(disk->after_power_cut(random)));
 }
 
 TEST_F(OldStore, DamageStopsALoneVoterAndIsSetAsideByOneWithCopies) {

@@ -14,7 +14,8 @@ struct PageAllocator {
   using value_type = Value;
 
   Value* allocate(size_t count) {
-    void* pages = ::mmap(nullptr, count * sizeof(Value), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    void* pages =
+        ::mmap(nullptr, count * sizeof(Value), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (pages == MAP_FAILED) throw std::bad_alloc();
     ::madvise(pages, count * sizeof(Value), MADV_HUGEPAGE);
     return static_cast<Value*>(pages);

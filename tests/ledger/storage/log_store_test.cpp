@@ -158,6 +158,28 @@ TEST(LogStore, ShortOfSpaceTheOldestAndLargestAnswersGoFirst) {
   EXPECT_GT(kept(small), 6 * kept(large));
 }
 
+// Its journal is written in whole blocks, from a buffer of 2 MiB, and read through the page cache.
+TEST(LogStore, RealFilesTakeCommitsOfAnySize) {
+  const TempDirectory folder;
+  LogStore store(folder.path(), false);
+  store.open();
+  Random random(1);
+  Reference reference;
+  for (const size_t total : {0, 1, 4000, 30, 5'000'000, 4096, 70'000, 1}) {
+    for (const size_t most : {1000, 2 << 20}) {
+      for (size_t size = 0; size <= total; size += most) {
+        std::string bytes(std::min(most, total), '\0');
+        std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+        reference.blobs[store.append_blob(bytes)] = std::make_shared<const std::string>(bytes);
+      }
+    }
+    store.commit();
+    reference.check_all(store);
+  }
+  store.open();
+  reference.check_all(store);
+}
+
 class Damaged : public testing::Test {
  protected:
   Damaged() {
