@@ -47,3 +47,16 @@ down, one controller lagging, a second with an old disk, and the third away. No 
 When a majority of disks really is lost, the rule log goes on hold if a gateway has a later version. After a restart of everything none had, and sites announced with the old rules. Gateways
 now note that number on disk too.
 
+## Figures
+
+`scenarios/controller-lost.toml` with 8 sites and 1,000 changes a second, on 3 cores of a busy machine, in one run. Promises 1, 2, 4 and 5 were kept. Promise 3 was broken by late refusals while the gateways
+filled those cores after the second outage.
+
+| Two controllers start without the third | Seconds until one leads |
+| --- | --- |
+| A site and an origin restart too | 8.2 |
+| Everything restarts | 9.1 |
+| One of the two has a disk from 20 s before | 9.4 |
+
+The third had its vote 4 s after it began to rejoin. A write now waits for one more round trip, to the gateways. With 20,000 changes a second the rules' delay was 1.36 s at p99, and 1.07 s
+just afterwards with the earlier program. Both runs were short of CPU, so that shows only the order of the cost.
