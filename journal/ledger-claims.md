@@ -6,6 +6,8 @@ A keyed request may be sent only if no other attempt with its key ever was or wi
 one round trip to the nearest other origin, at 120,000 requests a second. A minority of disks may come back old or
 empty, and nothing on such a disk shows it.
 
+How voters restart and change has since been replaced; [ledger-terms.md](ledger-terms.md) says why.
+
 ## The claim
 
 | Option | Why not, or what it did |

@@ -102,7 +102,7 @@ void ControllerEnd::retire(const http::Request& request, bool retired, const htt
   change.force = retired && fields.value("force", false);
   Placement placement = place_ranges(station_.roster(), change);
   if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
-  if (retired && !change.force && placement.obstacle.starts_with("some keys")) {
+  if (retired && !change.force && placement.stuck_ranges > 0) {
     throw InputError(
         "{}. Retiring {} now needs force, and a retry with such a key would then run a second time",
         placement.obstacle, name);

@@ -183,7 +183,7 @@ void Follower::handle_page(NodeId from, const Page& page, Instant now) {
     if (!place.owes_answers) place.answers.at = place.keys.at;
   }
   if (!page.has_last()) return;
-  if (!page.last().reached()) source.pace.on_limited(now);
+  source.pace.on_pull_end(!page.last().reached(), now);
   handle_last(from, flight, page);
   end_flight(source, page.pull());
   next_poll_ = {};

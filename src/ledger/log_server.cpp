@@ -5,8 +5,6 @@
 namespace seawall::ledger {
 namespace {
 
-/// A pull is served for this long. Then its reader has learnt enough to choose the next rate.
-constexpr Duration kPullSpan = 250ms;
 constexpr size_t kMaxFeeds = 2 * kRangeCount;
 /// What it costs to pass over a record, in bytes sent.
 constexpr size_t kScanCost = 8;

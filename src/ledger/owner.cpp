@@ -55,6 +55,7 @@ void Owner::set_layout(Layout layout) {
 // Nobody reads the log of a voter that has left, so what it has not stored goes to those who remain.
 void Owner::redirect_updates() {
   std::vector<std::pair<NodeId, std::string>> unstored;
+  unstored.reserve(outboxes_.size());
   for (const auto& [voter, outbox] : outboxes_) unstored.emplace_back(voter, outbox.unstored());
   std::erase_if(outboxes_, [&](const auto& outbox) { return !layout_.all_voters().contains(outbox.first); });
   for (const auto& [earlier, bytes] : unstored) {

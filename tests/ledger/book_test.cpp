@@ -100,5 +100,12 @@ TEST_F(BookTest, AMarkInALostPartOfTheLogGoesBackToWhereThatBegan) {
   EXPECT_EQ(book->position_after(mark, {}), 1);
 }
 
+TEST(Attempts, AreRepeatedOnlyIfAllThatAreOpenHaveOneOrigin) {
+  Attempts attempts{{.number = 1, .origin = {1}, .state = State::lost}, {.number = 2, .origin = {2}}};
+  EXPECT_EQ(origin_for_repeat(attempts), std::nullopt);
+  attempts[1].state = State::released;
+  EXPECT_EQ(origin_for_repeat(attempts), OriginId{1});
+}
+
 }  // namespace
 }  // namespace seawall::ledger

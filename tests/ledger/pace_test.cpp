@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.hpp"
+
 namespace seawall::ledger {
 namespace {
 
@@ -11,7 +13,8 @@ struct Copy {
 };
 
 /// A minute of pulls through a link with an endless queue. The first ten seconds are not counted.
-Copy copy_through(double link_bytes_per_s) {
+Copy copy_through(double link_bytes_per_s, Duration sync = {}) {
+  Random random(1);
   constexpr double kPageBytes = 64 << 10;
   constexpr Duration kOneWay = 55ms;
   constexpr Duration kSkew = 3h;
@@ -28,9 +31,10 @@ Copy copy_through(double link_bytes_per_s) {
         copy.share_used += kPageBytes / link_bytes_per_s / 50;
       }
       link_free = std::max(link_free, sent) + from_seconds(kPageBytes / link_bytes_per_s);
-      pace.on_page(sent - kSkew, now = link_free + kOneWay);
+      now = std::max(now, link_free + kOneWay + from_seconds(random.uniform(0, to_seconds(sync))));
+      pace.on_page(sent - kSkew, now);
     }
-    pace.on_limited(now);
+    pace.on_pull_end(true, now);
   }
   return copy;
 }
@@ -41,6 +45,10 @@ TEST(Pace, UsesMuchOfALinkAndKeepsItsQueueShort) {
     EXPECT_GT(copy.share_used, 0.4) << link_bytes_per_s;
     EXPECT_LT(copy.longest_queue, 70ms) << link_bytes_per_s;
   }
+}
+
+TEST(Pace, IsNotPutOffByASlowDisk) {
+  EXPECT_GT(copy_through(50e6, 40ms).share_used, 0.4);
 }
 
 }  // namespace
