@@ -61,7 +61,7 @@ void Directory::end_runs(NodeId gateway, Instant now, RunId but) {
   }
 }
 
-void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most) {
+void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most, bool with_runs) {
   size_t count = 0;
   for (auto next = runs_.begin(); next != runs_.end();) {
     const auto entry = next++;
@@ -72,7 +72,7 @@ void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, 
       run.flows.erase(flow++);
       observer_(key, {id, cookie}, false);
     }
-    if (run.flows.empty()) runs_.erase(entry);
+    if (with_runs && run.flows.empty()) runs_.erase(entry);
   }
 }
 

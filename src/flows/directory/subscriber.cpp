@@ -63,7 +63,7 @@ void Subscriber::tick(Instant now) {
     const std::vector<RunId> runs = directory_.runs_of(run.gateway);
     return now - *run.ended > Directory::kAfterlife || (runs.size() > kMostRuns && runs.front() == id);
   };
-  directory_.forget(is_long_gone, kMostForgottenAtOnce);
+  directory_.forget(is_long_gone, kMostForgottenAtOnce, true);
 }
 
 void Subscriber::subscribe(NodeId holder, RunId run) {
