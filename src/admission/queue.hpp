@@ -1,4 +1,5 @@
-// Requests that found no permit free: the lightest first. Within a weight they stand in the order of arrival.
+// Requests that found no permit free: the lightest first. Within a weight they stand in the order of their
+// deadlines.
 #pragma once
 
 #include <bit>
@@ -13,7 +14,7 @@ class Queue {
   struct Waiter {
     Request request;
     Weight weight = 0;
-    Instant screened;
+    Instant deadline;
     Instant since;
     OnDecision on_decision;
   };
@@ -21,10 +22,11 @@ class Queue {
   void push(Waiter waiter) {
     occupied_ |= 1U << waiter.weight;
     ++size_;
-    by_weight_[waiter.weight].push_back(std::move(waiter));
+    std::deque<Waiter>& line = by_weight_[waiter.weight];
+    line.insert(std::ranges::upper_bound(line, waiter.deadline, {}, &Waiter::deadline), std::move(waiter));
   }
 
-  /// The one of that weight that has waited longest.
+  /// The one of that weight whose deadline is first.
   [[nodiscard]] const Waiter& front(Weight weight) const { return by_weight_[weight].front(); }
   Waiter pop(Weight weight, bool newest = false) {
     Waiter waiter = std::move(newest ? by_weight_[weight].back() : by_weight_[weight].front());

@@ -11,8 +11,8 @@ constexpr Duration kDetourWait = 300ms;
 constexpr Duration kShortWait = 600ms;
 /// For demand that fits the mesh, the claim of its key included. A refusal then comes within 2 s.
 constexpr Duration kLongWait = 1500ms;
-/// A guest may have waited at its own gateway, and has the way back before it.
-constexpr Duration kGuestWait = 1s;
+/// A detour takes a round trip and a new claim, so none begins with less than this left of the long wait.
+constexpr Duration kDetourTime = 600ms;
 
 // Permits taken in a bunch come free in a bunch, with a gap in which even the lightest request would wait. So
 // heavy sources take them at an even pace.
@@ -121,7 +121,7 @@ void Shard::request(const Request& request, Decision screened, OnDecision on_dec
   if (queue_.ahead_of(weight) == 0 && turn_of(weight, now) <= now)
     return on_decision(grant(request, weight, now));
   ++counters_.waited;
-  queue_.push({request, weight, screened.screened, now, std::move(on_decision)});
+  queue_.push({request, weight, screened.screened + kLongWait - request.spent, now, std::move(on_decision)});
 }
 
 std::uint32_t Shard::permits(Instant now) const {
@@ -176,12 +176,11 @@ std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight we
   return std::nullopt;
 }
 
-Instant Shard::deadline(const Queue::Waiter& waiter) const {
-  const Request& request = waiter.request;
-  const bool brief = is_excess(request, waiter.weight) || find_detour(request, waiter.weight, 0);
-  return std::min(
-      waiter.screened + std::min(request.guest ? kGuestWait : kLongWait, kLongWait - request.spent),
-      brief ? waiter.since + kShortWait : Instant::max());
+Instant Shard::deadline(const Queue::Waiter& waiter, Instant now) const {
+  if (is_excess(waiter.request, waiter.weight)) return std::min(waiter.deadline, waiter.since + kShortWait);
+  const Instant leaves = std::min(waiter.deadline - kDetourTime - kTickPeriod, waiter.since + kShortWait);
+  const bool can_leave = now < waiter.deadline - kDetourTime && find_detour(waiter.request, waiter.weight, 0);
+  return can_leave ? leaves : waiter.deadline;
 }
 
 // In proportion to their room, so that the shards of all gateways do not fall on one.
@@ -190,6 +189,8 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   // permits.
   const Allowance::Service& service = terms(request.service);
   if (!request.may_detour || weight >= (weight >= kChurner ? service.excess_from : service.hopeless_from))
+    return std::nullopt;
+  if (request.spent > kLongWait - kDetourTime && service.healthy && !request.found_no_application)
     return std::nullopt;
   const auto room = [&](const Detour& detour) {
     return std::max(0.0, detour.capacity - detour.demand.below(weight + 1));
@@ -270,10 +271,21 @@ bool Shard::may_store(SourceId source, size_t bytes, Instant now) {
   return true;
 }
 
+// The lightest go first. But a request that fits the mesh must not be refused for standing in the wrong
+// queue.
+std::pair<Weight, Instant> Shard::next_turn(Instant now) const {
+  for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1)) {
+    const Queue::Waiter& waiter = queue_.front(weight);
+    if (weight < terms(waiter.request.service).excess_from && waiter.deadline - now < kDetourTime)
+      return {weight, turn_of(0, now)};
+  }
+  return {queue_.lightest(), turn_of(queue_.lightest(), now)};
+}
+
 bool Shard::serve_one(Instant now) {
   pool_.advance(now);
   if (queue_.size() == 0) return false;
-  if (const Weight weight = queue_.lightest(); turn_of(weight, now) <= now) {
+  if (const auto [weight, turn] = next_turn(now); turn <= now) {
     // When some must be refused in any case, the newest go first, and are on time. The others fill the lulls.
     const Queue::Waiter waiter =
         queue_.pop(weight, weight >= terms(queue_.front(weight).request.service).excess_from);
@@ -281,8 +293,9 @@ bool Shard::serve_one(Instant now) {
     return true;
   }
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1)) {
-    if (deadline(queue_.front(weight)) > now) continue;
-    const Queue::Waiter waiter = queue_.pop(weight);
+    if (deadline(queue_.front(weight), now) > now) continue;
+    Queue::Waiter waiter = queue_.pop(weight);
+    waiter.request.spent = kLongWait - (waiter.deadline - now);
     waiter.on_decision(turn_away(waiter.request, weight, Kind::over_cap));
     return true;
   }
@@ -291,10 +304,10 @@ bool Shard::serve_one(Instant now) {
 
 std::optional<Instant> Shard::next_wake(Instant now) const {
   if (queue_.size() == 0) return std::nullopt;
-  const Instant turn = turn_of(queue_.lightest(), now);
+  const Instant turn = next_turn(now).second;
   Instant wake = turn == Instant::max() ? pool_.next_free() : turn;
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
-    wake = std::min(wake, deadline(queue_.front(weight)));
+    wake = std::min(wake, deadline(queue_.front(weight), now));
   return wake;
 }
 

@@ -77,13 +77,15 @@ class Shard {
   [[nodiscard]] std::uint32_t permits_for(Weight weight, Instant now) const;
   /// When a request of this weight may have a permit that is free, or Instant::max() if none is.
   [[nodiscard]] Instant turn_of(Weight weight, Instant now) const;
+  /// The weight whose turn is next, and when. Needs a waiter.
+  [[nodiscard]] std::pair<Weight, Instant> next_turn(Instant now) const;
   /// What keeps a request from running here, even with a permit.
   std::optional<Decision::Kind> obstacle(const Request& request);
   [[nodiscard]] bool is_excess(const Request& request, Weight weight) const;
   /// An obstacle, or a queue that is not worth joining.
   std::optional<Decision::Kind> reason_to_turn_away(const Request& request, Weight weight, Instant now);
   /// When a waiting request is sent elsewhere, or refused.
-  [[nodiscard]] Instant deadline(const Queue::Waiter& waiter) const;
+  [[nodiscard]] Instant deadline(const Queue::Waiter& waiter, Instant now) const;
   [[nodiscard]] std::optional<NodeId> find_detour(const Request& request, Weight weight, double draw) const;
 
   Decision grant(const Request& request, Weight weight, Instant now);

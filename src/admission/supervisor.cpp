@@ -113,6 +113,7 @@ Tick Supervisor::measure(Duration elapsed) {
     demand_.by_weight[weight] = std::lerp(counts.asked.by_weight[weight] / static_cast<float>(seconds),
                                           demand_.by_weight[weight], kept);
   }
+  latest_demand_.add(counts.asked.below() / seconds, elapsed);
   detours_.add(counts.detours / seconds, elapsed);
   guests_.add(counts.guests / seconds, elapsed);
   closings_.add(sockets_.take_closed() / seconds, elapsed);
@@ -207,8 +208,7 @@ std::uint32_t Supervisor::add_loans(std::vector<std::pair<NodeId, Report>>& repo
   const double level = std::max<double>(kHeavy, loads.origin.demand.level_for(loads.origin.home / kBusyLoad));
   const double origin_load = std::max(loads.origin.demand.below(level) / loads.origin.home, kBorrowAboveLoad);
   need_.add((loads.gateway.demand.below(level) + loads.gateway.unread) / origin_load, elapsed);
-  if (conditions_.withdrawn)
-    need_.value = std::min(need_.value, loads.gateway.demand.below(level) / origin_load);
+  if (conditions_.withdrawn) need_.value = std::min(need_.value, latest_demand_.value / origin_load);
   const double need = need_.value + loads.gateway.waiting * (origin_load < kFullLoad ? 1 : 0);
   // A brief loan ties a permit up for longer than the borrower has it, so no mere lull is lent out.
   double spare =
@@ -225,7 +225,11 @@ std::uint32_t Supervisor::add_loans(std::vector<std::pair<NodeId, Report>>& repo
   for (auto& [id, report] : reports) {
     const Peer& peer = peers_.at(id);
     if (peer.origin != origin_) continue;
-    report.set_wants(std::lround(std::max(0.0, need / kBusyLoad - home)));
+    // A sibling that has withdrawn frees its share faster than the averages show.
+    report.set_wants(
+        std::lround(peer.report.withdrawn() && !conditions_.withdrawn
+                        ? std::max(0.0, loads.gateway.demand.below(level) / kBorrowAboveLoad - home)
+                        : std::max(0.0, need / kBusyLoad - home)));
     if (!peer.is_live(now) || asked == 0) continue;
     const auto offer = static_cast<std::uint32_t>(peer.report.wants() * on_loan_ / asked);
     report.set_loan(share_.lend(id, offer, permits_.committed(), now));

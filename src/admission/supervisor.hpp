@@ -103,6 +103,7 @@ class Supervisor {
   std::vector<SourceId> bans_;
   std::vector<SourceId> flooders_;
   Demand demand_;
+  Average latest_demand_{0.15};
   Average detours_;
   Average guests_;
   Average need_{2};

@@ -21,7 +21,7 @@ Layout layout_of(const scenario::Scenario& scenario, const CrowdOptions& options
           static_cast<std::uint32_t>(scenario.origins.cap_rps / options.scale),
           options.shards,
           scenario.seed,
-          [scale = options.scale,
+          [scale = options.limits_connections ? options.scale : 1,
            gateways = scenario.origins.count * scenario.origins.gateways](config::MeshConfig& config) {
             config.filter.flows = config.filter.flows / scale;
             config.gateway.max_connections = config.gateway.max_connections / scale * 6 / gateways;
@@ -46,7 +46,6 @@ Crowd::Crowd(const scenario::Scenario& scenario, CrowdOptions options)
   origins.on_eviction = [this](Sockets::ConnectionId id) {
     const auto found = connections_.find(id);
     if (found == connections_.end() || !found->second->payments.empty()) return;
-    clean_evicted += found->second->attack == nullptr ? 1 : 0;
     close(ConnectionPtr(found->second));
   };
 
@@ -136,7 +135,7 @@ Crowd::ConnectionPtr Crowd::dial(const Host& host) {
   const size_t most_flows = config::FilterSettings().flows / options_.scale;
   size_t flows = 0;
   for (const auto& each : origins.gateways) flows += each->dead ? 0 : each->supervisor.sockets().count();
-  if (!gateway || flows >= most_flows) return nullptr;
+  if (!gateway || (options_.limits_connections && flows >= most_flows)) return nullptr;
   const ConnectionPtr connection = seat(host, *gateway);
   if (origins.gateways[*gateway]->shards[connection->shard].shard.admit_connection(host.source, false,
                                                                                    origins.time.now()))
@@ -219,6 +218,7 @@ void Crowd::on_end(const ConnectionPtr& connection, Decision decision) {
   const Duration way_back = round_trip(*connection) / 2;
   const bool refused = decision.is_refusal();
   ++(refused ? seconds_.back().refused : seconds_.back().received);
+  first_refused += connection->answers++ == 0 && refused ? 1 : 0;
   conclude(payment, refused ? std::nullopt : std::optional(origins.time.now() + way_back));
 
   if (!payments.empty() && payments.front().pipelined) return deliver(connection, {});
@@ -331,13 +331,13 @@ std::optional<size_t> Crowd::choose_gateway(const Host& host) {
 }
 
 // As the lab judges it, but for every span of whole seconds.
-double Crowd::worst_use(Duration from) const {
+double Crowd::worst_use() const {
   double worst = 1;
   size_t excess_for = 0;
   for (size_t last = 0; last < seconds_.size(); ++last) {
     const Second& second = seconds_[last];
     excess_for = second.received + second.refused >= second.live_cap ? excess_for + 1 : 0;
-    if (excess_for < 8 || std::cmp_less(last - 4, from / 1s)) continue;
+    if (excess_for < 8) continue;
     double received = 0;
     double allowed = 0;
     for (const Second& each : std::span(seconds_).subspan(last - 4, 5)) {

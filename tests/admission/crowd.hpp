@@ -18,6 +18,7 @@ struct CrowdOptions {
   std::vector<Duration> distances;
   /// Connections a second with which the clients arrive before the schedule begins, each with one request.
   double rush = 240;
+  bool limits_connections = true;  ///< As the lab scales the gateways' sockets and the sites' tables.
 };
 
 class Crowd {
@@ -42,7 +43,7 @@ class Crowd {
   };
 
   /// The least share of the live caps that was used in any 5 s of excess demand, or 1 if there were none.
-  [[nodiscard]] double worst_use(Duration from = {}) const;
+  [[nodiscard]] double worst_use() const;
   /// The share of the requests that any steering could have had on time.
   [[nodiscard]] double best_score() const;
   [[nodiscard]] double bot_share() const { return bots->granted / (bots->granted + clean->granted); }
@@ -54,7 +55,7 @@ class Crowd {
   Score all;
   Score newcomers;  ///< Requests that were due before their connection was open.
   Score merchants;
-  double clean_evicted = 0;
+  double first_refused = 0;  ///< Clean requests that got 503 as the first on their connection.
 
  private:
   struct Payment {
@@ -77,6 +78,7 @@ class Crowd {
     bool open = true;
     std::deque<Payment> payments;  ///< The first is under way.
     const scenario::Attack* attack = nullptr;
+    int answers = 0;
     int ignored = 0;
   };
   using ConnectionPtr = std::shared_ptr<Connection>;

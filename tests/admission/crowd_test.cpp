@@ -14,6 +14,8 @@ struct Shape {
   int gateways;
   int scale;
   int seeds;
+  double most_after_handshake;  ///< Newcomers that get 503, for each that is refused at the SYN.
+  double most_under_best;
 };
 
 class AtEachShape : public testing::TestWithParam<Shape> {
@@ -28,25 +30,29 @@ class AtEachShape : public testing::TestWithParam<Shape> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Meshes, AtEachShape,
-                         testing::Values(Shape{3, 2, 1000, 6}, Shape{2, 1, 1000, 3}, Shape{3, 2, 200, 1}),
+                         testing::Values(Shape{3, 2, 1000, 6, 0.25, 0.07}, Shape{3, 2, 2000, 6, 0.3, 0.08},
+                                         Shape{5, 3, 1000, 3, 1.1, 0.135}, Shape{2, 1, 1000, 3, 0.1, 0.04},
+                                         Shape{3, 2, 200, 1, 0.12, 0.05}),
                          [](const auto& shape) {
                            return fmt::format("{}x{}_at_{}", shape.param.origins, shape.param.gateways,
                                               shape.param.scale);
                          });
 
-TEST_P(AtEachShape, NoLullLeavesTheCapUnusedAndMostRefusalsAnswerTheSyn) {
+TEST_P(AtEachShape, NoLullLeavesTheCapUnusedAndNoRequestWaitsLong) {
   for (int seed = 1; seed <= GetParam().seeds; ++seed) {
     Crowd crowd(scenario_with(seed, R"(event = [{ at_s = 10, do = "demand", rps = 450000, )"
                                     R"(connections = 5000000, ramp_s = 5, for_s = 40 }])"),
-                {.scale = static_cast<double>(GetParam().scale), .rush = 240'000.0 / GetParam().scale});
+                {.scale = static_cast<double>(GetParam().scale),
+                 .detours = true,
+                 .rush = 240'000.0 / GetParam().scale});
     crowd.run_for(70s);
     crowd.kill_origin(0);
     crowd.run_for(40s);
     EXPECT_GT(crowd.worst_use(), 0.95) << seed;
     EXPECT_LT(crowd.worst_use(), 1) << seed;
-    EXPECT_LT(crowd.clean->refused, crowd.clean->turned_away) << seed;
-    EXPECT_GT(crowd.all.share(), crowd.best_score() - 0.07) << seed;
-    EXPECT_LE(crowd.clean->longest_wait, 1500ms) << seed;
+    EXPECT_LT(crowd.first_refused, GetParam().most_after_handshake * crowd.clean->turned_away) << seed;
+    EXPECT_GT(crowd.all.share(), crowd.best_score() - GetParam().most_under_best) << seed;
+    EXPECT_LE(crowd.clean->longest_wait, 1600ms) << seed;
     EXPECT_EQ(crowd.clean_banned(), 0) << seed;
   }
 }
@@ -67,27 +73,31 @@ TEST(UnevenOrigins, ARushOfConnectionsIsEvenedOutBeforeAnyoneIsRefused) {
     Crowd crowd(scenario_of(seed, "clients = { rps = 316000, connections = 600000 }"),
                 {.scale = 100, .detours = true, .distances = kDistances, .rush = 2880});
     crowd.run_for(20s);
-    EXPECT_LT(refusals(crowd), 10) << seed;
+    EXPECT_EQ(refusals(crowd), 0) << seed;
     EXPECT_LT(crowd.clean->late, 0.04 * crowd.clean->granted) << seed;
   }
 }
 
 TEST(UnevenOrigins, NobodyIsRefusedThoughEveryClientIsAtOneOrigin) {
-  Crowd crowd(scenario_of(1, "clients = { rps = 300000, connections = 600000 }"),
-              {.scale = 200, .detours = true, .distances = kDistances, .rush = 1000});
-  crowd.gather_at(0);
-  crowd.run_for(30s);
-  EXPECT_LT(refusals(crowd), 10);
-  EXPECT_LT(crowd.origins.gateways[0]->supervisor.sockets().count(), 1300);
+  for (const std::string_view clients : {"clients = { rps = 300000, connections = 600000 }",
+                                         "clients = { rps = 270000, connections = 20000000 }"}) {
+    Crowd crowd(
+        scenario_of(1, clients),
+        {.scale = 200, .detours = true, .distances = kDistances, .rush = 1400, .limits_connections = false});
+    crowd.gather_at(0);
+    crowd.run_for(30s);
+    EXPECT_EQ(refusals(crowd), 0) << clients;
+  }
 }
 
 TEST(UnevenOrigins, ABurstAtOneIsServedWhileTheOthersHaveRoom) {
   for (int seed = 1; seed <= 6; ++seed) {
     Crowd crowd(scenario_of(seed, "clients = { rps = 180000 }"), {.detours = true});
     crowd.run_for(5s);
-    crowd.hold_up(0, 2s);
+    crowd.hold_up(0, 6s);
     crowd.run_for(20s);
-    EXPECT_EQ(refusals(crowd), 0) << seed;
+    // Some 360 requests arrive at once, which is over the caps for that second, and none may wait for long.
+    EXPECT_LT(refusals(crowd), 36) << seed;
   }
 }
 
@@ -98,9 +108,8 @@ TEST(ExcessDemand, ADrainingGatewaysShareIsUsedByItsSibling) {
     crowd.run_for(10s);
     for (const size_t gateway : {0, 2, 4}) crowd.drain(gateway);
     crowd.run_for(30s);
-    // All of its clients leave within a second here, and the loan takes a few to follow.
-    EXPECT_GT(crowd.worst_use(18s), 0.95) << seed;
-    EXPECT_LT(crowd.worst_use(18s), 1) << seed;
+    EXPECT_GT(crowd.worst_use(), 0.95) << seed;
+    EXPECT_LT(crowd.worst_use(), 1) << seed;
   }
 }
 

@@ -55,11 +55,12 @@ void Origins::request(size_t gateway, size_t shard, const Request& request,
 // A request is known to have been read when its answer begins, or a probe shows it some 10 to 20 ms later.
 void Origins::on_decision(size_t gateway, size_t shard, const Request& request, Decision decision,
                           const std::shared_ptr<Tally>& tally, const OnDecision& on_end, Instant asked) {
-  tally->longest_wait = std::max(tally->longest_wait, time.now() - asked);
+  tally->longest_wait = std::max(tally->longest_wait, request.spent + (time.now() - asked));
   if (decision.kind == Decision::Kind::detour) {
     Request guest = request;
     guest.guest = decision.weight;
-    guest.may_detour = false;
+    guest.may_detour = !request.guest;
+    guest.spent += time.now() - asked + detour_time;
     const size_t host = decision.gateway.value;
     return time.after(detour_time, [=, this] {
       this->request(host, random.below(gateways[host]->shards.size()), guest, tally, [=](Decision there) {
