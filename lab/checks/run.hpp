@@ -65,7 +65,7 @@ struct Run {
     return requests[request_index.at(attempt.request)];
   }
 
-  /// Known once one of its requests has arrived.
+  /// Known once one of its requests has arrived without a detour.
   [[nodiscard]] std::optional<int> gateway_of(const ConnectionStory& story) const;
   /// Its own, or all of them if that is not known.
   [[nodiscard]] std::span<const GatewayHealth> possible_gateways(const ConnectionStory& story) const;

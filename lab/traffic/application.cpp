@@ -161,6 +161,8 @@ std::pair<Instant, std::string> Application::serve(const HttpMessage& request, i
   const bool declined = style == Style::declined;
   const Duration service = declined ? Duration() : from_seconds(draw(settings_.service_ms, random_) / 1000);
 
+  // After a detour, the gateway that brings a request is not the one that has its connection.
+  const bool took_detour = request.head.find("\nVia:") != request.head.rfind("\nVia:");
   receipts_.emplace_back(history::Receipt{.at = now,
                                           .origin = origin_,
                                           .sender = trace.sender,
@@ -172,7 +174,7 @@ std::pair<Instant, std::string> Application::serve(const HttpMessage& request, i
                                           .body_bytes = static_cast<std::uint32_t>(message.checked_bytes),
                                           .service = service,
                                           .leak = answer.leak(),
-                                          .gateway = gateway,
+                                          .gateway = took_detour ? history::kNoGateway : gateway,
                                           .declined = declined,
                                           .look_alike = answer.is_look_alike(),
                                           .client_machine = trace.machine});

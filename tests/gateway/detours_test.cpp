@@ -124,11 +124,13 @@ TEST_F(Detours, TheHostsApplicationGetsWhatTheHomesWouldHave) {
 
   const auto text_of = [](Answer request) {
     request.head.remove("Idempotency-Key");
+    request.head.remove("Via");
     std::string text;
     write_head(text, request.head, {});
     return text + request.body;
   };
   ASSERT_THAT(guests(), SizeIs(1));
+  EXPECT_EQ(guests()[0].head.count("Via"), 2);
   EXPECT_EQ(text_of(guests()[0]), text_of(application.receipts().at(0)));
   EXPECT_THAT(text_of(guests()[0]), HasSubstr("X-Forwarded-For: 198.51.100.77\r\n"));
   EXPECT_THAT(text_of(guests()[0]), HasSubstr("Client-Cert-Subject: CN=merchant\r\n"));

@@ -79,6 +79,7 @@ Task<std::optional<Trouble>> Exchange::read_request() {
   has_bad_key_ = service_->keys.has_bad_key(request_.head());
   if (is_guest()) {
     request_.head().remove("Transfer-Encoding");
+    request_.head().fields.push_back({"Via", "1.1 seawall"});
   } else if (const auto refusal = prepare_request(request_.head(), sender_)) {
     co_return Trouble{refusal};
   }
