@@ -140,7 +140,7 @@ TEST_F(Admission, FloodersThatIgnoreRefusalsAreBannedButForTheProtectedOne) {
 }
 
 TEST_F(Admission, UnfinishedUploadsCannotTakeAllThePermits) {
-  start(16);
+  start_alone(16);  // or the fifth would take a detour
   const std::string upload =
       "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 9000000\r\n\r\n" + std::string(300'000, 'x');
   std::vector<Peer> uploaders;
