@@ -182,9 +182,11 @@ void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
   const Duration stood = now - visit.stall.since();
   // Short of budget, those nearer to their deadline come first.
   if (stood < kMoment && budget_for_stalls_ < fullest_budget() / 2) return;
-  const bool is_urgent = stood >= kMoment || (stood > Duration() && now < unrest_until_);
-  if (state.is_nudged ? stood > Duration() : tracker.awaits_bytes() && is_urgent)
-    nudge(visit.flow, state, 1, now);
+  // Our first flight is usually TLS's, which the client answers at once.
+  const bool owes_bytes =
+      tracker.awaits_bytes() || (tracker.acknowledged() == state.cookie + 1 && losses_.is_full(state.way));
+  const bool is_urgent = stood >= kMoment || now < unrest_until_;
+  if (stood > Duration() && (state.is_nudged || (owes_bytes && is_urgent))) nudge(visit.flow, state, 1, now);
   if (tracker.awaits_acknowledgement() && stood >= kMoment)
     stack_.write(nudge_about(segment_to_client(visit.flow, packet::kAck, tracker.acknowledged(), 0)));
   // A known gap needs probes only in case it was forged.
