@@ -125,6 +125,12 @@ TEST_P(Relays, OtherPeoplesAddressesAndLookAlikesPassUnchanged) {
             "https://81.2.69.160/3ds");
 }
 
+TEST_P(Relays, AHostsBareNameIsHiddenInAFieldAndAnOrdersNumberStaysInTheBody) {
+  const Answer answer = relayed(answer_text(200, "order-10-20-1-23", "X-Served-By: web-2-10-20-1-23\r\n"));
+  EXPECT_EQ(field(answer, "X-Served-By"), "web-2-0-0-0-0");
+  EXPECT_EQ(answer.body, "order-10-20-1-23");
+}
+
 TEST_P(Relays, TheOriginsAddressIsHiddenInEveryStatusAndCoding) {
   for (const std::string_view coding : {"identity", "gzip", "deflate", "br", "zstd"}) {
     for (const int status : {200, 402, 500}) {

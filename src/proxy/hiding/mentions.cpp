@@ -76,11 +76,10 @@ std::optional<Mention> read_quad(Text before, Text from) {
     rest.remove_prefix(digits);
   }
   const Text after_dot = rest.starts_with('.') ? rest.substr(1, 8) : Text();
-  if (separator == '-') {
-    const bool is_host_name = before.ends_with("ip-") || before.ends_with("//") ||
-                              (!after_dot.empty() && absl::ascii_isalpha(after_dot[0]));
-    if (!is_host_name) return std::nullopt;
-  } else {  // a longer row of groups is an amount, a version or an OID, unless the last is a port
+  const bool is_host_name = before.ends_with("ip-") || before.ends_with("//") ||
+                            (!after_dot.empty() && absl::ascii_isalpha(after_dot[0]));
+  if (separator !=
+      '-') {  // a longer row of groups is an amount, a version or an OID, unless the last is a port
     const size_t next_digits = run_length(after_dot, absl::ascii_isdigit);
     const bool follows_group =
         before.ends_with('.') && before.size() > 1 && absl::ascii_isdigit(before.end()[-2]);
@@ -88,7 +87,7 @@ std::optional<Mention> read_quad(Text before, Text from) {
   }
   if (starts_ignoring_case(after_dot, "in-addr")) value = __builtin_bswap32(value);
   return Mention{before.size(), from.size() - rest.size(), IpAddress::from_v4(value),
-                 separator == '-' ? "0-0-0-0" : "0.0.0.0"};
+                 separator == '-' ? "0-0-0-0" : "0.0.0.0", separator == '-' && !is_host_name};
 }
 
 /// A URL's host may be one number, or be written in hex or octal.

@@ -17,6 +17,8 @@ struct Mention {
   size_t length = 0;
   IpAddress address;
   std::string_view mask;  ///< The null address in the same form, and no longer.
+  /// As in web-10-1-2-3, where nothing but its place tells a host's name from an order's number.
+  bool may_be_identifier = false;
 };
 
 /// Those for which `is_wanted`, in order and without overlaps.

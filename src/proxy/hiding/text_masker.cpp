@@ -39,7 +39,7 @@ void TextMasker::mask(std::string& part, bool is_last) {
 std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size_t from) {
   std::vector<Edit> edits;
   for (const Mention& mention : hider_->find(text, *viewer_, guesses_)) {
-    if (mention.offset < from) continue;
+    if (mention.offset < from || (mention.may_be_identifier && !options.is_field)) continue;
     if (options.keeps_length) {
       edits.push_back({mention.offset, mention.length, padded_mask(mention)});
     } else {
@@ -61,6 +61,7 @@ void TextMasker::add_wide_edits(std::string_view text, size_t from, std::vector<
     ++passed;
   };
   for (const Mention& mention : hider_->find(narrow, *viewer_, guesses_)) {
+    if (mention.may_be_identifier) continue;
     while (passed < mention.offset) pass();
     Edit edit{at};
     for (const char c : padded_mask(mention)) {

@@ -12,6 +12,8 @@ class TextMasker {
     bool keeps_length = false;
     /// Text with null bytes is also read without them, as UTF-16 and UTF-32 need.
     bool may_be_wide = false;
+    /// Servers name themselves in fields, so there a name such as web-10-1-2-3 is taken for a host's.
+    bool is_field = false;
   };
 
   TextMasker(const Hider& hider, const Viewer& viewer) : hider_(&hider), viewer_(&viewer) {}

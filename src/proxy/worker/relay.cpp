@@ -51,6 +51,7 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       field_masker_(service.hider, viewer_),
       call_(context, fiber, lease.stream(), without_extensions(request, service)),
       held_(context) {
+  field_masker_.options.is_field = true;
   call_.on_reusable = [&lease](std::optional<Duration> idle_timeout) { lease.give_back(idle_timeout); };
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
 }
