@@ -18,7 +18,10 @@ LiveCaps::LiveCaps(const Run& run)
 }
 
 double LiveCaps::of(size_t origin, Instant from, Instant until) const {
-  if (frozen_[origin].touches(from, until)) return 0;
+  return frozen_[origin].touches(from, until) ? 0 : shares(origin, from, until);
+}
+
+double LiveCaps::shares(size_t origin, Instant from, Instant until) const {
   const history::OriginSetup& setup = run_.setup.origins[origin];
   double cap = 0;
   for (size_t gateway = 0; gateway < run_.health.gateways.size(); ++gateway) {
@@ -32,6 +35,12 @@ double LiveCaps::of(size_t origin, Instant from, Instant until) const {
 double LiveCaps::total(Instant from, Instant until) const {
   double cap = 0;
   for (size_t origin = 0; origin < frozen_.size(); ++origin) cap += of(origin, from, until);
+  return cap;
+}
+
+double LiveCaps::offered(Instant from, Instant until) const {
+  double cap = 0;
+  for (size_t origin = 0; origin < frozen_.size(); ++origin) cap += shares(origin, from, until);
   return cap;
 }
 

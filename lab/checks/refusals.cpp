@@ -91,14 +91,16 @@ class RefusalCheck {
   void check_need(const ConnectionStory& story, const Attempt& attempt, std::string_view how) {
     const Instant at = attempt.at;
     const Instant from = std::max(attempt.sent, at - kRefusalDeadline) - kRefusalDeadline;
-    if (!run_.health.ledger_majority.covers(from - kCapWindow, at) || caps_.were_tight(from, at)) return;
+    if (!run_.health.ledger_majority.covers(from - kCapWindow, at)) return;
+    const double offered = caps_.offered(from - kCapWindow, at);
+    if (caps_.demand.peak(from, at) >= kNoRefusalBelow * offered) return;
     if (!findings_.count_violation("needless refusal")) return;
     findings_.add_example(
         "needless refusal", at,
         fmt::format("request {} on {} was refused {}, while demand was at most {} a second against live caps "
                     "of {}. {}",
-                    attempt.request, run_.describe(story), how, caps_.demand.peak(from, at),
-                    caps_.total(from - kCapWindow, at), caps_.describe(from - kCapWindow, at)),
+                    attempt.request, run_.describe(story), how, caps_.demand.peak(from, at), offered,
+                    caps_.describe(from - kCapWindow, at)),
         run_.evidence(story));
   }
 
@@ -154,7 +156,7 @@ class RefusalCheck {
       };
       if (is_refusal(*attempt) && !attempt->retry_after)
         report("no Retry-After", "got 503 without Retry-After");
-      if (is_refusal(*attempt) && story.ran_by(*attempt) != nullptr)
+      if (is_refusal(*attempt) && story.receipt_of(*attempt) != nullptr)
         report("refused but received", "got 503, yet it reached the application");
       // A gateway that is cut off in mid-claim cannot free the key, and may say so. It has not refused.
       const bool conflict = attempt->status == 409 || attempt->status == 422;

@@ -252,7 +252,14 @@ std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story
     if (!whole || (packet->bytes > 0 && std::ranges::none_of(arrived, repeats))) whole = packet->at;
     arrived.push_back(packet);
   }
-  if (!whole) return std::nullopt;
+  // A bare ACK that follows a loss does not bring the bytes that were lost.
+  const auto is_missing = [&](const ClientPacket* packet) {
+    return packet->fate != history::Fate::delivered && packet->bytes > 0 &&
+           std::ranges::none_of(first, last, [&](const ClientPacket* copy) {
+             return copy->fate == history::Fate::delivered && holds(*copy, packet->sequence);
+           });
+  };
+  if (!whole || std::any_of(first, last, is_missing)) return std::nullopt;
   return Delivery{*whole, (*first)->at - attempt.sent};
 }
 

@@ -153,13 +153,13 @@ TEST(Cap, AClientIsNotRefusedBecauseItsOwnOriginIsFull) {
   EXPECT_THAT(violations(story.judge()), ElementsAre("cap: needless refusal"));
 }
 
-TEST(Cap, AFrozenApplicationsClientsAreOwedTheRoomOfTheOthers) {
+TEST(Cap, ASlowApplicationExcusesNoRefusal) {
   for (const int served_rps : {170, 185}) {
     Story story;
     story.fault(Action::slow, {NodeKind::origin, 0}, 5);
     story.add(history::Receipt{.at = at(6), .service = 60s});
     demand(story, 10, served_rps, 1, 1);
-    EXPECT_EQ(Value(violations(story.judge()), Contains("cap: needless refusal")), served_rps == 170);
+    EXPECT_THAT(violations(story.judge()), Contains("cap: needless refusal"));
   }
 }
 
@@ -198,6 +198,17 @@ TEST(Cap, TheTimeForARefusalRunsFromTheEndOfALoss) {
     story.refused(20, wait_s);
     story.close(120);
     EXPECT_EQ(story.judge().promises->cap.violations, wait_s > 4 ? 1 : 0);
+  }
+}
+
+TEST(Cap, ABareAckDoesNotEndTheLossOfARequestsBytes) {
+  for (const bool sent_again : {false, true}) {
+    Story story = full_origins();
+    story.segment(20.5, history::Fate::lost, 80);
+    story.segment(21, history::Fate::delivered, sent_again ? 80 : 0);
+    story.refused(20, 4);
+    story.close(120);
+    EXPECT_EQ(story.judge().promises->cap.violations, sent_again ? 1 : 0);
   }
 }
 

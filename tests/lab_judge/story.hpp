@@ -48,6 +48,13 @@ class Story {
     add(history::ClientPacket{at(at_s), connection_.client, site, fate});
   }
 
+  /// Of the connection's first bytes, to site 0.
+  void segment(double at_s, history::Fate fate, std::uint16_t bytes) {
+    history::ClientPacket packet{at(at_s), connection_.client, 0, fate};
+    packet.bytes = bytes;
+    add(packet);
+  }
+
   void answered(double at_s, int site, int origin = 0, double wait_s = 0.1, double queued_s = 0.05) {
     history::Attempt attempt = send(at_s, site, at_s + wait_s);
     attempt.status = 200;
