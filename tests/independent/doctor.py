@@ -10,7 +10,9 @@ from world import History, load
 history = load(sys.argv[1])
 honest = Judge(history)
 conn = next(o["conn"] for o in history["open"] if o["role"] == "steady")
-first, second = [s["attempt"] for s in honest.sent_on[conn] if not s["leak"] and s["attempt"] in honest.received][:2]
+ran = {r["attempt"] for r in history["receipt"]}
+first, second = [s["attempt"] for s in honest.sent_on[conn] if not s["leak"] and s["attempt"] in ran][:2]
+repeat = next(s["attempt"] for s in history["send"] if s["stranger"] and s["attempt"] in honest.answers)
 early = next(r for r in history["round"] if r["t"] > 9)
 late = [r for r in history["round"] if r["t"] > 165 and r["network"] == early["network"]]
 
@@ -107,6 +109,9 @@ DOCTORINGS = {
     "1 hole": skip_first,
     "1 outcome lost in peace": change("answer", "attempt", first, own="key_outcome_lost"),
     "1 false mismatch": change("answer", "attempt", first, own="key_mismatch"),
+    "1 answer to a stranger": change("answer", "attempt", repeat, own=None),
+    "1 answer withheld from its owner": change("answer", "attempt", first, own="key_in_use", status=409),
+    "1 declined answer stored": change("answer", "attempt", first, declined=True, nonce="0"),
     "2 stale site": let_through,
     "2 rollback": roll_back,
     "2 lifted rule enforced": remove("passed", lambda r: r["port"] in {each["ports"][-2] for each in late}),
@@ -119,10 +124,13 @@ DOCTORINGS = {
     "3 refused but received": change("answer", "attempt", first, status=503),
     "3 half-accepted": reset_all,
     "3 needless refusal": change("answer", "attempt", first, status=503),
+    "3 late refusal": both(change("send", "attempt", first, size=200),
+                           change("answer", "attempt", first, status=503, own="over_cap", t=honest.sends[first]["t"] + 3)),
     "3 no Retry-After": change("answer", "attempt", first, status=503),
     "3 cap left unused": idle_cap,
     "4 a gateway answered a stranger": add("knock", {"t": 1, "gateways": 1, "answered_by": GATEWAYS[0]}),
     "4 in an answer": change("answer", "attempt", first, addresses=APPLICATIONS[:1]),
+    "4 innocent answer changed": change("answer", "attempt", first, replaced=True),
     "4 in a packet": add("match", {"t": 1, "offset": 12, "length": 4, "packet": "45", "encrypted": True}),
     "5 too few survived": reset_all,
     "5 too few survived in one network": lose_two,
