@@ -84,6 +84,7 @@ void visit_keys(Merchants& merchants, auto& key) {
   key("count", merchants.count, {1, 1000});
   key("rps", merchants.rps, kRate);
   key("rps_per_connection", merchants.rps_per_connection, {0.001, 1e6});
+  key("steady", merchants.steady);
 }
 
 void visit_keys(Rules& rules, auto& key) {

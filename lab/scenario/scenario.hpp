@@ -88,6 +88,7 @@ struct Merchants {
   int count = 5;                    ///< Not scaled.
   double rps = 14'000;              ///< Of each.
   double rps_per_connection = 2.5;  ///< Gives the pool's first size.
+  bool steady = false;              ///< Each connection keeps to that rate, and the pool to that size.
 };
 
 struct Rules {

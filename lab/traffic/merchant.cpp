@@ -8,23 +8,24 @@ Merchant::Merchant(const scenario::Merchants& settings, const SourceHost& host, 
       pool_(pool),
       random_(random),
       clients_(clients),
+      steady_(settings.steady),
       mean_gap_s_(1 / settings.rps),
       next_s_(settings.start_s + random_.exponential(mean_gap_s_)),
       first_size_(std::ceil(settings.rps / settings.rps_per_connection)) {}
 
 void Merchant::advance(Instant zero, double until_s) {
-  for (; next_s_ < until_s; next_s_ += random_.exponential(mean_gap_s_)) {
+  for (; next_s_ < until_s; next_s_ += steady_ ? mean_gap_s_ : random_.exponential(mean_gap_s_)) {
     Clients::Order order{.due = zero + from_seconds(next_s_),
                          .host = host_,
                          .first_request = pool_.first_number + requests_++,
                          .idle_slots = &idle_};
-    if (size_ < pool_.most_connections && (size_ < first_size_ || idle_.empty())) {
+    if (size_ < pool_.most_connections && (size_ < first_size_ || (idle_.empty() && !steady_))) {
       order.slot = pool_.first_number + size_++;
-    } else if (!idle_.empty()) {
+    } else if (!idle_.empty() && !steady_) {
       order.slot = idle_.back();
       idle_.pop_back();
     } else {
-      order.slot = pool_.first_number + requests_ % size_;
+      order.slot = pool_.first_number + (requests_ - 1) % size_;
       order.idle_slots = nullptr;
     }
     clients_.send(order);

@@ -1,4 +1,5 @@
-// A merchant's server: it sends from one address, one request at a time on each connection of a pool.
+// A merchant's server: it sends from one address, one request at a time on each connection of a pool. A
+// steady one takes them in turn, and any other takes an idle one or opens another.
 #pragma once
 
 #include <deque>
@@ -30,6 +31,7 @@ class Merchant {
   Pool pool_;
   Random random_;
   Clients& clients_;
+  bool steady_;
   double mean_gap_s_;
   double next_s_;
   size_t first_size_;

@@ -190,6 +190,18 @@ TEST(Merchants, KeepTheirPoolsFirstSizeUntilAllOfItIsBusy) {
   EXPECT_GT(pool_size(false), 25);
 }
 
+TEST(Merchants, ThatAreSteadyUseEachConnectionInTurnAndOpenNoMore) {
+  Bench bench(Flaw::none, {"merchants.count=1"});
+  traffic::Merchant merchant({.rps = 40, .rps_per_connection = 10, .steady = true},
+                             bench.population.merchants()[0], {1000, 100}, Random(1), bench.clients());
+  merchant.advance(Clock::now(), 1);
+  const history::History& history = bench.finish();
+  std::map<std::uint64_t, int> requests;
+  for (const Attempt& attempt : history.all<Attempt>()) ++requests[attempt.connection];
+  EXPECT_EQ(requests.size(), 4);
+  for (const auto& [connection, count] : requests) EXPECT_NEAR(count, 10, 1);
+}
+
 TEST(BanWatch, RecordsEachSourceThatOthersListedOnce) {
   Bench bench;
   traffic::BanWatch watch(
