@@ -31,10 +31,12 @@ void read_idle_time(CpuReading& reading) {
   reading.cores = CPU_COUNT(&usable);
   std::ifstream table("/proc/stat");
   for (std::string line; std::getline(table, line) && line.starts_with("cpu");) {
-    // The name, then user, nice, system, idle, and idle with I/O under way.
+    // The name, then user, nice, system, idle, idle with I/O under way, two kinds of interrupt, and stolen.
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (int core = 0; absl::SimpleAtoi(fields[0].substr(3), &core) && CPU_ISSET(core, &usable))
-      reading.idle_s += (std::stod(fields.at(4)) + std::stod(fields.at(5))) / ::sysconf(_SC_CLK_TCK);
+    if (int core = 0; !absl::SimpleAtoi(fields[0].substr(3), &core) || !CPU_ISSET(core, &usable)) continue;
+    const auto seconds = [&](size_t field) { return std::stod(fields.at(field)) / ::sysconf(_SC_CLK_TCK); };
+    reading.idle_s += seconds(4) + seconds(5);
+    reading.stolen_s += seconds(8);
   }
 }
 

@@ -16,6 +16,7 @@ struct CpuReading {
   Instant at;
   int cores = 0;
   double idle_s = 0;
+  double stolen_s = 0;  ///< By the hypervisor.
   std::map<Path, Thread> threads;
   world::BorrowedCpu borrowed;
 };

@@ -130,10 +130,13 @@ void UsageMeter::record_cpu(CpuReading reading, int machine) {
     usage.machine = machine;
     const double span_s = to_seconds(usage.span);
     std::string text = fmt::format("{:.2f} of {} cores idle", usage.idle_s / span_s, usage.cores);
+    const double stolen_s = reading.stolen_s - last_cpu_->stolen_s;
+    double outside_s = usage.cores * span_s - usage.idle_s - stolen_s;
     for (const history::RoleCpu& role : usage.roles) {
+      outside_s -= role.cpu_s;
       text += fmt::format(", {} {:.3f}", boost::describe::enum_to_string(role.role, ""), role.cpu_s / span_s);
     }
-    spdlog::info(text);
+    spdlog::info("{}; outside the lab {:.2f}, stolen {:.2f}", text, outside_s / span_s, stolen_s / span_s);
     recorder_.add(std::move(usage));
   }
   last_cpu_ = std::move(reading);
