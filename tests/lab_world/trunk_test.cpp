@@ -3,12 +3,13 @@
 #include <poll.h>
 
 #include <deque>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "lab/run/trunk/shipper.hpp"
 #include "lab/traffic/sockets.hpp"
-#include "lab/world/wire/delay_line.hpp"
+#include "lab/world/wire/departures.hpp"
 
 namespace seawall::lab::run {
 namespace {
@@ -51,6 +52,62 @@ TEST(DelayLine, KeepsOrderAndTheMeanDelay) {
     });
   }
   EXPECT_LT(std::chrono::abs(error / 10'000), 100us);
+}
+
+/// Notes the port numbers of what is shipped, and counts the datagrams that a real end would send.
+struct NotingEnd : world::TrunkEnd {
+  void ship(int machine, Port to, ByteView /*packet*/) override {
+    shipped[machine].push_back(to.index);
+    unflushed.insert(machine);
+  }
+  void flush() override { datagrams += std::exchange(unflushed, {}).size(); }
+  [[nodiscard]] int descriptor() const override { return -1; }
+  void receive(const std::function<void(ByteView batch)>& /*take*/) override {}
+
+  std::map<int, std::vector<std::uint32_t>> shipped;
+  std::set<int> unflushed;
+  size_t datagrams = 0;
+};
+
+TEST(Departures, SendsEachMachineOneDatagramAStepAndHoldsAPacketWithNoDelayUnderOneMillisecond) {
+  NotingEnd end;
+  world::Departures departures(end);
+  constexpr std::uint32_t kPackets = 4000;
+  Instant now = Instant() + 50us;
+  for (std::uint32_t number = 0; number < kPackets; ++number, now += 100us) {
+    departures.add(1, {PortKind::link, number}, {}, now, 13ms);
+    departures.add(2, {PortKind::link, number}, {}, now, 0ms);
+    departures.ship_due(now);
+    ASSERT_LE(number + 1 - end.shipped[2].size(), 10);
+  }
+  departures.ship_due(now + 1s);
+  EXPECT_EQ(departures.next_due(), Instant::max());
+  EXPECT_EQ(end.shipped[1].size(), kPackets);
+  EXPECT_EQ(end.shipped[2].size(), kPackets);
+  EXPECT_NEAR(end.datagrams, 400 / 4 + 400, 4);
+}
+
+TEST(Departures, KeepsEachLanesOrderWhoeverShips) {
+  constexpr std::uint32_t kPackets = 20'000;
+  NotingEnd end;
+  world::Departures departures(end);
+  {
+    std::vector<std::jthread> lanes;
+    for (const int lane : {0, 1, 2}) {
+      lanes.emplace_back([&, lane] {
+        for (std::uint32_t number = 0; number < kPackets; ++number) {
+          const Instant now = Instant() + number * 100us;  // so each lane's clock runs at its own pace
+          departures.add(lane, {PortKind::link, number}, {}, now, lane * 5ms);
+          departures.ship_due(now);
+        }
+      });
+    }
+  }
+  departures.ship_due(Instant() + 1h);
+  for (const int lane : {0, 1, 2}) {
+    EXPECT_EQ(end.shipped[lane].size(), kPackets);
+    EXPECT_TRUE(std::ranges::is_sorted(end.shipped[lane]));
+  }
 }
 
 /// The first machine has three lanes, and so has the second.

@@ -27,12 +27,22 @@ class DelayLine {
   template <class Visit>
   void release(Instant now, const Visit& visit) {
     while (next_due() <= now) {
-      Batch batch = std::move(slots_.begin()->second);
-      slots_.erase(slots_.begin());
+      Batch batch = take_next();
       Batch::unpack(batch.bytes(), visit);
-      batch.clear();
-      if (spares_.size() < kMostSpares) spares_.push_back(std::move(batch));
+      recycle(std::move(batch));
     }
+  }
+
+  /// The line must not be empty.
+  Batch take_next() {
+    Batch batch = std::move(slots_.begin()->second);
+    slots_.erase(slots_.begin());
+    return batch;
+  }
+
+  void recycle(Batch batch) {
+    batch.clear();
+    if (spares_.size() < kMostSpares) spares_.push_back(std::move(batch));
   }
 
  private:

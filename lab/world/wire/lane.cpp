@@ -24,8 +24,6 @@ constexpr int kMostFloodPerStep = 512;
 constexpr int kMostReadsPerTurn = 256;
 constexpr size_t kMostUnwrittenBytes = 32 << 10;
 constexpr Duration kDelayStep = 500us;
-/// For packets to another machine. A datagram costs far more than a packet in it.
-constexpr Duration kTrunkDelayStep = 4ms;
 constexpr Port kTrunk{PortKind::routers, 1};
 
 /// What epoll gives back.
@@ -97,8 +95,8 @@ void Lane::run(const std::stop_token& stop) {
   ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness);
   std::array<epoll_event, 128> events{};
   while (!stop.stop_requested()) {
-    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
-        std::min(next_flood_, in_flight_.next_due()) - Clock::now());
+    const auto wait =
+        std::chrono::ceil<std::chrono::milliseconds>(std::min(next_flood_, next_due()) - Clock::now());
     const int ready =
         ::epoll_wait(poller_.get(), events.data(), events.size(), std::max<int>(wait.count(), 0));
     now_ = Clock::now();
@@ -122,7 +120,7 @@ void Lane::run(const std::stop_token& stop) {
 }
 
 void Lane::read_device(Port port, int fd) {
-  std::array<std::uint8_t, 2048> buffer;
+  std::array<std::uint8_t, kOriginMtu> buffer;
   for (int count = 0; count < kMostReadsPerTurn; ++count) {
     const ssize_t bytes = ::read(fd, buffer.data(), buffer.size());
     if (bytes <= 0) return;
@@ -140,23 +138,25 @@ void Lane::read_trunk() {
 }
 
 void Lane::send(int machine, Port to, ByteView packet, Duration delay) {
-  if (delay == Duration::zero()) return land(machine, to, packet);
-  const Duration step = machine == setup_.layout.placement.machine ? kDelayStep : kTrunkDelayStep;
-  in_flight_.at(now_ + delay, step).add(to, packet, machine);
+  if (machine != setup_.layout.placement.machine)
+    return setup_.departures->add(machine, to, packet, now_, delay);
+  if (delay == Duration::zero()) return setup_.forwarder.handle_arrival(to, packet, *turn_);
+  in_flight_.at(now_ + delay, kDelayStep).add(to, packet);
 }
 
-void Lane::land(int machine, Port to, ByteView packet) {
-  if (machine == setup_.layout.placement.machine) {
-    setup_.forwarder.handle_arrival(to, packet, *turn_);
-  } else {
-    setup_.trunk->ship(machine, to, packet);
-  }
+Instant Lane::next_due() const {
+  return std::min(in_flight_.next_due(),
+                  setup_.departures != nullptr ? setup_.departures->next_due() : Instant::max());
 }
 
 void Lane::land_due_packets() {
-  if (in_flight_.next_due() > now_) return;
-  worst_lateness_ = std::max(worst_lateness_.load(), now_ - in_flight_.next_due());
-  in_flight_.release(now_, [&](Port to, ByteView packet, int machine) { land(machine, to, packet); });
+  const Instant due = next_due();
+  if (due > now_) return;
+  worst_lateness_ = std::max(worst_lateness_.load(), now_ - due);
+  in_flight_.release(now_, [&](Port to, ByteView packet, std::uint16_t /*tag*/) {
+    setup_.forwarder.handle_arrival(to, packet, *turn_);
+  });
+  if (setup_.departures != nullptr) setup_.departures->ship_due(now_);
 }
 
 history::Role Lane::payer_of(Port port) const {
@@ -181,7 +181,6 @@ void Lane::write_batch(history::Role payer, Batch& batch) {
 }
 
 void Lane::flush() {
-  if (setup_.trunk != nullptr) setup_.trunk->flush();
   for (auto& [payer, batch] : to_write_) write_batch(payer, batch);
 }
 

@@ -6,10 +6,9 @@
 #include <mutex>
 #include <thread>
 
-#include "lab/world/wire/delay_line.hpp"
+#include "lab/world/wire/departures.hpp"
 #include "lab/world/wire/devices.hpp"
 #include "lab/world/wire/forwarder.hpp"
-#include "lab/world/wire/trunk_end.hpp"
 
 namespace seawall::lab::world {
 
@@ -22,7 +21,8 @@ class Lane final : Outlet {
     const Layout& layout;
     Devices& devices;
     Forwarder& forwarder;
-    TrunkEnd* trunk = nullptr;
+    TrunkEnd* trunk = nullptr;  ///< To receive by. This and the next are null on a single machine.
+    Departures* departures = nullptr;
     std::vector<LinkIndex> flooded_links;
     std::uint64_t seed = 0;
   };
@@ -53,7 +53,7 @@ class Lane final : Outlet {
   void run(const std::stop_token& stop);
   void read_device(Port port, int fd);
   void read_trunk();
-  void land(int machine, Port to, ByteView packet);
+  [[nodiscard]] Instant next_due() const;
   void land_due_packets();
   [[nodiscard]] history::Role payer_of(Port port) const;
   void write_batch(history::Role payer, Batch& batch);
@@ -71,7 +71,7 @@ class Lane final : Outlet {
   BorrowedCpu borrowed_;
   const Turn* turn_ = nullptr;
   Instant now_ = Clock::now();
-  DelayLine in_flight_;                      // tagged with their machine
+  DelayLine in_flight_;                      // for this machine
   std::map<history::Role, Batch> to_write_;  // by who pays, and tagged with their Ethernet type
   Batch flood_;
   std::vector<Debt> debts_;  // In the order of flooded_links.

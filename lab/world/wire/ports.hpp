@@ -15,6 +15,9 @@ struct Port {
   bool operator==(const Port&) const = default;
 };
 
+/// Between an application and its gateways. Every other path has 1,500 bytes or less.
+constexpr size_t kOriginMtu = 9000;
+
 constexpr Port kRoutersPort{PortKind::routers, 0};
 
 constexpr Port clients_port(bool timestamps) {

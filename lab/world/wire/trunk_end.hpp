@@ -1,4 +1,4 @@
-// A lane's own way to and from the lab's other machines.
+// A way to and from the lab's other machines. One thread may ship by it while another receives.
 #pragma once
 
 #include <functional>

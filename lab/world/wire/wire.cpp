@@ -37,6 +37,13 @@ std::vector<double> local_capacities(const Layout& layout) {
   return capacities;
 }
 
+/// What one end of the trunk sends reaches one lane of each machine. So a machine uses just enough of its
+/// ends that every lane of a like machine hears from two.
+size_t senders_for(size_t lanes, int machines) {
+  const size_t others = std::max(machines - 1, 1);
+  return std::min(lanes, (2 * lanes + others - 1) / others);
+}
+
 }  // namespace
 
 size_t lanes_for(const Layout& layout) {
@@ -62,8 +69,14 @@ Wire::Wire(const Layout& layout, const traffic::Population& population, Taps tap
       forwarder_(layout, population, std::move(taps)),
       lane_of_site_(deal_evenly(local_capacities(layout), static_cast<int>(lane_count_))) {
   Random seeds(layout.scenario.seed + layout.placement.machine, "lanes");
+  for (TrunkEnd* end : std::span(trunk).first(senders_for(trunk.size(), layout.placement.machines)))
+    departures_.emplace_back(*end);
   for (size_t lane = 0; lane < lane_count_; ++lane) {
-    Lane::Setup setup{layout, devices_, forwarder_, trunk.empty() ? nullptr : trunk[lane], {}, seeds()};
+    Lane::Setup setup{.layout = layout, .devices = devices_, .forwarder = forwarder_, .seed = seeds()};
+    if (!trunk.empty()) {
+      setup.trunk = trunk[lane];
+      setup.departures = &departures_[lane % departures_.size()];
+    }
     for (const LinkIndex link : layout.links_on(layout.placement.machine)) {
       if (std::cmp_equal(lane_of_site_[layout.topology.links[link].site], lane))
         setup.flooded_links.push_back(link);

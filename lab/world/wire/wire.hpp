@@ -2,6 +2,8 @@
 // wait out the distance and write them. It has no socket, and can write only to devices that were plugged in.
 #pragma once
 
+#include <deque>
+
 #include "lab/world/wire/lane.hpp"
 
 namespace seawall::lab::world {
@@ -42,6 +44,7 @@ class Wire {
   Devices devices_;
   Forwarder forwarder_;
   std::vector<int> lane_of_site_;
+  std::deque<Departures> departures_;
   std::vector<std::unique_ptr<Lane>> lanes_;
 };
 

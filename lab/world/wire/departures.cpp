@@ -1,0 +1,37 @@
+#include "lab/world/wire/departures.hpp"
+
+namespace seawall::lab::world {
+namespace {
+
+constexpr Duration kStep = 4ms;
+/// A packet with no delay, as inside an origin, waits for the next of these.
+constexpr Duration kShortStep = 1ms;
+
+}  // namespace
+
+void Departures::add(int machine, Port to, ByteView packet, Instant now, Duration delay) {
+  const std::scoped_lock lock(mutex_);
+  Batch& batch =
+      delay > Duration::zero() ? line_.at(now + delay, kStep) : line_.at(now + kShortStep / 2, kShortStep);
+  batch.add(to, packet, machine);
+  next_due_.store(line_.next_due(), std::memory_order_relaxed);
+}
+
+void Departures::ship_due(Instant now) {
+  if (next_due() > now) return;
+  const std::scoped_lock shipping(shipping_);
+  std::unique_lock lock(mutex_);
+  while (line_.next_due() <= now) {
+    Batch batch = line_.take_next();
+    next_due_ = line_.next_due();
+    lock.unlock();
+    Batch::unpack(batch.bytes(),
+                  [&](Port to, ByteView packet, int machine) { trunk_.ship(machine, to, packet); });
+    lock.lock();
+    line_.recycle(std::move(batch));
+  }
+  lock.unlock();
+  trunk_.flush();
+}
+
+}  // namespace seawall::lab::world
