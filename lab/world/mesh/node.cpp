@@ -28,6 +28,18 @@ void append(std::vector<std::string>& lines, const std::vector<std::string>& mor
   lines.insert(lines.end(), more.begin(), more.end());
 }
 
+/// Inside an origin, as in a data centre, most requests and answers are then one packet. The backhaul keeps
+/// its MTU.
+std::vector<std::string> jumbo_frames(const Layout& layout, const Station& own) {
+  std::vector lines{fmt::format("link set backhaul mtu {}", kOriginMtu),
+                    std::string("route replace 10.0.0.0/8 dev backhaul mtu 1500")};
+  for (const Station& peer : layout.stations()) {
+    if (peer.origin == own.origin && peer.role != own.role)
+      lines.push_back(fmt::format("route add {} dev backhaul", peer.address.to_string()));
+  }
+  return lines;
+}
+
 }  // namespace
 
 Node::Node(const Layout& layout, StationIndex station, Wire& wire, const NodeOptions& options)
@@ -53,6 +65,7 @@ void Node::power_on() {
   const NetworkNamespace& network = host_.emplace().network();
   wire_.plug_new({PortKind::station, index_}, network, "backhaul");
   auto lines = bring_up("backhaul", station_.address.to_string() + "/8");
+  if (station_.origin >= 0) append(lines, jumbo_frames(layout_, station_));
   std::vector<UniqueFd> devices;
   for (const LinkIndex link : links()) {
     const std::string name = layout_.device_of(link);
