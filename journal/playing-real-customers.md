@@ -57,6 +57,16 @@ The runs below had those three switched off.
 
 We expected the last run to get merchants banned, as it has with other clients, and it did not. Our first pool took its connections in
 turn, which spreads the load thin, and the `merchants` row is from that pool. Most HTTP libraries reuse the connection that was freed last, so
-ours does now, but that drew no ban either. We do not know why. The watch on bans does work: in a run with four flooding bots it listed four addresses, among them the three that the gateways' logs name.
+ours does now, but that drew no ban either. The watch on bans does work: in a run with four flooding bots it listed four addresses, among them the three that the gateways' logs name.
+
+The order of reuse was the wrong suspect. That release bans an address only while it has hardly any recent request that followed a pause of 0.7 s, and only for
+60 requests on one connection after it was told to slow down. With random arrivals some connection of a pool always pauses, in either order. It also needs four such addresses at one gateway,
+and three origins split five merchants. So `new-merchants` has one origin, and `merchants.steady`: each connection sends every 0.4 s, as the workers of a batch job do.
+Two runs side by side, on cores that were full, differed only in that key:
+
+| `new-merchants` | Merchants banned |
+| --- | --- |
+| At random times | 0 of 5 |
+| Steady | 5 of 5, from about 35 s after their first request |
 
 To check that old scenarios compare, the old lab and the new ran `quiet` side by side at 1:4000 against the same programs. They scored 94.4% and 94.0%.

@@ -179,6 +179,48 @@ A write to a node's device runs that node's filter and receive path on the lane'
 CPU clock is a system call, too dear for each packet. So a turn's writes are grouped by the kind of node and the clock is read round each group, for 2% of the lanes' time.
 The whole write is charged to the node, with the TUN's copy standing in for a network card's driver.
 
+### Twelve machines, and the floor
+
+On twelve 8-core virtual machines, with 60 sites and 25,000 keyed TLS requests a second, the wire took 188 µs a request, the clients 99, the application 27 and the recorder 3.
+The aim for their sum is 100. At 20,000 and 30,000 a second the wire took 211 and 181, so it is 1.8 cores for its turns and the mesh's own traffic, and 120 µs for each further request.
+
+A profile on one machine put 78% of the lanes' time in the kernel, 49% of the application's and 32% of the clients', who spend another 16% in libcrypto. With those shares,
+no fixed cost and all of our own code free, a request would still take about 155 µs. The aim is below what kernel TCP through TUN devices costs on such machines.
+
+Adding the roles up showed something larger. Of 96 cores, 48.7 were idle, 26.9 Seawall's and 8.2 the lab's. The other 12.3, or 490 µs a request, were in no figure.
+They are interrupts, stolen time and the tunnels between the machines, which run in user space and charge by the datagram. We cannot yet split them, so the log now gives stolen time apart from the rest.
+And datagrams grow with the square of the machines, since each lane sent one to every machine every 4 ms, and one at every turn inside an origin.
+
+| Datagrams a request, at most, worked out from the placement | 12 machines, 25,000/s | 50 machines, 300,000/s |
+| --- | --- | --- |
+| Each lane by itself | 3.1 | 6.0 |
+| A machine's lanes share one delay line | 2.7 | 3.8 |
+| And packets inside an origin wait for the next millisecond | 2.0 | 2.0 |
+
+All of a shared line leaves by one socket, whichever lane ships it, because two sockets reach two lanes and would reorder a connection. With few machines there are several
+lines, or one lane would receive everything. Rounding to the nearest millisecond would add less delay, but half the packets would leave at once, each lane's in a datagram of its own.
+
+An application and its gateways also got jumbo frames, so that most requests and answers are one packet. Four labs on one loopback, with one lane each and 1,180 requests a second,
+gave these counts, in one run each. Their CPU times show no gain and decide nothing: the cores were full, and in later tries the hypervisor took half of them.
+
+| | Backhaul packets a request | Datagrams a request | The wire, µs |
+| --- | --- | --- | --- |
+| Before | 20.9 | 3.4 | 430 |
+| Jumbo frames | 18.8 | 3.2 | 431 |
+| And the wait for the next millisecond | 18.4 | 3.0 | 449 |
+
+With three lanes each, one gateway, 1,000 unkeyed requests a second and a core to spare, all three changes together took datagrams from 4.6 a request to 3.0 and backhaul packets from 9.3 to 7.6. The
+median wait was the same. The wire took 764 and 757 µs, while sites, gateway and clients, which should not have changed, took 4 to 12% more. Loopback has no tunnel, so we kept the changes for their counts, and their gain in CPU is not shown.
+
+| Not built | Why |
+| --- | --- |
+| Turns of 2 ms | They would save most of the fixed cost. But Seawall works in turns of 0.5 ms, so packets in larger bunches would spare it three wakings in four, and flatter it |
+| A veth between gateway and application | It needs both on one machine. The application's TCP input would then run on the gateway's threads, and be counted as Seawall's |
+| Segmentation offload for the mesh's trains | The controllers send 18 MB/s in all, half a packet for each request. The rest are mostly lone packets, and loss must still be drawn for each |
+| Packet or AF_XDP rings on veth | They save the entries to the kernel, a few percent. A packet's buffer and its TCP input remain, and those are the cost |
+| Checking only some handshakes' signatures | Perhaps 5 µs, and the clients would no longer notice a wrong one |
+| Clients on the machine of their usual site | It would save a crossing, until the first attack moves them |
+
 ## Removing a gateway
 
 The manual says to stop a gateway before deleting it, and one with quiet clients drains for up to 12 minutes. A scenario would end first, and never

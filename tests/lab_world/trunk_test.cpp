@@ -84,7 +84,7 @@ TEST(Departures, SendsEachMachineOneDatagramAStepAndHoldsAPacketWithNoDelayUnder
   EXPECT_EQ(departures.next_due(), Instant::max());
   EXPECT_EQ(end.shipped[1].size(), kPackets);
   EXPECT_EQ(end.shipped[2].size(), kPackets);
-  EXPECT_NEAR(end.datagrams, 400 / 4 + 400, 4);
+  EXPECT_NEAR(end.datagrams, 100 + 400, 4) << "in 400 ms";
 }
 
 TEST(Departures, KeepsEachLanesOrderWhoeverShips) {
