@@ -41,6 +41,9 @@ The rest after a prompt probe was at first as long as the probe had taken. On fo
 their caps, so it became a quarter. Under `over-cap`'s excess demand on the same cores they now use 97 to 98%.
 
 What stays unproven is a server with one frozen process among several, and a request whose segment was lost. Both are in the manual's limits.
+The first is real: with one of nginx's four workers stopped for 5 s a cap of 120 saw 135 in a second, and with one of three node processes 122. Whole freezes of
+both, and a stalled thread pool, stayed within it. Holding the permit until the answer had no such hole. A remedy, not yet built, is to take a permit
+again for each unanswered request once a probe hangs or its answer is overdue.
 The hold itself leaves some slack: a permit's round is about 1.015 s, so a full origin runs 1.5% under its cap.
 
 A probe costs a connection and, from some TLS servers, a line in the log. So it is sent only for a request that has no answer yet, after 10 ms

@@ -75,7 +75,13 @@ With that, and a shorter rest after probes, the real run scored 99.2%.
 | Light requests wait 1.5 s instead of 0.6 | -0.9: a busy connection's next request waits behind them |
 | The door aims at a third of the reserve | +0.1, and spans of 93% of the cap as demand fell. It aims at 0.7 |
 
-Five origins of three gateways stay 8 points under their best. Near full, whichever gateway has room gets all newcomers for a moment. We tried damping
+On real packets at 60 sites, 149 refusals then came later than 2 s. Only the front of each queue was checked against its deadline, and a guest from another origin, which has less time
+left, stood behind. Queues are now in the order of deadlines, and no detour begins with under 0.6 s left. Strict priority also starved heavy requests at 88% load, so one that fits the mesh
+goes first in its last 0.6 s. A second of needless SYN refusals, 25 s after an origin returned, was not the door's at all: sites forgot a dead run to make room, were offered it again, and overfilled their tables.
+
+The price of short waits is that more newcomers get 503 after their handshake: 15% as many as are reset at the SYN, where waits of 5 s had kept it under 1%.
+
+Five origins of three gateways stay 8 to 12 points under their best. Near full, whichever gateway has room gets all newcomers for a moment. We tried damping
 that, and closing all doors together, and neither helped.
 
 ## Bans
