@@ -247,6 +247,7 @@ std::vector<std::optional<Allowance>> Supervisor::divide(const Allowance& whole,
   for (const ShardState& shard : shards_) demand += shard.demand.value;
   const double even = std::max(total - demand, total / 10.0 + 1) / shards_.size();
   std::vector<Quotas::Need> needs;
+  needs.reserve(shards_.size());
   for (const ShardState& shard : shards_) {
     needs.push_back(
         {(std::max(shard.demand.value, 0.0) + even) / (std::max(demand, 0.0) + even * shards_.size()),

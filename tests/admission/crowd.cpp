@@ -136,7 +136,7 @@ Crowd::ConnectionPtr Crowd::dial(const Host& host) {
   size_t flows = 0;
   for (const auto& each : origins.gateways) flows += each->dead ? 0 : each->supervisor.sockets().count();
   if (!gateway || (options_.limits_connections && flows >= most_flows)) return nullptr;
-  const ConnectionPtr connection = seat(host, *gateway);
+  ConnectionPtr connection = seat(host, *gateway);
   if (origins.gateways[*gateway]->shards[connection->shard].shard.admit_connection(host.source, false,
                                                                                    origins.time.now()))
     return connection;
