@@ -13,9 +13,7 @@ const http::Json kLost = http::Json::parse(R"([
 
 TEST(LostKeys, AreFoundInFilesAsPeopleSaveThem) {
   for (const std::string_view text :
-       {"order 1\nk-2\nc3\n",
-        "\xef\xbb\xbf"
-        "order 1\r\n\r\n  k-2  \r\nC3",
+       {"order 1\nk-2\nc3\n", "\ufefforder 1\r\n\r\n  k-2  \r\nC3",
         "Charges\nkey,amount\n\"order 1\",5\nk-2,6\nc3,7\n", "\"order 1\";5\rk-2\t6\rc3;7\r",
         "ID  TIME\na1  noon\nb2  noon\nc3\n"}) {
     EXPECT_THAT(pick_lost_keys(text, kLost).ids, testing::ElementsAre("a1", "b2", "c3")) << text;
