@@ -69,4 +69,7 @@ Two runs side by side, on cores that were full, differed only in that key:
 | At random times | 0 of 5 |
 | Steady | 5 of 5, from about 35 s after their first request |
 
+A second run banned all five again, and today's product, beside it, banned none and kept its promises. But only 8% of its merchants' requests were on time, with a median wait of 0.47 s for all clients.
+A steady connection whose answers take over 0.4 s can only fall behind, so the scenario tests bans, and its score says little.
+
 To check that old scenarios compare, the old lab and the new ran `quiet` side by side at 1:4000 against the same programs. They scored 94.4% and 94.0%.
