@@ -146,6 +146,23 @@ TEST_F(Stalls, LeaveNoDoubledTimerBehindASegmentThatWasMissed) {
   EXPECT_EQ(once_acknowledged(made.client).tcpi_backoff, 0);
 }
 
+TEST_F(Stalls, OfOthersLeaveNoErrorForAClientThatIsSlowToCheckItsConnect) {
+  const Call unheard = call();
+  route = [port = unheard.server.caller.client.port](const TcpPacket& segment) {
+    return segment.source_port == port ? std::nullopt : std::optional<size_t>(0);
+  };
+  gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
+  advance(8s);  // its unanswered probes show that the link is full
+  const UniqueFd client = dial();
+  advance(10s);
+  int error = -1;
+  socklen_t size = sizeof error;
+  ASSERT_EQ(::getsockopt(client.get(), SOL_SOCKET, SO_ERROR, &error, &size), 0);
+  EXPECT_EQ(error, 0);
+  EXPECT_TRUE(
+      std::ranges::all_of(to_clients, [](const Bytes& ip) { return packet::parse_tcp(ip).has_value(); }));
+}
+
 TEST_F(Stalls, CostAnIdleConnectionNothingInPeace) {
   const Call made = call();
   advance(1min);

@@ -12,9 +12,9 @@ constexpr Duration kLongestWait = 32s;
 constexpr int kResetsForTheSilent = 3;
 /// Of `max_connections`, as is the next.
 constexpr double kSilentShare = 0.25;
-/// With more silent handshakes than this, each is prompted less often, or a flood of them would be answered
-/// fortyfold.
-constexpr double kPromptedShare = 0.02;
+/// With more silent handshakes than this, each is probed less often, or a flood of them would be answered
+/// twentyfold.
+constexpr double kProbedShare = 0.02;
 constexpr int kMostPacketsInATurn = 2048;
 
 Handshake handshake_of(const packet::TcpPacket& first) {
@@ -245,9 +245,10 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
   Silent& silent = found->second;
   if (!silent.probed || now - silent.since < kStallPatience) {
     silent.probed = true;
-    stalls_.prompt(silent.handshake, silent.way, now);
-    const auto crowding =
-        static_cast<int>(silent_.size() / (kPromptedShare * config_.gateway.max_connections));
+    // Never a nudge: a program that has yet to ask how its connect() went would be told of that error.
+    router_.reply(silent.way,
+                  probe_with_a_byte(reminder.flow, reminder.cookie, silent.handshake.client_isn + 1));
+    const auto crowding = static_cast<int>(silent_.size() / (kProbedShare * config_.gateway.max_connections));
     const Duration left = silent.since + kStallPatience - now;
     return left > Duration() ? std::min(StallWatch::kVisitPeriod * (1 + crowding), left) : kFirstWait;
   }

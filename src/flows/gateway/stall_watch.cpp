@@ -55,15 +55,6 @@ void StallWatch::note_retransmission(const packet::Flow& flow, FlowState& state,
   begin_visits(flow, state, now);
 }
 
-void StallWatch::prompt(const Handshake& handshake, WayIn way, Instant now) {
-  const std::uint32_t first_byte = handshake.client_isn + 1;
-  ++counts_.probes;
-  router_.reply(way, probe_with_a_byte(handshake.flow, handshake.cookie.value(), first_byte));
-  if (now >= unrest_until_) return;
-  ++counts_.nudges;
-  router_.nudge(way, segment_from_client(handshake.flow, packet::kAck, first_byte));
-}
-
 void StallWatch::doubt(const packet::Flow& flow, FlowState& state, Instant now) {
   using enum FlowState::Doubt;
   if (state.is_stalled || state.doubt == given_up || state.tracker.has_ended()) return;
@@ -183,8 +174,8 @@ void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
   // Short of budget, those nearer to their deadline come first.
   if (stood < kMoment && budget_for_stalls_ < fullest_budget() / 2) return;
   // Our first flight is usually TLS's, which the client answers at once.
-  const bool owes_bytes =
-      tracker.awaits_bytes() || (tracker.acknowledged() == state.cookie + 1 && losses_.is_full(state.way));
+  const bool is_opening = tracker.awaits_acknowledgement() && tracker.acknowledged() == state.cookie + 1;
+  const bool owes_bytes = tracker.awaits_bytes() || (is_opening && losses_.is_full(state.way));
   const bool is_urgent = stood >= kMoment || now < unrest_until_;
   if (stood > Duration() && (state.is_nudged || (owes_bytes && is_urgent))) nudge(visit.flow, state, 1, now);
   if (tracker.awaits_acknowledgement() && stood >= kMoment)

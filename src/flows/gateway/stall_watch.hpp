@@ -42,8 +42,6 @@ class StallWatch {
   /// be earlier for a flow that has only just been adopted: when its handshake was.
   void note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment, Instant now);
   void note_retransmission(const packet::Flow& flow, FlowState& state, Instant now);
-  /// For a handshake that nothing has followed.
-  void prompt(const Handshake& handshake, WayIn way, Instant now);
   /// The site has been down or cut off, so its clients may have sent into the void.
   void suspect(mesh::NodeId site) {
     if (reachable_.erase(site) > 0) suspects_.insert(site);
