@@ -97,6 +97,8 @@ four causes. Which of the first two the soak met is not known.
 
 ### How long to wait
 
+The waits chosen here have since given way to [one deadline](stall-deadline.md).
+
 `full-link.toml --policy static`, seed 1, one run each, four at a time on 8 busy cores. The check gave every stall 25 s. The
 rows of 4 and 10 s, and the first of 20, unwound timers only on links judged troubled, which missed many.
 
@@ -110,7 +112,7 @@ rows of 4 and 10 s, and the first of 20, unwound timers only on links judged tro
 | 30 s | 0 | 13 | 305 | 100.00% | 8.0% |
 | 20 s, and 65 s from last being in step | 0 | 14 | 318 | 100.00% | 12.7% |
 
-The last row is the present code, three at a time, and is judged by the final check, which finds 19 hangs in the first row.
+The last row was the choice, run three at a time, and is judged by the final check, which finds 19 hangs in the first row.
 The run at 30 s had a reset that came after 5.3 s, under the 4 s rule described below. Three segments had reached the site and were never acknowledged, in the burst
 after the flood; why is not known. On six sites that lost from 18 to 88%, with two shifts, 92.7% of moved connections survived with no
 resets, 74% at 4 s, 81% at 10 s and 94.2% at 20 s. The final code gave 90.4% with only 11 resets, so unheard timeouts decide that
