@@ -80,3 +80,7 @@ its connections. A detour added about 0.2 s to the median wait.
 
 With one origin paused for 15 s and another for 3 s, on six sites, nothing ran twice or out of order and nothing hung. But 26 SYNs were refused
 without need in the 1.5 s after the first woke. The cause is not yet known.
+
+With `max_in_flight = 10` and one origin's application slowed to 0.6 s, 3,183 requests took a detour in 45 s, each once and in order. But over 200
+were refused while the other origins had room. We think that a host at its limit on places reports room whenever one is free, and then refuses most of the guests
+that come. A refused guest surely did not run, so its home could try again; it does not yet.
