@@ -37,9 +37,10 @@ void Archive::expire(Position begin, std::vector<std::string>& unwanted) {
 }
 
 std::optional<Extent> Archive::file_with(Position position) const {
-  auto file = ends_.upper_bound(position);
-  if (file == ends_.begin() || (--file)->second <= position) return std::nullopt;
-  return Extent{file->first, file->second};
+  const auto later = ends_.upper_bound(position);
+  if (later == ends_.begin()) return std::nullopt;
+  const auto [first, end] = *std::prev(later);
+  return position < end ? std::optional(Extent{first, end}) : std::nullopt;
 }
 
 Position Archive::first_missing(Position begin) const {

@@ -97,7 +97,7 @@ class DirectFile final : public PosixFile {
 
 class PosixDisk final : public Disk {
  public:
-  explicit PosixDisk(Path directory) : directory_(fs::absolute(std::move(directory))) {}
+  explicit PosixDisk(const Path& directory) : directory_(fs::absolute(directory)) {}
 
   Listing list() override {
     make_durably(directory_);
@@ -177,8 +177,8 @@ class PosixDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> disk_at(Path directory) {
-  return std::make_unique<PosixDisk>(std::move(directory));
+std::unique_ptr<Disk> disk_at(const Path& directory) {
+  return std::make_unique<PosixDisk>(directory);
 }
 
 }  // namespace seawall::ledger::storage

@@ -56,6 +56,6 @@ class Disk {
   [[nodiscard]] virtual Path path() const = 0;
 };
 
-std::unique_ptr<Disk> disk_at(Path directory);
+std::unique_ptr<Disk> disk_at(const Path& directory);
 
 }  // namespace seawall::ledger::storage

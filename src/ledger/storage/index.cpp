@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 namespace seawall::ledger::storage {
 namespace {
 
@@ -65,8 +67,8 @@ bool Index::may_have(std::uint64_t hash) const {
 
 void Index::find(std::uint64_t hash, absl::FunctionRef<bool(Position)> take) const {
   const Filter::Probe probe(hash);
-  for (auto file = files_.rbegin(); file != files_.rend(); ++file) {
-    if ((*file)->filter().may_have(probe) && (*file)->find(hash, take)) return;
+  for (const IndexFile::Ptr& file : std::views::reverse(files_)) {
+    if (file->filter().may_have(probe) && file->find(hash, take)) return;
   }
 }
 

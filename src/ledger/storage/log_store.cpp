@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "ledger/storage/blob_files.hpp"
 #include "ledger/storage/index.hpp"
 #include "ledger/storage/recovery.hpp"
@@ -124,9 +126,9 @@ Group LogStore::find(const Key& key) {
   };
   if (const auto position = open_->table->find(key)) return live(*open_->table, *position);
   const bool may_be_indexed = open_->index.may_have(hash_of(key));
-  for (auto ended = open_->ended.rbegin(); ended != open_->ended.rend(); ++ended) {
-    if (!may_be_indexed && !ended->archiving.valid()) break;
-    if (const auto position = ended->table->find(key)) return live(*ended->table, *position);
+  for (const Ended& ended : std::views::reverse(open_->ended)) {
+    if (!may_be_indexed && !ended.archiving.valid()) break;
+    if (const auto position = ended.table->find(key)) return live(*ended.table, *position);
   }
   if (!may_be_indexed) return {};
   Group found;
@@ -266,6 +268,7 @@ void LogStore::tidy() {
   store.index.maintain(begin(), store.space.available - std::min(store.space.available, reserve),
                        index_files);
   std::vector<std::string> names;
+  names.reserve(index_files.size());
   for (const IndexFile::Ptr& file : index_files) names.push_back(file->name());
   store.archive.expire(begin(), names);
   const Generation unarchived = store.first_unarchived();

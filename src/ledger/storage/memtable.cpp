@@ -23,7 +23,7 @@ void Memtable::append(Group group) {
 }
 
 void Memtable::grow() {
-  for (const Slot slot : std::exchange(slots_, PagedVector<Slot>(4 * slots_.size()))) {
+  for (const Slot slot : std::exchange(slots_, PagedVector<Slot>(2 * slots_.size()))) {
     if (slot.offset == kFree) continue;
     size_t index = slot.hash & (slots_.size() - 1);
     while (slots_[index].offset != kFree) index = (index + 1) & (slots_.size() - 1);
