@@ -204,6 +204,10 @@ bool Admission::has_room(size_t service) const {
   return gate_->shard.has_room(service);
 }
 
+bool Admission::is_crowded(size_t service, Weight weight) const {
+  return gate_->shard.is_crowded(service, weight);
+}
+
 bool Admission::is_short_of_permits() const {
   return gate_->shard.is_short_of_permits();
 }

@@ -83,6 +83,8 @@ class Admission {
   [[nodiscard]] flows::Room room() const;
   /// Whether all that is asked of a service fits, so that a request is worth preparing for.
   [[nodiscard]] bool has_room(size_t service) const;
+  /// Whether the mesh has no room for all requests of this weight.
+  [[nodiscard]] bool is_crowded(size_t service, Weight weight) const;
   /// Whether it matters how soon requests are known to have been read.
   [[nodiscard]] bool is_short_of_permits() const;
   /// Whether sources that ignore refusals are being refused.

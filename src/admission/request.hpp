@@ -11,6 +11,10 @@ namespace seawall::admission {
 
 using config::NodeId;
 
+/// A request's whole stay: for its worker, the claim of its key, a permit and a detour. A refusal then comes
+/// within 2 s.
+constexpr Duration kLongWait = 1500ms;
+
 struct Request {
   enum class Kind : std::uint8_t {
     brief,
@@ -49,6 +53,8 @@ struct Decision {
   /// Close the connection after the answer, so that its client lands where there is more room.
   bool move_client = false;
   Instant screened{};  ///< From which its wait counts.
+  /// When its whole stay in the mesh is up, whatever it is waiting for. A later refusal would be too late.
+  Instant deadline{};
 
   [[nodiscard]] bool is_refusal() const { return kind > Kind::detour; }
 };

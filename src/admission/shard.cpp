@@ -9,8 +9,8 @@ using Kind = Decision::Kind;
 constexpr Duration kDetourWait = 300ms;
 /// For excess demand. A longer queue would serve no more requests, and make them all late.
 constexpr Duration kShortWait = 600ms;
-/// For demand that fits the mesh, the claim of its key included. A refusal then comes within 2 s.
-constexpr Duration kLongWait = 1500ms;
+/// What an overloaded mesh leaves of the long wait for the way in and out, which are then slow too.
+constexpr Duration kCrowdedWay = 200ms;
 /// A detour takes a round trip and a new claim, so none begins with less than this left of the long wait.
 constexpr Duration kDetourTime = 600ms;
 
@@ -106,6 +106,7 @@ Decision Shard::screen(const Request& request, Duration lag, Instant now) {
   }
   decision.move_client |= relief.close;
   decision.screened = now;
+  decision.deadline = now + kLongWait - request.spent - (allowance_.overloaded ? kCrowdedWay : 0ms);
   return decision;
 }
 
@@ -118,10 +119,14 @@ void Shard::request(const Request& request, Decision screened, OnDecision on_dec
     };
   }
   const Weight weight = screened.weight;
-  if (queue_.ahead_of(weight) == 0 && turn_of(weight, now) <= now)
+  if (overdue_.empty() && queue_.ahead_of(weight) == 0 && turn_of(weight, now) <= now)
     return on_decision(grant(request, weight, now));
   ++counters_.waited;
-  queue_.push({request, weight, screened.screened + kLongWait - request.spent, now, std::move(on_decision)});
+  if (screened.deadline <= now && !is_excess(request, weight)) {
+    overdue_.push_back({request, weight, now + kLongWait, now, std::move(on_decision)});
+  } else {
+    queue_.push({request, weight, screened.deadline, now, std::move(on_decision)});
+  }
 }
 
 std::uint32_t Shard::permits(Instant now) const {
@@ -166,7 +171,7 @@ std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight we
   if (const auto refusal = obstacle(request)) return refusal;
   if (weight >= terms(request.service).hopeless_from && pool_.held() >= kLull * permits(now))
     return Kind::over_cap;
-  const size_t ahead = queue_.ahead_of(weight);
+  const size_t ahead = overdue_.size() + queue_.ahead_of(weight);
   const std::uint32_t usable = permits_for(weight, now);
   if (ahead + pool_.held() < usable) return std::nullopt;
   const bool is_slow = pool_.next_free(ahead + pool_.held() - usable) > now + kDetourWait;
@@ -284,6 +289,15 @@ std::pair<Weight, Instant> Shard::next_turn(Instant now) const {
 
 bool Shard::serve_one(Instant now) {
   pool_.advance(now);
+  if (const bool has_turn = turn_of(0, now) <= now;
+      !overdue_.empty() && (has_turn || overdue_.front().deadline <= now)) {
+    Queue::Waiter waiter = std::move(overdue_.front());
+    overdue_.pop_front();
+    waiter.request.spent = kLongWait;
+    waiter.on_decision(has_turn ? grant(waiter.request, waiter.weight, now)
+                                : turn_away(waiter.request, waiter.weight, Kind::over_cap));
+    return true;
+  }
   if (queue_.size() == 0) return false;
   if (const auto [weight, turn] = next_turn(now); turn <= now) {
     // When some must be refused in any case, the newest go first, and are on time. The others fill the lulls.
@@ -303,9 +317,10 @@ bool Shard::serve_one(Instant now) {
 }
 
 std::optional<Instant> Shard::next_wake(Instant now) const {
-  if (queue_.size() == 0) return std::nullopt;
-  const Instant turn = next_turn(now).second;
+  if (waiting() == 0) return std::nullopt;
+  const Instant turn = overdue_.empty() ? next_turn(now).second : turn_of(0, now);
   Instant wake = turn == Instant::max() ? pool_.next_free() : turn;
+  if (!overdue_.empty()) wake = std::min(wake, overdue_.front().deadline);
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
     wake = std::min(wake, deadline(queue_.front(weight), now));
   return wake;
@@ -318,8 +333,8 @@ Summary Shard::summarize(Instant now) {
   summary.allowance = allowance_.number;
   summary.held = pool_.held();
   summary.unread = pool_.unread();
-  summary.waiting = queue_.size();
-  summary.waiting_light = queue_.ahead_of(kNewcomer);
+  summary.waiting = waiting();
+  summary.waiting_light = overdue_.size() + queue_.ahead_of(kNewcomer);
   for (const ServiceState& service : services_) summary.in_flight.push_back(service.in_flight.count());
   summary.opening = strain_.opening();
   summary.sheds = strain_.sheds();

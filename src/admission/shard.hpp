@@ -46,6 +46,10 @@ class Shard {
   [[nodiscard]] bool has_room(size_t service) const {
     return terms(service).healthy && terms(service).excess_from == kFlooder;
   }
+  /// Whether the mesh has no room for all requests of this weight.
+  [[nodiscard]] bool is_crowded(size_t service, Weight weight) const {
+    return allowance_.overloaded || weight >= terms(service).excess_from;
+  }
   /// The gateways that would take a guest, for the service that has fewest.
   [[nodiscard]] size_t hosts() const;
 
@@ -57,7 +61,7 @@ class Shard {
   void allow(Allowance allowance);
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
-  [[nodiscard]] size_t waiting() const { return queue_.size(); }
+  [[nodiscard]] size_t waiting() const { return queue_.size() + overdue_.size(); }
   /// Whether it matters how soon requests are known to have been read.
   [[nodiscard]] bool is_short_of_permits() const { return 2 * pool_.held() > allowance_.permits; }
 
@@ -101,6 +105,8 @@ class Shard {
   PermitPool pool_;
   Instant paced_until_;
   Queue queue_;
+  /// Those that fit the mesh, and whose time was up before they could ask for a permit. They go first.
+  std::deque<Queue::Waiter> overdue_;
   std::vector<ServiceState> services_;
   Slots uploads_;
   Bucket ledger_;

@@ -68,7 +68,10 @@ void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
   const admission::Decision screened =
       admission_.screen(request, Instant(Duration(question.behind_since_ns())), ledger_lag);
   if (screened.is_refusal()) return refuse(id, refusal_for(screened), screened.move_client);
-  const Case& opened = cases_[id] = {request, screened, question.passage().hops()};
+  const Case& opened = cases_[id] = {request, screened, question.passage().hops(), question.has_keyed()};
+  // One whose time is up already is admission's to judge, once its key is claimed.
+  if (opened.is_claiming && screened.deadline > screened.screened)
+    claim_deadlines_.emplace(screened.deadline, id);
   const auto forecast = forecasts_.find(id);
   if (screened.kind == admission::Decision::Kind::detour) {
     // The host would take a claim that is still being made for a running request.
@@ -120,7 +123,13 @@ void Desk::on_early_claim(CaseId id, ledger::Decision decision) {
   forecast_deadlines_.emplace_back(Clock::now() + kForecastLife, id);
 }
 
-void Desk::tick(Instant now) {
+void Desk::tick(Instant now, bool can_free_keys) {
+  for (; !claim_deadlines_.empty() && claim_deadlines_.top().first <= now; claim_deadlines_.pop()) {
+    const auto found = cases_.find(claim_deadlines_.top().second);
+    if (can_free_keys && found != cases_.end() && found->second.is_claiming &&
+        admission_.is_crowded(found->second.request.service, found->second.screened.weight))
+      refuse(found->first, Refusal::over_cap);  // the claim is released when it comes
+  }
   for (; !forecast_deadlines_.empty() && forecast_deadlines_.front().first <= now;
        forecast_deadlines_.pop_front()) {
     forecasts_.erase(forecast_deadlines_.front().second);
@@ -130,6 +139,7 @@ void Desk::tick(Instant now) {
 void Desk::on_claim(CaseId id, ledger::Decision decision) {
   const auto found = cases_.find(id);
   if (found == cases_.end()) return;
+  found->second.is_claiming = false;
   if (decision.verdict == ledger::Verdict::proceed) {
     found->second.claim = std::move(decision.claim);
     ask_permit(id, found->second);

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <functional>
+#include <queue>
 
 #include "admission/admission.hpp"
 #include "gateway/detours.hpp"
@@ -28,7 +29,8 @@ class Desk {
                    const admission::Request& request);
   /// Claims the key of a request that will soon be asked about, and holds it for a second at most.
   void on_forecast(proxy::WorkerId worker, const proxy::wire::Question& forecast);
-  void tick(Instant now);
+  /// Refuses excess requests whose time is up while their keys are still being claimed, if `can_free_keys`.
+  void tick(Instant now, bool can_free_keys);
   void on_written(proxy::WorkerId worker, const proxy::wire::Written& written);
   void on_report(proxy::WorkerId worker, const proxy::wire::Report& report);
   void on_ended(proxy::WorkerId worker, std::uint64_t ticket) { places_.erase(CaseId(worker, ticket)); }
@@ -49,10 +51,13 @@ class Desk {
     admission::Request request;
     admission::Decision screened;
     std::uint32_t hops = 0;
+    bool is_claiming = false;
     std::optional<ledger::Claim> claim;
     std::shared_ptr<admission::Permit> permit;  ///< Until the request is written. Then the Limbo has it.
     proxy::Limbo::Hold hold;
   };
+
+  using Deadline = std::pair<Instant, CaseId>;
 
   struct Forecast {
     proxy::wire::Question foretold;
@@ -79,7 +84,8 @@ class Desk {
   absl::flat_hash_map<CaseId, Case> cases_;                                // only those of live workers
   absl::flat_hash_map<CaseId, std::unique_ptr<admission::Place>> places_;  // a stream's outlasts its case
   absl::flat_hash_map<CaseId, Forecast> forecasts_;
-  std::deque<std::pair<Instant, CaseId>> forecast_deadlines_;
+  std::deque<Deadline> forecast_deadlines_;
+  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> claim_deadlines_;
   Lifetime lifetime_;
 };
 

@@ -20,6 +20,12 @@ std::vector<std::string> names_of_services(const config::MeshConfig& mesh) {
   return names;
 }
 
+bool reaches_most_gateways(node::Node& node) {
+  const size_t others =
+      std::ranges::count_if(node.mesh().peers(config::Role::gateway), &mesh::Peer::reachable);
+  return 2 * (others + 1) > node.config().gateways().size();
+}
+
 }  // namespace
 
 Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& ledger,
@@ -90,7 +96,7 @@ void Front::check_health(const wire::Setup& setup) {
   health_.emplace(node_.loop(), setup, limbo_, [this](std::function<void(proxy::SharedPermit)> decide) {
     // It belongs to no service, so that no service's own limits hold it back.
     const admission::Request request{.service = service_names_.size(), .exempt = true};
-    admission_.request(request, {.screened = Clock::now()},
+    admission_.request(request, {.deadline = Clock::now() + admission::kLongWait},
                        [decide = std::move(decide)](admission::Decision, admission::Grant grant) {
                          decide(std::move(grant.permit));
                        });
@@ -136,6 +142,8 @@ void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Questio
   const bool is_guest = passage.hops() > 0;
   if (drain_ && !question.first_on_connection()) drain_->on_request(now);
   const IpAddress client = IpAddress::from_bytes(as_bytes(question.client_address()));
+  // It has waited in the tunnels' socket and for its worker.
+  const Duration behind = node_.mesh().input_lag(now) + (now - Instant(Duration(question.behind_since_ns())));
   desk_.on_question(worker, question,
                     {.source = admission::source_of(client),
                      .service = index_of(question.service()),
@@ -149,7 +157,7 @@ void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Questio
                      .exempt = handlers_.is_protected(client),
                      .may_detour = !is_guest,
                      .found_no_application = question.found_no_application(),
-                     .spent = passage.spent_ms() * 1ms,
+                     .spent = passage.spent_ms() * 1ms + std::max(behind, Duration()),
                      .guest = is_guest ? std::optional<admission::Weight>(passage.weight()) : std::nullopt});
 }
 
@@ -190,7 +198,7 @@ void Front::tick(Instant now) {
     sick.set_barred(finding.barred);
   }
   crew_.set_conditions(conditions);
-  desk_.tick(now);
+  desk_.tick(now, reaches_most_gateways(node_));
   detours_.tick(now);
 
   const bool shut =

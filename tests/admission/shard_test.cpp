@@ -287,6 +287,32 @@ TEST(Detours, GoOnlyWhereTheServiceIsHealthyAndHasRoomAndCountUnderThatCap) {
   for (const size_t origin : {0, 1, 2}) EXPECT_LE(origins.peak_receipts(origin), 1200);
 }
 
+TEST(Deadline, ASlowClaimGetsNobodyRefusedLateWhileTheMeshHasRoom) {
+  Origins origins({.configure = [](config::MeshConfig& config) { config.services.pop_back(); }});
+  origins.time.run_for(3s);
+  const auto stalled = std::make_shared<Tally>();
+  for (std::uint32_t i = 0; i < 130; ++i) {  // they all come back at once, and are more than the permits
+    origins.claim_time = 4s - i * 15ms;
+    origins.request(0, 0, {.source = {100 + i}}, stalled);
+    origins.time.run_for(15ms);
+  }
+  origins.time.run_for(5s);
+  EXPECT_EQ(stalled->granted, 130);
+  EXPECT_LE(origins.peak_receipts(0), 120);
+}
+
+TEST(Deadline, AnOverloadedMeshLeavesMoreTimeForTheWayBack) {
+  Origins origins({});
+  origins.offer(0, 200, 30s);
+  origins.time.run_for(10s);
+  const auto newcomers = std::make_shared<Tally>();
+  for (std::uint32_t i = 0; i < 50; ++i)
+    origins.request(0, 0, {.source = {100 + i}, .first = true}, newcomers);
+  origins.time.run_for(5s);
+  EXPECT_GT(newcomers->refused, 0);
+  EXPECT_LE(newcomers->longest_wait, 1310ms);
+}
+
 TEST(Door, MovesClientsOnlyToWhereThereIsRoom) {
   const auto moving_share = [](double here_rps, double elsewhere_rps) {
     Origins origins({.origins = 2, .cap = 1200});
