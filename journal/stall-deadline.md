@@ -48,7 +48,26 @@ To tell a trickle from a lossy path, unanswered probes were first counted agains
 looked like a new loss and restarted the clock, and a reset came after 7.5 s. Only a run of unanswered probes counts now. The deadline went from 4.3 to 4.1 s with it,
 to leave room for a long way in and out.
 
-## What is left
+## Longer for a connection that has moved
+
+One deadline for all broke the promise's first half in scenarios that had always kept it, even with the planner at work. The promise itself
+tells two kinds apart: those whose site changed must survive, and the rest must be reset. So a flow that has changed sites now waits longer.
+With 60 sites, one run each; the figures are the moved connections that were lost, and the events under 95%.
+
+| Scenario and seed | 4.1 s | 9 s | 20 s |
+| --- | --- | --- | --- |
+| `overwhelmed` 42 | 63 of 2,513; 7 | 32 of 3,210; 3 | 10 of 2,852; 0 |
+| `overwhelmed` 1 | | 9 of 1,293; 1 | 8 of 2,002; 0 |
+| `regional` 1 | 8 of 1,894; 1 | 1 of 1,123; 0 | 1 of 1,654; 0 |
+| `faults-handshakes` 1 | 15 of 623; 1 | 6 of 754; 0 | 3 of 837; 0 |
+| `faults-five-origins` 1 | 21 of 1,399; 2 | none | none |
+| `moves` 42, static | 89 of 2,315; 1 | 67 of 2,314; 1 | 47 of 2,276; 1 |
+| Hangs there with a 10 s timeout; with 30 KB | 0; 0 | 16; 1 | 10; 25 |
+
+We had hoped that 9 s would fit inside a 10 s timeout. It does not, since the client's clock starts before the stall shows. So 20 s it is, and static `moves` is
+left broken in both halves. The first release lost 10 of 2,208 there, and hung 2.
+
+## What is left with one deadline
 
 With 60 sites at 1:1000, seed 42, one run each on 8 cores, before the last two small changes to whom is nudged. The figures in brackets are the earlier code's, on seed 41.
 
@@ -67,7 +86,7 @@ With 60 sites at 1:1000, seed 42, one run each on 8 cores, before the last two s
 
 **The promise's two halves conflict above about 80% loss.** The lost connections that we read were nudged at the full rate, and lost 10 to 19 copies of one segment in a row. Waiting
 longer saves them and hangs impatient clients. On `lossy-moves` with 30 KB requests and links that lose about 90%, the earlier code kept 572 of 585 and hung 8, and this
-one kept 397 of 639 and hung none. We chose the reset, since a keyed request survives it and a client is told in time. Allowing 9 s from when a request is known to have begun would add up to 4 s for some, and was not tried.
+one kept 397 of 639 and hung none. We first chose the reset, since a keyed request survives it and a client is told in time. Allowing 9 s from when a request is known to have begun would add up to 4 s for some, and was not tried.
 
 **The strict count cannot reach 0.** What it adds are clients that gave up within 5 s of a step forward or of first being heard. Many had spent their time on SYNs, or in their own queue, which a gateway cannot see.
 

@@ -78,7 +78,7 @@ TEST_F(Standstills, EndInTimeHoweverManyThereAre) {
   EXPECT_LT(gateways[0]->logic.connections().stalls().counts().nudges, 6 * 40);
 }
 
-TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDead) {
+TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDeadAndGetLongerAtTheNext) {
   const Call made = call();
   leave_gap(made.client);
   kill_site(0);
@@ -87,7 +87,7 @@ TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDead) {
   route = [](const TcpPacket& segment) {
     return segment.payload.empty() ? std::optional<size_t>(1) : std::nullopt;
   };
-  advance(4s);
+  advance(kPatienceAfterMove - 100ms);
   EXPECT_FALSE(was_reset(made.client));
   advance(1s);
   EXPECT_TRUE(was_reset(made.client));

@@ -53,6 +53,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   const bool has_cookie = frame.kind == Frame::Kind::handshake || frame.kind == Frame::Kind::unrecorded;
   if (known != flows_.end() &&
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
+    known->second.has_moved |= known->second.way.site != way.site;
     known->second.way = way;
     known->second.tracker.note_inbound(*segment);
     stalls_.note_heard(known->first, known->second, *segment, now);

@@ -24,6 +24,7 @@ struct FlowState {
   WayIn way;
   Tracker tracker;
   Doubt doubt = Doubt::none;
+  bool has_moved = false;
   bool is_stalled = false;
   bool is_nudged = false;
   News news;

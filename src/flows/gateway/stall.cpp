@@ -16,6 +16,11 @@ std::uint32_t awaited_byte(const Tracker& tracker) {
   return tracker.awaits_bytes() ? tracker.received() : tracker.acknowledged();
 }
 
+Stall::Verdict verdict_after(Duration standstill, Stall::News news) {
+  return standstill >= (news.moved ? kPatienceAfterMove : kStallPatience) ? Stall::Verdict::hopeless
+                                                                          : Stall::Verdict::waiting;
+}
+
 }  // namespace
 
 Stall::Stall(const Tracker& tracker, Instant since)
@@ -45,7 +50,7 @@ Stall::Verdict Stall::await_request(const Tracker& tracker, News news, Instant n
     clear_since_ = now;
     received_when_clear_ = tracker.received();
   }
-  return now - std::min(since_, clear_since_) >= kStallPatience ? Verdict::hopeless : Verdict::waiting;
+  return verdict_after(now - std::min(since_, clear_since_), news);
 }
 
 Stall::Verdict Stall::await_acknowledgement(News news, Instant now) {
@@ -54,7 +59,7 @@ Stall::Verdict Stall::await_acknowledgement(News news, Instant now) {
     is_confirmed_ = now - since_ >= kLongestRoundTrip;
   }
   if (!is_confirmed_) return now - since_ >= kStallPatience ? Verdict::unheard : Verdict::waiting;
-  return now - first_heard_.value_or(now) >= kStallPatience ? Verdict::hopeless : Verdict::waiting;
+  return verdict_after(now - first_heard_.value_or(now), news);
 }
 
 }  // namespace seawall::flows

@@ -10,6 +10,8 @@ namespace seawall::flows {
 /// How long a connection or a handshake may stand still once a packet has shown it. A gateway cannot see how
 /// long a client will wait, so it keeps to the promised 5 s, less the way in and out.
 constexpr Duration kStallPatience = 4100ms;
+/// One whose route has moved is promised survival first, and behind a full link that takes more tries.
+constexpr Duration kPatienceAfterMove = 20s;
 
 class Stall {
  public:
@@ -17,6 +19,7 @@ class Stall {
   struct News {
     bool heard = false;  ///< Anything came from the client.
     bool lost = false;   ///< A probe, or its answer, was lost.
+    bool moved = false;  ///< It has changed sites, now or before.
   };
   enum class Verdict : std::uint8_t {
     over,      ///< Neither end lacks anything.

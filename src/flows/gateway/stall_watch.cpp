@@ -165,7 +165,8 @@ Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
   if (news.anything) visit.unanswered = 0;
   const bool lost = visit.unanswered >= kProbesInFlight;
   if (lost) losses_.note_loss(state.way);
-  return visit.stall.look(state.tracker, {.heard = news.anything, .lost = lost}, now);
+  return visit.stall.look(state.tracker, {.heard = news.anything, .lost = lost, .moved = state.has_moved},
+                          now);
 }
 
 void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
