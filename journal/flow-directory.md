@@ -65,4 +65,21 @@ A site whose table was full still answered SYNs and passed on the segment with t
 Now the site refuses SYNs at `filter.flows`. For a handshake that loses the race, a reset from the site itself would be simplest, but
 a second copy of the segment could reach a site with room and run a request that its client saw refused. So the site asks the
 gateway, which spends the cookie. The table has a sixteenth more than the limit, because all sites fill it at once and each must record what the others took.
-Flows of dead gateways used to give way only when an insert failed, which no longer happens, so they go from 98%.
+Flows of dead gateways used to give way only when an insert failed, which no longer happens, so they went from 98%.
+
+### The flows of gateways that are gone
+
+That broke the promise of a reset, and it showed once the lab scaled the table with the load: 4.5 million entries for 4 million clients. A dead flow
+keeps its entry after its client has been reset, as only one site sees that happen. So after a restart of every gateway the table is as full as before,
+and each client that comes back evicts a dead flow at random, often one whose client has yet to hear. The filter then drops that client's packets as forgeries.
+At 60 sites and 1:2000, `rule-failures` had 1,319 hangs and `controller-lost` 429. The flows of a paused gateway could not be evicted at all, and sites refused SYNs.
+
+| Option | |
+| --- | --- |
+| A larger default for `filter.flows` | The living may use it all, and the fault returns at that load |
+| Tell all sites of each reset, so that the new flow takes the old one's place | One more stream among all sites, at the worst moment. New clients would still evict the untold |
+| Reset any unknown ACK for a while | A reflector for the flood, and it ends living connections at a site that lags |
+| **Room of their own, as much as the living have** | 63 MB more at each site. Chosen |
+
+Past that room, the run that ended first goes first; before, the order was that of the run ids. A failed insert now evicts one flow, where it evicted four.
+On 8 sites at 1:2000, with every node powered off for 3 s and clients that wait 20 s, hangs fell from 309 to none. Both runs were short of CPU.

@@ -76,6 +76,7 @@ class Site : public Edge {
   bool add_flow(const packet::Flow& flow) override { return filter.tables().add_flow(flow); }
   void remove_flow(const packet::Flow& flow) override { filter.tables().remove_flow(flow); }
   // The benchmark has no handshakes and no replies.
+  size_t set_gone_flows(size_t) override { return 0; }
   [[nodiscard]] double flow_fullness() const override { return 0; }
   void set_keys(filter::GatewaySlot, const filter::CookieKeys&,
                 std::span<const filter::CookieKeys>) override {}

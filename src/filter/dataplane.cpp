@@ -103,8 +103,14 @@ void Dataplane::remove_flow(const packet::Flow& flow) {
   parts_->tables.remove_flow(flow);
 }
 
+size_t Dataplane::set_gone_flows(size_t count) {
+  parts_->gone_flows = std::min<size_t>({count, parts_->flow_limit, parts_->tables.flow_count()});
+  return count - std::min<size_t>(count, parts_->flow_limit);
+}
+
 double Dataplane::flow_fullness() const {
-  return static_cast<double>(parts_->tables.flow_count()) / parts_->flow_limit;
+  return (static_cast<double>(parts_->tables.flow_count()) - static_cast<double>(parts_->gone_flows)) /
+         parts_->flow_limit;
 }
 
 void Dataplane::set_keys(GatewaySlot gateway, const CookieKeys& keys) {

@@ -73,7 +73,9 @@ class Dataplane {
   /// is not to a service.
   bool add_flow(const packet::Flow& flow);
   void remove_flow(const packet::Flow& flow);
-  /// The flows as a share of `filter.flows`. The table has room for a sixteenth more.
+  /// Up to `filter.flows` flows of gateways that are gone have room of their own. Returns how many do not.
+  size_t set_gone_flows(size_t count);
+  /// The other flows as a share of `filter.flows`. The table has room for a sixteenth more.
   [[nodiscard]] double flow_fullness() const;
 
   /// Cookies of this gateway are made and checked with these keys from now on. `{}` retires it.

@@ -20,6 +20,7 @@ class Dataplane::Parts {
   size_t max_packet_bytes;
   std::function<void(const CleanPacket&)> on_packet;
   uint32_t flow_limit = 0;
+  size_t gone_flows = 0;  ///< At most `flow_limit`.
   uint64_t stale_packets = 0;
 
   void vouch(Instant now);

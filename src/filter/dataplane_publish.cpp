@@ -59,13 +59,13 @@ void add_link_metrics(node::Metrics& metrics, const std::string& link, const Lin
   }
 }
 
-void add_table_metrics(node::Metrics& metrics, const Tables& tables, uint32_t flow_limit) {
+void add_table_metrics(node::Metrics& metrics, const Tables& tables, uint32_t flow_limit, size_t gone_flows) {
   const auto add = [&](const char* table, double used, double capacity) {
     metrics.gauge("filter_table_entries", "Entries in a table of the filter.", used, {{"table", table}});
     metrics.gauge("filter_table_capacity_entries", "The most that a table of the filter holds.", capacity,
                   {{"table", table}});
   };
-  add("flows", tables.flow_count(), flow_limit);
+  add("flows", tables.flow_count() - std::min<size_t>(gone_flows, tables.flow_count()), flow_limit);
   add("rules", tables.rules().used().rules, tables.rules().capacity().rules);
   add("detailed_rules", tables.rules().used().detailed_rules, tables.rules().capacity().detailed_rules);
 }
@@ -146,7 +146,7 @@ void Dataplane::publish(node::Node& node) {
     for (size_t link = 0; link < links.size(); ++link) {
       add_link_metrics(metrics, link_name(parts.uplinks, link), links[link]);
     }
-    add_table_metrics(metrics, parts.tables, parts.flow_limit);
+    add_table_metrics(metrics, parts.tables, parts.flow_limit, parts.gone_flows);
     metrics.counter("filter_stale_packets_total", "Clean packets dropped because they waited too long.",
                     parts.stale_packets);
     metrics.gauge("filter_source_limit_halvings",

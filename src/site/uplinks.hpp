@@ -20,6 +20,7 @@ class Uplinks : public flows::Edge {
 
   bool add_flow(const packet::Flow& flow) override { return dataplane_.add_flow(flow); }
   void remove_flow(const packet::Flow& flow) override { dataplane_.remove_flow(flow); }
+  size_t set_gone_flows(size_t count) override { return dataplane_.set_gone_flows(count); }
   [[nodiscard]] double flow_fullness() const override { return dataplane_.flow_fullness(); }
   void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys,
                 std::span<const filter::CookieKeys> former) override {

@@ -14,12 +14,18 @@ class PaperEdge : public Edge {
   std::optional<filter::CleanPacket> filter(ByteView ip);
 
   bool add_flow(const packet::Flow& flow) override {
-    if (flows.size() < capacity) flows.insert(flow);
+    if (flows.size() < capacity + room_for_gone) flows.insert(flow);
     return flows.contains(flow);
   }
   void remove_flow(const packet::Flow& flow) override { flows.erase(flow); }
+  size_t set_gone_flows(size_t count) override {
+    gone_ = std::min(count, room_for_gone);
+    return count - gone_;
+  }
   [[nodiscard]] double flow_fullness() const override {
-    return capacity == 0 ? HUGE_VAL : static_cast<double>(flows.size()) / static_cast<double>(capacity);
+    return capacity == 0 ? HUGE_VAL
+                         : (static_cast<double>(flows.size()) - static_cast<double>(gone_)) /
+                               static_cast<double>(capacity);
   }
   void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& fresh,
                 std::span<const filter::CookieKeys> former) override {
@@ -30,6 +36,7 @@ class PaperEdge : public Edge {
   void send(ByteView ip, Link) override { sent.emplace_back(ip.begin(), ip.end()); }
 
   size_t capacity = SIZE_MAX;
+  size_t room_for_gone = 0;
   absl::flat_hash_set<packet::Flow> flows;
   std::array<filter::CookieKeys, filter::kGatewaySlots> keys;
   std::array<std::vector<filter::CookieKeys>, filter::kGatewaySlots> former_keys;
@@ -38,6 +45,8 @@ class PaperEdge : public Edge {
 
  private:
   void answer(const packet::TcpPacket& syn);
+
+  size_t gone_ = 0;
 };
 
 inline std::optional<filter::CleanPacket> PaperEdge::filter(ByteView ip) {

@@ -382,6 +382,54 @@ TEST_F(Connections, DisplaceTheFlowsOfALongDeadGatewayFromAFullTable) {
   EXPECT_TRUE(converses(fresh));
 }
 
+class TightTable : public Rig {
+ protected:
+  static constexpr size_t kFlows = 8;
+
+  TightTable() { sites[0]->edge.capacity = sites[0]->edge.room_for_gone = kFlows; }
+
+  std::vector<Call> fill(size_t gateway) {
+    std::vector<Call> calls;
+    for (size_t i = 0; i < kFlows; ++i) calls.push_back(call(gateway));
+    return calls;
+  }
+  void unheard(const std::function<void()>& happen) {
+    delivers = [](ByteView) { return false; };
+    happen();
+    advance(6s);
+    delivers = [](ByteView) { return true; };
+  }
+  void expect_resets(const std::vector<Call>& calls) {
+    for (const Call& made : calls) say(made.client, "pay");
+    settle();
+    for (const Call& made : calls) EXPECT_TRUE(was_reset(made.client));
+  }
+};
+
+TEST_F(TightTable, KeepsTheLatestEndedRunBesideItsSuccessor) {
+  std::vector<Call> before = fill(0);
+  for (int restart = 0; restart < 4; ++restart) {
+    unheard([&] { start_gateway(0); });
+    std::vector<Call> after;
+    for (size_t i = 0; i < kFlows; ++i) {
+      after.push_back(call());
+      advance(SiteLogic::kTickPeriod);
+    }
+    expect_resets(before);
+    for (const Call& made : after) EXPECT_TRUE(converses(made));
+    before = std::move(after);
+  }
+}
+
+TEST_F(TightTable, RefusesNobodyForTheFlowsOfAGatewayThatPausedOrHasJustWoken) {
+  const std::vector<Call> before = fill(0);
+  unheard([&] { pause_gateway(0, true); });
+  EXPECT_TRUE(converses(call(1)));
+  pause_gateway(0, false);
+  advance(1s);
+  EXPECT_EQ(sites[0]->edge.doors->refused_share, 0);
+}
+
 TEST_F(Connections, LetNothingOutButTcpFromAService) {
   const Call made = call();
   const packet::Flow flow = packet::parse_tcp(from_clients.back())->inbound_flow();

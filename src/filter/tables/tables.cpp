@@ -36,7 +36,8 @@ DoorCells spread(std::span<const Door> doors, double refused_share) {
 
 TableSizes table_sizes(const config::MeshConfig& mesh) {
   // Sites stop taking connections at the limit, and must still record those that others took meanwhile.
-  return {.flows = mesh.filter.flows + mesh.filter.flows / 16, .rules = mesh.rules.capacity};
+  // When every gateway restarts, as many again wait for their resets while their successors arrive.
+  return {.flows = 2 * mesh.filter.flows + mesh.filter.flows / 16, .rules = mesh.rules.capacity};
 }
 
 Tables::Tables(Memory memory, const TableSizes& sizes)

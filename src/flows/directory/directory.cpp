@@ -62,17 +62,20 @@ void Directory::end_runs(NodeId gateway, Instant now, RunId but) {
 }
 
 void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most, bool with_runs) {
+  std::multimap<Instant, RunId> by_end;
+  for (const auto& [id, run] : runs_) {
+    if (is_chosen(id, run)) by_end.emplace(run.ended.value_or(Instant::max()), id);
+  }
   size_t count = 0;
-  for (auto next = runs_.begin(); next != runs_.end();) {
-    const auto entry = next++;
-    auto& [id, run] = *entry;
-    if (!is_chosen(id, run)) continue;
+  for (const auto& [end, id] : by_end) {
+    if (count == most) return;
+    Run& run = runs_.at(id);
     for (auto flow = run.flows.begin(); flow != run.flows.end() && count < most; ++count) {
       const auto [key, cookie] = *flow;
       run.flows.erase(flow++);
       observer_(key, {id, cookie}, false);
     }
-    if (with_runs && run.flows.empty()) runs_.erase(entry);
+    if (with_runs && run.flows.empty()) runs_.erase(id);
   }
 }
 

@@ -60,8 +60,8 @@ class Directory {
   /// Notes a new session with a run, which ends the other runs of its gateway.
   void begin_session(NodeId gateway, RunId run, Instant now);
   void end_runs(NodeId gateway, Instant now, RunId but = {});
-  /// Forgets up to `most` flows of the chosen runs and, `with_runs`, each such run once it has none.
-  /// A run that stays known, though empty, is not copied again from a node that offers it.
+  /// Forgets up to `most` flows of the chosen runs, the first to end first, and `with_runs` each such run
+  /// once it has none. A run that stays known, though empty, is not copied again from a node that offers it.
   void forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most, bool with_runs = false);
 
   [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;

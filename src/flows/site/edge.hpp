@@ -13,7 +13,10 @@ class Edge {
   /// False if the filter has no room.
   virtual bool add_flow(const packet::Flow& flow) = 0;
   virtual void remove_flow(const packet::Flow& flow) = 0;
-  /// The flows as a share of those that the site means to hold. The filter has room for a few more.
+  /// Says how many of the flows belong to gateways that are gone. Those have room of their own, and the
+  /// result is how many of them exceed it.
+  virtual size_t set_gone_flows(size_t count) = 0;
+  /// The other flows as a share of those that the site means to hold. The filter has room for a few more.
   [[nodiscard]] virtual double flow_fullness() const = 0;
   /// `former` are those of the gateway's earlier runs, the latest first.
   virtual void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys,

@@ -7,6 +7,8 @@ namespace {
 
 /// Ten testimonies, so that a verdict holds through heavy loss.
 constexpr Duration kTestimonyLife = 2s;
+/// A gateway that wakes needs this long to find out which of its clients were reset meanwhile.
+constexpr Duration kWakingTime = 1min;
 
 bool can_sign(const filter::CookieKeys& keys) {
   return keys.keys[keys.signing].is_set();
@@ -61,11 +63,22 @@ void Roster::refresh(Instant now) {
     slots_.push_back(gateway->id);
   }
   for (size_t slot = slots_.size(); slot < slots_before; ++slot) edge_.set_keys(slot, {}, {});
+  count_gone_flows(now);
   for (const config::Service& service : config_.services) {
     std::optional<Doors> doors = doors_for(service);
     if (doors && edge_.flow_fullness() >= 1) doors = Doors{.refused_share = 1};
     edge_.set_doors(service.endpoint, doors);
   }
+}
+
+void Roster::count_gone_flows(Instant now) {
+  std::erase_if(last_gone_, [now](const auto& entry) { return now - entry.second > kWakingTime; });
+  size_t count = 0;
+  for (const auto& [id, run] : directory_.runs()) {
+    if (is_gone(fate(id))) last_gone_[id] = now;
+    if (last_gone_.contains(id)) count += run.flows.size();
+  }
+  excess_gone_flows_ = edge_.set_gone_flows(count);
 }
 
 void Roster::give_keys(filter::GatewaySlot slot, NodeId gateway) {

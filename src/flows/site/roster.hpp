@@ -38,6 +38,8 @@ class Roster {
   [[nodiscard]] Fate fate_of_gateway(NodeId gateway) const;
   /// It is alive, and we have its keys and all its flows.
   [[nodiscard]] bool is_usable(NodeId gateway) const;
+  /// How many flows of runs that are gone took the room of living ones at the last refresh.
+  [[nodiscard]] size_t excess_gone_flows() const { return excess_gone_flows_; }
 
  private:
   struct Entry {
@@ -49,6 +51,7 @@ class Roster {
   };
 
   void take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon);
+  void count_gone_flows(Instant now);
   void give_keys(filter::GatewaySlot slot, NodeId gateway);
   [[nodiscard]] bool quorum_accuses(Entry& entry, Instant now) const;
   [[nodiscard]] std::optional<Doors> doors_for(const config::Service& service) const;
@@ -58,6 +61,8 @@ class Roster {
   const Directory& directory_;
   Edge& edge_;
   std::map<NodeId, Entry> entries_;
+  std::map<RunId, Instant> last_gone_;
+  size_t excess_gone_flows_ = 0;
   std::vector<NodeId> slots_;  // the gateways by their number in cookies, and zero for a free one
 };
 

@@ -15,8 +15,9 @@ constexpr size_t kMostProvisional = size_t{1} << 20;
 /// How long a starting site waits for gateways that do not answer.
 constexpr Duration kRollCall = 3s;
 /// Of Edge::flow_fullness(). At 1, SYNs are refused, and handshakes that were under way have a little more.
-constexpr double kForgetDeadFlowsAt = 0.98;
 constexpr double kRefuseHandshakesAt = 1.02;
+/// Leaves room for the rush of clients that follows a restart.
+constexpr double kForgetDeadFlowsAt = 0.8;
 constexpr std::uint8_t kReplyTtl = 64;
 
 /// A middlebox may have raised the MSS on its way to the client. Only the first piece bears the cookie.
@@ -221,7 +222,7 @@ void SiteLogic::tick(Instant now) {
   for (; !expiries_.empty() && expiries_.front().due <= now; expiries_.pop_front()) {
     expire(expiries_.front(), now);
   }
-  if (!left_out_.empty() || edge_.flow_fullness() >= kForgetDeadFlowsAt) make_room();
+  make_room();
   subscriber_.tick(now);
   if (now >= next_offer_) offer_copies(now);
   refresh(now);
@@ -249,21 +250,26 @@ void SiteLogic::expire(Expiry expiry, Instant now) {
   expiries_.push_back(expiry);
 }
 
-// Living connections come first. A dead gateway with no session sends a fresh snapshot if it ever wakes.
+// A forgotten flow's client can no longer be reset, so no more go than must, and those first whose clients
+// have had longest to hear. A dead gateway with no session sends a fresh snapshot if it ever wakes.
 void SiteLogic::make_room() {
   constexpr size_t kMostInATick = 20'000;
+  const auto is_settled = [this](const packet::Flow& flow) { return !find(flow, 0) || edge_.add_flow(flow); };
   const size_t count = std::min(left_out_.size(), kMostInATick);
+  std::vector<packet::Flow> batch(left_out_.end() - count, left_out_.end());
+  left_out_.resize(left_out_.size() - count);
+  std::erase_if(batch, is_settled);
+  // Enough to stay ahead of the connections that a tick brings.
+  const size_t ahead =
+      edge_.flow_fullness() < kForgetDeadFlowsAt
+          ? 0
+          : std::min({directory_.size() / 20 + 1, kMostInATick, roster_.excess_gone_flows()});
   const auto is_expendable = [this](RunId id, const Directory::Run& run) {
     return run.ended || (roster_.fate(id) == Fate::dead && mesh_.find_peer(run.gateway) == nullptr);
   };
-  // Enough to stay ahead of the connections that a tick brings.
-  const size_t ahead = std::min<size_t>(directory_.size() / 100 + 1, kMostInATick);
-  directory_.forget(is_expendable, std::max(4 * count, ahead));
-  const std::vector<packet::Flow> batch(left_out_.end() - count, left_out_.end());
-  left_out_.resize(left_out_.size() - count);
-  for (const packet::Flow& flow : batch) {
-    if (find(flow, 0) && !edge_.add_flow(flow)) left_out_.push_back(flow);
-  }
+  directory_.forget(is_expendable, std::max(batch.size(), ahead));
+  std::erase_if(batch, is_settled);
+  left_out_.insert(left_out_.end(), batch.begin(), batch.end());
 }
 
 void SiteLogic::refresh(Instant now) {
