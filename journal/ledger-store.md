@@ -107,3 +107,15 @@ checksum tests, one at a time. All six were caught. 33 real power cuts lost noth
 
 The one fault that the tests found was on a real file system. Free space was measured only after a commit, so a voter took one more key on a disk that had
 just been filled. It is now measured before each.
+
+## Against RocksDB, end to end
+
+`bench-ledger 30000 20 1` on 8 idle cores, three runs each in turn. The new figures include the new protocol.
+
+| | CPU a request over three origins, µs | Median wait, ms | p99, ms |
+| --- | --- | --- | --- |
+| `ea4fce2` | 106, 108, 109 | 4.0, 4.0, 4.6 | 44, 51, 161 |
+| `fe61c01` | 49, 50, 53 | 2.6, 2.7, 2.8 | 79, 156, 118 |
+
+The cost halved, but the tail is no better and mostly worse, and we have not found why. The two 15-minute runs ended at 667,500 keys/s and 2.3 µs without
+answers, and 250,300 and 5.7 µs with them.

@@ -188,6 +188,7 @@ void measure_voters(const VoterLoad& load, Figures& figures) {
   double cpu_s = -process_cpu_seconds();
   std::vector<std::jthread> threads;
   threads.reserve(senders.size());
+  threads.reserve(senders.size());
   for (Sender& sender : senders) threads.emplace_back([&] { sender.run(term); });
   for (int minute = 1; minute * 60 <= load.seconds; ++minute) {
     const double before = yeses();
