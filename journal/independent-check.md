@@ -6,6 +6,93 @@ as the world, and none of its checks.
 
 ## The last run
 
+Keys, hiding, admission, detours and the ledger had just been rewritten. A model that wrote none of that brought the check up to the
+new documents before it ran anything, and loosened nothing afterwards.
+
+| New in the check | Why |
+| --- | --- |
+| Declined attempts, strangers who repeat a key, other accounts, 2xx leaks, answers that only look like leaks | The new promises about keys and hiding |
+| A tap in each gateway's TCP stack | After a detour, a receipt names the host and not the connection's gateway |
+| A 503 within 2 s; use of the cap with answers of up to 2 s, where it was 50 ms | Promise 3 |
+| No refusal while one origin is down and a gateway elsewhere restarts | A sibling now stands in as a voter |
+| One excuse: an answer may be cut when its host or its application dies | It could not happen before |
+| `detours`, `upkeep`, `controllers`, `nginx` and `sluggish` | Schedules for all that |
+
+Ten schedules ran once each on commit fe61c01, on an idle 8-core virtual machine each. They had 239,003 acknowledged requests, of which 14,262 ran away
+from home; 9,619 declined attempts; 1,377 repeats by strangers; 197,021 SYNs owed a drop; 4.6 million packets and 10,364 leaky answers; and 2,544
+cases of survival. **Promises 1, 2, 4 and 5 had no violation. Promise 3 was broken in five of the ten.**
+
+| Schedule | Verdict on fe61c01 | Cause |
+| --- | --- | --- |
+| `cap`, `frozen`, `ledger`, `origins`, `rolling` | Kept | `frozen` had failed before there were detours |
+| `nginx` | **Over the cap** at every origin: 124, 137 and 128 of 120 | See [below](#real-servers-that-freeze) |
+| `slow` | **36 spans** with the cap unused, down to 66% | They begin as a whole origin drains under excess demand. The first release used its cap then |
+| `sluggish` | **27 spans** at 88 to 95%, and 1 refusal after 2.5 s. A client stalled for 1.1 s | Answers of 1.9 s. Those of 0.5 s were fine |
+| `rush` | **25 needless refusals**, at 89% of the caps | Those that were looked at fell in a gateway's drain. The first release refused none |
+| `quorum` | **9 refusals** after 2.5 to 3 s | They came as the ledger's majority returned |
+| `nginx`, `sluggish`, `rush` | Also **46 failed connects** | [A nudge](#a-nudge-broke-connect), since mended |
+
+Others ran on 3 cores of a busy machine, where clients stalled for up to 3 s. The judge fails such a run, so these say little about timing. None had a
+duplicate, a wrong answer or a leak.
+
+| Schedule | Commit | Acknowledged | Violations besides stalls |
+| --- | --- | --- | --- |
+| `detours` | b10d051 | 8,505 | None, and no stall. The taps began late, so any gateway's fault could excuse a reset |
+| `detours` | 2243236 | 8,062 | 20 failed connects |
+| `upkeep` | 60698e3 | 9,827 | None. No request got 503, with an origin down and a kept, an old and an empty disk elsewhere |
+| `controllers` | 7a4e4d9 | 8,887 | 44 failed connects. 3 handshakes were reset 5 s after a gateway had restarted, for no known cause |
+| `controllers` | f412991 | 9,413 | None |
+| `amnesia` | f412991 | 9,643 | None |
+| `backoff` | f412991 | 10,150 | **2 first requests reset** with their gateway well, on a path that lost packets after every site had restarted. Both were being nudged, so the deadline for a stall is the likely cause |
+
+Bursts do not fit on 3 cores: two runs of `nginx` stalled their clients for 7 s, and show nothing. `doctor.py` has five new alterations, which the judge
+named in a record of `controllers`; its whole set was not run again. Nor were `bursts`, `disks`, `lossy`, `rules`, `shed`, `sites`, the random
+schedules, or any on several machines.
+
+### A nudge broke connect()
+
+A stalled handshake had begun to get an ICMP nudge within about 0.2 s. Linux keeps that as a soft error, and `getsockopt(SO_ERROR)` returns it. A
+non-blocking connect asks just that, so a client whose event loop was busy lost a healthy connection. The lab's own clients never showed it. A client that
+has sent nothing now gets only TCP probes.
+
+### Real servers that freeze
+
+By hand on 60698e3, with one gateway, a cap of 120, and 400 clients that each asked once a second. Each freeze lasted 5 s, and was tried once.
+
+| Server | Frozen | Busiest second |
+| --- | --- | --- |
+| nginx, 4 workers on one socket | All; one | 120; 120 |
+| nginx, 4 workers with `reuseport` | All; three; one | 120; 120; **135** |
+| Node's cluster, 3 workers | All; one | 119; **122** |
+| A poller with 8 threads | Every handler, on a lock | 119 |
+
+A healthy worker answers the probe, so the requests that lie unread at the frozen one give their permits back, and arrive on top of a full cap.
+
+### Other inputs, by hand
+
+curl and raw sockets tried about 90 variants of the first release's wrong answers, before a Node application: other credentials, statuses, key fields, cut
+uploads, codings, forged fields, a CRL, two key types, list files and `explain`. One was wrong. A host's bare name, such as `web-10-1-2-3`, passed unmasked. It is
+now masked in a field. In a body it stays, since it may be an order's number.
+
+### What had been loosened
+
+The same model read every change to the lab's judge and to existing tests' expectations since ea4fce2.
+
+| Change | Finding |
+| --- | --- |
+| Stall deadlines of 25 and 70 s became 5 s; silence of 3 s became 2 s; the survivors' share | Stricter |
+| An application slowed past 2 s had no live cap | Looser, and undone for refusals. The lab's slow application still reads. With answers of 4 to 6 s at one origin and 75% load, one run on 3 full cores had 5 refusals in 18,000 cases, 2 of them needless |
+| A 503 for an attempt that the application had declined was not "refused but received" | Undone |
+| The cookie's top MSS, 1,440 to 1,340 | A change of the product, with a new test of every window scale |
+| The tests of hiding | Bare numbers, hex, `10_1_2_3` and lists of octets are no longer masked, on purpose. Bare host names went with them, as above |
+| Admission's tests | Six limits had moved with the product. Four are back. After a 6 s hold-up, up to 35 refusals are allowed where there were none. Newcomers refused after their handshake may be 10 to 110% of those refused at the SYN, where it was under 1% |
+| The ledger's tests | Each removed case has a successor, and the simulation has more faults |
+
+One report of the lab's judge was its own error. It took a bare ACK after a loss for the whole request, and called the wait for the lost bytes "excess kept
+waiting". It now waits for those bytes. That took the 3 such reports from one record, and left its 2,114 others.
+
+## The first release's last run
+
 A model that had not read Seawall's code ran the check on commit 2265bae. It ran the 16 schedules other than `machines.txt`, and
 `chaos.py` 13, 32, 41 and 42, once each. Each run had 6 sites, 3 origins with a cap of 120, and clients in 10 networks. They ran
 three at a time on one 32-core AMD EPYC virtual machine, on 8 cores each. All 220 events were carried out, no client stalled for 1 s, and no tap missed a packet.

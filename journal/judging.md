@@ -175,4 +175,5 @@ and serves after 12 s, so receipts are timed too while the caps are tight. The s
 1,531 late receipts, none of which the old checks could see.
 
 **One condition became gentler.** An application slowed to over 2 s still counted in the live caps, so any refusal was needless, even with the other
-origins full. It now has no live cap, and its clients are owed whatever room the others have.
+origins full. It now has no live cap, and its clients are owed whatever room the others have. A [review](independent-check.md#what-had-been-loosened) undid that for
+refusals, since the lab's slow application still reads. It is still left out when the use of the cap is judged.
