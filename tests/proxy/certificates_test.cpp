@@ -151,6 +151,18 @@ class Certificates : public testing::Test {
   int reloads = 0;
 };
 
+TEST_F(Certificates, AreNotShownToAClientThatOffersOnlyCostlyGroups) {
+  Rig rig(setup);
+  const auto is_served_with = [&](const char* groups) {
+    Client client(pki);
+    SSL_CTX_set1_groups_list(client.context(), groups);
+    return client.is_served_anew(rig);
+  };
+  for (const char* groups : {"X25519", "P-256", "P-384", "ffdhe8192:P-521:X25519"})
+    EXPECT_TRUE(is_served_with(groups)) << groups;
+  for (const char* groups : {"ffdhe8192", "P-521"}) EXPECT_FALSE(is_served_with(groups)) << groups;
+}
+
 TEST_F(Certificates, ClientsOfEitherKeyTypeGetTheirOwnChain) {
   pki.issue("middle", "root", Authorities::kAuthority);
   pki.issue("rsa", "middle", Authorities::kHolder, "rsa:2048");

@@ -129,6 +129,9 @@ TlsContext TlsContext::for_clients(std::string_view chain, std::string_view key,
   TlsContext made;
   SSL_CTX* context = made.context_.get();
   show_certificates(context, chain, key);
+  // The client picks the group, and so what its handshake costs here. In TLS 1.2 its certificate's curve must
+  // be listed too.
+  SSL_CTX_set1_groups_list(context, client_ca.empty() ? "X25519:P-256:P-384" : "X25519:P-256:P-384:P-521");
   if (!client_ca.empty()) {
     trust_authorities(context, client_ca);
     SSL_CTX_set_cert_verify_callback(context, verify_and_keep_issuers, nullptr);
