@@ -25,6 +25,7 @@ install(FILES ${here}/seawall-mesh.toml.5.gz DESTINATION ${CMAKE_INSTALL_MANDIR}
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME seawall.conf)
 install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 10-seawall.conf)
 install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME seawall)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/seawall)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
 

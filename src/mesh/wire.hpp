@@ -17,7 +17,7 @@ using U32 = boost::endian::big_uint32_t;
 using U64 = boost::endian::big_uint64_t;
 
 /// The high four bits are the format's version.
-enum class Kind : std::uint8_t { sealed = 0x10, handshake = 0x11 };
+enum class Kind : std::uint8_t { sealed = 0x20, handshake = 0x21 };
 
 /// The transport's own payloads, numbered below every Topic.
 enum class Control : std::uint8_t {
