@@ -31,6 +31,25 @@ TEST(FlowTable, HoldsItsWholeCapacityThroughChurnAndThenRefuses) {
   EXPECT_LT(ghosts, kReplaced / 10);
 }
 
+TEST(FlowTable, DoubledHoldsTwiceAsManyBehindTheSameSketches) {
+  constexpr uint32_t kFlows = 100'000;
+  NativeFilter filter({.flows = kFlows, .rules = {16, 16}, .doubled = true});
+  Tables& tables = filter.tables();
+  tables.configure(mesh(), mesh().sites[0], kMaxPacketBytes);
+  EXPECT_EQ(tables.state().geometry.flow_sketches.count,
+            plan_geometry({.flows = kFlows}).flow_sketches.count);
+  for (uint32_t i = 0; i < 2 * kFlows; ++i) ASSERT_TRUE(tables.add_flow(flow_number(i))) << i;
+  EXPECT_FALSE(tables.add_flow(flow_number(2 * kFlows)));
+  for (uint32_t i = 0; i < kFlows; ++i) tables.remove_flow(flow_number(i));
+  uint32_t ghosts = 0;
+  for (uint32_t i = 0; i < 2 * kFlows; ++i) {
+    const uint64_t entry = flow_entry(flow_number(i), 0);
+    ASSERT_EQ(holds_flow(tables.memory(), entry), i >= kFlows) << i;
+    ghosts += i < kFlows && may_hold_flow(tables.memory(), entry) ? 1 : 0;
+  }
+  EXPECT_LT(ghosts, kFlows / 10);
+}
+
 TEST(FlowTable, IsAsNewOnceEmptied) {
   Rig rig(Engine::native);
   for (uint32_t i = 0; i < 1000; ++i) rig.tables().add_flow(flow_number(i));

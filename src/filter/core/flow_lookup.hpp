@@ -1,8 +1,8 @@
 // Whether a flow is known. tables/flow_writer.hpp keeps the tables.
 //
-// A flood's segments belong to no flow, and the table is too large for any cache. So each of its lines has a
-// 32-bit sketch, a Bloom filter of the flows whose home it is. The sketches take a sixteenth of the room, and
-// turn away 19 of 20 strangers when the table is full.
+// A flood's segments belong to no flow, and the table is too large for any cache. So each of its lines, or
+// each pair in a doubled table, has a 32-bit sketch, a Bloom filter of the flows whose home it is. The
+// sketches turn away 19 of 20 strangers when the table holds `TableSizes::flows`.
 #pragma once
 
 #include "filter/core/line_table.hpp"
@@ -22,12 +22,13 @@ class FlowSketch {
   FlowSketch(const Geometry& geometry, uint64_t entry)
       : probe_(geometry.secret, entry),
         home_(probe_.line({0, geometry.flows.count})),
-        line_(geometry.flow_sketches.first + home_ / kPerLine) {}
+        index_(home_ >> geometry.sketch_shift),
+        line_(geometry.flow_sketches.first + index_ / kPerLine) {}
 
   /// Which line of the flow table is its home.
   [[nodiscard]] uint32_t home() const { return home_; }
   [[nodiscard]] uint32_t line() const { return line_; }
-  [[nodiscard]] uint32_t& cell(Line& line) const { return line.flow_sketches[home_ % kPerLine]; }
+  [[nodiscard]] uint32_t& cell(Line& line) const { return line.flow_sketches[index_ % kPerLine]; }
   [[nodiscard]] uint32_t bits() const {
     const uint32_t spare = probe_.spare_bits();
     return 1U << (spare & 31) | 1U << (spare >> 5 & 31) | 1U << (spare >> 10 & 31);
@@ -36,6 +37,7 @@ class FlowSketch {
  private:
   Probe probe_;
   uint32_t home_;
+  uint32_t index_;
   uint32_t line_;
 };
 

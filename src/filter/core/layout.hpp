@@ -71,6 +71,7 @@ struct Geometry {
   Region fine_summary;  ///< A power of two in size.
   Region prefixes;
   Region details;
+  uint32_t sketch_shift;  ///< Two to this power is how many lines of flows share a sketch.
 };
 
 /// A limit on packets: one each `interval_ns`, with up to `burst_ns` of them in advance.

@@ -24,7 +24,10 @@ void FlowWriter::remove(uint64_t entry) {
   if (place.entry == 0) return;
   table_.erase(place);
   if (place.line != geometry().flows.first + sketch.home()) displaced_.erase({sketch.home(), entry});
-  store(cell(sketch), bits_of_flows_from(sketch.home()));
+  const uint32_t sharing = 1U << geometry().sketch_shift;
+  uint32_t bits = 0;
+  for (uint32_t other = 0; other < sharing; ++other) bits |= bits_of_flows_from(sketch.home() ^ other);
+  store(cell(sketch), bits);
   --size_;
 }
 

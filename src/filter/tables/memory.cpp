@@ -40,8 +40,9 @@ Geometry plan_geometry(const TableSizes& sizes) {
   geometry.details = take(sizes.rules.detailed_rules / kDetailsPerLine + 1);
   const uint32_t side_lines = std::exchange(next, 0);
 
-  geometry.flows = take(lines_for(sizes.flows));
-  geometry.flow_sketches = take(geometry.flows.count / FlowSketch::kPerLine + 1);
+  geometry.sketch_shift = sizes.doubled ? 1 : 0;
+  geometry.flows = take(lines_for(sizes.flows) << geometry.sketch_shift);
+  geometry.flow_sketches = take(lines_for(sizes.flows) / FlowSketch::kPerLine + 1);
   geometry.atlas = take(Atlas::kWords / Atlas::kWordsPerLine);
   geometry.rule_meters = take(sizes.rules.detailed_rules / std::size(Line{}.words) + 1);
   geometry.rule_sides[0] = take(side_lines);

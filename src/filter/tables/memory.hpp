@@ -12,6 +12,10 @@ namespace seawall::filter {
 struct TableSizes {
   uint32_t flows = 0;
   rules::Capacity rules;
+  /// Room for as many flows again, which is seldom needed and so does not enlarge the sketches.
+  bool doubled = false;
+
+  [[nodiscard]] uint32_t most_flows() const { return doubled ? 2 * flows : flows; }
 };
 
 /// Lays the tables out, under a fresh secret.

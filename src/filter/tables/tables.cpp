@@ -37,11 +37,11 @@ DoorCells spread(std::span<const Door> doors, double refused_share) {
 TableSizes table_sizes(const config::MeshConfig& mesh) {
   // Sites stop taking connections at the limit, and must still record those that others took meanwhile.
   // When every gateway restarts, as many again wait for their resets while their successors arrive.
-  return {.flows = 2 * mesh.filter.flows + mesh.filter.flows / 16, .rules = mesh.rules.capacity};
+  return {.flows = mesh.filter.flows + mesh.filter.flows / 16, .rules = mesh.rules.capacity, .doubled = true};
 }
 
 Tables::Tables(Memory memory, const TableSizes& sizes)
-    : memory_(memory), rules_(memory, sizes.rules), flows_(memory, sizes.flows) {}
+    : memory_(memory), rules_(memory, sizes.rules), flows_(memory, sizes.most_flows()) {}
 
 void Tables::configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes) {
   std::vector<Endpoint> services = services_;
