@@ -136,10 +136,19 @@ class Gate : public Governor {
 };
 
 Permit::~Permit() {
-  if (const auto gate = gate_.lock()) {
-    gate->shard.mark_read(request_, Clock::now());
-    gate->schedule();
+  presume_read(true);
+}
+
+void Permit::presume_read(bool is_read) {
+  const auto gate = gate_.lock();
+  if (!gate || is_read == read_.has_value()) return;
+  if (is_read) {
+    gate->shard.mark_read(request_, read_.emplace(Clock::now()));
+  } else {
+    gate->shard.mark_unread(request_, *read_);
+    read_.reset();
   }
+  gate->schedule();
 }
 
 void Permit::return_unused() {

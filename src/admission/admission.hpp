@@ -27,10 +27,13 @@ class Permit {
 
   /// No byte was sent, so another request may have the permit at once.
   void return_unused();
+  /// Starts that second now, or takes it back.
+  void presume_read(bool is_read);
 
  private:
   std::weak_ptr<Gate> gate_;
   Request request_;
+  std::optional<Instant> read_;
 };
 
 /// One of a service's places in flight. Destroy it when the exchange with the application is over.

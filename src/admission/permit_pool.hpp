@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 
@@ -20,6 +21,12 @@ class PermitPool {
   void mark_read(Instant now) {
     --unread_;
     cooling_.push_back(now + kCoolingTime);
+  }
+  /// Undoes mark_read(), even if the permit has come free since.
+  void mark_unread(Instant marked) {
+    ++unread_;
+    const auto found = std::ranges::lower_bound(cooling_, marked + kCoolingTime);
+    if (found != cooling_.end() && *found == marked + kCoolingTime) cooling_.erase(found);
   }
 
   void advance(Instant now) {

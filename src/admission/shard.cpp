@@ -258,6 +258,11 @@ void Shard::mark_read(const Request& request, Instant now) {
   --state(request.service).unread;
 }
 
+void Shard::mark_unread(const Request& request, Instant marked) {
+  pool_.mark_unread(marked);
+  ++state(request.service).unread;
+}
+
 void Shard::return_unused(const Request& request) {
   pool_.return_unused();
   --state(request.service).unread;

@@ -36,6 +36,7 @@ class Shard {
   /// Calls back once, now or from serve_one(). After `go`, call mark_read() or return_unused(), and finish().
   void request(const Request& request, Decision screened, OnDecision on_decision, Instant now);
   void mark_read(const Request& request, Instant now);
+  void mark_unread(const Request& request, Instant marked);
   void return_unused(const Request& request);
   /// It is no longer in flight.
   void finish(const Request& request);

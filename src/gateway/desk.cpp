@@ -214,9 +214,10 @@ wire::Ruling& Desk::rule(CaseId id) {
 
 void Desk::on_written(proxy::WorkerId worker, const wire::Written& written) {
   const auto found = cases_.find(CaseId(worker, written.ticket()));
-  if (found == cases_.end() || !found->second.permit) return;
-  found->second.hold =
-      limbo_.hold(std::move(found->second.permit), Endpoint::parse(written.application()).value());
+  if (found == cases_.end()) return;
+  Case& sent = found->second;
+  if (proxy::SharedPermit permit = sent.permit ? std::move(sent.permit) : sent.hold.take_back())
+    sent.hold = limbo_.hold(std::move(permit), Endpoint::parse(written.application()).value());
 }
 
 void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {

@@ -48,7 +48,11 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
                    handlers_.on_closed(connection);
                  }}),
       limbo_(node.loop(), crew_.setup(), admission::kCoolingTime,
-             [this] { return admission_.is_short_of_permits(); }),
+             {.are_short = [this] { return admission_.is_short_of_permits(); },
+              .presume_read =
+                  [](const proxy::SharedPermit& permit, bool is_read) {
+                    static_cast<admission::Permit*>(permit.get())->presume_read(is_read);
+                  }}),
       detours_(node, crew_),
       desk_(admission, ledger, limbo_, detours_,
             [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),

@@ -5,6 +5,9 @@
 // The gateway sends a probe: it connects, and closes its side without a byte. That is no request. A server
 // that is reading closes too, and has by then taken up what was waiting before the probe. One that refuses
 // the connection has no sockets left.
+//
+// A probe reaches only one of a server's processes, so its word is provisional. The permit starts to cool,
+// more probes follow for that second, and if one of them stalls the permit is taken back.
 #pragma once
 
 #include <functional>
@@ -20,25 +23,34 @@ namespace seawall::proxy {
 /// One of the cap's permits, which is given up with its last copy.
 using SharedPermit = std::shared_ptr<void>;
 
+/// What the Limbo needs of the cap.
+struct Permits {
+  std::function<bool()> are_short = [] { return false; };
+  /// Lets a permit cool while it is still held, or takes that back.
+  std::function<void(const SharedPermit&, bool is_read)> presume_read = [](const auto&, bool) {};
+};
+
 class Limbo {
+  class Prober;
+  struct Entry;
+
  public:
-  /// A permit in the Limbo's keeping.
+  /// A permit in the Limbo's keeping. Keep this while its request's answer is awaited.
   class Hold {
    public:
-    Hold() = default;
-    explicit Hold(const std::shared_ptr<SharedPermit>& place) : place_(place) {}
     /// Its request's answer has begun, so it needs no probe.
-    void release() const {
-      if (const auto place = place_.lock()) place->reset();
-    }
+    void release();
+    /// Null if it has been given up.
+    [[nodiscard]] SharedPermit take_back() const;
 
    private:
-    std::weak_ptr<SharedPermit> place_;
+    friend Prober;
+    std::weak_ptr<Prober> prober_;
+    std::shared_ptr<Entry> entry_;
   };
 
-  /// Each application is barred until it has answered a probe, and `cooling` has passed. Probes are sent
-  /// seldom, unless permits are short.
-  Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::function<bool()> permits_are_short = {});
+  /// Each application is barred until it has answered a probe, and `cooling` has passed.
+  Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, Permits permits = {});
   ~Limbo();
 
   /// Lets go of what is held for applications that have been removed.
@@ -55,11 +67,9 @@ class Limbo {
   [[nodiscard]] bool doubts_previous_run() const;
 
  private:
-  class Prober;
-
   Loop& loop_;
-  std::function<bool()> permits_are_short_;
-  std::map<Endpoint, std::unique_ptr<Prober>> probers_;
+  Permits permits_;
+  std::map<Endpoint, std::shared_ptr<Prober>> probers_;
 };
 
 }  // namespace seawall::proxy

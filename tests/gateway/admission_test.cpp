@@ -1,4 +1,5 @@
 // Admission with real workers, probes and applications. tests/admission has its logic, on virtual time.
+#include "base/random.hpp"
 #include "tests/gateway/origins.hpp"
 
 namespace seawall::test {
@@ -32,20 +33,18 @@ class Admission : public Origins {
 
 class FrozenApplication : public Admission {
  protected:
-  static constexpr size_t kCap = 10;
-
   ~FrozenApplication() override { application.stop(); }
 
   /// Has gateway 0 send all that it may to an application that reads none of it.
   void pile_up(const std::string& extra_toml = "") {
-    start_apart(kCap, extra_toml);
+    start_apart(cap, extra_toml);
     application.handle([this](Peer& peer, const Answer&) {
       const std::scoped_lock lock(mutex);
       receipt_times.push_back(Clock::now());
       return peer.send(answer_text(200, ""));
     });
     application.freeze();
-    press_until([&] { return nodes[0]->status()["cap"]["granted"] >= kCap; });
+    press_until([&] { return nodes[0]->status()["cap"]["granted"] >= cap; });
   }
 
   /// Each request is a new client's, from a new address.
@@ -53,23 +52,32 @@ class FrozenApplication : public Admission {
     Instant next;
     ASSERT_TRUE(run_until(nodes, [&] {
       if (Clock::now() > next) {
-        next = Clock::now() + 50ms;
+        next = Clock::now() + 500ms / cap;
         clients.emplace_back(connect(0, clients.size() << 8)).send(kGet);
       }
       return condition();
     }));
   }
 
+  size_t receipts() {
+    const std::scoped_lock lock(mutex);
+    return receipt_times.size();
+  }
+
+  virtual void thaw() { application.thaw(); }
+
   void expect_cap_kept_on_waking() {
     const Instant waking = Clock::now() + 3500ms;
     press_until([&] { return Clock::now() > waking; });
-    application.thaw();
-    press_until([&] { return application.receipts().size() > 3 * kCap; });
+    const size_t before = receipts();
+    thaw();
+    press_until([&] { return receipts() > before + 3 * cap; });
     const std::scoped_lock lock(mutex);
-    for (size_t i = kCap; i < receipt_times.size(); ++i)
-      EXPECT_GT(receipt_times[i] - receipt_times[i - kCap], 1s) << i;
+    for (size_t i = cap; i < receipt_times.size(); ++i)
+      EXPECT_GT(receipt_times[i] - receipt_times[i - cap], 1s) << i;
   }
 
+  size_t cap = 10;
   std::vector<Peer> clients;
   std::mutex mutex;
   std::vector<Instant> receipt_times;
@@ -101,6 +109,52 @@ TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterItsGatewayHasRestarted) {
   gateways[0].reset();
   gateways[0] = std::make_unique<Gateway>(mesh->directories("gateway-0"));
   nodes[0] = &gateways[0]->node;
+  expect_cap_kept_on_waking();
+}
+
+/// A server of several processes, of which the first freezes while the cap is in full use.
+class FrozenProcess : public FrozenApplication {
+ protected:
+  ~FrozenProcess() override {
+    FrozenProcess::thaw();
+    application.stop();
+  }
+
+  /// `goes_to_first` is asked about each new connection.
+  void freeze_first(const std::function<bool()>& goes_to_first, bool keeps_alive) {
+    cap = 60;
+    application.handle_raw([=, this](Peer& peer) {
+      const bool is_first = goes_to_first();
+      do {
+        const bool is_request = peer.read_request().has_value();
+        if (is_first) frozen.wait(true);
+        if (!is_request) return;
+        const std::scoped_lock lock(mutex);
+        receipt_times.push_back(Clock::now());
+        peer.send(answer_text(200, "", keeps_alive ? "" : "Connection: close\r\n"));
+      } while (keeps_alive);
+    });
+    start_alone(cap);
+    press_until([&] { return receipts() > 2 * cap; });
+    frozen = true;
+  }
+
+  void thaw() override {
+    frozen = false;
+    frozen.notify_all();
+  }
+
+  std::atomic<bool> frozen = false;
+  std::atomic<std::uint64_t> accepted = 0;
+};
+
+TEST_F(FrozenProcess, WithAnAcceptQueueOfItsOwnGetsNoMoreThanTheCap) {
+  freeze_first([this] { return Random(++accepted).chance(0.25); }, false);
+  expect_cap_kept_on_waking();
+}
+
+TEST_F(FrozenProcess, ThatLeavesNewConnectionsToOthersGetsNoMoreThanTheCap) {
+  freeze_first([this] { return !frozen && (++accepted < 4 || accepted % 4 == 0); }, true);
   expect_cap_kept_on_waking();
 }
 

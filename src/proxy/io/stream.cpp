@@ -168,6 +168,11 @@ Task<Io> Stream::handshake(Instant deadline) {
   co_return Io::done;
 }
 
+bool Stream::has_bytes_in_flight() const {
+  int bytes = 0;
+  return ::ioctl(socket_.get(), TIOCOUTQ, &bytes) == 0 && bytes > 0;
+}
+
 Io Stream::try_receive() {
   std::array<char, 16384> bytes;
   size_t count = 0;

@@ -56,6 +56,9 @@ class Stream final : Poller::Listener {
   /// Waits for TCP to connect, and then for TLS.
   Task<Io> handshake(Instant deadline);
 
+  /// Whether the peer's TCP has yet to acknowledge some of what was sent.
+  [[nodiscard]] bool has_bytes_in_flight() const;
+
   /// Adds what has arrived, up to 16 KiB, to `input`.
   Io try_receive();
   Task<Io> receive(Instant deadline);

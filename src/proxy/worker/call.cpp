@@ -5,6 +5,9 @@
 namespace seawall::proxy {
 namespace {
 
+/// Longer than a delayed acknowledgement takes, and shorter than a retransmission.
+constexpr Duration kArrivalCheck = 100ms;
+
 std::optional<Duration> announced_idle_timeout(const Head& head) {
   const std::string* keep_alive = head.find("Keep-Alive");
   if (keep_alive == nullptr) return std::nullopt;
@@ -56,7 +59,10 @@ bool Call::upload() {
     }
     if (std::exchange(was_held_up_, false)) request_.restart_clock();
     sent_whole_ = result == Io::done && request_.parser().done();
-    if (sent_whole_ && on_written) on_written();
+    if (sent_whole_ && on_written) {
+      on_written();
+      next_check_ = Clock::now() + kArrivalCheck;
+    }
     is_uploading_ = result == Io::done && !sent_whole_;  // after a failure an answer may still be there
     outgoing_.clear();
     if (!is_uploading_ || request_.client().must_give_way()) break;
@@ -71,6 +77,13 @@ bool Call::upload() {
     take_tail();
   }
   return moved;
+}
+
+// A probe may overtake a request that has to be sent again, so that counts as written anew.
+void Call::check_arrival() {
+  const bool is_lost = application_.has_bytes_in_flight();
+  if (std::exchange(was_lost_, is_lost) || is_lost) on_written();
+  next_check_ = is_lost ? Clock::now() + kArrivalCheck : Instant::max();
 }
 
 void Call::parse() {
@@ -106,7 +119,9 @@ Task<std::optional<Trouble>> Call::read_head() {
     if (result == Io::done) continue;
     if (client_trouble_) co_return client_trouble_;
     const bool awaits_client = is_uploading_ && unsent_.empty();
-    if (!co_await fiber_.wait(awaits_client ? request_.deadline() : deadline)) {
+    if (next_check_ < deadline) {
+      if (!co_await fiber_.wait(next_check_)) check_arrival();
+    } else if (!co_await fiber_.wait(awaits_client ? request_.deadline() : deadline)) {
       co_return awaits_client ? Trouble{Refusal::too_slow, Ending::stalled}
                               : Trouble{Refusal::application_timeout};
     }

@@ -28,7 +28,7 @@ class Call {
 
   Parser& answer() { return answer_; }
 
-  /// Called when the last byte of the request has been written.
+  /// Called when the last byte of the request has been written, and again until it has arrived if it is lost.
   std::function<void()> on_written;
   /// Called as soon as the exchange is over and has left the connection clean, with the idle timeout that the
   /// application announced. The call no longer touches the stream.
@@ -36,6 +36,7 @@ class Call {
 
  private:
   void take_tail();
+  void check_arrival();
   Io try_read();
   void parse();
 
@@ -49,6 +50,8 @@ class Call {
   std::string_view unsent_;  // the end of outgoing_
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
+  Instant next_check_ = Instant::max();
+  bool was_lost_ = false;
   bool sent_whole_ = false;
   bool upload_was_cut_ = false;
   std::optional<Trouble> client_trouble_;
