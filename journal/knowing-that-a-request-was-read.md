@@ -40,13 +40,32 @@ the cases in which the order is not exact.
 The rest after a prompt probe was at first as long as the probe had taken. On four saturated cores the origins then used 95% of
 their caps, so it became a quarter. Under `over-cap`'s excess demand on the same cores they now use 97 to 98%.
 
-What stays unproven is a server with one frozen process among several, and a request whose segment was lost. Both are in the manual's limits.
-The first is real: with one of nginx's four workers stopped for 5 s a cap of 120 saw 135 in a second, and with one of three node processes 122. Whole freezes of
-both, and a stalled thread pool, stayed within it. Holding the permit until the answer had no such hole. A remedy, not yet built, is to take a permit
-again for each unanswered request once a probe hangs or its answer is overdue.
-The hold itself leaves some slack: a permit's round is about 1.015 s, so a full origin runs 1.5% under its cap.
+## One probe is not enough
 
-A probe costs a connection and, from some TLS servers, a line in the log. So it is sent only for a request that has no answer yet, after 10 ms
+At first a probe's word was final, and that passed the cap, which holding the permit until the answer never had. With one of nginx's four `reuseport`
+workers stopped for 5 s a cap of 120 saw 135 in a second, and with one of three node processes 122. The lab saw 121 in 999.5 ms, once. We first
+blamed that on several processes too, but at that scale its application is one. Its packets cross the wire's threads, so a probe
+overtaking a request is the likelier cause. That run kept no packets to show it.
+
+A permit cools for a second anyway, so doubt during that second is free.
+
+| Cause | Remedy | Not chosen |
+| --- | --- | --- |
+| Another process answered the probe | Probe every 10 ms while an unanswered request's permit cools, and take permits back when a probe stalls. It reaches back four times as long as it has stalled, so a hiccup of 50 ms costs about 3% of one second | Taking back the whole second at any stall, which would cost half a second of the cap when answers are slow. Counting the permit as unread and backdating it, which would stop loans, since they never raise the number unread |
+| A stuck probe was replaced after 3 s, by one that reached a live process | It stays, and TCP keepalives find a host that has gone | Barring the application meanwhile: one that still answers requests goes on getting them |
+| Processes share an accept queue, so a stopped one gets no probe but keeps its connections | A request that outlasts the probes keeps its permit, if late answers are unusual, up to a twelfth of the rate | No limit, under which 220 long-polls took a cap of 200. No test for unusual, which would cost every slow application that twelfth |
+| The request was lost and sent again | The worker looks at the socket's send queue after 100 ms, and reports the request anew until it is empty | Waiting for the acknowledgement first: a delayed one takes 40 ms, or 4% of the cap |
+| The request was merely late | The head start grows by the worst recent delay of a probe, up to 15 ms | More, since each 10 ms is 1% of the cap |
+
+A first draft also kept the permits of requests whose connections had broken. For a minute after nginx was restarted, the origin used 109 of 120.
+
+Afterwards the same freezes of nginx, node and a thread pool saw at most 120, and nginx used 118 a second between them. With one worker stopped it went on at 110 to 114.
+Under `slow-app` with excess demand, on four cores of which the hypervisor took 1.6, the origins used 91.2% of their caps, against 91.8% before. Both
+runs were short of CPU, so the cost on an idle machine is not measured.
+
+This is evidence and not proof, and the manual's limits say what can still get through. The only proof is the answer, at the price with which this entry began.
+
+A probe costs a connection and, from some TLS servers, a line in the log. So probes begin only for a request that has no answer yet, after 10 ms
 while over half of the permits are held and otherwise after 250 ms. An application that answers in 2 ms sees almost none.
 
 ## Shards
