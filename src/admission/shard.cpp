@@ -9,8 +9,6 @@ using Kind = Decision::Kind;
 constexpr Duration kDetourWait = 300ms;
 /// For excess demand. A longer queue would serve no more requests, and make them all late.
 constexpr Duration kShortWait = 600ms;
-/// What an overloaded mesh leaves of the long wait for the way in and out, which are then slow too.
-constexpr Duration kCrowdedWay = 200ms;
 /// A detour takes a round trip and a new claim, so none begins with less than this left of the long wait.
 constexpr Duration kDetourTime = 600ms;
 
@@ -106,7 +104,7 @@ Decision Shard::screen(const Request& request, Duration lag, Instant now) {
   }
   decision.move_client |= relief.close;
   decision.screened = now;
-  decision.deadline = now + kLongWait - request.spent - (allowance_.overloaded ? kCrowdedWay : 0ms);
+  decision.deadline = now + kLongWait - request.spent;
   return decision;
 }
 

@@ -301,18 +301,6 @@ TEST(Deadline, ASlowClaimGetsNobodyRefusedLateWhileTheMeshHasRoom) {
   EXPECT_LE(origins.peak_receipts(0), 120);
 }
 
-TEST(Deadline, AnOverloadedMeshLeavesMoreTimeForTheWayBack) {
-  Origins origins({});
-  origins.offer(0, 200, 30s);
-  origins.time.run_for(10s);
-  const auto newcomers = std::make_shared<Tally>();
-  for (std::uint32_t i = 0; i < 50; ++i)
-    origins.request(0, 0, {.source = {100 + i}, .first = true}, newcomers);
-  origins.time.run_for(5s);
-  EXPECT_GT(newcomers->refused, 0);
-  EXPECT_LE(newcomers->longest_wait, 1310ms);
-}
-
 TEST(Door, MovesClientsOnlyToWhereThereIsRoom) {
   const auto moving_share = [](double here_rps, double elsewhere_rps) {
     Origins origins({.origins = 2, .cap = 1200});
