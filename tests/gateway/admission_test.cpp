@@ -66,8 +66,8 @@ class FrozenApplication : public Admission {
 
   virtual void thaw() { application.thaw(); }
 
-  void expect_cap_kept_on_waking() {
-    const Instant waking = Clock::now() + 3500ms;
+  void expect_cap_kept_on_waking(Duration frozen_for = 3500ms) {
+    const Instant waking = Clock::now() + frozen_for;
     press_until([&] { return Clock::now() > waking; });
     const size_t before = receipts();
     thaw();
@@ -150,7 +150,7 @@ class FrozenProcess : public FrozenApplication {
 
 TEST_F(FrozenProcess, WithAnAcceptQueueOfItsOwnGetsNoMoreThanTheCap) {
   freeze_first([this] { return Random(++accepted).chance(0.25); }, false);
-  expect_cap_kept_on_waking();
+  expect_cap_kept_on_waking(6s);  // well past the patience for a probe
 }
 
 TEST_F(FrozenProcess, ThatLeavesNewConnectionsToOthersGetsNoMoreThanTheCap) {
