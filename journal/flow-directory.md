@@ -84,3 +84,4 @@ At 60 sites and 1:2000, `rule-failures` had 1,319 hangs and `controller-lost` 42
 Twice the lines would have meant 7 MB of sketches, which a flood of ACKs reads and no cache here keeps. So two lines share a sketch, and its size is as before.
 Past that room, the run that ended first goes first; before, the order was that of the run ids. A failed insert now evicts one flow, where it evicted four.
 On 8 sites at 1:2000, with every node powered off for 3 s and clients that wait 20 s, hangs fell from 309 to none. Both runs were short of CPU.
+With enough CPU, on 8 sites, `rule-failures` and `controller-lost` then had no hang, late reset or needless refusal.

@@ -390,6 +390,7 @@ class TightTable : public Rig {
 
   std::vector<Call> fill(size_t gateway) {
     std::vector<Call> calls;
+    calls.reserve(kFlows);
     for (size_t i = 0; i < kFlows; ++i) calls.push_back(call(gateway));
     return calls;
   }
