@@ -145,7 +145,11 @@ http::Json ControllerEnd::describe() const {
   const Roster roster = in_force();
   const Seats seats(roster);
   const Layout layout(roster);
-  const Healths healths = inputs().healths;
+  const PlacementInputs known = inputs();
+  const Healths& healths = known.healths;
+  // Until the next tick, the last placement knows nothing of a voter that has just gone.
+  const auto moving_ranges =
+      std::max(last_.moving_ranges, place_ranges(station_.roster(), known).moving_ranges);
   std::set<NodeId> nodes = seats.nodes();
   nodes.insert(layout.all_voters().begin(), layout.all_voters().end());
   std::map<std::string, bool> voting;
@@ -160,7 +164,7 @@ http::Json ControllerEnd::describe() const {
                     {"retention_s", to_seconds(node_.config().ledger.retention)},
                     {"roster_version", roster.version()},
                     {"ranges", kRangeCount},
-                    {"moving_ranges", last_.moving_ranges},
+                    {"moving_ranges", moving_ranges},
                     {"stuck_ranges", last_.stuck_ranges},
                     {"retired", http::Json::array()}};
   for (const auto& [name, votes] : voting) ledger["voters"].push_back({{"name", name}, {"voting", votes}});
