@@ -154,7 +154,13 @@ TEST_F(FrozenProcess, WithAnAcceptQueueOfItsOwnGetsNoMoreThanTheCap) {
 }
 
 TEST_F(FrozenProcess, ThatLeavesNewConnectionsToOthersGetsNoMoreThanTheCap) {
-  freeze_first([this] { return !frozen && (++accepted < 4 || accepted % 4 == 0); }, true);
+  freeze_first(
+      [this] {
+        if (frozen) return false;
+        const auto number = ++accepted;
+        return number < 4 || number % 4 == 0;
+      },
+      true);
   expect_cap_kept_on_waking();
 }
 

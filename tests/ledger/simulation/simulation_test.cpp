@@ -1,5 +1,5 @@
 // The ledger and the cap under random faults. A seed fixes the mesh, the load and the faults:
-//   SEAWALL_SEEDS=0-9999 build/test-bin/ledger_tests --gtest_filter='Simulation.Keeps*'
+//   SEAWALL_SEEDS=0-9999 build/test-bin/ledger_tests --gtest_filter='Simulation/*'
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
@@ -132,11 +132,17 @@ std::pair<std::uint64_t, std::uint64_t> seed_range() {
   return {std::stoull(ends.front()), std::stoull(ends.back())};
 }
 
-TEST(Simulation, KeepsThePromisesOfTheLedgerAndTheCap) {
+/// The seeds are dealt to several tests, which can run side by side.
+constexpr std::uint64_t kParts = 6;
+class Schedules : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Simulation, Schedules, testing::Range<std::uint64_t>(0, kParts));
+
+TEST_P(Schedules, KeepThePromisesOfTheLedgerAndTheCap) {
   const auto [first, last] = seed_range();
+  if (first + GetParam() > last) GTEST_SKIP() << "no seed is left for this part";
   size_t sent = 0;
   size_t replayed = 0;
-  for (std::uint64_t seed = first; seed <= last; ++seed) {
+  for (std::uint64_t seed = first + GetParam(); seed <= last; seed += kParts) {
     const simulation::Run run(seed);
     ASSERT_EQ(run.violations, "") << "SEAWALL_SEEDS=" << seed << '\n' << run.diary();
     for (const auto& [key, seen] : run.history().keys) {
@@ -144,7 +150,7 @@ TEST(Simulation, KeepsThePromisesOfTheLedgerAndTheCap) {
       replayed += seen.replays.size();
     }
   }
-  fmt::print("{} schedules: {} keys sent, {} answers replayed\n", last - first + 1, sent, replayed);
+  fmt::print("{} keys sent, {} answers replayed\n", sent, replayed);
   EXPECT_GT(sent, 0);
   EXPECT_GT(replayed, 0);
 }
