@@ -404,3 +404,11 @@ as hangs. The judge of that time was stricter. It now records each retransmissio
 - It took four probes missing on a link with about 40% loss for a lifted rule still in force. Probes that no rule covered
   went missing as often. It now needs four rounds running in which those were answered.
 - The first flood meant to force steering was spread over the world and moved no announcement. `shed.txt` now aims at one region.
+
+## After the repairs of admission
+
+Seven schedules ran again on `2e0f8dd`, each on 8 cores. `quorum`, `backoff` and `disks` were clean. `nginx` went from three seconds over the cap, at up to 137, to one at 121.
+`rush` went from 25 needless refusals to 4. `slow` and `sluggish` had as many spans with the cap unused as before, 36 and 27.
+
+In the lab, `slow-app` was 0.7 points behind the same run with doubled caps on seed 41, and 0.1 ahead on seed 42, before a probe's word became provisional. Afterwards it was 8.8 and 2.2 behind,
+on seeds 43 and 44. Those runs filled their cores, so we do not know how much of that is the change.
