@@ -21,7 +21,6 @@ enum class Topic : std::uint8_t {
   api = 19,           ///< API calls passed on to a node.
   store = 20,         ///< etcd's own traffic, and how each controller's member stands.
   clients = 21,       ///< Where live clients are, for the guard on rule changes.
-  suspects = 22,      ///< Gateways asking each other whether a hasty stranger has a past.
   stakes = 23,        ///< The part of its origin's cap that a gateway means to use.
   attestations = 24,  ///< The replies to those.
   detours = 25,       ///< Requests that run at another origin, and their answers.
