@@ -64,3 +64,16 @@ and no leaks, look-alikes or borrowed keys. All were valid.
 
 So the highest rate that is valid and 99% on time is 25,000 a second, and the limit is Seawall and not the lab: every machine had over 2 cores
 idle, while a gateway's one main thread was full at about 5,000 requests a second. We had guessed 15,000 a gateway from the benchmark with one or two sites.
+
+## Old against new, after the repairs
+
+`ea4fce2` and `0797e25` in turn, three times each on 32 cores, under one `bench-gateway --seconds 1`. Hiding every body, the new admission and the new ledger lie between them.
+
+| | `ea4fce2` | `0797e25` |
+| --- | --- | --- |
+| Small hot requests a core | 11,993, 11,444, 12,235 | 11,065, 11,492, 12,282 |
+| Large ones | 2,438, 2,001, 2,320 | 2,273, 2,522, 2,134 |
+| The mission's shape: answered of 10,000 a second | 9,354, 6,397, 5,670 | 2,104, 10,361, 4,136 |
+
+The hot path is unchanged within the noise. The last row was a mistake of method: to save time the ladder began at 10,000, which both had carried or nearly so
+when climbed to, and neither survived as a first step. It shows only that both collapse, the new code further in two runs of three.
