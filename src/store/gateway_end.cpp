@@ -21,24 +21,23 @@ Mark load(const Path& file) {
 }  // namespace
 
 GatewayEnd::GatewayEnd(node::Node& node)
-    : mesh_(node.mesh()),
+    : node_(node),
       file_(node.directories().state / "store-mark"),
       saved_(load(file_)),
       newest_(saved_),
       thread_(node.loop(), 1) {
-  mesh_.on_receive(mesh::Topic::store, std::bind_front(&GatewayEnd::receive, this));
+  node.mesh().on_receive(mesh::Topic::store, std::bind_front(&GatewayEnd::receive, this));
 }
 
 void GatewayEnd::receive(const mesh::Peer& from, ByteView payload) {
   const auto message = mesh::decode<wire::MarkExchange>(payload);
   if (!message || from.role != config::Role::controller) return;
   const Question question{from.id, message->asked_ns()};
-  if (const Mark mark = from_wire(message->mark()); mark > newest_) {
-    newest_ = mark;
-    brought_newest_ = question;
-  } else {
-    answer(question);
-  }
+  const Mark committed = from_wire(message->mark());
+  tally_.hear(from.id, committed, from_wire(message->held()).log);
+  if (committed != Mark{} && committed.term >= newest_.term) leaders_ = question;
+  if (committed <= newest_) answer(question);
+  newest_ = std::max(newest_, tally_.mark(node_.config().controllers.size()));
   save();
 }
 
@@ -59,7 +58,7 @@ void GatewayEnd::save() {
       return;
     }
     saved_ = *written.value;
-    answer(brought_newest_);
+    answer(leaders_);
     save();
   });
 }
@@ -68,7 +67,7 @@ void GatewayEnd::answer(Question question) {
   wire::MarkExchange message;
   message.set_asked_ns(question.asked_ns);
   *message.mutable_mark() = to_wire(saved_);
-  mesh_.send_datagram(question.from, mesh::Topic::store, as_bytes(message.SerializeAsString()));
+  node_.mesh().send_datagram(question.from, mesh::Topic::store, as_bytes(message.SerializeAsString()));
 }
 
 }  // namespace seawall::store

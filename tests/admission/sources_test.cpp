@@ -38,7 +38,8 @@ class Table : public testing::Test {
   }
 
   Instant now{2h};
-  Sources sources{1024, 1};
+  Bytes memory = Bytes(Sources::bytes_for(1024));
+  Sources sources{memory};
 };
 
 TEST(SourceId, IsAnIpv4AddressOrAnIpv6Network) {

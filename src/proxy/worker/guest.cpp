@@ -1,6 +1,7 @@
 #include "proxy/worker/guest.hpp"
 
-#include "proxy/worker/exchange.hpp"
+#include "proxy/h1/reply.hpp"
+#include "proxy/request/exchange.hpp"
 
 namespace seawall::proxy {
 
@@ -18,8 +19,10 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
                 opening.uses_tls()};
   if (opening.has_certificate_subject()) sender.certificate = {.subject = opening.certificate_subject()};
   std::unique_ptr<Lookahead> no_lookahead;
-  Exchange exchange(context, std::move(service), fiber_, home_, std::move(sender),
-                    {.passage = &opening.passage()}, no_lookahead);
+  H1Request request(context, fiber_, home_, no_lookahead);
+  H1Reply reply(context, request, home_);
+  Exchange exchange(context, std::move(service), fiber_, request, reply, std::move(sender),
+                    {.passage = &opening.passage()});
   const Next next = co_await exchange.run();
   if (!next || is_orderly(*next)) home_.finish_sending();
   home_.pipe()->close();

@@ -1,0 +1,101 @@
+#include "flows/gateway/shard_roster.hpp"
+
+#include <sys/mman.h>
+
+#include "base/error.hpp"
+#include "flows/directory/changes.hpp"
+#include "flows/shard.pb.h"
+#include "flows/tunnel.hpp"
+#include "mesh/lanes.hpp"
+
+namespace seawall::flows {
+
+UniqueFd ShardRoster::spent_cookies(size_t index) {
+  UniqueFd& file = spent_cookies_[index];
+  if (!file) file.reset(check_errno(::memfd_create("spent-cookies", MFD_CLOEXEC), "make a file in memory"));
+  return mesh::duplicate(file.get());
+}
+
+bool ShardRoster::belongs_to(size_t index, const packet::Flow& flow) const {
+  return lane_of(mesh_, mesh_.self(), flow).lane == mesh::packet_lane(index);
+}
+
+void ShardRoster::handle_lane(const mesh::Peer& peer) {
+  if (peer.id != mesh_.self() || !mesh::is_packet_lane(peer.lane)) return;
+  const size_t index = mesh::packet_lane_index(peer.lane);
+  Shard& shard = shards_[index];
+  if (shard.generation != peer.generation) {
+    of_the_dead_ += shard.figures.counters();
+    shard = {.generation = peer.generation, .spent = shard.spent};
+  }
+  std::string orphans;
+  if (!shard.has_started) {
+    for (const auto& [flow, cookie] : publisher_.run().flows) {
+      if (belongs_to(index, flow)) append_change(orphans, true, flow, cookie);
+    }
+  }
+  send_orders(index, std::move(orphans));
+}
+
+bool ShardRoster::handle_report(const mesh::Peer& from, ByteView payload) {
+  if (from.id != mesh_.self() || !mesh::is_packet_lane(from.lane)) return false;
+  const size_t index = mesh::packet_lane_index(from.lane);
+  const auto report = mesh::decode<shard::Report>(payload);
+  if (!report) return false;
+  Shard& shard = shards_[index];
+  shard.has_started = true;
+  if (report->spent_size() == 2) {
+    shard.figures = Figures({report->figures().begin(), report->figures().end()});
+    shard.spent = {report->spent(0), report->spent(1)};
+  }
+  if (report->number() <= shard.reported) return false;
+  shard.reported = report->number();
+  bool has_opened = false;
+  for (const Change& change : view_changes(report->changes())) {
+    if (!belongs_to(index, change.flow())) continue;
+    has_opened |= change.opened != 0;
+    change.opened != 0 ? publisher_.open(change.flow(), change.cookie)
+                       : publisher_.close(change.flow(), change.cookie);
+  }
+  return has_opened;
+}
+
+void ShardRoster::publish() {
+  publisher_.flush();
+  for (auto& [index, shard] : shards_) {
+    if (std::exchange(shard.published, shard.reported) != shard.reported) send_orders(index);
+  }
+}
+
+void ShardRoster::set_crowded(bool crowded) {
+  if (std::exchange(crowded_, crowded) != crowded) send_orders();
+}
+
+void ShardRoster::send_orders() {
+  for (const auto& [index, shard] : shards_) send_orders(index);
+}
+
+void ShardRoster::send_orders(size_t index, std::string orphans) {
+  const filter::CookieKeys& keys = publisher_.run().keys;
+  shard::Orders orders;
+  orders.set_keys(&keys, sizeof keys);
+  orders.set_published(shards_.at(index).published);
+  orders.set_crowded(crowded_);
+  orders.set_orphans(std::move(orphans));
+  mesh_.send_message({mesh_.self(), mesh::packet_lane(index)}, mesh::Topic::flows,
+                     as_bytes(orders.SerializeAsString()));
+}
+
+size_t ShardRoster::spent_count(size_t key_index) const {
+  size_t count = 0;
+  for (const auto& [index, shard] : shards_) count += shard.spent[key_index];
+  return count;
+}
+
+Figures ShardRoster::figures() const {
+  Figures sum = of_the_dead_;
+  for (const auto& [index, shard] : shards_) sum += shard.figures;
+  return sum;
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,64 @@
+#include "ledger/voter_lane.hpp"
+
+#include <pthread.h>
+
+#include <boost/asio/io_context.hpp>
+
+namespace seawall::ledger {
+
+VoterLane::VoterLane(mesh::LaneAccess access, const Path& directory, bool has_copies,
+                     config::LedgerSettings settings, std::function<void(const Roster&)> on_roster)
+    : loop_(std::make_unique<Loop>(1)),
+      lane_(*loop_, std::move(access)),
+      on_roster_(std::move(on_roster)),
+      voter_(lane_.mesh().self(), directory, has_copies, settings, [this](Letters letters) {
+        post(*loop_, [this, letters = std::move(letters)] {
+          for (const auto& [to, bytes] : letters) courier_.send(lane_of(to), bytes);
+        });
+      }) {
+  for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log})
+    lane_.mesh().on_receive(
+        topic, [this](const mesh::Peer& from, ByteView bytes) { receive(from, as_text(bytes)); });
+  lane_.mesh().on_lane([this](const mesh::Peer& peer) {
+    if (peer.lane == mesh::kVoterLane) voter_.deliver(peer.id, {});
+  });
+  thread_ = std::jthread([this] {
+    pthread_setname_np(pthread_self(), "ledger-network");
+    run_in_turns(*loop_);
+  });
+}
+
+VoterLane::~VoterLane() {
+  loop_->stop();
+}
+
+void VoterLane::follow(const Roster& roster) {
+  post(*loop_, [this, roster] { take_up(roster); });
+}
+
+bool VoterLane::take_up(const Roster& roster) {
+  if (!courier_.follow(roster)) return false;
+  voter_.deliver(lane_.mesh().self(), wrap(Kind::roster, roster));
+  return true;
+}
+
+void VoterLane::receive(const mesh::Peer& from, std::string_view bytes) {
+  const auto envelope = unwrap(bytes);
+  if (!envelope || (from.role != config::Role::gateway && from.role != config::Role::controller)) return;
+  if (envelope->kind != Kind::roster) return voter_.deliver(alias_of(from.address()), bytes);
+  if (const auto roster = parse<Roster>(envelope->body); roster && take_up(*roster)) on_roster_(*roster);
+}
+
+NodeId VoterLane::alias_of(mesh::Address lane) {
+  if (lane.lane == mesh::kVoterLane) return lane.node;
+  const auto [alias, is_new] =
+      aliases_.try_emplace(lane, NodeId{static_cast<std::uint32_t>(2 * owners_.size())});
+  if (is_new) owners_.push_back(lane);
+  return alias->second;
+}
+
+mesh::Address VoterLane::lane_of(NodeId alias) const {
+  return alias.value % 2 == 0 ? owners_.at(alias.value / 2) : mesh::Address{alias, mesh::kVoterLane};
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,405 @@
+#include "steering/scheduler.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.hpp"
+#include "steering/planner/prices.hpp"
+
+namespace seawall::steering {
+namespace {
+
+constexpr Duration kSilenceMeansDown = 3500ms;
+constexpr Duration kOutOfTouchAfter = 8s;
+constexpr Duration kLongestHoldDown = 1h;
+constexpr Duration kWatchBeforeShaping = 10s;
+constexpr Duration kWatchAfterSettling = 6s;
+constexpr double kArrivalsBeforeShaping = 100;
+constexpr Duration kRest = 12s;
+constexpr Duration kShortestRest = 6s;
+constexpr double kOutgrownAt = 1.3;  // Times the load that a plan was made for.
+constexpr double kPenaltyOfChasing = 3.5;
+constexpr int kLongestRampTicks = 8;
+constexpr double kUrgentMisses = 0.03;  // Past this, the wait for a flood to stop growing is halved.
+constexpr size_t kDecisionsKept = 20;
+
+Figures by_name(const Forecast& forecast, const Layout& layout) {
+  Figures figures{forecast.missed_share};
+  for (size_t site = 0; site < layout.sites.size(); ++site) {
+    figures.utilisation[layout.sites[site].name] = std::round(100 * forecast.utilisation[site]) / 100;
+  }
+  return figures;
+}
+
+Decision::Change by_name(const ActionChange& change, const Layout& layout) {
+  return {layout.link_name(change.link), std::string(to_string(change.from)),
+          std::string(to_string(change.to)), change.reason};
+}
+
+/// An old file must not bring back a site that is under repair, or wake a planner that was told to rest.
+void take_overrides(State& state, const State& imported) {
+  static_assert(Mode::automatic < Mode::advise && Mode::advise < Mode::frozen);
+  state.mode = std::max(state.mode, imported.mode);
+  for (size_t link = 0; link < state.pins.size(); ++link) {
+    if (!state.pins[link]) state.pins[link] = imported.pins[link];
+  }
+  for (size_t site = 0; site < state.drained.size(); ++site) {
+    if (imported.drained[site]) state.drained[site] = true;
+  }
+}
+
+}  // namespace
+
+Scheduler::Scheduler(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> atlas,
+                     const config::SteeringSettings& settings, State state, Instant now)
+    : layout_(std::move(layout)),
+      atlas_(std::move(atlas)),
+      default_mode_(settings.mode),
+      settling_(from_seconds(settings.settle_s)),
+      state_(std::move(state)),
+      started_(now),
+      filter_planner_(*layout_, now),
+      rest_until_(now) {
+  for (const Layout::Site& site : layout_->sites) {
+    heard_.push_back(
+        {.report = {std::vector<LinkLoad>(site.links.size()), std::vector(site.links.size(), true)},
+         .alive_at = now});
+  }
+}
+
+void Scheduler::on_report(SiteIndex site, SiteReport report, Instant now) {
+  arrivals_.insert(arrivals_.end(), report.arrivals.begin(), report.arrivals.end());
+  const Layout::Site& known = layout_->sites[site];
+  if (report.capacity_bps > 0 &&
+      (report.capacity_bps != known.capacity_bps || report.capacity_pps != known.capacity_pps)) {
+    auto resized = std::make_shared<Layout>(*layout_);  // A search may be reading the old one.
+    resized->sites[site].capacity_bps = report.capacity_bps;
+    resized->sites[site].capacity_pps = report.capacity_pps;
+    layout_ = std::move(resized);
+  }
+  heard_[site] = {std::move(report), now, now};
+}
+
+void Scheduler::presume_alive(SiteIndex site, Instant at) {
+  if (is_alive(site, at)) heard_[site].alive_at = std::max(heard_[site].alive_at, at);
+}
+
+std::optional<Situation> Scheduler::tick(Instant now) {
+  const bool all_heard = std::ranges::all_of(heard_, [](const Heard& heard) { return heard.at.has_value(); });
+  if (!all_heard && now - started_ < kSilenceMeansDown) return std::nullopt;
+  gather_evidence(now);
+  if (searches_.contains(Goal::relieve) || mode() == Mode::frozen) return std::nullopt;
+  // Silence is not calm, and a baseline is for all sites.
+  const bool in_touch = std::ranges::none_of(std::views::iota(size_t{0}, heard_.size()),
+                                             [&](SiteIndex site) { return is_out_of_touch(site, now); });
+  if (mode() == Mode::automatic && in_touch) restore_baseline(now);
+  const std::optional<Goal> goal = goal_due(now);
+  if (!goal || (goal == Goal::shape && !in_touch) || searches_.contains(*goal)) return std::nullopt;
+  drop_searches();
+  searches_[*goal] = true;
+  planned_for_bps_ = loads_.newest().total_bits_per_s();
+  ++situations_made_;
+  return situation(*goal, now);
+}
+
+void Scheduler::gather_evidence(Instant now) {
+  state_.history.record(announced(now), now);
+  if (std::ranges::any_of(layout_->links, &Layout::Link::filter_rules))
+    state_.upstream.clients.record(arrivals_);
+  state_.clients.record(std::exchange(arrivals_, {}), state_.history, now, settling_, overloaded_for_ > 0);
+
+  LoadSample sample{now};
+  for (size_t site = 0; site < heard_.size(); ++site) {
+    for (const LinkLoad& load : heard_[site].report.loads)
+      sample.links.push_back(is_alive(site, now) ? load : LinkLoad{});
+  }
+  overloaded_for_ = sample.overloads(*layout_) ? overloaded_for_ + 1 : 0;
+  if (overloaded_for_ > 0) state_.overloaded_at = now;
+  arriving_ = std::move(sample);
+  // A flood that a policer holds back is not over.
+  if (state_.upstream.holds_back(arriving_)) state_.overloaded_at = now;
+  const bool under_attack = state_.overloaded_at && now - *state_.overloaded_at < state_.hold_down;
+  if (filter_planner_.tick(state_.upstream, *layout_, arriving_, under_attack && mode() == Mode::automatic))
+    ++revision_;
+  loads_.record(filter_planner_.unfiltered(state_.upstream, arriving_));
+  if (overloaded_for_ > 0) wear_on(now);
+
+  for (Decision& decision : state_.decisions) {
+    if (decision.cause != "relieve" || decision.advice || decision.outcome ||
+        now - decision.at < settling_ + 3s)
+      continue;
+    decision.outcome = by_name(measured(), *layout_);
+    ++revision_;
+  }
+}
+
+/// The longer a flood lasts, the less there is left to try, and a change that still looks good is more likely
+/// an error of the map. So the change penalty doubles every four minutes, until misses jump by no doing of
+/// ours.
+void Scheduler::wear_on(Instant now) {
+  constexpr double kMostChangePenalty = 10 / kLeastGain;
+  constexpr int kJumpTicks = 3;
+  if (mode() == Mode::automatic)
+    state_.change_penalty = std::min(kMostChangePenalty, state_.change_penalty * std::exp2(1.0 / 240));
+  // A plan against where a moving flood is now would only chase it.
+  if (loads_.is_moving()) state_.change_penalty = std::max(state_.change_penalty, kPenaltyOfChasing);
+  const double misses = measured().missed_share;
+  const bool settled = now - state_.history.newest().began > settling_;
+  jumped_for_ = settled && usual_misses_ && misses > 1.5 * *usual_misses_ + 0.01 ? jumped_for_ + 1 : 0;
+  if (jumped_for_ == kJumpTicks) {
+    if (!loads_.is_moving()) state_.change_penalty = 1;
+    usual_misses_ = misses;
+  } else if (jumped_for_ == 0) {
+    const double usual = usual_misses_.value_or(misses);
+    usual_misses_ = std::lerp(usual, misses, misses > usual || !settled ? 0.3 : 0.02);
+  }
+}
+
+std::optional<Goal> Scheduler::goal_due(Instant now) const {
+  if (mode() == Mode::automatic && sure_transits(state_.orders(*layout_), now) == 0 && lacks_routes(now))
+    return Goal::relieve;
+  // Neighbours' counters come late, so a flood that fills links can seem to have stopped growing.
+  const bool outgrown = loads_.newest().total_bits_per_s() > kOutgrownAt * planned_for_bps_;
+  if (now < rest_until_ && (!outgrown || now < shortest_rest_until_)) return std::nullopt;
+  if (lacks_routes(now)) return Goal::relieve;
+  if (overloaded_for_ > 0) {
+    const double misses = measured().missed_share;
+    const int longest_ramp = misses > kUrgentMisses ? kLongestRampTicks / 2 : kLongestRampTicks;
+    const bool steady = overloaded_for_ >= 2 && (!loads_.ramping() || overloaded_for_ >= longest_ramp);
+    const bool could_gain = state_.change_penalty < 4 || misses > state_.change_penalty * kLeastGain;
+    return steady && could_gain ? std::optional(Goal::relieve) : std::nullopt;
+  }
+  const bool calm = !state_.overloaded_at || now - *state_.overloaded_at > state_.hold_down;
+  // The first round has nothing of its own to wait for. Later ones learn from how the last has settled.
+  const Duration wait =
+      state_.shaping_tries_left == kShapingTries ? kWatchBeforeShaping : settling_ + kWatchAfterSettling;
+  const bool informed = state_.clients.total_activity() >= kArrivalsBeforeShaping &&
+                        now - state_.history.newest().began >= wait;
+  if (state_.shaping_tries_left > 0 && calm && informed && state_.plan == state_.baseline) return Goal::shape;
+  return std::nullopt;
+}
+
+/// Failures or drains have left too few transits announced, and the plan holds back others.
+bool Scheduler::lacks_routes(Instant now) const {
+  ExportActions most = state_.orders(*layout_);
+  const size_t have = sure_transits(most, now);
+  for (size_t link = 0; link < most.size(); ++link) {
+    if (!state_.pins[link] && !state_.drained[layout_->links[link].site]) most[link] = ExportAction::announce;
+  }
+  return have < std::min<size_t>(2, sure_transits(most, now));
+}
+
+/// Sites may have failed while the plan was being made.
+bool Scheduler::takes_needed_transit(const Proposal& proposal, Instant now) const {
+  ExportActions orders = state_.orders(*layout_);
+  const size_t before = sure_transits(orders, now);
+  for (const ActionChange& change : proposal.changes) orders[change.link] = change.to;
+  return sure_transits(orders, now) < std::min<size_t>(2, before);
+}
+
+void Scheduler::adopt(const Proposal& proposal, Instant now) {
+  const auto search = searches_.extract(proposal.goal);
+  if (search.empty() || !search.mapped() || takes_needed_transit(proposal, now)) return;
+  const bool shaping = proposal.goal == Goal::shape;
+  const bool advice = mode() == Mode::advise;
+  if (!shaping) rest_until_ = now + kRest;
+  if (advice) rest_until_ = now + settling_;
+  shortest_rest_until_ = proposal.changes.empty() ? now : advice ? rest_until_ : now + kShortestRest;
+  if (shaping && !advice) {
+    state_.shaping_tries_left = std::max(0, state_.shaping_tries_left - (proposal.changes.empty() ? 1 : 2));
+    ++revision_;
+  }
+  if (proposal.changes.empty()) return;
+
+  Decision decision{now, shaping ? "shape" : "relieve", advice};
+  decision.without_changes = by_name(proposal.without_changes, *layout_);
+  decision.forecast = by_name(proposal.with_changes, *layout_);
+  for (const ActionChange& change : proposal.changes) decision.changes.push_back(by_name(change, *layout_));
+  log(std::move(decision));
+  if (advice) return;
+
+  for (const ActionChange& change : proposal.changes) state_.plan[change.link] = change.to;
+  state_.history.record(announced(now), now);
+  if (shaping) {
+    state_.baseline = state_.plan;
+    return;
+  }
+  state_.overloaded_at = now;
+  if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
+    const bool relapse = now - *restored_at < kLongestHoldDown;
+    state_.hold_down = relapse ? std::min(2 * state_.hold_down, kLongestHoldDown) : kShortestHoldDown;
+  }
+}
+
+/// All at once, because half a baseline may be worse than none, and so only when no link would be damped.
+void Scheduler::restore_baseline(Instant now) {
+  if (state_.overloaded_at && now - *state_.overloaded_at < state_.hold_down) return;
+  state_.change_penalty = 1;
+  if (state_.plan == state_.baseline) return;
+  for (size_t link = 0; link < state_.plan.size(); ++link) {
+    const FlapPenalty& penalty = state_.history.penalties[link];
+    const double added = FlapPenalty::of_change(state_.plan[link], state_.baseline[link]).cisco;
+    const bool leaves_half =
+        added == 0 || 2 * penalty.at(now).cisco + added <= FlapPenalty::kSuppressAbove.cisco;
+    if (!leaves_half || !penalty.affords(state_.plan[link], state_.baseline[link], now)) return;
+  }
+  const ExportActions kept = std::exchange(state_.plan, state_.baseline);
+  const bool would_lack_routes = lacks_routes(now);
+  state_.plan = kept;
+  if (would_lack_routes) return;
+  State next = state_;
+  next.plan = next.baseline;
+  obey(std::move(next), "restore", true, now);
+  restored_at_ = now;
+}
+
+void Scheduler::set_mode(Mode mode) {
+  state_.mode = mode;
+  drop_searches();
+  rest_until_ = started_;
+  ++revision_;
+}
+
+void Scheduler::pin(const std::vector<LinkIndex>& links, std::optional<ExportAction> action, bool force,
+                    Instant now) {
+  State next = state_;
+  for (const LinkIndex link : links) next.pins[link] = action;
+  obey(std::move(next), action ? "pin" : "unpin", force, now);
+}
+
+void Scheduler::drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now) {
+  State next = state_;
+  for (const SiteIndex site : sites) next.drained[site] = drained;
+  obey(std::move(next), drained ? "drain" : "undrain", force, now);
+}
+
+void Scheduler::import(State imported, Instant now) {
+  if (layout_->sites_with_transit(imported.plan) == 0 ||
+      layout_->sites_with_transit(imported.baseline) == 0) {
+    throw InputError("the plan announces to no transit, so most of the internet would have no route");
+  }
+  State next = state_;
+  next.plan = imported.plan;
+  next.baseline = imported.baseline;
+  next.shaping_tries_left = imported.shaping_tries_left;
+  take_overrides(next, imported);
+  if (imported.plan != imported.baseline) next.overloaded_at = now;
+  if (imported.clients.total_activity() > state_.clients.total_activity()) {
+    // What was learnt elsewhere goes before what is announced here now. Our own flaps are the ones that
+    // count.
+    next.clients = std::move(imported.clients);
+    next.upstream.clients = std::move(imported.upstream.clients);
+    next.history = std::move(imported.history);
+    next.history.record(state_.history.newest().actions, now - 3s);
+    next.history.penalties = state_.history.penalties;
+    next.history.sent = state_.history.sent;
+  }
+  obey(std::move(next), "import", false, now);
+}
+
+void Scheduler::reshape() {
+  state_.shaping_tries_left = kShapingTries;
+  ++revision_;
+}
+
+void Scheduler::obey(State next, const std::string& cause, bool force, Instant now) {
+  const ExportActions before = state_.orders(*layout_);
+  const ExportActions after = next.orders(*layout_);
+  ExportActions heard = after;
+  Decision decision{now, cause};
+  for (size_t link = 0; link < after.size(); ++link) {
+    if (!is_usable(link, now)) heard[link] = ExportAction::withdraw;
+    if (before[link] != after[link])
+      decision.changes.push_back(
+          by_name({static_cast<LinkIndex>(link), before[link], after[link], cause}, *layout_));
+  }
+  if (!force && sure_transits(after, now) == 0 && sure_transits(before, now) > 0) {
+    throw InputError(
+        "no transit would be left with an announcement, so most of the internet would have no route");
+  }
+  state_ = std::move(next);
+  if (is_informed()) state_.history.record(heard, now);
+  drop_searches();
+  ++revision_;
+  if (!decision.changes.empty()) log(std::move(decision));
+}
+
+void Scheduler::drop_searches() {
+  for (auto& [goal, is_of_use] : searches_) is_of_use = false;
+}
+
+void Scheduler::log(Decision decision) {
+  if (!state_.decisions.empty() && state_.decisions.back().advice) state_.decisions.pop_back();
+  state_.decisions.push_back(std::move(decision));
+  if (state_.decisions.size() > kDecisionsKept) state_.decisions.pop_front();
+  ++revision_;
+}
+
+bool Scheduler::is_usable(LinkIndex link, Instant now) const {
+  const SiteIndex site = layout_->links[link].site;
+  return is_alive(site, now) && heard_[site].report.usable[link - layout_->sites[site].links.front()];
+}
+
+bool Scheduler::is_alive(SiteIndex site, Instant now) const {
+  return now - heard_[site].alive_at < kSilenceMeansDown;
+}
+
+bool Scheduler::is_out_of_touch(SiteIndex site, Instant now) const {
+  return is_alive(site, now) && (!heard_[site].at || now - *heard_[site].at >= kOutOfTouchAfter);
+}
+
+size_t Scheduler::sure_transits(ExportActions orders, Instant now) const {
+  for (size_t link = 0; link < orders.size(); ++link) {
+    if (!is_usable(link, now) || is_out_of_touch(layout_->links[link].site, now))
+      orders[link] = ExportAction::withdraw;
+  }
+  return layout_->sites_with_transit(orders);
+}
+
+ExportActions Scheduler::announced(Instant now) const {
+  ExportActions actions = state_.orders(*layout_);
+  for (size_t link = 0; link < actions.size(); ++link) {
+    if (!is_usable(link, now)) actions[link] = ExportAction::withdraw;
+  }
+  return actions;
+}
+
+Situation Scheduler::situation(Goal goal, Instant now) const {
+  Situation situation{layout_,        atlas_, now,  settling_,     state_.history,
+                      state_.clients, loads_, goal, announced(now)};
+  for (size_t link = 0; link < layout_->links.size(); ++link) {
+    const SiteIndex site = layout_->links[link].site;
+    situation.fixed.push_back(state_.pins[link] || state_.drained[site] || !is_usable(link, now) ||
+                              is_out_of_touch(site, now));
+  }
+  if (goal == Goal::shape) {
+    // Later rounds are for mending what the first got wrong, not for starting again.
+    situation.change_penalty += 0.25 * (kShapingTries - state_.shaping_tries_left);
+  } else if (!lacks_routes(now)) {
+    situation.change_penalty = state_.change_penalty;
+  }
+  if (goal == Goal::relieve && is_informed())
+    situation.reliefs = filter_planner_.reliefs(state_.upstream, arriving_);
+  situation.seed = situations_made_;
+  return situation;
+}
+
+Forecast Scheduler::measured() const {
+  Forecast now{0, std::vector<double>(layout_->sites.size())};
+  if (loads_.empty()) return now;
+  for (size_t site = 0; site < layout_->sites.size(); ++site)
+    now.utilisation[site] = arriving_.utilisation(*layout_, site);
+  const double total_activity = state_.clients.total_activity();
+  const ExportActions& actions = state_.history.newest().actions;
+  const bool has_transit = layout_->sites_with_transit(actions) > 0;
+  for (const auto& [source, network] : state_.clients.networks) {
+    if (network.sightings.empty() || total_activity <= 0) continue;
+    const LinkIndex link = network.sightings.back().link;
+    const bool has_route = has_transit || actions[link] != ExportAction::withdraw;
+    const double missed = has_route ? missed_share_at(1 / arriving_.passed_share(*layout_, link)) : 1;
+    now.missed_share += network.activity / total_activity * missed;
+  }
+  return now;
+}
+
+}  // namespace seawall::steering
