@@ -101,15 +101,21 @@ class Wait {
   [[nodiscard]] Instant standstill_shown() const {
     const Instant known = first_cookie();
     const Instant since = std::max(known, gateway_failed() + kResetDeadline);
-    if (next_byte_never_arrived(known)) return gap_shown(since);
-    // Until a copy of the next byte came, the connection was no different from one whose copies never did.
-    const ClientPacket* copy =
-        first_arrival(known, [this](const ClientPacket& packet) { return holds_next_byte(packet); });
-    const Instant came = copy != nullptr ? copy->at : kAlways;
-    if (const Instant gap = gap_shown(since); gap < came) return gap;
-    const ClientPacket* first =
-        first_arrival(std::max({since, came, last_progress() + 1ns, last_read(), answer_ready()}));
-    return first != nullptr ? first->at : kNever;
+    if (!next_byte_never_arrived(known)) {
+      const ClientPacket* first =
+          first_arrival(std::max({since, last_progress() + 1ns, last_read(), answer_ready()}));
+      return first != nullptr ? first->at : kNever;
+    }
+    const auto shows_gap = [this](const ClientPacket& packet) {
+      return is_after(packet.sequence, *next_byte_);
+    };
+    if (story_.connection->bytes_acked > 0) {
+      const ClientPacket* first = first_arrival(since, shows_gap);
+      return first != nullptr ? std::max(first->at, last_progress()) : kNever;
+    }
+    // So far only the site that saw the cookie can tell this client from a flood.
+    const ClientPacket* cookie = cookie_arrival(since);
+    return cookie != nullptr ? cookie->at : kNever;
   }
 
   [[nodiscard]] Excuse excuse() const {
@@ -119,21 +125,6 @@ class Wait {
   }
 
  private:
-  /// When a packet first showed that the next byte is missing, or kNever.
-  [[nodiscard]] Instant gap_shown(Instant since) const {
-    if (!next_byte_) return kNever;
-    if (story_.connection->bytes_acked > 0) {
-      const ClientPacket* first = first_arrival(since, [this](const ClientPacket& packet) {
-        // An ICMP error is recorded with no number.
-        return packet.sequence != 0 && is_after(packet.sequence, *next_byte_);
-      });
-      return first != nullptr ? std::max(first->at, last_progress()) : kNever;
-    }
-    // So far only the site that saw the cookie can tell this client from a flood.
-    const ClientPacket* cookie = cookie_arrival(since);
-    return cookie != nullptr ? cookie->at : kNever;
-  }
-
   [[nodiscard]] const Attempt* waiting_attempt() const {
     const auto found = std::ranges::find_if(
         story_.attempts, [](const Attempt* attempt) { return attempt->ending != Ending::answered; });
@@ -239,30 +230,17 @@ class Wait {
   std::optional<std::uint32_t> next_byte_;  // the first that the client never had an ACK for
 };
 
-/// A socket that its client has closed goes on sending what was written to it.
-std::vector<const ClientPacket*> packets_between(const Run& run, const ConnectionStory& story, Instant from,
-                                                 Instant until) {
-  const auto time_of = [](const ClientPacket* packet) { return packet->at; };
-  const auto first = std::ranges::lower_bound(story.packets, from, {}, time_of);
-  std::vector packets(first, std::ranges::upper_bound(first, story.packets.end(), until, {}, time_of));
-  const auto& all = run.all<ClientPacket>();
-  for (auto later = std::ranges::upper_bound(all, story.connection->at, {}, &ClientPacket::at);
-       later != all.end() && later->at <= until; ++later) {
-    if (later->client != story.connection->client) continue;
-    if (later->syn) break;  // the port has gone to another connection
-    packets.push_back(&*later);
-  }
-  return packets;
-}
-
 }  // namespace
 
 std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story, const Attempt& attempt,
                                     Instant until) {
-  const auto packets = packets_between(run, story, attempt.sent - run.history.clock_error, until);
+  const auto time_of = [](const ClientPacket* packet) { return packet->at; };
+  const auto first =
+      std::ranges::lower_bound(story.packets, attempt.sent - run.history.clock_error, {}, time_of);
+  const auto last = std::ranges::upper_bound(first, story.packets.end(), until, {}, time_of);
   std::optional<Instant> whole;
   std::vector<const ClientPacket*> arrived;
-  for (const ClientPacket* packet : packets) {
+  for (const ClientPacket* packet : std::span(first, last)) {
     if (packet->fate != history::Fate::delivered ||
         !run.health.sites.at(packet->site).working.covers(packet->at, until)) {
       whole.reset();
@@ -277,12 +255,12 @@ std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story
   // A bare ACK that follows a loss does not bring the bytes that were lost.
   const auto is_missing = [&](const ClientPacket* packet) {
     return packet->fate != history::Fate::delivered && packet->bytes > 0 &&
-           std::ranges::none_of(packets, [&](const ClientPacket* copy) {
+           std::ranges::none_of(first, last, [&](const ClientPacket* copy) {
              return copy->fate == history::Fate::delivered && holds(*copy, packet->sequence);
            });
   };
-  if (!whole || std::ranges::any_of(packets, is_missing)) return std::nullopt;
-  return Delivery{*whole, packets.front()->at - attempt.sent};
+  if (!whole || std::any_of(first, last, is_missing)) return std::nullopt;
+  return Delivery{*whole, (*first)->at - attempt.sent};
 }
 
 Duration last_wait(const Run& run, const ConnectionStory& story) {

@@ -140,12 +140,11 @@ void Lab::wait_for(const std::function<std::string()>& what, Duration patience,
 
 std::vector<std::string> Lab::silent_sites() {
   std::vector<std::string> names;
-  for (world::SiteIndex index = 0; const internet::Site& site : layout_.topology.sites) {
-    const bool is_whole = world_.machines_in_use(index++) == layout_.site_size();
+  for (const internet::Site& site : layout_.topology.sites) {
     const auto announces = [&](world::LinkIndex link) {
       return world_.routing().announcements()[link].has_value();
     };
-    if (!is_whole || !std::ranges::all_of(site.links, announces)) names.push_back(site.name);
+    if (!std::ranges::all_of(site.links, announces)) names.push_back(site.name);
   }
   return names;
 }

@@ -18,8 +18,7 @@ double Attack::intensity(double time_s) const {
 }
 
 int Scenario::count_of(NodeKind kind) const {
-  const std::array counts{sites.count, origins.count, origins.count * origins.gateways, kControllerCount,
-                          sites.count * sites.machines};
+  const std::array counts{sites.count, origins.count, origins.count * origins.gateways, kControllerCount};
   return counts[static_cast<size_t>(kind)];
 }
 

@@ -20,8 +20,7 @@ template <>
 inline const std::vector<std::string_view> kWords<BotBehaviour>{
     "idle", "slow", "requests", "one-shot", "sleeper", "handshakes", "hoard"};
 template <>
-inline const std::vector<std::string_view> kWords<NodeKind>{"site", "origin", "gateway", "controller",
-                                                            "machine"};
+inline const std::vector<std::string_view> kWords<NodeKind>{"site", "origin", "gateway", "controller"};
 template <>
 inline const std::vector<std::string_view> kWords<Pick>{"",        "all",    "random", "busiest",
                                                         "hottest", "region", "leader"};

@@ -23,8 +23,7 @@ struct Traffic::Parts {
   Stage stage;
   history::Recorder& recorder;
 
-  Boundary boundary{stage, scenario.clients.tls,
-                    static_cast<size_t>(scenario.count_of(scenario::NodeKind::machine)), population,
+  Boundary boundary{stage, scenario.clients.tls, static_cast<size_t>(scenario.sites.count), population,
                     recorder};
   Markers markers{stage.markers, stage.witness, stage.witnesses};
 

@@ -3,10 +3,12 @@ groups:
     rules:
       - alert: SeawallAttackBegan
         expr: >-
-          max by (kind) (seawall_attack_open) == 1
+          sum(rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m]))
+          > 1000 + 10 * sum(avg_over_time(rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m])[1h:1m] offset 5m))
+        for: 15s
         labels: { severity: info }
         annotations:
-          summary: "An attack of the kind {{ $labels.kind }} has begun. Nothing needs doing unless another alert follows. See `seawall attacks`."
+          summary: "The filters are turning away ten times their usual packets. Nothing needs doing unless another alert follows."
       - alert: SeawallClientsLate
         expr: >-
           max(seawall_steering_missed_share) > 0.02
@@ -16,21 +18,11 @@ groups:
           summary: "Full links make over 2% of requests late, and steering has not cured it. See `seawall steering`."
       - alert: SeawallOriginsRefusing
         expr: >-
-          sum by (service) (rate(seawall_service_requests_total{outcome="refused"}[1m]))
-          > 0.01 * sum by (service) (rate(seawall_service_requests_total{outcome!="bot"}[1m]))
-          or max(seawall_cap_door_open) == 0
+          sum(rate(seawall_cap_requests_total{outcome="refused"}[1m])) > 0 or max(seawall_cap_door_open) == 0
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Gateways refuse over 1% of clients' requests, or new connections. See `seawall status`."
-      - alert: SeawallRequestsFailing
-        expr: >-
-          sum by (service) (rate(seawall_service_requests_total{outcome="failed"}[1m]))
-          > 0.05 * sum by (service) (rate(seawall_service_requests_total{outcome!="bot"}[1m]))
-        for: 2m
-        labels: { severity: critical }
-        annotations:
-          summary: "Over 5% of requests to {{ $labels.service }} get a server error or no answer."
+          summary: "Demand is over the origins' caps."
       - alert: SeawallSitesDark
         expr: >-
           sum(max by (instance) (seawall_bgp_announcing)) < 0.8 * count(max by (instance) (seawall_bgp_announcing))

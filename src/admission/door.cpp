@@ -11,7 +11,6 @@ constexpr double kBalancingBand = 0.1;
 constexpr double kSiblingBand = 0.3;
 /// Longer than a newcomer takes from the door's opening to its first request, or the backlog would swing.
 constexpr double kRefillS = 1.5;
-constexpr double kBacklog = 0.5;  // of the longest queue
 
 /// Falls from 1 to 0 as `load` rises through the `band` above `level`.
 double taper(double load, double level, double band) {
@@ -20,22 +19,6 @@ double taper(double load, double level, double band) {
 
 double light_load(const Load& load) {
   return load.asked(kHeavy) / load.home;
-}
-
-// It falls as this origin rises above both a comfortable load and the mesh's mean. Some origin is always at
-// or below the mean, so some gateway always wants a connection.
-double share_wanted(const Surroundings& loads) {
-  // A connection should be placed well before its requests show. So as far as the mesh's connections are new,
-  // they are taken to be all alike, and just busy enough to load it comfortably.
-  const Load& mesh = loads.mesh;
-  const double connections = std::max(mesh.connections, 100.0);
-  const double unseen = kComfortableLoad * mesh.home * mesh.new_connections / connections;
-  const auto expected = [&, level = mesh.level()](const Load& part) {
-    return (part.asked(level) + unseen * part.connections / connections) / part.home;
-  };
-  const double level = std::max(kComfortableLoad, expected(mesh));
-  return std::min(taper(expected(loads.origin), level, kBalancingBand),
-                  taper(expected(loads.gateway), level, kSiblingBand));
 }
 
 }  // namespace
@@ -52,11 +35,32 @@ double Door::share_that_fits(const Surroundings& loads, const Tick& tick) {
   first_requests_.add(tick.first_requests, tick.elapsed);
   const double knocking = (first_requests_.value + kAjar * (tick.share + 1)) / (past_opening_.value + kAjar);
 
-  // One gateway's demand is mostly chance, and a door that followed it would let in those who do not fit.
-  const Load& all = loads.origin.takes_clients ? loads.mesh : loads.origin;
-  const double spare = tick.share * (1 - all.staying / all.home);
-  const double missing = kBacklog * reserve_for(tick.share) - loads.gateway.waiting;
-  return std::clamp((spare + missing / kRefillS) / knocking, 0.0, 1.0);
+  later_requests_.add(tick.later_requests, tick.elapsed);
+  // Bounded, so that the door opens soon after demand has fallen.
+  later_requests_.value = std::min(later_requests_.value, tick.share / kBusyLoad);
+  const double missing = 0.7 * reserve_for(tick.share) - loads.gateway.waiting;
+  // Few come in while the door is nearly shut, so the count of those outside is then a poor guess.
+  const double widest = std::min(1.0, 2 * recent_opening_.value + 0.2);
+  return std::clamp((tick.share - later_requests_.value + missing / kRefillS) / knocking, 0.0, widest);
+}
+
+// It falls as this origin rises above both a comfortable load and the mesh's mean. Some origin is always at
+// or below the mean, so some gateway always wants a connection.
+double Door::share_wanted(const Surroundings& loads, const Tick& tick) {
+  // A connection should be placed well before its requests show. So as far as the mesh's connections are new,
+  // they are taken to be all alike, and just busy enough to load it comfortably.
+  const Load& mesh = loads.mesh;
+  const double connections = std::max(mesh.connections, 100.0);
+  const double unseen = kComfortableLoad * mesh.home * mesh.new_connections / connections;
+  const auto expected = [&, level = mesh.level()](const Load& part) {
+    return (part.asked(level) + unseen * part.connections / connections) / part.home;
+  };
+  // In a rush the others' reports are out of date, and each gateway would think itself the fullest.
+  earlier_connections_.add(mesh.connections, tick.elapsed);
+  const double growth = std::max(1.0, mesh.connections / (earlier_connections_.value + 1));
+  const double level = std::max(kComfortableLoad, expected(mesh)) * growth;
+  return std::min(taper(expected(loads.origin), level, kBalancingBand),
+                  taper(expected(loads.gateway), level, kSiblingBand));
 }
 
 // Connections last for minutes, so an origin that filled up while another was away would stay full that long.
@@ -79,15 +83,14 @@ void Door::update(const Surroundings& loads, const Tick& tick) {
     return;
   }
   const double fits = share_that_fits(loads, tick);
-  const double wanted = share_wanted(loads);
-  // Once it is rationing, a lull at one origin must not let in all who are knocking.
-  rationing_ = fits < 1 && (rationing_ || light_load(loads.origin) > kFullLoad) &&
-               loads.mesh.demand.below(kHeavy) > (rationing_ ? kBusyLoad : kFullLoad) * loads.mesh.home;
+  const double wanted = share_wanted(loads, tick);
+  const double threshold = rationing_ ? kBusyLoad : kFullLoad;
+  rationing_ = fits < 1 && light_load(loads.origin) > threshold &&
+               loads.mesh.demand.below(kHeavy) > threshold * loads.mesh.home;
   moving_share_ = share_to_move(loads, tick);
   room_ = rationing_ ? flows::Room{0, fits} : flows::Room{moving_share_ > 0 ? 0 : wanted, 1};
   // A gateway that has withdrawn has lent its share, and the newcomers that fit are its siblings' to take.
-  if (!rationing_ && !loads.gateway.takes_clients && loads.origin.takes_clients &&
-      light_load(loads.origin) > kComfortableLoad)
+  if (!loads.gateway.takes_clients && loads.origin.takes_clients && light_load(loads.origin) > kBusyLoad)
     room_ = {};
   room_ = {std::min(room_.wanted, tick.widest_opening), std::min(room_.bearable, tick.widest_opening)};
 }

@@ -19,7 +19,8 @@ struct Surroundings {
 struct Tick {
   Duration elapsed{};
   double share = 0;
-  double first_requests = 0;  ///< Light ones, a second.
+  double first_requests = 0;  ///< A second, like the next. Both are light.
+  double later_requests = 0;
   double widest_opening = 1;  ///< 0 while the gateway is under Strain.
 };
 
@@ -36,11 +37,14 @@ class Door {
 
  private:
   double share_that_fits(const Surroundings& loads, const Tick& tick);
+  double share_wanted(const Surroundings& loads, const Tick& tick);
   double share_to_move(const Surroundings& loads, const Tick& tick);
 
+  Average later_requests_{1.5};
   Average first_requests_{1.5};
   Average recent_opening_{0.7};
   Average past_opening_{1.5};
+  Average earlier_connections_{0.2};
   Average lasting_excess_{2};
 
   flows::Room room_;

@@ -31,13 +31,10 @@ struct Request {
   bool exempt = false;           ///< The operator vouches for the source, so it always has weight 0.
   bool may_detour = false;
   bool found_no_application = false;  ///< It had a permit, but no connection could be made.
-  std::optional<NodeId> refused_by;   ///< The host of a detour that it has come back from.
   Duration spent{};                   ///< Of its client's patience, before it was screened here.
   /// For a request of another gateway's client: the weight that it has there.
   std::optional<Weight> guest;
 };
-
-using PermitId = std::uint64_t;
 
 struct Decision {
   enum class Kind : std::uint8_t {
@@ -58,7 +55,6 @@ struct Decision {
   Instant screened{};  ///< From which its wait counts.
   /// When its whole stay in the mesh is up, whatever it is waiting for. A later refusal would be too late.
   Instant deadline{};
-  PermitId permit = 0;  ///< With the `go` of Shard::request().
 
   [[nodiscard]] bool is_refusal() const { return kind > Kind::detour; }
 };

@@ -3,7 +3,7 @@
 namespace seawall::admission {
 
 void Sockets::open(ConnectionId connection, SourceId source) {
-  if (!places_.emplace(connection, open_.size()).second) return;
+  places_[connection] = open_.size();
   open_.emplace_back(connection, source);
   Holding& holding = holdings_[source];
   holding.peak = std::max(holding.peak, ++holding.count);
@@ -20,22 +20,9 @@ void Sockets::close(ConnectionId connection) {
   if (place.mapped() < open_.size()) places_[open_[place.mapped()].first] = place.mapped();
 }
 
-void Sockets::close_if(const std::function<bool(ConnectionId)>& condition) {
-  for (size_t place = open_.size(); place-- > 0;) {
-    if (condition(open_[place].first)) close(open_[place].first);
-  }
-}
-
 std::uint32_t Sockets::pool_of(SourceId source) const {
   const auto found = holdings_.find(source);
   return found == holdings_.end() ? 0 : found->second.peak;
-}
-
-std::vector<IpAddress> Sockets::sample(size_t most) const {
-  std::vector<IpAddress> sources(std::min(most, open_.size()));
-  for (size_t i = 0; i < sources.size(); ++i)
-    sources[i] = address_of(open_[i * open_.size() / sources.size()].second);
-  return sources;
 }
 
 // A sample is enough, since a source that holds many connections has many in it.

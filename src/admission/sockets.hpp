@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <functional>
 #include <vector>
 
 #include "admission/sources.hpp"
@@ -20,15 +19,12 @@ class Sockets {
 
   void open(ConnectionId connection, SourceId source);
   void close(ConnectionId connection);
-  void close_if(const std::function<bool(ConnectionId)>& condition);
 
   [[nodiscard]] size_t count() const { return open_.size(); }
   /// How many have closed since the last call.
   size_t take_closed() { return std::exchange(closed_, 0); }
   /// The most that it has had open at once, since it last had none.
   [[nodiscard]] std::uint32_t pool_of(SourceId source) const;
-  /// The sources of up to `most` connections, picked evenly.
-  [[nodiscard]] std::vector<IpAddress> sample(size_t most) const;
 
   /// Takes up to `most` connections off the sources that hold the most for each time that they used one
   /// again, the newest first. A source keeps one for each such time, and one more unless room is

@@ -24,6 +24,7 @@ Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::Mes
   entries_.emplace(from, Entry{stake, now});
 
   Attestation attestation;
+  attestation.set_format(kFormat);
   attestation.set_part(stake.part());
   for (const auto& [id, part] : parts) attestation.set_others_part(attestation.others_part() + part);
   return attestation;
@@ -38,6 +39,7 @@ void Allotment::reconfigure(const config::MeshConfig& config) {
   if (origin.name != stake_.origin()) kept_ = permits_ = 0;
   // A larger stake counts only where it has been recorded.
   if (origin.name != stake_.origin() || part > stake_.part()) heard_.clear();
+  stake_.set_format(kFormat);
   stake_.set_origin(origin.name);
   stake_.set_part(part);
 }

@@ -13,12 +13,7 @@ constexpr Duration kHopeless = 2s;
 constexpr double kMostRefused = 0.25;
 constexpr double kFirstOpening = 0.05;
 constexpr double kWideningATick = 1.06;
-constexpr double kNarrowingATick = 0.85;
-constexpr int kTicksOfDelay = 2;
 constexpr int kTicksToBegin = 10;
-/// The backlog of a burst or a pause is at its longest at once. Under overload it grows, tick after tick.
-constexpr int kTicksOfGrowth = 4;
-constexpr double kFastGrowth = 0.1;
 constexpr int kTicksToEnd = 5;
 constexpr double kLeastChurners = 10;  // handshakes a second
 
@@ -38,25 +33,17 @@ bool comes_due(double& owed, double share) {
 
 Strain::Relief Strain::relieve(Duration lag, Weight weight) {
   ++seen_.requests;
-  latest_lag_ = lag;
-  seen_.longest_lag = std::max(seen_.longest_lag, lag);
   seen_.delayed += lag > kDelayed ? 1 : 0;
   seen_.late += lag > kLate ? 1 : 0;
   if (weight >= level_) return {.refuse = true};
   seen_.heaviest = std::max(seen_.heaviest, weight);
   if (ticks_left_ == 0) return {};
-  return {.refuse = comes_due(refusals_owed_, kMostRefused * way_between(lag, kVeryLate, 2 * kVeryLate)),
-          .close = comes_due(closings_owed_, closing_share(lag))};
-}
-
-// A backlog that is shrinking needs no help, and each client that is closed in vain costs a handshake.
-double Strain::closing_share(Duration lag) const {
-  if (growth_ > kFastGrowth) return lag > kLate ? std::min(2 * growth_, 1.0) : 0;
-  return growth_ < -kFastGrowth ? 0 : way_between(lag, kVeryLate, kHopeless);
+  return {.refuse = comes_due(refusals_owed_, kMostRefused * way_between(lag, kLate, kVeryLate)),
+          .close = comes_due(closings_owed_, way_between(lag, kVeryLate, kHopeless))};
 }
 
 bool Strain::admit_handshake(Weight weight, Instant now) {
-  if (weight >= level_ || latest_lag_ > (opening_ < 1 ? kLate : kVeryLate)) return false;
+  if (weight >= level_) return false;
   if (weight < kChurner) return true;
   const bool admitted = churners_.take(1, weight, most_churners_, now);
   seen_.churners += admitted ? 1 : 0;
@@ -66,21 +53,15 @@ bool Strain::admit_handshake(Weight weight, Instant now) {
 
 void Strain::tick(Duration elapsed) {
   const Seen seen = std::exchange(seen_, {});
-  if (seen.requests == 0) latest_lag_ = {};
+  // One worker of several may be the one that is behind.
   const auto is_common = [&](int count) { return 8 * count > seen.requests; };
 
   // The limit falls to half of what they were taking, and then doubles in 5 s while they press on it.
   churner_rate_.add(seen.churners / to_seconds(elapsed), elapsed);
-  delayed_ticks_ = is_common(seen.delayed) ? delayed_ticks_ + 1 : 0;
-  most_churners_ = delayed_ticks_ >= kTicksOfDelay
+  most_churners_ = is_common(seen.delayed)
                        ? std::max(std::min(most_churners_, churner_rate_.value / 2), kLeastChurners)
                        : most_churners_ * std::exp2(to_seconds(elapsed) / (refused_churners_ ? 5 : 1));
   refused_churners_ = seen.refused_churners;
-
-  const double growth =
-      to_seconds(seen.longest_lag - std::exchange(last_longest_lag_, seen.longest_lag)) / to_seconds(elapsed);
-  growth_ += (growth - growth_) / kTicksOfGrowth;
-  growing_ticks_ = growth > 0 && is_common(seen.delayed) ? growing_ticks_ + 1 : 0;
 
   const bool late = is_common(seen.late);
   late_ticks_ = std::clamp(late_ticks_ + (late ? 1 : -1), 0, kTicksToBegin);
@@ -89,12 +70,9 @@ void Strain::tick(Duration elapsed) {
   level_ = late && 2 * late_ticks_ >= kTicksToBegin ? std::min<double>(level_, half)
                                                     : std::min<double>(level_ * 1.1, kWeights);
   // While the door is still widening, lateness needs no second look.
-  const bool strained =
-      late && (opening_ < 1 || late_ticks_ == kTicksToBegin || growing_ticks_ >= kTicksOfGrowth);
+  const bool strained = late && (opening_ < 1 || late_ticks_ == kTicksToBegin);
   ticks_left_ = strained ? kTicksToEnd : std::max(0, ticks_left_ - 1);
-  // Those who come back must not crowd out those who stayed, so it widens only while nothing waits.
-  const double change = opening_ < 1 && is_common(seen.delayed) ? kNarrowingATick : kWideningATick;
-  opening_ = ticks_left_ > 0 ? 0 : std::clamp(opening_ * change, kFirstOpening, 1.0);
+  opening_ = ticks_left_ > 0 ? 0 : std::clamp(opening_ * kWideningATick, kFirstOpening, 1.0);
 }
 
 }  // namespace seawall::admission

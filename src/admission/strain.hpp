@@ -2,16 +2,15 @@
 //
 // Being busy is no sign of that, since batches grow with the load. Work that waits is, unless it is a burst
 // or the backlog of a pause. So the longer work has been late, the more is shed:
-//  - after 0.2 s, some of the churners' handshakes, which cost the most and serve the fewest;
+//  - at once, some of the churners' handshakes, which cost the most and serve the fewest;
 //  - after half a second, all that the heaviest sources ask;
-//  - after a second, or as soon as the backlog keeps growing, light requests too. A refusal costs over half
-//  as
-//    much as an answer, so refusing alone would end with nobody served. What costs a gateway nothing is a
-//    client outside its door. So it closes connections as it answers them, and refuses only a few.
+//  - after a second, light requests too. A refusal costs over half as much as an answer, so refusing alone
+//    would end with nobody served. What costs a gateway nothing is a client outside its door. So it refuses a
+//    few, and if that is not enough it closes connections as it answers them.
 #pragma once
 
 #include "admission/average.hpp"
-#include "admission/bucket.hpp"
+#include "admission/limits.hpp"
 
 namespace seawall::admission {
 
@@ -41,22 +40,14 @@ class Strain {
     int churners = 0;  ///< Handshakes that were admitted.
     bool refused_churners = false;
     Weight heaviest = 0;
-    Duration longest_lag{};
   };
 
-  [[nodiscard]] double closing_share(Duration lag) const;
-
   Seen seen_;
-  Duration last_longest_lag_{};
-  double growth_ = 0;  ///< Of the lag, in seconds a second.
-  int growing_ticks_ = 0;
-  Duration latest_lag_{};
   Bucket churners_;
   Average churner_rate_;
   double most_churners_ = HUGE_VAL;  ///< Handshakes a second.
   bool refused_churners_ = false;
   double level_ = kWeights;  ///< Weights from here up are refused.
-  int delayed_ticks_ = 0;    ///< In a row.
   int late_ticks_ = 0;
   int ticks_left_ = 0;
   double refusals_owed_ = 0;

@@ -1,24 +1,22 @@
-// The messages between a supervisor and its shards: an allowance each tick, and summaries in reply.
+// All that passes between a shard and its supervisor: a summary each tick, and an allowance in reply.
 #pragma once
 
 #include <vector>
 
-#include "admission/reading.hpp"
 #include "admission/request.hpp"
-#include "base/bytes.hpp"
 
 namespace seawall::admission {
 
+constexpr Duration kTickPeriod = 100ms;
+
 /// Counts are since the shard's last summary.
 struct Summary {
-  struct SourceUsage {
-    SourceId source;
-    Usage usage;
-  };
-  struct Opened {
-    std::uint64_t connection = 0;
-    SourceId source;
-  };
+  std::uint64_t allowance = 0;  ///< The number of the last that it has taken up.
+  std::uint32_t held = 0;       ///< Permits.
+  std::uint32_t unread = 0;     ///< Those of them whose requests are not known to have been read.
+  std::uint32_t waiting = 0;
+  std::uint32_t waiting_light = 0;
+  std::vector<std::uint32_t> in_flight;  ///< By service.
 
   Demand asked;                      ///< Requests, with guests and without those that went on a detour.
   std::uint32_t first_requests = 0;  ///< Light ones.
@@ -26,10 +24,7 @@ struct Summary {
   std::uint32_t guests = 0;
   double opening = 1;  ///< How far its CPU lets the door be open.
   bool sheds = false;  ///< It is short of CPU for the heaviest sources.
-  std::vector<SourceUsage> usage;
-  std::vector<AnswerTimes> times;
-  std::vector<Opened> opened;
-  std::vector<std::uint64_t> closed;
+  std::vector<std::pair<SourceId, Usage>> usage;
 };
 
 /// A gateway at another origin, and its origin's room for one service.
@@ -37,10 +32,6 @@ struct Detour {
   NodeId gateway;
   Demand demand;
   double capacity = 0;
-
-  [[nodiscard]] double room_for(Weight weight) const {
-    return std::max(0.0, capacity - demand.below(weight + 1));
-  }
 };
 
 struct Allowance {
@@ -48,29 +39,25 @@ struct Allowance {
     bool healthy = true;
     /// Demand from this weight up does not fit into the origins that have the service.
     Weight excess_from = kFlooder;
+    /// And from this weight up, lighter demand alone overfills them.
+    Weight hopeless_from = kFlooder;
     double max_in_flight = HUGE_VAL;
     double max_rps = 0;  ///< 0 for no limit.
-    double most_detours_per_s = 0;
     std::vector<Detour> detours;
   };
 
-  std::uint32_t shards = 1;  ///< That have ever been busy.
-  /// The last permits, which weights from there up leave free so that a bunch of light requests need not
+  std::uint64_t number = 0;
+  std::uint32_t own = 0;      ///< Permits, out of the gateway's own share.
+  std::uint32_t permits = 0;  ///< With those that it has borrowed. It holds only `until` then.
+  Instant until;
+  /// The last permits, which churners and flooders leave free so that a bunch of light requests need not
   /// wait.
-  Weight headroom_from = kChurner;
-  int headroom = 0;
+  std::uint32_t headroom = 0;
   bool overloaded = false;  ///< Light demand has exceeded the caps for longer than a burst would.
   bool refuse_flooders = false;
   bool short_of_flows = false;  ///< The sites' tables are nearly full.
   double moving_share = 0;      ///< Of the answers, after which the connection should close.
   std::vector<Service> services;
-  std::vector<Reading> readings;
 };
-
-/// Both ends run the same program, so the form has no version. Decoding gives nothing for damaged bytes.
-Bytes encode(const Summary& summary);
-Bytes encode(const Allowance& allowance);
-std::optional<Summary> decode_summary(ByteView bytes);
-std::optional<Allowance> decode_allowance(ByteView bytes);
 
 }  // namespace seawall::admission

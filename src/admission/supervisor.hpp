@@ -1,49 +1,37 @@
 // Admission off the requests' path, once for each gateway. Each tick it merges its shards' summaries, tells
-// the other gateways what it is asked for, and gives the shards their allowance. It has no socket or clock.
+// the other gateways what it is asked for, and gives each shard its allowance. It has no socket or clock.
 #pragma once
 
 #include <map>
 
-#include "admission/counts.hpp"
 #include "admission/door.hpp"
+#include "admission/quotas.hpp"
 #include "admission/share.hpp"
 #include "admission/sockets.hpp"
 #include "admission/summary.hpp"
-#include "admission/usual_time.hpp"
 
 namespace seawall::admission {
 
 class Supervisor {
  public:
-  struct Eviction {
-    ShardIndex shard = 0;
-    std::uint64_t connection = 0;
-  };
-
   struct Orders {
-    Allowance allowance;  ///< For every shard.
-    std::vector<ProbeOrder> probes;
+    /// By shard. One that has not taken up its last allowance gets none.
+    std::vector<std::optional<Allowance>> allowances;
     std::vector<std::pair<NodeId, Report>> reports;  ///< To be sent as datagrams.
     std::vector<SourceId> bans;
     /// Connections to close as soon as that loses no request. They are no longer counted.
-    std::vector<Eviction> evictions;
+    std::vector<Sockets::ConnectionId> evictions;
   };
 
-  /// The size of the memory for this gateway's Sources.
-  static size_t bytes_for_sources(NodeId self, const config::MeshConfig& config);
-
-  Supervisor(NodeId self, const config::MeshConfig& config, Counts& counts, const Sources& sources,
-             std::uint64_t seed, Instant now);
+  Supervisor(NodeId self, const config::MeshConfig& config, size_t shards, std::uint64_t seed, Instant now);
   void reconfigure(const config::MeshConfig& config, Instant now);
   /// What the Allotment allows.
   void set_ceiling(std::uint32_t permits) { share_.set_ceiling(permits); }
   void set_conditions(Conditions conditions) { conditions_ = std::move(conditions); }
 
-  void handle_summary(ShardIndex shard, const Summary& summary, Instant now);
-  /// Call it before a successor starts. The shard's permits are held until every application has been probed.
-  void on_shard_exit(ShardIndex shard, Instant now);
+  void handle_summary(size_t shard, const Summary& summary, Instant now);
   void handle_report(NodeId from, const Report& report, Instant now);
-  Orders tick(std::vector<Reading> readings, Instant now);
+  Orders tick(Instant now);
 
   Sources& sources() { return sources_; }
   Sockets& sockets() { return sockets_; }
@@ -68,30 +56,29 @@ class Supervisor {
     std::uint64_t hash = 0;
     double max_in_flight = HUGE_VAL;  ///< This and the next are the gateway's part of its origin's.
     double max_rps = 0;
-    double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.
+    std::uint32_t in_flight = 0;
   };
 
-  struct Application {
-    AnswerTimes since_tick;
-    ByKind<UsualTime> usual;
+  struct ShardState {
+    std::uint64_t sent = 0;  ///< The number of its last allowance.
+    bool listening = true;
+    double asked = 0;  ///< Since the last tick.
+    Average demand{2};
+    Summary last;  ///< Without its usage.
   };
 
   Tick measure(Duration elapsed);
   Report own_report(Instant now);
   [[nodiscard]] bool is_healthy(size_t service) const;
   [[nodiscard]] double places_for(size_t service) const;
-  Allowance::Service terms_for(size_t service, const Report& own, const std::map<size_t, Load>& origins,
-                               Duration elapsed, Instant now);
-  void offer_detours(Allowance::Service& terms, const std::map<size_t, std::vector<NodeId>>& hosts,
-                     const std::map<size_t, Load>& origins, Instant now) const;
-  void add_loans(std::vector<std::pair<NodeId, Report>>& reports, const Surroundings& loads, Duration elapsed,
-                 Instant now);
-  /// Tells the shards how many permits they have, but for `set_aside`.
-  void set_limit(std::uint32_t set_aside, Instant now);
-  /// Completes the readings.
-  std::vector<ProbeOrder> review_applications(std::vector<Reading>& readings, Instant now);
+  [[nodiscard]] Allowance::Service terms_for(size_t service, const Report& own,
+                                             const std::map<size_t, Load>& origins, Instant now);
+  /// Returns the permits that it would lend besides, if its shards let go of them.
+  std::uint32_t add_loans(std::vector<std::pair<NodeId, Report>>& reports, const Surroundings& loads,
+                          Duration elapsed, Instant now);
   /// `flows` is the connections of the whole mesh.
-  std::vector<Eviction> choose_evictions(double flows, Instant now);
+  std::vector<Sockets::ConnectionId> choose_evictions(double flows, Instant now);
+  std::vector<std::optional<Allowance>> divide(const Allowance& whole, std::uint32_t set_aside, Instant now);
 
   NodeId self_;
   size_t origin_ = 0;
@@ -103,16 +90,13 @@ class Supervisor {
   Conditions conditions_;
 
   Random random_;
-  Counts& counts_;
   Sources sources_;
   Sockets sockets_;
   Share share_;
   Door door_;
-  std::map<ShardIndex, double> openings_;  ///< Of the shards that have ever been busy.
-  double opening_ = 1;
-  std::map<Endpoint, Application> applications_;
-  int orphans_ = 0;  ///< The unread permits of dead shards.
-  Instant orphaned_;
+  std::vector<ShardState> shards_;
+  Quotas permits_;
+  Quotas own_permits_;
 
   Instant last_tick_;
   Summary since_tick_;  ///< The counts of all shards.
@@ -125,10 +109,9 @@ class Supervisor {
   Average need_{2};
   Average closings_{0.5};
   Average settled_connections_{60};
-  std::uint32_t set_aside_ = 0;
-  Instant excess_began_;  ///< Of light demand, like the next.
-  Instant last_excess_;
-  Instant busy_until_;  ///< Without its flooders.
+  double on_loan_ = 0;
+  Instant busy_until_;   ///< Without its flooders.
+  Average overload_{3};  ///< The share of the time in which light demand exceeded the caps.
   bool refuse_flooders_ = false;
 };
 

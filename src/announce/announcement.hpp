@@ -24,9 +24,8 @@ using Announcements = std::map<std::string, Announcement>;
 struct Session {
   std::string neighbour;
   bool established = false;
-  bool exporting = false;        ///< The neighbour has been given our prefixes.
-  std::string detail;            ///< BIRD's state and last error, for people.
-  std::uint32_t flow_rules = 0;  ///< How many Flowspec rules the neighbour has been given.
+  bool exporting = false;  ///< The neighbour has been given our prefixes.
+  std::string detail;      ///< BIRD's state and last error, for people.
 
   bool operator==(const Session&) const = default;
 };

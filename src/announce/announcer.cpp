@@ -69,13 +69,12 @@ class Announcer::Parts {
   }
 
   Announcements wanted;
-  FiltersByNeighbour filters;
   bool leaving = false;
   std::vector<Session> sessions;
   std::vector<std::function<void()>> handlers;
 
  private:
-  [[nodiscard]] const config::Machine& site() const { return *config_.find_machine(options_.site); }
+  [[nodiscard]] const config::Site& site() const { return *config_.find_site(options_.site); }
 
   [[nodiscard]] Announcements silence() const {
     Announcements silent;
@@ -107,8 +106,7 @@ class Announcer::Parts {
         farewells_.soften(site(), leaving ? silence() : wanted, now < deadline_, now);
     configs_due_ |= std::exchange(announced_, softened) != softened;
     if (configs_due_) {
-      order.set_announcing_config(
-          bird_config(config_, site(), passwords_, announced_, leaving ? FiltersByNeighbour{} : filters));
+      order.set_announcing_config(bird_config(config_, site(), passwords_, announced_));
       order.set_silent_config(bird_config(config_, site(), passwords_, silence()));
     }
     if (const auto end = farewells_.next_end()) retry_.set_no_later_than(*end);
@@ -147,7 +145,7 @@ class Announcer::Parts {
                      protocol.established() ? "up" : "down");
       }
       session = {session.neighbour, protocol.established(), protocol.exporting(),
-                 protocol.detail() + report.error(), protocol.flow_rules()};
+                 protocol.detail() + report.error()};
     }
     for (const auto& handler : handlers) handler();
   }
@@ -176,12 +174,6 @@ Announcer::~Announcer() = default;
 void Announcer::set(Announcements wanted) {
   if (wanted == parts_->wanted) return;
   parts_->wanted = std::move(wanted);
-  parts_->send_configs();
-}
-
-void Announcer::set_filters(FiltersByNeighbour filters) {
-  if (filters == parts_->filters) return;
-  parts_->filters = std::move(filters);
   parts_->send_configs();
 }
 

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "announce/announcement.hpp"
-#include "announce/upstream_filter.hpp"
 #include "base/files.hpp"
 #include "base/loop.hpp"
 #include "base/unique_fd.hpp"
@@ -35,8 +34,6 @@ class Announcer {
 
   /// What to announce while the hold lasts. Neighbours hear of a change within tens of milliseconds.
   void set(Announcements wanted);
-  /// What to ask of the neighbours that take Flowspec. The rules lapse with the hold.
-  void set_filters(FiltersByNeighbour filters);
   /// Withdraws from every neighbour for good, whatever is set.
   void leave();
 

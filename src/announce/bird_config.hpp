@@ -5,7 +5,6 @@
 #include <string>
 
 #include "announce/announcement.hpp"
-#include "announce/upstream_filter.hpp"
 #include "config/mesh_config.hpp"
 
 namespace seawall::announce {
@@ -14,13 +13,12 @@ namespace seawall::announce {
 using Passwords = std::map<std::string, std::string>;
 
 /// Throws InputError if a file is missing, or holds what BIRD cannot quote.
-Passwords read_passwords(const config::Machine& site);
+Passwords read_passwords(const config::Site& site);
 
 /// The name of a neighbour's session in BIRD.
 std::string protocol_name(const config::Neighbour& neighbour);
 
-std::string bird_config(const config::MeshConfig& mesh, const config::Machine& site,
-                        const Passwords& passwords, const Announcements& announcements,
-                        const FiltersByNeighbour& filters = {});
+std::string bird_config(const config::MeshConfig& mesh, const config::Site& site, const Passwords& passwords,
+                        const Announcements& announcements);
 
 }  // namespace seawall::announce

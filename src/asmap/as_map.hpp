@@ -29,8 +29,7 @@ struct AsLink {
 class PrefixTable {
  public:
   void add(const Prefix& prefix, Asn asn);
-  /// The longest matching prefix, and its holder.
-  [[nodiscard]] std::optional<std::pair<Prefix, Asn>> match(const IpAddress& address) const;
+  /// The holder of the longest matching prefix.
   [[nodiscard]] std::optional<Asn> find(const IpAddress& address) const;
   [[nodiscard]] size_t size() const { return holders_.size(); }
 

@@ -3,10 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <linux/capability.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include "base/error.hpp"
@@ -46,24 +44,6 @@ std::vector<std::string> environment_with(const std::vector<std::string>& extra)
   return entries;
 }
 
-[[noreturn, gnu::noinline]] void become(const Command& command, const Path& program,
-                                        const std::vector<char*>& argv, const std::vector<char*>& envp,
-                                        const UniqueFd& output) {
-  ::prctl(PR_SET_PDEATHSIG, command.parent_death_signal);
-  sigset_t none;
-  sigemptyset(&none);
-  ::sigprocmask(SIG_SETMASK, &none, nullptr);
-  if (output) {
-    ::dup2(output.get(), STDOUT_FILENO);
-    ::dup2(output.get(), STDERR_FILENO);
-  }
-  // Asio opens sockets without O_CLOEXEC. A descriptor meant for the child is dup2()ed in before_exec.
-  ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  if (command.before_exec) command.before_exec();
-  ::execve(program.c_str(), argv.data(), envp.data());
-  ::_exit(127);
-}
-
 }  // namespace
 
 Process::Process(const Command& command) {
@@ -77,12 +57,21 @@ Process::Process(const Command& command) {
                              "open " + command.output->string()));
   }
 
-  // fork() would copy the page tables, holding up every thread, and leave each page to fault at its next
-  // write.
-  const pid_t child =
-      ::vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork,bugprone-unsafe-functions)
-  if (child == 0) become(command, program, argv, envp, output);  // NOLINT(clang-analyzer-unix.Vfork)
-  pid_ = check_errno(child, "start " + program.string());
+  pid_ = check_errno(::fork(), "start " + program.string());
+  if (pid_ != 0) return;
+  ::prctl(PR_SET_PDEATHSIG, command.parent_death_signal);
+  sigset_t none;
+  sigemptyset(&none);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  if (output) {
+    ::dup2(output.get(), STDOUT_FILENO);
+    ::dup2(output.get(), STDERR_FILENO);
+  }
+  // Asio opens sockets without O_CLOEXEC. A descriptor meant for the child is dup2()ed in before_exec.
+  ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  if (command.before_exec) command.before_exec();
+  ::execve(program.c_str(), argv.data(), envp.data());
+  ::_exit(127);
 }
 
 Process::Process(Process&& other) noexcept
@@ -118,13 +107,6 @@ std::optional<int> Process::reap(int flags) {
     exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
   }
   return exit_code_;
-}
-
-void drop_capabilities() {
-  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
-  std::array<__user_cap_data_struct, 2> none{};
-  check_errno(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up new privileges");
-  check_errno(::syscall(SYS_capset, &header, none.data()), "give up capabilities");
 }
 
 Finished run(Command command) {

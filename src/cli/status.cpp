@@ -3,9 +3,7 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "cli/clients.hpp"
 #include "cli/commands.hpp"
-#include "cli/machines.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -30,7 +28,6 @@ Row row_for(const Json& node, std::string state, Row details) {
   return details;
 }
 
-/// Of a site, or of one of its machines.
 Row describe_site(const Json& site) {
   double gbps = 0;
   double mpps = 0;
@@ -44,12 +41,8 @@ Row describe_site(const Json& site) {
   const auto sessions_that = [&](const char* flag) {
     return std::ranges::count_if(sessions, [&](const Json& session) { return session.value(flag, false); });
   };
-  const char* silence = field(site, "/steering/drained", false)  ? "drained"
-                        : field(site, "/rules/lease_s", 0.0) > 0 ? "withdrawn"
-                                                                 : "no lease";
-  std::string service = field(site, "/filter/count_only", false) ? "count-only" : "announcing";
-  if (site.contains("machines"))
-    service += fmt::format(" ({} of {})", count(site, "/machines_in_service"), site.at("machines").size());
+  const char* silence = field(site, "/rules/lease_s", 0.0) > 0 ? "withdrawn" : "no lease";
+  const char* service = field(site, "/filter/count_only", false) ? "count-only" : "announcing";
   return row_for(
       site, sessions_that("exporting") > 0 ? service : silence,
       {fmt::format("{}/{}", sessions_that("established"), sessions.size()),
@@ -67,7 +60,7 @@ Row describe_gateway(const Json& gateway, const Json& origin) {
 }
 
 std::vector<Json> nodes_of(const Json& mesh) {
-  std::vector<Json> nodes = machines_in(mesh);
+  std::vector<Json> nodes = mesh.at("sites");
   for (const Json& origin : mesh.at("origins"))
     std::ranges::copy(origin.at("gateways"), back_inserter(nodes));
   std::ranges::copy(mesh.at("controllers"), back_inserter(nodes));
@@ -103,23 +96,9 @@ Table describe_configs(const Json& mesh) {
   return rows;
 }
 
-std::string condition_of(const Json& mesh, size_t unready) {
-  auto troubles = field(mesh, "/traffic/troubles", std::vector<std::string>());
-  if (std::ranges::any_of(mesh.at("controllers"), [&](const Json& controller) {
-        return controller.at("name") == mesh.at("leader") && field(controller, "/attacks/open", 0) > 0;
-      }))
-    troubles.emplace_back("see `seawall attacks`");
-  if (unready > 0) troubles.push_back(fmt::format("{} not ready", unready));
-  return troubles.empty() ? "calm" : fmt::to_string(fmt::join(troubles, "; "));
-}
-
 void print_mesh(const Json& mesh) {
   Table sites{{"SITE", "STATE", "BGP UP", "ANNOUNCED", "GBIT/S", "MPPS", "FULL", "RULES", "VERSION"}};
-  for (const Json& site : mesh.at("sites")) {
-    sites.push_back(describe_site(site));
-    for (const Json& machine : site.value("machines", Json::array()))
-      sites.emplace_back(describe_site(machine)).front().insert(0, "  ");
-  }
+  for (const Json& site : mesh.at("sites")) sites.push_back(describe_site(site));
 
   Table gateways{
       {"GATEWAY", "STATE", "ORIGIN", "CLIENTS", "REQUESTS/S", "SHARE", "APPS UP", "LEDGER", "VERSION"}};
@@ -127,23 +106,26 @@ void print_mesh(const Json& mesh) {
     for (const Json& gateway : origin.at("gateways")) gateways.push_back(describe_gateway(gateway, origin));
   }
 
-  std::string rules = "no controller leads";
+  std::string headline = "no controller leads";
   Table controllers{{"CONTROLLER", "STATE", "VERSION"}};
   for (const Json& controller : mesh.at("controllers")) {
     const bool leads = controller.at("name") == mesh.at("leader");
     controllers.push_back(
         row_for(controller, leads ? "leading" : field<std::string>(controller, "/store/state", ""), {}));
     if (leads) {
-      rules = fmt::format("{} rules, version {} acknowledged", count(controller, "/rules/rules"),
-                          count(controller, "/rules/acknowledged"));
+      headline = fmt::format("{} rules, version {} acknowledged", count(controller, "/rules/rules"),
+                             count(controller, "/rules/acknowledged"));
     }
   }
 
+  fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), headline);
   Table obstacles;
   for (const std::string& obstacle : obstacles_in(mesh, 5s)) obstacles.push_back({obstacle});
-  fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), condition_of(mesh, obstacles.size()));
-  print_tables({describe_services(field(mesh, "/traffic/services", Json::object()), "/S"), sites, gateways,
-                controllers, Table{Row{rules}}, describe_configs(mesh), obstacles});
+  for (const auto& table : {sites, gateways, controllers, describe_configs(mesh), obstacles}) {
+    if (table.empty()) continue;
+    fmt::print("\n");
+    print_table(table);
+  }
 }
 
 Json wait_until_ready(Context& context, Duration limit) {
@@ -169,8 +151,7 @@ Json wait_until_ready(Context& context, Duration limit) {
 }  // namespace
 
 void add_status_command(CLI::App& app, Context& context) {
-  CLI::App* status =
-      app.add_subcommand("status", "Show what clients get, and every site, gateway and controller");
+  CLI::App* status = app.add_subcommand("status", "Show every site, gateway and controller");
   const CLI::Option* wait =
       status->add_option("--wait", "First wait, at most this long, until every node is ready")
           ->type_name("SECONDS")

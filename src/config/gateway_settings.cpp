@@ -93,28 +93,8 @@ KeySettings read_keys(TomlTable& table) {
   return keys;
 }
 
-ApplicationSettings read_passthrough(TomlTable table) {
-  ApplicationSettings settings;
-  for (const std::string& key : table.keys()) {
-    if (key != "max_connections" && key != "max_rps" && key != "proxy_protocol" && key != "idle_timeout_s") {
-      table.require(key).fail(
-          R"(does not apply with protocol = "tcp", which takes max_connections, max_rps, )"
-          "proxy_protocol and idle_timeout_s");
-    }
-  }
-  table.read("max_connections", settings.max_in_flight, 1, 10'000'000);
-  table.read("max_rps", settings.max_rps, 1, 10'000'000);
-  table.read("proxy_protocol", settings.proxy_protocol);
-  if (const auto idle = table.find("idle_timeout_s")) settings.idle_timeout_s = idle->number(1, 30 * 86'400);
-  return settings;
-}
-
 ApplicationSettings read_application(TomlTable table) {
   ApplicationSettings settings;
-  for (const std::string& key : table.keys()) {
-    if (key == "max_connections" || key == "proxy_protocol" || key == "idle_timeout_s")
-      table.require(key).fail(R"(applies only to a service with protocol = "tcp")");
-  }
   table.read("max_in_flight", settings.max_in_flight, 1, 10'000'000);
   table.read("max_rps", settings.max_rps, 1, 10'000'000);
   if (const auto path = table.find("health_path")) {
@@ -160,8 +140,7 @@ GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service
     TomlTable services(*value);
     for (const Service& service : declared) {
       const auto section = services.find(service.name);
-      const auto read = service.protocol == Protocol::tcp ? read_passthrough : read_application;
-      if (section) settings.services[service.name] = read(TomlTable(*section));
+      if (section) settings.services[service.name] = read_application(TomlTable(*section));
     }
     services.finish();
   }

@@ -21,20 +21,12 @@ KeyScope make_scope(std::string service, std::vector<std::string> account_fields
   return {std::move(service), std::move(account_fields)};
 }
 
-/// The one of that name, or else a new one at that address, unless the two have only different hosts.
-const Service* find_successor(const MeshConfig& earlier, const MeshConfig& next, const Service& service) {
-  const auto takes_over = [&](const Service& other) {
-    return other.endpoint == service.endpoint && other.protocol == service.protocol &&
-           std::ranges::none_of(earlier.services,
-                                [&](const Service& old) {
-                                  return old.name == other.name && old.endpoint == other.endpoint;
-                                }) &&
-           (other.hosts.empty() || service.hosts.empty() ||
-            std::ranges::find_first_of(other.hosts, service.hosts) != other.hosts.end());
-  };
-  auto found = std::ranges::find(next.services, service.name, &Service::name);
-  if (found == next.services.end()) found = std::ranges::find_if(next.services, takes_over);
-  return found == next.services.end() ? nullptr : &*found;
+/// The one of that name, or else the one at that address.
+const Service* find_successor(const MeshConfig& mesh, const Service& service) {
+  auto found = std::ranges::find(mesh.services, service.name, &Service::name);
+  if (found == mesh.services.end())
+    found = std::ranges::find(mesh.services, service.endpoint, &Service::endpoint);
+  return found == mesh.services.end() ? nullptr : &*found;
 }
 
 }  // namespace
@@ -53,8 +45,8 @@ std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const std::string& serv
 
 void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {
   for (const Service& service : earlier.services) {
-    const Service* successor = find_successor(earlier, next, service);
-    if (successor == nullptr || service.protocol == Protocol::tcp || !keys_of(earlier, service.name).ledger ||
+    const Service* successor = find_successor(next, service);
+    if (successor == nullptr || !keys_of(earlier, service.name).ledger ||
         !keys_of(next, successor->name).ledger)
       continue;
     const std::vector<KeyScope> before = key_scopes(earlier, service.name);

@@ -17,8 +17,7 @@ void pass_to_node(node::Node& node, http::Request request, const http::Respond& 
 }
 
 bool is_answered_here(std::string_view path) {
-  return !path.starts_with("/v1/") || path == "/v1/status" || path == "/v1/history" || path == "/v1/node" ||
-         path == "/v1/reload";
+  return !path.starts_with("/v1/") || path == "/v1/status" || path == "/v1/node" || path == "/v1/reload";
 }
 
 }  // namespace

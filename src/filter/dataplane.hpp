@@ -1,5 +1,4 @@
-// A site's filter in the kernel, as its daemon sees it. Use it from the event loop's thread, but for
-// the calls about flows and doors, which any thread may make.
+// A site's filter in the kernel, as its daemon sees it. Use it from the event loop's thread.
 //
 // It starts detached, with no rules, flows or gateways, and serving nothing. Fill it, attach(), and keep
 // calling serve_until(). It proves to the kernel that the loop turns, so half a second after the daemon dies
@@ -36,20 +35,17 @@ struct CleanPacket {
   /// `handshake`: it bears a valid cookie, Cookie(acknowledgement - 1), whether or not its flow is known.
   /// `established`: its flow was added, or it closely follows a handshake that this filter let through.
   Verdict verdict = Verdict::established;
-  ByteView header;               ///< Ethernet, and VLAN tags.
-  std::uint32_t interface = 0;   ///< Its index, or zero if the packet came by no neighbour's link.
-  bool is_from_speaker = false;  ///< The link's BGP speaker brought it, and no other router.
+  /// Its Ethernet header and VLAN tags, and the interface's index, if a router other than the link's BGP
+  /// speaker brought it. Otherwise empty.
+  ByteView third_party_header;
+  std::uint32_t interface = 0;
 };
 
 class Dataplane {
  public:
-  using PacketHandler = std::function<void(const CleanPacket&, Instant now)>;
-
   /// Loads the program, with tables sized by `mesh`. `max_packet_bytes` is the longest IP packet that the
-  /// tunnel carries, from which SYN-ACKs get their MSS. `hash_seed` spreads flows over the queues. Throws
-  /// Error with the remedy.
-  Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Machine& site, size_t max_packet_bytes,
-            std::uint64_t hash_seed = 0);
+  /// tunnel carries, from which SYN-ACKs get their MSS. Throws Error with the remedy.
+  Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes);
   /// Leaves the program attached, as a crash would. Call detach() for a planned stop.
   ~Dataplane();
 
@@ -59,9 +55,7 @@ class Dataplane {
   /// Leaves alone an interface that a successor has taken.
   void detach();
   /// Takes new services, neighbours, members and limits. The sizes of the tables stay.
-  void reconfigure(const config::MeshConfig& mesh, const config::Machine& site);
-  /// The site's limits are divided among this many machines. After a (re)configuration, among all of them.
-  void share_limits(size_t machines);
+  void reconfigure(const config::MeshConfig& mesh, const config::Site& site);
 
   /// The lease gate: from `deadline` on, nothing addressed to a service is answered or forwarded.
   /// Instant::max() leaves the gate open, as a withdrawn site needs.
@@ -94,11 +88,9 @@ class Dataplane {
   /// SYNs to a service get no answer at all until the next set_doors(). This is how it starts.
   void fall_silent(const Endpoint& service);
 
-  /// One for each receive queue of the uplink that had most at the start, and at most one for each processor.
-  [[nodiscard]] size_t queue_count() const;
-  /// Calls back on `loop`, which may be another thread's, for each clean packet of a queue, in the order of
-  /// arrival. Packets that waited through a pause, or until the gate had closed, are dropped instead.
-  [[nodiscard]] std::unique_ptr<ReadWatch> on_packet(size_t queue, Loop& loop, PacketHandler handler);
+  /// Called on the loop for each clean packet, in the order of arrival. Packets that waited through a pause,
+  /// or until the gate had closed, are dropped instead.
+  void on_packet(std::function<void(const CleanPacket&)> handler);
 
   /// By LinkIndex, so there is one more than there are neighbours.
   [[nodiscard]] std::vector<LinkCounters> counters() const;

@@ -21,7 +21,7 @@ struct Finding {
 std::vector<Finding> check_backhaul(const config::Member& member);
 
 /// The kernel, and each neighbour's interface: addresses, MTU, offloads, driver and attached programs.
-std::vector<Finding> check_site(const config::MeshConfig& mesh, const config::Machine& site,
+std::vector<Finding> check_site(const config::MeshConfig& mesh, const config::Site& site,
                                 bool daemon_is_running);
 
 }  // namespace seawall::filter

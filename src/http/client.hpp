@@ -27,8 +27,4 @@ class Client {
   std::unique_ptr<void, void (*)(void*)> curl_;
 };
 
-/// One call to anybody's server, without a proxy or redirects. It blocks. The answer's body is discarded, and
-/// status 0 is as above.
-Response post_json(const std::string& url, const std::string& body, Duration timeout);
-
 }  // namespace seawall::http

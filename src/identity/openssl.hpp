@@ -22,16 +22,12 @@ using Certificate = Owned<X509, X509_free>;
 using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
 using TlsContext = Owned<SSL_CTX, SSL_CTX_free>;
 
-/// Why OpenSSL's last call failed. It empties the thread's queue of errors.
-inline std::string_view take_openssl_reason() {
-  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
-  ERR_clear_error();
-  return reason != nullptr ? reason : "OpenSSL gave no reason";
-}
-
 /// Throws "cannot ATTEMPT: REASON" unless `ok`.
 inline void check_openssl(bool ok, std::string_view attempt) {
-  if (!ok) throw Error("cannot {}: {}", attempt, take_openssl_reason());
+  if (ok) return;
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  throw Error("cannot {}: {}", attempt, reason != nullptr ? reason : "OpenSSL gave no reason");
 }
 
 }  // namespace seawall::identity

@@ -194,14 +194,6 @@ void Book::set_progress(Head::Progress progress) {
 }
 
 void Book::commit() {
-  if (prepare_commit()) store_.commit();
-}
-
-void Book::start_commit() {
-  if (prepare_commit()) store_.start_commit();
-}
-
-bool Book::prepare_commit() {
   if (head_is_due()) {
     records_per_s_ = 1000.0 * (store_.end() - end_at_head_) / (in_ms(running_) - head_.running_ms());
     head_.set_running_ms(in_ms(running_));
@@ -209,11 +201,11 @@ bool Book::prepare_commit() {
     end_at_head_ = store_.end();
     head_changed_ = true;
   }
-  if (!head_changed_ && store_.end() == committed_end_) return false;
+  if (!head_changed_ && store_.end() == committed_end_) return;
   if (head_changed_) store_.set_head(head_.SerializeAsString());
+  store_.commit();
   head_changed_ = false;
   committed_end_ = store_.end();
-  return true;
 }
 
 Mark Book::end() const {

@@ -14,7 +14,6 @@
 #include "base/time.hpp"
 #include "ledger/attempt.hpp"
 #include "ledger/ledger.pb.h"
-#include "ledger/storage/paged_vector.hpp"
 #include "ledger/storage/store.hpp"
 
 namespace seawall::ledger {
@@ -32,12 +31,6 @@ class Book {
     std::uint64_t owner_run = 0;  ///< 0 once the owner has said that the outcome is lost.
   };
 
-  struct Hash {
-    size_t operator()(const Key& key) const { return hash_of(key); }
-  };
-  using OpenKeys = absl::flat_hash_map<Key, Open, Hash, std::equal_to<>,
-                                       storage::PageAllocator<std::pair<const Key, Open>>>;
-
   Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now);
 
   /// Call it before each round of work.
@@ -49,8 +42,8 @@ class Book {
   /// These see what is not yet committed. A reference or view lasts until the next call.
   const Attempts& attempts(const Key& key);
   std::optional<std::string_view> blob(const Attempt& stored);
-  void prefetch(const Key& key, bool is_recent = false) {
-    store_.prefetch(key, is_recent);
+  void prefetch(const Key& key) {
+    store_.prefetch(key);
     open_.prefetch(key);
   }
   /// Logs the attempt, which has the form of a message, if it is news.
@@ -65,9 +58,6 @@ class Book {
   void set_progress(Head::Progress progress);
   /// Makes every change durable, with one sync.
   void commit();
-  /// The same in two halves, between which the next changes may be applied.
-  void start_commit();
-  void finish_commit() { store_.finish_commit(); }
 
   [[nodiscard]] Mark end() const;
   /// The first record that may have been written after the mark was made, and is stamped `floor` or later.
@@ -77,7 +67,7 @@ class Book {
   /// A stored attempt in the form of a message. Nothing if it has expired.
   [[nodiscard]] std::optional<Attempt> for_sending(Attempt stored) const;
 
-  [[nodiscard]] const OpenKeys& open_keys() const { return open_; }
+  [[nodiscard]] const absl::flat_hash_map<Key, Open>& open_keys() const { return open_; }
   [[nodiscard]] double records_per_s() const { return records_per_s_; }
 
  private:
@@ -88,8 +78,6 @@ class Book {
   void note_stamp(TermNumber stamp);
   void find_open_keys();
   void expire();
-  /// False if there is nothing to commit.
-  bool prepare_commit();
 
   storage::Store& store_;
   std::uint64_t run_;
@@ -108,7 +96,7 @@ class Book {
   std::optional<Key> loaded_key_;
   Attempts loaded_;
   std::vector<storage::Record> records_;  ///< Kept so that its memory is used again.
-  OpenKeys open_;
+  absl::flat_hash_map<Key, Open> open_;
 };
 
 }  // namespace seawall::ledger

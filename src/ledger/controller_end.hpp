@@ -18,7 +18,7 @@ class ControllerEnd {
     Instant at;
   };
 
-  void receive(const mesh::Peer& from, const Envelope& envelope);
+  void receive(NodeId from, const Envelope& envelope);
   void tick(Instant now);
   void load();
   [[nodiscard]] PlacementInputs inputs() const;

@@ -1,47 +1,75 @@
-// A gateway's supervisor in the ledger: the Station that holds its voter, a Claimant for the operator's
-// questions, and what its shards' Claimants need to know.
+// A gateway's whole part in the ledger: an Owner on the node's loop, beside the Station that holds its voter.
 #pragma once
 
-#include "ipc/shard_pool.hpp"
 #include "ledger/availability.hpp"
-#include "ledger/claimant.hpp"
+#include "ledger/inquiries.hpp"
 #include "ledger/surveys.hpp"
+#include "ledger/unsent.hpp"
+#include "ledger/verdict.hpp"
 
 namespace seawall::ledger {
 
 class GatewayEnd {
  public:
+  using OnVerdict = std::function<void(Verdict, Finding)>;
+
   explicit GatewayEnd(node::Node& node);
 
-  void supervise(ipc::ShardPool& shards);
-
+  /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
+  void claim(const KeyedRequest& request, OnVerdict on_verdict);
+  void look_up(const Key& key, Owner::OnFinding on_finding);
+  /// Encrypts the answer, if the state is answered.
+  void settle(const Ticket& ticket, State state, std::string_view answer = {});
   /// Gives a key's open attempts the outcome that an operator has found.
   void resolve(const Attempts& attempts, State state, std::string_view answer = {});
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
-  [[nodiscard]] Claimant& claimant() const { return *claimant_; }
+  void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
+
+  [[nodiscard]] const Owner& owner() const { return owner_; }
+  [[nodiscard]] const Keyring& keyring() const { return keyring_; }
   [[nodiscard]] bool available() const { return availability_.available(); }
+  /// The name of a gateway that may still be sending the request of one of these.
+  [[nodiscard]] std::optional<std::string> running_at(const Attempts& attempts) const;
+  /// Empty if the mesh has no such origin any more.
+  [[nodiscard]] std::string name_of(OriginId origin) const;
 
  private:
-  void receive(const mesh::Peer& from, const Envelope& envelope);
-  void announce_shards();
-  void tell_shards(std::string_view message);
-  void count(mesh::LaneId lane, const Tally& tally);
+  struct Case {
+    Attempt attempt;
+    std::string note;
+    Instant start;
+    OnVerdict on_verdict;
+    bool is_repeatable = false;
+    bool asked_again = false;
+  };
+
+  void try_claim(Case claim);
+  void weigh(Case claim, Finding finding);
+  void repeat(Case claim, Finding finding);
+  void conclude(const Case& claim, Verdict verdict, Finding finding);
+  void follow_roster();
+  void receive(NodeId from, const Envelope& envelope);
+  /// The gateways that are still going, by run.
+  [[nodiscard]] std::map<std::uint64_t, NodeId> live_runs() const;
   [[nodiscard]] size_t lost_outcomes() const;
-  [[nodiscard]] http::Json status();
-  void collect(node::Metrics& metrics);
+  [[nodiscard]] http::Json status() const;
+  void collect(node::Metrics& metrics) const;
 
   node::Node& node_;
-  std::shared_ptr<Claimant> claimant_;
+  OriginId origin_;
+  Keyring keyring_;
   Station station_;
-  Availability availability_{claimant_->owner()};
+  Unsent unsent_;
+  Owner owner_;
+  Availability availability_{owner_};
+  Inquiries inquiries_;
   Surveys surveys_{station_};
-  Owners::Gateway own_shards_;
+  Batcher flush_;
   Ticker ticker_;
 
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   Duration claim_time_{};  ///< Summed over the claims that won.
-  std::map<mesh::LaneId, std::uint64_t> pending_;
 };
 
 }  // namespace seawall::ledger

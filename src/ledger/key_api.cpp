@@ -52,7 +52,7 @@ class KeyView {
   KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding)
       : gateway_(gateway), finding_(finding), leading_(leading_attempt(finding.rivals)) {
     if (leading_ == nullptr || leading_->state != State::answered || !read_status) return;
-    const auto answer = gateway.claimant().keyring().open(key, leading_->binding(), finding.answer);
+    const auto answer = gateway.keyring().open(key, leading_->binding(), finding.answer);
     if (answer) status_ = read_status(*answer);
     is_kept_ = status_.has_value();
   }
@@ -67,7 +67,7 @@ class KeyView {
     }
     if (!finding_.majority_heard) return Response::error(503, kNoMajority);
     if (leading_ == nullptr) return Response::json({{"state", "unused"}});
-    const auto holder = gateway_.claimant().running_at(finding_.rivals);
+    const auto holder = gateway_.running_at(finding_.rivals);
     return Response::json(holder ? Json{{"state", "running"}, {"gateway", *holder}}
                                  : Json{{"state", "lost"}});
   }
@@ -89,7 +89,7 @@ class KeyView {
       if (resolution.state != State::released || is_failure()) return std::nullopt;
       return conflict("the application has answered this request, and no error is stored for it");
     }
-    const auto holder = gateway_.claimant().running_at(finding_.rivals);
+    const auto holder = gateway_.running_at(finding_.rivals);
     return holder ? std::optional(conflict(fmt::format("the request is still running at {}", *holder)))
                   : std::nullopt;
   }
@@ -116,9 +116,9 @@ class KeyView {
     if (resolution.state == State::answered) {
       Ticket successor{*leading_};
       successor.attempt.number += kSuccessorStep;
-      gateway_.claimant().settle(successor, State::answered, resolution.answer);
+      gateway_.settle(successor, State::answered, resolution.answer);
     }
-    gateway_.claimant().settle({*leading_}, State::freed);
+    gateway_.settle({*leading_}, State::freed);
   }
 
   GatewayEnd& gateway_;
@@ -132,7 +132,7 @@ class KeyView {
 
 void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status) {
   const auto look_up = [&gateway, read_status = std::move(read_status)](const Key& key, const auto& on_view) {
-    gateway.claimant().look_up(key, [&gateway, read_status, key, on_view](const Finding& finding) {
+    gateway.look_up(key, [&gateway, read_status, key, on_view](const Finding& finding) {
       on_view(KeyView(gateway, read_status, key, finding));
     });
   };
@@ -141,12 +141,12 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
   };
   node.api().add("GET", "/v1/ledger/key",
                  [&node, &gateway, show](const http::Request& request, const http::Respond& respond) {
-                   show(find_key(node.config(), gateway.claimant().keyring(), request.query), respond);
+                   show(find_key(node.config(), gateway.keyring(), request.query), respond);
                  });
   auto on_resolve = [&node, &gateway, look_up, show, encode = std::move(encode_answer)](
                         const http::Request& request, const http::Respond& respond) {
     const Json fields = request.json();
-    const Key key = find_key(node.config(), gateway.claimant().keyring(), fields);
+    const Key key = find_key(node.config(), gateway.keyring(), fields);
     const Resolution resolution = read_resolution(fields, encode);
     spdlog::info("{} resolves the key {} as {}", request.user, fields.at("key").dump(),
                  fields.at("outcome").dump());

@@ -5,20 +5,106 @@
 
 namespace seawall::ledger {
 
+class Claim::Holder {
+ public:
+  Holder(std::weak_ptr<GatewayEnd> gateway, Ticket ticket)
+      : gateway_(std::move(gateway)), ticket_(std::move(ticket)) {}
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+  ~Holder() { settle(sent ? State::lost : State::released); }
+
+  /// Only the first call has any effect.
+  void settle(State state, std::string_view answer = {}) {
+    if (const auto gateway = std::exchange(gateway_, {}).lock()) gateway->settle(ticket_, state, answer);
+    if (twin) twin->settle(state, answer);
+  }
+
+  void mark_sent() {
+    sent = true;
+    if (const auto gateway = gateway_.lock()) gateway->mark_sent(ticket_);
+    if (twin) twin->mark_sent();
+  }
+
+  [[nodiscard]] bool can_release() const {
+    const auto gateway = gateway_.lock();
+    return gateway && gateway->owner().can_release(ticket_) && (!twin || twin->can_release());
+  }
+
+  bool sent = false;
+  std::unique_ptr<Holder> twin;  ///< The same key in its former scope, which ends as this one does.
+
+ private:
+  std::weak_ptr<GatewayEnd> gateway_;
+  Ticket ticket_;
+};
+
+Claim::Claim(std::unique_ptr<Holder> holder) : holder_(std::move(holder)) {}
+Claim::Claim(Claim&&) noexcept = default;
+Claim& Claim::operator=(Claim&&) noexcept = default;
+Claim::~Claim() = default;
+
+void Claim::join(Claim former) {
+  holder_->twin = std::move(former.holder_);
+}
+bool Claim::can_release() const {
+  return holder_->can_release();
+}
+void Claim::mark_sent() {
+  holder_->mark_sent();
+}
+void Claim::mark_unsent() {
+  holder_->sent = false;
+}
+void Claim::complete_without_answer() {
+  holder_->settle(State::done);
+}
+
+void Claim::complete(std::string_view answer) {
+  holder_->settle(answer.size() <= kMaxAnswerBytes ? State::answered : State::done, answer);
+}
+
 Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status)
-    : gateway_(std::make_unique<GatewayEnd>(node)) {
+    : gateway_(std::make_shared<GatewayEnd>(node)) {
   add_key_api(node, *gateway_, std::move(encode_answer), std::move(read_status));
   add_lost_api(node, *gateway_);
 }
 
 Ledger::~Ledger() = default;
 
-void Ledger::supervise(ipc::ShardPool& shards) {
-  gateway_->supervise(shards);
+void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
+  KeyedRequest former = request;
+  former.service = request.former_service;
+  former.account = request.former_account;
+  if (former.service.empty() || former == request) return claim_one(request, std::move(on_decision));
+
+  // Both at once, so that the change costs no round trip. A claim that is not passed on is released.
+  const auto decisions = std::make_shared<std::array<std::optional<Decision>, 2>>();
+  const auto gather = [decisions, on_decision = std::move(on_decision)](size_t index, Decision decision) {
+    (*decisions)[index] = std::move(decision);
+    if (!(*decisions)[1 - index]) return;
+    auto [present, earlier] = std::exchange(*decisions, {});
+    if (present->claim && !earlier->claim) return on_decision(std::move(*earlier));
+    if (present->claim) present->claim->join(std::move(*earlier->claim));
+    on_decision(std::move(*present));
+  };
+  claim_one(request, std::bind_front(gather, 0));
+  claim_one(former, std::bind_front(gather, 1));
 }
 
-void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
-  gateway_->claimant().claim(request, std::move(on_decision));
+void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
+  gateway_->claim(request, [this, on_decision = std::move(on_decision)](Verdict verdict, Finding finding) {
+    Decision decision{.verdict = verdict};
+    if (finding.won)
+      decision.claim.emplace(std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won)));
+    if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
+    if (verdict == Verdict::run_elsewhere)
+      decision.origin = gateway_->name_of(leading_attempt(finding.rivals)->origin);
+    on_decision(std::move(decision));
+  });
+}
+
+Duration Ledger::lag() const {
+  return gateway_->owner().lag(Clock::now());
 }
 
 bool Ledger::available() const {

@@ -31,7 +31,7 @@ void look_up_all(GatewayEnd& gateway, const std::set<Key>& keys,
   const auto shared =
       std::make_shared<std::pair<Findings, decltype(on_findings)>>(Findings(), std::move(on_findings));
   for (const Key& key : keys) {
-    gateway.claimant().look_up(key, [shared, key, count = keys.size()](Finding finding) {
+    gateway.look_up(key, [shared, key, count = keys.size()](Finding finding) {
       shared->first[key] = std::move(finding);
       if (shared->first.size() == count) shared->second(shared->first);
     });
@@ -44,14 +44,13 @@ std::string_view why_not_lost(const GatewayEnd& gateway, const Finding& finding)
   if (leading != nullptr && !leading->is_open()) return "the application has answered this request";
   if (!finding.majority_heard) return "the ledger has no majority for this key";
   if (leading == nullptr) return "no request holds this key";
-  return gateway.claimant().running_at(finding.rivals) ? "the request is still running" : "";
+  return gateway.running_at(finding.rivals) ? "the request is still running" : "";
 }
 
 Json describe(const GatewayEnd& gateway, const Attempt& attempt, std::string_view sealed_note) {
   Json lost{{"id", id_of(attempt.key)}};
-  if (const std::string origin = gateway.claimant().name_of(attempt.origin); !origin.empty())
-    lost["origin"] = origin;
-  if (const auto note = gateway.claimant().keyring().open_note(attempt.key, sealed_note)) {
+  if (const std::string origin = gateway.name_of(attempt.origin); !origin.empty()) lost["origin"] = origin;
+  if (const auto note = gateway.keyring().open_note(attempt.key, sealed_note)) {
     lost.update({{"time", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t{note->unix_s}))},
                  {"service", note->service},
                  {"key", note->key},

@@ -1,13 +1,10 @@
 #include "ledger/outbox.hpp"
 
-#include <utility>
-
 namespace seawall::ledger {
 namespace {
 
 constexpr size_t kBatchBytes = 1 << 20;
-constexpr size_t kMaxSpareBytes = 256 << 10;
-constexpr size_t kHeadBytes = sizeof(Kind) + sizeof(BatchHead);
+constexpr size_t kHeadBytes = 2 + sizeof(BatchHead);
 
 }  // namespace
 
@@ -16,8 +13,7 @@ std::string_view Outbox::Sent::updates() const {
 }
 
 std::string& Outbox::room_for_updates() {
-  if (batches_.empty() || batches_.back().size() > kBatchBytes)
-    batches_.emplace_back(std::exchange(spare_, {})).assign(kHeadBytes, '\0');
+  if (batches_.empty() || batches_.back().size() > kBatchBytes) batches_.emplace_back(kHeadBytes, '\0');
   return batches_.back();
 }
 
@@ -30,9 +26,9 @@ void Outbox::flush(std::uint64_t owner_run, const std::function<void(std::string
       sent.message.append(asks_);
       asks_.clear();
     }
-    const BatchHead head{last_batch_, owner_run};
-    const size_t head_at = header_for(Kind::batch).copy(sent.message.data(), kHeadBytes);
-    std::memcpy(&sent.message[head_at], &head, sizeof head);
+    std::string head = header_for(Kind::batch);
+    put(head, BatchHead{last_batch_, owner_run});
+    sent.message.replace(0, kHeadBytes, head);
     unconfirmed_bytes_ += sent.message.size();
     send(sent.message);
   }
@@ -44,7 +40,6 @@ void Outbox::handle_reply(const ReplyHead& reply) {
   sent->second.failed = reply.voter_run == 0;
   if (sent->second.failed) return;
   unconfirmed_bytes_ -= sent->second.message.size();
-  if (sent->second.message.capacity() <= kMaxSpareBytes) spare_ = std::move(sent->second.message);
   unconfirmed_.erase(sent);
 }
 

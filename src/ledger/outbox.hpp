@@ -29,10 +29,12 @@ class Outbox {
   /// The updates that the voter has yet to store.
   [[nodiscard]] std::string unstored() const;
 
-  [[nodiscard]] bool empty() const { return batches_.empty() && asks_.empty() && unconfirmed_.empty(); }
-  [[nodiscard]] size_t unconfirmed_bytes() const { return unconfirmed_bytes_; }
+  /// The voter is so far behind that it should be given no new work.
+  [[nodiscard]] bool congested() const { return unconfirmed_bytes_ > kMaxUnconfirmedBytes; }
 
  private:
+  static constexpr size_t kMaxUnconfirmedBytes = size_t{64} << 20;
+
   struct Sent {
     std::string message;
     size_t update_bytes = 0;
@@ -45,7 +47,6 @@ class Outbox {
 
   std::deque<std::string> batches_;  ///< Those to come, with room for their heads, and so far only updates.
   std::string asks_;
-  std::string spare_;  ///< A confirmed batch's memory.
   std::uint64_t last_batch_ = 0;
   std::map<std::uint64_t, Sent> unconfirmed_;
   size_t unconfirmed_bytes_ = 0;

@@ -5,10 +5,6 @@ namespace {
 
 constexpr Duration kRepeatPeriod = 1s;
 constexpr Duration kMaxQueueing = 1s;
-constexpr size_t kFullBatchClaims = 32;
-/// For each voter, over all owners of a gateway, and the least for one of them.
-constexpr size_t kMaxUnconfirmedBytes = 64 << 20;
-constexpr size_t kMinUnconfirmedBytes = 8 << 20;
 constexpr Duration kSlow = 750ms;
 /// After this, only votes that are already on their way are waited for. It outlasts the replacement of a
 /// voter that has died.
@@ -23,11 +19,6 @@ void learn(Finding& finding, const Item& rival) {
   const Attempt* leading = leading_attempt(finding.rivals);
   if (rival.attempt.state == State::answered && leading != nullptr && leading->is_same(rival.attempt))
     finding.answer = rival.blob;
-}
-
-/// Its answer may still be on its way to the voters that are to store it.
-bool is_just_answered(const Attempt& attempt) {
-  return attempt.state == State::answered_elsewhere && attempt.time_s < kClaimWindow / 1s;
 }
 
 /// Any order would do, so long as all owners use the same.
@@ -48,23 +39,17 @@ Witnesses Owner::Poll::voters(bool yes, bool no) const {
   return voters;
 }
 
-Owner::Owner(std::uint64_t run, Links links, size_t owners)
-    : run_(run),
-      links_(std::move(links)),
-      max_unconfirmed_bytes_(std::max(kMaxUnconfirmedBytes / owners, kMinUnconfirmedBytes)),
-      throttle_(owners) {}
-
 void Owner::set_layout(Layout layout) {
   for (Range range = 0; range < kRangeCount; ++range) {
     if (layout.open_term(range).number != layout_.open_term(range).number) failing_.reset(range);
   }
   layout_ = std::move(layout);
   redirect_updates();
-  pending_.for_each([this](std::uint64_t, Poll& poll) {
-    if (poll.ticket.attempt.stamp == layout_.open_term(poll.range()).number) return;
+  for (auto& [number, poll] : pending_) {
+    if (poll.ticket.attempt.stamp == layout_.open_term(poll.range()).number) continue;
     enter_open_term(poll);
     ask_voters(poll);
-  });
+  }
 }
 
 // Nobody reads the log of a voter that has left, so what it has not stored goes to those who remain.
@@ -96,18 +81,16 @@ void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
 }
 
 void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now) {
-  Poll& poll = pending_.add();
-  poll.ticket = {attempt};
-  poll.finding = {};
+  Poll& poll = pending_.try_emplace(pending_.end(), ++attempts_)->second;
+  poll.ticket.attempt = attempt;
   poll.ticket.attempt.owner_run = run_;
-  poll.ticket.attempt.number = pending_.newest();
+  poll.ticket.attempt.number = attempts_;
   poll.note = std::move(note);
   poll.began = now;
   poll.on_finding = std::move(on_finding);
   if (!poll.only_looks()) links_.on_attempt(poll.ticket.attempt);
   enter_open_term(poll);
   ask_voters(poll);
-  if (++unflushed_claims_ >= kFullBatchClaims) flush();
 }
 
 void Owner::enter_open_term(Poll& poll) {
@@ -116,12 +99,8 @@ void Owner::enter_open_term(Poll& poll) {
   for (const NodeId voter : layout_.voters(poll.range())) poll.ballots.push_back({{{voter}}});
 }
 
-bool Owner::congested(NodeId voter) {
-  return outboxes_[voter].unconfirmed_bytes() > max_unconfirmed_bytes_;
-}
-
 bool Owner::usable(NodeId voter) {
-  return links_.reachable(voter) && !congested(voter);
+  return links_.reachable(voter) && !outboxes_[voter].congested();
 }
 
 void Owner::ask_voters(Poll& poll) {
@@ -146,7 +125,8 @@ void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
   Attempt update = ticket.attempt;
   update.request = Request::update;
   for (const NodeId voter : voters) {
-    if (!has(ticket.asked, voter) && (all_should_hear ? congested(voter) : !usable(voter))) continue;
+    if (!has(ticket.asked, voter) && (all_should_hear ? outboxes_[voter].congested() : !usable(voter)))
+      continue;
     const bool elsewhere = state == State::answered && has_winner && !has(ticket.winners, voter);
     update.state = elsewhere ? State::answered_elsewhere : state;
     outboxes_[voter].add_update(update, update.state == State::answered ? answer : "");
@@ -159,8 +139,9 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
   if (const auto outbox = outboxes_.find(from); outbox != outboxes_.end()) outbox->second.handle_reply(*head);
 
   while (const auto vote = take<Vote>(reply)) {
-    Poll* poll = pending_.find(vote->number);
-    if (poll != nullptr && poll->ticket.attempt.stamp != vote->term) poll = nullptr;
+    const auto found = pending_.find(vote->number);
+    Poll* poll = found != pending_.end() && found->second.ticket.attempt.stamp == vote->term ? &found->second
+                                                                                             : nullptr;
     bool has_outcome = false;
     for (std::uint32_t i = 0; i < vote->rivals; ++i) {
       const auto rival = take_item(reply);
@@ -197,12 +178,14 @@ bool Owner::should_wait(const Poll& poll, bool heard, Instant now) const {
       !layout_.history(poll.range()).is_quorum(poll.voters(false, true)))
     return !tired && !is_outranked(poll.ticket.attempt, poll.finding.rivals);
   // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
-  if ((is_claimed || (rival != nullptr && is_just_answered(*rival))) && now - poll.began < kSlow) return true;
+  if ((is_claimed || (rival != nullptr && rival->state == State::answered_elsewhere)) &&
+      now - poll.began < kSlow)
+    return true;
   return !tired && (heard ? rival == nullptr && !poll.only_looks() : !failing_[poll.range()]);
 }
 
 void Owner::review(std::uint64_t number, Instant now) {
-  Poll& poll = *pending_.find(number);
+  Poll& poll = pending_.at(number);
   const History& history = layout_.history(poll.range());
   const Attempt* rival = leading_attempt(poll.finding.rivals);
   const bool late = now - poll.began >= kClaimWindow;
@@ -215,37 +198,34 @@ void Owner::review(std::uint64_t number, Instant now) {
   if (heard || now - poll.began >= kAskingSpan) failing_[poll.range()] = !heard;
   poll.finding.majority_heard = heard;
   if (now - poll.began >= kSlow && rival == nullptr) {
-    throttle_.on_slow(pending_.size(), number, pending_.newest());
+    throttle_.on_slow(number, attempts_);
   } else {
     throttle_.on_quick(pending_.size());
   }
-  pending_.remove(number, [&](Poll& ended) { finish(ended, won); });
+  finish(std::move(pending_.extract(number).mapped()), won);
 }
 
-void Owner::finish(Poll& poll, bool won) {
-  const OnFinding on_finding = std::exchange(poll.on_finding, nullptr);
+void Owner::finish(Poll poll, bool won) {
   if (won) {
     for (const Witness& voter : poll.voters(true, false)) {
       if (layout_.open_term(poll.range()).has(voter.member)) poll.ticket.winners.push_back(voter.member.node);
     }
     won_.insert(poll.ticket.attempt.number);
     poll.finding.won = std::move(poll.ticket);
-    return on_finding(std::move(poll.finding));
+    return poll.on_finding(std::move(poll.finding));
   }
   if (!poll.only_looks()) {
     poll.finding.lingers = !can_release(poll.ticket);
     settle(poll.ticket, State::released);
   }
   // If every voter has spoken and none has the answer or still expects it, it has expired or is lost.
-  const bool is_one_silent = std::ranges::count(poll.ballots, Vote::Kind::abstain, &Ballot::vote) > 0;
-  const bool is_expected = std::ranges::any_of(poll.ballots, &Ballot::shows_open);
+  const bool may_come = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
+    return ballot.vote == Vote::Kind::abstain || ballot.shows_open;
+  });
   for (Attempt& rival : poll.finding.rivals) {
-    if (rival.state != State::answered_elsewhere || (is_expected && is_just_answered(rival))) continue;
-    // Its owner died before it had told them all, and the logs would take up to 15 s to.
-    if (is_expected) settle({rival}, rival.state);
-    if (!is_one_silent) rival.state = State::done;
+    if (rival.state == State::answered_elsewhere && !may_come) rival.state = State::done;
   }
-  on_finding(std::move(poll.finding));
+  poll.on_finding(std::move(poll.finding));
 }
 
 void Owner::start_queued(Instant now) {
@@ -271,19 +251,22 @@ void Owner::repair(const Poll& poll) {
 
 void Owner::handle_session(NodeId voter) {
   if (const auto outbox = outboxes_.find(voter); outbox != outboxes_.end()) outbox->second.repeat_all();
-  pending_.for_each([voter](std::uint64_t, Poll& poll) {
+  for (auto& [number, poll] : pending_) {
     for (Ballot& ballot : poll.ballots) ballot.awaited &= ballot.voter.member.node != voter;
-  });
+  }
 }
 
 void Owner::tick(Instant now) {
   // Callbacks may start attempts, which wait for the next tick.
-  pending_.for_each([&](std::uint64_t number, Poll& poll) {
+  const std::uint64_t last = attempts_;
+  for (auto next = pending_.begin(); next != pending_.end() && next->first <= last;) {
+    const std::uint64_t number = (next++)->first;
     review(number, now);
-    if (pending_.find(number) == nullptr || awaits_votes(poll)) return;
-    repair(poll);
-    ask_voters(poll);
-  });
+    const auto poll = pending_.find(number);
+    if (poll == pending_.end() || awaits_votes(poll->second)) continue;
+    repair(poll->second);
+    ask_voters(poll->second);
+  }
   start_queued(now);
   if (now < next_repeat_) return;
   next_repeat_ = now + kRepeatPeriod;
@@ -291,13 +274,8 @@ void Owner::tick(Instant now) {
 }
 
 void Owner::flush() {
-  unflushed_claims_ = 0;
   for (auto& [voter, outbox] : outboxes_)
     outbox.flush(run_, [&](std::string_view message) { links_.send(voter, message); });
-}
-
-bool Owner::is_idle() const {
-  return pending() == 0 && std::ranges::all_of(outboxes_, [](const auto& one) { return one.second.empty(); });
 }
 
 bool Owner::can_release(const Ticket& ticket) const {

@@ -34,9 +34,11 @@ Station::Station(node::Node& node, Handlers handlers)
       handlers_(std::move(handlers)),
       roster_(load_roster(roster_file(node))),
       reporter_(node.loop(), 100ms, [this](Instant now) { report(now); }) {
-  node.mesh().on_receive(mesh::Topic::ledger, [this](const mesh::Peer& from, ByteView bytes) {
-    if (from.role == Role::gateway || from.role == Role::controller) receive(from, as_text(bytes));
-  });
+  for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log}) {
+    node.mesh().on_receive(topic, [this](const mesh::Peer& from, ByteView bytes) {
+      if (from.role == Role::gateway || from.role == Role::controller) receive(from.id, as_text(bytes));
+    });
+  }
   node.mesh().on_session([this](const mesh::Peer& peer) {
     if (peer.role != Role::site) handle_session(peer.id);
   });
@@ -60,16 +62,19 @@ bool Station::reachable(NodeId id) const {
   return id == node_.self().id || (peer != nullptr && peer->reachable);
 }
 
-void Station::send(mesh::Address to, std::string_view bytes) {
-  const mesh::Peer self{.id = node_.self().id, .role = node_.self().role};
-  if (to == self.address()) return receive(self, bytes);
-  node_.mesh().send_message(to, mesh::Topic::ledger, as_bytes(bytes));
+void Station::send(NodeId to, std::string_view bytes) {
+  if (to == node_.self().id) return receive(to, bytes);
+  const bool is_page = unwrap(bytes)->kind == Kind::page;
+  node_.mesh().send_message(to, is_page ? mesh::Topic::ledger_log : mesh::Topic::ledger, as_bytes(bytes));
 }
 
-void Station::receive(const mesh::Peer& from, std::string_view bytes) {
+void Station::receive(NodeId from, std::string_view bytes) {
   const auto envelope = unwrap(bytes);
   if (!envelope) return;
-  if (envelope->kind == Kind::roster) {
+  const Kind kind = envelope->kind;
+  if (kind == Kind::batch || kind == Kind::pull || kind == Kind::page || kind == Kind::survey) {
+    if (voter_) voter_->deliver(from, bytes);
+  } else if (kind == Kind::roster) {
     if (const auto roster = parse<Roster>(envelope->body)) follow(*roster);
   } else if (handlers_.on_message) {
     handlers_.on_message(from, *envelope);
@@ -79,10 +84,12 @@ void Station::receive(const mesh::Peer& from, std::string_view bytes) {
 void Station::handle_session(NodeId peer) {
   send(peer, wrap(Kind::roster, roster_));
   next_report_ = {};
+  if (voter_) voter_->deliver(peer, {});
   if (handlers_.on_session) handlers_.on_session(peer);
 }
 
-// Everyone hands it on, so a controller that dies in mid-announcement splits nobody.
+// Everyone hands it on before acting on it. So it is ahead of every ask and vote that needs it, and a
+// controller that dies in mid-announcement splits nobody.
 void Station::follow(const Roster& roster) {
   if (roster.version() <= roster_.version()) return;
   roster_ = roster;
@@ -111,17 +118,18 @@ void Station::seat_voter() {
                          Seats(with_nodes_of(wish, roster_)).nodes().contains(self) ||
                          Seats(roster_).nodes().contains(self) || Layout(roster_).all_voters().contains(self);
   if (is_needed && !voter_) {
-    const auto follow_here = lifetime_.guard([this](const Roster& roster) { follow(roster); });
-    const auto follow_from_loop = [&loop = node_.loop(), follow_here](const Roster& roster) {
-      post(loop, std::bind_front(follow_here, roster));
+    const auto send_all = lifetime_.guard([this](const Letters& letters) {
+      for (const auto& [to, bytes] : letters) send(to, bytes);
+    });
+    const auto send_from_loop = [&loop = node_.loop(), send_all](Letters letters) {
+      post(loop, std::bind_front(send_all, std::move(letters)));
     };
     const bool has_copies = Seats(with_nodes_of(wish, roster_)).count() > 1;
-    voter_.emplace(node_.lanes().open_lane(mesh::kVoterLane), node_.directories().state / "ledger",
-                   has_copies, settings, follow_from_loop);
+    voter_.emplace(self, node_.directories().state / "ledger", has_copies, settings, send_from_loop);
   }
   if (!voter_) return;
   voter_->configure(settings);
-  voter_->follow(roster_);
+  voter_->deliver(self, wrap(Kind::roster, roster_));
 }
 
 void Station::report(Instant now) {

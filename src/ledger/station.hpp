@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/thread_pool.hpp"
-#include "ledger/voter_lane.hpp"
+#include "ledger/voter_thread.hpp"
 #include "node/node.hpp"
 
 namespace seawall::ledger {
@@ -11,7 +11,7 @@ namespace seawall::ledger {
 class Station {
  public:
   struct Handlers {
-    std::function<void(const mesh::Peer& from, const Envelope&)> on_message;
+    std::function<void(NodeId from, const Envelope&)> on_message;  ///< Those that are not for the voter.
     std::function<void(NodeId peer)> on_session;
     std::function<void()> on_roster;  ///< When it changes.
   };
@@ -19,7 +19,7 @@ class Station {
   Station(node::Node& node, Handlers handlers);
 
   /// Sends a wrapped message, which may be to this node itself.
-  void send(mesh::Address to, std::string_view bytes);
+  void send(NodeId to, std::string_view bytes);
   [[nodiscard]] bool reachable(NodeId id) const;
   /// Takes it up if it is newer.
   void follow(const Roster& roster);
@@ -29,7 +29,7 @@ class Station {
   [[nodiscard]] http::Json status() const;
 
  private:
-  void receive(const mesh::Peer& from, std::string_view bytes);
+  void receive(NodeId from, std::string_view bytes);
   void handle_session(NodeId peer);
   void seat_voter();
   void report(Instant now);
@@ -43,7 +43,7 @@ class Station {
   std::string reported_;
   Instant next_report_;
   Lifetime lifetime_;
-  std::optional<VoterLane> voter_;
+  std::optional<VoterThread> voter_;
   ThreadPool saver_{node_.loop(), 1};
   Ticker reporter_;
 };

@@ -1,31 +1,17 @@
 #include "ledger/voter.hpp"
 
-#include <absl/container/flat_hash_set.h>
-
 namespace seawall::ledger {
 namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kReopenPause = 1s;
 constexpr int kPrefetchDistance = 8;
-constexpr size_t kUsualReplyBytes = 256;
 constexpr std::uint32_t kMaxSurveyKeys = 10'000;
 
 std::string begin_reply(const BatchHead& batch, std::uint64_t run) {
   std::string reply = header_for(Kind::reply);
-  reply.reserve(kUsualReplyBytes);
   put(reply, ReplyHead{batch, run});
   return reply;
-}
-
-/// Turns a reply whose commit has failed into abstentions.
-std::string withdraw_votes(std::string_view reply) {
-  std::string withdrawn = begin_reply(take<ReplyHead>(reply)->batch, 0);
-  while (const auto vote = take<Vote>(reply)) {
-    put(withdrawn, Vote{vote->number, vote->term});
-    for (std::uint32_t rival = 0; rival < vote->rivals; ++rival) take_item(reply);
-  }
-  return withdrawn;
 }
 
 }  // namespace
@@ -39,7 +25,7 @@ Voter::Run::Run(Member self, storage::Store& store, const Settings& settings, In
 Voter::Voter(NodeId self, std::uint64_t seed, storage::Store& store, Settings settings)
     : self_(self), runs_(seed), store_(store), settings_(std::move(settings)) {}
 
-Letters Voter::step(const std::vector<LetterView>& inputs, Instant now, bool more_follows) {
+Letters Voter::step(const Letters& inputs, Instant now) {
   next_step_ = now + kTick;
   try {
     if (!run_ && now >= next_open_) {
@@ -47,7 +33,7 @@ Letters Voter::step(const std::vector<LetterView>& inputs, Instant now, bool mor
       settings_.on_open(run_->book);
       run_->follower.set_layout(layout_);
     }
-    if (run_) return work(inputs, now, more_follows);
+    if (run_) return work(inputs, now);
   } catch (const DiskError& error) {
     run_.reset();
     disk_error_ = error.what();
@@ -58,24 +44,20 @@ Letters Voter::step(const std::vector<LetterView>& inputs, Instant now, bool mor
 
 // Pages are made after the commit, and name the term that we are in by then. So a vote is either in the log
 // that a reader is given, or it is cast in that term or a later one.
-Letters Voter::work(std::span<const LetterView> inputs, Instant now, bool more_follows) {
+Letters Voter::work(const Letters& inputs, Instant now) {
   auto& [self, book, follower, server] = *run_;
   book.set_time(now);
   book.set_retention(settings_.retention);
   book.set_answer_retention(settings_.answer_retention);
   full_ = !store_.has_room();
   Letters outputs;
-  outputs.reserve(inputs.size());
-  ahead_ = {.letters = inputs};
-  for (int i = 0; i < kPrefetchDistance; ++i) prefetch_ahead();
   for (const auto& [from, bytes] : inputs) {
     if (bytes.empty()) follower.handle_session(from);
     if (const auto envelope = unwrap(bytes)) handle(from, *envelope, outputs, now);
   }
   if (book.head_is_due()) book.rewrite_open_keys(follower.complete());
   if (follower.has_advanced() || book.head_is_due()) book.set_progress(follower.save());
-  book.finish_commit();
-  more_follows ? book.start_commit() : book.commit();
+  book.commit();
   disk_error_.clear();
 
   for (const auto& [to, page] : server.poll(layout_, now)) outputs.push_back({to, wrap(Kind::page, page)});
@@ -83,18 +65,11 @@ Letters Voter::work(std::span<const LetterView> inputs, Instant now, bool more_f
     for (const auto& [to, pull] : follower.poll(now)) outputs.push_back({to, wrap(Kind::pull, pull)});
   }
   next_step_ = std::clamp(server.next_page(), now, next_step_);
-  if (more_follows) return std::exchange(held_, std::move(outputs));
-  outputs.insert(outputs.begin(), std::move_iterator(held_.begin()), std::move_iterator(held_.end()));
-  held_.clear();
   return outputs;
 }
 
-Letters Voter::abstain(std::span<const LetterView> inputs) {
+Letters Voter::abstain(const Letters& inputs) {
   Letters outputs;
-  for (const auto& [to, bytes] : std::exchange(held_, {})) {
-    const Envelope envelope = *unwrap(bytes);
-    if (envelope.kind == Kind::reply) outputs.push_back({to, withdraw_votes(envelope.body)});
-  }
   for (const auto& [from, bytes] : inputs) {
     auto envelope = unwrap(bytes);
     if (envelope && envelope->kind == Kind::roster) take_roster(envelope->body);
@@ -120,7 +95,10 @@ void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Inst
   } else if (envelope.kind == Kind::page) {
     const auto page = parse<Page>(envelope.body);
     if (!page) return;
-    copy_page(page->attempts());
+    for_each_item(page->attempts(), [&](const Item& item) {
+      run_->book.apply(item.attempt, item.blob, Via::log);
+      ++copied_records_;
+    });
     run_->follower.handle_page(from, *page, now);
   } else if (envelope.kind == Kind::survey) {
     if (const auto survey = parse<Survey>(envelope.body))
@@ -136,47 +114,27 @@ void Voter::take_roster(std::string_view body) {
   if (run_) run_->follower.set_layout(layout_);
 }
 
-void Voter::copy_page(std::string_view items) {
+// The index is far larger than any cache, so it is asked for each key a little ahead of the need.
+void Voter::for_each_item(std::string_view items, const std::function<void(Item&)>& use) {
   std::string_view ahead = items;
   const auto prefetch = [&] {
     if (const auto item = take_item(ahead)) run_->book.prefetch(item->attempt.key);
   };
   for (int i = 0; i < kPrefetchDistance; ++i) prefetch();
-  for (; const auto item = take_item(items); ++copied_records_) {
+  while (auto item = take_item(items)) {
     prefetch();
-    run_->book.apply(item->attempt, item->blob, Via::log);
+    use(*item);
   }
-}
-
-// The index is far larger than any cache, so it is asked for each key a little ahead of the need. A batch may
-// have only one key, so this runs on into those that follow.
-void Voter::prefetch_ahead() {
-  auto& [items, letters] = ahead_;
-  std::optional<Item> item = take_item(items);
-  for (; !item && !letters.empty(); letters = letters.subspan(1)) {
-    auto envelope = unwrap(letters.front().bytes);
-    items =
-        envelope && envelope->kind == Kind::batch && take<BatchHead>(envelope->body) ? envelope->body : "";
-    item = take_item(items);
-  }
-  if (!item) return;
-  run_->book.prefetch(item->attempt.key, item->attempt.request == Request::update);
-  for (const size_t line : {0, 64, 128}) __builtin_prefetch(items.data() + std::min(line, items.size()));
 }
 
 std::string Voter::answer_batch(std::string_view batch) {
   std::string reply = begin_reply(*take<BatchHead>(batch), run_->self.run);
-  while (auto item = take_item(batch)) {
-    prefetch_ahead();
-    Attempt& attempt = item->attempt;
-    attempt.time_s = 0;
-    if (attempt.request == Request::update) {
-      attempt.stamp = layout_.open_term(range_of(attempt.key)).number;
-      run_->book.apply(attempt, item->blob, Via::owner);
-    } else {
-      cast_vote(*item, reply);
-    }
-  }
+  for_each_item(batch, [&](Item& item) {
+    item.attempt.time_s = 0;
+    if (item.attempt.request != Request::update) return cast_vote(item, reply);
+    item.attempt.stamp = layout_.open_term(range_of(item.attempt.key)).number;
+    run_->book.apply(item.attempt, item.blob, Via::owner);
+  });
   return reply;
 }
 
@@ -224,10 +182,10 @@ Vote::Kind Voter::decide(const Item& ask, const Attempts& rivals, bool is_over) 
 SurveyReply Voter::answer_survey(const Survey& survey) {
   Book& book = run_->book;
   const std::optional<Key> after = parse_key(survey.after());
-  const absl::flat_hash_set<std::uint64_t> live(survey.live_runs().begin(), survey.live_runs().end());
   std::vector<Key> keys;
   for (const auto& [key, open] : book.open_keys()) {
-    if (key > after && run_->follower.ranges()[range_of(key)] && !live.contains(open.owner_run))
+    if (key > after && run_->follower.ranges()[range_of(key)] &&
+        std::ranges::count(survey.live_runs(), open.owner_run) == 0)
       keys.push_back(key);
   }
   std::ranges::sort(keys);

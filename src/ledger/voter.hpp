@@ -7,11 +7,17 @@
 #include <functional>
 
 #include "base/random.hpp"
-#include "ledger/letter.hpp"
 #include "ledger/log_server.hpp"
 #include "ledger/wire.hpp"
 
 namespace seawall::ledger {
+
+/// A wrapped message, and whom it is from or for. An empty one says that a new session has begun.
+struct Letter {
+  NodeId peer;
+  std::string bytes;
+};
+using Letters = std::vector<Letter>;
 
 class Voter {
  public:
@@ -35,7 +41,7 @@ class Voter {
     std::vector<NodeId> awaited;  ///< Whose logs it has yet to read.
     std::uint64_t copied_records = 0;
     /// The keys of its ranges that have an open attempt, by the owner's run. Under 0 are those known as lost.
-    absl::flat_hash_map<std::uint64_t, size_t> open_keys;
+    std::map<std::uint64_t, size_t> open_keys;
   };
 
   /// `seed` is random, and new for each Voter.
@@ -44,9 +50,7 @@ class Voter {
   Voter& operator=(const Voter&) = delete;
 
   /// All inputs share one commit. `now` is read after they arrived. Rosters are among them, in their turn.
-  /// If `more_follows`, the commit is written while the next step works, which then returns this one's
-  /// letters.
-  Letters step(const std::vector<LetterView>& inputs, Instant now, bool more_follows = false);
+  Letters step(const Letters& inputs, Instant now);
   [[nodiscard]] Instant next_step() const { return next_step_; }
   void set_retention(Duration keys, Duration answers) {
     settings_.retention = keys;
@@ -65,18 +69,11 @@ class Voter {
     LogServer server;
   };
 
-  /// The items of a step whose keys have yet to be prefetched.
-  struct Lookahead {
-    std::string_view items;
-    std::span<const LetterView> letters;
-  };
-
-  Letters work(std::span<const LetterView> inputs, Instant now, bool more_follows);
-  Letters abstain(std::span<const LetterView> inputs);
+  Letters work(const Letters& inputs, Instant now);
+  Letters abstain(const Letters& inputs);
   void handle(NodeId from, const Envelope& envelope, Letters& outputs, Instant now);
   void take_roster(std::string_view body);
-  void copy_page(std::string_view items);
-  void prefetch_ahead();
+  void for_each_item(std::string_view items, const std::function<void(Item&)>& use);
   std::string answer_batch(std::string_view batch);
   void cast_vote(const Item& ask, std::string& reply);
   Vote::Kind decide(const Item& ask, const Attempts& rivals, bool is_over);
@@ -95,8 +92,6 @@ class Voter {
   std::string disk_error_;
   bool full_ = false;
   std::uint64_t copied_records_ = 0;
-  Letters held_;  ///< Until the commit that is being written is durable.
-  Lookahead ahead_;
   Attempts rivals_;  ///< Kept so that its memory is used again.
 };
 

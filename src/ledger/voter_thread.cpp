@@ -10,8 +10,6 @@
 namespace seawall::ledger {
 
 constexpr Duration kCommitPeriod = 2ms;
-/// A commit so large is followed by two periods, since it has large answers, and so a second sync.
-constexpr size_t kHeavyBytes = 256 << 10;
 constexpr Duration kStatusPeriod = 200ms;
 constexpr Duration kStall = 3s;
 
@@ -27,11 +25,12 @@ VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, co
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void VoterThread::deliver(NodeId from, std::string_view message) {
-  std::unique_lock lock(mutex_);
-  const bool was_empty = inbox_.empty();
-  inbox_.add({from, message});
-  lock.unlock();
-  if (was_empty) arrived_.notify_one();
+  Letter letter{from, std::string(message)};
+  {
+    const std::lock_guard lock(mutex_);
+    inbox_.push_back(std::move(letter));
+  }
+  arrived_.notify_one();
 }
 
 void VoterThread::configure(config::LedgerSettings settings) {
@@ -51,24 +50,19 @@ VoterThread::Status VoterThread::status() const {
 
 void VoterThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "ledger");
-  Inbox::Bundle arrivals;
-  bool has_backlog = false;
+  Letters arrivals;
   Cadence commits(kCommitPeriod);
-  while (!stop.stop_requested() || !arrivals.letters.empty()) {
-    // A status tells only of what is durable.
-    const bool is_status_due = Clock::now() >= published_ + kStatusPeriod;
-    Letters letters = voter_.step(arrivals.letters, Clock::now(), has_backlog && !is_status_due);
+  while (!stop.stop_requested() || !arrivals.empty()) {
+    Letters letters = voter_.step(std::exchange(arrivals, {}), Clock::now());
     if (!letters.empty()) send_(std::move(letters));
-    if (is_status_due) publish_status();
+    if (Clock::now() >= published_ + kStatusPeriod) publish_status();
 
-    if (!has_backlog) std::this_thread::sleep_until(commits.next());
+    std::this_thread::sleep_until(commits.next());
     std::unique_lock lock(mutex_);
     arrived_.wait_until(lock, stop, voter_.next_step(), [this] { return !inbox_.empty(); });
-    inbox_.exchange(arrivals);
-    has_backlog = !inbox_.empty();
+    arrivals.swap(inbox_);
     voter_.set_retention(settings_.retention, settings_.answer_retention);
     commits.beat(Clock::now());
-    if (arrivals.bytes.size() >= kHeavyBytes) commits.beat(Clock::now());
   }
 }
 

@@ -1,6 +1,5 @@
 // Runs a Voter on a thread of its own, so that the loop never waits for the disk. Whatever arrives during one
-// sync, or under load within 2 ms of its start, goes into the next: commits grow with the load, up to a
-// bundle. Behind a backlog, each is written while the next is made.
+// sync, or under load within 2 ms of its start, goes into the next: commits grow with the load.
 #pragma once
 
 #include <condition_variable>
@@ -9,7 +8,6 @@
 
 #include "base/files.hpp"
 #include "config/ledger_settings.hpp"
-#include "ledger/inbox.hpp"
 #include "ledger/voter.hpp"
 
 namespace seawall::ledger {
@@ -39,7 +37,7 @@ class VoterThread {
 
   mutable std::mutex mutex_;
   std::condition_variable_any arrived_;
-  Inbox inbox_;  ///< Bounded by the owners' outboxes, and by the rate of its own pulls.
+  Letters inbox_;  ///< Bounded by the owners' outboxes, and by the rate of its own pulls.
   config::LedgerSettings settings_;
   Status status_;
   Instant published_;

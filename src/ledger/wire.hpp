@@ -1,4 +1,4 @@
-// A ledger message is a kind byte and a body. What is sent for every key is plain structs,
+// A ledger message is a format byte, a kind byte and a body. What is sent for every key is plain structs,
 // which cost no allocation:
 //
 //   batch   BatchHead, then attempts: updates first, then asks
@@ -15,20 +15,9 @@
 namespace seawall::ledger {
 
 static_assert(std::endian::native == std::endian::little);
+constexpr std::uint8_t kWireFormat = 2;
 
-enum class Kind : std::uint8_t {
-  batch,
-  reply,
-  roster,
-  health,
-  inquiry,
-  pull,
-  page,
-  survey,
-  survey_reply,
-  owners,
-  tally
-};
+enum class Kind : std::uint8_t { batch, reply, roster, health, inquiry, pull, page, survey, survey_reply };
 
 struct Envelope {
   Kind kind;
@@ -36,7 +25,7 @@ struct Envelope {
 };
 
 inline std::string header_for(Kind kind) {
-  return {static_cast<char>(kind)};
+  return {static_cast<char>(kWireFormat), static_cast<char>(kind)};
 }
 
 std::string wrap(Kind kind, const auto& message) {
@@ -46,8 +35,8 @@ std::string wrap(Kind kind, const auto& message) {
 }
 
 inline std::optional<Envelope> unwrap(std::string_view bytes) {
-  if (bytes.empty()) return std::nullopt;
-  return Envelope{static_cast<Kind>(bytes[0]), bytes.substr(1)};
+  if (bytes.size() < 2 || bytes[0] != kWireFormat) return std::nullopt;
+  return Envelope{static_cast<Kind>(bytes[1]), bytes.substr(2)};
 }
 
 template <class Message>

@@ -6,23 +6,24 @@
 
 #include "identity/profile.hpp"
 #include "mesh/cipher.hpp"
-#include "mesh/peer_table.hpp"
+#include "mesh/mesh.hpp"
 #include "mesh/wire.hpp"
 
 namespace seawall::mesh {
+
+using SessionId = Tagged<struct SessionIdTag, std::uint32_t>;
 
 inline NodeId own_id(const identity::Profile& profile) {
   const NodeId id = config::node_id(profile.self.name);
   return profile.is_understudy ? understudy_of(id) : id;
 }
 
-/// A handshake packet whose MAC is right.
+/// A handshake packet whose knock MAC is right.
 struct Flight {
   wire::HandshakeHeader header;
   ByteView tls;
 
-  static std::optional<Flight> verify(ByteView packet, std::string_view psk);
-  [[nodiscard]] Bytes sign(std::string_view psk) const;
+  static std::optional<Flight> verify(ByteView packet, std::string_view knock_key);
 };
 
 /// What a finished handshake yields.
@@ -31,8 +32,8 @@ struct Agreement {
   identity::Identity peer;
   NodeId peer_id;
   RunId peer_run;
-  wire::Dialect peer_dialect;
-  Secret secret;  ///< Every key of the session is derived from it.
+  Secret send_secret;
+  Secret receive_secret;
 };
 
 class Handshake {
@@ -44,7 +45,6 @@ class Handshake {
     SessionId held_session;
     NodeId peer;
     RunId own_run;
-    wire::Dialect own_dialect;
   };
 
   Handshake(const identity::Profile& profile, Side side, const Terms& terms);
@@ -65,11 +65,10 @@ class Handshake {
   Side side_;
   Terms terms_;
   NodeId self_;
-  std::string psk_;
+  std::string knock_key_;
   identity::Owned<SSL, SSL_free> tls_;
   std::uint8_t flights_done_ = 0;
   RunId peer_run_;
-  wire::Dialect peer_dialect_;
   Bytes packet_;
   std::optional<Agreement> agreement_;
 };

@@ -92,7 +92,7 @@ class Node::Parts {
   identity::Profile profile;
   mesh::UdpMesh udp{loop, profile};
   http::Router router{fmt::format("the {} {}", to_string(profile.self.role), profile.self.name)};
-  ApiRelay relay{loop, udp.mesh(), router};
+  ApiRelay relay{loop, udp.switchboard(), router};
   std::function<bool(const http::Request&, const http::Respond&)> intercept;
   http::Server server{loop, [this](const http::Request& request, const http::Respond& respond) {
                         if (!intercept || !intercept(request, respond)) router.dispatch(request, respond);
@@ -111,7 +111,7 @@ class Node::Parts {
   }
 
   [[nodiscard]] std::vector<std::string> unmet_needs() const {
-    std::vector<std::string> unmet = udp.transport().mismatches();
+    std::vector<std::string> unmet;
     for (const auto& [what, is_met] : needs) {
       if (!is_met()) unmet.push_back(what);
     }
@@ -120,7 +120,7 @@ class Node::Parts {
 
   Metrics scrape() {
     Metrics metrics;
-    const mesh::Lane& mesh = udp.mesh();
+    const mesh::Switchboard& mesh = udp.switchboard();
     metrics.gauge("build_info", "The running version.", 1,
                   {{"version", std::string(version())},
                    {"node", profile.self.name},
@@ -141,7 +141,7 @@ class Node::Parts {
                     mesh.counters().rejected_packets);
     metrics.counter("mesh_relayed_packets_total", "Packets passed on for other nodes.",
                     mesh.counters().relayed_packets);
-    metrics.counter("mesh_sessions_total", "Sessions opened.", udp.transport().opened_sessions());
+    metrics.counter("mesh_sessions_total", "Sessions opened.", mesh.counters().opened_sessions);
     for (const auto& collect : collectors) collect(metrics);
     return metrics;
   }
@@ -151,7 +151,7 @@ class Node::Parts {
     const std::vector<std::string> unmet = unmet_needs();
     const std::string state = unmet.empty() ? "Ready" : fmt::format("Lacks {}", fmt::join(unmet, ", "));
     sd_notifyf(0, "WATCHDOG=1\nSTATUS=%s", state.c_str());
-    mesh::Mesh& mesh = udp.mesh();
+    mesh::Mesh& mesh = udp.switchboard();
     const std::string text = http::to_text(status());
     for (const mesh::Peer& controller : mesh.peers(Role::controller)) {
       if (mesh.backlog_bytes(controller.id, mesh::Topic::status) == 0) {
@@ -185,7 +185,7 @@ class Node::Parts {
           "this profile is of another mesh; run `seawall init` with the --out that it had before");
     }
     profile = fresh;
-    udp.transport().reconfigure(std::move(fresh));
+    udp.switchboard().reconfigure(std::move(fresh));
 
     // One component's refusal must not keep a revocation or a new cap from the others.
     std::vector<std::string> refusals;
@@ -230,11 +230,7 @@ Loop& Node::loop() {
 }
 
 mesh::Mesh& Node::mesh() {
-  return parts_->udp.mesh();
-}
-
-mesh::Lanes& Node::lanes() {
-  return parts_->udp;
+  return parts_->udp.switchboard();
 }
 
 http::Router& Node::api() {
@@ -259,10 +255,6 @@ const config::MeshConfig& Node::config() const {
 
 const config::Member& Node::self() const {
   return parts_->self();
-}
-
-const identity::Profile& Node::profile() const {
-  return parts_->profile;
 }
 
 http::Json Node::status() const {

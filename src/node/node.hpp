@@ -10,12 +10,8 @@
 #include "base/loop.hpp"
 #include "config/mesh_config.hpp"
 #include "http/api.hpp"
-#include "mesh/lanes.hpp"
+#include "mesh/mesh.hpp"
 #include "node/metrics.hpp"
-
-namespace seawall::identity {
-struct Profile;
-}
 
 namespace seawall::node {
 
@@ -41,7 +37,6 @@ class Node {
 
   Loop& loop();
   mesh::Mesh& mesh();
-  mesh::Lanes& lanes();
   /// Served on runtime/api.sock, and through any controller below /v1/nodes/NAME.
   http::Router& api();
 
@@ -54,7 +49,6 @@ class Node {
   /// A reload replaces the content, so keep no pointers into it.
   [[nodiscard]] const config::MeshConfig& config() const;
   [[nodiscard]] const config::Member& self() const;
-  [[nodiscard]] const identity::Profile& profile() const;
 
   /// {"version", "config", "uptime_s", "lacks", and each section}
   [[nodiscard]] http::Json status() const;

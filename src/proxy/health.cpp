@@ -3,8 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "proxy/http/parser.hpp"
-#include "proxy/tcp/proxy_header.hpp"
-#include "proxy/tls/certificates.hpp"
+#include "proxy/io/certificates.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -19,12 +18,8 @@ class HostChoice {
  public:
   explicit HostChoice(const wire::Service& service) : is_known_(!service.health_host().empty()) {
     const Endpoint endpoint = Endpoint::parse(service.endpoint()).value();
-    const std::string port =
-        endpoint.port == (service.certificate().empty() ? 80 : 443) ? "" : fmt::format(":{}", endpoint.port);
+    const std::string port = endpoint.port == 443 ? "" : fmt::format(":{}", endpoint.port);
     if (is_known_) names_.push_back(service.health_host());
-    for (const std::string& host : service.hosts()) {
-      if (!host.starts_with('*')) names_.push_back(host + port);
-    }
     if (!service.certificate().empty()) {
       for (const auto& name : host_names(read_certified_keys(service.certificate(), service.key())))
         names_.push_back(name + port);
@@ -66,17 +61,17 @@ std::string check_request(const std::string& path, const std::string& host) {
 struct HealthChecks::Target : std::enable_shared_from_this<Target> {
   Finding finding;
   std::string path;  // empty if connecting is enough
-  bool proxy_protocol = false;
   std::optional<HostChoice> host;
   std::optional<TlsContext> tls;
-  std::optional<Cap::Permit> permit;  // once the cap has ruled
-  Cap::Permit unanswered;             // from the sending of a GET until its answer
+  std::optional<SharedPermit> permit;  // once the cap has ruled
+  SharedPermit unanswered;             // from the sending of a GET until its answer
   Fiber fiber;
   Task<> task;
 };
 
-HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Cap cap, const std::vector<Finding>& earlier)
-    : cap_(std::move(cap)),
+HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, AskPermit ask_permit)
+    : limbo_(limbo),
+      ask_permit_(std::move(ask_permit)),
       watch_(loop, poller_.fd(), [this] { poller_.poll({}); }),
       ticker_(loop, 100ms, [this](Instant now) {
         poller_.poll({});  // first, so that a pause of this process is not blamed on an application
@@ -86,11 +81,6 @@ HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Cap cap, const 
     for (const std::string& application : service.applications()) {
       Target& target = *targets_.emplace_back(std::make_shared<Target>());
       target.finding = {service.name(), Endpoint::parse(application).value()};
-      target.finding.healthy = std::ranges::none_of(earlier, [&](const Finding& old) {
-        return old.service == service.name() && old.application == target.finding.application &&
-               !old.healthy && !old.barred;
-      });
-      target.proxy_protocol = service.passthrough().proxy_protocol();
       target.tls = application_tls(service);
       target.path = service.health_path();
       target.host.emplace(service);
@@ -105,12 +95,11 @@ HealthChecks::~HealthChecks() {
 }
 
 void HealthChecks::hold_unanswered(Target& target) {
-  if (target.unanswered)
-    cap_.on_unanswered(std::exchange(target.unanswered, nullptr), target.finding.application);
+  if (target.unanswered) limbo_.hold(std::move(target.unanswered), target.finding.application);
 }
 
 Task<> HealthChecks::watch(Target& target) {
-  int failures = target.finding.healthy ? 0 : kFailuresThatSicken;
+  int failures = 0;
   while (true) {
     const Instant next = Clock::now() + kPeriod;
     if (const auto passed = co_await check(target)) {
@@ -131,8 +120,8 @@ Task<> HealthChecks::watch(Target& target) {
 
 Task<std::optional<bool>> HealthChecks::check(Target& target) {
   if (!target.path.empty()) {
-    if (cap_.bars(target.finding.application)) co_return std::nullopt;
-    cap_.ask([weak = target.weak_from_this()](Cap::Permit permit) {
+    if (limbo_.bars(target.finding.application)) co_return std::nullopt;
+    ask_permit_([weak = target.weak_from_this()](SharedPermit permit) {
       const auto asker = weak.lock();
       if (!asker) return;
       asker->permit = std::move(permit);
@@ -143,7 +132,6 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
   }
   const auto stream = co_await connect_to(poller_, target.fiber, target.finding.application,
                                           target.tls ? &*target.tls : nullptr);
-  if (stream && target.proxy_protocol) co_await stream->send(local_proxy_header(), kTimeout);
   if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;
   const std::string request = check_request(target.path, target.host->name());
@@ -162,7 +150,7 @@ std::vector<HealthChecks::Finding> HealthChecks::findings() const {
   findings.reserve(targets_.size());
   for (const auto& target : targets_) {
     Finding& finding = findings.emplace_back(target->finding);
-    finding.barred = cap_.bars(finding.application);
+    finding.barred = limbo_.bars(finding.application);
     finding.healthy &= !finding.barred;
   }
   return findings;

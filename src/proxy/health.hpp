@@ -5,34 +5,25 @@
 #include <memory>
 
 #include "base/loop.hpp"
+#include "proxy/limbo.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::proxy {
 
 class HealthChecks {
  public:
-  /// What the checks need of the origin's cap, against which a GET counts like any other request.
-  struct Cap {
-    /// Given up with its last copy.
-    using Permit = std::shared_ptr<void>;
-
-    /// Calls back once, with null for a refusal.
-    std::function<void(std::function<void(Permit)>)> ask;
-    /// The request was sent, and the application may read it yet.
-    std::function<void(const Permit&, const Endpoint& application)> on_unanswered = [](auto&&...) {};
-    /// Whether nothing may be sent to it.
-    std::function<bool(const Endpoint& application)> bars = [](const auto&) { return false; };
-  };
+  /// Calls back once, with null for a refusal. A GET counts against the origin's cap like any other request.
+  using AskPermit = std::function<void(std::function<void(SharedPermit)>)>;
 
   struct Finding {
     std::string service;
     Endpoint application;
     bool healthy = true;
-    bool barred = false;  ///< By the cap. It is then not healthy either.
+    bool barred = false;  ///< By the Limbo. It is then not healthy either.
   };
 
-  /// An application counts as healthy until it has failed twice in a row, here or in the `earlier` checks.
-  HealthChecks(Loop& loop, const wire::Setup& setup, Cap cap, const std::vector<Finding>& earlier = {});
+  /// An application counts as healthy until it has failed twice in a row.
+  HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, AskPermit ask_permit);
   ~HealthChecks();
 
   [[nodiscard]] std::vector<Finding> findings() const;
@@ -45,7 +36,8 @@ class HealthChecks {
   Task<std::optional<bool>> check(Target& target);
   void hold_unanswered(Target& target);
 
-  Cap cap_;
+  Limbo& limbo_;
+  AskPermit ask_permit_;
   Poller poller_;
   std::vector<std::shared_ptr<Target>> targets_;
   ReadWatch watch_;

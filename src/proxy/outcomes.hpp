@@ -7,7 +7,6 @@
 #include <optional>
 #include <string_view>
 
-#include "base/service_counts.hpp"
 #include "proxy/http/message.hpp"
 
 namespace seawall::proxy {
@@ -17,7 +16,6 @@ enum class Refusal : std::uint8_t {
   bad_key,
   head_too_large,
   unsupported,
-  misdirected,
   too_slow,
   over_cap,
   slow_down,
@@ -33,7 +31,7 @@ enum class Refusal : std::uint8_t {
   outcome_unknown,
   application_timeout,
 };
-constexpr size_t kRefusalCount = 19;
+constexpr size_t kRefusalCount = 18;
 
 std::string_view to_string(Refusal refusal);
 std::optional<Refusal> refusal_named(std::string_view name);
@@ -55,9 +53,8 @@ enum class Ending : std::uint8_t {
   flooding,   ///< It kept ignoring refusals.
   banned,
   evicted,  ///< To make room for other sources.
-  refused,  ///< A passthrough connection that reached no application.
 };
-constexpr size_t kEndingCount = 13;
+constexpr size_t kEndingCount = 12;
 
 std::string_view to_string(Ending ending);
 /// Whether the other end may take what it has been sent as complete.
@@ -65,7 +62,7 @@ constexpr bool is_orderly(Ending ending) {
   return ending == Ending::client_closed || ending == Ending::finished || ending == Ending::idle;
 }
 
-/// All counters in plain arrays, so that they cross from a shard as bytes.
+/// All counters in one array, so that they cross from a worker and add up in one line.
 class Counters {
  public:
   /// Answers of the application, by the first digit of their status.
@@ -77,22 +74,10 @@ class Counters {
   std::uint64_t& guests() { return values[6]; }
   /// Detours from which neither an answer nor a refusal came back.
   std::uint64_t& lost_detours() { return values[7]; }
-  /// Clients' connections that ended before any request, or for trickling one.
-  std::uint64_t& unused_connections() { return values[8]; }
-  /// Of passthrough connections, in both directions.
-  std::uint64_t& passed_bytes() { return values[9]; }
-  std::uint64_t& refusals(Refusal refusal) { return values[10 + static_cast<size_t>(refusal)]; }
-  std::uint64_t& endings(Ending ending) { return values[10 + kRefusalCount + static_cast<size_t>(ending)]; }
+  std::uint64_t& refusals(Refusal refusal) { return values[8 + static_cast<size_t>(refusal)]; }
+  std::uint64_t& endings(Ending ending) { return values[8 + kRefusalCount + static_cast<size_t>(ending)]; }
 
-  ServiceCounts& service(std::string_view name);
-
-  struct OfService {
-    std::uint64_t name_hash = 0;  ///< 0 while the place is free.
-    ServiceCounts counts;
-  };
-
-  std::array<std::uint64_t, 10 + kRefusalCount + kEndingCount> values{};
-  std::array<OfService, 64> services{};  ///< As many as a mesh may have.
+  std::array<std::uint64_t, 8 + kRefusalCount + kEndingCount> values{};
 };
 
 }  // namespace seawall::proxy

@@ -138,8 +138,8 @@ void GatewayEnd::block(const IpAddress& source, Duration lifetime) {
   shell_->block(source, lifetime);
 }
 
-const Partners& GatewayEnd::partners() const {
-  return shell_->partners();
+bool GatewayEnd::protects(const IpAddress& source) const {
+  return shell_->partners().contains(source);
 }
 
 }  // namespace seawall::rollout

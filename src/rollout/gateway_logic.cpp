@@ -19,7 +19,7 @@ void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask) {
   wire::Answer answer = vouches_ ? vouch_for(ask) : wire::Answer();
   answer.set_released(released_.value);
   answer.set_newest(archive_.newest().value);
-  send_lease_datagram(mesh_, site, answer);
+  send_lease_datagram(mesh_, site, std::move(answer));
   feed_.handle_ask(site, ask);
 }
 
@@ -70,7 +70,7 @@ void GatewayLogic::ask(NodeId controller, Instant now) {
   ask.set_released(released_.value);
   ask.set_in_service(vouches_);
   ask.set_partners_digest(partners_.digest());
-  send_lease_datagram(mesh_, controller, ask);
+  send_lease_datagram(mesh_, controller, std::move(ask));
 }
 
 }  // namespace seawall::rollout

@@ -32,6 +32,8 @@ using config::NodeId;
 using config::Role;
 using rules::Version;
 
+constexpr std::uint32_t kWireFormat = 1;
+
 /// Leaves 300 ms of the promised 2 s for the withdrawal, and for clocks that run at different rates.
 constexpr Duration kLease = 1700ms;
 /// How often tick() should be called.
@@ -74,9 +76,17 @@ void set_roster(Numbers* numbers, const Roster& roster) {
   for (const NodeId id : roster) numbers->Add(id.value);
 }
 
-std::string encode(const auto& message) {
+template <class Message>
+std::string encode(Message& message) {
+  message.set_format(kWireFormat);
   return message.SerializeAsString();
 }
-using mesh::decode;
+
+template <class Message>
+std::optional<Message> decode(ByteView payload) {
+  auto message = mesh::decode<Message>(payload);
+  if (message && message->format() != kWireFormat) return std::nullopt;
+  return message;
+}
 
 }  // namespace seawall::rollout

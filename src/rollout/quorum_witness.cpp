@@ -19,7 +19,7 @@ void QuorumWitness::tick(Version seen, Instant now) {
                for (auto& [to, answer] : answers) {
                  answer.set_released(state->released());
                  answer.set_newest(state->head());
-                 send_lease_datagram(mesh_, to, answer);
+                 send_lease_datagram(mesh_, to, std::move(answer));
                }
              }));
 }

@@ -4,14 +4,20 @@ namespace seawall::site {
 
 Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::function<void()> on_lease)
     : node_(node),
-      dataplane_(node.loop(), node.config(), self(), flows::kMaxPacketBytes, node.mesh().hash_seed()),
-      forwarding_(node, dataplane_, std::move(on_arrival)),
-      rules_(node, rule_hooks(std::move(on_lease))) {}
+      dataplane_(node.loop(), node.config(), self(), flows::kMaxPacketBytes),
+      uplinks_(dataplane_, self()),
+      tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
+      rules_(node, rule_hooks(std::move(on_lease))) {
+  dataplane_.on_packet([this](const filter::CleanPacket& packet) {
+    uplinks_.note(packet);
+    tunnels_.handle_packet(packet);
+  });
+}
 
 void Carrier::attach() {
   dataplane_.attach();
   attached_ = true;
-  tunnels().ask_for_replies();
+  tunnels_.ask_for_replies();
 }
 
 Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function<void()> on_alone) {

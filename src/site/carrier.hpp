@@ -6,8 +6,8 @@
 #include "node/node.hpp"
 #include "rollout/site_end.hpp"
 #include "site/baton.hpp"
-#include "site/forwarding.hpp"
 #include "site/lease_gate.hpp"
+#include "site/uplinks.hpp"
 
 namespace seawall::site {
 
@@ -22,14 +22,14 @@ class Carrier {
   /// lease.
   Baton::Hooks baton_hooks(std::function<void()> on_passed, std::function<void()> on_alone);
 
-  [[nodiscard]] const config::Machine& self() const { return *node_.config().find_machine(node_.self().id); }
+  [[nodiscard]] const config::Site& self() const { return *node_.config().find_site(node_.self().id); }
   [[nodiscard]] bool is_frozen() const { return frozen_; }
   /// Attached and not yet frozen.
   [[nodiscard]] bool is_on_duty() const { return attached_ && !frozen_; }
 
   filter::Dataplane& dataplane() { return dataplane_; }
-  Forwarding& forwarding() { return forwarding_; }
-  flows::SiteEnd& tunnels() { return forwarding_.tunnels(); }
+  Uplinks& uplinks() { return uplinks_; }
+  flows::SiteEnd& tunnels() { return tunnels_; }
   LeaseGate& gate() { return gate_; }
 
  private:
@@ -39,7 +39,8 @@ class Carrier {
   bool attached_ = false;
   bool frozen_ = false;
   filter::Dataplane dataplane_;
-  Forwarding forwarding_;
+  Uplinks uplinks_;
+  flows::SiteEnd tunnels_;
   LeaseGate gate_;
   rollout::SiteEnd rules_;
 };

@@ -22,13 +22,6 @@ constexpr Duration kLongestFarewell = 35s;
 /// For an understudy to catch up.
 constexpr Duration kLongestRehearsal = 25s;
 
-steering::Received received_on(const filter::LinkCounters& link) {
-  // Not closed_port, since the rules leave a service's port open at every address of its prefix.
-  filter::Tally junk = link[filter::Verdict::wrong_protocol];
-  junk += link[filter::Verdict::fragment];
-  return {link.offered().packets, link.offered().bytes, junk.packets, junk.bytes};
-}
-
 class Site {
  public:
   Site(const node::Directories& directories, const Path& program, Legacy legacy)
@@ -48,7 +41,7 @@ class Site {
     carrier_.dataplane().publish(node_);
     understudy_ ? hold_baton(Baton::Part::taker) : carrier_.attach();
     announcer_.on_change([this] {
-      carrier_.forwarding().update(carrier_.self(), announcer_.sessions());
+      carrier_.uplinks().update(carrier_.self(), announcer_.sessions());
       apply_gate(Clock::now());
     });
     publish();
@@ -81,20 +74,18 @@ class Site {
             .received =
                 [this] {
                   std::vector<steering::Received> totals;
-                  std::ranges::transform(carrier_.dataplane().counters(), std::back_inserter(totals),
-                                         received_on);
+                  for (const filter::LinkCounters& link : carrier_.dataplane().counters())
+                    totals.push_back({link.offered().packets, link.offered().bytes});
                   return totals;
                 },
             .usable =
                 [this] {
                   std::vector<bool> usable;
                   for (const announce::Session& session : announcer_.sessions())
-                    usable.push_back(holding_ && !farewell_ && session.established);
+                    usable.push_back(holding_ && session.established);
                   return usable;
                 },
-            .is_counting = [this] { return carrier_.is_on_duty(); },
-            .share = [this](size_t machines) { carrier_.dataplane().share_limits(machines); },
-            .filter = std::bind_front(&announce::Announcer::set_filters, &announcer_)};
+            .is_counting = [this] { return carrier_.is_on_duty(); }};
   }
 
   void apply_gate(Instant now) {
@@ -130,7 +121,7 @@ class Site {
     node_.on_reload([this] {
       announcer_.reconfigure();
       carrier_.dataplane().reconfigure(node_.config(), carrier_.self());
-      carrier_.forwarding().update(carrier_.self(), announcer_.sessions());
+      carrier_.uplinks().update(carrier_.self(), announcer_.sessions());
     });
     // The announcer has carried on with the old passwords. This tells the operator so.
     node_.on_reload([this] { announce::read_passwords(carrier_.self()); });
@@ -207,7 +198,6 @@ class Site {
         sessions.push_back({{"neighbour", session.neighbour},
                             {"established", session.established},
                             {"exporting", session.exporting},
-                            {"flowspec_rules", session.flow_rules},
                             {"detail", session.detail}});
       }
       return http::Json{{"run", run_name()},
@@ -223,8 +213,6 @@ class Site {
         metrics.gauge("bgp_session_up", "Whether the session is established.", session.established ? 1 : 0,
                       labels);
         metrics.gauge("bgp_announcing", "Whether the neighbour has our prefixes.", session.exporting ? 1 : 0,
-                      labels);
-        metrics.gauge("bgp_flowspec_rules", "Flowspec rules that the neighbour has.", session.flow_rules,
                       labels);
       }
     });

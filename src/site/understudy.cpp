@@ -16,9 +16,9 @@ class Understudy {
                carrier_.baton_hooks([this] { node_.stop(); }, [this] { node_.stop(); })),
         ticker_(node_.loop(), 50ms, [this](Instant now) { apply_gate(now); }) {
     // It cannot see the BGP sessions, so each reply leaves by the link on which its request came.
-    const config::Machine& site = carrier_.self();
-    carrier_.forwarding().update(site,
-                                 std::vector(site.neighbours.size(), announce::Session{.established = true}));
+    const config::Site& site = carrier_.self();
+    carrier_.uplinks().update(site,
+                              std::vector(site.neighbours.size(), announce::Session{.established = true}));
   }
 
   void run() { node_.run(); }

@@ -8,9 +8,6 @@ using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Decision::Change, link, from, to, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, missed_share, utilisation)
-NLOHMANN_JSON_SERIALIZE_ENUM(Enforcement, {{Enforcement::unknown, "unknown"},
-                                           {Enforcement::enforces, "enforces"},
-                                           {Enforcement::ignores, "ignores"}})
 
 namespace {
 
@@ -31,10 +28,10 @@ Instant read_age(const json& age_s, Instant now) {
 }
 
 /// Only the links that are not plainly announced.
-json write_actions(const ExportActions& actions, const Layout& layout) {
+json write_levers(const Levers& levers, const Layout& layout) {
   json written = json::object();
-  for (size_t link = 0; link < actions.size(); ++link) {
-    if (actions[link] != ExportAction::announce) written[layout.link_name(link)] = to_string(actions[link]);
+  for (size_t link = 0; link < levers.size(); ++link) {
+    if (levers[link] != Lever::announce) written[layout.link_name(link)] = to_string(levers[link]);
   }
   return written;
 }
@@ -47,59 +44,12 @@ void for_each_link(const json& by_name, const Layout& layout, Take take) {
   }
 }
 
-ExportActions read_actions(const json& written, const Layout& layout) {
-  ExportActions actions(layout.links.size());
-  for_each_link(written, layout, [&](LinkIndex link, const json& action) {
-    actions[link] = parse_action(action.get<std::string>());
+Levers read_levers(const json& written, const Layout& layout) {
+  Levers levers(layout.links.size());
+  for_each_link(written, layout, [&](LinkIndex link, const json& lever) {
+    levers[link] = parse_lever(lever.get<std::string>());
   });
-  return actions;
-}
-
-json write_epochs(const std::deque<Epoch>& epochs, const Layout& layout, Instant now) {
-  json written = json::array();
-  for (const Epoch& epoch : epochs)
-    written.push_back(
-        {{"age_s", age_of(epoch.began, now)}, {"levers", write_actions(epoch.actions, layout)}});
-  return written;
-}
-
-std::deque<Epoch> read_epochs(const json& written, const Layout& layout, Instant now) {
-  if (written.size() > kMaxSentEpochs)
-    throw InputError("a plan holds at most {} sent epochs", kMaxSentEpochs);
-  std::deque<Epoch> epochs;
-  for (const json& epoch : written)
-    epochs.push_back({read_age(epoch.at("age_s"), now), read_actions(epoch.at("levers"), layout)});
-  return epochs;
-}
-
-Prefix read_prefix(const json& text) {
-  const auto prefix = Prefix::parse(text.get<std::string>());
-  if (!prefix) throw InputError("a plan has a bad client prefix");
-  return *prefix;
-}
-
-json write_filters(const Upstream& upstream, const Layout& layout) {
-  json written = json::object();
-  for (size_t link = 0; link < upstream.filters.size(); ++link) {
-    const UpstreamFilter& filter = upstream.filters[link];
-    if (filter == UpstreamFilter{}) continue;
-    json& entry = written[layout.link_name(link)] = {{"drop_junk", filter.drop_junk},
-                                                     {"enforcement", upstream.enforcement[link]}};
-    if (filter.rest_bps) entry["rest_bps"] = *filter.rest_bps;
-    for (const Prefix& prefix : filter.known_clients) entry["known_clients"].push_back(prefix.to_string());
-  }
-  return written;
-}
-
-void read_filters(const json& written, Upstream& upstream, const Layout& layout) {
-  for_each_link(written, layout, [&](LinkIndex link, const json& entry) {
-    UpstreamFilter& filter = upstream.filters[link];
-    filter.drop_junk = entry.at("drop_junk");
-    if (entry.contains("rest_bps")) filter.rest_bps = entry.at("rest_bps").get<double>();
-    for (const json& prefix : entry.value("known_clients", json::array()))
-      filter.known_clients.push_back(read_prefix(prefix));
-    upstream.enforcement[link] = entry.at("enforcement");
-  });
+  return levers;
 }
 
 /// A network is [source, activity, [first epoch, last epoch, link]...], with links numbered as in "links".
@@ -112,10 +62,10 @@ json write_learnt(const State& state, const Layout& layout, Instant now) {
     learnt["penalties"][layout.link_name(link)] = std::round(cisco);
     learnt["junos_penalties"][layout.link_name(link)] = std::round(junos);
   }
-  learnt["epochs"] = write_epochs(state.history.epochs, layout, now);
-  learnt["sent"] = write_epochs(state.history.sent, layout, now);
-  for (const auto& [prefix, seen] : state.upstream.clients.seen)
-    learnt["prefixes"].push_back({prefix.to_string(), std::round(100 * seen.activity) / 100, seen.link});
+  for (const Epoch& epoch : state.history.epochs) {
+    learnt["epochs"].push_back(
+        {{"age_s", age_of(epoch.began, now)}, {"levers", write_levers(epoch.levers, layout)}});
+  }
   const EpochNumber oldest = state.history.oldest;
   for (const auto& [source, network] : state.clients.networks) {
     json row{source, std::round(100 * network.activity) / 100};
@@ -133,8 +83,11 @@ void read_learnt(const json& learnt, State& state, const Layout& layout, Instant
     throw InputError("a plan holds 1 to {} epochs and at most {} networks", kMaxEpochs,
                      Clients::kMaxNetworks);
   }
-  state.history.epochs = read_epochs(epochs, layout, now);
-  state.history.sent = read_epochs(learnt.value("sent", epochs), layout, now);
+  state.history.epochs.clear();
+  for (const json& epoch : epochs) {
+    state.history.epochs.push_back(
+        {read_age(epoch.at("age_s"), now), read_levers(epoch.at("levers"), layout)});
+  }
   const json junos_penalties = learnt.value("junos_penalties", json::object());
   for_each_link(learnt.at("penalties"), layout, [&](LinkIndex link, const json& penalty) {
     // Where a state has only Cisco's, all of it may be from withdrawals, for which Junos charges twice.
@@ -144,13 +97,6 @@ void read_learnt(const json& learnt, State& state, const Layout& layout, Instant
   });
   std::vector<std::optional<LinkIndex>> links;
   for (const json& name : learnt.at("links")) links.push_back(layout.find_link(name.get<std::string>()));
-  for (const json& row : learnt.value("prefixes", json::array())) {
-    const auto link = row.at(2).get<size_t>();
-    if (link >= links.size() || state.upstream.clients.seen.size() >= ClientPrefixes::kMaxPrefixes)
-      throw InputError("a plan has a bad client prefix, or too many");
-    if (links[link])
-      state.upstream.clients.seen[read_prefix(row.at(0))] = {read_number(row.at(1), 1e15), *links[link]};
-  }
   for (const json& row : learnt.at("networks")) {
     ClientNetwork& network = state.clients.networks[row.at(0).get<SourceId>()];
     network.activity = read_number(row.at(1), 1e15);
@@ -179,8 +125,8 @@ void write_overrides(json& document, const State& state, const Layout& layout) {
 void read_overrides(const json& document, State& state, const Layout& layout) {
   if (document.contains("mode"))
     state.mode = config::parse_steering_mode(document.at("mode").get<std::string>());
-  for_each_link(document.value("pins", json::object()), layout, [&](LinkIndex link, const json& action) {
-    state.pins[link] = parse_action(action.get<std::string>());
+  for_each_link(document.value("pins", json::object()), layout, [&](LinkIndex link, const json& lever) {
+    state.pins[link] = parse_lever(lever.get<std::string>());
   });
   for (const std::string& name : document.value("drained", std::vector<std::string>{})) {
     if (const auto site = layout.find_site(name)) state.drained[*site] = true;
@@ -189,7 +135,7 @@ void read_overrides(const json& document, State& state, const Layout& layout) {
 
 void check_names(const json& exported, const Layout& layout) {
   for (const char* part : {"plan", "posture", "pins"}) {
-    for (const auto& [name, action] : exported.value(part, json::object_t{})) {
+    for (const auto& [name, lever] : exported.value(part, json::object_t{})) {
       if (!layout.find_link(name))
         throw InputError("the plan names \"{}\", which is no SITE/NEIGHBOUR of this mesh", name);
     }
@@ -205,8 +151,8 @@ State read_plan(const json& document, const Layout& layout, Instant now) {
     throw InputError("this is not a steering plan of format {}", kFormat);
   }
   State state(layout, now);
-  state.plan = read_actions(document.at("plan"), layout);
-  state.baseline = read_actions(document.value("posture", document.at("plan")), layout);
+  state.plan = read_levers(document.at("plan"), layout);
+  state.posture = read_levers(document.value("posture", document.at("plan")), layout);
   state.shaping_tries_left = std::clamp(document.value("shaping_tries_left", 0), 0, kShapingTries);
   if (document.contains("learnt")) read_learnt(document.at("learnt"), state, layout, now);
   read_overrides(document, state, layout);
@@ -226,25 +172,23 @@ Decision read_decision(const json& written, Instant now) {
 
 State::State(const Layout& layout, Instant now)
     : plan(layout.links.size()),
-      baseline(plan),
+      posture(plan),
       pins(layout.links.size()),
       drained(layout.sites.size()),
-      history(ExportActions(layout.links.size(), ExportAction::withdraw), now),
-      upstream(layout.links.size()) {}
+      history(Levers(layout.links.size(), Lever::withdraw), now) {}
 
-ExportActions State::orders(const Layout& layout) const {
-  ExportActions actions = plan;
-  for (size_t link = 0; link < actions.size(); ++link) {
-    actions[link] =
-        drained[layout.links[link].site] ? ExportAction::withdraw : pins[link].value_or(plan[link]);
+Levers State::orders(const Layout& layout) const {
+  Levers levers = plan;
+  for (size_t link = 0; link < levers.size(); ++link) {
+    levers[link] = drained[layout.links[link].site] ? Lever::withdraw : pins[link].value_or(plan[link]);
   }
-  return actions;
+  return levers;
 }
 
 json export_plan(const State& state, const Layout& layout, Instant now) {
   json exported{{"format", kFormat},
-                {"plan", write_actions(state.plan, layout)},
-                {"posture", write_actions(state.baseline, layout)},
+                {"plan", write_levers(state.plan, layout)},
+                {"posture", write_levers(state.posture, layout)},
                 {"shaping_tries_left", state.shaping_tries_left},
                 {"learnt", write_learnt(state, layout, now)}};
   write_overrides(exported, state, layout);
@@ -263,10 +207,9 @@ State read_exported_plan(const json& exported, const Layout& layout, Instant now
 
 json save_state(const State& state, const Layout& layout, Instant now) {
   json saved = export_plan(state, layout, now);
-  saved["reluctance"] = state.change_penalty;
+  saved["reluctance"] = state.reluctance;
   if (state.overloaded_at) saved["overload_age_s"] = age_of(*state.overloaded_at, now);
   saved["hold_down_s"] = to_seconds(state.hold_down);
-  saved["filters"] = write_filters(state.upstream, layout);
   saved["decisions"] = json::array();
   for (const Decision& decision : state.decisions) saved["decisions"].push_back(describe(decision, now));
   return saved;
@@ -277,17 +220,16 @@ std::string dump_within(json saved, size_t max_bytes) {
   saved["decisions"] = json::array();
   if (std::string text = saved.dump(); text.size() <= max_bytes) return text;
   json& learnt = saved["learnt"];
-  learnt["networks"] = learnt["prefixes"] = json::array();
-  learnt["epochs"] = learnt["sent"] = json::array({learnt["epochs"].back()});
+  learnt["networks"] = json::array();
+  learnt["epochs"] = json::array({learnt["epochs"].back()});
   return saved.dump();
 }
 
 State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
-  state.change_penalty = saved.at("reluctance");
+  state.reluctance = saved.at("reluctance");
   if (saved.contains("overload_age_s")) state.overloaded_at = read_age(saved.at("overload_age_s"), now);
   state.hold_down = from_seconds(saved.at("hold_down_s"));
-  read_filters(saved.value("filters", json::object()), state.upstream, layout);
   for (const json& decision : saved.at("decisions")) state.decisions.push_back(read_decision(decision, now));
   return state;
 }

@@ -8,14 +8,13 @@
 
 #include "config/steering_settings.hpp"
 #include "steering/planner/situation.hpp"
-#include "steering/upstream/filter_planner.hpp"
 
 namespace seawall::steering {
 
 using Mode = config::SteeringMode;
 
 /// A round that changes something uses two, and one that finds nothing uses one.
-constexpr int kShapingTries = 6;
+constexpr int kShapingTries = 8;
 constexpr Duration kShortestHoldDown = 5min;
 
 /// A Forecast, by site name.
@@ -46,22 +45,21 @@ struct State {
   State(const Layout& layout, Instant now);
 
   /// The plan with pins and drains laid over it: what sites are told.
-  [[nodiscard]] ExportActions orders(const Layout& layout) const;
+  [[nodiscard]] Levers orders(const Layout& layout) const;
 
   std::optional<Mode> mode;  ///< If an operator has set one.
-  ExportActions plan;
-  ExportActions baseline;  ///< The plan for peacetime.
-  std::vector<std::optional<ExportAction>> pins;
+  Levers plan;
+  Levers posture;  ///< The plan for peacetime.
+  std::vector<std::optional<Lever>> pins;
   std::vector<bool> drained;  ///< By site.
 
   int shaping_tries_left = kShapingTries;
-  double change_penalty = 1;  ///< Multiplies the price of a change. It grows for as long as one flood lasts.
+  double reluctance = 1;  ///< Multiplies the price of a change. It grows for as long as one flood lasts.
   std::optional<Instant> overloaded_at;
-  Duration hold_down = kShortestHoldDown;  ///< The calm that must pass before the baseline is restored.
+  Duration hold_down = kShortestHoldDown;  ///< The calm that must pass before the posture is restored.
 
   History history;
   Clients clients;
-  Upstream upstream;
   std::deque<Decision> decisions;  ///< The oldest first.
 };
 

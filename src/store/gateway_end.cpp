@@ -21,23 +21,24 @@ Mark load(const Path& file) {
 }  // namespace
 
 GatewayEnd::GatewayEnd(node::Node& node)
-    : node_(node),
+    : mesh_(node.mesh()),
       file_(node.directories().state / "store-mark"),
       saved_(load(file_)),
       newest_(saved_),
       thread_(node.loop(), 1) {
-  node.mesh().on_receive(mesh::Topic::store, std::bind_front(&GatewayEnd::receive, this));
+  mesh_.on_receive(mesh::Topic::store, std::bind_front(&GatewayEnd::receive, this));
 }
 
 void GatewayEnd::receive(const mesh::Peer& from, ByteView payload) {
   const auto message = mesh::decode<wire::MarkExchange>(payload);
   if (!message || from.role != config::Role::controller) return;
   const Question question{from.id, message->asked_ns()};
-  const Mark committed = from_wire(message->mark());
-  tally_.hear(from.id, committed, from_wire(message->held()).log);
-  if (committed != Mark{} && committed.term >= newest_.term) leaders_ = question;
-  if (committed <= newest_) answer(question);
-  newest_ = std::max(newest_, tally_.mark(node_.config().controllers.size()));
+  if (const Mark mark = from_wire(message->mark()); mark > newest_) {
+    newest_ = mark;
+    brought_newest_ = question;
+  } else {
+    answer(question);
+  }
   save();
 }
 
@@ -58,7 +59,7 @@ void GatewayEnd::save() {
       return;
     }
     saved_ = *written.value;
-    answer(leaders_);
+    answer(brought_newest_);
     save();
   });
 }
@@ -67,7 +68,7 @@ void GatewayEnd::answer(Question question) {
   wire::MarkExchange message;
   message.set_asked_ns(question.asked_ns);
   *message.mutable_mark() = to_wire(saved_);
-  node_.mesh().send_datagram(question.from, mesh::Topic::store, as_bytes(message.SerializeAsString()));
+  mesh_.send_datagram(question.from, mesh::Topic::store, as_bytes(message.SerializeAsString()));
 }
 
 }  // namespace seawall::store

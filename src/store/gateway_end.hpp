@@ -1,4 +1,4 @@
-// A gateway's part in the store: it keeps the highest mark that it knows to be committed, and tells any
+// A gateway's part in the store: it keeps the highest mark that a leader has sent it, and tells any
 // controller what its disk has. See witnesses.hpp.
 #pragma once
 
@@ -22,12 +22,11 @@ class GatewayEnd {
   void save();
   void answer(Question question);
 
-  node::Node& node_;
+  mesh::Mesh& mesh_;
   Path file_;
   Mark saved_;
   Mark newest_;
-  Tally tally_;
-  Question leaders_;  ///< The latest from one that leads.
+  Question brought_newest_;
   bool is_saving_ = false;
   bool is_failing_ = false;
   ThreadPool thread_;

@@ -112,7 +112,6 @@ void Member::ask_gateways(Instant now) {
   question.set_asked_ns(now.time_since_epoch() / 1ns);
   // A former leader's mark would pass for proof at a gateway that has lost its disk.
   if (may_lead(now)) *question.mutable_mark() = to_wire(witnesses_.committed());
-  if (status_) *question.mutable_held() = to_wire({.log = held_});
   const std::string payload = question.SerializeAsString();
   std::vector<config::NodeId> gateways;
   size_t reachable = 0;
@@ -125,17 +124,6 @@ void Member::ask_gateways(Instant now) {
   }
   witnesses_.set_gateways(std::move(gateways));
   witnesses_.tick(reachable, now);
-}
-
-void Member::watch_log() {
-  try {
-    log_watch_.emplace(node_.loop(), data_, [this](LogPosition held) {
-      held_ = held;
-      ask_gateways(Clock::now());
-    });
-  } catch (const Error& error) {
-    spdlog::warn("{}, so the store's writes will take a round trip longer", error.what());
-  }
 }
 
 std::vector<Standing> Member::standings(Instant now) const {
@@ -294,10 +282,7 @@ void Member::adopt(Inspection inspection) {
   members_ = std::move(inspection.members);
   own_.log = inspection.log;
   if (status_) left_out_.clear();
-  if (status_ && own_.phase != Phase::serving) {
-    spdlog::info("the store is serving");
-    if (!log_watch_) watch_log();
-  }
+  if (status_ && own_.phase != Phase::serving) spdlog::info("the store is serving");
   if (!status_ && own_.phase == Phase::serving) spdlog::warn("the store has no quorum here");
   if (status_ || own_.phase == Phase::serving) own_.phase = status_ ? Phase::serving : Phase::running;
 }
@@ -315,8 +300,6 @@ void Member::start_etcd(const std::vector<std::string>& cluster, Start start) {
 }
 
 void Member::stop_etcd() {
-  log_watch_.reset();
-  held_ = {};
   etcd_.reset();
   status_.reset();
   joined_as_.reset();

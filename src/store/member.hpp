@@ -10,7 +10,6 @@
 #include "store/entrance.hpp"
 #include "store/etcd_client.hpp"
 #include "store/etcd_command.hpp"
-#include "store/log_watch.hpp"
 #include "store/witnesses.hpp"
 
 namespace seawall::store {
@@ -57,7 +56,6 @@ class Member {
   void receive(const mesh::Peer& from, ByteView payload);
   void send_beacons();
   void ask_gateways(Instant now);
-  void watch_log();
   void follow_absences(Instant now);
   void step(Instant now);
   void enter(Instant now);
@@ -79,8 +77,6 @@ class Member {
   std::vector<EtcdMember> members_;
   std::map<config::NodeId, Heard> heard_;
   Witnesses witnesses_;
-  std::optional<LogWatch> log_watch_;
-  LogPosition held_;  // zero until it has served
   std::set<config::NodeId> absent_;
   std::set<config::NodeId> left_out_;  // absent when this one resumed, and not yet removed
   bool is_outdated_ = false;

@@ -4,23 +4,6 @@
 
 namespace seawall::store {
 
-void Tally::hear(config::NodeId controller, Mark committed, LogPosition held) {
-  held_[controller] = held;
-  if (committed > committed_) std::tie(leader_, committed_) = std::pair(controller, committed);
-}
-
-Mark Tally::mark(size_t controllers) const {
-  const auto own = held_.find(leader_);
-  if (own == held_.end() || own->second.term != committed_.log.term) return committed_;
-  std::vector<LogPosition> ends;
-  for (const auto& [controller, held] : held_) {
-    if (held.term == committed_.log.term) ends.push_back(std::min(held, own->second));
-  }
-  if (2 * ends.size() <= controllers) return committed_;
-  std::ranges::sort(ends, std::greater());
-  return {committed_.term, std::max(committed_.log, ends[controllers / 2])};
-}
-
 void Witnesses::hear(config::NodeId gateway, Mark mark, Instant asked, Instant now) {
   const Answer answer{asked, mark};
   Answer& latest = answers_.try_emplace(gateway, answer).first->second;

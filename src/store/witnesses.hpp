@@ -23,21 +23,6 @@ struct Mark {
   auto operator<=>(const Mark&) const = default;
 };
 
-/// How a gateway learns that a write has committed as soon as the leader does, instead of a trip later. Every
-/// controller tells it where its log ends, and what a majority has of the leader's Raft term is committed.
-class Tally {
- public:
-  /// `committed` is zero unless it leads.
-  void hear(config::NodeId controller, Mark committed, LogPosition held);
-  /// The leader's mark, raised to what it and enough others hold.
-  [[nodiscard]] Mark mark(size_t controllers) const;
-
- private:
-  config::NodeId leader_;
-  Mark committed_;
-  std::map<config::NodeId, LogPosition> held_;
-};
-
 /// How a write stands once it need wait no longer.
 enum class Proof : bool {
   witnessed,     ///< In time for any resumption to hear of it.

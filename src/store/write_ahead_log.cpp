@@ -1,12 +1,9 @@
 #include "store/write_ahead_log.hpp"
 
-#include <fcntl.h>
-
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 #include <set>
 
-#include "base/error.hpp"
 #include "mesh/mesh.hpp"
 #include "store/store.pb.h"
 
@@ -26,14 +23,10 @@ size_t padded(size_t length) {
   return (length + kWord - 1) / kWord * kWord;
 }
 
-size_t length_in(const std::uint8_t* word) {
-  return boost::endian::load_little_u64(word) & ((1ULL << 56) - 1);
-}
-
 /// Empty at the end of the log, or if the file ends within the record.
 ByteView record_at(ByteView file, size_t offset) {
   if (file.size() - offset < kWord) return {};
-  const size_t length = length_in(&file[offset]);
+  const size_t length = boost::endian::load_little_u64(&file[offset]) & ((1ULL << 56) - 1);
   return padded(length) > file.size() - offset - kWord ? ByteView() : file.subspan(offset + kWord, length);
 }
 
@@ -62,7 +55,8 @@ struct Scan {
   bool is_damaged = false;  ///< More follows the bad record, so that was not just a torn last write.
 };
 
-Scan scan(ByteView file, Scan found = {}) {
+Scan scan(ByteView file) {
+  Scan found;
   for (ByteView bytes; !(bytes = record_at(file, found.end)).empty();) {
     const size_t next = found.end + kWord + padded(bytes.size());
     const bool is_last = record_at(file, next).empty();
@@ -87,7 +81,7 @@ Scan scan(ByteView file, Scan found = {}) {
 std::set<Path, std::greater<>> newest_first(const Path& data_directory) {
   std::set<Path, std::greater<>> files;
   std::error_code absent;
-  for (const auto& entry : std::filesystem::directory_iterator(log_folder(data_directory), absent)) {
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory / "member/wal", absent)) {
     if (entry.path().extension() == ".wal") files.insert(entry.path());
   }
   return files;
@@ -103,30 +97,6 @@ LogPosition read_log_position(const Path& data_directory) {
     if (found.last != LogPosition{}) break;
   }
   return end;
-}
-
-// The file is allocated ahead, and zeros follow its frames. Their lengths are read before their contents, so
-// that all but the last are whole.
-LogPosition LogTail::sync() {
-  const auto files = newest_first(data_directory_);
-  if (files.empty()) return last_;
-  if (*files.begin() != name_) {
-    file_.reset(check_errno(::open(files.begin()->c_str(), O_RDONLY | O_CLOEXEC), "open etcd's log"));
-    name_ = *files.begin();
-    offset_ = 0;
-  }
-  size_t size = 0;
-  std::array<std::uint8_t, kWord> word{};
-  while (::pread(file_.get(), word.data(), kWord, offset_ + size) == kWord && length_in(word.data()) > 0)
-    size += kWord + padded(length_in(word.data()));
-  Bytes added(size);
-  added.resize(check_errno(::pread(file_.get(), added.data(), size, offset_), "read etcd's log"));
-
-  const Scan found = scan(added, {.last = last_, .checksum = checksum_});
-  if (found.last != last_) check_errno(::fdatasync(file_.get()), "sync etcd's log");
-  offset_ += found.end;
-  checksum_ = found.checksum;
-  return last_ = found.last;
 }
 
 void commit_whole_log(const Path& data_directory) {

@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "admission/prober.hpp"
-#include "tests/admission/governor.hpp"
+#include "admission/shard.hpp"
+#include "admission/supervisor.hpp"
 #include "tests/support/virtual_time.hpp"
 
 namespace seawall::admission {
@@ -30,38 +30,21 @@ struct Layout {
 class Origins {
  public:
   struct ShardProcess {
-    ShardProcess(ShardIndex index, PrivateMemory& memory, std::uint64_t seed)
-        : shard(index, *memory.counts, memory.sources, seed) {}
-
     Shard shard;
     Instant wake = Instant::max();
     Instant paused_until;
-    /// Its idle connections to the application, the newest last: each one's process, and since when.
-    std::vector<std::pair<size_t, Instant>> resting;
   };
 
   struct Gateway {
     Gateway(NodeId id, const config::MeshConfig& config, size_t shard_count, Random& random, Instant now);
 
-    PrivateMemory memory;
     Supervisor supervisor;
     std::deque<ShardProcess> shards;
-    Prober prober;
-    Duration probe_period{};
-    Instant probe_until;
-    bool is_probing = false;
-    size_t probes = 0;
     bool dead = false;
   };
 
   struct Application {
-    /// They read nothing before then.
-    void freeze(Instant until, size_t count = SIZE_MAX) {
-      std::fill_n(frozen_until.begin(), std::min(count, frozen_until.size()), until);
-    }
-
-    std::vector<Instant> frozen_until{1};  ///< By process.
-    bool shares_socket = false;            ///< So a frozen process gets no new connection while another runs.
+    Instant frozen_until;  ///< It reads nothing before this.
     std::vector<Instant> receipts;
   };
 
@@ -90,7 +73,7 @@ class Origins {
   std::vector<std::unique_ptr<Gateway>> gateways;
   std::vector<Application> applications;  ///< By origin.
   std::vector<SourceId> banned;
-  std::function<void(std::uint64_t connection)> on_eviction;
+  std::function<void(Sockets::ConnectionId)> on_eviction;
 
  private:
   struct Stream {
@@ -105,9 +88,6 @@ class Origins {
   void in_shard(size_t gateway, size_t shard, Duration delay, std::function<void(Shard&)> action);
   void on_decision(size_t gateway, size_t shard, const Request& request, Decision decision,
                    const std::shared_ptr<Tally>& tally, const OnDecision& on_end, Instant asked);
-  /// The process that gets a new connection.
-  size_t accept(const Application& application);
-  void probe(size_t gateway);
   void arrive(const Stream& stream);
   void schedule(size_t gateway, size_t shard);
   void tick(size_t gateway);

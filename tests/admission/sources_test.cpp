@@ -38,8 +38,7 @@ class Table : public testing::Test {
   }
 
   Instant now{2h};
-  Bytes memory = Bytes(Sources::bytes_for(1024));
-  Sources sources{memory};
+  Sources sources{1024, 1};
 };
 
 TEST(SourceId, IsAnIpv4AddressOrAnIpv6Network) {

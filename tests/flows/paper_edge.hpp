@@ -33,10 +33,8 @@ class PaperEdge : public Edge {
     former_keys[slot].assign(former.begin(), former.end());
   }
   void set_doors(const Endpoint&, const std::optional<Doors>& fresh) override { doors = fresh; }
-  void send(const packet::Flow&, ByteView ip) override { sent.emplace_back(ip.begin(), ip.end()); }
-  void reset_recent(mesh::RunId run) override { on_reset_recent(run); }
+  void send(ByteView ip, Link) override { sent.emplace_back(ip.begin(), ip.end()); }
 
-  std::function<void(mesh::RunId)> on_reset_recent = [](mesh::RunId) {};
   size_t capacity = SIZE_MAX;
   size_t room_for_gone = 0;
   absl::flat_hash_set<packet::Flow> flows;

@@ -24,23 +24,13 @@ class Stalls : public Rig {
   }
 
   /// Virtual time runs about as fast as the kernels' clocks meanwhile.
-  bool comes_out_of(const std::function<std::optional<AnySocket>()>& socket) {
+  bool comes_out_of(const std::function<int()>& socket) {
     const Instant began = Clock::now();
     return eventually([&, virtually_began = now] {
       if (now - virtually_began < Clock::now() - began) advance(SiteLogic::kTickPeriod);
       char byte = 0;
-      return socket() && socket()->read({&byte, 1}) == 1;
+      return ::read(socket(), &byte, 1) == 1;
     });
-  }
-
-  /// Loses everything, until the unanswered probes of the connections returned show that the link is full.
-  std::vector<Call> fill_the_link() {
-    std::vector<Call> unheard(8);
-    std::ranges::generate(unheard, [this] { return call(); });
-    route = [](const auto&) { return std::nullopt; };
-    gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
-    advance(8s);
-    return unheard;
   }
 
   static tcp_info info_of(const UniqueFd& socket) {
@@ -63,7 +53,7 @@ TEST_F(Stalls, EndForARequestThatWentToADeadSite) {
   kill_site(0);
   lose_requests(1);
   say(made.client, "pay");
-  EXPECT_TRUE(comes_out_of([&] { return AnySocket(made.server.socket); }));
+  EXPECT_TRUE(comes_out_of([&] { return made.server.socket.get(); }));
 }
 
 TEST_F(Stalls, EndForAnIdleConnectionOnceOthersShowThatItsLinkIsFull) {
@@ -76,7 +66,7 @@ TEST_F(Stalls, EndForAnIdleConnectionOnceOthersShowThatItsLinkIsFull) {
   };
   say(busy.server.socket, "answer");
   say(idle.client, "pay");
-  EXPECT_TRUE(comes_out_of([&] { return AnySocket(idle.server.socket); }));
+  EXPECT_TRUE(comes_out_of([&] { return idle.server.socket.get(); }));
 }
 
 TEST_F(Stalls, AreLookedForOnQuietWaysTooWhileAnotherIsTroubled) {
@@ -93,32 +83,7 @@ TEST_F(Stalls, EndForAFirstRequestThatFollowsABareHandshake) {
   const UniqueFd client = dial();
   say(client, "pay");
   auto& accepted = gateways[0]->accepted;
-  EXPECT_TRUE(comes_out_of(
-      [&] { return accepted.empty() ? std::nullopt : std::optional<AnySocket>(accepted[0].socket); }));
-}
-
-TEST_F(Stalls, EndForAFirstRequestThoughNoProbeIsAnswered) {
-  const UniqueFd client = dial();
-  route = [left = 6](const TcpPacket& segment) mutable {
-    return segment.payload.empty() || left-- > 0 ? std::nullopt : std::optional<size_t>(0);
-  };
-  say(client, "pay");
-  auto& accepted = gateways[0]->accepted;
-  EXPECT_TRUE(comes_out_of(
-      [&] { return accepted.empty() ? std::nullopt : std::optional<AnySocket>(accepted[0].socket); }));
-}
-
-TEST_F(Stalls, LeaveNoErrorForAnUnheardClientThatIsSlowToCheckItsConnect) {
-  const UniqueFd client = dial();
-  route = [](const auto&) { return std::nullopt; };
-  advance(2s);
-  ASSERT_FALSE(std::ranges::all_of(to_clients, [](const Bytes& ip) {
-    return packet::parse_tcp(ip).has_value();
-  })) << "it should have been nudged";
-  int error = -1;
-  socklen_t size = sizeof error;
-  ASSERT_EQ(::getsockopt(client.get(), SOL_SOCKET, SO_ERROR, &error, &size), 0);
-  EXPECT_EQ(error, 0);
+  EXPECT_TRUE(comes_out_of([&] { return accepted.empty() ? -1 : accepted[0].socket.get(); }));
 }
 
 TEST_F(Stalls, EndForAFirstRequestThatAPausedGatewayDropped) {
@@ -132,26 +97,28 @@ TEST_F(Stalls, EndForAFirstRequestThatAPausedGatewayDropped) {
   pause_gateway(0, false);
   settle();
   auto& accepted = gateways[0]->accepted;
-  EXPECT_TRUE(comes_out_of(
-      [&] { return accepted.empty() ? std::nullopt : std::optional<AnySocket>(accepted[0].socket); }));
+  EXPECT_TRUE(comes_out_of([&] { return accepted.empty() ? -1 : accepted[0].socket.get(); }));
 }
 
 TEST_F(Stalls, EndForAnAnswerOnKernelsThatCannotCapTheirBackoff) {
   constexpr int kRtoMaxMs = 44;  // TCP_RTO_MAX_MS, from Linux 6.15
   const int usual_ms = 120'000;
   const Call made = call();
-  ::setsockopt(made.server.socket.kernel_socket(), IPPROTO_TCP, kRtoMaxMs, &usual_ms, sizeof usual_ms);
+  ::setsockopt(made.server.socket.get(), IPPROTO_TCP, kRtoMaxMs, &usual_ms, sizeof usual_ms);
   delivers = [left = kLosses](ByteView ip) mutable {
     const auto segment = packet::parse_tcp(ip);
     return !segment || segment->payload.size() <= 1 || left-- <= 0;  // a probe has one byte
   };
   say(made.server.socket, "answer");
-  EXPECT_TRUE(comes_out_of([&] { return AnySocket(made.client); }));
+  EXPECT_TRUE(comes_out_of([&] { return made.client.get(); }));
 }
 
 TEST_F(Stalls, LeaveNoDoubledTimerBehindAFirstSegmentThatCameLate) {
   outside.set("ipv4/tcp_timestamps", "0");
-  const auto unheard = fill_the_link();
+  const Call unheard = call();
+  route = [](const auto&) { return std::nullopt; };
+  gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
+  advance(10s);  // its unanswered probes show that the link is full
   route = [left = 3](const TcpPacket& segment) mutable {
     const bool passes = segment.flags == packet::kSyn || (!segment.payload.empty() && left-- <= 0);
     return passes ? std::optional<size_t>(0) : std::nullopt;
@@ -180,20 +147,20 @@ TEST_F(Stalls, LeaveNoDoubledTimerBehindASegmentThatWasMissed) {
 }
 
 TEST_F(Stalls, OfOthersLeaveNoErrorForAClientThatIsSlowToCheckItsConnect) {
-  const auto unheard = fill_the_link();
-  route = [port = std::uint16_t()](const TcpPacket& segment) mutable {
-    if (segment.flags == packet::kSyn) port = segment.source_port;
-    return segment.source_port == port ? std::optional<size_t>(0) : std::nullopt;
+  const Call unheard = call();
+  route = [port = unheard.server.caller.client.port](const TcpPacket& segment) {
+    return segment.source_port == port ? std::nullopt : std::optional<size_t>(0);
   };
+  gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
+  advance(8s);  // its unanswered probes show that the link is full
   const UniqueFd client = dial();
+  advance(10s);
   int error = -1;
   socklen_t size = sizeof error;
-  for (int check = 0; check < 200; ++check) {
-    advance(SiteLogic::kTickPeriod);
-    ASSERT_EQ(::getsockopt(client.get(), SOL_SOCKET, SO_ERROR, &error, &size), 0);
-    ASSERT_EQ(error, 0);
-  }
-  EXPECT_GT(counts().nudges, 0);
+  ASSERT_EQ(::getsockopt(client.get(), SOL_SOCKET, SO_ERROR, &error, &size), 0);
+  EXPECT_EQ(error, 0);
+  EXPECT_TRUE(
+      std::ranges::all_of(to_clients, [](const Bytes& ip) { return packet::parse_tcp(ip).has_value(); }));
 }
 
 TEST_F(Stalls, CostAnIdleConnectionNothingInPeace) {
@@ -217,17 +184,16 @@ TEST_F(Stalls, AreGivenUpWhenTheClientHasVanished) {
   kill_site(0);
   route = [](const auto&) { return std::nullopt; };
   advance(3min);
-  const auto packets = [this] { return counts().probes + counts().nudges; };
-  const std::uint64_t before = packets();
+  const std::uint64_t probes = counts().probes;
   advance(10min);
-  EXPECT_THAT(before, testing::AllOf(testing::Gt(100), testing::Eq(packets())));
+  EXPECT_THAT(probes, testing::AllOf(testing::Gt(100), testing::Eq(counts().probes)));
 }
 
 TEST_F(Stalls, DrawNudgesOnlyFromADeclaredService) {
   const packet::Flow declared = {1, config.services[0].endpoint.address.v4(), 2, 443};
   const packet::Flow inside = {1, 0x0a000001, 2, 443};
   for (const packet::Flow& flow : {inside, declared}) {
-    send_frame(gateways[0]->mesh, {sites[0]->mesh.self(), mesh::packet_lane(0)},
+    send_frame(gateways[0]->mesh, sites[0]->mesh.self(),
                {Frame::Kind::nudge, 0, segment_from_client(flow, packet::kAck, 7)});
   }
   settle();

@@ -40,13 +40,6 @@ class Standstills : public Rig {
     say(client, "second");
     settle();
   }
-  /// A probe draws one in the end.
-  void await_packet_at(size_t site) {
-    const auto forwarded = [&] { return sites[site]->logic.counts().forwarded; };
-    const Instant limit = now + 3 * StallWatch::kProbePeriod + 1s;
-    for (const auto before = forwarded(); forwarded() == before && now < limit;)
-      advance(SiteLogic::kTickPeriod);
-  }
   void suspect_the_site() { gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self()); }
 };
 
@@ -69,22 +62,23 @@ TEST_F(Standstills, AreTimedFromThePacketThatShowsThem) {
   suspect_the_site();
   advance(30s);
   lose_data();
-  await_packet_at(0);
   advance(4s);
   EXPECT_FALSE(was_reset(made.client));
-  advance(600ms);
+  advance(1s);
   EXPECT_TRUE(was_reset(made.client));
 }
 
 TEST_F(Standstills, EndInTimeHoweverManyThereAre) {
+  config.gateway.max_connections = 40;  // which leaves too few nudges for all
   std::vector<Call> calls(40);
   std::ranges::generate(calls, [this] { return call(); });
   for (const Call& made : calls) leave_gap(made.client);
   advance(4600ms);
   for (const Call& made : calls) EXPECT_TRUE(was_reset(made.client));
+  EXPECT_LT(gateways[0]->logic.connections().stalls().counts().nudges, 6 * 40);
 }
 
-TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDead) {
+TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDeadAndGetLongerAtTheNext) {
   const Call made = call();
   leave_gap(made.client);
   kill_site(0);
@@ -93,10 +87,9 @@ TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDead) {
   route = [](const TcpPacket& segment) {
     return segment.payload.empty() ? std::optional<size_t>(1) : std::nullopt;
   };
-  await_packet_at(1);
-  advance(4s);
+  advance(kPatienceAfterMove - 100ms);
   EXPECT_FALSE(was_reset(made.client));
-  advance(600ms);
+  advance(1s);
   EXPECT_TRUE(was_reset(made.client));
 }
 
@@ -191,17 +184,6 @@ TEST_F(Standstills, AreNotInferredFromAForgedSegment) {
   EXPECT_TRUE(converses(made));
 }
 
-TEST_F(Standstills, ThatSitesEndedDuringAPauseAreFoundWhenTheGatewayWakes) {
-  std::vector<Call> calls(20);
-  std::ranges::generate(calls, [this] { return call(); });
-  pause_gateway(0, true);
-  advance(40s);
-  for (const Call& made : calls) ASSERT_TRUE(was_reset(made.client));
-  pause_gateway(0, false);
-  advance(2500ms);
-  for (const Call& made : calls) EXPECT_TRUE(was_reset(made.server.socket));
-}
-
 TEST(Stall, IsNoneWhileTheReceiverHasNoRoom) {
   for (const bool inbound : {false, true}) {
     for (const std::uint16_t window : {0, 100}) {
@@ -227,62 +209,6 @@ TEST(Stall, IsNotShownByAPacketThatCrossedTheAnswer) {
   Stall stall(tracker, Instant());
   EXPECT_EQ(stall.look(tracker, {.heard = true}, Instant(200ms)), Verdict::waiting);
   EXPECT_EQ(stall.look(tracker, {}, Instant(5s)), Verdict::unheard);
-}
-
-TEST(Stall, IsATrickleThoughItsFirstSegmentsHavePsh) {
-  Instant now;
-  Tracker tracker(999, 1999, now);
-  tracker.note_heavy_loss();
-  const Bytes data(1000);
-  const auto send = [&](std::uint8_t flags) {
-    const std::uint32_t next = tracker.received();
-    tracker.note_inbound({.sequence = next, .acknowledgement = 1000, .flags = flags, .payload = data});
-    tracker.note_outbound({.sequence = 1000, .acknowledgement = next + 1000, .window = 100}, now);
-  };
-  send(packet::kPsh);
-  Stall stall(tracker, now, true);
-  send(packet::kPsh);
-  EXPECT_EQ(stall.look(tracker, {}, now + 2s), Verdict::waiting);
-  EXPECT_EQ(Stall(stall).look(tracker, {}, now + kStallPatience), Verdict::over) << "the request was whole";
-  send(packet::kAck);
-  EXPECT_EQ(stall.look(tracker, {}, now + kStallPatience), Verdict::hopeless);
-}
-
-TEST(Stall, IsATrickleFromItsOwnStartHoweverFastTheRequestBeforeItEnded) {
-  Instant now;
-  Tracker tracker(999, 1999, now);
-  tracker.note_heavy_loss();
-  const auto exchange = [&](std::uint32_t bytes_in, size_t bytes_out) {
-    const Bytes in(bytes_in);
-    const Bytes out(bytes_out);
-    const std::uint32_t next = tracker.received();
-    tracker.note_inbound({.sequence = next, .acknowledgement = tracker.sent(), .payload = in});
-    tracker.note_outbound(
-        {.sequence = tracker.sent(), .acknowledgement = next + bytes_in, .window = 100, .payload = out}, now);
-  };
-  exchange(1000, 0);
-  Stall stall(tracker, now);
-  exchange(30'000, 100);
-  for (int second = 0; second < 5; ++second) {
-    EXPECT_EQ(stall.look(tracker, {}, now + second * 1s), Verdict::waiting);
-    exchange(1000, 0);
-  }
-  EXPECT_EQ(stall.look(tracker, {}, now + kStallPatience), Verdict::hopeless);
-}
-
-TEST(Stall, InMidWriteIsTimedOnlyOnceTheClientIsHeardOrItsPathIsClear) {
-  Tracker tracker(999, 1999, Instant());
-  tracker.note_heavy_loss();
-  const Bytes data(1000);
-  tracker.note_inbound({.sequence = 2000, .acknowledgement = 1000, .payload = data});
-  for (const bool heard : {false, true}) {
-    for (const bool lost : {false, true}) {
-      Stall stall(tracker, Instant());
-      EXPECT_EQ(stall.look(tracker, {.heard = heard}, Instant(1s)), Verdict::waiting);
-      EXPECT_EQ(stall.look(tracker, {.lost = lost}, Instant(kStallPatience)),
-                lost && !heard ? Verdict::unheard : Verdict::hopeless);
-    }
-  }
 }
 
 struct Upload {

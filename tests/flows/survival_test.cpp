@@ -15,7 +15,6 @@ TEST_F(Connections, MoveToASiteThatHasNeverSeenThem) {
   route = [](const auto&) { return 2; };
   EXPECT_TRUE(converses(made));
   EXPECT_GT(sites[2]->logic.counts().replies, 0);
-  advance(SiteLogic::kTickPeriod);
   EXPECT_EQ(sites[2]->arrivals.size(), 1);
 }
 
@@ -61,33 +60,26 @@ TEST_F(Connections, AreKnownToARestartedSiteBeforeItIsCaughtUp) {
   EXPECT_TRUE(converses(made));
 }
 
-/// The client's tcp_timestamps, and whether the kernel has the connection from the start.
-class FloodedWayIn : public Rig, public testing::WithParamInterface<std::tuple<const char*, bool>> {};
+class FloodedWayIn : public Rig, public testing::WithParamInterface<const char*> {};
 
 // A flood loses a client's acknowledgements, but nothing on the way to it.
 TEST_P(FloodedWayIn, DoesNotSlowTheAnswersThatGoTheOtherWay) {
-  const auto [timestamps, is_in_kernel] = GetParam();
-  outside.set("ipv4/tcp_timestamps", timestamps);
+  outside.set("ipv4/tcp_timestamps", GetParam());
   const Call made = call();
-  if (is_in_kernel) ASSERT_GE(made.server.socket.kernel_socket(), 0);
   bool passes_requests = false;
   route = [&](const packet::TcpPacket& segment) {
     return passes_requests && !segment.payload.empty() ? std::optional<size_t>(0) : std::nullopt;
   };
   to_clients.clear();
   ASSERT_TRUE(carries(made.server.socket, made.client, "answer"));
-  if (!is_in_kernel) advance(2s);
-  const auto is_answer = [](const Bytes& ip) { return segment_of(ip).payload.size() > 1; };
-  ASSERT_TRUE(eventually([&] { return std::ranges::count_if(to_clients, is_answer) >= 4; }))
-      << "the gateway's timer has run out";
+  ASSERT_TRUE(eventually([&] { return to_clients.size() >= 4; })) << "the gateway's timer has run out";
 
   passes_requests = true;
   ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
   EXPECT_TRUE(carries(made.server.socket, made.client, std::string(30'000, 'x')));
 }
 
-INSTANTIATE_TEST_SUITE_P(Timestamps, FloodedWayIn,
-                         testing::Combine(testing::Values("0", "1"), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Timestamps, FloodedWayIn, testing::Values("0", "1"));
 
 TEST_F(Connections, FindTheMtuOfASmallPathThroughAnySite) {
   constexpr size_t kPathMtu = 1280;
@@ -154,7 +146,7 @@ TEST(RecentFlows, KnowWhereTheRepliesOfTheLatestConnectionEnd) {
 
 TEST_F(Connections, OfARetiredGatewayAreResetAtOnce) {
   const Call made = call();
-  gateways[0]->supervisor.publisher().retire(now);
+  gateways[0]->logic.publisher().retire(now);
   advance(200ms);
   EXPECT_TRUE(was_reset(made.client));
   EXPECT_TRUE(converses(call(1)));
@@ -186,17 +178,9 @@ TEST_F(Connections, AreNotAcknowledgedBeforeTheyArePublished) {
   say(gateways[0]->accepted.at(0).socket, "paid");
   connections.pump(now);
   EXPECT_THAT(post.letters, testing::IsEmpty());
-  gateways[0]->logic.report();
-  const auto only_letter = [&] { return std::exchange(post.letters, {}).at(0); };
-  const PaperMesh::Letter report = only_letter();
-  ASSERT_TRUE(gateways[0]->supervisor.shards().handle_report(report.from, report.payload));
-  EXPECT_THAT(post.letters, testing::IsEmpty());
-  gateways[0]->supervisor.shards().publish();
+  connections.publish();
   EXPECT_EQ(post.letters.front().topic, mesh::Topic::directory);
-  const PaperMesh::Letter orders = post.letters.back();
-  post.letters.clear();
-  gateways[0]->logic.handle(orders.topic, orders.from, orders.payload, now);
-  EXPECT_EQ(only_letter().topic, mesh::Topic::tunnel);
+  EXPECT_EQ(post.letters.back().topic, mesh::Topic::tunnel);
 }
 
 TEST_F(Connections, AreResetLongAfterTheirGatewayDiedWithItsWordOnTheWay) {
@@ -463,7 +447,7 @@ TEST_F(Connections, LetNothingOutButTcpFromAService) {
 
   to_clients.clear();
   for (const Bytes& ip : packets)
-    send_frame(gateways[0]->mesh, {sites[0]->mesh.self(), mesh::packet_lane(0)}, {Frame::Kind::reply, 0, ip});
+    send_frame(gateways[0]->mesh, sites[0]->mesh.self(), {Frame::Kind::reply, 0, ip});
   settle();
   ASSERT_EQ(to_clients.size(), 1);
   EXPECT_EQ(packet::parse_ip(to_clients[0])->ip.ttl, 64);

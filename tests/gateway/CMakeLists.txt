@@ -1,2 +1,1 @@
 seawall_tests(gateway_tests gateway proxy_support)
-add_dependencies(gateway_tests test-shard)

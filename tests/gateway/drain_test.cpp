@@ -1,4 +1,4 @@
-#include "gateway/supervisor/drain.hpp"
+#include "gateway/drain.hpp"
 
 #include <gtest/gtest.h>
 

@@ -39,11 +39,10 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
     writers.add(writer)
     try:
         while True:
-            head = await reader.readuntil(b"\r\n\r\n")
-            fields = fields_of(head)
+            fields = fields_of(await reader.readuntil(b"\r\n\r\n"))
             log("arrival", origin=ORIGIN, t=float(fields["x-read-at"]) - WALL_ZERO if "x-read-at" in fields else log.now())
             body = await reader.readexactly(int(fields.get("content-length", 0)))
-            peer, port = fields["x-peer"].split(":") if "x-peer" in fields else writer.get_extra_info("peername")
+            peer = fields.get("x-peer") or writer.get_extra_info("peername")[0]
             nonce = os.urandom(8).hex()
             status, extra, answer = 200, "", filler(nonce, int(fields["x-size"]))
             declined = "x-decline" in fields and random.random() < 0.6
@@ -54,8 +53,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             elif "x-leak" in fields:
                 status, extra, answer = leak(fields["x-leak"], peer)
             log("declined" if declined else "receipt", origin=ORIGIN, id=fields["x-id"], attempt=fields["x-attempt"],
-                body=digest(body), nonce=nonce, answer=digest(answer), peer=peer, port=int(port),
-                guest=head.count(b"1.1 seawall") > 1)
+                body=digest(body), nonce=nonce, answer=digest(answer), peer=peer)
             delays = [delay for start, end, delay in SLOW if start <= log.now() < end]
             await asyncio.sleep(max([float(fields["x-delay"]), *delays]))
             writer.write(f"HTTP/1.1 {status} X\r\nX-Nonce: {nonce}\r\n{extra}"

@@ -1,6 +1,5 @@
 seawall_tests(ledger_tests ledger admission)
 if(NOT SEAWALL_SANITIZE)
   add_test(NAME claim_model COMMAND ${PROJECT_SOURCE_DIR}/models/check ${PROJECT_SOURCE_DIR}/models/claim.pml)
-  add_test(NAME repeat_model COMMAND ${PROJECT_SOURCE_DIR}/models/check ${PROJECT_SOURCE_DIR}/models/repeat.pml)
-  set_tests_properties(claim_model repeat_model PROPERTIES LABELS unit TIMEOUT 300)
+  set_tests_properties(claim_model PROPERTIES LABELS unit TIMEOUT 300)
 endif()

@@ -49,7 +49,6 @@ class FakeStore final : public storage::Store {
       expired_ = commit->expired;
     }
     next_ = {};
-    started_ = nullptr;
     return head;
   }
 
@@ -92,19 +91,9 @@ class FakeStore final : public storage::Store {
   }
 
   void commit() override {
-    start_commit();
-    finish_commit();
-  }
-
-  void start_commit() override {
     next_.expired = expired_;
-    started_ = std::make_shared<Commit>(std::exchange(next_, {}));
-  }
-
-  void finish_commit() override {
-    const auto started = std::exchange(started_, nullptr);
-    if (!started) return;
-    if (failure != Failure::before_writing) commits_.push_back(started);
+    if (failure != Failure::before_writing)
+      commits_.push_back(std::make_shared<Commit>(std::exchange(next_, {})));
     if (failure != Failure::none) throw storage::DiskError("no space left on device");
   }
 
@@ -117,7 +106,6 @@ class FakeStore final : public storage::Store {
   Image commits_;
   size_t synced_ = 0;
   Commit next_;
-  std::shared_ptr<const Commit> started_;  ///< A crash loses it.
   std::vector<storage::Record> log_;
   std::map<Key, std::pair<Position, size_t>> index_;
   std::vector<std::string> blobs_;

@@ -1,4 +1,4 @@
-#include "proxy/request/arrival.hpp"
+#include "proxy/worker/arrival.hpp"
 
 #include <gtest/gtest.h>
 

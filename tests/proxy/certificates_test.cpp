@@ -120,15 +120,17 @@ class Certificates : public testing::Test {
 
   void trust(Rig& rig, const std::string& client_ca) {
     service.set_client_ca(client_ca);
-    rig.set_up(setup);
+    service.set_ticket_key(std::string(proxy::kTicketKeyBytes, static_cast<char>(++reloads)));
+    rig.with_crew([&](proxy::Crew& crew) { crew.reconfigure({1, 1000}, setup); });
   }
 
   /// Whether the application is healthy after it has had that many checks.
   bool is_healthy_after(size_t checks) {
     service.set_health_path("/ready");
     Loop loop;
-    const proxy::HealthChecks health(loop, setup,
-                                     {[](const auto& decide) { decide(std::make_shared<int>()); }});
+    proxy::Limbo limbo(loop, setup, 0s);
+    const proxy::HealthChecks health(loop, setup, limbo,
+                                     [](const auto& decide) { decide(std::make_shared<int>()); });
     EXPECT_TRUE(eventually([&] {
       loop.poll();
       return application.receipts().size() > checks;
@@ -146,6 +148,7 @@ class Certificates : public testing::Test {
   Application application;
   wire::Setup setup = plain_setup({application.endpoint()});
   wire::Service& service = *setup.mutable_services(0);
+  int reloads = 0;
 };
 
 TEST_F(Certificates, AreNotShownToAClientThatOffersOnlyCostlyGroups) {
@@ -219,7 +222,6 @@ TEST_F(Certificates, ARevocationReachesOpenAndResumedSessionsAndSparesTheOthers)
     ASSERT_FALSE(Client(pki).as("stolen", "middle").is_served_anew(rig));
     EXPECT_TRUE(good.is_served());
     EXPECT_FALSE(thief.is_served());
-    EXPECT_TRUE(good.is_served_anew(rig) && good.resumed());  // the thief's ticket can be opened too
     EXPECT_FALSE(thief.is_served_anew(rig));
   }
 }

@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
-#include <deque>
-
 namespace seawall::proxy {
 namespace {
 
@@ -34,13 +32,6 @@ TEST(Poller, WorkInHandGoesAheadOfABacklogOfNewWorkAndNoneIsLost) {
   std::erase(heard, &application);
   ASSERT_EQ(heard.size(), 199);
   for (size_t i = 0; i < heard.size(); ++i) EXPECT_EQ(heard[i], &clients[i]);
-}
-
-TEST(Poller, IsNotBehindForHavingBeenIdle) {
-  Poller poller;
-  poller.poll({});
-  const Instant later = Clock::now();
-  EXPECT_GE(poller.behind_since(), later);
 }
 
 }  // namespace

@@ -3,9 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include <csignal>
-
-#include "proxy/io/socket_transport.hpp"
+#include "tests/support/paths.hpp"
 
 namespace seawall::test {
 
@@ -16,7 +14,6 @@ wire::Setup plain_setup(const std::vector<Endpoint>& applications) {
   setup.add_hidden_addresses("10.20.1.23");
   setup.set_idle_timeout_s(600);
   setup.set_application_timeout_s(60);
-  setup.set_most_held_bytes(size_t{256} << 20);
   wire::Service& service = *setup.add_services();
   service.set_name("pay");
   service.set_endpoint("192.0.2.1:443");
@@ -31,57 +28,33 @@ void use_tls(wire::Setup& setup, const Identity& identity) {
   service.set_ticket_key(std::string(proxy::kTicketKeyBytes, 't'));
 }
 
-class Rig::JudgedTicket final : public proxy::Ticket {
- public:
-  explicit JudgedTicket(Rig& rig) : Ticket(rig.decided), rig_(rig) {}
-  ~JudgedTicket() override { report({was_sent_ ? Report::Outcome::lost : Report::Outcome::unsent}); }
-
-  void mark_sent(const Endpoint&, bool) override { was_sent_ = true; }
-  void report_written() override {}
-  void leave_key_unused() override {}
-  void report_received() override {}
-  void report_answered(std::optional<std::string> stored) override {
-    report({Report::Outcome::answered, std::move(stored)});
-  }
-
- private:
-  // The verdict comes in a later turn, as the ledger's would.
-  void consider(proxy::Query query) override {
-    rig_.queries_.push_back(query);
-    post(rig_.loop_, lifetime_.guard([this, query = std::move(query)] {
-      proxy::Verdict verdict =
-          query.found_no_application ? refusal(proxy::Refusal::no_application, true) : rig_.judge_(query);
-      owes_report_ = verdict.kind == proxy::Verdict::Kind::forward;
-      decide(std::move(verdict));
-    }));
-  }
-
-  void report(Report report) {
-    if (std::exchange(owes_report_, false)) rig_.reports_.push_back(std::move(report));
-  }
-
-  Rig& rig_;
-  bool owes_report_ = false;
-  bool was_sent_ = false;
-  Lifetime lifetime_;
-};
-
-Rig::Rig(const wire::Setup& setup) {
-  std::signal(SIGPIPE, SIG_IGN);
-  server_.emplace(
-      loop_, static_cast<Admitter&>(*this),
-      proxy::Server::Handlers{.on_closed = [](std::uint64_t) {}, .on_sweep = [this](Instant) { ++sweeps_; }});
-  server_->set_up(setup);
+Rig::Rig(const wire::Setup& setup, proxy::Crew::Size size)
+    : judge_([](const wire::Question&, wire::Ruling& ruling) { ruling.set_proceed(true); }) {
+  crew_.emplace(loop_, std::vector<std::string>{program_path("test-worker")}, size, setup,
+                proxy::Crew::Handlers{.on_message = std::bind_front(&Rig::on_message, this),
+                                      .on_death = [](proxy::WorkerId) {},
+                                      .on_closed = [](std::uint64_t) {}});
   thread_ = std::jthread([this] { loop_.run(); });
 }
 
 Rig::~Rig() {
   loop_.stop();
   thread_.join();
+  EXPECT_EQ(crew_->deaths(), expected_deaths);
 }
 
-std::unique_ptr<proxy::Ticket> Rig::new_ticket() {
-  return std::make_unique<JudgedTicket>(*this);
+void Rig::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
+  heard_.MergeFrom(message);
+  for (const wire::Question& question : message.questions()) {
+    wire::Ruling& ruling = *crew_->outbox(worker)->add_rulings();
+    ruling.set_ticket(question.ticket());
+    if (question.found_no_application()) {
+      ruling.set_refusal(static_cast<std::uint32_t>(proxy::Refusal::no_application));
+      ruling.set_move_on(true);
+    } else {
+      judge_(question, ruling);
+    }
+  }
 }
 
 Peer Rig::connect() {
@@ -92,33 +65,26 @@ Peer Rig::connect() {
 
 void Rig::adopt(UniqueFd socket) {
   fcntl(socket.get(), F_SETFL, O_NONBLOCK);
-  with_server([&](proxy::Server& server) {
-    server.adopt(next_connection_++, "pay", {*IpAddress::parse(kClientAddress), kClientPort},
-                 std::make_unique<proxy::SocketTransport>(server.poller(), std::move(socket),
-                                                          proxy::SocketTransport::Peer::client));
+  with_crew([&](proxy::Crew& crew) {
+    crew.adopt(next_connection_++, "pay", *IpAddress::parse(kClientAddress), std::move(socket));
   });
 }
 
 void Rig::judge_with(Judge judge) {
-  with_server([&](proxy::Server&) { judge_ = std::move(judge); });
+  with_crew([&](proxy::Crew&) { judge_ = std::move(judge); });
 }
 
-void Rig::set_up(const wire::Setup& setup) {
-  with_server([&](proxy::Server& server) { server.set_up(setup); });
+wire::FromWorker Rig::heard() {
+  return with_crew([&](proxy::Crew&) { return heard_; });
 }
 
-std::vector<proxy::Query> Rig::queries() {
-  return with_server([&](proxy::Server&) { return queries_; });
-}
-
-size_t Rig::sweeps() {
-  return with_server([&](proxy::Server&) { return sweeps_; });
-}
-
-std::vector<Report> Rig::await_reports(size_t count) {
-  std::vector<Report> reports;
+std::vector<wire::Report> Rig::await_reports(size_t count) {
+  std::vector<wire::Report> reports;
   EXPECT_TRUE(eventually([&] {
-    reports = with_server([&](proxy::Server&) { return reports_; });
+    const wire::FromWorker all = heard();
+    reports.assign(all.reports().begin(), all.reports().end());
+    std::erase_if(reports,
+                  [](const wire::Report& report) { return report.outcome() == wire::Report::RECEIVED; });
     return reports.size() >= count;
   }));
   reports.resize(count);

@@ -1,8 +1,7 @@
-// A real proxy, on a thread of its own, between a test's clients and its application. The test plays the cap
-// and the ledger.
+// Real worker processes between a test's clients and its application. The test plays the cap and the ledger.
 //
-//   Peer ──loopback──▶ Server ──loopback──▶ Application
-//                        │ tickets
+//   Peer ──loopback──▶ worker ──loopback──▶ Application
+//                        │ questions, rulings, reports
 //                       Rig
 #pragma once
 
@@ -10,7 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
 
-#include "proxy/worker/server.hpp"
+#include "proxy/crew.hpp"
 #include "tests/proxy_support/peers.hpp"
 
 namespace seawall::test {
@@ -19,60 +18,42 @@ namespace seawall::test {
 proxy::wire::Setup plain_setup(const std::vector<Endpoint>& applications);
 void use_tls(proxy::wire::Setup& setup, const Identity& identity);
 
-/// How a request that was let through ended.
-struct Report {
-  enum class Outcome : std::uint8_t { unsent, lost, answered };
-
-  Outcome outcome = Outcome::unsent;
-  std::optional<std::string> answer;
-};
-
-inline proxy::Verdict refusal(proxy::Refusal refusal, bool move_on = false) {
-  return {.kind = proxy::Verdict::Kind::refuse, .refusal = refusal, .move_on = move_on};
-}
-
-class Rig final : proxy::Admitter {
+class Rig {
  public:
   static constexpr std::string_view kClientAddress = "198.51.100.7";
-  static constexpr std::uint16_t kClientPort = 50'000;
 
-  using Judge = std::function<proxy::Verdict(const proxy::Query&)>;
+  using Judge = std::function<void(const proxy::wire::Question&, proxy::wire::Ruling&)>;
 
-  explicit Rig(const proxy::wire::Setup& setup);
+  explicit Rig(const proxy::wire::Setup& setup, proxy::Crew::Size size = {1, 1000});
   ~Rig();
 
-  /// A new client, before any TLS. Connections are numbered from 1.
+  /// A new client, before any TLS.
   Peer connect();
   /// For a client that has connected by itself.
   void adopt(UniqueFd socket);
   /// By default every request may proceed.
   void judge_with(Judge judge);
-  void set_up(const proxy::wire::Setup& setup);
 
-  /// Runs on the server's loop, and waits.
+  /// Runs on the main process's loop, and waits.
   template <class Work>
-  auto with_server(Work work) {
-    return asio::post(loop_, asio::use_future([&] { return work(*server_); })).get();
+  auto with_crew(Work work) {
+    return asio::post(loop_, asio::use_future([&] { return work(*crew_); })).get();
   }
-  /// All that it has been asked so far.
-  std::vector<proxy::Query> queries();
-  size_t sweeps();
-  /// The first reports, once there are that many.
-  std::vector<Report> await_reports(size_t count);
+  /// All that the workers have said so far, merged.
+  proxy::wire::FromWorker heard();
+  /// The final reports, once there are that many.
+  std::vector<proxy::wire::Report> await_reports(size_t count);
+
+  std::uint64_t expected_deaths = 0;
 
  private:
-  class JudgedTicket;
-
-  std::unique_ptr<proxy::Ticket> new_ticket() override;
-  std::unique_ptr<proxy::Ticket> claim_early(std::string_view, proxy::Keyed) override { return nullptr; }
+  void on_message(proxy::WorkerId worker, const proxy::wire::FromWorker& message);
 
   Loop loop_;
-  Judge judge_ = [](const proxy::Query&) { return proxy::Verdict(); };
-  std::vector<proxy::Query> queries_;
-  std::vector<Report> reports_;
-  size_t sweeps_ = 0;
+  Judge judge_;
+  proxy::wire::FromWorker heard_;
   std::uint64_t next_connection_ = 1;
-  std::optional<proxy::Server> server_;
+  std::optional<proxy::Crew> crew_;
   std::jthread thread_;
 };
 

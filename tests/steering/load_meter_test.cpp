@@ -23,17 +23,6 @@ TEST(LoadMeter, AFullSiteWithoutCountersKnowsThatItSeesOnlyPart) {
   EXPECT_TRUE(load.clipped);
 }
 
-TEST(LoadMeter, AMachineKnowsFromItsShareThatItsSiteIsFull) {
-  LoadMeter meter(small_mesh(1)[0]);
-  const auto is_clipped_at_a_quarter = [&](size_t machines, Instant from) {
-    meter.share_with(machines);
-    meter.measure({{}, {}}, from);
-    return meter.measure({{.packets = 250'000, .bytes = 312'500'000}, {}}, from + 1s)[0].clipped;
-  };
-  EXPECT_TRUE(is_clipped_at_a_quarter(4, kStart));
-  EXPECT_FALSE(is_clipped_at_a_quarter(3, kStart + 2s));
-}
-
 TEST(LoadMeter, DiscardsCountAsOfferedAlsoWhenCountersWrap) {
   LoadMeter meter(small_mesh(1)[0]);
   meter.on_neighbour_counters(0, {.packets = UINT32_MAX - 49, .discards = 7}, kStart);

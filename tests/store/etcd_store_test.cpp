@@ -5,12 +5,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
-#include <future>
-
 #include "http/client.hpp"
 #include "store/gateway_end.hpp"
 #include "store/sockets.hpp"
-#include "store/store.pb.h"
 #include "tests/support/loopback_mesh.hpp"
 
 namespace seawall::store {
@@ -282,23 +279,6 @@ TEST_F(WitnessedStoreTest, AMajorityResumesAfterEverythingRestartsAndTheMissingO
   start(writer);
   ASSERT_TRUE(all_serve());
   EXPECT_EQ(get(writer, "/a") + get(writer, "/b"), "12");
-}
-
-TEST_F(WitnessedStoreTest, GatewaysLearnOfACommitFromTheControllersLogsAlone) {
-  put("/a", "1");
-  const EtcdClient etcd(socket_of(writer));
-  // This goes past the leader's own code, which so has no mark to send.
-  auto written = std::async(std::launch::async, [&] {
-    EXPECT_TRUE(etcd.write_if({"/absent", ""}, {.puts = {{"/b", std::string(100'000, 'x')}}}));
-    return etcd.status().committed.index;
-  });
-  ASSERT_TRUE(run_until([&] { return written.wait_for(0s) == std::future_status::ready; }));
-  const std::uint64_t index = written.get();
-  EXPECT_TRUE(run_until([&] {
-    const Path file = mesh.directories("gateway-0").state / "store-mark";
-    wire::StoredMark stored;
-    return exists(file) && stored.ParseFromString(read_file(file)) && stored.mark().log_index() == index;
-  }));
 }
 
 TEST_F(WitnessedStoreTest, AnOldDiskAndALaggardWaitForTheOnlyCopyOfAWrite) {

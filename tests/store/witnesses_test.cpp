@@ -74,27 +74,6 @@ TEST_F(WitnessesTest, TestimonyNeedsFreshWordFromAMajorityThatKeptItsDisks) {
   EXPECT_EQ(witnesses.testimony(stalled), mark_at(2).log) << "a forced store's later term counts";
 }
 
-TEST(Tally, RaisesTheLeadersMarkToWhatItAndAMajorityHold) {
-  Tally tally;
-  tally.hear({2}, {}, {1, 9});
-  tally.hear({3}, {}, {1, 6});
-  EXPECT_EQ(tally.mark(3), Mark{}) << "no leader has spoken";
-  tally.hear({1}, mark_at(5), {1, 8});
-  EXPECT_EQ(tally.mark(3), mark_at(8));
-  EXPECT_EQ(tally.mark(5), mark_at(6));
-  tally.hear({1}, mark_at(5), {1, 12});
-  EXPECT_EQ(tally.mark(3), mark_at(9));
-}
-
-TEST(Tally, CountsOnlyTheLeadersRaftTermAndNeverLowersItsMark) {
-  Tally tally;
-  tally.hear({1}, mark_at(5), {1, 8});
-  tally.hear({2}, {}, {2, 7});
-  EXPECT_EQ(tally.mark(3), mark_at(5));
-  tally.hear({3}, {}, {1, 4});
-  EXPECT_EQ(tally.mark(3), mark_at(5));
-}
-
 /// A leader writes until everything loses power. One disk then goes back, and a minority stays away.
 class Outage {
  public:

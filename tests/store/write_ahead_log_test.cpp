@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <fstream>
-
 #include "store/store.pb.h"
 
 namespace seawall::store {
@@ -54,26 +52,6 @@ TEST(WriteAheadLog, EndsAtTheLeadersSnapshotIfNoEntryHasFollowed) {
 TEST(WriteAheadLog, DoesNotEndAtASnapshotOfItsOwnPast) {
   EXPECT_EQ(position_of({entry({2, 40}) + snapshot({2, 30})}), (LogPosition{2, 40}));
   EXPECT_EQ(position_of({entry({2, 40}), snapshot({2, 30})}), (LogPosition{2, 40}));
-}
-
-TEST(LogTail, FollowsWholeEntriesFromFileToFile) {
-  const TempDirectory data;
-  create_directories(log_folder(data.path()));
-  const auto write = [&](const char* name, const std::string& records) {
-    std::ofstream(log_folder(data.path()) / name) << records << std::string(100, '\0');
-  };
-  LogTail tail(data.path());
-  const std::string first = entry({2, 40}) + frame(4, "");
-  write("0.wal", first);
-  EXPECT_EQ(tail.sync(), (LogPosition{2, 40}));
-  write("0.wal", first + entry({2, 41}).substr(0, 12));
-  EXPECT_EQ(tail.sync(), (LogPosition{2, 40}));
-  write("0.wal", first + entry({2, 41}) + frame(4, ""));
-  EXPECT_EQ(tail.sync(), (LogPosition{2, 41}));
-  write("1.wal", frame(4, ""));
-  EXPECT_EQ(tail.sync(), (LogPosition{2, 41}));
-  write("1.wal", frame(4, "") + entry({3, 42}) + frame(4, ""));
-  EXPECT_EQ(tail.sync(), (LogPosition{3, 42}));
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 // Reads the API once a second, works out one view of the mesh, and has each panel draw it.
 
-import { drawAttacks } from "./attacks.js";
-import { drawClients } from "./clients.js";
 import { fill, html, sum } from "./draw.js";
 import { drawMap } from "./map.js";
 import { panels } from "./panels.js";
@@ -25,24 +23,24 @@ function rateOf(node, name, total = 0) {
   return rate;
 }
 
-/** @param {any} site Or one of its machines. @param {any} planned What steering says of it. */
-function viewSite(site, planned) {
+/** @param {any} site @param {any} steering */
+function viewSite(site, steering) {
   /** @type {any[]} */
   const loads = (site.up && site.steering?.links) || [];
   /** @type {any[]} */
   const sessions = (site.up && site.bgp?.sessions) || [];
   const bits = sum(loads, (link) => link.offered_gbps * 1e9);
   const packets = sum(loads, (link) => link.offered_mpps * 1e6);
+  const planned = steering?.sites.find((/** @type {any} */ other) => other.name === site.name);
   const announcing = sessions.some((session) => session.exporting);
   const leased = site.up && site.rules?.lease_s > 0;
-  const machines = site.machines ? ` from ${site.machines_in_service} of ${site.machines.length}` : "";
   return {
     name: String(site.name),
     location: /** @type {number[]} */ (site.location),
     up: Boolean(site.up),
     capacity: site.capacity_gbps * 1e9,
     fullness: Math.max(bits / 1e9 / site.capacity_gbps, packets / 1e6 / site.capacity_mpps, site.up ? planned?.utilisation ?? 0 : 0),
-    state: !site.up ? "down" : announcing ? `announcing${machines}` : planned?.drained || site.steering?.drained ? "drained" : leased ? "withdrawn" : "no lease",
+    state: !site.up ? "down" : announcing ? "announcing" : planned?.drained ? "drained" : leased ? "withdrawn" : "no lease",
     ruleVersion: site.rules?.enforced,
     links: sessions.map(({ neighbour, established }) => ({
       name: String(neighbour),
@@ -67,48 +65,39 @@ function viewOrigin(origin) {
   };
 }
 
-/** @param {any} status @returns {any[]} */
-function machinesOf(status) {
-  return status.sites.flatMap((/** @type {any} */ site) => site.machines ?? [site]);
-}
-
-/** @param {any} status @param {any} steering @param {any} history @param {any} attacks */
-function makeView(status, steering, history, attacks) {
+/** @param {any} status @param {any} steering */
+function makeView(status, steering) {
   /** @type {any[]} */
   const sites = status.sites;
   /** @type {Map<string, number>} */
   const drops = new Map();
-  for (const machine of machinesOf(status)) {
+  for (const site of sites) {
     for (const reason of status.drop_reasons) {
-      drops.set(reason, (drops.get(reason) ?? 0) + rateOf(machine, reason, machine.filter?.packets[reason]));
+      drops.set(reason, (drops.get(reason) ?? 0) + rateOf(site, reason, site.filter?.packets[reason]));
     }
   }
   const leader = status.controllers.find((/** @type {any} */ controller) => controller.name === status.leader);
   return {
-    status, steering, history, attacks, drops,
+    status, steering, drops,
     rules: leader?.rules?.capacity === undefined ? undefined : leader.rules,
-    sites: sites.map((site) => ({
-      ...viewSite(site, steering?.sites.find((/** @type {any} */ other) => other.name === site.name)),
-      machines: /** @type {any[]} */ (site.machines ?? []).map((machine) => viewSite(machine, undefined)),
-    })).sort((a, b) => b.fullness - a.fullness),
+    sites: sites.map((site) => viewSite(site, steering)).sort((a, b) => b.fullness - a.fullness),
     origins: /** @type {any[]} */ (status.origins).map(viewOrigin),
+    sources: sites.filter((site) => site.up)
+      .flatMap((site) => (site.filter?.top_sources ?? []).map((/** @type {any} */ source) => ({ ...source, site: site.name })))
+      .sort((a, b) => b.packets_per_s - a.packets_per_s),
   };
 }
 
 /** @param {View} view */
-function condition({ status, steering, sites, origins, attacks }) {
-  const down = sum(machinesOf(status), (machine) => Number(!machine.up)) + sum(origins, (origin) => origin.gateways - origin.gatewaysUp);
+function condition({ status, steering, sites, origins }) {
+  const down = sum(sites, (site) => Number(!site.up)) + sum(origins, (origin) => origin.gateways - origin.gatewaysUp);
   const full = sum(sites, (site) => Number(site.fullness > 1));
   /** @type {any[]} */
-  const nodes = [...machinesOf(status), ...status.origins.flatMap((/** @type {any} */ origin) => origin.gateways), ...status.controllers];
+  const nodes = [...status.sites, ...status.origins.flatMap((/** @type {any} */ origin) => origin.gateways), ...status.controllers];
   const unready = nodes.filter((node) => node.up && node.lacks?.length > 0);
-  const isPaused = !status.traffic.flood.attack && !status.traffic.bots.attack &&
-    attacks?.attacks.some((/** @type {any} */ attack) => attack.end_unix_s === null);
   const troubles = [
-    ...status.traffic.troubles,
     status.leader ? "" : "No controller leads",
-    full > 0 ? `${full} of ${sites.length} sites over capacity` : steering?.phase === "attack" ? "Holding the attack plan" : "",
-    isPaused ? "An attack has paused or just ended" : "",
+    full > 0 ? `Under attack, ${full} of ${sites.length} sites over capacity` : steering?.phase === "attack" ? "Holding the attack plan" : "",
     down > 0 ? `${down} down` : "",
     unready.length > 1 ? `${unready.length} not ready` : unready.map((node) => `${node.name} lacks ${node.lacks[0]}`).join(),
     nodes.some((node) => node.up && node.filter?.count_only) ? "Count-only: rules drop nothing" : "",
@@ -126,20 +115,13 @@ async function read(path) {
   return response.json();
 }
 
-let refreshes = 0;
-/** @type {any} */
-let history;
-
 async function refresh() {
   try {
-    const [status, steering, attacks] = await Promise.all([read("v1/status"),
-      ...["v1/steering", "v1/attacks?count=20"].map((path) => read(path).catch(() => undefined))]);
-    if (refreshes % 5 === 0) history = await read("v1/history");
-    refreshes++;
-    const view = makeView(status, steering, history, attacks);
+    const [status, steering] = await Promise.all([read("v1/status"), read("v1/steering").catch(() => undefined)]);
+    const view = makeView(status, steering);
     fill("mesh", status.name);
     fill("condition", ...condition(view));
-    for (const draw of [drawClients, drawAttacks, drawMap, ...panels]) draw(view);
+    for (const draw of [drawMap, ...panels]) draw(view);
     document.body.className = "";
   } catch (error) {
     fill("condition", html("span", "bad", `Not up to date: ${error}`));

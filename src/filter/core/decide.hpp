@@ -6,7 +6,6 @@
 
 #include "filter/core/flow_lookup.hpp"
 #include "filter/core/inspect.hpp"
-#include "filter/core/syn_limit.hpp"
 
 namespace seawall::filter {
 
@@ -42,6 +41,10 @@ class Judge {
     Verdict verdict = seen_.verdict;
     if (verdict == Verdict::host) return for_host();
     if (is_forwarded(verdict)) verdict = recognise();
+#ifdef __bpf__
+    // BPF cannot prefetch. Reading the meter now lets its cache miss overlap those of the rules.
+    if (verdict == Verdict::syn_answered) load(state().scratch.syns[syn_meter(state(), seen_.source)]);
+#endif
 
     // A frame that is dropped anyway is spared the lookup, unless some rule wants to count it.
     const bool is_wanted = !is_dropped(verdict);
@@ -66,11 +69,8 @@ class Judge {
 
   Verdict for_host() {
     if (seen_.stranger == 0) return Verdict::host;
-    decision_.time_ns = memory_.now_ns();
-    // IPv4, global IPv6 and link-local IPv6 differ in these bits, so no flood shuts out neighbour discovery.
-    const uint64_t family = seen_.stranger >> 53 & 7;
-    const bool is_over = !admits(Limit::host, seen_.stranger, state().policy.host_rate) ||
-                         !admits(Limit::all_strangers, family, state().policy.all_strangers_rate);
+    uint64_t& meter = meter_of(state().scratch.host, state(), seen_.stranger);
+    const bool is_over = !charge(meter, state().policy.host_rate, memory_.now_ns());
     return is_over && enforce(Verdict::host_limit) ? Verdict::host_limit : Verdict::host;
   }
 
@@ -101,8 +101,7 @@ class Judge {
   }
 
   Verdict for_syn() {
-    const uint64_t hash =
-        scatter(state().geometry.secret, flow_key() * state().geometry.secret + seen_.sequence);
+    const uint64_t hash = scatter(state().geometry.secret, flow_key() ^ uint64_t{seen_.sequence} << 8);
     const uint8_t door =
         load(state().doors[seen_.service_index % kMaxServices][hash >> 40 & (kDoorCells - 1)]);
     decision_.gateway = (door - 1U) % kGatewaySlots;
@@ -119,30 +118,24 @@ class Judge {
   /// Only packets that prove their source are charged to it, so forging an address cannot use up its share.
   Verdict for_segment(Verdict verdict, bool is_allowed) {
     const Policy& policy = state().policy;
+    Scratch& scratch = state().scratch;
     if (seen_.ip_bytes > kMaxForwardedBytes) return Verdict::oversized;
-    const auto exceeds = [&](Limit limit, uint64_t sender, Rate rate, Verdict drop) {
-      return !is_allowed && !admits(limit, sender, rate) && enforce(drop);
+    const auto exceeds = [&](Meters& meters, uint64_t key, Rate rate, Verdict limit) {
+      return !is_allowed && !charge(meter_of(meters, state(), key), rate, now_ns()) && enforce(limit);
     };
-    const uint64_t flow = flow_key() >> 16 << 8 | seen_.service_index;
-    if (exceeds(Limit::flow, flow, policy.flow_rate, Verdict::flow_limit)) return Verdict::flow_limit;
+    if (exceeds(scratch.flows, flow_key(), policy.flow_rate, Verdict::flow_limit)) return Verdict::flow_limit;
     const Rate source_rate = {policy.source_rate.interval_ns << (load(state().source_halvings) & 15),
                               policy.source_rate.burst_ns};
-    if (exceeds(Limit::source, seen_.flow.client, source_rate, Verdict::source_limit)) {
+    if (exceeds(scratch.sources, seen_.flow.client, source_rate, Verdict::source_limit)) {
       return Verdict::source_limit;
     }
     if (verdict != Verdict::handshake) return verdict;
-    if (exceeds(Limit::handshakes, seen_.flow.client, policy.handshake_rate, Verdict::handshake_limit)) {
+    if (exceeds(scratch.handshakes, seen_.flow.client, policy.handshake_rate, Verdict::handshake_limit)) {
       return Verdict::handshake_limit;
     }
     const uint64_t tag = handshake_tag(state(), seen_);
-    if (load(recent_handshake(state(), tag)) == tag) return verdict;
     store(recent_handshake(state(), tag), tag);
-    refund_syn(memory_, seen_.flow.client, now_ns());
     return verdict;
-  }
-
-  [[nodiscard]] bool admits(Limit limit, uint64_t sender, Rate rate) const {
-    return memory_.charge_sender(meter_key(limit, sender), rate, now_ns()) != 0;
   }
 
   /// Whether to go through with a drop that count-only mode would waive.

@@ -18,9 +18,6 @@ void clear_options(Options& options) {
   options.sz = sizeof(options);
 }
 
-/// Throws Error with the remedy.
-[[noreturn]] void throw_load_error(int error);
-
 class BpfObject {
  public:
   struct MapSize {
@@ -28,15 +25,8 @@ class BpfObject {
     std::uint32_t entries;
   };
 
-  /// A map that stands for what a map of maps will hold.
-  struct InnerMap {
-    const char* outer;
-    int fd;
-  };
-
   /// Loads it. Throws Error with the remedy.
-  BpfObject(std::string_view image, std::initializer_list<MapSize> sizes,
-            std::initializer_list<InnerMap> inner_maps = {});
+  BpfObject(std::string_view image, std::initializer_list<MapSize> sizes);
 
   /// Descriptors that last as long as this does. The map ".bss" holds the global variables.
   [[nodiscard]] int map(const char* name) const;

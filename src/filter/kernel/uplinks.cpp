@@ -78,15 +78,14 @@ void Uplinks::refresh() {
 
 void Uplinks::identify_links() {
   const auto arp_table = Interface::arp_table();
+  ends_.clear();
   std::map<std::string, std::vector<uint32_t>> by_interface;
-  for (uint32_t link = 0; link < neighbours_.size(); ++link) {
-    const config::Neighbour& neighbour = neighbours_[link];
-    by_interface[neighbour.interface].push_back(link);
+  for (const config::Neighbour& neighbour : neighbours_) {
+    by_interface[neighbour.interface].push_back(ends_.size());
     const auto mac = arp_table.find(neighbour.address);
-    ends_[link].interface = uplinks_.at(neighbour.interface).interface.index();
-    ends_[link].mac = mac == arp_table.end() ? 0 : as_number(mac->second);
+    ends_.push_back({uplinks_.at(neighbour.interface).interface.index(),
+                     mac == arp_table.end() ? std::nullopt : std::optional(mac->second)});
   }
-  ends_[neighbours_.size()].interface = 0;
   Links links = {.other = static_cast<uint32_t>(neighbours_.size())};
   for (const auto& [name, indices] : by_interface) {
     const Interface& interface = uplinks_.at(name).interface;
@@ -96,12 +95,12 @@ void Uplinks::identify_links() {
     };
     const uint32_t for_strangers = std::ranges::max(indices, {}, [&](uint32_t index) {
       const config::Neighbour& neighbour = neighbours_[index];
-      return std::tuple(neighbour.bgp.route_server, ends_[index].mac == 0,
+      return std::tuple(neighbour.bgp.route_server, !ends_[index].mac,
                         neighbour.relation == config::Relation::peer);
     });
     for (const uint32_t index : indices) {
-      if (const uint64_t mac = ends_[index].mac; mac != 0 && index != for_strangers)
-        add(index, {mac, kMacMask});
+      if (const auto& mac = ends_[index].mac; mac && index != for_strangers)
+        add(index, {as_number(*mac), kMacMask});
     }
     add(for_strangers, {});
   }
@@ -110,8 +109,7 @@ void Uplinks::identify_links() {
 
 bool Uplinks::is_from_neighbour(uint32_t link, ByteView frame) const {
   const auto& header = *reinterpret_cast<const packet::EthernetHeader*>(frame.data());
-  const uint64_t mac = ends_[link].mac;
-  return mac != 0 && mac == as_number(header.source);
+  return ends_[link].mac && as_number(*ends_[link].mac) == as_number(header.source);
 }
 
 std::map<std::string, XdpMode> Uplinks::modes() const {

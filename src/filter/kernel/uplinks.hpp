@@ -1,7 +1,6 @@
 // The interfaces of a site's neighbours: keeps the filter attached to them, and tells it which link is which.
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <vector>
 
@@ -24,7 +23,6 @@ class Uplinks {
   void refresh();
 
   [[nodiscard]] const std::vector<config::Neighbour>& neighbours() const { return neighbours_; }
-  /// Any thread may call this and the next. Zero if the link is no neighbour's.
   [[nodiscard]] uint32_t interface_of(uint32_t link) const { return ends_[link].interface; }
   /// Whether the link's BGP speaker sent the frame itself.
   [[nodiscard]] bool is_from_neighbour(uint32_t link, ByteView frame) const;
@@ -37,10 +35,9 @@ class Uplinks {
     std::optional<XdpMode> mode;
   };
 
-  /// Other threads read these.
   struct Ends {
-    std::atomic<uint32_t> interface = 0;
-    std::atomic<uint64_t> mac = 0;  // The neighbour's, if it is an IPv4 one on this wire.
+    uint32_t interface = 0;
+    std::optional<packet::Mac> mac;  // The neighbour's, if it is an IPv4 one on this wire.
   };
 
   void detach(Uplink& uplink) const;
@@ -52,7 +49,7 @@ class Uplinks {
   Links& links_;
   std::vector<config::Neighbour> neighbours_;
   std::map<std::string, Uplink> uplinks_;
-  std::array<Ends, kMaxNeighbours + 1> ends_;  // By link.
+  std::vector<Ends> ends_;  // By link.
   bool is_attached_ = false;
 };
 

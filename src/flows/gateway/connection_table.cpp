@@ -6,49 +6,35 @@
 namespace seawall::flows {
 namespace {
 
-constexpr Duration kGapBetweenResets = 1s;
+constexpr Duration kFirstWait = 1s;
+constexpr Duration kLongestWait = 32s;
 /// A client that never speaks cannot confirm its reset.
 constexpr int kResetsForTheSilent = 3;
-/// Of the shard's part of `max_connections`, as is the next.
+/// Of `max_connections`, as is the next.
 constexpr double kSilentShare = 0.25;
 /// With more silent handshakes than this, each is probed less often, or a flood of them would be answered
 /// twentyfold.
 constexpr double kProbedShare = 0.02;
-/// While the supervisor is paused. TCP sends the rest again.
-constexpr size_t kMostHeld = 16384;
+constexpr int kMostPacketsInATurn = 2048;
 
 Handshake handshake_of(const packet::TcpPacket& first) {
   return {first.inbound_flow(), filter::Cookie(first.acknowledgement - 1), first.sequence - 1};
 }
 
-TcpState state_after(const Handshake& handshake, const packet::TcpPacket& first) {
-  const filter::CookieOptions agreed = handshake.cookie.options();
-  TcpState state{.flow = handshake.flow,
-                 .acknowledged = handshake.cookie.value() + 1,
-                 .received = handshake.client_isn + 1,
-                 .mss = agreed.mss,
-                 .sack = agreed.sack};
-  if (agreed.window_scale != filter::kNoWindowScale) {
-    state.client_scale = agreed.window_scale;
-    state.our_scale = filter::kServerWindowScale;
-  }
-  state.client_window = std::uint32_t{first.window} << state.client_scale;
-  if (first.options.timestamps) state.timestamp = handshake.cookie.timestamp();
-  return state;
-}
-
 }  // namespace
 
-ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& config, CookieChecker& keys,
-                                 FlowReporter& reporter, size_t max_sockets, ShardEnd::Handlers handlers)
-    : mesh_(mesh),
-      config_(config),
+ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys,
+                                 Publisher& publisher, GatewayEnd::Handlers handlers)
+    : config_(config),
       keys_(keys),
-      reporter_(reporter),
+      publisher_(publisher),
       handlers_(std::move(handlers)),
-      tcp_(max_sockets, std::bind_front(&ConnectionTable::send, this)),
       router_(mesh, config),
-      stalls_(mesh, flows_, router_, std::bind_front(&HybridTcp::nudge, &tcp_)) {}
+      stalls_(mesh, config.gateway, flows_, router_, stack_) {
+  for (const auto& service : config.services) {
+    if (service.endpoint.address.is_v4()) stack_.serve(service.endpoint.address.v4());
+  }
+}
 
 void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant now) {
   const NodeId site = router_.note_sender(sender);
@@ -57,7 +43,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   if (frame.kind == Frame::Kind::too_big) {
     // The kernel checks the quoted sequence number, and puts a floor under the MTU.
     if (const auto error = packet::parse_too_big(frame.ip); error && flows_.contains(error->flow))
-      tcp_.receive_too_big(error->flow, frame.ip, now);
+      stack_.write(frame.ip);
     return;
   }
   const auto segment = packet::parse_tcp(frame.ip);
@@ -67,11 +53,11 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   const bool has_cookie = frame.kind == Frame::Kind::handshake || frame.kind == Frame::Kind::unrecorded;
   if (known != flows_.end() &&
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
-    if (known->second.is_contested) note_still_in_use(known->second, *segment);
+    known->second.has_moved |= known->second.way.site != way.site;
     known->second.way = way;
     known->second.tracker.note_inbound(*segment);
     stalls_.note_heard(known->first, known->second, *segment, now);
-    tcp_.receive(*segment, frame.ip, now);
+    stack_.write(frame.ip);
   } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
     handle_handshake(way, frame, *segment, now);
   } else {
@@ -119,8 +105,7 @@ void ConnectionTable::handle_handshake(WayIn way, const Frame& frame, const pack
     silent_.erase(handshake.flow);
     return refuse(handshake, way);
   }
-  if ((is_bare(segment) || find_in_use(handshake.flow) != nullptr) && keep_waiting(handshake, way, now))
-    return;
+  if (is_bare(segment) && keep_waiting(handshake, way, now)) return;
   adopt(handshake, way, frame.ip, segment, now);
 }
 
@@ -130,47 +115,27 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
     return !found->second.probed;
   }
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
-  if (silent_reminders_.size() < kSilentShare * connections_of_shard(mesh_, config_)) {
+  if (silent_reminders_.size() < kSilentShare * config_.gateway.max_connections) {
     silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now});
-    // With passthrough the client may be waiting for the server to speak, so it is probed at once.
-    const auto service =
-        std::ranges::find(config_.services, service_of(handshake.flow), &config::Service::endpoint);
-    const bool may_listen = service != config_.services.end() && service->protocol == config::Protocol::tcp;
-    silent_reminders_.emplace(now + (may_listen ? Duration() : StallWatch::kVisitPeriod),
+    silent_reminders_.emplace(now + StallWatch::kVisitPeriod,
                               Reminder{handshake.flow, handshake.cookie.value()});
-    if (FlowState* holder = find_in_use(handshake.flow)) {
-      holder->is_contested = true;
-      router_.reply(holder->way, probe_to_client(handshake.flow, holder->cookie, holder->tracker.received()));
-    }
   }
   return true;
-}
-
-FlowState* ConnectionTable::find_in_use(const packet::Flow& flow) {
-  const auto known = flows_.find(flow);
-  if (known == flows_.end() || !open_.contains(known->second.id)) return nullptr;
-  return known->second.tracker.has_ended() ? nullptr : &known->second;
-}
-
-// Its client still has this connection, so the handshake that wants its ports was a guess.
-void ConnectionTable::note_still_in_use(FlowState& state, const packet::TcpPacket& segment) {
-  if ((segment.flags & packet::kRst) != 0 || !state.tracker.surely_fits(segment)) return;
-  state.is_contested = false;
-  if (const auto guess = silent_.extract(segment.inbound_flow())) keys_.spend(guess.mapped().handshake);
 }
 
 void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
                             const packet::TcpPacket& first, Instant now) {
   const packet::Flow& flow = handshake.flow;
-  if (find_in_use(flow) != nullptr && now - silent_.at(flow).since < StallWatch::kAnswerTime) return;
   const auto silent = silent_.extract(flow);
   if (flows_.contains(flow)) evict(flow, now);
   const auto service = std::ranges::find(config_.services, service_of(flow), &config::Service::endpoint);
   const Caller caller{client_of(flow), static_cast<size_t>(service - config_.services.begin()), way.site};
   if (service == config_.services.end() || !handlers_.admit(caller)) return refuse(handshake, way);
-  if (!keys_.spend(handshake)) return refuse(handshake, way);
+  UniqueFd socket = stack_.adopt(handshake, first);
+  if (!socket) return refuse(handshake, way);
 
   ++counts_.adopted;
+  keys_.spend(handshake);
   const FlowId id = last_id_ = last_id_.next();
   const std::uint32_t cookie = handshake.cookie.value();
   Tracker tracker(cookie, handshake.client_isn, now);
@@ -179,9 +144,9 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   const bool still_waits = !silent.empty() && first.sequence != handshake.client_isn + 1;
   stalls_.note_heard(flow, state, first, still_waits ? silent.mapped().since : now);
   open_.emplace(id, flow);
-  reporter_.open(id, flow, cookie);
-  handlers_.accept({id, caller, tcp_.open(state_after(handshake, first), now)});
-  tcp_.receive(first, ip, now);
+  publisher_.open(flow, cookie);
+  stack_.write(ip);
+  handlers_.accept({id, caller, std::move(socket)});
 }
 
 void ConnectionTable::refuse(const Handshake& handshake, WayIn way) {
@@ -208,9 +173,9 @@ void ConnectionTable::send_reset(const packet::Flow& flow, const FlowState& stat
 }
 
 void ConnectionTable::end_socket(const packet::Flow& flow, Instant now) {
-  // If the first reset is a little behind, our TCP answers it with the exact number.
+  // If the first reset is a little behind, the kernel answers it with the exact number.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    tcp_.end(flow, flows_.at(flow).tracker.received(), now);
+    stack_.write(reset_from_client(flow, flows_.at(flow).tracker.received()));
     pump(now);
   }
 }
@@ -224,46 +189,54 @@ void ConnectionTable::evict(const packet::Flow& flow, Instant now) {
 void ConnectionTable::forget(const packet::Flow& flow) {
   const auto node = flows_.extract(flow);
   open_.erase(node.mapped().id);
-  reporter_.close(flow, node.mapped().cookie);
+  publisher_.close(flow, node.mapped().cookie);
 }
 
-void ConnectionTable::send(const packet::TcpPacket& segment, ByteView ip, Instant now) {
-  const auto known = flows_.find(segment.outbound_flow());
-  if (known == flows_.end()) return;
-  ++counts_.packets_out;
-  auto& [flow, state] = *known;
-  if (state.tracker.note_outbound(segment, now)) stalls_.note_retransmission(flow, state, now);
-  if (reporter_.is_published(state.id)) {
-    router_.reply(state.way, ip);
-  } else if (held_.size() < kMostHeld) {
-    held_.push_back({state.id, state.way, Bytes(ip.begin(), ip.end())});
+void ConnectionTable::pump(Instant now) {
+  for (int count = 0; count < kMostPacketsInATurn; ++count) {
+    const ByteView ip = stack_.read();
+    if (ip.empty()) return;
+    const auto segment = packet::parse_tcp(ip);
+    const auto known = segment ? flows_.find(segment->outbound_flow()) : flows_.end();
+    if (known == flows_.end()) continue;
+    ++counts_.packets_out;
+    auto& [flow, state] = *known;
+    if (state.tracker.note_outbound(*segment, now)) stalls_.note_retransmission(flow, state, now);
+    if (state.id > last_published_) {
+      held_.emplace_back(state.way, Bytes(ip.begin(), ip.end()));
+    } else {
+      router_.reply(state.way, ip);
+    }
   }
 }
 
-void ConnectionTable::send_held() {
-  std::erase_if(held_, [this](const Held& packet) {
-    if (!reporter_.is_published(packet.id)) return false;
-    router_.reply(packet.way, packet.ip);
-    return true;
-  });
+void ConnectionTable::publish() {
+  publisher_.flush();
+  last_published_ = last_id_;
+  for (const auto& [way, ip] : std::exchange(held_, {})) router_.reply(way, ip);
 }
 
 void ConnectionTable::release(FlowId id, Instant now) {
   const auto node = open_.extract(id);
   if (node.empty()) return;
-  closed_.add(node.mapped(), flows_.at(node.mapped()), now);
+  const packet::Flow& flow = node.mapped();
+  lingering_reminders_.emplace(now + kFirstWait, Reminder{flow, flows_.at(flow).cookie, kFirstWait});
 }
 
 void ConnectionTable::tick(Instant now, double idle_share) {
   router_.reconsider();
-  last_tick_ = now;
-  tcp_.tick(now);
   for (const packet::Flow& flow : stalls_.tick(now, idle_share)) abort(flow, now);
-  while (!silent_reminders_.empty() && silent_reminders_.begin()->first <= now) {
-    const Reminder reminder = silent_reminders_.extract(silent_reminders_.begin()).mapped();
-    if (const auto wait = revisit_silent(reminder, now)) silent_reminders_.emplace(now + *wait, reminder);
-  }
-  closed_.tick(now);
+  const auto revisit_due = [now](auto& reminders, const auto& revisit) {
+    while (!reminders.empty() && reminders.begin()->first <= now) {
+      const Reminder reminder = reminders.begin()->second;
+      reminders.erase(reminders.begin());
+      if (const std::optional<Duration> wait = revisit(reminder))
+        reminders.emplace(now + *wait, Reminder{reminder.flow, reminder.cookie, *wait});
+    }
+  };
+  revisit_due(silent_reminders_, [&](const Reminder& reminder) { return revisit_silent(reminder, now); });
+  revisit_due(lingering_reminders_,
+              [&](const Reminder& reminder) { return revisit_lingering(reminder, now); });
 }
 
 std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder, Instant now) {
@@ -273,41 +246,40 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
   Silent& silent = found->second;
   if (!silent.probed || now - silent.since < kStallPatience) {
     silent.probed = true;
-    // A program that has yet to ask how its connect() went would be told of a nudge's error, so a probe
-    // follows at once, which clears it.
-    if (now - silent.since >= StallWatch::kVisitPeriod + StallWatch::kAnswerTime)
-      router_.nudge(silent.way,
-                    segment_from_client(reminder.flow, packet::kAck, silent.handshake.client_isn + 1));
+    // Never a nudge: a program that has yet to ask how its connect() went would be told of that error.
     router_.reply(silent.way,
                   probe_with_a_byte(reminder.flow, reminder.cookie, silent.handshake.client_isn + 1));
-    const auto crowding =
-        static_cast<int>(silent_.size() / (kProbedShare * connections_of_shard(mesh_, config_)));
+    const auto crowding = static_cast<int>(silent_.size() / (kProbedShare * config_.gateway.max_connections));
     const Duration left = silent.since + kStallPatience - now;
-    return left > Duration() ? std::min(StallWatch::kVisitPeriod * (1 + crowding), left) : kGapBetweenResets;
+    return left > Duration() ? std::min(StallWatch::kVisitPeriod * (1 + crowding), left) : kFirstWait;
   }
   if (silent.resets == 0) {
     ++counts_.never_spoke;
     keys_.spend(silent.handshake);
   }
   router_.reply(silent.way, reset_to_client(reminder.flow, reminder.cookie + 1));
-  if (++silent.resets < kResetsForTheSilent) return kGapBetweenResets;
+  if (++silent.resets < kResetsForTheSilent) return kFirstWait;
   silent_.erase(found);
   return std::nullopt;
 }
 
-ClosedFlows::Handlers ConnectionTable::closing() {
+std::optional<Duration> ConnectionTable::revisit_lingering(const Reminder& reminder, Instant now) {
+  const auto found = flows_.find(reminder.flow);
+  if (found == flows_.end() || found->second.cookie != reminder.cookie) return std::nullopt;
+  const FlowState& state = found->second;
+  if (state.tracker.is_over(now)) {
+    // A socket in TIME_WAIT would keep the client from using these ports again.
+    stack_.write(reset_from_client(reminder.flow, state.tracker.received()));
+    forget(reminder.flow);
+    return std::nullopt;
+  }
   // The reset needs nothing from the way in, which may be full. Either answer to the probe settles it: a
   // reset confirms ours, and an ACK draws another from the kernel.
-  const auto reset = [this](const packet::Flow& flow, const FlowState& state) {
-    send_reset(flow, state);
-    router_.reply(state.way, probe_to_client(flow, state.cookie, state.tracker.received()));
-  };
-  // A socket in TIME_WAIT would keep the client from using these ports again.
-  const auto drop = [this](const packet::Flow& flow, const FlowState& state) {
-    tcp_.end(flow, state.tracker.received(), last_tick_);
-    forget(flow);
-  };
-  return {.reset = reset, .forget = drop};
+  if (state.tracker.reset_is_unconfirmed()) {
+    send_reset(reminder.flow, state);
+    router_.reply(state.way, probe_to_client(reminder.flow, reminder.cookie, state.tracker.received()));
+  }
+  return std::min(2 * reminder.wait, kLongestWait);
 }
 
 }  // namespace seawall::flows

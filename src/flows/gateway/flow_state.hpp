@@ -5,7 +5,7 @@
 
 #include "flows/gateway/reply_router.hpp"
 #include "flows/gateway/tracker.hpp"
-#include "flows/shard_end.hpp"
+#include "flows/gateway_end.hpp"
 
 namespace seawall::flows {
 
@@ -16,19 +16,17 @@ struct FlowState {
     bool data = false;
     bool all_clear = false;
   };
-  /// `sent` lasts until the probe is answered or counted as lost.
-  enum class Probe : std::uint8_t { none, due, sent };
+  /// While it is open or answered, the flow has a place in the queue for probes.
+  enum class Doubt : std::uint8_t { none, open, answered, given_up };
 
   FlowId id;
   std::uint32_t cookie = 0;
   WayIn way;
   Tracker tracker;
-  std::optional<Instant> unanswered_since;  ///< The first probe since the client was last heard.
-  Probe probe = Probe::none;
-  bool is_doubted = false;  ///< It has a place in the StallWatch's queue for those.
+  Doubt doubt = Doubt::none;
+  bool has_moved = false;
   bool is_stalled = false;
-  bool is_unwound = false;    ///< All its doublings have been undone once in this stall.
-  bool is_contested = false;  ///< A silent handshake wants its ports.
+  bool is_nudged = false;
   News news;
 };
 

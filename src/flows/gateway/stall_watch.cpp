@@ -1,48 +1,35 @@
 #include "flows/gateway/stall_watch.hpp"
 
 #include "flows/segments.hpp"
-#include "flows/witness.hpp"
 
 namespace seawall::flows {
 namespace {
 
-/// Packets a second for each flow, when there is nothing else to do. A stall takes about that.
-constexpr double kPacketRate = 10;
-constexpr size_t kLeastFlows = 100;
-/// The longest that TCP waits between tries. A client that is unheard for longer has probably gone.
-constexpr Duration kLongestSilence = 2min;
+/// Packets a second for each of `max_connections` that an idle gateway spends on doubts, and again on stalls.
+constexpr double kPacketRate = 1;
+/// Fewer unanswered probes than this may still be on their way.
+constexpr int kProbesInFlight = 2;
+/// Two minutes, the longest that TCP waits between tries.
+constexpr int kMostProbes = 2min / StallWatch::kVisitPeriod;
 /// That fit into a client's timeout.
 constexpr int kMostDoublings = 8;
 /// Within this, TCP mends a loss by itself and a busy gateway gets round to its work.
 constexpr Duration kMoment = 1s;
-/// With less than this unacknowledged, the congestion window holds nothing back.
-constexpr std::uint32_t kLeastWindow = 4 * 1024;
-/// For so long after trouble on any way, every flow is probed in turn.
+
+constexpr Duration kSweepPeriod = 2s;
+/// For so long after trouble on any way, each sweep also doubts a slice of all flows, since routes may take
+/// an idle one there unseen.
 constexpr Duration kUnrest = 1min;
-constexpr std::uint64_t kSlices = StallWatch::kProbePeriod / StallWatch::kVisitPeriod;
-/// A flow that is being nudged has all the help there is, and a probe can only show that it needs none.
-constexpr std::uint64_t kSlicesOfTheNudged = 3 * kSlices;
-
-Duration silence_of(const FlowState& state, Instant now) {
-  return state.unanswered_since ? now - *state.unanswered_since : Duration();
-}
-
-bool ignores_probes(const FlowState& state, Instant now) {
-  const Duration silence = silence_of(state, now);
-  return silence >= StallWatch::kAnswerTime && silence < kLongestSilence;
-}
+constexpr size_t kLeastSlices = 5;
+constexpr double kLargestSlice = 0.05;  // of `max_connections`
 
 }  // namespace
 
-bool StallWatch::is_cut_off(const FlowState& state, Instant now) const {
-  return ignores_probes(state, now) || losses_.is_full(state.way);
-}
-
 void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment,
                             Instant now) {
-  const bool was_cut_off = is_cut_off(state, now);
-  const bool was_asked = std::exchange(state.unanswered_since, std::nullopt).has_value();
-  state.probe = FlowState::Probe::none;
+  using enum FlowState::Doubt;
+  const bool was_doubted = state.doubt == open || state.doubt == given_up;
+  state.doubt = state.doubt == open || state.doubt == answered ? answered : none;
   state.news.anything = true;
   state.news.data |= !segment.payload.empty();
   state.news.all_clear |= state.tracker.is_all_clear(segment);
@@ -51,39 +38,34 @@ void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const pa
   // The segment may be a late retransmission. Without timestamps its ACK measures no round trip, so the
   // client keeps the doubled timer for its next loss, and by then nudges no longer shorten it.
   const bool is_next = !segment.payload.empty() && segment.sequence == state.tracker.received();
-  if (is_next && !segment.options.timestamps && (state.is_unwound || was_cut_off))
-    unwind(flow, state, 2, now);
+  if (is_next && !segment.options.timestamps && (state.is_nudged || losses_.is_full(state.way)))
+    nudge(flow, state, 2, now);
 
-  if (was_cut_off && state.tracker.is_in_mid_write()) state.tracker.note_heavy_loss();
-  // A trickle's first segments may have PSH, and its time runs from them all the same.
-  const bool in_request = is_next && state.tracker.may_trickle();
-  if (in_request || state.is_unwound || state.tracker.awaits_bytes() ||
-      (was_asked && state.tracker.awaits_acknowledgement()))
-    begin_visits(flow, state, now, in_request);
+  if (state.is_nudged || state.tracker.awaits_bytes() ||
+      (was_doubted && state.tracker.awaits_acknowledgement())) {
+    begin_visits(flow, state, now);
+  } else if (state.tracker.is_in_mid_write() && losses_.is_full(state.way)) {
+    doubt(flow, state, now);
+  }
 }
 
 void StallWatch::note_retransmission(const packet::Flow& flow, FlowState& state, Instant now) {
-  // A client that has vanished says little about its link.
-  if (silence_of(state, now) >= kStallPatience) return;
+  if (state.doubt == FlowState::Doubt::open || state.doubt == FlowState::Doubt::given_up) return;
   losses_.note_loss(state.way);
   begin_visits(flow, state, now);
 }
 
 void StallWatch::doubt(const packet::Flow& flow, FlowState& state, Instant now) {
-  state.probe = FlowState::Probe::due;
-  enqueue(flow, state, now);
+  using enum FlowState::Doubt;
+  if (state.is_stalled || state.doubt == given_up || state.tracker.has_ended()) return;
+  if (std::exchange(state.doubt, open) == none) doubts_.push_back({now + kVisitPeriod, flow, state.id});
 }
 
-void StallWatch::enqueue(const packet::Flow& flow, FlowState& state, Instant now) {
-  if (state.is_stalled || state.tracker.has_ended() || std::exchange(state.is_doubted, true)) return;
-  doubts_.push_back({now + kNudgePeriod, flow, state.id});
-}
-
-void StallWatch::begin_visits(const packet::Flow& flow, FlowState& state, Instant since, bool in_request) {
+void StallWatch::begin_visits(const packet::Flow& flow, FlowState& state, Instant since) {
   if (state.tracker.has_ended() || std::exchange(state.is_stalled, true)) return;
   state.news = {};
   visits_.push_back(
-      {std::max(since, last_tick_) + kVisitPeriod, flow, state.id, Stall(state.tracker, since, in_request)});
+      {std::max(since, last_tick_) + kVisitPeriod, flow, state.id, Stall(state.tracker, since)});
 }
 
 FlowState* StallWatch::find(const packet::Flow& flow, FlowId id) const {
@@ -92,88 +74,27 @@ FlowState* StallWatch::find(const packet::Flow& flow, FlowId id) const {
 }
 
 double StallWatch::fullest_budget() const {
-  return kPacketRate * static_cast<double>(std::max(flows_.size(), kLeastFlows)) * to_seconds(kVisitPeriod);
+  return kPacketRate * settings_.max_connections * to_seconds(kVisitPeriod);
 }
 
 std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
-  // Sites may have reset any of its clients meanwhile, and need a moment to learn that it is back.
-  if (last_tick_ != Instant() && now - last_tick_ > Witness::kPatience) roll_call_ = now + kMoment;
-  const Duration elapsed = std::min(now - std::exchange(last_tick_, now), kVisitPeriod);
   // An overloaded gateway loses packets too, and must not answer that with more work.
-  const double earned = idle_share * fullest_budget() * to_seconds(elapsed) / to_seconds(kVisitPeriod);
-  budget_ = std::min(budget_ + earned, fullest_budget());
+  const double earned = idle_share * kPacketRate * settings_.max_connections * to_seconds(now - last_tick_);
+  for (double* budget : {&budget_for_doubts_, &budget_for_stalls_})
+    *budget = std::min(*budget + earned, fullest_budget());
+  last_tick_ = now;
 
-  if (now >= next_sweep_) sweep(now);
-  std::vector<packet::Flow> hopeless = visit_stalled(now);
-  visit_doubted(now, elapsed);
-  return hopeless;
-}
-
-void StallWatch::look_at_sites() {
-  sound_sites_.clear();
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
-    if (!site.reachable || site.id != mesh::principal_of(site.id)) {
-      suspect(site.id);
-      continue;
-    }
-    reachable_.insert(site.id);
-    if (site.loss > LinkLosses::kTroubledLoss) {
-      losses_.note_lossy_backhaul(site.id);
+    if (site.reachable && site.id == mesh::principal_of(site.id)) {
+      reachable_.insert(site.id);
+      if (site.loss > LinkLosses::kTroubledLoss) suspects_.insert(site.id);
     } else {
-      sound_sites_.push_back(site.id);
+      suspect(site.id);
     }
   }
-}
+  if (now >= next_sweep_) sweep(now);
+  probe_doubted(now);
 
-void StallWatch::sweep(Instant now) {
-  next_sweep_ = std::max(next_sweep_ + kVisitPeriod, now + kVisitPeriod / 2);
-  losses_.fade();
-  look_at_sites();
-  const bool everyone = roll_call_ && now >= *roll_call_;
-  if (everyone) roll_call_.reset();
-  if (everyone || losses_.any_is_full() || !suspects_.empty()) unrest_until_ = now + kUnrest;
-  const bool unrest = now < unrest_until_;
-  if (!unrest && doubts_.empty()) return;
-
-  ++sweeps_;
-  for (auto& [flow, state] : flows_) {
-    const bool is_its_turn = state.is_doubted ? (state.id.value + sweeps_) % kSlicesOfTheNudged == 0
-                                              : unrest && (state.id.value + sweeps_) % kSlices == 0;
-    if (everyone || is_its_turn || suspects_.contains(state.way.site)) {
-      doubt(flow, state, now);
-    } else if (unrest && !state.is_doubted && losses_.is_full(state.way)) {
-      enqueue(flow, state, now);
-    }
-  }
-  suspects_.clear();
-}
-
-void StallWatch::visit_doubted(Instant now, Duration elapsed) {
-  // Flows that were doubted together are spread over half a period.
-  auto left = static_cast<std::int64_t>(2 * doubts_.size()) * elapsed / kNudgePeriod + 1;
-  for (; left-- > 0 && budget_ > 0 && !doubts_.empty() && doubts_.front().due <= now; doubts_.pop_front()) {
-    const Doubt next = doubts_.front();
-    FlowState* state = find(next.flow, next.id);
-    if (state == nullptr) continue;
-    state->is_doubted = false;
-    if (state->is_stalled || state->tracker.has_ended()) continue;
-    count_lost_probe(*state, now);
-    const bool cut_off = is_cut_off(*state, now);
-    if (cut_off) nudge(next.flow, *state, any_way_out(*state), 1);
-    if (state->probe == FlowState::Probe::due) probe(next.flow, *state, now);
-    if (cut_off || (state->unanswered_since && silence_of(*state, now) < kAnswerTime))
-      enqueue(next.flow, *state, now);
-  }
-}
-
-// The site behind a full link would otherwise send many times its usual load. A flow keeps to one site for a
-// while, so that its nudges come evenly.
-WayIn StallWatch::any_way_out(const FlowState& state) const {
-  if (sound_sites_.empty()) return state.way;
-  return {sound_sites_[(state.id.value + sweeps_ / kSlices) % sound_sites_.size()]};
-}
-
-std::vector<packet::Flow> StallWatch::visit_stalled(Instant now) {
   std::vector<packet::Flow> hopeless;
   for (; !visits_.empty() && visits_.front().due <= now; visits_.pop_front()) {
     Visit visit = visits_.front();
@@ -186,12 +107,50 @@ std::vector<packet::Flow> StallWatch::visit_stalled(Instant now) {
       visits_.push_back(visit);
       continue;
     }
-    state->is_stalled = state->is_unwound = false;
+    state->is_stalled = state->is_nudged = false;
     if (verdict == Stall::Verdict::unheard) doubt(visit.flow, *state, now);
     if (verdict == Stall::Verdict::hopeless) hopeless.push_back(visit.flow);
   }
   counts_.hopeless += hopeless.size();
   return hopeless;
+}
+
+void StallWatch::sweep(Instant now) {
+  next_sweep_ = now + kSweepPeriod;
+  if (losses_.any_is_full() || !suspects_.empty()) unrest_until_ = now + kUnrest;
+  if (now < unrest_until_) {
+    const auto most_in_a_slice = static_cast<size_t>(kLargestSlice * settings_.max_connections) + 1;
+    const size_t slices = std::max(kLeastSlices, flows_.size() / most_in_a_slice);
+    slice_ = (slice_ + 1) % slices;
+    for (auto& [flow, state] : flows_) {
+      if (state.id.value % slices == slice_ || losses_.is_full(state.way) ||
+          suspects_.contains(state.way.site))
+        doubt(flow, state, now);
+    }
+  }
+  suspects_.clear();
+  losses_.fade();
+}
+
+void StallWatch::probe_doubted(Instant now) {
+  using enum FlowState::Doubt;
+  for (; budget_for_doubts_ > 0 && !doubts_.empty() && doubts_.front().due <= now; doubts_.pop_front()) {
+    const Doubt next = doubts_.front();
+    FlowState* state = find(next.flow, next.id);
+    if (state == nullptr) continue;
+    if (state->doubt == answered || state->is_stalled || state->tracker.has_ended()) {
+      state->doubt = none;
+    } else if (next.probes == kMostProbes) {
+      state->doubt = given_up;
+    } else {
+      // A client that has vanished says little about its link.
+      if (next.probes >= kProbesInFlight && next.probes * kVisitPeriod < kStallPatience)
+        losses_.note_loss(state->way);
+      --budget_for_doubts_;
+      probe(next.flow, *state);
+      doubts_.push_back({now + kVisitPeriod, next.flow, next.id, next.probes + 1});
+    }
+  }
 }
 
 Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
@@ -203,60 +162,48 @@ Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
   // ACK.
   if (news.all_clear && !news.data && now - visit.stall.since() >= kMoment)
     state.tracker.forget_missing_bytes();
-  count_lost_probe(state, now);
-  return visit.stall.look(state.tracker, {.heard = news.anything, .lost = ignores_probes(state, now)}, now);
+  if (news.anything) visit.unanswered = 0;
+  const bool lost = visit.unanswered >= kProbesInFlight;
+  if (lost) losses_.note_loss(state.way);
+  return visit.stall.look(state.tracker, {.heard = news.anything, .lost = lost, .moved = state.has_moved},
+                          now);
 }
 
 void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
   const Tracker& tracker = state.tracker;
   const Duration stood = now - visit.stall.since();
   // Short of budget, those nearer to their deadline come first.
-  if (budget_ <= (stood < kMoment ? 0 : -fullest_budget())) return;
-  if (tracker.awaits_bytes() && (state.is_unwound || stood >= kMoment || now < unrest_until_)) {
-    unwind(visit.flow, state, 1, now);
-  } else if (is_cut_off(state, now)) {
-    nudge(visit.flow, state, state.way, 1);
+  if (stood < kMoment && budget_for_stalls_ < fullest_budget() / 2) return;
+  // Our first flight is usually TLS's, which the client answers at once.
+  const bool is_opening = tracker.awaits_acknowledgement() && tracker.acknowledged() == state.cookie + 1;
+  const bool owes_bytes = tracker.awaits_bytes() || (is_opening && losses_.is_full(state.way));
+  const bool is_urgent = stood >= kMoment || now < unrest_until_;
+  if (stood > Duration() && (state.is_nudged || (owes_bytes && is_urgent))) nudge(visit.flow, state, 1, now);
+  if (tracker.awaits_acknowledgement() && stood >= kMoment)
+    stack_.write(nudge_about(segment_to_client(visit.flow, packet::kAck, tracker.acknowledged(), 0)));
+  // A known gap needs probes only in case it was forged.
+  if (budget_for_stalls_ > 0 && (!tracker.misses_bytes() || ++visit.number % 4 == 0)) {
+    --budget_for_stalls_;
+    ++visit.unanswered;
+    probe(visit.flow, state);
   }
-  // Otherwise the client probably has the whole answer, and its ACK can wait.
-  const bool needs_acknowledgement =
-      tracker.awaits_acknowledgement() &&
-      (visit.stall.was_heard() || tracker.sent() - tracker.acknowledged() >= kLeastWindow);
-  if (needs_acknowledgement && stood >= kMoment) nudge_ours_(visit.flow, tracker.acknowledged());
-  // A known gap needs probes only in case it was forged, and a trickle to tell whether its path is clear.
-  const bool is_in_question =
-      !state.unanswered_since && (tracker.awaits_bytes() || !losses_.is_full(state.way));
-  if (tracker.misses_bytes() ? ++visit.number % 4 == 0 : needs_acknowledgement || is_in_question)
-    probe(visit.flow, state, now);
 }
 
-void StallWatch::count_lost_probe(FlowState& state, Instant now) {
-  if (state.probe != FlowState::Probe::sent || !ignores_probes(state, now)) return;
-  state.probe = FlowState::Probe::none;
-  losses_.note_loss(state.way);
-}
-
-void StallWatch::probe(const packet::Flow& flow, FlowState& state, Instant now) {
-  --budget_;
+void StallWatch::probe(const packet::Flow& flow, const FlowState& state) {
   ++counts_.probes;
-  state.probe = FlowState::Probe::sent;
-  state.unanswered_since = state.unanswered_since.value_or(now);
   router_.reply(state.way,
                 probe_with_a_byte(flow, state.tracker.acknowledged() - 1, state.tracker.received()));
 }
 
-void StallWatch::unwind(const packet::Flow& flow, FlowState& state, int doublings, Instant now) {
-  if (budget_ <= -fullest_budget()) return;
+void StallWatch::nudge(const packet::Flow& flow, FlowState& state, int doublings, Instant now) {
+  if (budget_for_stalls_ <= 0) return;
   if (now < unrest_until_ && state.tracker.misses_bytes()) state.tracker.note_heavy_loss();
-  nudge(flow, state, state.way, std::exchange(state.is_unwound, true) ? doublings : kMostDoublings);
-}
-
-void StallWatch::nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times) {
-  // A program that has yet to ask how its connect() went would be told of the error.
-  if (!state.tracker.client_has_sent()) return;
   const Bytes missing = segment_from_client(flow, packet::kAck, state.tracker.received());
-  budget_ -= times;
-  counts_.nudges += times;
-  while (times-- > 0) router_.nudge(way, missing);
+  for (int left = std::exchange(state.is_nudged, true) ? doublings : kMostDoublings; left > 0; --left) {
+    --budget_for_stalls_;
+    ++counts_.nudges;
+    router_.nudge(state.way, missing);
+  }
 }
 
 }  // namespace seawall::flows

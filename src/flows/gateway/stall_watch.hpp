@@ -4,21 +4,18 @@
 //   (well) ───────────────────▶ doubted ───────────────────────────▶ stalled ───────────▶ reset
 //
 // A client whose request meets a dead site or a full link doubles its wait each time, and the gateway may see
-// none of its tries. So a flow whose way in is losing packets is nudged: told by ICMP that its next segment
-// did not arrive, which undoes one doubling (RFC 6069) and does nothing to a client that has sent none. A
-// probe tells which flows those are. It is not repeated soon, since its answer has no better chance of
-// arriving than the request itself, and is worth less.
-//
-// All that it knows and spends follows from its own flows, so each shard has one to itself.
+// none of its tries. So a doubted flow is probed until its client answers, which shows how much it has sent
+// and received. In a stalled flow, whichever end is sitting on lost bytes is nudged: told by ICMP that its
+// segment did not arrive, which undoes one doubling (RFC 6069).
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <set>
 
 #include "flows/gateway/flow_state.hpp"
 #include "flows/gateway/link_losses.hpp"
 #include "flows/gateway/stall.hpp"
+#include "flows/gateway/tcp_stack.hpp"
 
 namespace seawall::flows {
 
@@ -26,16 +23,6 @@ class StallWatch {
  public:
   /// TCP's shortest retransmission timer, so each doubling is undone before it counts.
   static constexpr Duration kVisitPeriod = 200ms;
-  /// That timer and a typical round trip. Most doubted flows are idle, so they get no more than they could
-  /// use.
-  static constexpr Duration kNudgePeriod = 300ms;
-  /// While there is trouble anywhere, since routes may take an idle flow there unseen.
-  static constexpr Duration kProbePeriod = 10s;
-  /// A probe that has had no answer for this long was lost.
-  static constexpr Duration kAnswerTime = 500ms;
-
-  /// Nudges the gateway's own TCP about the byte that its client expects.
-  using NudgeOurs = std::function<void(const packet::Flow&, std::uint32_t acknowledged)>;
 
   struct Counts {
     std::uint64_t probes = 0;
@@ -43,10 +30,13 @@ class StallWatch {
     std::uint64_t hopeless = 0;
   };
 
-  StallWatch(const mesh::Mesh& mesh, FlowStates& flows, ReplyRouter& router, NudgeOurs nudge_ours)
-      : mesh_(mesh), flows_(flows), router_(router), nudge_ours_(std::move(nudge_ours)) {}
+  /// Its budgets follow `max_connections`, so a full gateway of any size gets round its flows in the same
+  /// time.
+  StallWatch(const mesh::Mesh& mesh, const config::GatewaySettings& settings, FlowStates& flows,
+             ReplyRouter& router, const TcpStack& stack)
+      : mesh_(mesh), settings_(settings), flows_(flows), router_(router), stack_(stack) {}
 
-  /// Probes a flow, and nudges it until its client has been heard from.
+  /// Probes a flow until its client has been heard from.
   void doubt(const packet::Flow& flow, FlowState& state, Instant now);
   /// Call after the flow's tracker has seen a segment from the client, and before the kernel does. `now` may
   /// be earlier for a flow that has only just been adopted: when its handshake was.
@@ -67,6 +57,7 @@ class StallWatch {
     Instant due;
     packet::Flow flow;
     FlowId id;
+    int probes = 0;
   };
   struct Visit {
     Instant due;
@@ -74,42 +65,36 @@ class StallWatch {
     FlowId id;
     Stall stall;
     int number = 0;
+    int unanswered = 0;  // probes since the client was last heard
   };
 
   [[nodiscard]] FlowState* find(const packet::Flow& flow, FlowId id) const;
   [[nodiscard]] double fullest_budget() const;
-  [[nodiscard]] bool is_cut_off(const FlowState& state, Instant now) const;
-  [[nodiscard]] WayIn any_way_out(const FlowState& state) const;
-  void enqueue(const packet::Flow& flow, FlowState& state, Instant now);
-  void begin_visits(const packet::Flow& flow, FlowState& state, Instant since, bool in_request = false);
-  void look_at_sites();
+  void begin_visits(const packet::Flow& flow, FlowState& state, Instant since);
   void sweep(Instant now);
-  void visit_doubted(Instant now, Duration elapsed);
-  std::vector<packet::Flow> visit_stalled(Instant now);
+  void probe_doubted(Instant now);
   Stall::Verdict judge(Visit& visit, FlowState& state, Instant now);
   void help(Visit& visit, FlowState& state, Instant now);
-  void count_lost_probe(FlowState& state, Instant now);
-  void probe(const packet::Flow& flow, FlowState& state, Instant now);
+  void probe(const packet::Flow& flow, const FlowState& state);
   /// Undoes so many doublings or, the first time in a stall, all.
-  void unwind(const packet::Flow& flow, FlowState& state, int doublings, Instant now);
-  void nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times);
+  void nudge(const packet::Flow& flow, FlowState& state, int doublings, Instant now);
 
   const mesh::Mesh& mesh_;
+  const config::GatewaySettings& settings_;
   FlowStates& flows_;
   ReplyRouter& router_;
-  NudgeOurs nudge_ours_;
+  const TcpStack& stack_;
   std::deque<Doubt> doubts_;
   std::deque<Visit> visits_;
-  double budget_ = 0;  // in packets; only stalls may overdraw it
+  double budget_for_doubts_ = 0;  // in packets
+  double budget_for_stalls_ = 0;
   LinkLosses losses_;
   std::set<mesh::NodeId> reachable_;
   std::set<mesh::NodeId> suspects_;
-  std::vector<mesh::NodeId> sound_sites_;
   Instant last_tick_;
   Instant next_sweep_;
   Instant unrest_until_;
-  std::optional<Instant> roll_call_;  // of every flow, after a pause
-  std::uint64_t sweeps_ = 0;
+  size_t slice_ = 0;
   Counts counts_;
 };
 

@@ -37,7 +37,6 @@ void Tracker::note_inbound(const packet::TcpPacket& segment) {
     return;
   }
   advance(acknowledged_, segment.acknowledgement);
-  client_has_sent_ |= !is_bare(segment) || is_after(segment.sequence, received_);
   advance(client_sent_, end_of(segment));
   if (!is_after(segment.sequence, arrived_)) advance(arrived_, end_of(segment));
   if (!is_bare(segment) && end_of(segment) == client_sent_)

@@ -45,9 +45,7 @@ class Tracker {
   [[nodiscard]] bool is_in_mid_write() const { return mid_write_ && our_window_is_open_; }
   /// From now on the client may be pacing itself to a trickle, which leaves no gap.
   void note_heavy_loss() { may_trickle_ = true; }
-  [[nodiscard]] bool may_trickle() const { return may_trickle_; }
   [[nodiscard]] bool awaits_bytes() const { return misses_bytes() || (may_trickle_ && is_in_mid_write()); }
-  [[nodiscard]] bool client_has_sent() const { return client_has_sent_; }
   [[nodiscard]] bool client_has_room() const { return client_window_is_open_; }
   /// Either end has reset the connection, or the client has all that we will ever send.
   [[nodiscard]] bool has_ended() const { return we_reset_ || client_reset_ || is_told(); }
@@ -65,7 +63,6 @@ class Tracker {
   std::uint32_t received_;
   std::uint32_t arrived_;  // without a gap; ahead of received_ while the kernel delays its acknowledgement
   std::uint32_t client_sent_;
-  bool client_has_sent_ = false;
   bool mid_write_ = false;
   bool may_trickle_ = false;
   bool our_window_is_open_ = true;

@@ -5,8 +5,7 @@
 
 namespace seawall::flows {
 
-/// What a site's end of the tunnels needs from the side that faces the internet. Forwarding threads
-/// call add_flow(), remove_flow(), flow_fullness() and set_doors() too, one at a time.
+/// What a site's end of the tunnels needs from the side that faces the internet.
 class Edge {
  public:
   virtual ~Edge() = default;
@@ -24,10 +23,7 @@ class Edge {
                         std::span<const filter::CookieKeys> former) = 0;
   /// Without doors, SYNs get no answer at all.
   virtual void set_doors(const Endpoint& service, const std::optional<Doors>& doors) = 0;
-  /// Has the flow's thread send a packet to its client.
-  virtual void send(const packet::Flow& flow, ByteView ip) = 0;
-  /// Has each thread call Forwarder::reset_recent().
-  virtual void reset_recent(mesh::RunId run) = 0;
+  virtual void send(ByteView ip, Link link) = 0;
 };
 
 }  // namespace seawall::flows

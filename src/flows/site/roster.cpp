@@ -155,7 +155,7 @@ bool Roster::is_usable(NodeId gateway) const {
   if (fate_of_gateway(gateway) != Fate::alive) return false;
   const Entry& entry = entries_.at(gateway);
   const Directory::Run& run = *directory_.find_run(entry.run);
-  return entry.room && mesh_.find_peer(gateway)->packet_lanes > 0 && !run.awaited && can_sign(run.keys);
+  return entry.room && !run.awaited && can_sign(run.keys);
 }
 
 }  // namespace seawall::flows

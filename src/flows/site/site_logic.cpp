@@ -1,12 +1,32 @@
 #include "flows/site/site_logic.hpp"
 
 #include "flows/directory/copies.hpp"
+#include "flows/segments.hpp"
+#include "flows/site/split.hpp"
 
 namespace seawall::flows {
 namespace {
 
+/// Outlasts the wait for a verdict on a gateway that never confirms, and a gateway's for a silent handshake.
+constexpr Duration kProvisionalLife = 22s;
+/// Outlasts the longest gap between retransmissions, 120 s.
+constexpr int kMostRenewals = 5;
+constexpr size_t kMostProvisional = size_t{1} << 20;
 /// How long a starting site waits for gateways that do not answer.
 constexpr Duration kRollCall = 3s;
+/// Of Edge::flow_fullness(). At 1, SYNs are refused, and handshakes that were under way have a little more.
+constexpr double kRefuseHandshakesAt = 1.02;
+/// Leaves room for the rush of clients that follows a restart.
+constexpr double kForgetDeadFlowsAt = 0.8;
+constexpr std::uint8_t kReplyTtl = 64;
+
+/// A middlebox may have raised the MSS on its way to the client. Only the first piece bears the cookie.
+void send_segment(mesh::Mesh& mesh, NodeId gateway, const Frame& frame, const packet::TcpPacket& segment) {
+  if (frame.ip.size() <= kMaxPacketBytes) return send_frame(mesh, gateway, frame);
+  Frame::Kind kind = frame.kind;
+  for (const Bytes& piece : split_segment(frame.ip, segment, kMaxPacketBytes))
+    send_frame(mesh, gateway, {std::exchange(kind, Frame::Kind::segment), frame.link, piece});
+}
 
 }  // namespace
 
@@ -14,72 +34,205 @@ SiteLogic::SiteLogic(mesh::Mesh& mesh, const config::MeshConfig& config, Edge& e
                      ArrivalHandler on_arrival, Instant now)
     : mesh_(mesh),
       config_(config),
+      edge_(edge),
       on_arrival_(std::move(on_arrival)),
-      flows_(mesh, config, edge, mesh.find_lane(mesh.self())->packet_lanes),
-      subscriber_(mesh, config, flows_.directory()),
-      undertaker_(mesh.self(), config, directory(), roster(), edge),
+      directory_(
+          [this](const packet::Flow& flow, const Claim& claim, bool added) { follow(flow, claim, added); }),
+      subscriber_(mesh, config, directory_),
+      roster_(mesh, config, directory_, edge),
+      undertaker_(mesh.self(), config, directory_, roster_, recent_, edge),
       started_(now) {}
 
-Forwarder& SiteLogic::add_forwarder(mesh::Mesh& lane, Forwarder::Send send) {
-  return *forwarders_.emplace_back(std::make_unique<Forwarder>(lane, flows_, std::move(send)));
-}
-
-Forwarder::Counts SiteLogic::counts() const {
-  Forwarder::Counts sum;
-  for (const auto& forwarder : forwarders_) forwarder->add_counts_to(sum);
-  return sum;
-}
-
-void SiteLogic::ask_for_replies() {
-  for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {
-    for (size_t shard = 0; shard < gateway.packet_lanes; ++shard)
-      send_frame(mesh_, {gateway.id, mesh::packet_lane(shard)}, {Frame::Kind::summons});
+void SiteLogic::handle_packet(const filter::CleanPacket& packet, Instant now) {
+  if (packet.verdict == filter::Verdict::too_big) {
+    const auto error = packet::parse_too_big(packet.ip);
+    const auto claim = error ? find(packet.flow, error->sequence) : std::nullopt;
+    const Directory::Run* run = claim ? directory_.find_run(claim->run) : nullptr;
+    if (run != nullptr) send_frame(mesh_, run->gateway, {Frame::Kind::too_big, packet.link, packet.ip});
+    return;
+  }
+  const auto segment = packet::parse_tcp(packet.ip);
+  if (!segment) return;
+  const bool has_cookie = packet.verdict == filter::Verdict::handshake;
+  const Frame frame{has_cookie ? Frame::Kind::handshake : Frame::Kind::segment, packet.link, packet.ip};
+  const auto claim = find(packet.flow, segment->acknowledgement);
+  if (has_cookie && !(claim && may_own(*claim, segment->acknowledgement))) {
+    begin_flow(frame, *segment, {}, now);
+  } else if (claim) {
+    deliver(*claim, frame, *segment, now);
+  } else {
+    ++counts_.unowned;
   }
 }
 
+std::optional<Claim> SiteLogic::find(const packet::Flow& flow, std::uint32_t acknowledgement) const {
+  const auto claim = directory_.find(flow, acknowledgement);
+  const auto fresh = provisional_.find(flow);
+  if (fresh == provisional_.end()) return claim;
+  return claim && claim->distance_to(acknowledgement) <= fresh->second.distance_to(acknowledgement)
+             ? claim
+             : fresh->second;
+}
+
+// A valid cookie on known ports is a client using them again or, once in millions of packets, chance. Only
+// the known flow's gateway can tell, so it gets the packet first and hands back what is not its own.
+bool SiteLogic::may_own(const Claim& claim, std::uint32_t acknowledgement) const {
+  return claim.distance_to(acknowledgement) == 0 || roster_.fate(claim.run) == Fate::alive;
+}
+
+// The gateway does the refusing, since another site may have passed it the same handshake, or may yet.
+void SiteLogic::begin_flow(Frame frame, const packet::TcpPacket& segment, RunId disowner, Instant now) {
+  const packet::Flow flow = segment.inbound_flow();
+  const filter::Cookie cookie(segment.acknowledgement - 1);
+  const auto run = roster_.issuer(cookie, flow, segment.sequence - 1);
+  if (!run || *run == disowner) {
+    ++counts_.unowned;
+    return;
+  }
+  const Claim claim{*run, cookie.value()};
+  if (!record(flow, claim, now)) {
+    ++counts_.table_full;
+    frame.kind = Frame::Kind::unrecorded;
+  }
+  deliver(claim, frame, segment, now);
+}
+
+bool SiteLogic::record(const packet::Flow& flow, const Claim& claim, Instant now) {
+  const double fullness = edge_.flow_fullness();
+  if (fullness >= kRefuseHandshakesAt) return false;
+  if (expiries_.size() >= kMostProvisional) return true;  // it gets its entry when the gateway publishes it
+  if (!edge_.add_flow(flow)) return false;
+  provisional_.insert_or_assign(flow, claim);
+  expiries_.push_back({now + kProvisionalLife, flow, claim.cookie});
+  if (fullness < 1 && edge_.flow_fullness() >= 1) refresh(now);
+  return true;
+}
+
+void SiteLogic::deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment,
+                        Instant now) {
+  const packet::Flow flow = segment.inbound_flow();
+  const bool acknowledges = (segment.flags & (packet::kAck | packet::kRst)) == packet::kAck;
+  if (is_gone(roster_.fate(claim.run))) {
+    if (!acknowledges) return;
+    ++counts_.reset;
+    return edge_.send(reset_to_client(flow, segment.acknowledgement), frame.link);
+  }
+  ++counts_.forwarded;
+  send_segment(mesh_, directory_.find_run(claim.run)->gateway, frame, segment);
+  if (acknowledges && (frame.kind != Frame::Kind::segment || segment.payload.empty())) {
+    // It proves no client yet, or may only answer a probe, so steering is not told.
+    recent_.note(flow, claim, segment.acknowledgement, frame.link, Instant());
+  } else if (acknowledges && recent_.note(flow, claim, segment.acknowledgement, frame.link, now)) {
+    on_arrival_({IpAddress::from_v4(flow.client), frame.link});
+  }
+}
+
+void SiteLogic::ask_for_replies() {
+  for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway))
+    send_frame(mesh_, gateway.id, {Frame::Kind::summons});
+}
+
 void SiteLogic::handle_session(const mesh::Peer& peer, Instant now) {
-  const auto lock = flows_.lock();
   subscriber_.handle_session(peer, now);
-  flows_.roster().handle_session(peer);
+  roster_.handle_session(peer);
 }
 
 void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now) {
-  if (topic == mesh::Topic::directory) {
+  if (topic == mesh::Topic::tunnel) {
+    if (const auto frame = parse_frame(payload)) handle_frame(from, *frame, now);
+  } else if (topic == mesh::Topic::directory) {
     const auto message = mesh::decode<v1::DirectoryMessage>(payload);
-    if (message && from.role == config::Role::gateway) handle_directory(from, *message, now);
+    if (!message || from.role != config::Role::gateway) return;
+    if (const RunId id{message->subscribe().run()};
+        message->has_subscribe() && directory_.find_run(id) != nullptr)
+      send_snapshot(mesh_, from.id, id, *directory_.find_run(id), now);
+    subscriber_.handle(from, *message, now);
+    if (message->update().has_keys() || message->update().ends_snapshot() ||
+        message->update().has_ended_ms_ago())
+      refresh(now);
   } else if (const auto message = mesh::decode<v1::GatewayMessage>(payload)) {
-    const auto lock = flows_.lock();
-    flows_.roster().handle(from, *message, now);
+    roster_.handle(from, *message, now);
     if (message->has_beacon()) refresh(now);
   }
 }
 
-void SiteLogic::handle_directory(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now) {
-  if (const RunId id{message.subscribe().run()};
-      message.has_subscribe() && directory().find_run(id) != nullptr)
-    send_snapshot(mesh_, from.id, id, *directory().find_run(id), now);
-  const auto lock = flows_.lock();
-  subscriber_.handle(from, message, now);
-  const Update& update = message.update();
-  if (update.has_keys() || update.ends_snapshot() || update.has_ended_ms_ago()) refresh(now);
+void SiteLogic::handle_frame(const mesh::Peer& from, const Frame& frame, Instant now) {
+  if (from.role != config::Role::gateway) return;
+  const auto segment = packet::parse_tcp(frame.ip);
+  if (frame.kind == Frame::Kind::reply && segment) return send_reply(from.run, frame, *segment);
+  if (frame.kind == Frame::Kind::nudge && segment) return send_nudge(frame.link, *segment);
+  if (frame.kind != Frame::Kind::disowned || !segment) {
+    ++counts_.replies_withheld;
+    return;
+  }
+  begin_flow({Frame::Kind::handshake, frame.link, frame.ip}, *segment, from.run, now);
+}
+
+// Only TCP from a declared service goes out, and its header says nothing of the path behind this site.
+void SiteLogic::send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment) {
+  if (!segment.ip.options.empty() || !is_declared(segment.outbound_flow())) {
+    ++counts_.replies_withheld;
+    return;
+  }
+  ++counts_.replies;
+  recent_.note_reply(segment, sender, frame.link);
+  // A refused handshake is never published, and would keep its entry for as long as a silent one.
+  if ((segment.flags & packet::kRst) != 0 && provisional_.contains(segment.outbound_flow()))
+    follow(segment.outbound_flow(), {.cookie = segment.sequence - 1}, false);
+  if (segment.ip.ttl == kReplyTtl) return edge_.send(frame.ip, frame.link);
+  Bytes copy(frame.ip.begin(), frame.ip.end());
+  reinterpret_cast<packet::Ipv4Header*>(copy.data())->ttl = kReplyTtl;
+  packet::set_checksums(copy);
+  edge_.send(copy, frame.link);
+}
+
+// The site writes the message itself, so that a gateway chooses only the flow and the sequence number.
+void SiteLogic::send_nudge(Link link, const packet::TcpPacket& missing) {
+  const packet::Flow flow = missing.inbound_flow();
+  if (!is_declared(flow)) {
+    ++counts_.replies_withheld;
+    return;
+  }
+  ++counts_.replies;
+  edge_.send(nudge_about(segment_from_client(flow, packet::kAck, missing.sequence)), link);
+}
+
+bool SiteLogic::is_declared(const packet::Flow& flow) const {
+  return std::ranges::count(config_.services, service_of(flow), &config::Service::endpoint) > 0;
+}
+
+void SiteLogic::follow(const packet::Flow& flow, const Claim& claim, bool added) {
+  if (added) admit(flow);
+  drop_provisional(flow, claim.cookie);
+  if (!added && !find(flow, 0)) edge_.remove_flow(flow);
+}
+
+void SiteLogic::admit(const packet::Flow& flow) {
+  if (edge_.add_flow(flow)) return;
+  ++counts_.table_full;
+  if (left_out_.size() < kMostProvisional) left_out_.push_back(flow);
+}
+
+void SiteLogic::drop_provisional(const packet::Flow& flow, std::uint32_t cookie) {
+  const auto found = provisional_.find(flow);
+  if (found != provisional_.end() && found->second.cookie == cookie) provisional_.erase(found);
 }
 
 void SiteLogic::tick(Instant now) {
-  {
-    const auto lock = flows_.lock();
-    flows_.tick(now);
-    subscriber_.tick(now);
-    refresh(now);
+  for (; !expiries_.empty() && expiries_.front().due <= now; expiries_.pop_front()) {
+    expire(expiries_.front(), now);
   }
+  make_room();
+  subscriber_.tick(now);
   if (now >= next_offer_) offer_copies(now);
+  refresh(now);
   undertaker_.tick(now);
-  for (const auto& forwarder : forwarders_)
-    std::ranges::for_each(forwarder->take_arrivals(), std::ref(on_arrival_));
+  recent_.tick(now);
 }
 
 void SiteLogic::offer_copies(Instant now) {
   next_offer_ = now + kOfferPeriod;
-  const v1::DirectoryMessage offer = make_offer(mesh_, directory(), now);
+  const v1::DirectoryMessage offer = make_offer(mesh_, directory_, now);
   if (!offer.has_offer()) return;
   for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {
     if (gateway.reachable)
@@ -87,14 +240,46 @@ void SiteLogic::offer_copies(Instant now) {
   }
 }
 
+// A gateway that is out of reach could not confirm the flow, and its client may yet be owed a reset.
+void SiteLogic::expire(Expiry expiry, Instant now) {
+  const auto found = provisional_.find(expiry.flow);
+  if (found == provisional_.end() || found->second.cookie != expiry.cookie) return;
+  if (roster_.fate(found->second.run) == Fate::alive || ++expiry.renewals > kMostRenewals)
+    return follow(expiry.flow, {.cookie = expiry.cookie}, false);
+  expiry.due = now + kProvisionalLife;
+  expiries_.push_back(expiry);
+}
+
+// A forgotten flow's client can no longer be reset, so no more go than must, and those first whose clients
+// have had longest to hear. A dead gateway with no session sends a fresh snapshot if it ever wakes.
+void SiteLogic::make_room() {
+  constexpr size_t kMostInATick = 20'000;
+  const auto is_settled = [this](const packet::Flow& flow) { return !find(flow, 0) || edge_.add_flow(flow); };
+  const size_t count = std::min(left_out_.size(), kMostInATick);
+  std::vector<packet::Flow> batch(left_out_.end() - count, left_out_.end());
+  left_out_.resize(left_out_.size() - count);
+  std::erase_if(batch, is_settled);
+  // Enough to stay ahead of the connections that a tick brings.
+  const size_t ahead =
+      edge_.flow_fullness() < kForgetDeadFlowsAt
+          ? 0
+          : std::min({directory_.size() / 20 + 1, kMostInATick, roster_.excess_gone_flows()});
+  const auto is_expendable = [this](RunId id, const Directory::Run& run) {
+    return run.ended || (roster_.fate(id) == Fate::dead && mesh_.find_peer(run.gateway) == nullptr);
+  };
+  directory_.forget(is_expendable, std::max(batch.size(), ahead));
+  std::erase_if(batch, is_settled);
+  left_out_.insert(left_out_.end(), batch.begin(), batch.end());
+}
+
 void SiteLogic::refresh(Instant now) {
-  flows_.refresh(now);
+  roster_.refresh(now);
   if (caught_up_) return;
   size_t usable = 0;
   size_t awaited = 0;
   for (const config::Gateway* gateway : config_.gateways()) {
-    const Fate fate = roster().fate_of_gateway(gateway->id);
-    if (roster().is_usable(gateway->id)) {
+    const Fate fate = roster_.fate_of_gateway(gateway->id);
+    if (roster_.is_usable(gateway->id)) {
       ++usable;
     } else if (fate == Fate::alive || (fate == Fate::unknown && now - started_ < kRollCall)) {
       ++awaited;

@@ -1,12 +1,17 @@
-// The main thread's part of a site's end of the tunnels, free of sockets and clocks. It follows the gateways
-// and their flows, and has the clients of those that are gone reset. The packets pass Forwarders.
+// A site's end of the tunnels, free of sockets and clocks. It finds each clean packet's gateway, sends
+// replies out, and resets the clients of gateways that are gone.
 //
 // Nothing here is needed by a connection: any other site can take its next packet.
 #pragma once
 
+#include <deque>
+
+#include "flows/arrival.hpp"
 #include "flows/directory/subscriber.hpp"
-#include "flows/site/forwarder.hpp"
+#include "flows/site/recent_flows.hpp"
+#include "flows/site/roster.hpp"
 #include "flows/site/undertaker.hpp"
+#include "packet/packet.hpp"
 
 namespace seawall::flows {
 
@@ -14,13 +19,19 @@ class SiteLogic {
  public:
   static constexpr Duration kTickPeriod = 100ms;
 
-  /// The node has a packet lane for each forwarding thread.
+  struct Counts {
+    std::uint64_t forwarded = 0;
+    std::uint64_t reset = 0;
+    std::uint64_t unowned = 0;
+    std::uint64_t replies = 0;
+    std::uint64_t replies_withheld = 0;
+    std::uint64_t table_full = 0;
+  };
+
   SiteLogic(mesh::Mesh& mesh, const config::MeshConfig& config, Edge& edge, ArrivalHandler on_arrival,
             Instant now);
 
-  /// Call once for each packet lane. The result is for that lane's thread, and lasts as long as this does.
-  Forwarder& add_forwarder(mesh::Mesh& lane, Forwarder::Send send);
-
+  void handle_packet(const filter::CleanPacket& packet, Instant now);
   void handle_session(const mesh::Peer& peer, Instant now);
   void handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now);
   void tick(Instant now);
@@ -28,27 +39,55 @@ class SiteLogic {
 
   /// The site has had the flows of every gateway that answers. Until then it would drop moved connections.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
-  [[nodiscard]] Forwarder::Counts counts() const;
-  [[nodiscard]] const KnownFlows& flows() const { return flows_; }
-  [[nodiscard]] const Directory& directory() const { return flows_.directory(); }
-  [[nodiscard]] const Roster& roster() const { return flows_.roster(); }
+  [[nodiscard]] const Counts& counts() const { return counts_; }
+  [[nodiscard]] const Directory& directory() const { return directory_; }
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] size_t provisional_count() const { return provisional_.size(); }
 
  private:
-  void handle_directory(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now);
+  struct Expiry {
+    Instant due;
+    packet::Flow flow;
+    std::uint32_t cookie = 0;
+    int renewals = 0;
+  };
+
+  [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;
+  [[nodiscard]] bool may_own(const Claim& claim, std::uint32_t acknowledgement) const;
+  /// `disowner` is a run that has already said that the handshake is not its own.
+  void begin_flow(Frame frame, const packet::TcpPacket& segment, RunId disowner, Instant now);
+  /// False if there is no room.
+  bool record(const packet::Flow& flow, const Claim& claim, Instant now);
+  void deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment, Instant now);
+  void handle_frame(const mesh::Peer& from, const Frame& frame, Instant now);
+  void send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment);
+  void send_nudge(Link link, const packet::TcpPacket& missing);
+  [[nodiscard]] bool is_declared(const packet::Flow& flow) const;
+  void follow(const packet::Flow& flow, const Claim& claim, bool added);
+  void admit(const packet::Flow& flow);
+  void drop_provisional(const packet::Flow& flow, std::uint32_t cookie);
   void offer_copies(Instant now);
-  /// Needs the lock.
+  void expire(Expiry expiry, Instant now);
+  void make_room();
   void refresh(Instant now);
 
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
+  Edge& edge_;
   ArrivalHandler on_arrival_;
-  KnownFlows flows_;
+  Directory directory_;
   Subscriber subscriber_;
+  Roster roster_;
+  RecentFlows recent_;
   Undertaker undertaker_;
-  std::vector<std::unique_ptr<Forwarder>> forwarders_;
+  // Flows whose cookie this site checked, until their gateway's word arrives.
+  absl::flat_hash_map<packet::Flow, Claim> provisional_;
+  std::deque<Expiry> expiries_;
+  std::vector<packet::Flow> left_out_;  // of the filter's table, which was full
   Instant started_;
   Instant next_offer_;
   bool caught_up_ = false;
+  Counts counts_;
 };
 
 }  // namespace seawall::flows

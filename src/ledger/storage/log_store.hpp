@@ -36,7 +36,7 @@ class LogStore final : public Store {
 
   std::optional<std::string> open() override;
   Group find(const Key& key) override;
-  void prefetch(const Key& key, bool is_recent) override;
+  void prefetch(const Key& key) override;
   std::span<const Record> read(Position from, size_t limit) override;
   std::optional<std::string_view> read_blob(BlobId id) override;
   [[nodiscard]] Position begin() const override;
@@ -49,8 +49,6 @@ class LogStore final : public Store {
   BlobId cut() override;
   void expire(Position records, BlobId blobs) override;
   void commit() override;
-  void start_commit() override;
-  void finish_commit() override;
 
   bool has_room() override;
   [[nodiscard]] std::uint64_t size_bytes() const override;
@@ -59,9 +57,6 @@ class LogStore final : public Store {
   struct Open;
 
   void load();
-  void write_commit(bool may_overlap);
-  void follow_commit(bool ends_generation);
-  void prepare_next_table();
   void end_generation();
   void take_archived();
   void tidy();

@@ -16,15 +16,13 @@ std::string padded_mask(const Mention& mention) {
 
 void TextMasker::mask(std::string& part, bool is_last) {
   if (!hider_->is_on()) return;
-  if (!carried_.empty()) part.insert(0, carried_);
+  part.insert(0, carried_);
   const size_t from = context_bytes_;
-  const std::vector<Edit> edits = find_edits(part, from);
-  if (is_last && edits.empty() && carried_.empty()) return;  // as with nearly every field and short body
   size_t cut =
       is_last ? part.size() : std::max(from, part.size() - undecided_tail(part, hider_->with_ipv6()));
   std::string masked;
   size_t copied = from;
-  for (const Edit& edit : edits) {
+  for (const Edit& edit : find_edits(part, from)) {
     if (edit.offset >= cut) break;
     if (edit.offset < copied) continue;
     masked.append(part, copied, edit.offset - copied).append(edit.text);

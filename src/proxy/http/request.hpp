@@ -6,8 +6,8 @@
 
 #include "base/address.hpp"
 #include "proxy/http/message.hpp"
+#include "proxy/io/tls.hpp"
 #include "proxy/outcomes.hpp"
-#include "proxy/tls/context.hpp"
 
 namespace seawall::proxy {
 
@@ -18,9 +18,6 @@ struct Sender {
   bool uses_tls = false;
   std::optional<ClientCertificate> certificate;
 };
-
-/// The host and port that the client asks for, unchecked. Empty if it names none.
-std::string_view authority_of(const Head& head);
 
 /// Checks the target and Host, removes what only the gateway may say about a client, and says it.
 std::optional<Refusal> prepare_request(Head& head, const Sender& sender);

@@ -24,35 +24,28 @@ void Poller::watch_writing(int fd, bool on) {
 
 bool Poller::add(int fd, Listener& listener) {
   if (entries_.size() <= static_cast<size_t>(fd)) entries_.resize(fd + 1);
-  entries_[fd] = {.use = entries_[fd].use + 1};
+  entries_[fd] = {.use = entries_[fd].use + 1, .is_queued = entries_[fd].is_queued};
   if (!control(EPOLL_CTL_ADD, fd, true)) return false;
   entries_[fd].listener = &listener;
   return true;
 }
 
 void Poller::remove(int fd) {
-  if (Listener* listener = std::exchange(entries_[fd].listener, nullptr)) listener->hook_.unlink();
+  entries_[fd].listener = nullptr;
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
 }
 
-void Poller::enqueue(Listener& listener) {
-  if (!has_queue()) on_work();
-  enqueue(listener, 0, Clock::now());
+void Poller::enqueue(int fd, std::uint32_t events) {
+  entries_[fd].queued_events |= events;
+  if (!std::exchange(entries_[fd].is_queued, true)) queue_.emplace_back(fd, woken_);
 }
 
-void Poller::enqueue(Listener& listener, std::uint32_t events, Instant now) {
-  listener.queued_events_ |= events;
-  if (listener.hook_.is_linked()) return;
-  listener.queued_ = now;
-  queue_.push_back(listener);
-}
-
-// One that queues itself again meanwhile waits for the next turn.
 void Poller::serve_queue() {
-  for (size_t left = kQueuedPerTurn; left > 0 && has_queue() && queue_.front().queued_ <= woken_; --left) {
-    Listener& listener = queue_.front();
+  for (size_t left = std::min(kQueuedPerTurn, queue_.size()); left > 0; --left) {
+    Entry& entry = entries_[queue_.front().first];
     queue_.pop_front();
-    listener.on_ready(std::exchange(listener.queued_events_, 0));
+    entry.is_queued = false;
+    if (entry.listener != nullptr) entry.listener->on_ready(std::exchange(entry.queued_events, 0));
   }
 }
 
@@ -62,25 +55,18 @@ Instant Poller::poll(Duration patience) {
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(patience).count();
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), std::max<int>(timeout_ms, 0));
   woken_ = Clock::now();
-  is_delivering_ = true;
   for (int i = 0; i < count; ++i) {
     const auto fd = static_cast<int>(events[i].data.u64 & 0xffff'ffff);
     const Entry entry = entries_[fd];
     if (entry.listener == nullptr || entry.use != events[i].data.u64 >> 32) continue;
     if (entry.is_last) {
-      enqueue(*entry.listener, events[i].events, woken_);
+      enqueue(fd, events[i].events);
     } else {
       entry.listener->on_ready(events[i].events);
     }
   }
   serve_queue();
-  is_delivering_ = false;
   return woken_;
-}
-
-Instant Poller::behind_since() const {
-  if (has_queue()) return queue_.front().queued_;
-  return is_delivering_ ? woken_ : Clock::now();
 }
 
 }  // namespace seawall::proxy

@@ -2,9 +2,8 @@
 // system call nor memory, which matters with a million idle connections.
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <cstdint>
-#include <functional>
+#include <deque>
 #include <vector>
 
 #include "base/time.hpp"
@@ -21,12 +20,6 @@ class Poller {
 
    protected:
     ~Listener() = default;
-
-   private:
-    friend Poller;
-    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> hook_;
-    Instant queued_;
-    std::uint32_t queued_events_ = 0;
   };
 
   Poller();
@@ -40,14 +33,10 @@ class Poller {
   /// overloaded process then finishes what it has begun, instead of beginning everything.
   void rank_last(int fd) { entries_[fd].is_last = true; }
   /// Wakes the listener again in a later turn, behind the others.
-  /// It needs no descriptor.
-  void enqueue(Listener& listener);
-  /// Called when enqueue() has given an idle poller work, which fd() does not show.
-  std::function<void()> on_work = [] {};
+  void repeat_events(int fd) { enqueue(fd, 0); }
   [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
-  /// When the oldest event that is being served, or is still queued, was seen. Work that no event of this
-  /// poller has brought is only as late as the queue.
-  [[nodiscard]] Instant behind_since() const;
+  /// When the oldest event that is being served, or is still queued, was seen.
+  [[nodiscard]] Instant behind_since() const { return has_queue() ? queue_.front().second : woken_; }
 
   /// Waits up to `patience` for events and delivers them. Returns when the wait ended.
   Instant poll(Duration patience);
@@ -58,21 +47,19 @@ class Poller {
   struct Entry {
     Listener* listener = nullptr;
     std::uint32_t use = 0;  // tells a late event for an earlier owner of the descriptor's number
+    std::uint32_t queued_events = 0;
+    bool is_queued = false;
     bool is_last = false;
   };
 
   bool control(int operation, int fd, bool writing);
-  void enqueue(Listener& listener, std::uint32_t events, Instant now);
+  void enqueue(int fd, std::uint32_t events);
   void serve_queue();
 
   UniqueFd epoll_;
   std::vector<Entry> entries_;  // by descriptor
-  boost::intrusive::list<Listener,
-                         boost::intrusive::member_hook<Listener, decltype(Listener::hook_), &Listener::hook_>,
-                         boost::intrusive::constant_time_size<false>>
-      queue_;
+  std::deque<std::pair<int, Instant>> queue_;
   Instant woken_;
-  bool is_delivering_ = false;
 };
 
 }  // namespace seawall::proxy

@@ -1,15 +1,36 @@
 #include "proxy/io/stream.hpp"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
 #include <array>
 
-#include "proxy/io/pipe_transport.hpp"
-#include "proxy/io/socket_transport.hpp"
-#include "proxy/tls/layer.hpp"
+#include "detour/pipes.hpp"
 
 namespace seawall::proxy {
+namespace {
 
-std::string& InputBuffer::for_appending() {
-  return bytes_.erase(0, std::exchange(start_, 0));
+constexpr int kReadsPerTurn = 16;
+
+/// All zeros if the kernel will not say.
+tcp_info tcp_info_of(const UniqueFd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
+
+void InputBuffer::append(std::string_view bytes) {
+  bytes_.erase(0, std::exchange(start_, 0));
+  bytes_.append(bytes);
 }
 
 void InputBuffer::consume(size_t count) {
@@ -19,42 +40,160 @@ void InputBuffer::consume(size_t count) {
   start_ = 0;
 }
 
-Stream::Stream(std::unique_ptr<Transport> transport, TlsSession tls)
-    : transport_(std::move(transport)),
-      tls_(tls ? std::make_unique<TlsLayer>(*transport_, std::move(tls)) : nullptr) {}
+// OpenSSL goes through read_socket and write_socket, which know when a system call would be in vain.
+const BIO_METHOD* Stream::bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "seawall stream");
+    BIO_meth_set_read_ex(made, [](BIO* bio, char* into, size_t room, size_t* count) -> int {
+      const Io result = static_cast<Stream*>(BIO_get_data(bio))->read_socket(into, room, *count);
+      BIO_clear_retry_flags(bio);
+      if (result == Io::blocked) BIO_set_retry_read(bio);
+      return result == Io::done;
+    });
+    BIO_meth_set_write_ex(made, [](BIO* bio, const char* bytes, size_t size, size_t* count) -> int {
+      const Io result = static_cast<Stream*>(BIO_get_data(bio))->write_socket(bytes, size, *count);
+      BIO_clear_retry_flags(bio);
+      if (result == Io::blocked) BIO_set_retry_write(bio);
+      return result == Io::done;
+    });
+    BIO_meth_set_ctrl(made, [](BIO* bio, int command, long, void*) -> long {
+      if (command == BIO_CTRL_EOF) return static_cast<Stream*>(BIO_get_data(bio))->at_end_;
+      return command == BIO_CTRL_FLUSH;
+    });
+    return made;
+  }();
+  return method;
+}
 
 Stream::Stream(Poller& poller, UniqueFd socket, TlsSession tls)
-    : Stream(std::make_unique<SocketTransport>(poller, std::move(socket)), std::move(tls)) {}
+    : poller_(poller), tls_(std::move(tls)), socket_(std::move(socket)) {
+  const int on = 1;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  failed_ = !poller_.add(socket_.get(), *this);
+  if (!tls_) return;
+  BIO* bio = BIO_new(bio_method());
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(tls_.get(), bio, bio);
+}
 
-Stream::Stream(Poller&, std::unique_ptr<detour::Pipe> pipe)
-    : Stream(std::make_unique<PipeTransport>(std::move(pipe)), nullptr) {}
+Stream::Stream(Poller& poller, std::unique_ptr<detour::Pipe> pipe) : poller_(poller), pipe_(std::move(pipe)) {
+  pipe_->on_news = [this] { on_ready(0); };
+}
 
-Stream::~Stream() = default;
+Stream::~Stream() {
+  if (!pipe_) poller_.remove(socket_.get());
+}
 
-void Stream::start_tls(TlsSession tls) {
-  tls_ = std::make_unique<TlsLayer>(*transport_, std::move(tls), input.view());
-  input.consume(input.view().size());
+void Stream::on_ready(std::uint32_t events) {
+  reads_in_a_row_ = 0;
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) closing_ = readable_ = true;
+  if ((events & EPOLLIN) != 0) readable_ = true;
+  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0) writable_ = true;
+  if (fiber_ != nullptr) fiber_->wake();  // last, since the fiber may destroy this stream
+}
+
+Io Stream::read_socket(char* into, size_t room, size_t& count) {
+  count = 0;
+  if (failed_) return Io::failed;
+  if (!readable_) return Io::blocked;
+  const ssize_t result = recv(socket_.get(), into, room, 0);
+  if (result > 0) {
+    count = result;
+    readable_ = count == room || closing_;  // a short read emptied the socket
+    return Io::done;
+  }
+  if (result == 0) {
+    at_end_ = !reset_seen_;
+    return at_end_ ? Io::closed : Io::failed;
+  }
+  readable_ = false;
+  failed_ = errno != EAGAIN;
+  return failed_ ? Io::failed : Io::blocked;
+}
+
+Io Stream::write_socket(const char* bytes, size_t size, size_t& count) {
+  count = 0;
+  const ssize_t result = ::send(socket_.get(), bytes, size, MSG_NOSIGNAL);
+  if (result >= 0) {
+    count = result;
+    return Io::done;
+  }
+  if (errno == EAGAIN) return Io::blocked;
+  // The kernel reports a reset only once, and later reads would look like an orderly close.
+  reset_seen_ = true;
+  return Io::failed;
+}
+
+Io Stream::read_pipe(char* into, size_t room, size_t& count) {
+  count = pipe_->read({into, room});
+  if (count > 0) return Io::done;
+  if (pipe_->is_finished()) return Io::closed;
+  return pipe_->is_closed() ? Io::failed : Io::blocked;
+}
+
+Io Stream::write_pipe(std::string_view bytes, size_t& count) {
+  count = pipe_->write(bytes);
+  if (count > 0) return Io::done;
+  return pipe_->is_closed() ? Io::failed : Io::blocked;
+}
+
+// SSL_get_error takes whatever is in the thread's queue for this connection's failure.
+SSL* Stream::tls_for_io() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  return tls_.get();
+}
+
+Io Stream::tls_failure(int result) {
+  const int error = SSL_get_error(tls_.get(), result);
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return Io::blocked;
+  ERR_clear_error();
+  return error == SSL_ERROR_ZERO_RETURN ? Io::closed : Io::failed;
 }
 
 Task<Io> Stream::handshake(Instant deadline) {
-  while (true) {
-    Io result = transport_->connected();
-    if (result == Io::done && tls_) result = tls_->shake_hands(input.for_appending());
-    if (result != Io::blocked || !co_await fiber_->wait(deadline)) co_return result;
+  while (!writable_ && !failed_) {
+    if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
   }
+  if (failed_ || was_reset()) co_return Io::failed;
+  while (tls_) {
+    const int result = SSL_do_handshake(tls_for_io());
+    if (result == 1) {
+      SSL_free_buffers(tls_.get());  // OpenSSL would keep them until the first request
+      break;
+    }
+    if (tls_failure(result) != Io::blocked) co_return Io::failed;
+    if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
+  }
+  co_return Io::done;
+}
+
+bool Stream::has_bytes_in_flight() const {
+  int bytes = 0;
+  return ::ioctl(socket_.get(), TIOCOUTQ, &bytes) == 0 && bytes > 0;
 }
 
 Io Stream::try_receive() {
-  if (tls_) {
-    const Io result = tls_->receive(input.for_appending());
-    input.consume(0);  // records without data may have left an empty buffer
-    return result;
-  }
-  std::array<char, kReadBytes> bytes;
+  std::array<char, 16384> bytes;
   size_t count = 0;
-  const Io result = transport_->read(bytes, count);
+  Io result = Io::done;
+  if (pipe_) {
+    result = read_pipe(bytes.data(), bytes.size(), count);
+  } else if (!tls_) {
+    result = read_socket(bytes.data(), bytes.size(), count);
+  } else if (!readable_ && !failed_ && SSL_has_pending(tls_.get()) == 0) {
+    result = Io::blocked;
+  } else if (SSL_read_ex(tls_for_io(), bytes.data(), bytes.size(), &count) != 1) {
+    result = tls_failure(0);
+  }
   if (result == Io::done) input.append({bytes.data(), count});
   return result;
+}
+
+bool Stream::must_give_way() {
+  if (pipe_ || ++reads_in_a_row_ <= kReadsPerTurn) return false;  // a pipe holds only its window
+  poller_.repeat_events(socket_.get());
+  return true;
 }
 
 Task<Io> Stream::receive(Instant deadline) {
@@ -66,8 +205,20 @@ Task<Io> Stream::receive(Instant deadline) {
 }
 
 Io Stream::try_send(std::string_view& bytes) {
-  if (tls_) return tls_->send(bytes);
-  return transport_->write_all(bytes);
+  while (!bytes.empty()) {
+    size_t count = 0;
+    Io result = Io::done;
+    if (pipe_) {
+      result = write_pipe(bytes, count);
+    } else if (!tls_) {
+      result = write_socket(bytes.data(), bytes.size(), count);
+    } else if (SSL_write_ex(tls_for_io(), bytes.data(), bytes.size(), &count) != 1) {
+      result = tls_failure(0) == Io::blocked ? Io::blocked : Io::failed;
+    }
+    if (result != Io::done) return result;
+    bytes.remove_prefix(count);
+  }
+  return Io::done;
 }
 
 Task<Io> Stream::send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile) {
@@ -82,21 +233,38 @@ Task<Io> Stream::send(std::string_view bytes, Duration patience, const std::func
 }
 
 bool Stream::is_quiet() {
-  transport_->expect_input();
+  readable_ = true;
   return try_receive() == Io::blocked;
 }
 
+bool Stream::was_reset() const {
+  if (pipe_) return pipe_->is_closed();
+  return closing_ && tcp_info_of(socket_).tcpi_state == TCP_CLOSE;
+}
+
+Duration Stream::round_trip() const {
+  return std::chrono::microseconds(tcp_info_of(socket_).tcpi_rtt);
+}
+
+bool Stream::is_closing() const {
+  pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
+  return ::poll(&state, 1, 0) > 0;
+}
+
+bool Stream::is_acknowledged() const {
+  int outstanding = 0;
+  return ioctl(socket_.get(), TIOCOUTQ, &outstanding) == 0 && outstanding == 0;
+}
+
 void Stream::finish_sending() {
-  if (tls_) tls_->finish_sending();
-  transport_->shutdown();
+  if (pipe_) return pipe_->finish();
+  if (tls_ && SSL_shutdown(tls_.get()) < 0) ERR_clear_error();
+  shutdown(socket_.get(), SHUT_WR);
 }
 
-CertifiedClient* Stream::certified_client() const {
-  return tls_ ? tls_->client() : nullptr;
-}
-
-bool Stream::is_worn() const {
-  return tls_ && tls_->is_worn();
+void Stream::reset_on_close(bool reset) {
+  const linger option{.l_onoff = reset ? 1 : 0, .l_linger = 0};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }
 
 }  // namespace seawall::proxy

@@ -1,5 +1,7 @@
-// A connection, with or without TLS, as a fiber sees it. An idle one holds no buffer.
+// A TCP connection, with or without TLS, or a detour's pipe, as a fiber sees it. An idle one holds no buffer.
 #pragma once
+
+#include <openssl/bio.h>
 
 #include <functional>
 #include <memory>
@@ -8,20 +10,28 @@
 
 #include "base/unique_fd.hpp"
 #include "proxy/io/poller.hpp"
-#include "proxy/io/transport.hpp"
-#include "proxy/tls/context.hpp"
+#include "proxy/io/task.hpp"
+#include "proxy/io/tls.hpp"
+
+namespace seawall::detour {
+class Pipe;
+}
 
 namespace seawall::proxy {
 
-class TlsLayer;
+enum class Io : std::uint8_t {
+  done,
+  blocked,  ///< Nothing can be done now. From a Task: its deadline passed.
+  closed,   ///< The peer has finished sending.
+  failed,
+};
 
 /// Bytes that were received and not yet parsed.
 class InputBuffer {
  public:
   [[nodiscard]] std::string_view view() const { return std::string_view(bytes_).substr(start_); }
   [[nodiscard]] bool empty() const { return start_ == bytes_.size(); }
-  void append(std::string_view bytes) { for_appending() += bytes; }
-  std::string& for_appending();
+  void append(std::string_view bytes);
   void consume(size_t count);
 
  private:
@@ -29,11 +39,9 @@ class InputBuffer {
   size_t start_ = 0;
 };
 
-class Stream {
+class Stream final : Poller::Listener {
  public:
-  /// With `tls`, call handshake() first.
-  Stream(std::unique_ptr<Transport> transport, TlsSession tls);
-  /// Takes a non-blocking socket.
+  /// Takes a non-blocking socket. With `tls`, call handshake() first.
   Stream(Poller& poller, UniqueFd socket, TlsSession tls);
   Stream(Poller& poller, std::unique_ptr<detour::Pipe> pipe);
   Stream(const Stream&) = delete;
@@ -41,48 +49,71 @@ class Stream {
   ~Stream();
 
   /// Events wake this fiber, and the Tasks below sleep on it. Null while the stream rests in a pool.
-  void attach(Fiber* fiber) { transport_->attach(fiber_ = fiber); }
+  void attach(Fiber* fiber) { fiber_ = fiber; }
+  /// See Poller::rank_last().
+  void rank_last() { poller_.rank_last(socket_.get()); }
 
-  /// For a stream without TLS so far. What is in `input` begins the handshake.
-  void start_tls(TlsSession tls);
   /// Waits for TCP to connect, and then for TLS.
   Task<Io> handshake(Instant deadline);
 
-  /// Adds what has arrived, up to kReadBytes, to `input`.
+  /// Whether the peer's TCP has yet to acknowledge some of what was sent.
+  [[nodiscard]] bool has_bytes_in_flight() const;
+
+  /// Adds what has arrived, up to 16 KiB, to `input`.
   Io try_receive();
   Task<Io> receive(Instant deadline);
+  /// Call between reads, so that a fast peer cannot keep the worker from its other connections. If it is
+  /// true, wait: the fiber is woken in a later turn.
+  bool must_give_way();
   /// Removes what was sent from the front of `bytes`. After `blocked`, offer the same bytes again.
   Io try_send(std::string_view& bytes);
   /// Gives up if the peer takes nothing for as long as `patience`. `meanwhile` is called before each wait,
   /// and renews the patience by returning true.
   Task<Io> send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile = nullptr);
 
-  /// Looks, whatever the last events said, whether the peer has neither closed nor sent anything.
+  /// Asks the kernel, not the last events, whether the peer has neither closed nor sent anything.
   bool is_quiet();
+  [[nodiscard]] bool was_reset() const;
+  /// Whether the peer has closed or half-closed, though what it sent before may still be unread.
+  [[nodiscard]] bool is_closing() const;
+  /// Whether the peer's TCP has confirmed all that was sent.
+  [[nodiscard]] bool is_acknowledged() const;
+  /// As the kernel has measured it.
+  [[nodiscard]] Duration round_trip() const;
   /// Tells the peer that what it has been sent is complete.
   void finish_sending();
+  /// While this is on, closing resets the connection, even if the cause is the death of this process.
+  void reset_on_close(bool reset);
 
-  /// Transport describes these.
-  bool must_give_way() { return transport_->must_give_way(); }
-  void reset_on_close(bool reset) { transport_->reset_on_close(reset); }
-  [[nodiscard]] bool was_reset() const { return transport_->was_reset(); }
-  [[nodiscard]] bool is_closing() const { return transport_->is_closing(); }
-  [[nodiscard]] bool is_acknowledged() const { return transport_->is_acknowledged(); }
-  [[nodiscard]] Duration round_trip() const { return transport_->round_trip(); }
-  [[nodiscard]] detour::Pipe* pipe() const { return transport_->pipe(); }
-
-  [[nodiscard]] bool uses_tls() const { return tls_ != nullptr; }
-  /// Null unless the peer is a client that has shown a certificate.
-  [[nodiscard]] CertifiedClient* certified_client() const;
-  /// Whether its TLS keys have been used so much that it should end when it can.
-  [[nodiscard]] bool is_worn() const;
+  [[nodiscard]] SSL* tls() const { return tls_.get(); }
+  /// Null for a TCP connection.
+  [[nodiscard]] detour::Pipe* pipe() const { return pipe_.get(); }
 
   InputBuffer input;
 
  private:
-  std::unique_ptr<Transport> transport_;
+  static const BIO_METHOD* bio_method();
+
+  void on_ready(std::uint32_t events) override;
+  Io read_socket(char* into, size_t room, size_t& count);
+  Io write_socket(const char* bytes, size_t size, size_t& count);
+  Io read_pipe(char* into, size_t room, size_t& count);
+  Io write_pipe(std::string_view bytes, size_t& count);
+  SSL* tls_for_io();
+  Io tls_failure(int result);
+
+  Poller& poller_;
   Fiber* fiber_ = nullptr;
-  std::unique_ptr<TlsLayer> tls_;
+  TlsSession tls_;
+  std::unique_ptr<detour::Pipe> pipe_;
+  UniqueFd socket_;
+  int reads_in_a_row_ = 0;
+  bool readable_ = false;
+  bool writable_ = false;
+  bool closing_ = false;  // a FIN or an error may be waiting behind the data
+  bool at_end_ = false;
+  bool reset_seen_ = false;
+  bool failed_ = false;
 };
 
 }  // namespace seawall::proxy

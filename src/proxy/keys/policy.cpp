@@ -106,20 +106,21 @@ bool KeyPolicy::has_bad_key(const Head& request) const {
          request.has_item("Connection", *name);
 }
 
-Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string body_digest) const {
+wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sender,
+                                          std::string body_digest) const {
   const std::string& name = *key_field(request);
-  Keyed keyed;
-  keyed.key = without_quotes(*request.find(name));
-  keyed.account = account_of(request, sender, account_fields_);
+  wire::Question::Keyed keyed;
+  keyed.set_key(std::string(without_quotes(*request.find(name))));
+  keyed.set_account(account_of(request, sender, account_fields_));
   if (!former_service_.empty()) {
-    keyed.former_service = former_service_;
-    keyed.former_account = account_of(request, sender, former_account_fields_);
+    keyed.set_former_service(former_service_);
+    keyed.set_former_account(account_of(request, sender, former_account_fields_));
   }
-  keyed.credential = digest_of_fields(request, name);
-  keyed.method = request.method;
-  keyed.host = host_of(request, sender);
-  keyed.target = request.target;
-  keyed.body_digest = std::move(body_digest);
+  keyed.set_credential(digest_of_fields(request, name));
+  keyed.set_method(request.method);
+  keyed.set_host(host_of(request, sender));
+  keyed.set_target(request.target);
+  keyed.set_body_digest(std::move(body_digest));
   return keyed;
 }
 

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "proxy/http/request.hpp"
-#include "proxy/keys/keyed.hpp"
 #include "proxy/worker.pb.h"
 
 namespace seawall::proxy {
@@ -20,7 +19,8 @@ class KeyPolicy {
   [[nodiscard]] bool has_bad_key(const Head& request) const;
   [[nodiscard]] bool has_key(const Head& request) const { return key_field(request) != nullptr; }
   /// For a head that has a key, as the application will get it.
-  [[nodiscard]] Keyed describe(const Head& request, const Sender& sender, std::string body_digest) const;
+  [[nodiscard]] wire::Question::Keyed describe(const Head& request, const Sender& sender,
+                                               std::string body_digest) const;
   /// Whether the application says by this answer that it did not carry the request out.
   [[nodiscard]] bool declines(const Head& answer) const;
 

@@ -1,4 +1,4 @@
-// What the connections of one shard share.
+// What the connections of one worker share.
 #pragma once
 
 #include <memory>
@@ -10,10 +10,9 @@
 #include "proxy/hiding/hider.hpp"
 #include "proxy/keys/policy.hpp"
 #include "proxy/outcomes.hpp"
-#include "proxy/request/access_log.hpp"
-#include "proxy/upstream/pool.hpp"
-#include "proxy/worker/ticket.hpp"
-#include "proxy/worker/virtual_hosts.hpp"
+#include "proxy/worker/access_log.hpp"
+#include "proxy/worker/pool.hpp"
+#include "proxy/worker/uplink.hpp"
 
 namespace seawall::proxy {
 
@@ -25,13 +24,6 @@ struct Service {
   Hider hider;
   Pool pool;
   KeyPolicy keys;
-  const VirtualHosts* virtual_hosts = nullptr;  ///< Null if every name at its endpoint is its own.
-  std::optional<wire::Passthrough> passthrough;
-
-  /// Whether a request that has been prepared for an application is for this service.
-  [[nodiscard]] bool is_named_by(const Head& request) const {
-    return virtual_hosts == nullptr || virtual_hosts->leads_to(*request.find("Host"), *this);
-  }
 };
 
 /// Both throw InputError for unusable keys or certificates, and return nothing for plain HTTP.
@@ -39,22 +31,21 @@ std::optional<TlsContext> client_tls(const wire::Service& service);
 std::optional<TlsContext> application_tls(const wire::Service& service);
 
 struct Context {
-  Admitter& admitter;
   Poller poller;
+  Uplink uplink;
   detour::Pipes pipes{secret_number()};
   AccessLog access_log;
   Counters counters;
   wire::Conditions conditions;
   Duration idle_timeout{};
   Duration application_timeout{};
-  size_t most_held_bytes = 0;
   size_t held_bytes = 0;  ///< Of bodies, over all requests in flight.
 };
 
 /// One body's part of Context::held_bytes.
 class HeldBytes {
  public:
-  explicit HeldBytes(Context& context) : total_(context.held_bytes), limit_(context.most_held_bytes) {}
+  explicit HeldBytes(Context& context) : total_(context.held_bytes) {}
   HeldBytes(const HeldBytes&) = delete;
   HeldBytes& operator=(const HeldBytes&) = delete;
   ~HeldBytes() { total_ -= own_; }
@@ -62,16 +53,16 @@ class HeldBytes {
   /// What is held by choice gives way first.
   enum class Need : std::uint8_t { must_hold, can_do_without };
 
-  /// False if the shard holds too much to let this body grow further. Small bodies always fit.
+  /// False if the worker holds too much to let this body grow further. Small bodies always fit.
   bool grow_to(size_t bytes, Need need = Need::must_hold) {
     constexpr size_t kAlwaysFits = size_t{32} << 10;
+    constexpr size_t kWorkerLimit = size_t{256} << 20;
     total_ += bytes - std::exchange(own_, bytes);
-    return bytes <= kAlwaysFits || total_ <= (need == Need::must_hold ? limit_ : limit_ / 2);
+    return bytes <= kAlwaysFits || total_ <= (need == Need::must_hold ? kWorkerLimit : kWorkerLimit / 2);
   }
 
  private:
   size_t& total_;
-  size_t limit_;
   size_t own_ = 0;
 };
 

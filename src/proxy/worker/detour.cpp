@@ -1,30 +1,30 @@
 #include "proxy/worker/detour.hpp"
 
-#include "proxy/request/websocket.hpp"
+#include "proxy/worker/websocket.hpp"
 
 namespace seawall::proxy {
 namespace {
 
-detour::wire::Opening opening_for(const Service& service, const Verdict::Detour& route,
+detour::wire::Opening opening_for(const Service& service, const wire::Ruling::Detour& ruling,
                                   const Sender& sender) {
   detour::wire::Opening opening;
   opening.set_service(service.name);
   opening.set_client_address(sender.address.bytes().data(), sender.address.bytes().size());
   opening.set_uses_tls(sender.uses_tls);
   if (sender.certificate) opening.set_certificate_subject(sender.certificate->subject);
-  *opening.mutable_passage() = route.passage;
+  *opening.mutable_passage() = ruling.passage();
   return opening;
 }
 
 }  // namespace
 
-Detour::Detour(Context& context, const Service& service, Fiber& fiber, const Verdict::Detour& route,
+Detour::Detour(Context& context, const Service& service, Fiber& fiber, const wire::Ruling::Detour& ruling,
                const Sender& sender, IncomingRequest& request, Reply& reply)
     : context_(context),
       fiber_(fiber),
       request_(request),
       reply_(reply),
-      host_(context.poller, context.pipes.open(route.host, opening_for(service, route, sender))),
+      host_(context.poller, context.pipes.open(ruling.gateway(), opening_for(service, ruling, sender))),
       call_(context, fiber, host_, request) {
   host_.attach(&fiber);
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
@@ -37,8 +37,9 @@ Task<std::optional<Trouble>> Detour::run() {
   if (status == 101) {
     const Hider done_by_host;
     const Viewer viewer{.request = request_.head()};
-    Stream& client = reply_.begin_tunnel(parser.head());
-    reply_.end_with(co_await carry_websocket(context_, fiber_, client, reply_, host_, done_by_host, viewer));
+    reply_.begin_tunnel(parser.head());
+    reply_.end_with(
+        co_await carry_websocket(context_, fiber_, request_.client(), reply_, host_, done_by_host, viewer));
     co_return std::nullopt;
   }
   parser.head().remove_hop_by_hop();
@@ -79,7 +80,7 @@ Task<std::optional<Trouble>> Detour::pass_in_parts() {
       co_return Trouble{std::nullopt, *broken};
     if (parser.done()) co_return std::nullopt;
     if (co_await call_.read_more(Fiber::kNever, patience, true) != Io::done)
-      co_return Trouble{std::nullopt, request_.is_abandoned() ? Ending::broken : Ending::answer_cut};
+      co_return Trouble{std::nullopt, request_.client().was_reset() ? Ending::broken : Ending::answer_cut};
   }
 }
 

@@ -1,7 +1,6 @@
 #include "proxy/worker/guest.hpp"
 
-#include "proxy/h1/reply.hpp"
-#include "proxy/request/exchange.hpp"
+#include "proxy/worker/exchange.hpp"
 
 namespace seawall::proxy {
 
@@ -19,10 +18,8 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
                 opening.uses_tls()};
   if (opening.has_certificate_subject()) sender.certificate = {.subject = opening.certificate_subject()};
   std::unique_ptr<Lookahead> no_lookahead;
-  H1Request request(context, fiber_, home_, no_lookahead);
-  H1Reply reply(context, request, home_);
-  Exchange exchange(context, std::move(service), fiber_, request, reply, std::move(sender),
-                    {.passage = &opening.passage()});
+  Exchange exchange(context, std::move(service), fiber_, home_, std::move(sender),
+                    {.passage = &opening.passage()}, no_lookahead);
   const Next next = co_await exchange.run();
   if (!next || is_orderly(*next)) home_.finish_sending();
   home_.pipe()->close();

@@ -9,9 +9,6 @@ class ControllerEnd {
  public:
   ControllerEnd(node::Node& node, store::Store& store);
 
-  /// Null unless this controller leads.
-  [[nodiscard]] const Scheduler* scheduler() const { return leader_ ? &leader_->scheduler() : nullptr; }
-
  private:
   void reload_atlas();
   void on_leadership(std::optional<store::Term> term);

@@ -28,9 +28,7 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
     if (named == limits.links.end()) continue;
     read.loads[named - limits.links.begin()] = {
         plausible(reported.bits_per_s(), kMaxOverload * limits.capacity_bps),
-        plausible(reported.packets_per_s(), kMaxOverload * limits.capacity_pps), reported.clipped(),
-        plausible(reported.junk_bits_per_s(), kMaxOverload * limits.capacity_bps),
-        plausible(reported.junk_packets_per_s(), kMaxOverload * limits.capacity_pps)};
+        plausible(reported.packets_per_s(), kMaxOverload * limits.capacity_pps), reported.clipped()};
     read.usable[named - limits.links.begin()] = reported.usable();
     for (const std::string& client : reported.clients()) {
       if (read.arrivals.size() < kMaxClients)
@@ -40,35 +38,17 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
   return read;
 }
 
-/// Any change does, but for the capacity that comes and goes with a machine.
-bool calls_for_reshaping(Layout old, const std::vector<SiteMachines>& old_sites, const Layout& layout,
-                         const config::MeshConfig& config) {
-  if (old.sites.size() != layout.sites.size() || old.links.size() != layout.links.size()) return true;
-  for (size_t site = 0; site < old.sites.size(); ++site) {
-    if (old_sites[site].site().machines.size() == config.sites[site].machines.size()) continue;
-    old.sites[site].capacity_bps = layout.sites[site].capacity_bps;
-    old.sites[site].capacity_pps = layout.sites[site].capacity_pps;
-    for (const LinkIndex link : old.sites[site].links)
-      old.links[link].capacity_bps = layout.links[link].capacity_bps;
-  }
-  return old != layout;
-}
-
 }  // namespace
 
 Leader::Leader(Services& services, store::Term term, const nlohmann::json& stored)
     : services_(services),
       term_(term),
-      layout_(std::make_shared<Layout>(services.node.config())),
+      layout_(std::make_shared<Layout>(services.node.config().sites)),
       planning_(std::in_place) {
   const Instant now = Clock::now();
-  scheduler_.emplace(layout_, services.atlas, services.node.config().steering,
-                     stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now);
-  if (!stored.is_null()) {
-    generation_ = stored.at("generation");
-    drained_machines_ = stored.value(kDrainedMachinesKey, MachineNames());
-  }
-  list_machines(now);
+  helm_.emplace(layout_, services.atlas, services.node.config().steering,
+                stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now);
+  if (!stored.is_null()) generation_ = stored.at("generation");
   commit();
 }
 
@@ -78,26 +58,17 @@ Leader::~Leader() {
 }
 
 void Leader::on_report(config::NodeId from, const wire::Report& report, Instant now) {
-  const config::Machine* configured = services_.node.config().find_machine(from);
-  const auto site = configured == nullptr ? std::nullopt : layout_->find_site(configured->site);
+  const config::Site* configured = services_.node.config().find_site(from);
+  const auto site = configured == nullptr ? std::nullopt : layout_->find_site(configured->name);
   if (!site) return;
-  SiteMachines& machines = sites_[*site];
-  const std::vector<config::Machine>& members = machines.site().machines;
-  const auto member = std::ranges::find(members, from, &config::Machine::id);
-  if (member == members.end()) return;  // The config has been reloaded, and we have yet to take it up.
-  listen_to(machines);
-  if (auto whole =
-          machines.on_report(member - members.begin(), read_report(report, *site, *layout_, *services_.atlas),
-                             drained_machines_, now)) {
-    scheduler_->on_report(*site, std::move(*whole), now);
-  }
+  helm_->on_report(*site, read_report(report, *site, *layout_, *services_.atlas), now);
 
   const auto committed = committed_.find(from);
   if (committed == committed_.end()) return;
   const wire::Orders& orders = committed->second;
   const std::uint64_t theirs = report.orders().generation();
-  const bool agrees = theirs == orders.generation() && same_actions(report.orders(), orders);
-  if (!agrees || !report.confirmed()) send_orders(from);
+  const bool agrees = theirs == orders.generation() && same_levers(report.orders(), orders);
+  if (!agrees || !report.confirmed()) send_orders(*site);
   // If the site is ahead, either we have been deposed and the write will fail, or the store has gone back.
   if (!agrees && theirs >= generation_ && theirs - generation_ < kMaxGenerationLead && !writing_) {
     generation_ = theirs;
@@ -113,66 +84,40 @@ void Leader::note_signs_of_life(Instant now) {
   const auto is_near = [](const mesh::Peer& peer) { return peer.reachable && !peer.relayed; };
   const size_t near_gateways = std::ranges::count_if(mesh.peers(config::Role::gateway), is_near);
   const bool cut_off = 2 * near_gateways < services_.node.config().gateways().size();
-  for (size_t site = 0; site < sites_.size(); ++site) {
-    const Instant heard = listen_to(sites_[site]);
-    scheduler_->presume_alive(site, cut_off ? now : heard);
+  for (size_t site = 0; site < layout_->sites.size(); ++site) {
+    if (cut_off) {
+      helm_->presume_alive(site, now);
+    } else if (const mesh::Peer* peer = mesh.find_peer(config::node_id(layout_->sites[site].name))) {
+      helm_->presume_alive(site, peer->last_heard);
+    }
   }
-}
-
-Instant Leader::listen_to(SiteMachines& machines) const {
-  Instant latest;
-  for (size_t index = 0; index < machines.site().machines.size(); ++index) {
-    const mesh::Peer* peer = services_.node.mesh().find_peer(machines.site().machines[index].id);
-    if (peer == nullptr) continue;
-    machines.presume_alive(index, peer->last_heard);
-    latest = std::max(latest, peer->last_heard);
-  }
-  return latest;
-}
-
-void Leader::list_machines(Instant now) {
-  const config::MeshConfig& config = services_.node.config();
-  sites_.clear();
-  for (const config::Site& site : config.sites) sites_.emplace_back(site, now);
-  std::erase_if(drained_machines_, [&](const std::string& name) {
-    return config.find_machine(config::node_id(name)) == nullptr;
-  });
-}
-
-void Leader::set_drained_machines(MachineNames names) {
-  needs_generation_ |= names != drained_machines_;
-  drained_machines_ = std::move(names);
 }
 
 void Leader::tick(Instant now) {
   note_signs_of_life(now);
-  if (auto situation = scheduler_->tick(now)) {
-    if (situation->goal == Goal::shape)
-      situation->layout = layout_;  // A baseline outlasts a machine's absence.
-    const Goal goal = situation->goal;
+  if (auto situation = helm_->tick(now)) {
     services_.planners.run(
         [situation = std::move(*situation)] { return propose(situation); },
-        planning_->guard([this, goal, began = now](const Outcome<Proposal>& outcome) {
+        planning_->guard([this, began = now](const Outcome<Proposal>& outcome) {
           if (!outcome.value) spdlog::error("steering: planning failed: {}", outcome.error);
-          const Proposal proposal = outcome.value.value_or(Proposal{goal});
+          const Proposal proposal = outcome.value.value_or(Proposal{});
           spdlog::log(proposal.changes.empty() ? spdlog::level::debug : spdlog::level::info,
                       "steering: found {} changes in {:.2f} s, for misses of {:.1f}% rather than {:.1f}%",
                       proposal.changes.size(), to_seconds(Clock::now() - began),
                       100 * proposal.with_changes.missed_share, 100 * proposal.without_changes.missed_share);
-          scheduler_->adopt(proposal, Clock::now());
-          if (scheduler_->revision() != written_revision_) commit();
+          helm_->adopt(proposal, Clock::now());
+          if (helm_->revision() != written_revision_) commit();
         }));
   }
-  if (scheduler_->revision() != written_revision_ || now - written_at_ > kStoreWhatIsLearntEvery) commit();
+  if (helm_->revision() != written_revision_ || now - written_at_ > kStoreWhatIsLearntEvery) commit();
 }
 
 void Leader::reconfigure(Instant now) {
-  auto layout = std::make_shared<Layout>(services_.node.config());
-  State state = load_state(save_state(scheduler_->state(), *layout_, now), *layout, now);
-  scheduler_.emplace(layout, services_.atlas, services_.node.config().steering, std::move(state), now);
-  if (calls_for_reshaping(*layout_, sites_, *layout, services_.node.config())) scheduler_->reshape();
+  auto layout = std::make_shared<Layout>(services_.node.config().sites);
+  State state = load_state(save_state(helm_->state(), *layout_, now), *layout, now);
+  helm_.emplace(layout, services_.atlas, services_.node.config().steering, std::move(state), now);
+  if (*layout != *layout_) helm_->reshape();
   layout_ = std::move(layout);
-  list_machines(now);
   planning_.emplace();
   needs_generation_ = true;
   commit();
@@ -187,35 +132,28 @@ void Leader::commit(std::function<void(bool)> done) {
 void Leader::write() {
   writing_ = true;
   write_wanted_ = false;
-  written_revision_ = scheduler_->revision();
+  written_revision_ = helm_->revision();
   written_at_ = Clock::now();
   in_this_write_ = std::exchange(waiting_, {});
-  const ExportActions before = std::exchange(numbered_, scheduler_->state().orders(*layout_));
-  const UpstreamFilters filters_before =
-      std::exchange(numbered_filters_, scheduler_->state().upstream.filters);
-  if (std::exchange(needs_generation_, false) || before != numbered_ || filters_before != numbered_filters_)
-    ++generation_;
+  const Levers before = std::exchange(numbered_, helm_->state().orders(*layout_));
+  if (std::exchange(needs_generation_, false) || before != numbered_) ++generation_;
   std::map<config::NodeId, wire::Orders> orders;
-  for (size_t site = 0; site < sites_.size(); ++site) {
-    const wire::Orders same_for_all = orders_for(site);
-    for (const config::Machine& machine : sites_[site].site().machines) orders[machine.id] = same_for_all;
-  }
+  for (size_t site = 0; site < layout_->sites.size(); ++site)
+    orders[config::node_id(layout_->sites[site].name)] = orders_for(site);
 
   auto finish = lifetime_.guard([this, orders = std::move(orders)](bool stored) {
     if (stored) {
       committed_ = orders;
-      for (const auto& [machine, unused] : committed_) send_orders(machine);
+      for (size_t site = 0; site < layout_->sites.size(); ++site) send_orders(site);
     }
     for (const auto& done : std::exchange(in_this_write_, {})) done(stored);
     writing_ = false;
     if (stored && write_wanted_) write();
   });
   services_.writer.run(
-      [state = scheduler_->state(), layout = layout_, generation = generation_, drained = drained_machines_,
-       now = written_at_] {
+      [state = helm_->state(), layout = layout_, generation = generation_, now = written_at_] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["generation"] = generation;
-        if (!drained.empty()) saved[kDrainedMachinesKey] = drained;
         return dump_within(std::move(saved), store::kMaxWriteBytes);
       },
       lifetime_.guard([this, finish = std::move(finish)](Outcome<std::string> text) mutable {
@@ -226,23 +164,18 @@ void Leader::write() {
 
 wire::Orders Leader::orders_for(SiteIndex site) const {
   wire::Orders orders;
+  orders.set_format(kWireFormat);
   orders.set_generation(generation_);
   for (const LinkIndex link : layout_->sites[site].links) {
-    if (numbered_[link] != ExportAction::announce)
-      (*orders.mutable_actions())[layout_->links[link].name] = static_cast<std::uint32_t>(numbered_[link]);
-    if (numbered_filters_[link] != UpstreamFilter{})
-      (*orders.mutable_filters())[layout_->links[link].name] = pack_filter(numbered_filters_[link]);
-  }
-  for (const std::string& name : drained_machines_) {
-    if (std::ranges::count(sites_[site].site().machines, name, &config::Machine::name) > 0)
-      orders.add_drained_machines(name);
+    if (numbered_[link] != Lever::announce)
+      (*orders.mutable_levers())[layout_->links[link].name] = static_cast<std::uint32_t>(numbered_[link]);
   }
   return orders;
 }
 
-void Leader::send_orders(config::NodeId machine) {
+void Leader::send_orders(SiteIndex site) {
   constexpr size_t kMaxBacklogBytes = 4096;  // A site that still differs will say so, and be told again.
-  const auto orders = committed_.find(machine);
+  const auto orders = committed_.find(config::node_id(layout_->sites[site].name));
   mesh::Mesh& mesh = services_.node.mesh();
   if (orders == committed_.end() || mesh.backlog_bytes(orders->first, mesh::Topic::plan) > kMaxBacklogBytes)
     return;

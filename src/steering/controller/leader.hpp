@@ -1,18 +1,16 @@
-// Steering for one term of leadership: the scheduler, with the store behind it and the sites before it.
+// Steering for one term of leadership: the helm, with the store behind it and the sites before it.
 // No order leaves before the state that it comes from has been stored under this term.
 #pragma once
 
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
-#include "steering/controller/site_machines.hpp"
+#include "steering/helm.hpp"
 #include "steering/wire.hpp"
 #include "store/store.hpp"
 
 namespace seawall::steering {
 
 constexpr std::string_view kStateKey = "steering/state";
-/// In that state and in exported plans, where a list is optional.
-constexpr const char* kDrainedMachinesKey = "drained_machines";
 
 /// What outlives a term. Storing has a thread of its own, so that it never waits for a search.
 struct Services {
@@ -35,37 +33,26 @@ class Leader {
   /// Takes up a new config or atlas.
   void reconfigure(Instant now);
 
-  Scheduler& scheduler() { return *scheduler_; }
-  /// By SiteIndex.
-  [[nodiscard]] const std::vector<SiteMachines>& sites() const { return sites_; }
-  [[nodiscard]] const MachineNames& drained_machines() const { return drained_machines_; }
-  /// Takes effect with the next commit().
-  void set_drained_machines(MachineNames names);
-  /// Stores the scheduler's state and sends the orders that follow from it. `done` hears whether that worked.
+  Helm& helm() { return *helm_; }
+  /// Stores the helm's state and sends the orders that follow from it. `done` hears whether that worked.
   void commit(std::function<void(bool)> done = {});
 
  private:
-  void list_machines(Instant now);
   void note_signs_of_life(Instant now);
-  /// Returns when any of its machines was last heard.
-  Instant listen_to(SiteMachines& machines) const;
   void write();
-  void send_orders(config::NodeId machine);
+  void send_orders(SiteIndex site);
   [[nodiscard]] wire::Orders orders_for(SiteIndex site) const;
 
   Services& services_;
   store::Term term_;
-  std::shared_ptr<const Layout> layout_;  // With every machine in service, unlike the scheduler's.
-  std::vector<SiteMachines> sites_;
-  MachineNames drained_machines_;
-  std::optional<Scheduler> scheduler_;
+  std::shared_ptr<const Layout> layout_;
+  std::optional<Helm> helm_;
   std::optional<Lifetime> planning_;  // Ends with the layout that a search is for.
 
   std::uint64_t generation_ = 0;  // The highest that is in use anywhere.
   bool needs_generation_ = true;
-  ExportActions numbered_;  // The orders that have that generation.
-  UpstreamFilters numbered_filters_;
-  std::map<config::NodeId, wire::Orders> committed_;  // By machine.
+  Levers numbered_;  // The orders that have that generation.
+  std::map<config::NodeId, wire::Orders> committed_;
 
   std::uint64_t written_revision_ = 0;
   Instant written_at_;

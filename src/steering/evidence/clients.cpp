@@ -5,6 +5,7 @@
 namespace seawall::steering {
 namespace {
 
+constexpr double kActivityKeptEachSecond = 0.997;
 /// Clients behind a full link arrive less often. Counted in full, that would make them look not worth saving.
 constexpr double kWeightUnderOverload = 0.1;
 constexpr Duration kSoonestEffect = 3s;
@@ -37,7 +38,9 @@ void Clients::record(std::vector<Arrivals> arrivals, const History& history, Ins
                      bool overloaded) {
   if (arrivals.empty()) return;
   const double weight = overloaded ? kWeightUnderOverload : 1;
+  const double samples_per_activity = static_cast<double>(arrivals.size()) / std::max(1.0, total_activity());
   for (auto& [source, network] : networks) {
+    network.missing = overloaded ? network.missing + network.activity * samples_per_activity : 0;
     network.activity *= std::lerp(1.0, kActivityKeptEachSecond, weight);
     std::erase_if(network.sightings,
                   [&](const Sighting& sighting) { return sighting.first < history.oldest; });
@@ -45,16 +48,17 @@ void Clients::record(std::vector<Arrivals> arrivals, const History& history, Ins
 
   const EpochNumber first = history.epoch_at(now - settling - kReportingDelay);
   const EpochNumber last = history.epoch_at(now - kSoonestEffect);
-  std::ranges::sort(arrivals, {}, [](const Arrivals& some) { return std::pair(some.source.id, some.link); });
+  std::ranges::sort(arrivals, {}, [](const Arrivals& some) { return std::pair(some.source, some.link); });
   // A few clients alternate between two links, so a network is where most of its arrivals are.
   for (auto next = arrivals.begin(); next != arrivals.end();) {
-    const SourceId source = next->source.id;
+    const SourceId source = next->source;
     ClientNetwork& network = networks[source];
+    network.missing = 0;
     Arrivals most;
     Arrivals run;
-    for (; next != arrivals.end() && next->source.id == source; ++next) {
+    for (; next != arrivals.end() && next->source == source; ++next) {
       network.activity += weight * next->count;
-      run = {next->source, next->link, next->count + (next->link == run.link ? run.count : 0)};
+      run = {source, next->link, next->count + (next->link == run.link ? run.count : 0)};
       if (run.count > most.count) most = run;
     }
     note(network.sightings, {std::min(first, last), last, most.link});

@@ -4,30 +4,6 @@
 #include <ranges>
 
 namespace seawall::steering {
-namespace {
-
-/// Within two seconds much of the load vanished from some links, and it has since turned up on others. Sites
-/// do not report in step, and what a full link discards is counted late, so it takes a few samples to tell.
-bool has_jumped(const std::deque<LoadSample>& samples) {
-  constexpr double kLeastShare = 0.18;
-  if (samples.size() < 6) return false;
-  const LoadSample& before = samples.end()[-6];
-  const LoadSample& after = samples.end()[-4];
-  double vanished = 0;
-  for (size_t link = 0; link < after.links.size(); ++link) {
-    const double left = std::max(after.links[link].bits_per_s, samples.back().links[link].bits_per_s);
-    if (3 * left < before.links[link].bits_per_s) vanished += before.links[link].bits_per_s - left;
-  }
-  const double total = before.total_bits_per_s();
-  return vanished > kLeastShare * total && samples.back().total_bits_per_s() > total - vanished / 2;
-}
-
-}  // namespace
-
-LinkLoad& LinkLoad::operator+=(const LinkLoad& more) {
-  return *this = {bits_per_s + more.bits_per_s, packets_per_s + more.packets_per_s, clipped || more.clipped,
-                  junk_bits_per_s + more.junk_bits_per_s, junk_packets_per_s + more.junk_packets_per_s};
-}
 
 double LoadSample::total_bits_per_s() const {
   double total = 0;
@@ -40,7 +16,8 @@ double LoadSample::utilisation(const Layout& layout, SiteIndex site) const {
   LinkLoad sum;
   double fullest_link = 0;
   for (const LinkIndex link : limits.links) {
-    sum += links[link];
+    sum.bits_per_s += links[link].bits_per_s;
+    sum.packets_per_s += links[link].packets_per_s;
     fullest_link = std::max(fullest_link, links[link].bits_per_s / layout.links[link].capacity_bps);
   }
   return std::max(
@@ -69,9 +46,8 @@ bool LoadSample::overloads(const Layout& layout) const {
 }
 
 void LoadLog::record(LoadSample sample) {
-  constexpr Duration kMemory = 120s;
+  constexpr Duration kMemory = 60s;
   samples_.push_back(std::move(sample));
-  if (has_jumped(samples_)) moved_at_ = newest().at;
   while (newest().at - samples_.front().at > kMemory) samples_.pop_front();
 }
 

@@ -12,11 +12,7 @@ namespace seawall::steering {
 struct LinkLoad {
   double bits_per_s = 0;
   double packets_per_s = 0;
-  bool clipped = false;        ///< Counted behind a full link or filter, so more was offered.
-  double junk_bits_per_s = 0;  ///< The part that UpstreamFilter::drop_junk covers, as is the next.
-  double junk_packets_per_s = 0;
-
-  LinkLoad& operator+=(const LinkLoad& more);
+  bool clipped = false;  ///< Counted behind a full link or filter, so more was offered.
 };
 
 struct LoadSample {
@@ -39,14 +35,11 @@ class LoadLog {
   [[nodiscard]] const LoadSample& newest() const { return samples_.back(); }
   /// Whether load is still climbing steeply.
   [[nodiscard]] bool ramping() const;
-  /// Whether the flood has lately left some links for others, faster than routes change.
-  [[nodiscard]] bool is_moving() const { return moved_at_ && *moved_at_ >= samples_.front().at; }
   /// The samples with the flood near its recent peak, the newest first. The gaps between pulses are left out.
   [[nodiscard]] std::vector<const LoadSample*> at_full_strength() const;
 
  private:
   std::deque<LoadSample> samples_;
-  std::optional<Instant> moved_at_;
 };
 
 }  // namespace seawall::steering

@@ -15,9 +15,10 @@ constexpr double kShortestFrameBits = 84 * 8;
 
 }  // namespace
 
-LoadMeter::LoadMeter(const config::Site& site) : site_(site) {
+LoadMeter::LoadMeter(const config::Site& site)
+    : capacity_bps_(site.capacity_gbps * 1e9), capacity_pps_(site.capacity_mpps * 1e6) {
   for (const config::Neighbour& neighbour : site.neighbours) {
-    links_.push_back({1e9 * (neighbour.capacity_gbps > 0 ? neighbour.capacity_gbps : site.capacity_gbps)});
+    links_.push_back({neighbour.capacity_gbps > 0 ? neighbour.capacity_gbps * 1e9 : capacity_bps_});
   }
 }
 
@@ -54,9 +55,7 @@ void LoadMeter::on_neighbour_counters(size_t link, Sent sent, Instant now) {
   port.offered_per_sent = std::min(kMaxOfferedPerSent, 1 + discards / std::max(1.0, packets));
   port.ratio_at = now;
   port.volume = 0.7 * port.volume + received;
-  // The port leads to this machine alone, or to a switch before all of them.
-  port.mismatch =
-      0.7 * port.mismatch + std::min(std::abs(packets - received), std::abs(packets / machines_ - received));
+  port.mismatch = 0.7 * port.mismatch + std::abs(packets - received);
 }
 
 // Of several ports, ours is the one that sends what we receive.
@@ -85,27 +84,22 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
   for (size_t link = 0; link < links_.size(); ++link) {
     const Received before = std::exchange(links_[link].received, totals[link]);
     if (seconds <= 0 || totals[link].packets < before.packets) continue;
-    const auto rate = [&](std::uint64_t Received::* total) {
-      return static_cast<double>(totals[link].*total - before.*total) / seconds;
-    };
-    sum += loads[link] = {.bits_per_s = 8 * rate(&Received::bytes),
-                          .packets_per_s = rate(&Received::packets),
-                          .junk_bits_per_s = 8 * rate(&Received::junk_bytes),
-                          .junk_packets_per_s = rate(&Received::junk_packets)};
+    sum.bits_per_s += loads[link].bits_per_s =
+        8 * static_cast<double>(totals[link].bytes - before.bytes) / seconds;
+    sum.packets_per_s += loads[link].packets_per_s =
+        static_cast<double>(totals[link].packets - before.packets) / seconds;
   }
 
-  const double site_fullness = machines_ * std::max(sum.bits_per_s / 1e9 / site_.gbps_with(machines_),
-                                                    sum.packets_per_s / 1e6 / site_.mpps_with(machines_));
+  const double site_fullness = std::max(sum.bits_per_s / capacity_bps_, sum.packets_per_s / capacity_pps_);
   for (size_t link = 0; link < links_.size(); ++link) {
     LinkLoad& load = loads[link];
-    const double fullness = std::max(site_fullness, machines_ * load.bits_per_s / links_[link].capacity_bps);
+    const double fullness = std::max(site_fullness, load.bits_per_s / links_[link].capacity_bps);
     std::erase_if(links_[link].ports, [now](const auto& port) { return now - port.second.at > 5min; });
     if (const Port* port = port_of(link, now); port == nullptr) {
       load.clipped = fullness > kNearlyFull && load.packets_per_s > 0;
     } else if (fullness > 0.5) {  // Otherwise the discards are from a flood that has since ended.
-      for (double* rate :
-           {&load.bits_per_s, &load.packets_per_s, &load.junk_bits_per_s, &load.junk_packets_per_s})
-        *rate *= port->offered_per_sent;
+      load.bits_per_s *= port->offered_per_sent;
+      load.packets_per_s *= port->offered_per_sent;
     }
   }
   return loads;

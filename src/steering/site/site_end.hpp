@@ -1,15 +1,12 @@
-// Steering at a site's machine. It reports load and arrivals each second, and announces what the leading
-// controller orders. It never sheds load by itself: without a leader the last orders stand, through restarts
-// too.
+// Steering at a site. It reports load and arrivals each second, and announces what the leading controller
+// orders. It never sheds load by itself: without a leader the last orders stand, through restarts too.
 #pragma once
 
 #include "announce/announcement.hpp"
 #include "mesh/udp_socket.hpp"
 #include "node/node.hpp"
-#include "steering/site/held_filters.hpp"
 #include "steering/site/load_meter.hpp"
-#include "steering/site/siblings.hpp"
-#include "steering/upstream/filter.hpp"
+#include "steering/wire.hpp"
 
 namespace seawall::steering {
 
@@ -23,10 +20,6 @@ class SiteEnd {
     std::function<std::vector<bool>()> usable;
     /// False while another process has the filter, as in a handover. No load is reported then.
     std::function<bool()> is_counting = [] { return true; };
-    /// Each second: among how many machines the site's traffic is spread, counting this one.
-    std::function<void(size_t machines)> share = [](size_t) {};
-    /// What the leader would have each neighbour filter. It may repeat itself.
-    std::function<void(announce::FiltersByNeighbour)> filter = [](const auto&) {};
   };
 
   SiteEnd(node::Node& node, Hooks hooks);
@@ -34,25 +27,19 @@ class SiteEnd {
   /// A packet of an open connection has come in on this link.
   void on_arrival(const IpAddress& client, size_t link);
 
-  /// False just after a start, while the leader or a sibling may yet say that the disk's orders are old.
+  /// False just after a start, while the leader may yet say that the disk's orders are out of date.
   [[nodiscard]] bool has_orders(Instant now) const;
 
  private:
-  [[nodiscard]] const config::Machine& self() const { return *node_.config().find_machine(node_.self().id); }
-  [[nodiscard]] const config::Site& site() const { return *node_.config().find_site(self().site); }
+  [[nodiscard]] const config::Site& self() const { return *node_.config().find_site(node_.self().id); }
   void load_orders();
-  void take_leaders_orders(const mesh::Peer& from, ByteView payload);
-  void take_siblings(const mesh::Peer& from, ByteView payload);
-  /// False if they are older than the present ones.
-  bool take_orders(wire::Orders orders);
-  [[nodiscard]] bool is_drained() const;
-  void tell_siblings(config::NodeId gateway);
-  void tick(Instant now);
+  void take_orders(const mesh::Peer& from, ByteView payload);
   void obey();
   void listen_for_sflow();
   void take_sflow(const Endpoint& from, ByteView datagram);
   void measure(Instant now);
   [[nodiscard]] wire::Report report() const;
+  void send(config::NodeId controller, const wire::Report& report);
   void publish();
 
   node::Node& node_;
@@ -60,11 +47,7 @@ class SiteEnd {
   Path orders_file_;
   wire::Orders orders_;
   bool confirmed_ = false;
-  HeldFilters filters_;
   Instant started_ = Clock::now();
-
-  Siblings siblings_;
-  size_t machines_in_service_;
 
   LoadMeter meter_;
   std::vector<LinkLoad> loads_;

@@ -76,31 +76,21 @@ class Exercise {
   const Reference& open(Store& other) const {
     const std::optional<std::string> head = other.open();
     if (committed.is_at(other, head)) return committed;
-    if (committing_ && committing_->is_at(other, head)) return *committing_;
+    if (is_committing_ && current.is_at(other, head)) return current;
     throw WrongAnswer("it opened at {} with head {}, after commit {}", other.end(), head.value_or("none"),
                       committed.commits);
   }
 
   void reopen() {
     committed = current = Reference(open(store));
-    committing_.reset();
+    is_committing_ = false;
   }
 
-  /// Some changes and a commit. Sometimes they are made while an earlier commit is being written.
+  /// Some changes and a commit.
   void step() {
-    const bool overlaps = random.chance(0.3);
-    if (overlaps) {
-      append();
-      begin_commit();
-      store.start_commit();
-    }
     do {
       append();
     } while (random.chance(0.7));
-    if (overlaps) {
-      store.finish_commit();
-      end_commit();
-    }
     if (random.chance(0.2)) store.set_head(current.head.emplace(std::to_string(random())));
     if (random.chance(0.1)) store.cut();
     if (random.chance(0.1) && current.log.size() > kept_records) {
@@ -108,9 +98,11 @@ class Exercise {
       current.blobs_begin = std::max(current.blobs_begin, current.log[current.begin + kept_records / 2].blob);
       store.expire(current.begin, current.blobs_begin);
     }
-    begin_commit();
+    ++current.commits;
+    is_committing_ = true;
     store.commit();
-    end_commit();
+    is_committing_ = false;
+    committed = current;
   }
 
   Random random;
@@ -123,12 +115,6 @@ class Exercise {
   Reference current;
 
  private:
-  void begin_commit() {
-    ++current.commits;
-    committing_ = current;
-  }
-  void end_commit() { committed = *std::exchange(committing_, std::nullopt); }
-
   void append() {
     Key key{};
     for (auto& byte : key) byte = random();
@@ -156,7 +142,7 @@ class Exercise {
     return id;
   }
 
-  std::optional<Reference> committing_;
+  bool is_committing_ = false;
 };
 
 }  // namespace seawall::ledger::storage

@@ -1,1 +1,0 @@
-seawall_library(attacks node steering store)

@@ -1,0 +1,116 @@
+#include "gateway/setup.hpp"
+
+#include "base/error.hpp"
+#include "config/key_scope.hpp"
+#include "proxy/io/certificates.hpp"
+#include "proxy/worker/context.hpp"
+
+namespace seawall::gateway {
+namespace {
+
+namespace wire = proxy::wire;
+
+void add_client_tls(wire::Service& out, const config::ServiceTls& tls) {
+  out.set_certificate(read_file(tls.certificate));
+  out.set_key(read_file(tls.key));
+  if (tls.client_ca) out.set_client_ca(read_file(*tls.client_ca));
+  if (tls.client_ca && out.client_ca().empty()) throw InputError("{} is empty", tls.client_ca->string());
+  std::array<std::uint8_t, proxy::kTicketKeyBytes> ticket_key{};
+  fill_secret(ticket_key);
+  out.set_ticket_key(ticket_key.data(), ticket_key.size());
+  proxy::client_tls(out);
+}
+
+void add_key_settings(wire::KeySettings& out, const config::KeySettings& keys,
+                      const std::vector<config::KeyScope>& scopes) {
+  out.set_ledger_off(!keys.ledger);
+  out.mutable_key_fields()->Assign(keys.key_fields.begin(), keys.key_fields.end());
+  out.mutable_varying_fields()->Assign(keys.varying_fields.begin(), keys.varying_fields.end());
+  for (const std::string& name : scopes.front().account_fields) out.add_account_fields(name);
+  if (scopes.size() > 1) {
+    out.mutable_former()->set_service(scopes.back().service);
+    for (const std::string& name : scopes.back().account_fields)
+      out.mutable_former()->add_account_fields(name);
+  }
+  if (keys.declining) {
+    const auto& [always, with_retry_after] = *keys.declining;
+    out.mutable_declining()->mutable_always()->Assign(always.begin(), always.end());
+    out.mutable_declining()->mutable_with_retry_after()->Assign(with_retry_after.begin(),
+                                                                with_retry_after.end());
+  }
+}
+
+void add_application_settings(wire::Service& out, const config::ApplicationSettings& settings,
+                              const Path& folder) {
+  out.set_health_path(settings.health_path);
+  out.set_health_host(settings.health_host);
+  out.set_hiding_off(!settings.hiding);
+  for (const IpAddress& address : settings.hidden_addresses) out.add_hidden_addresses(address.to_string());
+  for (const Prefix& prefix : settings.shown_addresses) out.add_shown_prefixes(prefix.to_string());
+  out.set_application_name(settings.tls_name);
+  if (settings.tls_ca) out.set_application_ca(read_file(folder / *settings.tls_ca));
+  if (settings.tls_ca && out.application_ca().empty())
+    throw InputError("{} is empty", settings.tls_ca->string());
+  proxy::application_tls(out);
+}
+
+void add_addresses(wire::Setup& setup, const config::MeshConfig& mesh) {
+  for (const config::Origin& origin : mesh.origins) {
+    for (const config::Gateway& gateway : origin.gateways)
+      setup.add_outside_addresses(gateway.address.to_string());
+    for (const auto& [service, applications] : origin.applications) {
+      for (const Endpoint& application : applications)
+        setup.add_hidden_addresses(application.address.to_string());
+    }
+  }
+  for (const IpAddress& address : mesh.gateway.hidden_addresses)
+    setup.add_hidden_addresses(address.to_string());
+}
+
+}  // namespace
+
+wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
+                           const Path& profile) {
+  wire::Service out;
+  out.set_name(service.name);
+  out.set_endpoint(service.endpoint.to_string());
+  try {
+    if (service.tls) add_client_tls(out, *service.tls);
+    const auto found = mesh.gateway.services.find(service.name);
+    const auto settings =
+        found != mesh.gateway.services.end() ? found->second : config::ApplicationSettings();
+    add_application_settings(out, settings, profile);
+    add_key_settings(*out.mutable_keys(), settings.keys, config::key_scopes(mesh, service.name));
+  } catch (const InputError& error) {
+    throw InputError("service {}: {}", service.name, error.what());
+  }
+  return out;
+}
+
+std::optional<std::time_t> expiry_of(const wire::Service& service) {
+  if (service.certificate().empty()) return std::nullopt;
+  return proxy::first_expiry(proxy::read_certified_keys(service.certificate(), service.key()));
+}
+
+wire::Setup make_setup(const node::Node& node) {
+  const config::MeshConfig& mesh = node.config();
+  const config::GatewaySettings& settings = mesh.gateway;
+  wire::Setup setup;
+  add_addresses(setup, mesh);
+  setup.set_idle_timeout_s(settings.idle_timeout_s);
+  setup.set_application_timeout_s(settings.application_timeout_s);
+  if (settings.access_log) {
+    setup.set_access_log(node.directories().state / *settings.access_log);
+    proxy::AccessLog().open(setup.access_log());
+  }
+  const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(node.self().id)->origin);
+  for (const config::Service& service : mesh.services) {
+    wire::Service& out = *setup.add_services() = load_service(mesh, service, node.directories().config);
+    if (const auto found = origin.applications.find(service.name); found != origin.applications.end()) {
+      for (const Endpoint& application : found->second) out.add_applications(application.to_string());
+    }
+  }
+  return setup;
+}
+
+}  // namespace seawall::gateway

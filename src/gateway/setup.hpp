@@ -1,0 +1,20 @@
+// What workers need to know, taken from the mesh's description and the files that it names.
+#pragma once
+
+#include "node/node.hpp"
+#include "proxy/worker.pb.h"
+
+namespace seawall::gateway {
+
+/// Reads certificates afresh and makes a new session-ticket key. Throws InputError, naming the service, if a
+/// file is unusable, so that a bad one never reaches a worker.
+proxy::wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
+                                  const Path& profile);
+
+/// When the service's certificate expires, in Unix time, or nothing for plain HTTP.
+std::optional<std::time_t> expiry_of(const proxy::wire::Service& service);
+
+/// Loads every service, and throws as that does.
+proxy::wire::Setup make_setup(const node::Node& node);
+
+}  // namespace seawall::gateway

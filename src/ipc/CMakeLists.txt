@@ -1,1 +1,0 @@
-seawall_library(ipc base)

@@ -1,0 +1,150 @@
+// How sessions begin and end.
+#include <spdlog/spdlog.h>
+
+#include "mesh/switchboard.hpp"
+
+namespace seawall::mesh {
+namespace {
+
+using config::Role;
+
+/// A peer that is silent for this long may have restarted, so it is dialled again beside the old session.
+constexpr Duration kSilenceBeforeDialling = 4 * kPingInterval;
+constexpr Duration kAttemptTimeout = 3s;
+constexpr Duration kHelloGapWhenBehind = 50ms;
+constexpr size_t kMaxAttempts = 4096;
+/// The first few flights go the direct way alone.
+constexpr size_t kFlightsBeforeRelaying = 4;
+
+}  // namespace
+
+bool Switchboard::dials(const config::Member& other) const {
+  return other.role != Role::site && (profile_.self.role == Role::site || self_ < other.id);
+}
+
+Endpoint Switchboard::listening_endpoint(NodeId id) const {
+  const config::Member* member = profile_.mesh.find_member(id);
+  if (member == nullptr || member->role == Role::site) return {};
+  return {member->address, profile_.mesh.ports.mesh};
+}
+
+void Switchboard::dial_missing_peers(Instant now) {
+  std::erase_if(attempts_, [&](const auto& entry) { return now - entry.second.started > kAttemptTimeout; });
+  for (const config::Member* member : profile_.mesh.members()) {
+    if (!dials(*member)) continue;
+    auto attempt = std::ranges::find(attempts_, member->id,
+                                     [](const auto& entry) { return entry.second.handshake.terms().peer; });
+    const Session* held = find_session(member->id);
+    const bool needed = held == nullptr || now - held->peer().last_heard > kSilenceBeforeDialling;
+    if (!needed && (attempt == attempts_.end() || !attempt->second.unconfirmed)) continue;
+    if (attempt == attempts_.end()) {
+      const Handshake::Terms terms{.session = {static_cast<std::uint32_t>(secret_number()) | 1U},
+                                   .held_session = held == nullptr ? SessionId{} : held->id(),
+                                   .peer = member->id,
+                                   .own_run = run_};
+      attempt =
+          attempts_.emplace(terms.session, Attempt{{profile_, Handshake::Side::dialler, terms}, now}).first;
+    }
+    repeat_flight(attempt->second);
+  }
+}
+
+void Switchboard::repeat_flight(Attempt& attempt) {
+  const NodeId peer = attempt.handshake.terms().peer;
+  const ByteView packet = attempt.handshake.packet();
+  if (packet.empty()) return;
+  transmit(peer, {listening_endpoint(peer), kDirect}, packet);
+  if (++attempt.sent_count <= kFlightsBeforeRelaying) return;
+  if (const auto relays = relays_towards(peer); !relays.empty())
+    transmit(peer, {.via = relays.front()}, packet);
+}
+
+Switchboard::Attempt* Switchboard::accept(const Flight& hello, Instant now) {
+  const NodeId from{hello.header.from};
+  const config::Member* member = profile_.mesh.find_member(principal_of(from));
+  if (member != nullptr && member->id != from && member->role != Role::site) return nullptr;
+  if (member == nullptr || profile_.self.role == Role::site || dials(*member) || from == self_)
+    return nullptr;
+  if (attempts_.size() >= kMaxAttempts || sessions_by_id_.contains(SessionId{hello.header.session}))
+    return nullptr;
+  if (const Session* held = find_session(from)) {
+    // The dialler has only missed a few pings.
+    if (held->id().value == hello.header.held_session) return nullptr;
+    // A process that has handed over must not take the session back from its live successor.
+    if (replaced_runs_[from].value == hello.header.run && held->peer().reachable) return nullptr;
+  }
+  // A handshake costs as much as a thousand packets. A node that took all while it was behind would finish
+  // none in time, lose its sessions, and be dialled by everyone again.
+  if (input_lag(now) > kPingInterval && now - last_accepted_ < kHelloGapWhenBehind) return nullptr;
+  last_accepted_ = now;
+  const Handshake::Terms terms{.session = {hello.header.session}, .peer = from, .own_run = run_};
+  return &attempts_.emplace(terms.session, Attempt{{profile_, Handshake::Side::listener, terms}, now})
+              .first->second;
+}
+
+bool Switchboard::receive_flight(const Route& route, ByteView packet, Instant now) {
+  const auto flight = Flight::verify(packet, profile_.knock_key);
+  if (!flight || flight->header.to != self_.value) return false;
+  const auto known = attempts_.find({flight->header.session});
+  Attempt* attempt = known != attempts_.end() ? &known->second : nullptr;
+  if (attempt == nullptr && flight->header.flight == 1) attempt = accept(*flight, now);
+  if (attempt == nullptr) return true;
+
+  Handshake& handshake = attempt->handshake;
+  const NodeId peer = handshake.terms().peer;
+  const bool advanced = handshake.receive(*flight);
+  const auto& agreement = handshake.agreement();
+  if (agreement && !profile_.admits(agreement->peer)) {
+    if (advanced)
+      spdlog::warn("refused {}: its certificate is revoked or of another role", agreement->peer.name);
+    return false;
+  }
+  if (!handshake.packet().empty() && (advanced || flight->header.flight == 1)) {
+    transmit(peer, route, handshake.packet());
+  }
+  if (!advanced || !agreement) return true;
+
+  const Endpoint endpoint = agreement->peer.role == Role::site ? route.endpoint : listening_endpoint(peer);
+  const Duration round_trip = std::clamp<Duration>(now - attempt->started, 1ms, 300ms);
+  auto session = std::make_unique<Session>(*agreement, endpoint, PathFinder(route.via, round_trip, now));
+  if (flight->header.flight == 3) {
+    install(std::move(session), now);
+  } else {
+    attempt->unconfirmed = std::move(session);
+  }
+  return true;
+}
+
+void Switchboard::install(std::unique_ptr<Session> session, Instant now) {
+  const Peer peer = session->peer();
+  std::erase_if(attempts_, [&](const auto& entry) { return entry.second.handshake.terms().peer == peer.id; });
+  std::unique_ptr<Session>& slot = sessions_[peer.id];
+  if (slot) {
+    if (slot->peer().run != peer.run) replaced_runs_[peer.id] = slot->peer().run;
+    sessions_by_id_.erase(slot->id());
+  }
+  slot = std::move(session);
+  sessions_by_id_[slot->id()] = slot.get();
+  ++counters_.opened_sessions;
+  spdlog::debug("session with {} opened", slot->identity().name);
+  ping(*slot, now);
+  for (const SessionHandler& handler : session_handlers_) handler(peer);
+}
+
+void Switchboard::end_sessions_if(const std::function<bool(const Session&)>& is_over) {
+  absl::erase_if(sessions_, [&](const auto& entry) {
+    const Session& session = *entry.second;
+    if (!is_over(session)) return false;
+    spdlog::info("session with {} ended", session.identity().name);
+    sessions_by_id_.erase(session.id());
+    return true;
+  });
+}
+
+void Switchboard::reconfigure(identity::Profile profile) {
+  profile_ = std::move(profile);
+  attempts_.clear();
+  end_sessions_if([&](const Session& session) { return !profile_.admits(session.identity()); });
+}
+
+}  // namespace seawall::mesh

@@ -1,0 +1,158 @@
+#include "proxy/io/certificates.hpp"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/error.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+
+Bio open_text(std::string_view pem) {
+  return {BIO_new_mem_buf(pem.empty() ? "" : pem.data(), static_cast<int>(pem.size())), BIO_free};
+}
+
+int no_passphrase(char*, int, int, void*) {
+  return 0;
+}
+
+/// Stops at the end of the text or at a damaged block, and leaves OpenSSL's error to tell which.
+template <class Object>
+auto read_blocks(std::string_view pem, Object* (*read)(BIO*, Object**, pem_password_cb*, void*)) {
+  const Bio text = open_text(pem);
+  std::vector<std::unique_ptr<Object, PkiDeleter>> objects;
+  while (Object* next = read(text.get(), nullptr, no_passphrase, nullptr)) objects.emplace_back(next);
+  return objects;
+}
+
+bool stopped_at_end() {
+  return ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+}
+
+Certificate share(const Certificate& certificate) {
+  X509_up_ref(certificate.get());
+  return Certificate(certificate.get());
+}
+
+/// A cross-signed authority has two certificates, and clients may need either.
+void add_issuers(X509* subject, const std::vector<Certificate>& all, CertifiedKey& pair) {
+  for (const Certificate& candidate : all) {
+    const auto is_candidate = [&](const Certificate& it) { return X509_cmp(it.get(), candidate.get()) == 0; };
+    if (is_candidate(pair.certificate) || std::ranges::any_of(pair.issuers, is_candidate)) continue;
+    if (X509_check_issued(candidate.get(), subject) != X509_V_OK) continue;
+    pair.issuers.push_back(share(candidate));
+    add_issuers(candidate.get(), all, pair);
+  }
+}
+
+bool belong_together(const Certificate& certificate, const PrivateKey& key) {
+  return X509_check_private_key(certificate.get(), key.get()) == 1;
+}
+
+std::time_t to_time(const ASN1_TIME* time) {
+  std::tm fields{};
+  ASN1_TIME_to_tm(time, &fields);
+  return ::timegm(&fields);
+}
+
+}  // namespace
+
+void PkiDeleter::operator()(X509* certificate) const {
+  X509_free(certificate);
+}
+
+void PkiDeleter::operator()(X509_CRL* list) const {
+  X509_CRL_free(list);
+}
+
+void PkiDeleter::operator()(EVP_PKEY* key) const {
+  EVP_PKEY_free(key);
+}
+
+void require_usable(bool ok, std::string_view problem) {
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  if (!ok) throw InputError("{} ({})", problem, reason != nullptr ? reason : "no reason given");
+}
+
+std::vector<Certificate> read_certificates(std::string_view pem, std::string_view file) {
+  auto certificates = read_blocks(pem, PEM_read_bio_X509);
+  require_usable(stopped_at_end() && !certificates.empty(),
+                 fmt::format("{} is not a list of PEM certificates", file));
+  return certificates;
+}
+
+std::vector<RevocationList> read_revocation_lists(std::string_view pem, std::string_view file) {
+  auto lists = read_blocks(pem, PEM_read_bio_X509_CRL);
+  require_usable(stopped_at_end(), fmt::format("{} holds a damaged revocation list", file));
+  return lists;
+}
+
+std::vector<CertifiedKey> read_certified_keys(std::string_view certificates_pem, std::string_view keys_pem) {
+  constexpr size_t kMaxCertificates = 100;
+  const std::vector<Certificate> all = read_certificates(certificates_pem, "the certificate file");
+  if (all.size() > kMaxCertificates) throw InputError("the file has over {} certificates", kMaxCertificates);
+  std::vector<PrivateKey> keys = read_blocks(keys_pem, PEM_read_bio_PrivateKey);
+  require_usable(!keys.empty(), "the key file is not a PEM private key without a passphrase");
+
+  std::vector<CertifiedKey> pairs;
+  for (PrivateKey& key : keys) {
+    const auto own = std::ranges::find_if(all, [&](const auto& it) { return belong_together(it, key); });
+    require_usable(own != all.end(), "the key does not belong to the certificate");
+    const char* type = EVP_PKEY_get0_type_name(key.get());
+    if (std::ranges::any_of(pairs, [&](const auto& it) { return EVP_PKEY_is_a(it.key.get(), type) == 1; })) {
+      throw InputError("the key file has two {} keys, and a service takes one of each type", type);
+    }
+    add_issuers(own->get(), all, pairs.emplace_back(std::move(key), share(*own)));
+  }
+  for (size_t i = 0; i < all.size(); ++i) {
+    const bool has_key =
+        std::ranges::any_of(pairs, [&](const auto& it) { return belong_together(all[i], it.key); });
+    require_usable(has_key || X509_check_ca(all[i].get()) != 0,
+                   fmt::format("the key file has no key for certificate {} of the certificate file", i + 1));
+  }
+  return pairs;
+}
+
+std::time_t first_expiry(const std::vector<CertifiedKey>& keys) {
+  std::time_t first = std::numeric_limits<std::time_t>::max();
+  for (const CertifiedKey& pair : keys)
+    first = std::min(first, to_time(X509_get0_notAfter(pair.certificate.get())));
+  return first;
+}
+
+std::vector<std::string> host_names(const std::vector<CertifiedKey>& keys) {
+  std::vector<std::string> hosts;
+  for (const CertifiedKey& pair : keys) {
+    const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+        static_cast<GENERAL_NAMES*>(
+            X509_get_ext_d2i(pair.certificate.get(), NID_subject_alt_name, nullptr, nullptr)),
+        GENERAL_NAMES_free);
+    for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+      const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), i);
+      if (name->type != GEN_DNS) continue;
+      std::string host(reinterpret_cast<const char*>(name->d.dNSName->data), name->d.dNSName->length);
+      const bool is_plain =
+          std::ranges::all_of(host, [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-'; });
+      if (is_plain && std::ranges::count(hosts, host) == 0) hosts.push_back(std::move(host));
+    }
+  }
+  return hosts;
+}
+
+std::optional<std::time_t> first_update(const std::vector<RevocationList>& lists) {
+  std::optional<std::time_t> first;
+  for (const RevocationList& list : lists) {
+    const ASN1_TIME* due = X509_CRL_get0_nextUpdate(list.get());
+    if (due != nullptr && (!first || to_time(due) < *first)) first = to_time(due);
+  }
+  return first;
+}
+
+}  // namespace seawall::proxy

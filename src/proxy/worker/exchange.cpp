@@ -1,0 +1,230 @@
+#include "proxy/worker/exchange.hpp"
+
+#include "proxy/http/codings.hpp"
+#include "proxy/http/forwarding.hpp"
+#include "proxy/keys/stored_answer.hpp"
+#include "proxy/worker/detour.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kLongWait = 250ms;
+/// How long the rest of a body is read after its answer, so that repeats can be compared with all of it.
+constexpr Duration kTailPatience = 1s;
+
+}  // namespace
+
+Exchange::Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
+                   Sender sender, History history, std::unique_ptr<Lookahead>& lookahead)
+    : context_(context),
+      service_(std::move(service)),
+      fiber_(fiber),
+      client_(client),
+      sender_(std::move(sender)),
+      history_(history),
+      lookahead_(lookahead),
+      request_(context, client, began_),
+      ticket_(context.uplink, fiber),
+      reply_(context, request_) {
+  if (history.owes_move) reply_.move_on();
+}
+
+Task<Next> Exchange::run() {
+  const Next next = co_await serve();
+  if (context_.access_log.is_on()) {
+    const bool broke_off = next && (outcome_.empty() || next == Ending::answer_cut || next == Ending::broken);
+    context_.access_log.add({service_->name, sender_.address, request_.head().method, request_.head().target,
+                             reply_.status(), broke_off ? to_string(*next) : outcome_, reply_.sent_bytes(),
+                             Clock::now() - began_});
+  }
+  co_return next;
+}
+
+Task<Next> Exchange::serve() {
+  if (lookahead_) ticket_.adopt(lookahead_->pop());
+  if (lookahead_ && lookahead_->empty()) lookahead_.reset();
+  if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
+  if (has_bad_key_) co_return co_await refuse({Refusal::bad_key});
+  if (auto answer = is_guest() ? std::nullopt : count_hop(request_.head())) {
+    outcome_ = "last_hop";
+    co_return co_await reply_.send_whole(std::move(*answer));
+  }
+  // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
+  waited_in_vain_ = history_.waited_behind;
+  if (waited_in_vain_) co_return co_await refuse({waited_in_vain_});
+  held_back_ = history_.follows_refusal && !client_.is_acknowledged();
+  if (held_back_) {
+    if (const auto trouble = co_await await_acknowledgement()) co_return co_await refuse(*trouble);
+  }
+  asked_ = Clock::now();
+  ask();
+  co_return co_await obey_ruling();
+}
+
+Task<Next> Exchange::obey_ruling() {
+  while (keyed_ && !ticket_.has_ruling()) {
+    look_ahead();
+    co_await fiber_.wait(Fiber::kNever);
+  }
+  const wire::Ruling& ruling = *co_await ticket_.ruling();
+  if (ruling.move_on()) reply_.move_on();
+  if (ruling.has_replay()) co_return co_await replay(ruling.replay());
+  if (ruling.has_refusal()) co_return co_await refuse_after_wait({static_cast<Refusal>(ruling.refusal())});
+  if (ruling.has_detour()) co_return co_await take_detour(ruling.detour());
+  co_return co_await forward();
+}
+
+Task<std::optional<Trouble>> Exchange::read_request() {
+  if (const auto trouble = co_await request_.read_head()) co_return trouble;
+  has_bad_key_ = service_->keys.has_bad_key(request_.head());
+  if (is_guest()) {
+    request_.head().remove("Transfer-Encoding");
+    request_.head().fields.push_back({"Via", "1.1 seawall"});
+  } else if (const auto refusal = prepare_request(request_.head(), sender_)) {
+    co_return Trouble{refusal};
+  }
+  co_return co_await request_.read_start_of_body();
+}
+
+// If the refusal is lost with its connection, the client will take the request before this one to have
+// run. Acknowledgements raise no event, so this looks again at every sweep.
+Task<std::optional<Trouble>> Exchange::await_acknowledgement() {
+  const Instant deadline = Clock::now() + kClientPatience;
+  while (!client_.is_acknowledged()) {
+    if (client_.was_reset()) co_return Trouble{std::nullopt, Ending::broken};
+    if (Clock::now() >= deadline) co_return Trouble{std::nullopt, Ending::stalled};
+    co_await fiber_.wait(Clock::now());
+  }
+  co_return std::nullopt;
+}
+
+wire::Question& Exchange::ask() {
+  wire::Question& question = ticket_.ask();
+  question.set_service(service_->name);
+  question.set_client_address(sender_.address.bytes().data(), sender_.address.bytes().size());
+  question.set_first_on_connection(history_.is_first);
+  question.set_behind_since_ns(context_.poller.behind_since().time_since_epoch().count());
+  question.set_long_body(request_.is_long());
+  question.set_certified(sender_.certificate.has_value());
+  question.set_eager(history_.eager);
+  question.set_follows_refusal(history_.follows_refusal);
+  question.set_may_last(request_.head().method == "GET");
+  if (is_guest()) *question.mutable_passage() = *history_.passage;
+  keyed_ = service_->keys.has_key(request_.head());
+  if (!keyed_) return question;
+  *question.mutable_keyed() = service_->keys.describe(request_.head(), sender_, request_.start_digest());
+  key_ = question.keyed().key();
+  return question;
+}
+
+void Exchange::look_ahead() {
+  constexpr size_t kWindowBytes = size_t{32} << 10;
+  if (!request_.parser().done() || !request_.parser().keeps_alive() || history_.follows_refusal) return;
+  while (client_.input.view().size() < kWindowBytes && client_.try_receive() == Io::done) continue;
+  if (client_.input.empty()) return;
+  if (!lookahead_) lookahead_ = std::make_unique<Lookahead>(context_);
+  lookahead_->scan(client_.input.view().substr(0, kWindowBytes), key_, *service_, sender_);
+}
+
+Task<Next> Exchange::replay(const std::string& stored_bytes) {
+  auto [answer, tail] = decode_stored(stored_bytes);
+  if (tail) request_.hash_tail_up_to(tail->covered_bytes);
+  if (const auto trouble = co_await request_.skip_tail()) co_return co_await refuse(*trouble);
+  if (tail && !tail->fits(request_.tail_digest().value_or(TailDigest())))
+    co_return co_await refuse({Refusal::key_mismatch});
+  if (!answer) co_return co_await refuse({Refusal::key_answer_withheld});
+  ++context_.counters.replays();
+  outcome_ = "replayed";
+  make_readable(*answer, request_.head());
+  answer->head.set("Idempotent-Replayed", "true");
+  co_return co_await reply_.send_whole(std::move(*answer));
+}
+
+Task<Next> Exchange::forward() {
+  std::optional<Pool::Lease> lease;
+  co_await service_->pool.take(fiber_, lease);
+  if (!lease) {
+    ticket_.close();
+    wire::Question& question = ask();
+    question.set_found_no_application(true);
+    detour::wire::Passage& passage = *question.mutable_passage();
+    passage.set_spent_ms(passage.spent_ms() + (Clock::now() - asked_) / 1ms);
+    co_return co_await obey_ruling();
+  }
+  if (client_.was_reset()) co_return Ending::broken;
+  ticket_.mark_sent(lease->application());
+  Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
+  const auto trouble = co_await relay.run(*this);
+  lease.reset();
+  if (keyed_ && (answered_early_ || !request_.parser().done()))
+    co_await settle_unfinished_upload(relay.upload_was_cut());
+  if (trouble) co_return co_await refuse(*trouble);
+  co_return reply_.next();
+}
+
+Task<Next> Exchange::take_detour(const wire::Ruling::Detour& ruling) {
+  if (client_.was_reset()) co_return Ending::broken;
+  outcome_ = "detoured";
+  std::optional<Trouble> trouble;
+  {
+    Detour detour(context_, *service_, fiber_, ruling, sender_, request_, reply_);
+    trouble = co_await detour.run();
+  }
+  if (!trouble) co_return reply_.next();
+  if (trouble->refusal == Refusal::no_application) reply_.move_on();  // so that the retry starts elsewhere
+  co_return co_await refuse_after_wait(*trouble);
+}
+
+// The end of a long body may lie in buffers for a while, so only its answer shows that it was read.
+void Exchange::on_written() {
+  if (!request_.is_long()) ticket_.report_written();
+}
+
+bool Exchange::on_head(const Head& head, bool is_whole_answer) {
+  outcome_ = "answered";
+  if (keyed_ && service_->keys.declines(head)) {
+    keyed_ = false;
+    ticket_.leave_key_unused();
+  }
+  if (!is_whole_answer || !request_.parser().done()) ticket_.report_received();
+  return keyed_;
+}
+
+void Exchange::on_answer(const Answer* copy) {
+  if (!keyed_) return ticket_.report_answered(std::nullopt);
+  if (request_.parser().done()) return ticket_.report_answered(encode_stored(copy, request_.tail_digest()));
+  answered_early_ = true;
+  if (copy != nullptr) early_answer_ = *copy;
+}
+
+Task<> Exchange::settle_unfinished_upload(bool was_cut) {
+  // The application never had a whole request, and whatever it said to a cut one is no answer to the retry.
+  if (was_cut || !answered_early_) ticket_.leave_key_unused();
+  if (!answered_early_) co_return;
+  co_await request_.skip_tail(Clock::now() + kTailPatience);
+  ticket_.report_answered(encode_stored(early_answer_ ? &*early_answer_ : nullptr, request_.tail_digest()));
+}
+
+Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
+  const bool for_shortage =
+      trouble.refusal == Refusal::over_cap || trouble.refusal == Refusal::ledger_unavailable;
+  if (for_shortage && (held_back_ || Clock::now() - asked_ >= kLongWait)) waited_in_vain_ = trouble.refusal;
+  return refuse(trouble);
+}
+
+Task<Next> Exchange::refuse(Trouble trouble) {
+  ticket_.close();
+  if (!trouble.refusal) co_return trouble.ending;
+  refused_ = true;
+  outcome_ = to_string(*trouble.refusal);
+  if (is_guest()) {
+    client_.pipe()->close(outcome_);
+    co_return Ending::finished;
+  }
+  ++context_.counters.refusals(*trouble.refusal);
+  // A client that has closed may never read this, so nothing behind it may be carried out.
+  if (closes_connection(*trouble.refusal) || client_.is_closing()) reply_.end_with(trouble.ending);
+  co_return co_await reply_.send_whole(answer_for(*trouble.refusal));
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,79 @@
+// One request and its answer: read it, ask the main process, then refuse it, replay it, or pass it on
+// to an application or another origin.
+#pragma once
+
+#include "proxy/http/request.hpp"
+#include "proxy/worker/lookahead.hpp"
+#include "proxy/worker/relay.hpp"
+
+namespace seawall::proxy {
+
+class Exchange final : Relay::Policy {
+ public:
+  /// What the connection's past says about this request.
+  struct History {
+    bool is_first = false;
+    bool eager = false;  ///< It came the moment that the client had the last answer.
+    /// It has already waited, behind a request that waited in vain and got this.
+    std::optional<Refusal> waited_behind;
+    bool follows_refusal = false;
+    bool owes_move = false;
+    /// For a guest, which its home has prepared and will answer if it is refused.
+    const detour::wire::Passage* passage = nullptr;
+  };
+
+  Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client, Sender sender,
+           History history, std::unique_ptr<Lookahead>& lookahead);
+
+  Task<Next> run();
+  [[nodiscard]] bool was_refused() const { return refused_; }
+  /// Whether a refusal would have closed the connection, but for the requests behind it.
+  [[nodiscard]] bool owes_move() const { return refused_ && reply_.moves_on(); }
+  /// The 503, if this request had to wait for it.
+  [[nodiscard]] std::optional<Refusal> waited_in_vain() const { return waited_in_vain_; }
+
+ private:
+  [[nodiscard]] bool is_guest() const { return history_.passage != nullptr; }
+
+  Task<Next> serve();
+  Task<std::optional<Trouble>> read_request();
+  Task<std::optional<Trouble>> await_acknowledgement();
+  wire::Question& ask();
+  Task<Next> obey_ruling();
+  void look_ahead();
+  Task<Next> replay(const std::string& stored_bytes);
+  Task<Next> forward();
+  Task<Next> take_detour(const wire::Ruling::Detour& ruling);
+  void on_written() override;
+  bool on_head(const Head& head, bool is_whole_answer) override;
+  void on_answer(const Answer* copy) override;
+  Task<> settle_unfinished_upload(bool was_cut);
+  /// For a refusal that came after the question.
+  Task<Next> refuse_after_wait(Trouble trouble);
+  Task<Next> refuse(Trouble trouble);
+
+  Context& context_;
+  std::shared_ptr<Service> service_;
+  Fiber& fiber_;
+  Stream& client_;
+  Sender sender_;
+  History history_;
+  std::unique_ptr<Lookahead>& lookahead_;  // the connection's, while it has requests queued
+  Instant began_ = Clock::now();
+  IncomingRequest request_;
+  Ticket ticket_;
+  Reply reply_;
+  Instant asked_;
+  bool held_back_ = false;
+  bool has_bad_key_ = false;
+  bool keyed_ = false;  // until the application declines
+  std::string key_;
+  bool answered_early_ = false;  // before the body's end
+  std::optional<Answer> early_answer_;
+  bool refused_ = false;
+  std::optional<Refusal> waited_in_vain_;
+
+  std::string_view outcome_;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,110 @@
+#include "proxy/worker/pool.hpp"
+
+#include <boost/asio/ip/tcp.hpp>
+#include <tuple>
+
+#include "base/asio_address.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kMaxRest = 1s;
+constexpr Duration kConnectTimeout = 3s;  // allows for one lost SYN
+constexpr Duration kAvoidAfterFailure = 2s;
+constexpr size_t kMaxAttempts = 3;
+
+}  // namespace
+
+Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint,
+                                         const TlsContext* tls) {
+  const auto peer = to_asio<boost::asio::ip::tcp::endpoint>(endpoint);
+  UniqueFd fd(socket(peer.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd || (connect(fd.get(), peer.data(), peer.size()) != 0 && errno != EINPROGRESS)) co_return nullptr;
+  auto stream =
+      std::make_unique<Stream>(poller, std::move(fd), tls != nullptr ? tls->new_session() : nullptr);
+  stream->attach(&fiber);
+  if (co_await stream->handshake(Clock::now() + kConnectTimeout) != Io::done) co_return nullptr;
+  co_return stream;
+}
+
+Pool::Lease::Lease(Member& member, std::unique_ptr<Stream> stream)
+    : member_(member), stream_(std::move(stream)) {
+  ++member_.busy;
+}
+
+Pool::Lease::~Lease() {
+  --member_.busy;
+}
+
+void Pool::Lease::give_back(std::optional<Duration> idle_timeout) {
+  stream_->attach(nullptr);
+  const Duration rest = idle_timeout ? std::min(kMaxRest, *idle_timeout / 2) : kMaxRest;
+  member_.resting.push_back({std::move(stream_), Clock::now() + rest});
+}
+
+Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
+           size_t max_connections)
+    : poller_(poller), tls_(std::move(tls)), members_(endpoints.size()), max_connections_(max_connections) {
+  for (size_t i = 0; i < endpoints.size(); ++i) members_[i].endpoint = endpoints[i];
+}
+
+Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried) {
+  const auto rank = [&](const Member& member) {
+    return std::tuple(std::ranges::count(tried, &member), member.health, now < member.avoid_until,
+                      member.busy);
+  };
+  Member* best = &members_[++turn_ % members_.size()];
+  for (Member& member : members_) {
+    if (rank(member) < rank(*best)) best = &member;
+  }
+  return *best;
+}
+
+std::unique_ptr<Stream> Pool::take_resting(Member& member, Instant now) {
+  while (!member.resting.empty()) {
+    Resting last = std::move(member.resting.back());
+    member.resting.pop_back();
+    if (now < last.usable_until && last.stream->is_quiet()) return std::move(last.stream);
+  }
+  return nullptr;
+}
+
+Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease) {
+  std::vector<const Member*> tried;
+  while (tried.size() < std::min(members_.size(), kMaxAttempts)) {
+    const Instant now = Clock::now();
+    Member& member = choose(now, tried);
+    if (member.health == Health::barred) co_return;
+    std::unique_ptr<Stream> stream = take_resting(member, now);
+    if (!stream && connections() < max_connections_) {
+      const Lease while_connecting(member, nullptr);
+      stream = co_await connect_to(poller_, fiber, member.endpoint, tls_ ? &*tls_ : nullptr);
+    }
+    if (stream) {
+      stream->attach(&fiber);
+      lease.emplace(member, std::move(stream));
+      co_return;
+    }
+    member.avoid_until = Clock::now() + kAvoidAfterFailure;
+    tried.push_back(&member);
+  }
+}
+
+void Pool::set_health(std::map<Endpoint, Health> health) {
+  for (Member& member : members_) member.health = health[member.endpoint];
+}
+
+void Pool::close_stale(Instant now) {
+  for (Member& member : members_) {
+    for (; !member.resting.empty() && member.resting.front().usable_until <= now; member.resting.pop_front())
+      member.resting.front().stream->reset_on_close(true);  // TIME_WAIT would hold its port for a minute
+  }
+}
+
+size_t Pool::connections() const {
+  size_t count = 0;
+  for (const Member& member : members_) count += member.busy + member.resting.size();
+  return count;
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,83 @@
+// One service's applications, and a worker's connections to them.
+//
+// A request that is written to a connection just as the application closes it has an unknown outcome, and is
+// never resent. So a connection rests for at most a second, which is less than servers' idle timeouts, and is
+// checked again at the moment it is taken.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/address.hpp"
+#include "proxy/io/stream.hpp"
+
+namespace seawall::proxy {
+
+/// Opens a connection for `fiber`. Null if that fails, which leaves no doubt that nothing was sent.
+Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint,
+                                         const TlsContext* tls);
+
+class Pool {
+  struct Member;
+
+ public:
+  enum class Health : std::uint8_t { well, sick, barred };
+
+  /// The use of one connection for one request. Unless it is given back, the connection closes.
+  class Lease {
+   public:
+    Lease(Member& member, std::unique_ptr<Stream> stream);
+    Lease(const Lease&) = delete;
+    Lease& operator=(const Lease&) = delete;
+    ~Lease();
+
+    Stream& stream() { return *stream_; }
+    [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
+    /// After a whole exchange. `idle_timeout` is what the application's Keep-Alive field says, if anything.
+    void give_back(std::optional<Duration> idle_timeout);
+
+   private:
+    Member& member_;
+    std::unique_ptr<Stream> stream_;
+  };
+
+  Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
+       size_t max_connections);
+
+  /// Tries the least busy healthy application first, and then the others that are not barred. Leaves `lease`
+  /// empty if all fail.
+  Task<> take(Fiber& fiber, std::optional<Lease>& lease);
+
+  /// Those that are left out are well.
+  void set_health(std::map<Endpoint, Health> health);
+  void close_stale(Instant now);
+  [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
+
+ private:
+  struct Resting {
+    std::unique_ptr<Stream> stream;
+    Instant usable_until;
+  };
+  struct Member {
+    Endpoint endpoint;
+    Health health = Health::well;
+    Instant avoid_until;
+    size_t busy = 0;
+    std::deque<Resting> resting;  // the newest is last, and is taken first
+  };
+
+  Member& choose(Instant now, const std::vector<const Member*>& tried);
+  [[nodiscard]] size_t connections() const;
+  static std::unique_ptr<Stream> take_resting(Member& member, Instant now);
+
+  Poller& poller_;
+  std::optional<TlsContext> tls_;
+  std::vector<Member> members_;
+  size_t max_connections_;
+  size_t turn_ = 0;
+};
+
+}  // namespace seawall::proxy

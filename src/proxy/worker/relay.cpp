@@ -1,0 +1,235 @@
+#include "proxy/worker/relay.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/request.hpp"
+#include "proxy/http/codings.hpp"
+#include "proxy/http/forwarding.hpp"
+#include "proxy/worker/websocket.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr std::string_view kMark = "Seawall-Replaced";
+constexpr int kMaxInterimAnswers = 100;
+constexpr Duration kPatienceWhenShort = 5s;
+
+// An answer is held so that its head can still say what became of it: another length, the mark, or a 502.
+constexpr size_t kMaxHeldBytes = size_t{8} << 20;
+constexpr Duration kLongHold = 1s;
+constexpr Duration kBriefHold = 100ms;
+
+/// Whether the client acts on each part as it comes.
+bool is_live(const Head& head) {
+  static constexpr std::array<std::string_view, 7> kWords = {
+      "event-stream", "ndjson", "jsonl", "json-seq", "stream+json", "x-mixed-replace", "grpc"};
+  const std::string* type = head.find("Content-Type");
+  return head.has_item("X-Accel-Buffering", "no") ||
+         (type != nullptr && std::ranges::any_of(kWords, [&](std::string_view word) {
+            return contains_ignoring_case(*type, word);
+          }));
+}
+
+/// Frames that an extension of WebSocket has compressed could not be searched.
+IncomingRequest& without_extensions(IncomingRequest& request, const Service& service) {
+  if (service.hider.is_on() && asks_for_websocket(request.head()))
+    request.head().remove("Sec-WebSocket-Extensions");
+  return request;
+}
+
+}  // namespace
+
+Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease& lease, const Sender& sender,
+             IncomingRequest& request, Reply& reply)
+    : context_(context),
+      service_(service),
+      fiber_(fiber),
+      lease_(lease),
+      request_(request),
+      reply_(reply),
+      viewer_{sender.uses_tls, request.head(), request.start_of_body()},
+      field_masker_(service.hider, viewer_),
+      call_(context, fiber, lease.stream(), without_extensions(request, service)),
+      held_(context) {
+  field_masker_.options.is_field = true;
+  call_.on_reusable = [&lease](std::optional<Duration> idle_timeout) { lease.give_back(idle_timeout); };
+  if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
+}
+
+Relay::~Relay() {
+  reply_.while_blocked = nullptr;
+  context_.counters.masked() += has_changed();
+}
+
+Task<std::optional<Trouble>> Relay::run(Policy& policy) {
+  call_.on_written = [&policy] { policy.on_written(); };
+  const bool wants_websocket = asks_for_websocket(request_.head());
+  // Each holds a connection to the application for as long as it likes, and requests need those too.
+  if (wants_websocket && service_.pool.is_half_used()) co_return Trouble{Refusal::gateway_busy};
+  if (const auto trouble = co_await read_final_head()) co_return trouble;
+  Parser& parser = call_.answer();
+  const bool switches = parser.head().status == 101;
+  if (switches && !(wants_websocket && parser.head().has_item("Upgrade", "websocket")))
+    co_return Trouble{Refusal::outcome_unknown};
+  policy_ = &policy;
+  keeps_copy_ = policy.on_head(parser.head(), parser.done());
+  ++context_.counters.answers(std::max(parser.head().status / 100, 2));
+  head_ = take_head();
+  add_date(head_);
+  if (switches) co_return co_await relay_websocket();
+
+  body_.emplace(service_.hider, viewer_, head_);
+  // To grow it step by step would cost as much as the search.
+  if (!parser.done())
+    body_->output().reserve(std::min<std::uint64_t>(parser.framing().length, kMaxHeldBytes));
+  body_->add(std::exchange(parser.body(), {}), parser.done());
+  is_live_ = parser.framing().kind != Framing::Kind::length && is_live(head_);
+  const Instant until = hold_until();
+  Flow flow = Flow::goes_on;
+  do flow = co_await advance(until);
+  while (flow == Flow::goes_on && (step_ == BodyMasker::Step::went_on || !is_live_) && may_hold_more());
+  if (flow == Flow::cut) co_return Trouble{Refusal::outcome_unknown};
+  if (flow == Flow::whole) {
+    co_await relay_whole();
+    co_return std::nullopt;
+  }
+  co_return co_await relay_in_parts();
+}
+
+Task<std::optional<Trouble>> Relay::read_final_head() {
+  for (int interim = 0; interim <= kMaxInterimAnswers; ++interim) {
+    if (const auto trouble = co_await call_.read_head()) co_return trouble;
+    const int status = call_.answer().head().status;
+    if (status >= 200 || status == 101) co_return std::nullopt;
+    if (status != 100) co_await reply_.send_interim(take_head());  // the gateway has said that itself
+  }
+  co_return Trouble{Refusal::outcome_unknown};
+}
+
+Head Relay::take_head() {
+  Head head = std::move(call_.answer().head());
+  head.remove_hop_by_hop();
+  field_masker_.mask(head.reason, true);
+  mask_fields(head.fields);
+  if (field_masker_.has_changed()) head.set(kMark, "true");
+  return head;
+}
+
+void Relay::mask_fields(std::vector<Field>& fields) {
+  std::erase_if(fields, [](const Field& field) { return field.is("Seawall-Status") || field.is(kMark); });
+  for (Field& field : fields) {
+    field_masker_.mask(field.name, true);
+    field_masker_.mask(field.value, true);
+  }
+}
+
+Instant Relay::hold_until() {
+  if (call_.is_uploading()) return Clock::now() + kBriefHold;
+  // Once its head has left, a coded body of stated length cannot be changed, nor br that is not flushed.
+  if (call_.answer().framing().kind == Framing::Kind::length)
+    return codings_of(head_).empty() ? Clock::now() + kLongHold : Fiber::kNever;
+  return Clock::now() + (head_.has_item("Content-Encoding", "br") ? kLongHold : kBriefHold);
+}
+
+// Slow readers must not use up the worker's memory, which the requests' bodies need.
+bool Relay::may_hold_more() {
+  const size_t bytes = body_->held_bytes();
+  return held_.grow_to(bytes, HeldBytes::Need::can_do_without) && bytes <= kMaxHeldBytes;
+}
+
+Task<Relay::Flow> Relay::advance(Instant until) {
+  Parser& parser = call_.answer();
+  if (step_ == BodyMasker::Step::needs_input) {
+    if (Clock::now() >= until) co_return Flow::paused;
+    const Duration patience = std::max(context_.application_timeout, is_live_ ? context_.idle_timeout : 0s);
+    const Io result = co_await call_.read_more(until, patience, !keeps_copy_ && reply_.status() != 0);
+    if (result != Io::done) co_return result == Io::blocked ? Flow::paused : Flow::cut;
+    body_->add(std::exchange(parser.body(), {}), parser.done());
+  }
+  step_ = body_->step();
+  if (step_ == BodyMasker::Step::went_on && request_.client().must_give_way())
+    co_await fiber_.wait(Fiber::kNever);
+  if (step_ == BodyMasker::Step::failed) {
+    spdlog::warn(
+        "an answer of {} was withheld: it cannot be searched for addresses, or one cannot be taken out of it",
+        service_.name);
+    co_return Flow::cut;
+  }
+  if (step_ != BodyMasker::Step::done) co_return Flow::goes_on;
+  mask_fields(parser.trailers());
+  if (body_->has_changed()) forget_exact_body(parser.trailers());
+  co_return Flow::whole;
+}
+
+void Relay::describe_changes(Head& head) const {
+  if (body_->has_changed()) forget_exact_body(head.fields);
+  if (body_->is_decoded()) head.remove("Content-Encoding");
+  if (has_changed()) head.set(kMark, "true");
+}
+
+Task<> Relay::relay_whole() {
+  Answer answer{std::move(head_), std::move(body_->output()), std::move(call_.answer().trailers())};
+  describe_changes(answer.head);
+  keeps_copy_ = keeps_copy_ && answer.body.size() <= ledger::kMaxAnswerBytes;
+  if (reads_on(answer.head.status)) {
+    co_await reply_.send_whole(answer);
+    co_await call_.finish_upload();
+    report(answer);
+  } else {
+    reply_.while_blocked = nullptr;  // the policy is about to learn how much of the request went
+    report(answer);
+    co_await reply_.send_whole(std::move(answer));
+  }
+}
+
+Task<std::optional<Trouble>> Relay::relay_in_parts() {
+  Parser& parser = call_.answer();
+  const bool keeps_length = parser.framing().kind == Framing::Kind::length && !body_->has_changed();
+  body_->commit(keeps_length);
+  Answer copy{head_};
+  describe_changes(copy.head);
+  reply_.begin(copy.head, keeps_length ? std::optional(parser.framing().length) : std::nullopt);
+  Instant give_up_at = Fiber::kNever;
+  for (Flow flow = Flow::goes_on; flow == Flow::goes_on || flow == Flow::whole;
+       flow = co_await advance(give_up_at)) {
+    const std::string part = std::exchange(body_->output(), {});
+    const bool is_last = flow == Flow::whole;
+    keeps_copy_ = keeps_copy_ && copy.body.size() + part.size() <= ledger::kMaxAnswerBytes;
+    copy.body = keeps_copy_ ? std::move(copy.body) + part : std::string();
+    held_.grow_to(body_->held_bytes() + part.size() + copy.body.size());
+    if (is_last) copy.trailers = std::move(parser.trailers());
+    if (is_last && has_changed() && copy.head.find(kMark) == nullptr)
+      copy.trailers.push_back({std::string(kMark), "true"});
+    if ((is_last || !keeps_copy_) && !call_.is_uploading()) report(copy);
+
+    // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.
+    const Duration patience = service_.pool.is_half_used() ? kPatienceWhenShort : kClientPatience;
+    const Next broken = co_await reply_.send_part(part, is_last, patience, copy.trailers);
+    if (is_last) {
+      if (reads_on(copy.head.status)) co_await call_.finish_upload();
+      report(copy);
+      co_return std::nullopt;
+    }
+    if (broken && !keeps_copy_) co_return Trouble{std::nullopt, *broken};
+    // A client that has left will ask again, so the rest is worth a wait.
+    if (broken) give_up_at = std::min(give_up_at, Clock::now() + context_.application_timeout);
+  }
+  co_return Trouble{std::nullopt, request_.client().was_reset() ? Ending::broken : Ending::answer_cut};
+}
+
+Task<std::optional<Trouble>> Relay::relay_websocket() {
+  head_.fields.push_back({"Upgrade", "websocket"});
+  head_.fields.push_back({"Connection", "Upgrade"});
+  keeps_copy_ = false;
+  report({});
+  reply_.begin_tunnel(head_);
+  reply_.end_with(co_await carry_websocket(context_, fiber_, request_.client(), reply_, lease_.stream(),
+                                           service_.hider, viewer_));
+  co_return std::nullopt;
+}
+
+void Relay::report(const Answer& answer) {
+  if (policy_ != nullptr) std::exchange(policy_, nullptr)->on_answer(keeps_copy_ ? &answer : nullptr);
+}
+
+}  // namespace seawall::proxy

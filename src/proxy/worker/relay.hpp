@@ -1,0 +1,86 @@
+// Moves one request to an application and its answer to the client, with the origins' addresses hidden. It
+// decides nothing about keys or the cap: it tells the request's policy what happened.
+#pragma once
+
+#include "proxy/hiding/body_masker.hpp"
+#include "proxy/http/request.hpp"
+#include "proxy/worker/call.hpp"
+#include "proxy/worker/reply.hpp"
+
+namespace seawall::proxy {
+
+class Relay {
+ public:
+  class Policy {
+   public:
+    /// All of the request has been written.
+    virtual void on_written() = 0;
+    /// The application's final head has come. Returns whether to keep a copy of the answer.
+    virtual bool on_head(const Head& head, bool is_whole_answer) = 0;
+    /// The answer is whole, or has outgrown the copy, and the client has yet to get its end. `copy` is what
+    /// the client gets, if one was wanted and it fits the ledger. Not called for an answer that is cut.
+    /// After an early answer this waits for the upload, so sent_whole_request() no longer changes.
+    virtual void on_answer(const Answer* copy) = 0;
+
+   protected:
+    ~Policy() = default;
+  };
+
+  /// The lease holds a connection, and must outlive this.
+  Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease& lease, const Sender& sender,
+        IncomingRequest& request, Reply& reply);
+  Relay(const Relay&) = delete;
+  Relay& operator=(const Relay&) = delete;
+  ~Relay();
+
+  /// Nothing if the client has the whole answer. A trouble has a refusal only if none of it was sent.
+  Task<std::optional<Trouble>> run(Policy& policy);
+  /// False if the request's end was never written, so that the application cannot have had all of it.
+  [[nodiscard]] bool sent_whole_request() const { return call_.sent_whole(); }
+  /// Whether the client broke its request off before the answer was whole.
+  [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
+
+ private:
+  enum class Flow : std::uint8_t { goes_on, paused, whole, cut };
+
+  /// Passes interim answers on.
+  Task<std::optional<Trouble>> read_final_head();
+  Head take_head();
+  void mask_fields(std::vector<Field>& fields);
+  Instant hold_until();
+  bool may_hold_more();
+  /// One step of the body through the masker, after a read if it needs one. `paused` once it is past `until`.
+  Task<Flow> advance(Instant until);
+  void describe_changes(Head& head) const;
+  Task<> relay_whole();
+  Task<std::optional<Trouble>> relay_in_parts();
+  Task<std::optional<Trouble>> relay_websocket();
+  /// Only the first call counts.
+  void report(const Answer& answer);
+
+  [[nodiscard]] bool has_changed() const {
+    return field_masker_.has_changed() || (body_ && body_->has_changed());
+  }
+  /// An application that has accepted a request early may still want the rest of it.
+  [[nodiscard]] bool reads_on(int status) const { return call_.is_uploading() && status < 300; }
+
+  Context& context_;
+  const Service& service_;
+  Fiber& fiber_;
+  Pool::Lease& lease_;
+  IncomingRequest& request_;
+  Reply& reply_;
+  Viewer viewer_;
+  TextMasker field_masker_;
+  Call call_;
+  HeldBytes held_;
+
+  Policy* policy_ = nullptr;  // until it has heard of the answer's end
+  bool keeps_copy_ = false;
+  Head head_;
+  bool is_live_ = false;
+  std::optional<BodyMasker> body_;
+  BodyMasker::Step step_ = BodyMasker::Step::went_on;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,77 @@
+#include "proxy/worker/uplink.hpp"
+
+namespace seawall::proxy {
+
+std::optional<std::string> Uplink::take_message() {
+  if (!std::exchange(has_news_, false)) return std::nullopt;
+  std::string message = outbox_.SerializeAsString();
+  outbox_.Clear();
+  if (message.size() > (size_t{1} << 20)) outbox_ = {};  // Clear() keeps the memory for next time
+  return message;
+}
+
+void Uplink::on_ruling(wire::Ruling& ruling) {
+  const auto waiting = waiting_.extract(ruling.ticket());
+  if (!waiting) {
+    if (ruling.proceed()) report(ruling.ticket(), wire::Report::UNSENT);
+    return;
+  }
+  Ticket& ticket = *waiting.mapped();
+  ticket.owes_report_ = ticket.in_flight_ = ruling.proceed();
+  ticket.ruling_.Swap(&ruling);
+  ticket.fiber_.wake();
+}
+
+wire::Report& Uplink::report(std::uint64_t ticket, wire::Report::Outcome outcome) {
+  wire::Report& report = *outbox().add_reports();
+  report.set_ticket(ticket);
+  report.set_outcome(outcome);
+  return report;
+}
+
+wire::Question& Ticket::ask() {
+  if (!std::exchange(owes_report_, false)) number_ = uplink_.new_ticket();
+  ruling_.Clear();
+  uplink_.waiting_[number_] = this;
+  wire::Question& question = *uplink_.outbox().add_questions();
+  question.set_ticket(number_);
+  return question;
+}
+
+Task<const wire::Ruling*> Ticket::ruling() {
+  // No deadline: the main process rules on everything, and a worker does not outlive it.
+  while (ruling_.ticket() == 0) co_await fiber_.wait(Fiber::kNever);
+  co_return &ruling_;
+}
+
+wire::Report& Ticket::report(wire::Report::Outcome outcome) {
+  wire::Report& report = uplink_.report(number_, outcome);
+  report.set_key_unused(key_unused_);
+  return report;
+}
+
+void Ticket::report_written() {
+  wire::Written& written = *uplink_.outbox().add_written();
+  written.set_ticket(number_);
+  written.set_application(sent_to_.value_or(Endpoint()).to_string());
+}
+
+void Ticket::report_received() {
+  report(wire::Report::RECEIVED);
+}
+
+void Ticket::report_answered(std::optional<std::string> stored) {
+  owes_report_ = false;
+  wire::Report& answered = report(wire::Report::ANSWERED);
+  if (stored) answered.set_answer(std::move(*stored));
+}
+
+void Ticket::close() {
+  if (ruling_.ticket() == 0) uplink_.waiting_.erase(number_);
+  if (std::exchange(in_flight_, false)) uplink_.outbox().add_ended(number_);
+  if (!std::exchange(owes_report_, false)) return;
+  wire::Report& last = report(sent_to_ ? wire::Report::LOST : wire::Report::UNSENT);
+  if (sent_to_) last.set_application(sent_to_->to_string());
+}
+
+}  // namespace seawall::proxy

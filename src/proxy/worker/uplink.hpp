@@ -1,0 +1,87 @@
+// A worker's dealings with the main process, which alone holds the cap and the ledger. What a worker has to
+// say in one turn of its loop leaves as one message.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "base/address.hpp"
+#include "proxy/io/task.hpp"
+#include "proxy/worker.pb.h"
+
+namespace seawall::proxy {
+
+class Ticket;
+
+class Uplink {
+ public:
+  /// The next message to the main process.
+  wire::FromWorker& outbox() {
+    has_news_ = true;
+    return outbox_;
+  }
+  /// That message, if there is anything in it.
+  std::optional<std::string> take_message();
+
+  void on_ruling(wire::Ruling& ruling);
+  std::uint64_t new_ticket() { return next_ticket_++; }
+  wire::Report& report(std::uint64_t ticket, wire::Report::Outcome outcome);
+
+ private:
+  friend class Ticket;
+
+  wire::FromWorker outbox_;
+  bool has_news_ = false;
+  std::uint64_t next_ticket_ = 1;
+  absl::flat_hash_map<std::uint64_t, Ticket*> waiting_;
+};
+
+/// One request's question, and then its leave to go to the application. However the request ends, the main
+/// process hears whether it may have arrived.
+class Ticket {
+ public:
+  Ticket(Uplink& uplink, Fiber& fiber) : uplink_(uplink), fiber_(fiber) {}
+  Ticket(const Ticket&) = delete;
+  Ticket& operator=(const Ticket&) = delete;
+  ~Ticket() { close(); }
+
+  /// Takes over the ticket of a forecast, unless it is 0.
+  void adopt(std::uint64_t number) {
+    number_ = number;
+    owes_report_ = number != 0;
+  }
+  /// Fill the question in at once, and then await ruling(). After close() it can ask anew.
+  wire::Question& ask();
+  Task<const wire::Ruling*> ruling();
+  [[nodiscard]] bool has_ruling() const { return ruling_.ticket() != 0; }
+
+  /// Call before the first byte goes to the application.
+  void mark_sent(const Endpoint& application) { sent_to_ = application; }
+  /// Call after the last.
+  void report_written();
+  /// The next report also frees the key.
+  void leave_key_unused() { key_unused_ = true; }
+  /// The answer has begun, and the rest is yet to come.
+  void report_received();
+  /// `stored` is the answer for the ledger, if there is a claim and the answer is short enough.
+  void report_answered(std::optional<std::string> stored);
+  /// Reports an attempt without an answer, unless a final report has been made.
+  void close();
+
+ private:
+  friend class Uplink;
+
+  wire::Report& report(wire::Report::Outcome outcome);
+
+  Uplink& uplink_;
+  Fiber& fiber_;
+  std::uint64_t number_ = 0;
+  wire::Ruling ruling_;
+  bool owes_report_ = false;
+  bool in_flight_ = false;
+  bool key_unused_ = false;
+  std::optional<Endpoint> sent_to_;
+};
+
+}  // namespace seawall::proxy

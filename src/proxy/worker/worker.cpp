@@ -1,0 +1,170 @@
+#include "proxy/worker/worker.hpp"
+
+#include <linux/capability.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/cadence.hpp"
+#include "base/error.hpp"
+#include "proxy/worker/hiding_setup.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kSweepPeriod = 250ms;
+constexpr Duration kTurnPeriod = 500us;
+constexpr int kRulingsPerTurn = 64;
+
+void drop_capabilities() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, 2> none{};
+  check_errno(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up new privileges");
+  check_errno(syscall(SYS_capset, &header, none.data()), "give up capabilities");
+}
+
+}  // namespace
+
+Worker::Worker(UniqueFd channel)
+    : channel_(context_.poller, std::move(channel), [this](std::string_view bytes) { on_message(bytes); }) {}
+
+void Worker::run() {
+  Instant next_sweep = Clock::now();
+  Cadence turns(kTurnPeriod);
+  while (channel_.is_open()) {
+    const bool is_behind = !rulings_.empty() || context_.poller.has_queue();
+    if (!is_behind) std::this_thread::sleep_until(turns.next());
+    turns.beat(context_.poller.poll(is_behind ? 0s : next_sweep - Clock::now()));
+    obey_rulings();
+    if (const Instant now = Clock::now(); now >= next_sweep) {
+      sweep(now);
+      next_sweep = now + kSweepPeriod;
+    }
+    finish_turn();
+  }
+  context_.access_log.flush();
+}
+
+void Worker::on_message(std::string_view bytes) {
+  if (!inbox_.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) throw Error("garbled channel");
+  if (inbox_.has_setup()) set_up(inbox_.setup());
+  if (inbox_.has_conditions()) context_.conditions = inbox_.conditions();
+  if (inbox_.has_setup() || inbox_.has_conditions()) apply_conditions();
+  for (wire::Ruling& ruling : *inbox_.mutable_rulings()) rulings_.push_back(std::move(ruling));
+  for (const wire::Adoption& adoption : inbox_.adoptions()) adopt(adoption);
+  for (const detour::wire::Parcel& parcel : inbox_.parcels())
+    context_.pipes.receive(parcel, std::bind_front(&Worker::receive_guest, this));
+  newly_evicted_.insert(inbox_.evicted_connections().begin(), inbox_.evicted_connections().end());
+  for (const std::string& address : inbox_.banned_addresses()) {
+    newly_banned_.insert(IpAddress::from_bytes(as_bytes(address)));
+  }
+}
+
+// After a stall, thousands come at once. Were all begun together, each would open its own connection to the
+// application, and the search for free ports would take longer than the requests.
+void Worker::obey_rulings() {
+  for (int i = 0; i < kRulingsPerTurn && !rulings_.empty(); ++i, rulings_.pop_front())
+    context_.uplink.on_ruling(rulings_.front());
+}
+
+void Worker::set_up(const wire::Setup& setup) {
+  context_.idle_timeout = from_seconds(setup.idle_timeout_s());
+  context_.application_timeout = from_seconds(setup.application_timeout_s());
+  try {
+    context_.access_log.open(setup.access_log());
+  } catch (const Error& error) {
+    spdlog::error("{}", error.what());
+  }
+  const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();
+  for (const wire::Service& service : setup.services()) {
+    std::vector<Endpoint> applications;
+    for (const std::string& text : service.applications())
+      applications.push_back(Endpoint::parse(text).value());
+    services_[service.name()] = std::make_shared<Service>(
+        service.name(), Endpoint::parse(service.endpoint()).value(), client_tls(service),
+        make_hider(setup, service),
+        Pool(context_.poller, applications, application_tls(service), connections_each),
+        KeyPolicy(service.keys()));
+  }
+}
+
+void Worker::apply_conditions() {
+  for (const auto& [name, service] : services_) {
+    std::map<Endpoint, Pool::Health> health;
+    for (const auto& sick : context_.conditions.sick_applications()) {
+      if (sick.service() != name) continue;
+      health[Endpoint::parse(sick.endpoint()).value()] =
+          sick.barred() ? Pool::Health::barred : Pool::Health::sick;
+    }
+    service->pool.set_health(std::move(health));
+  }
+  for (const Seat& seat : seats_) {
+    if (seat.connection) seat.connection->fiber().wake();
+  }
+}
+
+void Worker::adopt(const wire::Adoption& adoption) {
+  if (free_seats_.empty()) free_seats_.push_back(&seats_.emplace_back());
+  Seat& seat = *free_seats_.back();
+  free_seats_.pop_back();
+  seat.number = adoption.connection();
+  seat.connection = std::make_unique<Connection>(context_, services_.at(adoption.service()),
+                                                 IpAddress::from_bytes(as_bytes(adoption.client_address())),
+                                                 channel_.take_socket(), seat, ended_);
+}
+
+void Worker::receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening) {
+  const auto service = services_.find(opening.service());
+  const size_t address_bytes = opening.client_address().size();
+  if (service == services_.end() || (address_bytes != 4 && address_bytes != 16))
+    return pipe->close(to_string(Refusal::no_application));
+  auto guest = std::make_unique<Guest>(context_, service->second, std::move(pipe), opening, ended_guests_);
+  const Guest* key = guest.get();
+  guests_.emplace(key, std::move(guest));
+}
+
+void Worker::sweep(Instant now) {
+  for (const auto& [key, guest] : guests_) guest->fiber().wake_if_due(now);
+  for (const Seat& seat : seats_) {
+    if (!seat.connection) continue;
+    if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
+      seat.connection->ban();
+    if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number)) seat.connection->evict();
+    if (now >= seat.deadline) seat.connection->fiber().wake_if_due(now);
+  }
+  newly_banned_.clear();
+  newly_evicted_.clear();
+  for (const auto& [name, service] : services_) service->pool.close_stale(now);
+  context_.access_log.flush();
+  const Counters counted = std::exchange(context_.counters, {});
+  context_.uplink.outbox().mutable_counts()->Assign(counted.values.begin(), counted.values.end());
+}
+
+void Worker::finish_turn() {
+  for (Seat* seat : std::exchange(ended_, {})) {
+    seat->connection.reset();
+    free_seats_.push_back(seat);
+    context_.uplink.outbox().add_closed_connections(seat->number);
+  }
+  for (const Guest* guest : std::exchange(ended_guests_, {})) guests_.erase(guest);
+  for (detour::wire::Parcel& parcel : context_.pipes.take_parcels())
+    *context_.uplink.outbox().add_parcels() = std::move(parcel);
+  if (const auto message = context_.uplink.take_message()) channel_.send(*message);
+}
+
+void run_worker_process() {
+  // A signal to the whole process group is for the main process, which drains its workers.
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
+  prctl(PR_SET_NAME, "seawall-worker");
+  // A waking worker then does not preempt the main process, which every request needs, and finds more to do.
+  const sched_param no_priority{};
+  sched_setscheduler(0, SCHED_BATCH, &no_priority);
+  drop_capabilities();
+  Worker(UniqueFd(STDIN_FILENO)).run();
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,379 @@
+#include "steering/helm.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.hpp"
+#include "steering/planner/prices.hpp"
+
+namespace seawall::steering {
+namespace {
+
+constexpr Duration kSilenceMeansDown = 3500ms;
+constexpr Duration kOutOfTouchAfter = 8s;
+constexpr Duration kLongestHoldDown = 1h;
+constexpr Duration kWatchBeforeShaping = 10s;
+constexpr Duration kWatchAfterSettling = 6s;
+constexpr double kArrivalsBeforeShaping = 100;
+constexpr Duration kRestAfterChanges = 15s;
+constexpr Duration kRestAfterNone = 10s;
+constexpr Duration kRestAfterRamp = 6s;  // A plan for a flood that was still growing is a first guess.
+constexpr double kOutgrownAt = 1.3;      // Times the load that a plan was made for.
+constexpr double kReluctancePerChange = 0.01;
+constexpr int kLongestRampTicks = 8;
+constexpr double kUrgentMisses = 0.03;  // Past this, the wait for a flood to stop growing is halved.
+constexpr size_t kDecisionsKept = 20;
+
+Figures by_name(const Forecast& forecast, const Layout& layout) {
+  Figures figures{forecast.missed_share};
+  for (size_t site = 0; site < layout.sites.size(); ++site) {
+    figures.utilisation[layout.sites[site].name] = std::round(100 * forecast.utilisation[site]) / 100;
+  }
+  return figures;
+}
+
+Decision::Change by_name(const LeverChange& change, const Layout& layout) {
+  return {layout.link_name(change.link), std::string(to_string(change.from)),
+          std::string(to_string(change.to)), change.reason};
+}
+
+/// An old file must not bring back a site that is under repair, or wake a planner that was told to rest.
+void take_overrides(State& state, const State& imported) {
+  static_assert(Mode::automatic < Mode::advise && Mode::advise < Mode::frozen);
+  state.mode = std::max(state.mode, imported.mode);
+  for (size_t link = 0; link < state.pins.size(); ++link) {
+    if (!state.pins[link]) state.pins[link] = imported.pins[link];
+  }
+  for (size_t site = 0; site < state.drained.size(); ++site) {
+    if (imported.drained[site]) state.drained[site] = true;
+  }
+}
+
+}  // namespace
+
+Helm::Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> atlas,
+           const config::SteeringSettings& settings, State state, Instant now)
+    : layout_(std::move(layout)),
+      atlas_(std::move(atlas)),
+      default_mode_(settings.mode),
+      settling_(from_seconds(settings.settle_s)),
+      state_(std::move(state)),
+      started_(now),
+      rest_until_(now) {
+  for (const Layout::Site& site : layout_->sites) {
+    heard_.push_back(
+        {.report = {std::vector<LinkLoad>(site.links.size()), std::vector(site.links.size(), true)},
+         .alive_at = now});
+  }
+}
+
+void Helm::on_report(SiteIndex site, SiteReport report, Instant now) {
+  arrivals_.insert(arrivals_.end(), report.arrivals.begin(), report.arrivals.end());
+  heard_[site] = {std::move(report), now, now};
+}
+
+void Helm::presume_alive(SiteIndex site, Instant at) {
+  if (is_alive(site, at)) heard_[site].alive_at = std::max(heard_[site].alive_at, at);
+}
+
+std::optional<Situation> Helm::tick(Instant now) {
+  const bool all_heard = std::ranges::all_of(heard_, [](const Heard& heard) { return heard.at.has_value(); });
+  if (!all_heard && now - started_ < kSilenceMeansDown) return std::nullopt;
+  gather_evidence(now);
+  if (planning_ || mode() == Mode::frozen) return std::nullopt;
+  // Silence is not calm, and a posture is for all sites.
+  const bool in_touch = std::ranges::none_of(std::views::iota(size_t{0}, heard_.size()),
+                                             [&](SiteIndex site) { return is_out_of_touch(site, now); });
+  if (mode() == Mode::automatic && in_touch) restore_posture(now);
+  const std::optional<Goal> goal = goal_due(now);
+  if (!goal || (goal == Goal::shape && !in_touch)) return std::nullopt;
+  planning_ = true;
+  planned_on_ramp_ = loads_.ramping();
+  planned_for_bps_ = loads_.newest().total_bits_per_s();
+  ++situations_made_;
+  proposal_is_stale_ = false;
+  return situation(*goal, now);
+}
+
+void Helm::gather_evidence(Instant now) {
+  state_.history.record(announced(now), now);
+  state_.clients.record(std::exchange(arrivals_, {}), state_.history, now, settling_, overloaded_for_ > 0);
+
+  LoadSample sample{now};
+  for (size_t site = 0; site < heard_.size(); ++site) {
+    for (const LinkLoad& load : heard_[site].report.loads)
+      sample.links.push_back(is_alive(site, now) ? load : LinkLoad{});
+  }
+  overloaded_for_ = sample.overloads(*layout_) ? overloaded_for_ + 1 : 0;
+  if (overloaded_for_ > 0) state_.overloaded_at = now;
+  loads_.record(std::move(sample));
+  if (overloaded_for_ > 0) wear_on(now);
+
+  for (Decision& decision : state_.decisions) {
+    if (decision.cause != "relieve" || decision.advice || decision.outcome ||
+        now - decision.at < settling_ + 3s)
+      continue;
+    decision.outcome = by_name(measured(), *layout_);
+    ++revision_;
+  }
+}
+
+/// The longer a flood lasts, the less there is left to try, and a change that still looks good is more likely
+/// an error of the map. So reluctance doubles every two minutes, until misses jump by no doing of ours.
+void Helm::wear_on(Instant now) {
+  constexpr double kMostReluctance = 10 / kLeastGain;
+  constexpr int kJumpTicks = 3;
+  if (mode() == Mode::automatic)
+    state_.reluctance = std::min(kMostReluctance, state_.reluctance * std::exp2(1.0 / 120));
+  const double misses = measured().missed_share;
+  const bool settled = now - state_.history.newest().began > settling_;
+  jumped_for_ = settled && usual_misses_ && misses > 1.5 * *usual_misses_ + 0.01 ? jumped_for_ + 1 : 0;
+  if (jumped_for_ == kJumpTicks) {
+    state_.reluctance = 1;
+    usual_misses_ = misses;
+  } else if (jumped_for_ == 0) {
+    const double usual = usual_misses_.value_or(misses);
+    usual_misses_ = std::lerp(usual, misses, misses > usual || !settled ? 0.3 : 0.02);
+  }
+}
+
+std::optional<Goal> Helm::goal_due(Instant now) const {
+  if (mode() == Mode::automatic && sure_transits(state_.orders(*layout_), now) == 0 && lacks_routes(now))
+    return Goal::relieve;
+  // Neighbours' counters come late, so a flood that fills links can seem to have stopped growing.
+  const bool outgrown = loads_.newest().total_bits_per_s() > kOutgrownAt * planned_for_bps_;
+  if (now < rest_until_ && (!outgrown || now < shortest_rest_until_)) return std::nullopt;
+  if (lacks_routes(now)) return Goal::relieve;
+  if (overloaded_for_ > 0) {
+    const double misses = measured().missed_share;
+    const int longest_ramp = misses > kUrgentMisses ? kLongestRampTicks / 2 : kLongestRampTicks;
+    const bool steady = overloaded_for_ >= 2 && (!loads_.ramping() || overloaded_for_ >= longest_ramp);
+    const bool could_gain = state_.reluctance < 4 || misses > state_.reluctance * kLeastGain;
+    return steady && could_gain ? std::optional(Goal::relieve) : std::nullopt;
+  }
+  const bool calm = !state_.overloaded_at || now - *state_.overloaded_at > state_.hold_down;
+  // The first round has nothing of its own to wait for. Later ones learn from how the last has settled.
+  const Duration wait =
+      state_.shaping_tries_left == kShapingTries ? kWatchBeforeShaping : settling_ + kWatchAfterSettling;
+  const bool informed = state_.clients.total_activity() >= kArrivalsBeforeShaping &&
+                        now - state_.history.newest().began >= wait;
+  if (state_.shaping_tries_left > 0 && calm && informed && state_.plan == state_.posture) return Goal::shape;
+  return std::nullopt;
+}
+
+/// Failures or drains have left too few transits announced, and the plan holds back others.
+bool Helm::lacks_routes(Instant now) const {
+  Levers most = state_.orders(*layout_);
+  const size_t have = sure_transits(most, now);
+  for (size_t link = 0; link < most.size(); ++link) {
+    if (!state_.pins[link] && !state_.drained[layout_->links[link].site]) most[link] = Lever::announce;
+  }
+  return have < std::min<size_t>(2, sure_transits(most, now));
+}
+
+/// Sites may have failed while the plan was being made.
+bool Helm::takes_needed_transit(const Proposal& proposal, Instant now) const {
+  Levers orders = state_.orders(*layout_);
+  const size_t before = sure_transits(orders, now);
+  for (const LeverChange& change : proposal.changes) orders[change.link] = change.to;
+  return sure_transits(orders, now) < std::min<size_t>(2, before);
+}
+
+void Helm::adopt(const Proposal& proposal, Instant now) {
+  planning_ = false;
+  if (proposal_is_stale_ || takes_needed_transit(proposal, now)) return;
+  const bool shaping = proposal.goal == Goal::shape;
+  const bool advice = mode() == Mode::advise;
+  if (!shaping) rest_until_ = now + (proposal.changes.empty() ? kRestAfterNone : kRestAfterChanges);
+  if (!shaping && planned_on_ramp_) rest_until_ = now + kRestAfterRamp;
+  if (advice) rest_until_ = now + settling_;
+  shortest_rest_until_ = proposal.changes.empty() ? now : advice ? rest_until_ : now + kRestAfterRamp;
+  if (shaping && !advice) {
+    state_.shaping_tries_left = std::max(0, state_.shaping_tries_left - (proposal.changes.empty() ? 1 : 2));
+    ++revision_;
+  }
+  if (proposal.changes.empty()) return;
+
+  Decision decision{now, shaping ? "shape" : "relieve", advice};
+  decision.without_changes = by_name(proposal.without_changes, *layout_);
+  decision.forecast = by_name(proposal.with_changes, *layout_);
+  for (const LeverChange& change : proposal.changes) decision.changes.push_back(by_name(change, *layout_));
+  log(std::move(decision));
+  if (advice) return;
+
+  for (const LeverChange& change : proposal.changes) state_.plan[change.link] = change.to;
+  state_.history.record(announced(now), now);
+  if (shaping) {
+    state_.posture = state_.plan;
+    return;
+  }
+  state_.reluctance *= 1 + kReluctancePerChange * static_cast<double>(proposal.changes.size());
+  state_.overloaded_at = now;
+  if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
+    const bool relapse = now - *restored_at < kLongestHoldDown;
+    state_.hold_down = relapse ? std::min(2 * state_.hold_down, kLongestHoldDown) : kShortestHoldDown;
+  }
+}
+
+/// All at once, because half a posture may be worse than none, and so only when no link would be damped.
+void Helm::restore_posture(Instant now) {
+  if (state_.overloaded_at && now - *state_.overloaded_at < state_.hold_down) return;
+  state_.reluctance = 1;
+  if (state_.plan == state_.posture) return;
+  for (size_t link = 0; link < state_.plan.size(); ++link) {
+    const FlapPenalty& penalty = state_.history.penalties[link];
+    const double added = FlapPenalty::of_change(state_.plan[link], state_.posture[link]).cisco;
+    const bool leaves_half =
+        added == 0 || 2 * penalty.at(now).cisco + added <= FlapPenalty::kSuppressAbove.cisco;
+    if (!leaves_half || !penalty.affords(state_.plan[link], state_.posture[link], now)) return;
+  }
+  const Levers kept = std::exchange(state_.plan, state_.posture);
+  const bool would_lack_routes = lacks_routes(now);
+  state_.plan = kept;
+  if (would_lack_routes) return;
+  State next = state_;
+  next.plan = next.posture;
+  obey(std::move(next), "restore", true, now);
+  restored_at_ = now;
+}
+
+void Helm::set_mode(Mode mode) {
+  state_.mode = mode;
+  proposal_is_stale_ = true;
+  rest_until_ = started_;
+  ++revision_;
+}
+
+void Helm::pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, bool force, Instant now) {
+  State next = state_;
+  for (const LinkIndex link : links) next.pins[link] = lever;
+  obey(std::move(next), lever ? "pin" : "unpin", force, now);
+}
+
+void Helm::drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now) {
+  State next = state_;
+  for (const SiteIndex site : sites) next.drained[site] = drained;
+  obey(std::move(next), drained ? "drain" : "undrain", force, now);
+}
+
+void Helm::import(State imported, Instant now) {
+  if (layout_->sites_with_transit(imported.plan) == 0 || layout_->sites_with_transit(imported.posture) == 0) {
+    throw InputError("the plan announces to no transit, so most of the internet would have no route");
+  }
+  State next = state_;
+  next.plan = imported.plan;
+  next.posture = imported.posture;
+  next.shaping_tries_left = imported.shaping_tries_left;
+  take_overrides(next, imported);
+  if (imported.plan != imported.posture) next.overloaded_at = now;
+  if (imported.clients.total_activity() > state_.clients.total_activity()) {
+    // What was learnt elsewhere goes before what is announced here now. Our own flaps are the ones that
+    // count.
+    next.clients = std::move(imported.clients);
+    next.history = std::move(imported.history);
+    next.history.record(state_.history.newest().levers, now - 3s);
+    next.history.penalties = state_.history.penalties;
+  }
+  obey(std::move(next), "import", false, now);
+}
+
+void Helm::reshape() {
+  state_.shaping_tries_left = kShapingTries;
+  ++revision_;
+}
+
+void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
+  const Levers before = state_.orders(*layout_);
+  const Levers after = next.orders(*layout_);
+  Levers heard = after;
+  Decision decision{now, cause};
+  for (size_t link = 0; link < after.size(); ++link) {
+    if (!is_usable(link, now)) heard[link] = Lever::withdraw;
+    if (before[link] != after[link])
+      decision.changes.push_back(
+          by_name({static_cast<LinkIndex>(link), before[link], after[link], cause}, *layout_));
+  }
+  if (!force && sure_transits(after, now) == 0 && sure_transits(before, now) > 0) {
+    throw InputError(
+        "no transit would be left with an announcement, so most of the internet would have no route");
+  }
+  state_ = std::move(next);
+  if (is_informed()) state_.history.record(heard, now);
+  proposal_is_stale_ = true;
+  ++revision_;
+  if (!decision.changes.empty()) log(std::move(decision));
+}
+
+void Helm::log(Decision decision) {
+  if (!state_.decisions.empty() && state_.decisions.back().advice) state_.decisions.pop_back();
+  state_.decisions.push_back(std::move(decision));
+  if (state_.decisions.size() > kDecisionsKept) state_.decisions.pop_front();
+  ++revision_;
+}
+
+bool Helm::is_usable(LinkIndex link, Instant now) const {
+  const SiteIndex site = layout_->links[link].site;
+  return is_alive(site, now) && heard_[site].report.usable[link - layout_->sites[site].links.front()];
+}
+
+bool Helm::is_alive(SiteIndex site, Instant now) const {
+  return now - heard_[site].alive_at < kSilenceMeansDown;
+}
+
+bool Helm::is_out_of_touch(SiteIndex site, Instant now) const {
+  return is_alive(site, now) && (!heard_[site].at || now - *heard_[site].at >= kOutOfTouchAfter);
+}
+
+size_t Helm::sure_transits(Levers orders, Instant now) const {
+  for (size_t link = 0; link < orders.size(); ++link) {
+    if (!is_usable(link, now) || is_out_of_touch(layout_->links[link].site, now))
+      orders[link] = Lever::withdraw;
+  }
+  return layout_->sites_with_transit(orders);
+}
+
+Levers Helm::announced(Instant now) const {
+  Levers levers = state_.orders(*layout_);
+  for (size_t link = 0; link < levers.size(); ++link) {
+    if (!is_usable(link, now)) levers[link] = Lever::withdraw;
+  }
+  return levers;
+}
+
+Situation Helm::situation(Goal goal, Instant now) const {
+  Situation situation{layout_,        atlas_, now,  settling_,     state_.history,
+                      state_.clients, loads_, goal, announced(now)};
+  for (size_t link = 0; link < layout_->links.size(); ++link) {
+    const SiteIndex site = layout_->links[link].site;
+    situation.fixed.push_back(state_.pins[link] || state_.drained[site] || !is_usable(link, now) ||
+                              is_out_of_touch(site, now));
+  }
+  if (goal == Goal::shape) {
+    // Later rounds are for mending what the first got wrong, not for starting again.
+    situation.reluctance += 0.25 * (kShapingTries - state_.shaping_tries_left);
+  } else if (!lacks_routes(now)) {
+    situation.reluctance = state_.reluctance;
+  }
+  situation.seed = situations_made_;
+  return situation;
+}
+
+Forecast Helm::measured() const {
+  Forecast now{0, std::vector<double>(layout_->sites.size())};
+  if (loads_.empty()) return now;
+  for (size_t site = 0; site < layout_->sites.size(); ++site)
+    now.utilisation[site] = loads_.newest().utilisation(*layout_, site);
+  const double total_activity = state_.clients.total_activity();
+  const Levers& levers = state_.history.newest().levers;
+  const bool has_transit = layout_->sites_with_transit(levers) > 0;
+  for (const auto& [source, network] : state_.clients.networks) {
+    if (network.sightings.empty() || total_activity <= 0) continue;
+    const LinkIndex link = network.sightings.back().link;
+    const bool has_route = has_transit || levers[link] != Lever::withdraw;
+    const double missed = has_route ? missed_share_at(1 / loads_.newest().passed_share(*layout_, link)) : 1;
+    now.missed_share += network.activity / total_activity * missed;
+  }
+  return now;
+}
+
+}  // namespace seawall::steering

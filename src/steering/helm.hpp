@@ -1,0 +1,108 @@
+// Decides when to plan, and owns the plan. It has no sockets, threads or clock: the controller and the lab's
+// model both feed it reports, call tick() each second, run propose() on the situations that it returns, and
+// give it the proposals.
+//
+//   calm ──▶ shape, a few rounds ──▶ rest ──overload──▶ relieve, ever more reluctantly
+//                                      ▲                    │
+//                                      └── restore posture ─┘ after a hold-down that doubles on relapse
+#pragma once
+
+#include "steering/state.hpp"
+
+namespace seawall::steering {
+
+/// What one site says each second. The first two are by its own neighbours.
+struct SiteReport {
+  std::vector<LinkLoad> loads;
+  std::vector<bool> usable;  ///< The session is up, and the site may announce.
+  std::vector<Arrivals> arrivals;
+};
+
+class Helm {
+ public:
+  Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> atlas,
+       const config::SteeringSettings& settings, State state, Instant now);
+
+  void on_report(SiteIndex site, SiteReport report, Instant now);
+  /// The site may still have been announcing at that time, though no report says so: it was heard in another
+  /// way, or we are the ones cut off. Its last report then stands. This does not revive one that is down.
+  void presume_alive(SiteIndex site, Instant at);
+
+  /// Returns a situation if it is time to plan. It returns no other until adopt() has been called.
+  std::optional<Situation> tick(Instant now);
+  /// Drops the proposal if an operator has changed anything since its situation was made, or if failures
+  /// have left too few transits for it.
+  void adopt(const Proposal& proposal, Instant now);
+
+  // The operator's commands. Those with `force` throw InputError, unless it is set, if they would leave no
+  // transit with an announcement.
+  void set_mode(Mode mode);
+  /// Without a lever, unpins.
+  void pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, bool force, Instant now);
+  void drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now);
+  /// Adds the mode, pins and drains that come with the plan, and lifts none that were set here.
+  void import(State imported, Instant now);
+  void reshape();
+
+  [[nodiscard]] Situation situation(Goal goal, Instant now) const;
+  [[nodiscard]] const Layout& layout() const { return *layout_; }
+  [[nodiscard]] const State& state() const { return state_; }
+  [[nodiscard]] Mode mode() const { return state_.mode.value_or(default_mode_); }
+  /// Goes up whenever the state has changed in a way that must be stored.
+  [[nodiscard]] std::uint64_t revision() const { return revision_; }
+  /// Whether sites have had time to report. Commands should wait for this.
+  [[nodiscard]] bool is_informed() const { return !loads_.empty(); }
+  [[nodiscard]] bool is_usable(LinkIndex link, Instant now) const;
+  /// The last second's load, and the misses that it implies.
+  [[nodiscard]] Forecast measured() const;
+
+ private:
+  struct Heard {
+    SiteReport report;
+    std::optional<Instant> at;
+    Instant alive_at;
+  };
+
+  [[nodiscard]] bool is_alive(SiteIndex site, Instant now) const;
+  /// Presumed alive for so long without a report that orders may not reach it either.
+  [[nodiscard]] bool is_out_of_touch(SiteIndex site, Instant now) const;
+  /// How many sites would surely announce to a transit under those orders.
+  [[nodiscard]] size_t sure_transits(Levers orders, Instant now) const;
+
+  /// What neighbours hold: the orders, but for links that are down.
+  [[nodiscard]] Levers announced(Instant now) const;
+  void gather_evidence(Instant now);
+  void wear_on(Instant now);
+  [[nodiscard]] std::optional<Goal> goal_due(Instant now) const;
+  [[nodiscard]] bool lacks_routes(Instant now) const;
+  [[nodiscard]] bool takes_needed_transit(const Proposal& proposal, Instant now) const;
+  void restore_posture(Instant now);
+  /// Moves to a state that an operator asked for, and logs how the orders changed.
+  void obey(State next, const std::string& cause, bool force, Instant now);
+  void log(Decision decision);
+
+  std::shared_ptr<const Layout> layout_;
+  std::shared_ptr<const Atlas> atlas_;
+  Mode default_mode_;
+  Duration settling_;
+  State state_;
+  std::uint64_t revision_ = 0;
+
+  Instant started_;
+  std::vector<Heard> heard_;  // By site.
+  std::vector<Arrivals> arrivals_;
+  LoadLog loads_;
+  int overloaded_for_ = 0;  // In ticks, as is the next.
+  int jumped_for_ = 0;
+  std::optional<double> usual_misses_;
+  Instant rest_until_;
+  Instant shortest_rest_until_;  // If the flood outgrows the last plan.
+  double planned_for_bps_ = 0;
+  std::optional<Instant> restored_at_;
+  std::uint64_t situations_made_ = 0;
+  bool planning_ = false;
+  bool planned_on_ramp_ = false;
+  bool proposal_is_stale_ = false;
+};
+
+}  // namespace seawall::steering

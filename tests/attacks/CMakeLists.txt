@@ -1,1 +1,0 @@
-seawall_tests(attacks_tests attacks proxy_support)
