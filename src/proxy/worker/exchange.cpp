@@ -1,9 +1,9 @@
 #include "proxy/worker/exchange.hpp"
 
-#include "proxy/http/codings.hpp"
 #include "proxy/http/forwarding.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "proxy/worker/detour.hpp"
+#include "proxy/worker/replay.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -68,7 +68,7 @@ Task<Next> Exchange::obey_ruling() {
   }
   const wire::Ruling& ruling = *co_await ticket_.ruling();
   if (ruling.move_on()) reply_.move_on();
-  if (ruling.has_replay()) co_return co_await replay(ruling.replay());
+  if (ruling.has_replay()) co_return co_await answer_repeat(ruling.replay());
   if (ruling.has_refusal()) co_return co_await refuse_after_wait({static_cast<Refusal>(ruling.refusal())});
   if (ruling.has_detour()) co_return co_await take_detour(ruling.detour());
   co_return co_await forward();
@@ -126,18 +126,11 @@ void Exchange::look_ahead() {
   lookahead_->scan(client_.input.view().substr(0, kWindowBytes), key_, *service_, sender_);
 }
 
-Task<Next> Exchange::replay(const std::string& stored_bytes) {
-  auto [answer, tail] = decode_stored(stored_bytes);
-  if (tail) request_.hash_tail_up_to(tail->covered_bytes);
-  if (const auto trouble = co_await request_.skip_tail()) co_return co_await refuse(*trouble);
-  if (tail && !tail->fits(request_.tail_digest().value_or(TailDigest())))
-    co_return co_await refuse({Refusal::key_mismatch});
-  if (!answer) co_return co_await refuse({Refusal::key_answer_withheld});
-  ++context_.counters.replays();
+Task<Next> Exchange::answer_repeat(const std::string& stored_bytes) {
+  if (const auto trouble = co_await replay(context_, request_, reply_, stored_bytes))
+    co_return co_await refuse(*trouble);
   outcome_ = "replayed";
-  make_readable(*answer, request_.head());
-  answer->head.set("Idempotent-Replayed", "true");
-  co_return co_await reply_.send_whole(std::move(*answer));
+  co_return reply_.next();
 }
 
 Task<Next> Exchange::forward() {

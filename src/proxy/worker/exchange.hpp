@@ -41,7 +41,7 @@ class Exchange final : Relay::Policy {
   wire::Question& ask();
   Task<Next> obey_ruling();
   void look_ahead();
-  Task<Next> replay(const std::string& stored_bytes);
+  Task<Next> answer_repeat(const std::string& stored_bytes);
   Task<Next> forward();
   Task<Next> take_detour(const wire::Ruling::Detour& ruling);
   void on_written() override;
