@@ -1,0 +1,140 @@
+"""Keys through voters and gateways that come and go."""
+import itertools
+import time
+
+import pytest
+
+from rig.client import request_bytes, tally
+from rig.mesh import Mesh
+from rig.network import cut, heal
+from rig.packaged import PackagedMesh
+from rig.shell import background, now, require, sh, together, until
+
+
+def four_gateways():
+    return {"a": ["a1", "a2"], "b": ["b1"], "c": ["c1"]}
+
+
+def three_origins():
+    return {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
+
+
+@pytest.mark.open_bug("a reload cuts the removed gateway off from the ledger while it still has clients")
+def test_removing_a_gateway_with_reloads_first_refuses_nothing():
+    mesh = Mesh(four_gateways(), extra="[gateway]\ndrain_s = 1\n").up()
+    answers, over, numbers = [], [], itertools.count()
+
+    def merchant():
+        client = mesh.client()
+        while not over:
+            answers.append(client.ask("/pay?delay=0.05", f"pay-{next(numbers)}"))
+            time.sleep(0.05)
+    for _ in range(60):
+        background(merchant)
+    time.sleep(2)
+    mesh.origins["a"].remove("a2")
+    mesh.init()
+    for name in mesh.nodes():
+        mesh.reload(name)
+        time.sleep(3)
+    mesh.stop("a2")
+    time.sleep(3)
+    over.append(True)
+    assert not tally(answer for answer in list(answers) if answer.status in (409, 503))
+
+
+@pytest.mark.slow
+@pytest.mark.open_bug("a voter that was away for a retention spreads its stale claims")
+def test_a_voter_that_returns_late_brings_no_old_claims_back():
+    mesh = Mesh(three_origins(), extra="[ledger]\nretention_s = 300\n[gateway]\ndrain_s = 1\n").up()
+    clients = {f"pay-{gateway}-{n}": mesh.client_of(gateway) for gateway in ("a1", "b1") for n in range(5)}
+    background(lambda: (time.sleep(1), mesh.kill("c1")))
+    first = together(lambda key: clients[key].ask_once("/pay?delay=2", key), clients)
+    require(tally(first) == {"200": 10}, tally(first))
+    answered = now()
+    time.sleep(6)
+    mesh.restart("b1")
+    time.sleep(answered + 308 - now())
+    mesh.start("c1")
+    mesh.await_ready()
+    time.sleep(16)
+    assert not [key for key in clients if mesh.ctl(f"ledger show {key}").text.startswith(("lost", "running"))]
+
+
+def queue_behind_slow_requests(mesh, clients):
+    """Returns the keys of pipelined requests that are claimed, but not sent."""
+    waiting = []
+    for n, client in enumerate(clients):
+        keys = [f"pay-{n}-{place}" for place in range(5)]
+        client.sock.sendall(request_bytes("/pay?delay=30", f"slow-{n}") + b"".join(request_bytes(key=key) for key in keys))
+        waiting += keys
+    time.sleep(0.5)
+    return waiting
+
+
+def assert_freed(mesh, keys):
+    mesh.await_service()
+    time.sleep(3)
+    require(not any(map(mesh.runs, keys)), "a waiting request was sent")
+    assert tally(mesh.pay(keys)) == {"200": len(keys)}
+
+
+@pytest.mark.open_bug("the table of unsent keys is deleted before their releases are stored")
+def test_unsent_keys_are_freed_after_two_restarts():
+    mesh = Mesh(four_gateways()).up()
+    waiting = queue_behind_slow_requests(mesh, [mesh.client_of("a1") for _ in range(4)])
+    mesh.kill("a1")
+    cut("a1")
+    mesh.start("a1")
+    time.sleep(2)
+    mesh.kill("a1")
+    heal("a1")
+    mesh.start("a1")
+    assert_freed(mesh, waiting)
+
+
+@pytest.mark.open_bug("a stop removes the runtime directory, with the table of unsent keys")
+def test_unsent_keys_are_freed_after_systemctl_stop():
+    with PackagedMesh(four_gateways(), packaged=["a1"]) as mesh:
+        mesh.up()
+        clients, pid = [mesh.client_of("a1") for _ in range(4)], mesh.show("a1", "MainPID")
+        mesh.must_shell("a1", "systemctl --no-block stop seawall-gateway; sleep 1")
+        waiting = queue_behind_slow_requests(mesh, clients)
+        mesh.must_shell("a1", f"kill {pid}; sleep 3")
+        mesh.start("a1")
+        assert_freed(mesh, waiting)
+
+
+@pytest.mark.open_bug("in a three-way split no claim yields")
+def test_a_key_raced_from_three_origins_runs_at_one():
+    mesh = Mesh(three_origins()).up()
+    racers = [[mesh.client_of(gateway) for gateway in mesh.gateways()] for _ in range(4)]
+
+    def race(lane):
+        return [tally(together(lambda client: client.ask(key=f"race-{lane}-{n}"), racers[lane])) for n in range(60)]
+    outcomes = [outcome for lane in together(race, range(4)) for outcome in lane]
+    assert not [outcome for outcome in outcomes if "200" not in outcome]
+
+
+@pytest.mark.open_bug("a range whose voters stop one after the other waits for both")
+def test_keys_are_served_once_a_majority_of_origins_is_back():
+    mesh = Mesh({"a": ["a1", "a2"], "b": ["b1", "b2"], "c": ["c1", "c2"]}).up()
+    client = mesh.client_of("c1")
+    mesh.kill("a1")
+    time.sleep(1)
+    mesh.kill("b1")
+    time.sleep(5)
+    mesh.start("b1")
+    time.sleep(15)
+    assert tally(client.ask(key=f"pay-{n}") for n in range(20)) == {"200": 20}
+
+
+@pytest.mark.open_bug("without the runtime directory, a gateway cannot tell which claims it never sent")
+def test_unsent_keys_are_freed_after_a_power_cut():
+    mesh = Mesh(four_gateways()).up()
+    waiting = queue_behind_slow_requests(mesh, [mesh.client_of("a1") for _ in range(4)])
+    mesh.kill("a1")
+    require(until(lambda: not mesh.pids("a1"), 10), "a1 lives on")
+    sh("rm -r /run/a1")
+    mesh.start("a1")
+    assert_freed(mesh, waiting)
