@@ -1,0 +1,86 @@
+"""A command's exit code and words are true."""
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from rig.certificates import certificate
+from rig.mesh import Mesh, Service
+from rig.packaged import PackagedMesh
+from rig.shell import sh
+
+
+@pytest.mark.open_bug("standard output is never checked")
+def test_output_to_a_full_disk_fails():
+    assert Mesh().up().ctl("steering export > /dev/full").code == 1
+
+
+@pytest.mark.open_bug("the new file is renamed over the link")
+def test_a_backup_to_a_symbolic_link_reaches_its_target():
+    mesh = Mesh().up()
+    sh("mkdir vault; echo old > vault/rules.txt; ln -s vault/rules.txt rules.txt")
+    mesh.must("rules backup rules.txt")
+    assert "Seawall" in Path("vault/rules.txt").read_text()
+
+
+@pytest.mark.open_bug("`check` never loads the ledger's key")
+def test_check_misses_the_ledgers_key():
+    mesh = Mesh().up()
+    os.remove("etc-a1/ledger.key")
+    assert mesh.on("a1", "check").code == 1
+
+
+@pytest.mark.open_bug("the parts that were reloaded before the failure keep the new file")
+def test_a_gateways_failed_reload_changes_nothing():
+    mesh = Mesh().up()
+
+    def share():
+        return mesh.json("status")["origins"][0]["gateways"][0]["cap"]["share_rps"]
+    before = share()
+    mesh.cap, mesh.extra = 5, '[gateway.service.payments]\ntls_name = "app"\ntls_ca = "missing.pem"\n'
+    mesh.init()
+    assert mesh.try_reload("a1").code != 0
+    time.sleep(3)
+    assert share() == before
+
+
+@pytest.mark.open_bug("only the leaf's date is read")
+def test_check_warns_of_an_intermediate_that_ends_soon():
+    certificate("root", days=900)
+    certificate("middle", "root", days=3, authority=True)
+    certificate("leaf", "middle", days=90)
+    sh("cat middle.pem >> leaf.pem")
+    mesh = Mesh(services=[Service("open"), Service(port=443, tls="leaf")]).up()
+    assert next(line for line in mesh.on("a1", "check").text.splitlines() if "payments:" in line).startswith("warning")
+
+
+@pytest.mark.open_bug("`check` runs outside the unit's sandbox, and knows neither tls_ca, the log nor the device")
+def test_a_gateway_that_passes_check_can_start():
+    cases = {
+        "a log outside the unit's folder": ("install -d -o seawall /var/log/payments", '[gateway]\naccess_log = "/var/log/payments/access.log"\n', ""),
+        "a certificate in a home": ("install -D -m 0640 -g seawall -t /home/deploy pay.pem pay.key", "",
+                                    'certificate = "/home/deploy/pay.pem"\nkey = "/home/deploy/pay.key"\n'),
+        "a tls_ca that only root reads": ("install -m 600 pay.pem /etc/seawall/app.pem",
+                                          '[gateway.service.payments]\ntls_name = "app"\ntls_ca = "app.pem"\n', ""),
+        "a device that only root opens": ("chmod 600 /dev/net/tun", "", "")}
+    with PackagedMesh(packaged=["a1"]) as mesh:
+        mesh.up()
+        certificate("pay")
+        sh("cp pay.pem pay.key box/a1/root/srv/home")
+        wrongly_passed = []
+        for name, (command, mesh.extra, mesh.services[0].lines) in cases.items():
+            mesh.must_shell("a1", f"systemctl stop seawall-gateway; {command}")
+            mesh.init()
+            mesh.install("a1")
+            if mesh.shell("a1", "seawall check").code == 0 and mesh.shell("a1", "systemctl start seawall-gateway").code:
+                wrongly_passed.append(name)
+        assert not wrongly_passed
+
+
+@pytest.mark.open_bug("a purge leaves /etc/seawall and the unit's link")
+def test_a_purge_leaves_no_key_and_no_enabled_unit():
+    with PackagedMesh(packaged=["a1"]) as mesh:
+        mesh.up()
+        mesh.must_shell("a1", "dpkg --purge seawall")
+        assert not mesh.must_shell("a1", "find /etc -path '/etc/seawall/*.key' -o -name 'seawall-*.service'")

@@ -1,0 +1,102 @@
+"""Who is refused, and when: limits that must hold, and refusals that are needless or late."""
+import time
+
+import pytest
+
+from rig.client import Pool, request_bytes, tally
+from rig.mesh import Mesh, Service
+from rig.network import drop
+from rig.shell import background, paced, require, together
+
+
+def open_clients(mesh, count):
+    clients = [mesh.client() for _ in range(count)]
+    for client in clients:
+        require(client.ask().status == 200, "a client was not served")
+        time.sleep(0.03)
+    return clients
+
+
+@pytest.mark.open_bug("each server gets 3 s to accept, whatever is left of the request's time")
+def test_requests_are_refused_in_time_when_the_servers_lose_power():
+    mesh = Mesh(services=[Service(servers=(8080, 8081, 8082))]).up()
+    clients = open_clients(mesh, 10)
+    time.sleep(3)
+    drop("app-a", "tcp dport 8080-8082")
+    answers = paced(1, 10, lambda n: clients[n].ask(key=f"pay-{n}", timeout=30))
+    assert max(answer.took for answer in answers) <= 2
+
+
+@pytest.mark.open_bug("a client's FIN is not noticed while a stream is silent")
+def test_streams_that_their_clients_closed_give_up_their_places():
+    def handle(request):
+        if request.path != "/events":
+            return request.answer()
+        request.answer(200, None, {"Content-Type": "text/event-stream"})
+        request.chunk(b"data: hello.\n\n")
+        request.rfile.read()
+    mesh = Mesh(extra="[gateway.service.payments]\nmax_in_flight = 40\n").up()
+    mesh.handle_with(handle)
+    for _ in range(30):
+        with mesh.client().connect() as connection:
+            connection.sendall(request_bytes("/events", method="GET", body=b""))
+            received = b""
+            while not received.endswith(b"hello.\n\n\r\n"):
+                received += require(connection.recv(4096), "the stream ended")
+        time.sleep(0.05)
+    assert tally(time.sleep(10) or mesh.ask("/", method="GET") for _ in range(3)) == {"200": 3}
+
+
+@pytest.mark.open_bug("each gateway's part of the limit is rounded up")
+def test_max_in_flight_holds_over_three_gateways():
+    mesh = Mesh({"a": ["a1", "a2", "a3"]}, extra="[gateway.service.payments]\nmax_in_flight = 4\n").up()
+    together(lambda _: mesh.ask("/pay?delay=2"), range(60))
+    assert max(receipt.in_flight for receipt in mesh.receipts) <= 4
+
+
+@pytest.mark.open_bug("requests in flight are counted by the service's place in the file")
+def test_max_in_flight_holds_when_a_service_is_added_above():
+    mesh = Mesh(extra="[gateway.service.payments]\nmax_in_flight = 4\n").up()
+
+    def rush():
+        together(lambda _: mesh.client(port=80).ask("/pay?delay=8", timeout=20), range(8))
+    background(rush)
+    time.sleep(1)
+    mesh.services.insert(0, Service("other", 8443, (8090,)))
+    mesh.init()
+    mesh.reload("a1")
+    time.sleep(1)
+    rush()
+    assert max(receipt.in_flight for receipt in mesh.receipts) <= 4
+
+
+@pytest.mark.open_bug("an upload holds its permit until it ends")
+def test_slow_uploads_leave_the_cap_to_others():
+    mesh = Mesh(cap=100).up()
+
+    def upload():
+        connection = mesh.client("100.64.9.9").connect()
+        connection.sendall(request_bytes("/file", body=b"x" * 1_000_000)[:300_000])
+        for _ in range(60):
+            time.sleep(1)
+            connection.sendall(b"x" * 1000)
+    for _ in range(22):
+        background(upload)
+    time.sleep(5)
+    pools = [Pool() for _ in range(200)]
+    assert tally(paced(85, 30, lambda n: pools[n % 200].ask())) == {"200": 85 * 30}
+
+
+@pytest.mark.slow
+@pytest.mark.open_bug("requests that were sent to a server that lost power keep their permits")
+def test_a_server_that_loses_power_leaves_the_cap_to_the_other():
+    Mesh(cap=100, services=[Service(servers=(8080, 8081))]).up()
+
+    def lose_power():
+        time.sleep(10)
+        drop("app-a", "tcp dport 8081")
+        drop("app-a", "tcp sport 8081", "output")
+    background(lose_power)
+    pools = [Pool() for _ in range(200)]
+    answers = paced(80, 120, lambda n: pools[n % 200].ask("/pay?delay=0.8", timeout=90))
+    assert tally(answers[80 * 100:]) == {"200": 80 * 20}
