@@ -1,0 +1,16 @@
+// A retry is recognised only if its gateway hashes it as the first attempt's did: with the same secret, and
+// in a scope that both claim. So the roster records every way of making keys that was in use within a
+// retention, and a gateway whose own way would miss some of those keys takes no keyed requests.
+#pragma once
+
+#include "ledger/key_use.pb.h"
+
+namespace seawall::ledger {
+
+/// The entry whose keys `use` would take for new, or null.
+const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use);
+
+/// For an operator: what differs, and the remedy.
+std::string describe_conflict(const KeyUse& recorded, const KeyUse& use);
+
+}  // namespace seawall::ledger
