@@ -15,6 +15,13 @@ constexpr Duration kReportLifetime = 3s;
 /// A controller that has just started gives the nodes this long to report, and to tell it of a newer roster.
 constexpr Duration kSettling = 2s;
 
+std::vector<KeyUse> key_uses_in(const Healths& healths) {
+  std::vector<KeyUse> uses;
+  for (const auto& [node, health] : healths)
+    uses.insert(uses.end(), health.key_uses().begin(), health.key_uses().end());
+  return uses;
+}
+
 }  // namespace
 
 ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
@@ -34,6 +41,7 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
         [this, retired](const auto& request, const auto& respond) { retire(request, retired, respond); });
   }
   node.api().add("POST", "/v1/ledger/force-change", std::bind_front(&ControllerEnd::force_change, this));
+  node.api().add("POST", "/v1/ledger/force-keys", std::bind_front(&ControllerEnd::force_keys, this));
 }
 
 void ControllerEnd::receive(NodeId from, const Envelope& envelope) {
@@ -44,11 +52,14 @@ void ControllerEnd::receive(NodeId from, const Envelope& envelope) {
 void ControllerEnd::tick(Instant now) {
   if (!is_loaded_) return load();
   if (!is_ready()) return;
-  const PlacementInputs known = inputs();
+  PlacementInputs known = inputs();
   const size_t nodes = node_.config().gateways().size() + node_.config().controllers.size();
   if (now - started_ < kSettling && known.healths.size() < nodes) return;
 
   std::string summary = fmt::format("{} {}", station_.roster().version(), hash_of(known.wish));
+  known.key_record = registrar_.review(station_.roster().key_record(), key_uses_in(known.healths),
+                                       node_.config().ledger.retention, last_.stuck_ranges == 0, now);
+  summary += known.key_record->SerializeAsString();
   for (const auto& [node, health] : known.healths)
     summary += std::to_string(node.value) + health.SerializeAsString();
   if (std::exchange(last_inputs_, summary) == summary) return;
@@ -119,6 +130,16 @@ void ControllerEnd::force_change(const http::Request& request, const http::Respo
   Placement placement = place_ranges(station_.roster(), change);
   if (!placement.next) throw InputError("force would not help: {}", placement.obstacle);
   spdlog::warn("{} forces a change of the ledger's voters, although {}", request.user, last_.obstacle);
+  commit(std::move(placement), respond);
+}
+
+void ControllerEnd::force_keys(const http::Request& request, const http::Respond& respond) {
+  if (!is_ready()) return respond(Response::error(503, kNotReady));
+  PlacementInputs change = inputs();
+  change.key_record = Registrar::force(station_.roster().key_record(), key_uses_in(change.healths));
+  Placement placement = place_ranges(station_.roster(), change);
+  if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
+  spdlog::warn("{} gives up the keys that no gateway can look up any more", request.user);
   commit(std::move(placement), respond);
 }
 

@@ -2,6 +2,7 @@
 // three seats the controllers also vote.
 #pragma once
 
+#include "ledger/key_registrar.hpp"
 #include "ledger/placement.hpp"
 #include "ledger/station.hpp"
 #include "store/store.hpp"
@@ -24,6 +25,7 @@ class ControllerEnd {
   [[nodiscard]] PlacementInputs inputs() const;
   void retire(const http::Request& request, bool retired, const http::Respond& respond);
   void force_change(const http::Request& request, const http::Respond& respond);
+  void force_keys(const http::Request& request, const http::Respond& respond);
   void commit(Placement placement, const http::Respond& respond);
 
   [[nodiscard]] bool is_ready() const { return is_loaded_ && store_.term() && !is_busy_; }
@@ -38,6 +40,7 @@ class ControllerEnd {
   const Instant started_ = Clock::now();
   bool is_loaded_ = false;  ///< We lead, and the station's roster is no older than the store's.
   bool is_busy_ = false;    ///< With the store.
+  Registrar registrar_;
   Placement last_;
   std::string last_inputs_;
   Ticker ticker_;

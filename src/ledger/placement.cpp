@@ -39,6 +39,7 @@ class Placer {
     set_histories(next_, histories);
     name_former_voters();
     next_.clear_controllers_leaving();
+    if (inputs_.key_record) *next_.mutable_key_record() = *inputs_.key_record;
     if (is_first) next_.set_ledger(inputs_.new_ledger);
     if (next_.SerializeAsString() != current_.SerializeAsString()) {
       next_.set_version(new_term().value);

@@ -28,6 +28,7 @@ struct PlacementInputs {
   std::map<std::string, bool> retirements;  ///< Origins to retire or reinstate now.
   bool force = false;                       ///< Do without the nodes that are down, whatever only they know.
   std::uint64_t new_ledger = 1;             ///< Random.
+  std::optional<KeyRecord> key_record;      ///< To take the place of the roster's.
 };
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs);

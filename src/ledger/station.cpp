@@ -133,8 +133,9 @@ void Station::seat_voter() {
 }
 
 void Station::report(Instant now) {
-  std::string health =
-      wrap(Kind::health, health_of(voter_status().value_or(VoterThread::Status()), wish_, is_stopping_));
+  Health fields = health_of(voter_status().value_or(VoterThread::Status()), wish_, is_stopping_);
+  if (handlers_.on_report) handlers_.on_report(fields);
+  std::string health = wrap(Kind::health, fields);
   if (health == reported_ && now < next_report_) return;
   reported_ = std::move(health);
   next_report_ = now + 1s;

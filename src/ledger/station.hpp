@@ -13,7 +13,8 @@ class Station {
   struct Handlers {
     std::function<void(NodeId from, const Envelope&)> on_message;  ///< Those that are not for the voter.
     std::function<void(NodeId peer)> on_session;
-    std::function<void()> on_roster;  ///< When it changes.
+    std::function<void()> on_roster;         ///< When it changes.
+    std::function<void(Health&)> on_report;  ///< May add to what the controllers are told.
   };
 
   Station(node::Node& node, Handlers handlers);
