@@ -19,7 +19,7 @@ enum class State : std::uint8_t {
   lost = 1,                ///< It was sent, and no answer came.
   released = 2,            ///< It was never sent, or the application declined it.
   done = 3,                ///< The application answered, but the answer is not stored.
-  answered_elsewhere = 4,  ///< Other voters store the answer.
+  answered_elsewhere = 4,  ///< There is an answer, which this voter has yet to get.
   answered = 5,
   freed = 6,  ///< It was answered, and an operator has said that it did not run.
 };

@@ -63,6 +63,12 @@ std::optional<std::string_view> Book::blob(const Attempt& stored) {
   return stored.blob == storage::kNoBlob ? std::nullopt : store_.read_blob(stored.blob);
 }
 
+bool Book::awaits_answer(const Attempt& attempt) {
+  return std::ranges::any_of(load(attempt.key), [&](const Attempt& known) {
+    return known.is_same(attempt) && known.state == State::answered_elsewhere;
+  });
+}
+
 void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   if (has_expired(attempt.time_s)) return;
   Attempt stored = attempt;

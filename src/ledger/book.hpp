@@ -42,6 +42,8 @@ class Book {
   /// These see what is not yet committed. A reference or view lasts until the next call.
   const Attempts& attempts(const Key& key);
   std::optional<std::string_view> blob(const Attempt& stored);
+  /// Whether it knows that the attempt has an answer, and has never had that.
+  bool awaits_answer(const Attempt& attempt);
   void prefetch(const Key& key) {
     store_.prefetch(key);
     open_.prefetch(key);

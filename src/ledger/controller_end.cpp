@@ -56,7 +56,8 @@ void ControllerEnd::tick(Instant now) {
   const size_t nodes = node_.config().gateways().size() + node_.config().controllers.size();
   if (now - started_ < kSettling && known.healths.size() < nodes) return;
 
-  std::string summary = fmt::format("{} {}", station_.roster().version(), hash_of(known.wish));
+  std::string summary =
+      fmt::format("{} {} {}", station_.roster().version(), hash_of(known.wish), known.expired.count());
   known.key_record = registrar_.review(station_.roster().key_record(), key_uses_in(known.healths),
                                        node_.config().ledger.retention, last_.stuck_ranges == 0, now);
   summary += known.key_record->SerializeAsString();
@@ -65,6 +66,7 @@ void ControllerEnd::tick(Instant now) {
   if (std::exchange(last_inputs_, summary) == summary) return;
 
   const std::string earlier = std::exchange(last_, place_ranges(station_.roster(), known)).obstacle;
+  losses_.note(station_.roster(), last_.lost, now);
   if (!last_.obstacle.empty() && last_.obstacle != earlier && station_.roster().version() > 0)
     spdlog::warn("the ledger is waiting: {}", last_.obstacle);
   if (last_.next) commit(last_, [](const Response&) {});
@@ -85,7 +87,10 @@ void ControllerEnd::load() {
 }
 
 PlacementInputs ControllerEnd::inputs() const {
-  PlacementInputs inputs{.wish = roster_of(node_.config()), .new_ledger = secret_number() | 1};
+  PlacementInputs inputs{
+      .wish = roster_of(node_.config()),
+      .expired = losses_.expired(station_.roster(), node_.config().ledger.retention, Clock::now()),
+      .new_ledger = secret_number() | 1};
   for (const auto& [node, heard] : heard_) {
     if (station_.reachable(node) && Clock::now() - heard.at < kReportLifetime)
       inputs.healths[node] = heard.health;
@@ -124,12 +129,15 @@ void ControllerEnd::retire(const http::Request& request, bool retired, const htt
 
 void ControllerEnd::force_change(const http::Request& request, const http::Respond& respond) {
   if (!is_ready()) return respond(Response::error(503, kNotReady));
-  if (last_.obstacle.empty()) throw InputError("the ledger's voters are already those of mesh.toml");
+  if (last_.obstacle.empty() && last_.moving_ranges == 0)
+    throw InputError("the ledger's voters are already those of mesh.toml");
+  const std::string obstacle = last_.obstacle.empty() ? "voters are still copying" : last_.obstacle;
   PlacementInputs change = inputs();
   change.force = true;
   Placement placement = place_ranges(station_.roster(), change);
-  if (!placement.next) throw InputError("force would not help: {}", placement.obstacle);
-  spdlog::warn("{} forces a change of the ledger's voters, although {}", request.user, last_.obstacle);
+  if (!placement.next)
+    throw InputError("force would not help: {}", placement.obstacle.empty() ? obstacle : placement.obstacle);
+  spdlog::warn("{} forces a change of the ledger's voters, although {}", request.user, obstacle);
   commit(std::move(placement), respond);
 }
 

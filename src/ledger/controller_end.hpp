@@ -42,6 +42,7 @@ class ControllerEnd {
   bool is_busy_ = false;    ///< With the store.
   Registrar registrar_;
   Placement last_;
+  LossClock losses_;
   std::string last_inputs_;
   Ticker ticker_;
 };

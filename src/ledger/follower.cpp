@@ -19,10 +19,11 @@ void write_mark(const auto& position, Mark& mark) {
 
 Follower::Follower(Member self, const Head::Progress& saved)
     : self_(self), ledger_(saved.ledger()), pulls_(self.run / 2) {
-  if (saved.complete_size() != kRangeCount || saved.answers_complete_size() != kRangeCount) return;
+  if (saved.complete_size() != kRangeCount) return;
   for (Range range = 0; range < kRangeCount; ++range) {
     complete_[range] = {saved.complete(range)};
-    answers_complete_[range] = {saved.answers_complete(range)};
+    if (saved.answers_complete_size() == kRangeCount)
+      answers_complete_[range] = {saved.answers_complete(range)};
   }
   for (const Cursor& cursor : saved.cursors()) {
     for (const Range range : ranges_in(decode_ranges(cursor.ranges()))) {
@@ -45,13 +46,26 @@ void Follower::set_layout(const Layout& layout) {
     for (const NodeId node : layout.voters(range)) {
       if (node == self_.node) continue;
       Place& place = sources_[node].places[range];
-      if (earlier[range]) continue;
-      place.owes_answers = true;
+      const bool is_new_term = std::exchange(place.listed_in, open_term(range)) != open_term(range);
+      const bool is_leaving = std::ranges::count(layout.open_term(range).members, node, &Member::node) == 0;
+      if (earlier[range] && !(is_new_term && is_leaving)) continue;
+      owe_answers(place, answers_complete_[range], {});
       place.answers.until = {};
+      place.answers.pull = 0;  // the one under way may stop too soon
     }
     review(range);
   }
   next_poll_ = {};
+}
+
+// An `until` of no run is the log's end, wherever that is by then.
+void Follower::owe_answers(Place& place, TermNumber from, Position until) {
+  if (!std::exchange(place.owes_answers, true)) {
+    place.owed_from = from;
+    place.answers.until = until;
+  }
+  place.owed_from = std::min(place.owed_from, from);
+  if (place.answers.until.run == until.run) place.answers.until = std::max(place.answers.until, until);
 }
 
 bool Follower::follows(NodeId source, Range range) const {
@@ -62,7 +76,7 @@ bool Follower::follows(NodeId source, Range range) const {
 bool Follower::has_better_source(NodeId source, Range range) const {
   const auto rank = [&](NodeId node) -> std::optional<std::pair<Duration, NodeId>> {
     const auto found = sources_.find(node);
-    if (found == sources_.end() || found->second.is_silent) return std::nullopt;
+    if (found == sources_.end() || found->second.silent_since) return std::nullopt;
     const Place& place = found->second.places[range];
     if (!place.is_behind || place.complete <= complete_[range]) return std::nullopt;
     return std::pair(found->second.round_trip, node);
@@ -79,6 +93,8 @@ std::vector<std::pair<NodeId, Pull>> Follower::poll(Instant now) {
   if (now < next_poll_) return pulls;
   next_poll_ = now + kPollPeriod;
   for (auto& [node, source] : sources_) poll_source(node, source, now, pulls);
+  for (const Range range : ranges_in(ranges_ & ~lacking_answers()))
+    has_advanced_ |= std::exchange(answers_complete_[range], complete_[range]) != complete_[range];
   return pulls;
 }
 
@@ -87,9 +103,10 @@ void Follower::poll_source(NodeId node, Source& source, Instant now,
   for (auto next = source.flights.begin(); next != source.flights.end();) {
     const auto& [id, flight] = *next++;
     if (now - flight.heard < kPullTimeout) continue;
-    source.is_silent = true;
+    if (!source.silent_since) source.silent_since = now;
     end_flight(source, id);
   }
+  source.is_gone = source.silent_since && now - *source.silent_since > answer_retention_;
   const bool round_is_due = now >= source.next_round;
   if (round_is_due) source.next_round = now + kRoundPeriod;
 
@@ -116,9 +133,9 @@ std::vector<Pull> Follower::make_pulls(Source& source, std::vector<Range> ranges
   const auto pass = [&](Range range) -> Pass& {
     return answers ? source.places[range].answers : source.places[range].keys;
   };
-  const auto& floors = answers ? answers_complete_ : complete_;
+  const auto floor = [&](Range range) { return answers ? source.places[range].owed_from : complete_[range]; };
   const auto lag = [&](Range range) {
-    return floors[range] >= open_term(range) ? std::nullopt : std::optional(floors[range]);
+    return floor(range) >= open_term(range) ? std::nullopt : std::optional(floor(range));
   };
   std::ranges::sort(ranges, {}, [&](Range range) { return std::tuple(lag(range), pass(range).at, range); });
 
@@ -138,7 +155,7 @@ std::vector<Pull> Follower::make_pulls(Source& source, std::vector<Range> ranges
     Pull& pull = pulls.emplace_back();
     pull.set_id(++pulls_);
     pull.set_ranges(encode_ranges(flight.ranges));
-    for (const Range range : ranges_in(flight.ranges)) pull.add_floors(floors[range].value);
+    for (const Range range : ranges_in(flight.ranges)) pull.add_floors(floor(range).value);
     write_mark(from, *pull.mutable_from());
     // Stopping short of the end lets the source leave out the claims that have been answered meanwhile.
     if (answers || !lag(first)) write_mark(until, *pull.mutable_until());
@@ -164,7 +181,7 @@ void Follower::handle_session(NodeId source) {
   found->second.next_round = next_poll_ = {};
 }
 
-void Follower::handle_page(NodeId from, const Page& page, Instant now) {
+void Follower::handle_page(NodeId from, const Page& page, const Wants& wants, Instant now) {
   const auto found = sources_.find(from);
   if (found == sources_.end() || !found->second.flights.contains(page.pull())) return;
   Source& source = found->second;
@@ -174,8 +191,11 @@ void Follower::handle_page(NodeId from, const Page& page, Instant now) {
   if (std::exchange(source.run, page.next().run()) != page.next().run()) source.pace = {};
   if (page.index() == 0) source.round_trip = std::min(source.round_trip, now - flight.heard);
   source.pace.on_page(Instant(Duration(page.sent_ns() & (INT64_MAX >> 1))), now);
-  source.is_silent = false;
+  source.silent_since.reset();
   flight.heard = now;
+  for (const auto& [range, stamp] : wants)
+    owe_answers(source.places[range], std::min(stamp, answers_complete_[range]),
+                {page.next().run(), page.next().position()});
   for (Place& place : source.places) {
     Pass& pass = flight.answers ? place.answers : place.keys;
     if (pass.pull != page.pull()) continue;
@@ -202,7 +222,9 @@ void Follower::handle_last(NodeId from, const Flight& flight, const Page& page) 
     if ((flight.answers ? place.answers : place.keys).pull != page.pull()) continue;
     if (flight.answers) {
       if (place.answers.until.run != end.run) place.answers.until = end;
-      place.owes_answers &= !last.reached();
+      place.owes_answers &= !last.reached() || place.answers.at < place.answers.until;
+      if (!place.owes_answers && i < last.answers_complete_size())
+        place.answers_complete = {last.answers_complete(i)};
       continue;
     }
     place.keys.until = end;
@@ -251,11 +273,22 @@ RangeSet Follower::lacking_keys() const {
   return lacking;
 }
 
+// Whether we, or a source whose answers we have, had them all when the base term began.
+bool Follower::has_answers_of_base(Range range) const {
+  TermNumber complete = answers_complete_[range];
+  for (const auto& [node, source] : sources_)
+    complete = std::max(complete, source.places[range].answers_complete);
+  return complete >= layout_->history(range).base;
+}
+
+// A silent source is done without only if its answers were another's too. It is still owed, should it return.
 RangeSet Follower::lacking_answers() const {
   RangeSet lacking = lacking_keys();
   for (const auto& [node, source] : sources_) {
-    for (Range range = 0; range < kRangeCount && !source.is_silent; ++range) {
-      if (source.places[range].owes_answers && follows(node, range)) lacking.set(range);
+    for (Range range = 0; range < kRangeCount && !source.is_gone; ++range) {
+      if (source.places[range].owes_answers && follows(node, range) &&
+          !(source.silent_since && has_answers_of_base(range)))
+        lacking.set(range);
     }
   }
   return lacking;
@@ -292,8 +325,6 @@ void Follower::add_cursors(const RangeSet& ranges,
 }
 
 Head::Progress Follower::save() {
-  for (const Range range : ranges_in(ranges_ & ~lacking_answers()))
-    answers_complete_[range] = complete_[range];
   Head::Progress progress;
   progress.set_ledger(ledger_);
   for (Range range = 0; range < kRangeCount; ++range) {

@@ -4,6 +4,9 @@
 // perhaps because a voter has died, one more page from each of the others makes it complete for the next.
 // A voter that is far behind reads one complete log instead of all, and takes over that source's places in
 // the others. The answers follow in a second pass, since they are most of the bytes and no vote needs them.
+//
+// Every member has every answer. Nearly all come from their owners. The second pass is owed to a source when
+// we join a range, when the source is leaving it, and when its keys show an answer that we lack.
 #pragma once
 
 #include <map>
@@ -16,20 +19,26 @@ namespace seawall::ledger {
 
 class Follower {
  public:
+  /// The range and stamp of each answer that a page mentions, and that the book lacks.
+  using Wants = std::vector<std::pair<Range, TermNumber>>;
+
   Follower(Member self, const Head::Progress& saved);
 
   /// It must outlive the next call of this.
   void set_layout(const Layout& layout);
+  /// A source that has been silent for so long has no answer that is still wanted.
+  void set_answer_retention(Duration retention) { answer_retention_ = retention; }
   /// The pulls to send now.
   std::vector<std::pair<NodeId, Pull>> poll(Instant now);
   /// Call it once the page's attempts are in the book.
-  void handle_page(NodeId from, const Page& page, Instant now);
+  void handle_page(NodeId from, const Page& page, const Wants& wants, Instant now);
   /// Pulls and pages may have been lost.
   void handle_session(NodeId source);
 
   /// It has every claim that won before this term.
   [[nodiscard]] TermNumber complete(Range range) const { return complete_[range]; }
   [[nodiscard]] const ByRange<TermNumber>& complete() const { return complete_; }
+  [[nodiscard]] TermNumber answers_complete(Range range) const { return answers_complete_[range]; }
   [[nodiscard]] std::uint64_t ledger() const { return ledger_; }
   [[nodiscard]] const RangeSet& ranges() const { return ranges_; }
   /// Its ranges for which it is not yet complete.
@@ -62,11 +71,14 @@ class Follower {
     Pass keys;
     Pass answers;
     bool owes_answers = false;
-    bool is_behind = false;  ///< The last pull's time ran out.
-    TermNumber complete;     ///< The source's.
-    TermNumber heard_in;     ///< Its term when we last reached its log's end,
-    Witness witness;         ///< and what it was then.
-    TermNumber asked_in;     ///< Our term at the last pull.
+    TermNumber owed_from;         ///< The lowest stamp that is owed.
+    TermNumber answers_complete;  ///< The source's, when we last had all its answers.
+    TermNumber listed_in;         ///< The last open term that listed it.
+    bool is_behind = false;       ///< The last pull's time ran out.
+    TermNumber complete;          ///< The source's.
+    TermNumber heard_in;          ///< Its term when we last reached its log's end,
+    Witness witness;              ///< and what it was then.
+    TermNumber asked_in;          ///< Our term at the last pull.
   };
 
   struct Flight {
@@ -82,7 +94,8 @@ class Follower {
     std::uint64_t run = 0;
     Pace pace;
     Duration round_trip = Duration::max();
-    bool is_silent = false;
+    std::optional<Instant> silent_since;
+    bool is_gone = false;  ///< Silent for as long as answers are kept.
     Instant next_round;
   };
 
@@ -92,6 +105,8 @@ class Follower {
   [[nodiscard]] bool has_better_source(NodeId source, Range range) const;
   void poll_source(NodeId node, Source& source, Instant now, std::vector<std::pair<NodeId, Pull>>& pulls);
   std::vector<Pull> make_pulls(Source& source, std::vector<Range> ranges, bool answers, Instant now);
+  static void owe_answers(Place& place, TermNumber from, Position until);
+  [[nodiscard]] bool has_answers_of_base(Range range) const;
   static void end_flight(Source& source, std::uint64_t pull);
   void handle_last(NodeId from, const Flight& flight, const Page& page);
   void inherit(const Cursor& cursor, const RangeSet& ranges);
@@ -105,6 +120,7 @@ class Follower {
   ByRange<TermNumber> answers_complete_{};  ///< It has copied the answers that are stamped lower.
   std::map<NodeId, Source> sources_;
   std::uint64_t pulls_;  ///< Starts at random, so that no page meant for an earlier run is taken.
+  Duration answer_retention_ = Duration::max();
   bool has_advanced_ = false;
   Instant next_poll_;
 };

@@ -108,6 +108,7 @@ void LogServer::describe_end(const Feed& feed, const Layout& layout, Page::Last&
     // Until there is a roster, our disk may be from another ledger.
     const TermNumber complete = layout.ledger() == 0 ? TermNumber() : follower_.complete(range);
     last.add_complete(complete.value);
+    last.add_answers_complete(std::min(complete, follower_.answers_complete(range)).value);
     ahead[range] = complete > *feed.floors[range];
   }
   if (!feed.pull.answers() && feed.at.position() == last.end().position() && ahead.any())

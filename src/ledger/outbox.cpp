@@ -3,7 +3,6 @@
 namespace seawall::ledger {
 namespace {
 
-constexpr size_t kBatchBytes = 1 << 20;
 constexpr size_t kHeadBytes = 2 + sizeof(BatchHead);
 
 }  // namespace
@@ -12,24 +11,30 @@ std::string_view Outbox::Sent::updates() const {
   return std::string_view(message).substr(kHeadBytes, update_bytes);
 }
 
-std::string& Outbox::room_for_updates() {
-  if (batches_.empty() || batches_.back().size() > kBatchBytes) batches_.emplace_back(kHeadBytes, '\0');
-  return batches_.back();
+Outbox::Queued& Outbox::room_for(size_t bytes) {
+  queued_bytes_ += bytes;
+  if (queue_.empty() || queue_.back().updates.size() + queue_.back().asks.size() > kMessageBytes)
+    queue_.emplace_back();
+  return queue_.back();
+}
+
+void Outbox::add_ask(const Attempt& attempt, std::string_view note) {
+  put_item(room_for(sizeof attempt + note.size()).asks, attempt, note);
+}
+
+void Outbox::add_update(const Attempt& attempt, std::string_view answer) {
+  put_item(room_for(sizeof attempt + answer.size()).updates, attempt, answer);
 }
 
 void Outbox::flush(std::uint64_t owner_run, const std::function<void(std::string_view)>& send) {
-  if (!asks_.empty()) room_for_updates();
-  for (; !batches_.empty(); batches_.pop_front()) {
-    Sent& sent = unconfirmed_[++last_batch_] = {std::move(batches_.front())};
-    sent.update_bytes = sent.message.size() - kHeadBytes;
-    if (batches_.size() == 1) {
-      sent.message.append(asks_);
-      asks_.clear();
-    }
-    std::string head = header_for(Kind::batch);
-    put(head, BatchHead{last_batch_, owner_run});
-    sent.message.replace(0, kHeadBytes, head);
+  while (!queue_.empty() && unconfirmed_bytes_ < kWindowBytes) {
+    const Queued& batch = queue_.front();
+    Sent& sent = unconfirmed_[++last_batch_] = {header_for(Kind::batch), batch.updates.size()};
+    put(sent.message, BatchHead{last_batch_, owner_run});
+    sent.message.append(batch.updates).append(batch.asks);
+    queued_bytes_ -= batch.updates.size() + batch.asks.size();
     unconfirmed_bytes_ += sent.message.size();
+    queue_.pop_front();
     send(sent.message);
   }
 }
@@ -47,7 +52,7 @@ void Outbox::repeat_failed() {
   std::erase_if(unconfirmed_, [this](const auto& batch) {
     const Sent& sent = batch.second;
     if (!sent.failed) return false;
-    if (sent.update_bytes > 0) room_for_updates().append(sent.updates());
+    if (sent.update_bytes > 0) room_for(sent.update_bytes).updates.append(sent.updates());
     unconfirmed_bytes_ -= sent.message.size();
     return true;
   });
@@ -61,7 +66,7 @@ void Outbox::repeat_all() {
 std::string Outbox::unstored() const {
   std::string updates;
   for (const auto& [id, sent] : unconfirmed_) updates.append(sent.updates());
-  for (const std::string& batch : batches_) updates.append(batch, kHeadBytes);
+  for (const Queued& batch : queue_) updates.append(batch.updates);
   return updates;
 }
 

@@ -13,12 +13,10 @@ namespace seawall::ledger {
 
 class Outbox {
  public:
-  void add_ask(const Attempt& attempt, std::string_view note) { put_item(asks_, attempt, note); }
-  void add_update(const Attempt& attempt, std::string_view answer) {
-    put_item(room_for_updates(), attempt, answer);
-  }
+  void add_ask(const Attempt& attempt, std::string_view note);
+  void add_update(const Attempt& attempt, std::string_view answer);
 
-  /// Passes what was added to `send`, in wrapped batches of bounded size.
+  /// Passes what was added to `send`, in wrapped batches of bounded size, as far as the window allows.
   void flush(std::uint64_t owner_run, const std::function<void(std::string_view)>& send);
   void handle_reply(const ReplyHead& reply);
 
@@ -30,10 +28,17 @@ class Outbox {
   [[nodiscard]] std::string unstored() const;
 
   /// The voter is so far behind that it should be given no new work.
-  [[nodiscard]] bool congested() const { return unconfirmed_bytes_ > kMaxUnconfirmedBytes; }
+  [[nodiscard]] bool congested() const { return unconfirmed_bytes_ + queued_bytes_ > kCongestedBytes; }
 
  private:
-  static constexpr size_t kMaxUnconfirmedBytes = size_t{64} << 20;
+  /// The rest waits here, where it cannot overfill the session, or be lost with it.
+  static constexpr size_t kWindowBytes = size_t{32} << 20;
+  static constexpr size_t kCongestedBytes = size_t{64} << 20;
+
+  struct Queued {
+    std::string updates;
+    std::string asks;
+  };
 
   struct Sent {
     std::string message;
@@ -43,10 +48,11 @@ class Outbox {
     [[nodiscard]] std::string_view updates() const;
   };
 
-  std::string& room_for_updates();
+  /// The batch that so many more bytes go in.
+  Queued& room_for(size_t bytes);
 
-  std::deque<std::string> batches_;  ///< Those to come, with room for their heads, and so far only updates.
-  std::string asks_;
+  std::deque<Queued> queue_;
+  size_t queued_bytes_ = 0;
   std::uint64_t last_batch_ = 0;
   std::map<std::uint64_t, Sent> unconfirmed_;
   size_t unconfirmed_bytes_ = 0;

@@ -9,12 +9,15 @@ constexpr Duration kSlow = 750ms;
 /// After this, only votes that are already on their way are waited for. It outlasts the replacement of a
 /// voter that has died.
 constexpr Duration kAskingSpan = 3s;
+/// A longer answer is fetched apart. The votes on all claims that may be pending must fit in a session.
+constexpr std::int32_t kInlineAnswerBytes = 2048;
 
 bool has(const auto& voters, NodeId voter) {
   return std::ranges::find(voters, voter) != voters.end();
 }
 
-void learn(Finding& finding, const Item& rival) {
+void learn(Finding& finding, Item rival) {
+  if (offered_bytes(rival) > 0) rival.attempt.state = State::answered_elsewhere;
   merge_attempt(finding.rivals, rival.attempt);
   const Attempt* leading = leading_attempt(finding.rivals);
   if (rival.attempt.state == State::answered && leading != nullptr && leading->is_same(rival.attempt))
@@ -43,8 +46,7 @@ void Owner::set_layout(Layout layout) {
   for (Range range = 0; range < kRangeCount; ++range) {
     if (layout.open_term(range).number != layout_.open_term(range).number) failing_.reset(range);
   }
-  layout_ = std::move(layout);
-  redirect_updates();
+  redirect_updates(std::exchange(layout_, std::move(layout)));
   for (auto& [number, poll] : pending_) {
     if (poll.ticket.attempt.stamp == layout_.open_term(poll.range()).number) continue;
     enter_open_term(poll);
@@ -52,18 +54,24 @@ void Owner::set_layout(Layout layout) {
   }
 }
 
-// Nobody reads the log of a voter that has left, so what it has not stored goes to those who remain.
-void Owner::redirect_updates() {
+// A voter that joins may have read the others' logs before an update on its way gets there, and nobody reads
+// the log of one that has left. So the update goes to the first, or to all who remain.
+void Owner::redirect_updates(const Layout& earlier) {
   std::vector<std::pair<NodeId, std::string>> unstored;
   unstored.reserve(outboxes_.size());
   for (const auto& [voter, outbox] : outboxes_) unstored.emplace_back(voter, outbox.unstored());
   std::erase_if(outboxes_, [&](const auto& outbox) { return !layout_.all_voters().contains(outbox.first); });
-  for (const auto& [earlier, bytes] : unstored) {
+  std::set<std::tuple<NodeId, std::uint64_t, std::uint64_t, State>> redirected;
+  for (const auto& [addressee, bytes] : unstored) {
     for (std::string_view updates = bytes; const auto update = take_item(updates);) {
       const Range range = range_of(update->attempt.key);
-      if (layout_.lists(earlier, range)) continue;
-      for (const NodeId voter : layout_.voters(range))
-        outboxes_[voter].add_update(update->attempt, update->blob);
+      const bool has_left = !layout_.lists(addressee, range);
+      for (const NodeId voter : layout_.voters(range)) {
+        const bool is_needed = has_left || !earlier.lists(voter, range);
+        const auto& attempt = update->attempt;
+        if (is_needed && redirected.emplace(voter, attempt.owner_run, attempt.number, attempt.state).second)
+          outboxes_[voter].add_update(attempt, update->blob);
+      }
     }
   }
 }
@@ -96,6 +104,7 @@ void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding
 void Owner::enter_open_term(Poll& poll) {
   poll.ticket.attempt.stamp = layout_.open_term(poll.range()).number;
   poll.ballots.clear();
+  fetches_.end(poll.ticket.attempt.number);
   for (const NodeId voter : layout_.voters(poll.range())) poll.ballots.push_back({{{voter}}});
 }
 
@@ -109,7 +118,7 @@ void Owner::ask_voters(Poll& poll) {
     if (ballot.awaited || !usable(voter)) continue;
     ballot.awaited = true;
     if (!has(poll.ticket.asked, voter)) poll.ticket.asked.push_back(voter);
-    outboxes_[voter].add_ask(poll.ticket.attempt, poll.note);
+    outboxes_[voter].add_ask(with_answer_limit(poll.ticket.attempt, kInlineAnswerBytes), poll.note);
   }
 }
 
@@ -117,19 +126,16 @@ void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
   const bool is_ours = ticket.attempt.owner_run == run_;
   if (is_ours) won_.erase(ticket.attempt.number);
   const auto voters = layout_.voters(range_of(ticket.attempt.key));
-  const bool has_winner =
-      std::ranges::any_of(voters, [&](NodeId voter) { return has(ticket.winners, voter); });
   // A voter that was not asked may have copied the claim, and a key must not stay held for want of a release.
   const bool all_should_hear = (state == State::released && !ticket.asked.empty()) || !is_ours;
 
   Attempt update = ticket.attempt;
   update.request = Request::update;
+  update.state = state;
   for (const NodeId voter : voters) {
     if (!has(ticket.asked, voter) && (all_should_hear ? outboxes_[voter].congested() : !usable(voter)))
       continue;
-    const bool elsewhere = state == State::answered && has_winner && !has(ticket.winners, voter);
-    update.state = elsewhere ? State::answered_elsewhere : state;
-    outboxes_[voter].add_update(update, update.state == State::answered ? answer : "");
+    outboxes_[voter].add_update(update, state == State::answered ? answer : "");
   }
 }
 
@@ -143,10 +149,12 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
     Poll* poll = found != pending_.end() && found->second.ticket.attempt.stamp == vote->term ? &found->second
                                                                                              : nullptr;
     bool has_outcome = false;
+    std::uint32_t offered = 0;
     for (std::uint32_t i = 0; i < vote->rivals; ++i) {
       const auto rival = take_item(reply);
       if (!rival) return;
       has_outcome |= rival->attempt.holds_key() && !rival->attempt.is_open();
+      offered = std::max(offered, offered_bytes(*rival));
       if (poll != nullptr) learn(poll->finding, *rival);
     }
     if (poll == nullptr) continue;
@@ -155,9 +163,13 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
     if (ballot == poll->ballots.end()) continue;
     *ballot = {.voter = {{from, head->voter_run}, vote->complete},
                .vote = vote->kind,
-               .shows_open = vote->kind == Vote::Kind::no && !has_outcome};
+               .shows_open = vote->kind == Vote::Kind::no && !has_outcome,
+               .offered_bytes = offered,
+               .cast = now};
+    if (fetches_.source_of(vote->number) == from) fetches_.end(vote->number);
     review(vote->number, now);
   }
+  start_fetches();
   start_queued(now);
 }
 
@@ -193,6 +205,7 @@ void Owner::review(std::uint64_t number, Instant now) {
   const bool won = decided && !poll.only_looks() && (rival == nullptr || rival->is_open());
   const bool heard = won || history.decides(poll.voters(true, true));
   const bool ends = won || late || (rival == nullptr ? decided : rival->state == State::answered);
+  if (!ends && nearest_offer(poll) != nullptr) return fetches_.want(number);
   if (!ends && (awaits_votes(poll) || should_wait(poll, heard, now))) return;
 
   if (heard || now - poll.began >= kAskingSpan) failing_[poll.range()] = !heard;
@@ -202,14 +215,12 @@ void Owner::review(std::uint64_t number, Instant now) {
   } else {
     throttle_.on_quick(pending_.size());
   }
+  fetches_.end(number);
   finish(std::move(pending_.extract(number).mapped()), won);
 }
 
 void Owner::finish(Poll poll, bool won) {
   if (won) {
-    for (const Witness& voter : poll.voters(true, false)) {
-      if (layout_.open_term(poll.range()).has(voter.member)) poll.ticket.winners.push_back(voter.member.node);
-    }
     won_.insert(poll.ticket.attempt.number);
     poll.finding.won = std::move(poll.ticket);
     return poll.on_finding(std::move(poll.finding));
@@ -220,7 +231,7 @@ void Owner::finish(Poll poll, bool won) {
   }
   // If every voter has spoken and none has the answer or still expects it, it has expired or is lost.
   const bool may_come = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
-    return ballot.vote == Vote::Kind::abstain || ballot.shows_open;
+    return ballot.vote == Vote::Kind::abstain || ballot.shows_open || ballot.offered_bytes > 0;
   });
   for (Attempt& rival : poll.finding.rivals) {
     if (rival.state == State::answered_elsewhere && !may_come) rival.state = State::done;
@@ -242,6 +253,30 @@ void Owner::start_queued(Instant now) {
   }
 }
 
+Owner::Ballot* Owner::nearest_offer(Poll& poll) const {
+  const Attempt* rival = leading_attempt(poll.finding.rivals);
+  if (rival == nullptr || rival->state != State::answered_elsewhere) return nullptr;
+  Ballot* nearest = nullptr;
+  for (Ballot& ballot : poll.ballots) {
+    if (ballot.offered_bytes > 0 && links_.reachable(ballot.voter.member.node) &&
+        (nearest == nullptr || ballot.cast < nearest->cast))
+      nearest = &ballot;
+  }
+  return nearest;
+}
+
+// A fetch is the same ask again, with no limit on the answer.
+void Owner::start_fetches() {
+  while (const auto number = fetches_.take_next()) {
+    Poll& poll = pending_.at(*number);
+    Ballot* offer = nearest_offer(poll);
+    if (offer == nullptr) continue;
+    offer->awaited = true;
+    fetches_.begin(*number, offer->voter.member.node, offer->offered_bytes);
+    outboxes_[offer->voter.member.node].add_ask(poll.ticket.attempt, poll.note);
+  }
+}
+
 // A voter may be saying no because of an attempt whose release it missed.
 void Owner::repair(const Poll& poll) {
   for (const Attempt& rival : poll.finding.rivals) {
@@ -253,6 +288,7 @@ void Owner::handle_session(NodeId voter) {
   if (const auto outbox = outboxes_.find(voter); outbox != outboxes_.end()) outbox->second.repeat_all();
   for (auto& [number, poll] : pending_) {
     for (Ballot& ballot : poll.ballots) ballot.awaited &= ballot.voter.member.node != voter;
+    if (fetches_.source_of(number) == voter) fetches_.end(number);
   }
 }
 
@@ -261,12 +297,16 @@ void Owner::tick(Instant now) {
   const std::uint64_t last = attempts_;
   for (auto next = pending_.begin(); next != pending_.end() && next->first <= last;) {
     const std::uint64_t number = (next++)->first;
+    if (const auto source = fetches_.source_of(number); source && !links_.reachable(*source))
+      fetches_.end(number);
     review(number, now);
     const auto poll = pending_.find(number);
-    if (poll == pending_.end() || awaits_votes(poll->second)) continue;
+    if (poll == pending_.end() || awaits_votes(poll->second) || nearest_offer(poll->second) != nullptr)
+      continue;
     repair(poll->second);
     ask_voters(poll->second);
   }
+  start_fetches();
   start_queued(now);
   if (now < next_repeat_) return;
   next_repeat_ = now + kRepeatPeriod;

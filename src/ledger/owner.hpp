@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "base/time.hpp"
+#include "ledger/fetches.hpp"
 #include "ledger/layout.hpp"
 #include "ledger/outbox.hpp"
 #include "ledger/throttle.hpp"
@@ -26,7 +27,6 @@ struct Ticket {
 
   Attempt attempt;
   Voters asked;
-  Voters winners;  ///< The first quorum to say yes. Only they store the answer, if there are any.
 };
 
 /// How asking ended. If the attempt did not win it has been released.
@@ -83,7 +83,9 @@ class Owner {
     Witness voter;
     bool awaited = false;
     Vote::Kind vote = Vote::Kind::abstain;
-    bool shows_open = false;  ///< As far as it knows, the key has no outcome yet.
+    bool shows_open = false;          ///< As far as it knows, the key has no outcome yet.
+    std::uint32_t offered_bytes = 0;  ///< The size of an answer that it has, and did not send.
+    Instant cast;
   };
 
   struct Poll {
@@ -110,7 +112,7 @@ class Owner {
   void start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now);
   void enter_open_term(Poll& poll);
   void ask_voters(Poll& poll);
-  void redirect_updates();
+  void redirect_updates(const Layout& earlier);
   [[nodiscard]] bool usable(NodeId voter);
   [[nodiscard]] bool awaits_votes(const Poll& poll) const;
   [[nodiscard]] bool should_wait(const Poll& poll, bool heard, Instant now) const;
@@ -118,6 +120,8 @@ class Owner {
   void finish(Poll poll, bool won);
   void repair(const Poll& poll);
   void start_queued(Instant now);
+  [[nodiscard]] Ballot* nearest_offer(Poll& poll) const;
+  void start_fetches();
 
   std::uint64_t run_;
   Links links_;
@@ -129,6 +133,7 @@ class Owner {
   RangeSet failing_;  ///< Their last claim found no majority, so the next does not wait for one.
   Instant next_repeat_;
 
+  Fetches fetches_;
   Throttle throttle_;
   std::deque<Queued> queue_;  ///< Claims that the throttle is holding back.
 };

@@ -120,25 +120,29 @@ class Placer {
     const bool differs = wanted.members != history.open().members || wanted.quorum != history.open().quorum;
     if (has_quorum && is_known) {
       if (differs || !history.decides(witnesses)) history = std::move(extended);
-    } else if (has_quorum && (inputs_.force || unheard.empty())) {
-      // With everyone heard, too many disks have been lost, and waiting would bring nothing back.
+    } else if (has_quorum && (inputs_.force || (unheard.empty() && inputs_.expired[range]))) {
       history = history_of_unknown(heard, spare_term());
       history.terms.push_back(std::move(wanted));
-      ++result_.waived_ranges;
+      result_.waived_ranges += inputs_.force ? 1 : 0;
     } else if (!history.decides(witnesses)) {
       ++result_.stuck_ranges;
+      result_.lost[range] = has_quorum && unheard.empty();
       awaited_.merge(unheard);
     }
     result_.moving_ranges += history.terms.size() > 1 ? 1 : 0;
   }
 
-  /// Earlier terms' nodes are asked and read until every member can do without them.
+  /// Earlier terms' nodes are asked and read until every member can do without them. Force does without the
+  /// answers that only nodes that are down have.
   void drop_past(History& history, Range range) {
     const Term open = history.open();
+    const bool needs_answers = !inputs_.force || std::ranges::all_of(history.nodes(), [&](NodeId node) {
+      return voters_.contains(node);
+    });
     const auto is_whole = [&](const Member& member) {
       const auto voter = voters_.find(member.node);
       return voter != voters_.end() && voter->second.health->run() == member.run &&
-             voter->second.whole[range] && complete(voter->second, range) >= open.number;
+             (voter->second.whole[range] || !needs_answers) && complete(voter->second, range) >= open.number;
     };
     if (std::ranges::all_of(open.members, is_whole))
       history = {open.number, {{open.number, open.quorum, open.members}}};
@@ -147,7 +151,12 @@ class Placer {
   void describe_stuck(bool is_first) {
     std::set<std::string> names;
     for (const NodeId node : awaited_) names.insert(name_of(node));
-    if (names.empty()) {
+    if (result_.lost.any()) {
+      result_.obstacle = fmt::format(
+          "too many disks have lost keys, so {} of {} ranges refuse requests for one retention, or until "
+          "`seawall ledger force-change` lets retries with those keys run again",
+          result_.lost.count(), kRangeCount);
+    } else if (names.empty()) {
       result_.obstacle = "too few seats have a voter that can take keys";
     } else if (is_first) {
       result_.obstacle = *names.begin() + " is not up";
@@ -184,6 +193,23 @@ class Placer {
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs) {
   return Placer(current, inputs).run();
+}
+
+void LossClock::note(const Roster& roster, const RangeSet& lost, Instant now) {
+  const Layout layout(roster);
+  std::erase_if(losses_,
+                [&](const auto& loss) { return loss.second.term != layout.open_term(loss.first).number; });
+  for (const Range range : ranges_in(lost))
+    losses_.try_emplace(range, Loss{layout.open_term(range).number, now});
+}
+
+RangeSet LossClock::expired(const Roster& roster, Duration retention, Instant now) const {
+  RangeSet expired;
+  if (losses_.empty()) return expired;
+  const Layout layout(roster);
+  for (const auto& [range, loss] : losses_)
+    expired[range] = loss.term == layout.open_term(range).number && now - loss.since > retention;
+  return expired;
 }
 
 }  // namespace seawall::ledger

@@ -1,12 +1,13 @@
 // How the leading controller moves each range to the nodes that should have it: those of mesh.toml that are
 // up, in their present runs. An edit of the file, a retirement, a death and a restart are all the same to it.
 //
-// Only force can make this unsafe. Any term may be opened or dropped at any time, and the worst that follows
-// is that a range refuses claims.
+// Only force can make this unsafe, and only an operator forces. Any term may be opened or dropped at any
+// time, and the worst that follows is that a range refuses claims.
 #pragma once
 
 #include <map>
 
+#include "base/time.hpp"
 #include "ledger/roster.hpp"
 
 namespace seawall::ledger {
@@ -17,9 +18,10 @@ using Healths = std::map<NodeId, Health>;
 struct Placement {
   std::optional<Roster> next;  ///< With its version, if anything changes.
   std::string obstacle;        ///< What the ledger is waiting for, in words for an operator.
-  size_t stuck_ranges = 0;     ///< They refuse claims until some node returns.
+  size_t stuck_ranges = 0;     ///< They refuse claims.
   size_t moving_ranges = 0;    ///< A voter is still copying them.
   size_t waived_ranges = 0;    ///< In `next` they go on without keys that they may have had.
+  RangeSet lost;               ///< Stuck although all their nodes are up: too many disks have lost keys.
 };
 
 struct PlacementInputs {
@@ -27,10 +29,25 @@ struct PlacementInputs {
   Healths healths;
   std::map<std::string, bool> retirements;  ///< Origins to retire or reinstate now.
   bool force = false;                       ///< Do without the nodes that are down, whatever only they know.
+  RangeSet expired;                         ///< Lost for a whole retention, so no key is missed any more.
   std::uint64_t new_ledger = 1;             ///< Random.
   std::optional<KeyRecord> key_record;      ///< To take the place of the roster's.
 };
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs);
+
+/// Since when ranges have been lost. No claim wins in one until it has a new term.
+class LossClock {
+ public:
+  void note(const Roster& roster, const RangeSet& lost, Instant now);
+  [[nodiscard]] RangeSet expired(const Roster& roster, Duration retention, Instant now) const;
+
+ private:
+  struct Loss {
+    TermNumber term;
+    Instant since;
+  };
+  std::map<Range, Loss> losses_;
+};
 
 }  // namespace seawall::ledger

@@ -49,6 +49,7 @@ Letters Voter::work(const Letters& inputs, Instant now) {
   book.set_time(now);
   book.set_retention(settings_.retention);
   book.set_answer_retention(settings_.answer_retention);
+  follower.set_answer_retention(std::min(settings_.answer_retention, settings_.retention));
   full_ = !store_.has_room();
   Letters outputs;
   for (const auto& [from, bytes] : inputs) {
@@ -87,7 +88,7 @@ Letters Voter::abstain(const Letters& inputs) {
 
 void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Instant now) {
   if (envelope.kind == Kind::batch && envelope.body.size() >= sizeof(BatchHead)) {
-    outputs.push_back({from, answer_batch(envelope.body)});
+    answer_batch(from, envelope.body, outputs);
   } else if (envelope.kind == Kind::roster) {
     take_roster(envelope.body);
   } else if (envelope.kind == Kind::pull) {
@@ -95,11 +96,14 @@ void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Inst
   } else if (envelope.kind == Kind::page) {
     const auto page = parse<Page>(envelope.body);
     if (!page) return;
+    Follower::Wants wants;
     for_each_item(page->attempts(), [&](const Item& item) {
       run_->book.apply(item.attempt, item.blob, Via::log);
       ++copied_records_;
+      if (item.attempt.state == State::answered_elsewhere && run_->book.awaits_answer(item.attempt))
+        wants.emplace_back(range_of(item.attempt.key), item.attempt.stamp);
     });
-    run_->follower.handle_page(from, *page, now);
+    run_->follower.handle_page(from, *page, wants, now);
   } else if (envelope.kind == Kind::survey) {
     if (const auto survey = parse<Survey>(envelope.body))
       outputs.push_back({from, wrap(Kind::survey_reply, answer_survey(*survey))});
@@ -127,15 +131,18 @@ void Voter::for_each_item(std::string_view items, const std::function<void(Item&
   }
 }
 
-std::string Voter::answer_batch(std::string_view batch) {
-  std::string reply = begin_reply(*take<BatchHead>(batch), run_->self.run);
+void Voter::answer_batch(NodeId from, std::string_view batch, Letters& outputs) {
+  const Letter empty{from, begin_reply(*take<BatchHead>(batch), run_->self.run)};
+  outputs.push_back(empty);
   for_each_item(batch, [&](Item& item) {
+    if (item.attempt.request != Request::update) {
+      if (outputs.back().bytes.size() > kMessageBytes) outputs.push_back(empty);
+      return cast_vote(item, outputs.back().bytes);
+    }
     item.attempt.time_s = 0;
-    if (item.attempt.request != Request::update) return cast_vote(item, reply);
     item.attempt.stamp = layout_.open_term(range_of(item.attempt.key)).number;
     run_->book.apply(item.attempt, item.blob, Via::owner);
   });
-  return reply;
 }
 
 void Voter::cast_vote(const Item& ask, std::string& reply) {
@@ -160,7 +167,11 @@ void Voter::cast_vote(const Item& ask, std::string& reply) {
     Attempt sent = *book.for_sending(rival);
     const auto answer = &rival == leading && rival.state == State::answered ? book.blob(rival) : std::nullopt;
     if (sent.state == State::answered && !answer) sent.state = State::answered_elsewhere;
-    put_item(reply, sent, answer.value_or(""));
+    if (answer && !may_bring(ask.attempt, *answer)) {
+      put_offer(reply, sent, answer->size());
+    } else {
+      put_item(reply, sent, answer.value_or(""));
+    }
   }
 }
 
@@ -175,6 +186,7 @@ Vote::Kind Voter::decide(const Item& ask, const Attempts& rivals, bool is_over) 
   if (full_) return Vote::Kind::abstain;
   Attempt claim = attempt;
   claim.state = State::claimed;
+  claim.time_s = 0;
   run_->book.apply(claim, ask.blob, Via::owner);
   return Vote::Kind::yes;
 }

@@ -74,7 +74,7 @@ class Voter {
   void handle(NodeId from, const Envelope& envelope, Letters& outputs, Instant now);
   void take_roster(std::string_view body);
   void for_each_item(std::string_view items, const std::function<void(Item&)>& use);
-  std::string answer_batch(std::string_view batch);
+  void answer_batch(NodeId from, std::string_view batch, Letters& outputs);
   void cast_vote(const Item& ask, std::string& reply);
   Vote::Kind decide(const Item& ask, const Attempts& rivals, bool is_over);
   SurveyReply answer_survey(const Survey& survey);

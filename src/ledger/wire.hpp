@@ -4,11 +4,13 @@
 //   batch   BatchHead, then attempts: updates first, then asks
 //   reply   ReplyHead, then for each ask a Vote and its rivals
 //
-// An attempt is followed by its blob. The other bodies are protocol buffers.
+// An attempt is followed by its blob. The other bodies are protocol buffers. A batch may have several
+// replies.
 #pragma once
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "ledger/attempt.hpp"
 
@@ -16,6 +18,9 @@ namespace seawall::ledger {
 
 static_assert(std::endian::native == std::endian::little);
 constexpr std::uint8_t kWireFormat = 2;
+
+/// A batch or a reply ends with the item that takes it past this.
+constexpr size_t kMessageBytes = 1 << 20;
 
 enum class Kind : std::uint8_t { batch, reply, roster, health, inquiry, pull, page, survey, survey_reply };
 
@@ -91,6 +96,26 @@ inline void put_item(std::string& out, Attempt attempt, std::string_view blob = 
   attempt.blob = blob.size();
   put(out, attempt);
   out.append(blob);
+}
+
+/// An ask has no age. That field has the size of the longest answer that its vote may bring, or 0 for any.
+inline Attempt with_answer_limit(Attempt ask, std::int32_t bytes) {
+  ask.time_s = bytes;
+  return ask;
+}
+inline bool may_bring(const Attempt& ask, std::string_view answer) {
+  return ask.time_s == 0 || std::cmp_less_equal(answer.size(), ask.time_s);
+}
+
+/// In place of a longer answer, a vote offers it: the rival is marked as a look, and its blob is the size.
+inline void put_offer(std::string& out, Attempt rival, std::uint32_t answer_bytes) {
+  rival.request = Request::look;
+  std::string size;
+  put(size, answer_bytes);
+  put_item(out, rival, size);
+}
+inline std::uint32_t offered_bytes(Item rival) {
+  return rival.attempt.request == Request::look ? take<std::uint32_t>(rival.blob).value_or(0) : 0;
 }
 
 /// Nothing at the end, or at one that is malformed.

@@ -65,7 +65,7 @@ class Mesh {
   virtual void send_datagram(NodeId to, Topic topic, ByteView payload) = 0;
 
   /// Arrives once, and in order among messages of its topic, unless the session ends first. It keeps flowing
-  /// through 50% loss. Without a session it is dropped.
+  /// through 50% loss. Without a session it is dropped. One over kMaxMessageBytes ends the session.
   virtual void send_message(NodeId to, Topic topic, ByteView payload) = 0;
   /// Bytes of messages that the peer has not confirmed. A session ends if this passes 256 MiB.
   [[nodiscard]] virtual size_t backlog_bytes(NodeId to, Topic topic) const = 0;

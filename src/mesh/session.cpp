@@ -1,5 +1,7 @@
 #include "mesh/session.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <cassert>
 
 namespace seawall::mesh {
@@ -94,7 +96,11 @@ void Session::on_bundle(ByteView payload, const std::function<void(ByteView)>& d
 }
 
 void Session::queue_message(Topic topic, ByteView message) {
-  assert(message.size() <= kMaxMessageBytes);
+  if (message.size() > kMaxMessageBytes) {
+    spdlog::error("a message of {} bytes on topic {} is too long, so its session ends", message.size(),
+                  static_cast<int>(topic));
+    broken_ = true;
+  }
   broken_ |= backlog_bytes(topic) + message.size() > kMaxBacklogBytes;
   if (!broken_) senders_.try_emplace(topic, peer_.round_trip).first->second.push(message);
 }

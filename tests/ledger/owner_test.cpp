@@ -105,8 +105,7 @@ TEST_F(OneClaim, NeedsVotersThatKnowThePastBesideANewOne) {
   vote(0, {.term = 4});
   EXPECT_FALSE(won.has_value());
   vote(2, {.term = 4});
-  ASSERT_EQ(won, true);
-  EXPECT_EQ(finding.won->winners, (Ticket::Voters{{0}, {3}}));
+  EXPECT_EQ(won, true);
 }
 
 TEST_F(OneClaim, TakesOneCompleteVoterForThePast) {
@@ -233,6 +232,24 @@ TEST_F(UnstoredRelease, FollowsItsRangeToNewVoters) {
   owner.set_layout(Layout(roster_with({{8}, {term_of(8, {3, 4})}})));
   owner.flush();
   EXPECT_GT(releases[3], 0);
+}
+
+TEST(Outbox, SendsABacklogOnlyAsFastAsItIsStored) {
+  Outbox outbox;
+  const std::string answer(1 << 20, 'a');
+  for (int i = 0; i < 100; ++i) outbox.add_update({.state = State::answered}, answer);
+  size_t updates = 0;
+  for (std::uint64_t batches = 0, stored = 0; updates < 100;) {
+    size_t bytes = 0;
+    outbox.flush(1, [&](std::string_view batch) {
+      ++batches;
+      bytes += batch.size();
+      updates += count_in(batch, Request::update);
+    });
+    ASSERT_GT(bytes, 0);
+    ASSERT_LT(bytes, 40 << 20);
+    while (stored < batches) outbox.handle_reply({{++stored, 1}, 1});
+  }
 }
 
 TEST(Verdict, ABareClaimIsNoConflictWithoutAMajority) {

@@ -24,6 +24,11 @@ class Placing {
     health.mutable_complete()->Resize(kRangeCount, 0);
   }
 
+  void start_empty(std::uint32_t node) {
+    healths.erase({node});
+    start(node);
+  }
+
   /// Stops the gateways, and deletes them from every file.
   void remove(const std::set<std::uint32_t>& deleted) {
     for (const std::uint32_t node : deleted) healths.erase({node});
@@ -34,7 +39,8 @@ class Placing {
 
   Placement step(bool force = false) {
     for (auto& [node, health] : healths) health.set_wish(node == stale ? 0 : hash_of(roster_of(file)));
-    Placement placement = place_ranges(roster, {.wish = roster_of(file), .healths = healths, .force = force});
+    Placement placement = place_ranges(
+        roster, {.wish = roster_of(file), .healths = healths, .force = force, .expired = expired});
     roster = placement.next.value_or(roster);
     return placement;
   }
@@ -62,6 +68,7 @@ class Placing {
   Roster roster;
   Healths healths;
   std::optional<NodeId> stale;
+  RangeSet expired;
 
  private:
   std::uint64_t runs_ = 0;
@@ -99,6 +106,30 @@ TEST(Placement, AMajorityOfAKeysVotersCannotLeaveTogether) {
   EXPECT_THAT(placing.settle(), HasSubstr("known only to g1 and g2"));
   EXPECT_EQ(placing.step(true).waived_ranges, kRangeCount);
   EXPECT_EQ(placing.settle(), "");
+}
+
+TEST(Placement, RangesWhoseDisksAreLostRefuseUntilAnOperatorForces) {
+  for (const auto& [origins, emptied] : {std::pair{1, 1U}, {3, 2U}, {3, 3U}}) {
+    Placing placing(origins, 1);
+    for (std::uint32_t node = 0; node < emptied; ++node) placing.start_empty(node);
+    EXPECT_THAT(placing.settle(), HasSubstr("too many disks have lost keys"));
+    EXPECT_EQ(placing.step().stuck_ranges, kRangeCount);
+    EXPECT_EQ(placing.step(true).waived_ranges, kRangeCount);
+    EXPECT_EQ(placing.settle(), "");
+  }
+}
+
+TEST(Placement, LostRangesResumeWhenTheirKeysWouldHaveExpired) {
+  Placing placing(1, 1);
+  placing.start_empty(0);
+  LossClock clock;
+  const Instant start{1h};
+  for (const Duration later : {0min, 59min}) clock.note(placing.roster, placing.step().lost, start + later);
+  EXPECT_TRUE(clock.expired(placing.roster, 1h, start + 1h).none());
+  placing.expired = clock.expired(placing.roster, 1h, start + 61min);
+  EXPECT_EQ(placing.settle(), "");
+  EXPECT_TRUE(placing.ranges_of(0).all());
+  EXPECT_TRUE(clock.expired(placing.roster, 1h, start + 62min).none());
 }
 
 TEST(Placement, TheyCanLeaveInTurn) {

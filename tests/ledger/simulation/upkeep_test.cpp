@@ -92,6 +92,53 @@ TEST(Upkeep, RetiringAndReinstatingAnOriginPausesNoKey) {
   EXPECT_EQ(mesh.forgotten_answers(), 0);
 }
 
+TEST(Upkeep, TheLastSeatKeepsEveryAnswer) {
+  for (const auto& [origins, gateways_each] : {std::pair{2, 1}, {1, 2}}) {
+    Upkeep mesh(origins, gateways_each);
+    mesh.cluster.network.set_delay(0, 0, 80ms);  // so that it is not among the first to say yes
+    mesh.run(2s);
+    mesh.cluster.set_listed(1, false);
+    mesh.cluster.kill(1);
+    mesh.run(10s);
+    EXPECT_TRUE(mesh.cluster.is_at_rest());
+    EXPECT_EQ(mesh.forgotten_answers(), 0);
+  }
+}
+
+TEST(Upkeep, AnAnswerThatComesAfterItsVotersHaveChangedIsKept) {
+  Upkeep mesh(3, 2);
+  for (const size_t gateway : {1, 3, 5}) mesh.cluster.set_listed(gateway, false);
+  mesh.run(3s);
+  mesh.cluster.slow_clients_s = 3;
+  mesh.run(2s);
+  for (const size_t gateway : {1, 3, 5}) mesh.cluster.set_listed(gateway, true);
+  mesh.cluster.time.run_for(40s);
+
+  // No one disk has the only copy.
+  mesh.cluster.slow_clients_s = 0.001;
+  for (const size_t gateway : {2, 3}) mesh.cluster.kill(gateway);
+  EXPECT_EQ(mesh.forgotten_answers(), 0);
+}
+
+TEST(Upkeep, AVoterCopiesTheAnswersThatTheirOwnerCouldNotSendIt) {
+  Upkeep mesh(3, 1);
+  mesh.cluster.network.set_cut(0, 2, true);
+  mesh.cluster.network.set_cut(2, 0, true);
+  mesh.cluster.time.run_for(2s);
+  mesh.run(3s);
+  mesh.cluster.time.run_for(4s);
+  mesh.cluster.network.set_cut(0, 2, false);
+  mesh.cluster.network.set_cut(2, 0, false);
+  mesh.cluster.set_listed(1, false);
+  mesh.cluster.kill(1);
+  mesh.cluster.time.run_for(1s);
+  mesh.cluster.kill(0);
+  mesh.cluster.disks[0].restore({});
+  mesh.cluster.start(0);
+  mesh.cluster.time.run_for(10s);
+  EXPECT_EQ(mesh.forgotten_answers(), 0);
+}
+
 enum class Disk { kept, old, empty };
 
 TEST(Upkeep, WithAnOriginDownAGatewayRestartsWithAnyDisk) {
