@@ -31,6 +31,20 @@ http::Response require_success(http::Response response) {
   throw Error("{}", error_in(response));
 }
 
+/// A controller answers /v1/status by what it hears itself, which is little if it is cut off. Returns how
+/// many nodes it hears in that case, and nothing for an answer that speaks for the mesh.
+std::optional<size_t> partial_view(const http::Request& request, const http::Response& response) {
+  if (request.path != "/v1/status" || response.status != 200) return std::nullopt;
+  const http::Json mesh = http::Json::parse(response.body);
+  const auto count_up = [](const http::Json& nodes) -> size_t {
+    return std::ranges::count_if(nodes, [](const http::Json& node) { return node.value("up", false); });
+  };
+  size_t heard = count_up(mesh.at("controllers"));
+  if (!mesh.at("leader").is_null() && 2 * heard > mesh.at("controllers").size()) return std::nullopt;
+  for (const http::Json& origin : mesh.at("origins")) heard += count_up(origin.at("gateways"));
+  return heard + count_up(mesh.at("sites"));
+}
+
 }  // namespace
 
 struct Context::Connection {
@@ -61,8 +75,13 @@ http::Response Context::call_raw(const http::Request& request) {
   for (const Instant deadline = Clock::now() + kRetryPeriod;; std::this_thread::sleep_for(200ms)) {
     std::string failures;
     bool any_is_up = false;
+    std::map<size_t, http::Response> partial_views;
     for (auto& controller : controllers) {
       http::Response response = controller.second.send(request, kCallTimeout);
+      if (const auto heard = partial_view(request, response)) {
+        partial_views.emplace(*heard, std::move(response));
+        continue;
+      }
       if (response.status != 0 && response.status != 503) {
         std::swap(controller, controllers.front());
         return require_success(std::move(response));
@@ -70,6 +89,7 @@ http::Response Context::call_raw(const http::Request& request) {
       any_is_up |= response.status != 0;
       failures += fmt::format("\n  {}: {}", controller.first, error_in(response));
     }
+    if (!partial_views.empty()) return partial_views.rbegin()->second;
     if (!any_is_up || Clock::now() > deadline) throw Error("no controller could answer{}", failures);
   }
 }

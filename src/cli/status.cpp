@@ -106,7 +106,8 @@ void print_mesh(const Json& mesh) {
     for (const Json& gateway : origin.at("gateways")) gateways.push_back(describe_gateway(gateway, origin));
   }
 
-  std::string headline = "no controller leads";
+  std::string headline =
+      fmt::format("no controller leads, as far as {} can hear", mesh.value("seen_by", "this one"));
   Table controllers{{"CONTROLLER", "STATE", "VERSION"}};
   for (const Json& controller : mesh.at("controllers")) {
     const bool leads = controller.at("name") == mesh.at("leader");

@@ -52,7 +52,9 @@ Json StatusBoard::describe(const config::Member& member) const {
 Json StatusBoard::describe_mesh() const {
   const config::MeshConfig& config = node_.config();
   const config::Member* leader = store_.leader() ? config.find_member(*store_.leader()) : nullptr;
-  Json mesh{{"name", config.name}, {"leader", leader == nullptr ? Json() : Json(leader->name)}};
+  Json mesh{{"name", config.name},
+            {"seen_by", node_.self().name},
+            {"leader", leader == nullptr ? Json() : Json(leader->name)}};
   for (const config::Site& site : config.sites) {
     Json& entry = mesh["sites"].emplace_back(describe(site));
     entry["capacity_gbps"] = site.capacity_gbps;

@@ -69,8 +69,14 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.on_reload([this] { reload(); });
-  node.add_need("a healthy application", [this] {
-    return std::ranges::any_of(health_->findings(), &proxy::HealthChecks::Finding::healthy);
+  node.add_needs([this] {
+    std::map<std::string, bool> is_served;
+    for (const auto& finding : health_->findings()) is_served[finding.service] |= finding.healthy;
+    std::vector<std::string> unmet;
+    for (const auto& [service, served] : is_served) {
+      if (!served) unmet.push_back("a healthy application of " + service);
+    }
+    return unmet;
   });
   node.add_status("proxy", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });

@@ -14,6 +14,7 @@ const std::string& Request::parameter(const std::string& name) const {
 }
 
 Json Request::json() const {
+  if (body.size() > kMaxJsonBytes) throw InputError("a JSON body is limited to {} MiB", kMaxJsonBytes >> 20);
   return parse_json(body, "the body");
 }
 

@@ -13,6 +13,8 @@ using Json = nlohmann::json;
 using Query = std::map<std::string, std::string>;
 
 constexpr size_t kMaxBodyBytes = size_t{60} << 20;
+/// JSON is parsed on the loop, where it holds up everything else.
+constexpr size_t kMaxJsonBytes = size_t{4} << 20;
 
 /// JSON as text, with bytes that are not UTF-8 replaced.
 std::string to_text(const Json& value, int indent = -1);

@@ -21,10 +21,12 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 using Parser = beast::http::request_parser<beast::http::string_body>;
 using Head = beast::http::request_header<>;
+using Place = std::unique_ptr<Allowance::Share>;
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kTransferTimeout = 120s;
-constexpr long kMaxConnections = 512;
+constexpr Duration kLinger = 5s;
+constexpr size_t kReadBytes = size_t{64} << 10;
 
 /// Fills in who the caller is, or says why it is refused.
 using Admit = std::function<std::optional<Response>(const Head&, Request&)>;
@@ -76,47 +78,85 @@ awaitable<void> write(Stream& stream, Response response, bool keep_alive) {
   co_await beast::http::async_write(stream, message, use_awaitable);
 }
 
+Response busy(const Request& request) {
+  return Response::error(429, fmt::format("{} has too much under way; try again shortly", request.user));
+}
+
+/// Nothing if the connection failed, and not what came over it.
+std::optional<Response> refusal_for(boost::system::error_code error) {
+  using beast::http::error;
+  if (error == error::header_limit) return Response::error(431, "a head is limited to 8 KiB");
+  if (error == error::body_limit)
+    return Response::error(413, fmt::format("a body is limited to {} MiB", kMaxBodyBytes >> 20));
+  if (error == error::end_of_stream || error.category() != make_error_code(error::bad_target).category())
+    return std::nullopt;
+  return Response::error(400, "this is not HTTP: " + error.message());
+}
+
+/// Closing with input unread would reset the connection, and take the refusal with it.
 template <class Stream>
-awaitable<void> serve(Stream& stream, const Handler& handler, Admit admit) {
+awaitable<void> refuse(Stream& stream, std::optional<Response> refusal) {
+  if (!refusal) co_return;
+  co_await write(stream, std::move(*refusal), false);
+  auto& wire = beast::get_lowest_layer(stream);
+  wire.socket().shutdown(asio::socket_base::shutdown_send);
+  wire.expires_after(kLinger);
+  for (std::string rest(kReadBytes, 0);;) co_await wire.async_read_some(asio::buffer(rest), use_awaitable);
+}
+
+/// Whether the body may be read.
+std::optional<Response> admit_body(const Parser& parser, const Request& request) {
+  if (parser.is_done()) return std::nullopt;
+  if (request.method == "GET") return Response::error(400, "a GET takes no body");
+  if (!request.may_write) return Response::error(403, fmt::format("{} may only read", request.user));
+  return std::nullopt;
+}
+
+template <class Stream>
+awaitable<void> serve(Stream& stream, const Server::Shared& server, Admit admit) {
   beast::flat_buffer buffer;
-  buffer.reserve(1 << 16);
+  buffer.reserve(kReadBytes);
   for (bool keep_alive = true; keep_alive;) {
     Parser parser;
     parser.body_limit(kMaxBodyBytes);
     beast::get_lowest_layer(stream).expires_after(kTransferTimeout);
     const auto [error, size] =
         co_await beast::http::async_read_header(stream, buffer, parser, asio::as_tuple(use_awaitable));
-    if (error == beast::http::error::body_limit) {
-      const auto refusal =
-          Response::error(413, fmt::format("a body is limited to {} MiB", kMaxBodyBytes >> 20));
-      co_return co_await write(stream, refusal, false);
-    }
-    if (error) co_return;
+    if (error) co_return co_await refuse(stream, refusal_for(error));
 
     Request request = read_target(parser.get());
-    if (auto refusal = admit(parser.get(), request)) co_return co_await write(stream, *refusal, false);
+    if (auto refusal = admit(parser.get(), request)) co_return co_await refuse(stream, refusal);
+    if (auto refusal = admit_body(parser, request)) co_return co_await refuse(stream, refusal);
     if (beast::iequals(parser.get()[beast::http::field::expect], "100-continue")) {
       constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
       co_await asio::async_write(stream, asio::buffer(kContinue), use_awaitable);
     }
-    co_await beast::http::async_read(stream, buffer, parser, use_awaitable);
+    Allowance::Share held(server.bytes, request.user);
+    while (!parser.is_done()) {
+      const auto [fault, read] =
+          co_await beast::http::async_read_some(stream, buffer, parser, asio::as_tuple(use_awaitable));
+      if (fault) co_return co_await refuse(stream, refusal_for(fault));
+      if (!held.resize(parser.get().body().size())) co_return co_await refuse(stream, busy(request));
+    }
     request.body = std::move(parser.get().body());
     keep_alive = parser.keep_alive();
-    co_await write(stream, co_await call(handler, request), keep_alive);
+    Response response = co_await call(server.handler, request);
+    // A write has happened by now, so its answer goes out whatever it weighs.
+    if (request.method == "GET" && !held.resize(response.body.size())) response = busy(request);
+    co_await write(stream, std::move(response), keep_alive);
   }
 }
 
 template <class Acceptor, class Session>
 awaitable<void> accept_forever(Acceptor acceptor, Session session) {
-  const auto connections = std::make_shared<bool>();  // each open connection holds a copy
+  const Allowance places(kMaxConnections);
   for (;;) {
     auto [error, socket] = co_await acceptor.async_accept(asio::as_tuple(use_awaitable));
     if (error) {
       co_await asio::steady_timer(acceptor.get_executor(), 100ms).async_wait(use_awaitable);
-    } else if (connections.use_count() <= kMaxConnections) {
+    } else if (auto place = std::make_unique<Allowance::Share>(places, ""); place->resize(1)) {
       // A connection that fails has simply ended.
-      asio::co_spawn(acceptor.get_executor(), session(std::move(socket)),
-                     [connections](const std::exception_ptr&) {});
+      asio::co_spawn(acceptor.get_executor(), session(std::move(socket), std::move(place)), asio::detached);
     }
   }
 }
@@ -163,18 +203,25 @@ std::optional<Response> admit_user(const identity::Profile& profile, SSL* tls, c
 }
 
 template <class Protocol>
-awaitable<void> serve_plain(typename Protocol::socket socket, const Handler& handler, Admit admit) {
+awaitable<void> serve_plain(typename Protocol::socket socket, const Server::Shared& server, Admit admit,
+                            [[maybe_unused]] Place place) {
   beast::basic_stream<Protocol> stream(std::move(socket));
-  co_await serve(stream, handler, std::move(admit));
+  co_await serve(stream, server, std::move(admit));
 }
 
-awaitable<void> serve_tls(tcp::socket socket, const Handler& handler, const identity::Profile& profile) {
+awaitable<void> serve_tls(tcp::socket socket, const Server::Shared& server, const identity::Profile& profile,
+                          Place place) {
   SSL_CTX_up_ref(profile.tls.get());
   asio::ssl::context context(profile.tls.get());
   asio::ssl::stream<beast::tcp_stream> stream(std::move(socket), context);
   stream.next_layer().expires_after(kHandshakeTimeout);
   co_await stream.async_handshake(asio::ssl::stream_base::server, use_awaitable);
-  co_await serve(stream, handler, std::bind_front(admit_user, std::cref(profile), stream.native_handle()));
+  // The certificate says whose it is, and it leaves the port's places to other handshakes.
+  if (const auto user = identity::identity_of(SSL_get0_peer_certificate(stream.native_handle()))) {
+    place = std::make_unique<Allowance::Share>(server.connections, user->name);
+    if (!place->resize(1)) co_return co_await write(stream, busy({.user = user->name}), false);
+  }
+  co_await serve(stream, server, std::bind_front(admit_user, std::cref(profile), stream.native_handle()));
 }
 
 }  // namespace
@@ -186,15 +233,15 @@ void Server::listen_on_socket(const Path& path) {
   std::filesystem::remove(path);
   Local::acceptor acceptor(loop_, Local::endpoint(path.string()));
   permissions(path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
-  const auto session = [this](Local::socket socket) {
-    return serve_plain<Local>(std::move(socket), handler_, admit_local_writer);
+  const auto session = [this](Local::socket socket, Place place) {
+    return serve_plain<Local>(std::move(socket), shared_, admit_local_writer, std::move(place));
   };
   asio::co_spawn(loop_, accept_forever(std::move(acceptor), session), asio::detached);
 }
 
 void Server::listen_on_loopback(std::uint16_t port) {
-  const auto session = [this](tcp::socket socket) {
-    return serve_plain<tcp>(std::move(socket), handler_, admit_local_reader);
+  const auto session = [this](tcp::socket socket, Place place) {
+    return serve_plain<tcp>(std::move(socket), shared_, admit_local_reader, std::move(place));
   };
   asio::co_spawn(loop_,
                  accept_forever(listen(loop_, {IpAddress::from_v4(INADDR_LOOPBACK), port}, true), session),
@@ -202,8 +249,8 @@ void Server::listen_on_loopback(std::uint16_t port) {
 }
 
 void Server::listen_with_tls(const Endpoint& endpoint, const identity::Profile& profile) {
-  const auto session = [this, &profile](tcp::socket socket) {
-    return serve_tls(std::move(socket), handler_, profile);
+  const auto session = [this, &profile](tcp::socket socket, Place place) {
+    return serve_tls(std::move(socket), shared_, profile, std::move(place));
   };
   asio::co_spawn(loop_, accept_forever(listen(loop_, endpoint, false), session), asio::detached);
 }

@@ -4,15 +4,26 @@
 #include "base/address.hpp"
 #include "base/files.hpp"
 #include "base/loop.hpp"
+#include "http/allowance.hpp"
 #include "http/api.hpp"
 #include "identity/profile.hpp"
 
 namespace seawall::http {
 
+/// Of each port or socket, and of each user with a certificate.
+constexpr size_t kMaxConnections = 512;
+
 /// Connections last as long as the loop runs, so this must too.
 class Server {
  public:
-  Server(Loop& loop, Handler handler) : loop_(loop), handler_(std::move(handler)) {}
+  /// Between all connections.
+  struct Shared {
+    Handler handler;
+    Allowance connections{kMaxConnections};
+    Allowance bytes{3 * kMaxBodyBytes};  ///< Of bodies that come in, and of answers that wait to be read.
+  };
+
+  Server(Loop& loop, Handler handler) : loop_(loop), shared_{std::move(handler)} {}
 
   /// Whoever may open the socket may write.
   void listen_on_socket(const Path& path);
@@ -23,7 +34,7 @@ class Server {
 
  private:
   Loop& loop_;
-  Handler handler_;
+  Shared shared_;
 };
 
 }  // namespace seawall::http

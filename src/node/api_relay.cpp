@@ -11,6 +11,16 @@ http::Response out_of_reach() {
   return http::Response::error(503, "the node that must answer is out of reach");
 }
 
+/// The session also carries the node's real work, and would end if too much waited in it.
+bool is_crowded(const mesh::Mesh& mesh, config::NodeId node, std::string_view body) {
+  return !body.empty() && mesh.backlog_bytes(node, mesh::Topic::api) > http::kMaxBodyBytes;
+}
+
+http::Response crowded() {
+  return http::Response::error(429,
+                               "large calls fill the way to the node that must answer; try again shortly");
+}
+
 http::Request to_request(wire::Call& call) {
   http::Request request{.method = call.method(),
                         .path = call.path(),
@@ -39,6 +49,7 @@ ApiRelay::ApiRelay(Loop& loop, mesh::Mesh& mesh, const http::Router& router)
 void ApiRelay::call(config::NodeId node, const http::Request& request, http::Respond respond) {
   if (node == mesh_.self()) return router_.dispatch(request, respond);
   if (mesh_.find_peer(node) == nullptr) return respond(out_of_reach());
+  if (is_crowded(mesh_, node, request.body)) return respond(crowded());
   wire::Envelope envelope;
   envelope.set_id(next_id_++);
   wire::Call& call = *envelope.mutable_call();
@@ -59,8 +70,10 @@ void ApiRelay::receive(const mesh::Peer& from, ByteView payload) {
   auto envelope = mesh::decode<wire::Envelope>(payload);
   if (!envelope) return;
   if (envelope->has_call() && from.role == config::Role::controller) {
+    const bool is_read = envelope->call().method() == "GET";
     router_.dispatch(to_request(*envelope->mutable_call()),
-                     [this, caller = from.id, id = envelope->id()](http::Response response) {
+                     [this, is_read, caller = from.id, id = envelope->id()](http::Response response) {
+                       if (is_read && is_crowded(mesh_, caller, response.body)) response = crowded();
                        if (response.body.size() > http::kMaxBodyBytes) {
                          response = http::Response::error(413, "the answer is too large; ask for less");
                        }

@@ -68,8 +68,8 @@ class Node::Parts {
       respond({.content_type = "text/plain; version=0.0.4", .body = scrape().to_text()});
     });
     if (!profile.is_understudy) listen(role);
-    needs.emplace_back("a restart, since it is stopping", [this] { return !stopping_; });
-    needs.emplace_back("a reload that succeeds", [this] { return !is_half_reloaded_; });
+    add_need("a restart, since it is stopping", [this] { return !stopping_; });
+    add_need("a reload that succeeds", [this] { return !is_half_reloaded_; });
     std::signal(SIGPIPE, SIG_IGN);
     wait_for_signal();
   }
@@ -87,6 +87,12 @@ class Node::Parts {
     return status;
   }
 
+  void add_need(std::string what, std::function<bool()> is_met) {
+    needs.emplace_back([what = std::move(what), is_met = std::move(is_met)] {
+      return is_met() ? std::vector<std::string>{} : std::vector{what};
+    });
+  }
+
   Loop loop{1};
   Directories directories;
   identity::Profile profile;
@@ -99,7 +105,7 @@ class Node::Parts {
                       }};
   std::map<std::string, std::function<http::Json()>> status_sections;
   std::vector<std::function<void(Metrics&)>> collectors;
-  std::vector<std::pair<std::string, std::function<bool()>>> needs;
+  std::vector<std::function<std::vector<std::string>()>> needs;
   std::vector<std::function<void()>> reload_handlers;
   std::vector<std::function<void(std::function<void()>)>> shutdown_handlers;
 
@@ -112,9 +118,7 @@ class Node::Parts {
 
   [[nodiscard]] std::vector<std::string> unmet_needs() const {
     std::vector<std::string> unmet;
-    for (const auto& [what, is_met] : needs) {
-      if (!is_met()) unmet.push_back(what);
-    }
+    for (const auto& need : needs) std::ranges::move(need(), back_inserter(unmet));
     return unmet;
   }
 
@@ -270,7 +274,11 @@ void Node::add_metrics(std::function<void(Metrics&)> collect) {
 }
 
 void Node::add_need(std::string what, std::function<bool()> is_met) {
-  parts_->needs.emplace_back(std::move(what), std::move(is_met));
+  parts_->add_need(std::move(what), std::move(is_met));
+}
+
+void Node::add_needs(std::function<std::vector<std::string>()> unmet) {
+  parts_->needs.push_back(std::move(unmet));
 }
 
 void Node::on_reload(std::function<void()> handler) {

@@ -57,6 +57,8 @@ class Node {
   void add_metrics(std::function<void(Metrics&)> collect);
   /// The node is ready once every need is met. `what` completes "ams lacks ...".
   void add_need(std::string what, std::function<bool()> is_met);
+  /// For needs that come and go with the config: `unmet` names those that are not met now.
+  void add_needs(std::function<std::vector<std::string>()> unmet);
 
   /// Called on `seawall reload` or SIGHUP, if the new config is good. An Error from it reaches the operator.
   void on_reload(std::function<void()> handler);

@@ -44,26 +44,47 @@ void Editor::submit(Submission submission, Done done) {
 }
 
 void Editor::resume() {
-  while (!working_ && !queue_.empty()) {
-    auto circumstances = hooks_.circumstances();
-    if (!circumstances) return;
-    auto [submission, done] = std::move(queue_.front());
-    queue_.pop_front();
-    queued_bytes_ -= submission.bytes;
-    if (auto verdict = recognise_retry(submission.receipt)) {
-      done(std::move(*verdict));
-      continue;
-    }
-    working_ = true;
-    circumstances->version = last_.next();
-    auto job = std::make_shared<Job>(std::exchange(submission.make_edit, nullptr));
-    background_([job, book = book_, circumstances = *circumstances] { run(*job, *book, circumstances); },
-                lifetime_.guard([this, job, submission = std::move(submission), done = std::move(done)] {
-                  finish(*job, submission, done);
-                  working_ = false;
-                  resume();
-                }));
+  while (!working_) {
+    if ((looks_.empty() || writes_before_look_ > 0) && start_write()) continue;
+    if (looks_.empty()) return;
+    start_look();
   }
+}
+
+/// False if none waits, or none may run.
+bool Editor::start_write() {
+  auto circumstances = queue_.empty() ? std::nullopt : hooks_.circumstances();
+  if (!circumstances) return false;
+  auto [submission, done] = std::move(queue_.front());
+  queue_.pop_front();
+  queued_bytes_ -= submission.bytes;
+  if (writes_before_look_ > 0) --writes_before_look_;
+  if (auto verdict = recognise_retry(submission.receipt)) {
+    done(std::move(*verdict));
+    return true;
+  }
+  working_ = true;
+  circumstances->version = last_.next();
+  auto job = std::make_shared<Job>(std::exchange(submission.make_edit, nullptr));
+  background_([job, book = book_, circumstances = *circumstances] { run(*job, *book, circumstances); },
+              lifetime_.guard([this, job, submission = std::move(submission), done = std::move(done)] {
+                finish(*job, submission, done);
+                working_ = false;
+                resume();
+              }));
+  return true;
+}
+
+void Editor::start_look() {
+  Look look = looks_.pop();
+  working_ = true;
+  background_([book = book_, run = std::move(look.run)] { run(*book); },
+              lifetime_.guard([this, done = std::move(look.done)] {
+                done(last_);
+                writes_before_look_ = queue_.size();
+                working_ = false;
+                resume();
+              }));
 }
 
 std::optional<Verdict> Editor::recognise_retry(const stored::Receipt& receipt) const {
@@ -117,9 +138,10 @@ void Editor::finish(Job& job, Submission submission, const Done& done) {
   done({.receipt = receipt, .cut_off_share = cut_off_share});
 }
 
-void Editor::inspect(std::function<void(const rules::Book&)> look, std::function<void(Version)> done) {
-  background_([book = book_, look = std::move(look)] { look(*book); },
-              lifetime_.guard([this, done = std::move(done)] { done(last_); }));
+bool Editor::inspect(Look look) {
+  if (!looks_.push(std::move(look))) return false;
+  resume();
+  return true;
 }
 
 }  // namespace seawall::rollout

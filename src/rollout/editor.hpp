@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "rollout/history.hpp"
+#include "rollout/look_queue.hpp"
 #include "rollout/partners.hpp"
 #include "rules/book.hpp"
 
@@ -51,8 +52,8 @@ class Editor {
 
   /// An accepted write is not stored yet when `done` is called.
   void submit(Submission submission, Done done);
-  /// Runs `look` off the loop, between two edits. `done` gets the version that it saw.
-  void inspect(std::function<void(const rules::Book&)> look, std::function<void(Version)> done);
+  /// False if that user has too many waiting. A write waits for one look at most.
+  [[nodiscard]] bool inspect(Look look);
   /// Call when writers may have to wait no longer.
   void resume();
 
@@ -69,6 +70,8 @@ class Editor {
 
   static void run(Job& job, rules::Book& book, const rules::Circumstances& circumstances);
   std::optional<Verdict> recognise_retry(const stored::Receipt& receipt) const;
+  bool start_write();
+  void start_look();
   void finish(Job& job, Submission submission, const Done& done);
 
   std::shared_ptr<rules::Book> book_;
@@ -78,6 +81,8 @@ class Editor {
   Hooks hooks_;
   std::deque<std::pair<Submission, Done>> queue_;
   size_t queued_bytes_ = 0;
+  LookQueue looks_;
+  size_t writes_before_look_ = 0;  // those that waited during the last look
   bool working_ = false;
   size_t rule_count_;
   rules::LogTime next_expiry_;

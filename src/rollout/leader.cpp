@@ -74,10 +74,11 @@ void Leader::submit(Submission submission, Editor::Done done) {
   });
 }
 
-void Leader::inspect(std::function<void(const rules::Book&)> look, std::function<void(Version)> done) {
-  editor_.inspect(std::move(look), [this, done = std::move(done)](Version version) {
+bool Leader::inspect(Look look) {
+  look.done = [this, done = std::move(look.done)](Version version) {
     when_stored(version, [done, version] { done(version); });
-  });
+  };
+  return editor_.inspect(std::move(look));
 }
 
 void Leader::when_stored(Version version, std::function<void()> done) {

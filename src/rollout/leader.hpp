@@ -40,7 +40,7 @@ class Leader {
 
   /// These call back only with what is stored, and never once the leader has gone.
   void submit(Submission submission, Editor::Done done);
-  void inspect(std::function<void(const rules::Book&)> look, std::function<void(Version)> done);
+  [[nodiscard]] bool inspect(Look look);
   /// Calls back when the version is acknowledged, or when `patience` runs out.
   void await_acknowledgement(Version version, Duration patience, std::function<void()> done);
 

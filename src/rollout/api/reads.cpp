@@ -38,14 +38,20 @@ Json describe_receipt(const stored::Receipt& receipt) {
   return result;
 }
 
+void inspect(const Call& call, std::function<void(const Book&)> look, std::function<void(Version)> done) {
+  if (!call.leader.inspect({call.request.user, std::move(look), std::move(done)}))
+    call.respond(Response::error(429, "too many of your reads are waiting; try again shortly"));
+}
+
 /// Runs `look` off the loop. It returns the members of a JSON object as text, because a million rules as a
 /// tree of values would take a gigabyte.
 void answer_from_book(const Call& call, std::function<std::string(const Book&)> look) {
   auto members = std::make_shared<std::string>();
-  call.leader.inspect([members, look = std::move(look)](const Book& book) { *members = look(book); },
-                      [members, respond = call.respond](Version version) {
-                        respond({.body = fmt::format("{{\"version\":{},{}}}\n", version.value, *members)});
-                      });
+  inspect(
+      call, [members, look = std::move(look)](const Book& book) { *members = look(book); },
+      [members, respond = call.respond](Version version) {
+        respond({.body = fmt::format("{{\"version\":{},{}}}\n", version.value, *members)});
+      });
 }
 
 struct Selection {
@@ -91,8 +97,8 @@ void get_rules(const Call& call) {
 
 void get_backup(const Call& call) {
   auto text = std::make_shared<std::string>();
-  call.leader.inspect(
-      [text, now = call.leader.clock()](const Book& book) { *text = rules::write_backup(book, now); },
+  inspect(
+      call, [text, now = call.leader.clock()](const Book& book) { *text = rules::write_backup(book, now); },
       [text, respond = call.respond](Version) {
         respond({.content_type = "text/plain", .body = std::move(*text)});
       });
@@ -198,15 +204,17 @@ void get_explanation(const node::Node& node, const Call& call) {
   const auto packet = rules::parse_packet(line, node.config().services.front().endpoint.port);
   const filter::Verdict first_stage = filter::header_verdict(node.config(), packet);
   auto result = std::make_shared<Json>();
-  call.leader.inspect([result, packet, first_stage, now = call.leader.clock()](
-                          const Book& book) { *result = explain(book, packet, first_stage, now); },
-                      [result, &node, &leader = call.leader, respond = call.respond](Version version) {
-                        (*result)["version"] = version.value;
-                        (*result)["count_only"] = node.config().filter.count_only;
-                        if (Json& rule = result->at("decided_by"); !rule.is_null())
-                          add_provenance(rule, leader, node);
-                        respond(Response::json(*result));
-                      });
+  inspect(
+      call,
+      [result, packet, first_stage, now = call.leader.clock()](const Book& book) {
+        *result = explain(book, packet, first_stage, now);
+      },
+      [result, &node, &leader = call.leader, respond = call.respond](Version version) {
+        (*result)["version"] = version.value;
+        (*result)["count_only"] = node.config().filter.count_only;
+        if (Json& rule = result->at("decided_by"); !rule.is_null()) add_provenance(rule, leader, node);
+        respond(Response::json(*result));
+      });
 }
 
 }  // namespace
