@@ -35,6 +35,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       handlers_(std::move(handlers)),
       service_names_(names_of_services(node.config())),
       regulars_(node.loop(), node.directories().state / "regulars", admission.sources()),
+      known_addresses_(node),
       crew_(node.loop(), std::move(worker_command), crew_size(), make_setup(node),
             {.on_message = std::bind_front(&Front::on_message, this),
              .on_death =
@@ -197,6 +198,7 @@ void Front::tick(Instant now) {
   wire::Conditions conditions;
   conditions.set_draining(drain_.has_value());
   conditions.set_closing(has_reached(Drain::Stage::closing));
+  for (const IpAddress& address : known_addresses_.all()) conditions.add_known_addresses(address.to_string());
   std::vector<bool> healthy(node_.config().services.size());
   for (const auto& finding : health_->findings()) {
     if (const size_t index = index_of(finding.service); finding.healthy && index < healthy.size())

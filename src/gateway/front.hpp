@@ -4,6 +4,7 @@
 
 #include "gateway/desk.hpp"
 #include "gateway/drain.hpp"
+#include "gateway/known_addresses.hpp"
 #include "gateway/regulars.hpp"
 #include "node/node.hpp"
 #include "proxy/health.hpp"
@@ -54,6 +55,7 @@ class Front {
   Handlers handlers_;
   std::vector<std::string> service_names_;  // those that the workers know
   Regulars regulars_;
+  KnownAddresses known_addresses_;
   proxy::Crew crew_;
   proxy::Limbo limbo_;
   std::optional<proxy::HealthChecks> health_;

@@ -25,6 +25,7 @@ enum class Topic : std::uint8_t {
   attestations = 24,  ///< The replies to those.
   detours = 25,       ///< Requests that run at another origin, and their answers.
   ledger_log = 29,    ///< Pages of a voter's log, which must not stand in the way of claims.
+  addresses = 31,     ///< The gateways' addresses that applications can learn.
 };
 
 }  // namespace seawall::mesh

@@ -254,6 +254,34 @@ TEST_P(Relays, AServiceCanHideMoreOrNothing) {
   EXPECT_EQ(relayed(bytes).body, "10.20.1.23 10.9.9.9");
 }
 
+TEST_P(Relays, OpenStreamsAreSearchedForTheAddressesOfAReload) {
+  const std::string upgrade = "Upgrade: websocket\r\nConnection: Upgrade\r\n";
+  std::promise<void> reloaded;
+  application.handle([&, go = reloaded.get_future().share()](Peer& peer, const Answer& asked) {
+    if (asked.head.target == "/") return peer.send(answer_text(200, "10.9.9.9"));
+    const bool is_socket = asked.head.target == "/socket";
+    peer.send(is_socket
+                  ? "HTTP/1.1 101 Switching Protocols\r\n" + upgrade + "\r\n"
+                  : fmt::format("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n{}\r\n", kChunked));
+    go.wait_for(10s);
+    peer.send(is_socket ? "\201\013at 10.9.9.9"s : chunk("at 10.9.9.9") + "0\r\n\r\n");
+    return false;
+  });
+  Peer socket = connect();
+  ASSERT_EQ(socket.ask(request("GET /socket", upgrade)).value().head.status, 101);
+  Peer events = connect();
+  events.send(request("GET /events"));
+  ASSERT_EQ(events.receive(), Io::done);
+  auto changed = setup();
+  changed.add_hidden_addresses("10.9.9.9");
+  reconfigure(changed);
+  ASSERT_EQ(connect().ask(request("GET /")).value().body, "0.0.0.0");
+  reloaded.set_value();
+  EXPECT_EQ(events.read_answer().value().body, "at 0.0.0.0");
+  socket.read_to_end();
+  EXPECT_THAT(std::string(socket.input.view()), testing::EndsWith("at 00.0.0.0"));
+}
+
 TEST_P(Relays, BothDirectionsFlowAfterAnEarlyHead) {
   const std::string body = rows(16 << 20);
   for (const bool echoes : {false, true}) {

@@ -88,6 +88,14 @@ TEST(Request, TrailersNeverBecomeFields) {
   EXPECT_EQ(head.value().find("Admin"), nullptr);
 }
 
+// Every link to the application in an answer becomes a copy of the Host.
+TEST(Request, AHostIsNoLongerThanANameAndAPort) {
+  const std::string longest = std::string(255, 'a') + ":65535";
+  EXPECT_TRUE(accepted("GET / HTTP/1.1\r\nHost: " + longest + "\r\n\r\n"));
+  EXPECT_FALSE(accepted("GET / HTTP/1.1\r\nHost: a" + longest + "\r\n\r\n"));
+  EXPECT_FALSE(accepted("GET http://a" + longest + "/ HTTP/1.1\r\nHost: a\r\n\r\n"));
+}
+
 TEST(Request, AnAbsoluteTargetNamesTheHost) {
   const Head head = accepted("\r\nGET HTTP://pay.example:8443?q HTTP/1.1\r\nHost: other\r\n\r\n").value();
   EXPECT_EQ(head.target, "/?q");

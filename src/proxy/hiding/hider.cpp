@@ -7,14 +7,6 @@
 namespace seawall::proxy {
 namespace {
 
-bool is_private(const IpAddress& address) {
-  static constexpr std::array kPrivate = {"10.0.0.0/8",    "172.16.0.0/12", "192.168.0.0/16",
-                                          "100.64.0.0/10", "127.0.0.0/8",   "169.254.0.0/16",
-                                          "fc00::/7",      "fe80::/10",     "::1"};
-  return std::ranges::any_of(kPrivate,
-                             [&](const char* text) { return Prefix::parse(text).value().contains(address); });
-}
-
 /// Undoes the escapes of URLs and of JSON.
 std::string unescaped(std::string_view text) {
   std::string plain;
@@ -32,15 +24,33 @@ std::string unescaped(std::string_view text) {
 
 }  // namespace
 
-Hider::Hider(const Addresses& addresses) : applications_(addresses.applications) {
-  const auto add = [&](const IpAddress& address, Rule if_public) {
-    if (std::ranges::any_of(addresses.shown, [&](const Prefix& prefix) { return prefix.contains(address); }))
-      return;
-    secrets_.emplace(address, is_private(address) ? Rule::mask : if_public);
-    with_ipv6_ = with_ipv6_ || !address.is_v4();
-  };
-  for (const IpAddress& address : addresses.known) add(address, Rule::mask_unless_guessed);
+bool is_private(const IpAddress& address) {
+  static constexpr std::array kPrivate = {"10.0.0.0/8",    "172.16.0.0/12", "192.168.0.0/16",
+                                          "100.64.0.0/10", "127.0.0.0/8",   "169.254.0.0/16",
+                                          "fc00::/7",      "fe80::/10",     "::1"};
+  return std::ranges::any_of(kPrivate,
+                             [&](const char* text) { return Prefix::parse(text).value().contains(address); });
+}
+
+bool is_loopback(const IpAddress& address) {
+  return address.is_v4() ? address.bytes()[0] == 127 : address == IpAddress::parse("::1");
+}
+
+Hider::Hider(const Addresses& addresses)
+    : applications_(addresses.applications), shown_(addresses.shown), is_on_(true) {
   for (const IpAddress& address : addresses.outside) add(address, Rule::warn);
+  for (const IpAddress& address : addresses.known) add(address, Rule::mask_unless_guessed);
+}
+
+void Hider::add_source(const IpAddress& address) {
+  if (is_on_ && std::exchange(last_source_, address) != address && !is_loopback(address))
+    add(address, Rule::mask_unless_guessed);
+}
+
+void Hider::add(const IpAddress& address, Rule if_public) {
+  if (std::ranges::any_of(shown_, [&](const Prefix& prefix) { return prefix.contains(address); })) return;
+  secrets_[address] = is_private(address) ? Rule::mask : if_public;
+  with_ipv6_ = with_ipv6_ || !address.is_v4();
 }
 
 std::vector<Mention> Hider::find(std::string_view text, const Viewer& viewer, Guesses& guesses) const {

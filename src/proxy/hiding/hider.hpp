@@ -16,6 +16,10 @@
 
 namespace seawall::proxy {
 
+/// Whether the internet has no route to it.
+bool is_private(const IpAddress& address);
+bool is_loopback(const IpAddress& address);
+
 /// The outsider whom an answer is for.
 struct Viewer {
   bool uses_tls = false;
@@ -36,7 +40,10 @@ class Hider {
   Hider() = default;
   explicit Hider(const Addresses& addresses);
 
-  [[nodiscard]] bool is_on() const { return !secrets_.empty(); }
+  /// An application has seen this address as its peer's.
+  void add_source(const IpAddress& address);
+
+  [[nodiscard]] bool is_on() const { return is_on_; }
   [[nodiscard]] bool with_ipv6() const { return with_ipv6_; }
 
   /// The public addresses of the origins that a request held. It is searched only when that matters, and
@@ -49,11 +56,15 @@ class Hider {
  private:
   enum class Rule : std::uint8_t { mask, mask_unless_guessed, warn };
 
+  void add(const IpAddress& address, Rule if_public);
   [[nodiscard]] std::vector<IpAddress> find_guesses(const Viewer& viewer) const;
   [[nodiscard]] bool is_viewers_loopback(const IpAddress& address, std::string_view after) const;
 
   absl::flat_hash_map<IpAddress, Rule> secrets_;
   std::vector<Endpoint> applications_;
+  std::vector<Prefix> shown_;
+  IpAddress last_source_;
+  bool is_on_ = false;
   bool with_ipv6_ = false;
   mutable bool has_warned_ = false;
 };

@@ -15,7 +15,7 @@ std::string padded_mask(const Mention& mention) {
 }  // namespace
 
 void TextMasker::mask(std::string& part, bool is_last) {
-  if (!hider_->is_on()) return;
+  if (!hider_->is_on() && carried_.empty()) return;
   part.insert(0, carried_);
   const size_t from = context_bytes_;
   size_t cut =

@@ -10,7 +10,8 @@ namespace {
 
 bool is_authority(std::string_view text) {
   constexpr std::string_view kPunctuation = "-._~:[]";
-  return !text.empty() && std::ranges::all_of(text, [&](char c) {
+  constexpr size_t kMaxBytes = 261;  // the longest name in the DNS, and a port
+  return !text.empty() && text.size() <= kMaxBytes && std::ranges::all_of(text, [&](char c) {
     return absl::ascii_isalnum(c) || kPunctuation.find(c) != std::string_view::npos;
   });
 }

@@ -10,7 +10,9 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <boost/asio/ip/tcp.hpp>
 
+#include "base/asio_address.hpp"
 #include "detour/pipes.hpp"
 
 namespace seawall::proxy {
@@ -244,6 +246,14 @@ bool Stream::was_reset() const {
 
 Duration Stream::round_trip() const {
   return std::chrono::microseconds(tcp_info_of(socket_).tcpi_rtt);
+}
+
+const IpAddress& Stream::own_address() {
+  if (own_address_) return *own_address_;
+  boost::asio::ip::tcp::endpoint own;
+  socklen_t size = own.capacity();
+  getsockname(socket_.get(), own.data(), &size);
+  return own_address_.emplace(from_asio(own).address);
 }
 
 bool Stream::is_closing() const {

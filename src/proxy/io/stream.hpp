@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/address.hpp"
 #include "base/unique_fd.hpp"
 #include "proxy/io/poller.hpp"
 #include "proxy/io/task.hpp"
@@ -80,6 +81,8 @@ class Stream final : Poller::Listener {
   [[nodiscard]] bool is_acknowledged() const;
   /// As the kernel has measured it.
   [[nodiscard]] Duration round_trip() const;
+  /// This end's, of a TCP connection. Only the first call asks the kernel.
+  const IpAddress& own_address();
   /// Tells the peer that what it has been sent is complete.
   void finish_sending();
   /// While this is on, closing resets the connection, even if the cause is the death of this process.
@@ -107,6 +110,7 @@ class Stream final : Poller::Listener {
   TlsSession tls_;
   std::unique_ptr<detour::Pipe> pipe_;
   UniqueFd socket_;
+  std::optional<IpAddress> own_address_;
   int reads_in_a_row_ = 0;
   bool readable_ = false;
   bool writable_ = false;

@@ -21,7 +21,7 @@ struct Service {
   std::string name;
   Endpoint endpoint;
   std::optional<TlsContext> tls;
-  Hider hider;
+  Hider& hider;  ///< The same for every version.
   Pool pool;
   KeyPolicy keys;
 };

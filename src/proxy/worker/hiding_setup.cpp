@@ -1,41 +1,47 @@
 #include "proxy/worker/hiding_setup.hpp"
 
-#include <boost/asio/ip/udp.hpp>
-
-#include "base/asio_address.hpp"
-#include "base/unique_fd.hpp"
-
 namespace seawall::proxy {
 namespace {
 
-/// The address that the application sees as its peer. To connect a UDP socket sends nothing.
-std::optional<IpAddress> source_towards(const Endpoint& application) {
-  auto address = to_asio<boost::asio::ip::udp::endpoint>(application);
-  const UniqueFd probe(socket(address.protocol().family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  socklen_t size = address.size();
-  if (connect(probe.get(), address.data(), size) != 0 ||
-      getsockname(probe.get(), address.data(), &size) != 0 || address.address().is_loopback())
-    return std::nullopt;
-  return IpAddress::parse(address.address().to_string());
+template <class Value>
+std::vector<Value> parse_all(const auto& texts) {
+  std::vector<Value> values;
+  for (const std::string& text : texts) values.push_back(Value::parse(text).value());
+  return values;
 }
 
 }  // namespace
 
-Hider make_hider(const wire::Setup& setup, const wire::Service& service) {
-  if (service.hiding_off()) return {};
-  const auto add = []<class Value>(std::vector<Value>& values, const auto& texts) {
-    for (const std::string& text : texts) values.push_back(Value::parse(text).value());
-  };
-  Hider::Addresses addresses;
-  add(addresses.known, setup.hidden_addresses());
-  add(addresses.known, service.hidden_addresses());
-  add(addresses.outside, setup.outside_addresses());
-  add(addresses.applications, service.applications());
-  add(addresses.shown, service.shown_prefixes());
-  for (const Endpoint& application : addresses.applications) {
-    if (const auto source = source_towards(application)) addresses.known.push_back(*source);
+void Hiders::set_up(const wire::Setup& setup) {
+  common_ = {.known = parse_all<IpAddress>(setup.hidden_addresses()),
+             .outside = parse_all<IpAddress>(setup.outside_addresses())};
+  for (const wire::Service& service : setup.services()) {
+    auto& own = services_[service.name()].own;
+    own = {.known = parse_all<IpAddress>(service.hidden_addresses()),
+           .applications = parse_all<Endpoint>(service.applications()),
+           .shown = parse_all<Prefix>(service.shown_prefixes())};
+    if (service.hiding_off()) own.reset();
   }
-  return Hider(addresses);
+  renew();
+}
+
+void Hiders::set_conditions(const wire::Conditions& conditions) {
+  auto gateways = parse_all<IpAddress>(conditions.known_addresses());
+  if (gateways == gateways_) return;
+  gateways_ = std::move(gateways);
+  renew();
+}
+
+void Hiders::renew() {
+  for (auto& [name, service] : services_) {
+    service.hider = Hider();
+    if (!service.own) continue;
+    Hider::Addresses addresses = *service.own;
+    std::ranges::copy(common_.known, std::back_inserter(addresses.known));
+    std::ranges::copy(gateways_, std::back_inserter(addresses.known));
+    addresses.outside = common_.outside;
+    service.hider = Hider(addresses);
+  }
 }
 
 }  // namespace seawall::proxy

@@ -44,9 +44,12 @@ Task<Ending> carry_websocket(Context& context, Fiber& fiber, Stream& client, Rep
     context.counters.masked() += masker.has_changed();
   };
   const std::vector<Field> no_trailers;
+  const bool is_searched = hider.is_on();
   while (true) {
+    // Hiding has been turned on, and these frames may be compressed.
+    if (!is_searched && hider.is_on()) co_return Ending::answer_cut;
     std::string_view unread = application.input.view();
-    std::string frames(hider.is_on() ? "" : std::exchange(unread, {}));
+    std::string frames(is_searched ? "" : std::exchange(unread, {}));
     if (!masker.mask(unread, frames)) co_return Ending::answer_cut;
     application.input.consume(application.input.view().size() - unread.size());
     if (const Next broken = co_await reply.send_part(frames, false, kClientPatience, no_trailers))

@@ -11,7 +11,6 @@
 
 #include "base/cadence.hpp"
 #include "base/error.hpp"
-#include "proxy/worker/hiding_setup.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -79,6 +78,7 @@ void Worker::set_up(const wire::Setup& setup) {
   } catch (const Error& error) {
     spdlog::error("{}", error.what());
   }
+  hiders_.set_up(setup);
   const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();
   for (const wire::Service& service : setup.services()) {
     std::vector<Endpoint> applications;
@@ -86,13 +86,14 @@ void Worker::set_up(const wire::Setup& setup) {
       applications.push_back(Endpoint::parse(text).value());
     services_[service.name()] = std::make_shared<Service>(
         service.name(), Endpoint::parse(service.endpoint()).value(), client_tls(service),
-        make_hider(setup, service),
+        hiders_.of(service.name()),
         Pool(context_.poller, applications, application_tls(service), connections_each),
         KeyPolicy(service.keys()));
   }
 }
 
 void Worker::apply_conditions() {
+  hiders_.set_conditions(context_.conditions);
   for (const auto& [name, service] : services_) {
     std::map<Endpoint, Pool::Health> health;
     for (const auto& sick : context_.conditions.sick_applications()) {

@@ -12,6 +12,7 @@
 #include "proxy/io/channel.hpp"
 #include "proxy/worker/connection.hpp"
 #include "proxy/worker/guest.hpp"
+#include "proxy/worker/hiding_setup.hpp"
 
 namespace seawall::proxy {
 
@@ -34,6 +35,7 @@ class Worker {
   void finish_turn();
 
   Context context_;
+  Hiders hiders_;
   Channel channel_;
   wire::ToWorker inbox_;
   std::deque<wire::Ruling> rulings_;
