@@ -40,7 +40,7 @@ double time_new_keys(const Index& index, std::uint64_t first, std::uint64_t coun
 /// be read are as long as they get. It dies just as a generation has ended.
 [[noreturn]] void fill_and_die(const Path& directory, std::uint64_t keys) {
   const LogStore::Options limits;
-  LogStore store(directory, false);
+  LogStore store(directory);
   Book book(store, 1, 24h, Clock::now());
   const std::string answer(700, 'a');
   for (std::uint64_t number = 0;; ++number) {

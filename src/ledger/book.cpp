@@ -1,6 +1,7 @@
 #include "ledger/book.hpp"
 
 #include <bit>
+#include <numeric>
 
 namespace seawall::ledger {
 namespace {
@@ -13,6 +14,8 @@ constexpr Duration kHeadPeriod = 1s;
 constexpr Duration kIdleHeadPeriod = 5s;
 constexpr std::int32_t kRewriteAfterS = 10;
 constexpr size_t kMaxRewrites = 10'000;  // at a time, since claims wait meanwhile
+/// Opening reads up to so many records for each open key, and rewriting adds one to as many.
+constexpr size_t kRecordsPerOpenKey = 8;
 
 std::uint64_t in_ms(Duration span) {
   return span / 1ms;
@@ -28,6 +31,8 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
   if (head_.format() != kFormat)
     throw DiskError("it is stored in format {}, and this release reads up to format {}", head_.format(),
                     kFormat);
+  // It keeps what it has, and stands for nothing until it has read the other voters' logs again.
+  if (store.has_lost_keys()) head_.clear_progress();
   running_since_ = now - std::chrono::milliseconds(head_.running_ms());
   set_time(now);
   committed_end_ = end_at_head_ = store.end();
@@ -47,7 +52,10 @@ void Book::set_time(Instant now) {
 Attempts& Book::load(const Key& key) {
   if (loaded_key_ == key) return loaded_;
   loaded_.erase(loaded_.begin(), loaded_.end());
-  for (const storage::Record& record : store_.find(key)) {
+  const storage::Group group = store_.find(key);
+  is_readable_ = std::ranges::count(group, storage::kUnreadable, &storage::Record::blob) == 0;
+  for (const storage::Record& record : is_readable_ ? group : storage::Group()) {
+    if (record.blob == storage::kFiller) continue;
     const auto attempt = std::bit_cast<Attempt>(record);
     if (!has_expired(std::int64_t{now_s_} - attempt.time_s)) loaded_.push_back(attempt);
   }
@@ -63,10 +71,16 @@ std::optional<std::string_view> Book::blob(const Attempt& stored) {
   return stored.blob == storage::kNoBlob ? std::nullopt : store_.read_blob(stored.blob);
 }
 
-bool Book::awaits_answer(const Attempt& attempt) {
-  return std::ranges::any_of(load(attempt.key), [&](const Attempt& known) {
-    return known.is_same(attempt) && known.state == State::answered_elsewhere;
-  });
+std::optional<State> Book::state_of(const Attempt& attempt) {
+  for (const Attempt& known : load(attempt.key)) {
+    if (known.is_same(attempt)) return known.state;
+  }
+  return std::nullopt;
+}
+
+bool Book::can_read(const Key& key) {
+  load(key);
+  return is_readable_;
 }
 
 void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
@@ -74,6 +88,8 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   Attempt stored = attempt;
   stored.time_s = now_s_ - attempt.time_s;
   Attempts& attempts = load(attempt.key);
+  // Only an outcome may take the place of damaged records: anything less could free a key that has one.
+  if (!is_readable_ && (attempt.is_open() || !attempt.holds_key())) return;
   auto* known = std::ranges::find_if(attempts, [&](const Attempt& one) { return one.is_same(attempt); });
   const bool had_answer = known != attempts.end() && known->state == State::answered;
   const bool lacked_note = known != attempts.end() && known->is_open() && known->blob == storage::kNoBlob;
@@ -88,7 +104,7 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   } else if (!had_answer) {
     changed->blob = store_.append_blob(blob);
   }
-  note_stamp(changed->stamp);
+  note_stamp(changed->stamp, store_.end());
   store_loaded();
 }
 
@@ -97,18 +113,20 @@ void Book::store_loaded() {
   for (const Attempt& attempt : loaded_) records_.push_back(std::bit_cast<storage::Record>(attempt));
   note_if_open(*loaded_key_, store_.end());
   store_.append(records_);
+  is_readable_ = true;
 }
 
 void Book::note_if_open(const Key& key, Position position) {
   const Attempt* leading = leading_attempt(load(key));
   if (leading != nullptr && leading->is_open()) {
-    open_[key] = {position, now_s_, leading->state == State::claimed ? leading->owner_run : 0};
+    open_[key] = {position,        now_s_,         leading->state == State::claimed ? leading->owner_run : 0,
+                  leading->time_s, leading->stamp, leading->blob};
   } else {
     open_.erase(key);
   }
 }
 
-void Book::note_stamp(TermNumber stamp) {
+void Book::note_stamp(TermNumber stamp, Position position) {
   auto& starts = *head_.mutable_term_starts();
   if (!starts.empty() && stamp.value <= starts.rbegin()->term()) return;
   if (starts.size() >= kMaxTermStarts) {
@@ -117,7 +135,7 @@ void Book::note_stamp(TermNumber stamp) {
   }
   Head::TermStart& start = *starts.Add();
   start.set_term(stamp.value);
-  start.set_position(store_.end());
+  start.set_position(position);
   head_changed_ = true;
 }
 
@@ -126,16 +144,28 @@ void Book::find_open_keys() {
   const Position first = std::max(head_.open_from(), store_.begin());
   for (Position position = first; position < store_.end();) {
     for (const storage::Record& record : store_.read(position, 4096)) {
+      const Position at = position++;
+      if (record.blob >= storage::kFiller) continue;
       const auto attempt = std::bit_cast<Attempt>(record);
+      note_stamp(attempt.stamp, at);  // the head that had it may be damaged
       if (attempt.is_open()) {
-        candidates[attempt.key] = position;
+        candidates[attempt.key] = at;
       } else if (attempt.holds_key()) {
         candidates.erase(attempt.key);
       }
-      ++position;
     }
   }
   for (const auto& [key, position] : candidates) note_if_open(key, position);
+}
+
+// An application's outage leaves many keys open for a whole retention, so none is written more than it must
+// be.
+bool Book::needs_rewriting(const Open& open, TermNumber stamp) const {
+  const bool is_note_old = open.note != storage::kNoBlob && open.note >= store_.blobs_begin() &&
+                           open.note <= std::midpoint(store_.blobs_begin(), store_.blobs_end());
+  return now_s_ - open.logged_s >= kRewriteAfterS &&
+         (open.stamp < stamp || is_note_old ||
+          store_.end() - open.position > kRecordsPerOpenKey * open_.size());
 }
 
 // The note is written again too, since blobs expire sooner than keys. The new stamp is news even to a voter
@@ -143,17 +173,18 @@ void Book::find_open_keys() {
 void Book::rewrite_open_keys(const ByRange<TermNumber>& stamps) {
   std::vector<std::pair<Position, Key>> due;
   for (const auto& [key, open] : open_) {
-    if (now_s_ - open.logged_s >= kRewriteAfterS) due.emplace_back(open.position, key);
+    if (has_expired(std::int64_t{now_s_} - open.time_s) || needs_rewriting(open, stamps[range_of(key)]))
+      due.emplace_back(open.position, key);
   }
   std::ranges::sort(due);
   due.resize(std::min(due.size(), kMaxRewrites));
   for (const auto& [position, key] : due) {
     note_if_open(key, position);
-    if (!open_.contains(key)) continue;
+    if (!open_.contains(key) || !store_.has_room()) continue;
     for (Attempt& attempt : loaded_) {
       if (const auto note = blob(attempt)) attempt.blob = store_.append_blob(std::string(*note));
       attempt.stamp = std::max(attempt.stamp, stamps[range_of(key)]);
-      note_stamp(attempt.stamp);
+      note_stamp(attempt.stamp, store_.end());
     }
     store_loaded();
   }
@@ -233,11 +264,23 @@ Position Book::position_after(const Mark& mark, TermNumber floor) const {
   return std::max(position, term == terms.end() ? store_.end() : term->position());
 }
 
-void Book::read(Position from, size_t limit, std::vector<Attempt>& out) {
+void Book::read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out) {
   out.clear();
   if (from >= store_.end()) return;
-  for (const storage::Record& record : store_.read(from, limit))
-    out.push_back(std::bit_cast<Attempt>(record));
+  Position unreadable_end = 0;
+  for (const storage::Record& record : store_.read(from, limit)) {
+    out.push_back(record.blob >= storage::kFiller ? std::nullopt
+                                                  : std::optional(std::bit_cast<Attempt>(record)));
+    if (record.blob == storage::kUnreadable) unreadable_end = from + out.size();
+  }
+  if (unreadable_end <= head_.unreadable_end()) return;
+  head_.set_unreadable_end(unreadable_end);
+  head_changed_ = true;
+  commit();
+}
+
+bool Book::has_unreadable(TermNumber floor) const {
+  return head_.unreadable_end() > position_after({}, floor);
 }
 
 // The age is rounded down, so that no number of copies makes a key expire early.

@@ -4,7 +4,7 @@
 // forget early. A copy brings its age with it.
 //
 // The store cannot list keys, so those with an open attempt are also kept in memory. One that stays open is
-// written again every few seconds, and opening finds them all near the log's end.
+// written again as the log grows, and opening finds them all near its end.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,6 +29,9 @@ class Book {
     Position position = 0;        ///< Of its newest records.
     std::int32_t logged_s = 0;    ///< When those were written.
     std::uint64_t owner_run = 0;  ///< 0 once the owner has said that the outcome is lost.
+    std::int32_t time_s = 0;      ///< These three are the attempt's.
+    TermNumber stamp;
+    storage::BlobId note = storage::kNoBlob;
   };
 
   Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now);
@@ -42,8 +45,10 @@ class Book {
   /// These see what is not yet committed. A reference or view lasts until the next call.
   const Attempts& attempts(const Key& key);
   std::optional<std::string_view> blob(const Attempt& stored);
-  /// Whether it knows that the attempt has an answer, and has never had that.
-  bool awaits_answer(const Attempt& attempt);
+  /// Nothing if it does not know the attempt.
+  std::optional<State> state_of(const Attempt& attempt);
+  /// False if the key's records are damaged. It then has no attempts here, and may have had any.
+  bool can_read(const Key& key);
   void prefetch(const Key& key) {
     store_.prefetch(key);
     open_.prefetch(key);
@@ -51,8 +56,7 @@ class Book {
   /// Logs the attempt, which has the form of a message, if it is news.
   void apply(const Attempt& attempt, std::string_view blob, Via via);
 
-  /// Writes again the keys that have been open for a while, stamped no lower than `stamps`. Call it when the
-  /// head is due.
+  /// Writes again the open keys that need it, stamped no lower than `stamps`. Call it when the head is due.
   void rewrite_open_keys(const ByRange<TermNumber>& stamps);
   /// Whether the head will be saved with the next commit. That happens about once a second.
   [[nodiscard]] bool head_is_due() const;
@@ -64,8 +68,11 @@ class Book {
   [[nodiscard]] Mark end() const;
   /// The first record that may have been written after the mark was made, and is stamped `floor` or later.
   [[nodiscard]] Position position_after(const Mark& mark, TermNumber floor) const;
-  /// The records from there on: some, unless that is the end.
-  void read(Position from, size_t limit, std::vector<Attempt>& out);
+  /// The records from there on: some, unless that is the end. Those that are lost are empty. Call it when the
+  /// book has just been committed.
+  void read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out);
+  /// Whether read() has passed over a record that may be stamped `floor` or later, and has not expired.
+  [[nodiscard]] bool has_unreadable(TermNumber floor) const;
   /// A stored attempt in the form of a message. Nothing if it has expired.
   [[nodiscard]] std::optional<Attempt> for_sending(Attempt stored) const;
 
@@ -77,7 +84,8 @@ class Book {
   [[nodiscard]] bool has_expired(std::int64_t age_s) const { return age_s > retention_ / 1s + 1; }
   void store_loaded();
   void note_if_open(const Key& key, Position position);
-  void note_stamp(TermNumber stamp);
+  [[nodiscard]] bool needs_rewriting(const Open& open, TermNumber stamp) const;
+  void note_stamp(TermNumber stamp, Position position);
   void find_open_keys();
   void expire();
 
@@ -97,6 +105,7 @@ class Book {
 
   std::optional<Key> loaded_key_;
   Attempts loaded_;
+  bool is_readable_ = true;
   std::vector<storage::Record> records_;  ///< Kept so that its memory is used again.
   absl::flat_hash_map<Key, Open> open_;
 };

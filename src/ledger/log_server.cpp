@@ -70,8 +70,10 @@ size_t LogServer::fill(Feed& feed, Position until, Page& page) {
     book_.read(position, std::min<Position>(until - position, 128), records_);
     for (auto record = records_.begin(); record != records_.end() && has_room();
          ++record, ++position, ++scanned) {
-      const std::optional<TermNumber>& floor = feed.floors[range_of(record->key)];
-      if (floor && record->stamp >= *floor) add(*record, feed.pull.answers(), out);
+      if (!*record) continue;
+      const Attempt& attempt = **record;
+      const std::optional<TermNumber>& floor = feed.floors[range_of(attempt.key)];
+      if (floor && attempt.stamp >= *floor) add(attempt, feed.pull.answers(), out);
     }
   }
   feed.at = book_.end();
@@ -104,9 +106,11 @@ void LogServer::describe_end(const Feed& feed, const Layout& layout, Page::Last&
   RangeSet ahead;
   for (Range range = 0; range < kRangeCount; ++range) {
     if (!feed.floors[range]) continue;
-    last.add_terms(layout.open_term(range).number.value);
+    // A log that was read with a record missing makes nobody complete. Being in no term says so.
+    const bool is_whole = !book_.has_unreadable(*feed.floors[range]);
+    last.add_terms(is_whole ? layout.open_term(range).number.value : 0);
     // Until there is a roster, our disk may be from another ledger.
-    const TermNumber complete = layout.ledger() == 0 ? TermNumber() : follower_.complete(range);
+    const TermNumber complete = layout.ledger() == 0 || !is_whole ? TermNumber() : follower_.complete(range);
     last.add_complete(complete.value);
     last.add_answers_complete(std::min(complete, follower_.answers_complete(range)).value);
     ahead[range] = complete > *feed.floors[range];

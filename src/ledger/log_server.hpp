@@ -42,7 +42,7 @@ class LogServer {
   const Follower& follower_;
   size_t page_bytes_;
   std::map<NodeId, Reader> readers_;
-  std::vector<Attempt> records_;  ///< Kept so that its memory is used again.
+  std::vector<std::optional<Attempt>> records_;  ///< Kept so that its memory is used again.
 };
 
 }  // namespace seawall::ledger

@@ -124,7 +124,7 @@ void Station::seat_voter() {
     const auto send_from_loop = [&loop = node_.loop(), send_all](Letters letters) {
       post(loop, std::bind_front(send_all, std::move(letters)));
     };
-    const bool has_copies = Seats(with_nodes_of(wish, roster_)).count() > 1;
+    const bool has_copies = Seats(roster_).count() > 1;
     voter_.emplace(self, node_.directories().state / "ledger", has_copies, settings, send_from_loop);
   }
   if (!voter_) return;

@@ -29,6 +29,7 @@ Letters Voter::step(const Letters& inputs, Instant now) {
   next_step_ = now + kTick;
   try {
     if (!run_ && now >= next_open_) {
+      if (failing_since_ && now - *failing_since_ > settings_.retention) store_.note_all_expired();
       run_.emplace(Member{self_, runs_()}, store_, settings_, now);
       settings_.on_open(run_->book);
       run_->follower.set_layout(layout_);
@@ -37,6 +38,7 @@ Letters Voter::step(const Letters& inputs, Instant now) {
   } catch (const DiskError& error) {
     run_.reset();
     disk_error_ = error.what();
+    if (!failing_since_) failing_since_ = now;
     next_open_ = now + kReopenPause;
   }
   return abstain(inputs);
@@ -60,6 +62,7 @@ Letters Voter::work(const Letters& inputs, Instant now) {
   if (follower.has_advanced() || book.head_is_due()) book.set_progress(follower.save());
   book.commit();
   disk_error_.clear();
+  failing_since_.reset();
 
   for (const auto& [to, page] : server.poll(layout_, now)) outputs.push_back({to, wrap(Kind::page, page)});
   if (!full_) {
@@ -100,7 +103,8 @@ void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Inst
     for_each_item(page->attempts(), [&](const Item& item) {
       run_->book.apply(item.attempt, item.blob, Via::log);
       ++copied_records_;
-      if (item.attempt.state == State::answered_elsewhere && run_->book.awaits_answer(item.attempt))
+      if (item.attempt.state == State::answered_elsewhere &&
+          run_->book.state_of(item.attempt) == State::answered_elsewhere)
         wants.emplace_back(range_of(item.attempt.key), item.attempt.stamp);
     });
     run_->follower.handle_page(from, *page, wants, now);
@@ -139,6 +143,8 @@ void Voter::answer_batch(NodeId from, std::string_view batch, Letters& outputs) 
       if (outputs.back().bytes.size() > kMessageBytes) outputs.push_back(empty);
       return cast_vote(item, outputs.back().bytes);
     }
+    // The reserve is for finishing its own claims. The releases of those that it refuses would use it up.
+    if (full_ && !run_->book.state_of(item.attempt)) return;
     item.attempt.time_s = 0;
     item.attempt.stamp = layout_.open_term(range_of(item.attempt.key)).number;
     run_->book.apply(item.attempt, item.blob, Via::owner);
@@ -178,11 +184,13 @@ void Voter::cast_vote(const Item& ask, std::string& reply) {
 Vote::Kind Voter::decide(const Item& ask, const Attempts& rivals, bool is_over) {
   const Attempt& attempt = ask.attempt;
   const Range range = range_of(attempt.key);
-  if (attempt.stamp != layout_.open_term(range).number) return Vote::Kind::abstain;
+  if (attempt.stamp != layout_.open_term(range).number || !run_->book.can_read(attempt.key))
+    return Vote::Kind::abstain;
   const bool may_join = attempt.request == Request::repeat && origin_for_repeat(rivals) == attempt.origin;
   if (is_over || (leading_attempt(rivals) != nullptr && !may_join)) return Vote::Kind::no;
   // A voter of an earlier term speaks only for the past.
   if (attempt.request == Request::look || !run_->follower.ranges()[range]) return Vote::Kind::yes;
+  full_ = full_ || !store_.has_room();
   if (full_) return Vote::Kind::abstain;
   Attempt claim = attempt;
   claim.state = State::claimed;

@@ -87,6 +87,7 @@ class Voter {
   Layout layout_;
 
   std::optional<Run> run_;
+  std::optional<Instant> failing_since_;
   Instant next_open_;
   Instant next_step_;
   std::string disk_error_;

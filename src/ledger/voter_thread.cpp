@@ -15,7 +15,7 @@ constexpr Duration kStall = 3s;
 
 VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
                          std::function<void(Letters)> send)
-    : store_(std::make_unique<storage::LogStore>(directory / "store", has_copies)),
+    : store_(std::make_unique<storage::LogStore>(directory / "store")),
       voter_(self, secret_number(), *store_,
              {.retention = settings.retention,
               .answer_retention = settings.answer_retention,

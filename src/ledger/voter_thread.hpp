@@ -19,7 +19,8 @@ class VoterThread {
     bool is_opening = true;  ///< Its first step may take long.
   };
 
-  /// `send` is called on the thread. `has_copies` says that other voters could refill a damaged store.
+  /// `send` is called on the thread. `has_copies` says that other voters share the keys of a store in format
+  /// 1 or 2.
   VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
               std::function<void(Letters)> send);
 

@@ -70,6 +70,12 @@ TEST_F(BookTest, AnOpenKeyExpiresThoughItIsWrittenAgain) {
   EXPECT_TRUE(book->open_keys().empty());
 }
 
+TEST_F(BookTest, LostKeysDoNotFillTheLogByThemselves) {
+  for (std::uint64_t key = 0; key < 100; ++key) apply(key, State::lost);
+  for (int step = 0; step < 360; ++step) pass(10s);
+  EXPECT_EQ(store.end(), 100);
+}
+
 TEST_F(BookTest, ACopyKeepsItsAge) {
   book->apply({.key = key_number(0), .time_s = 3000, .state = State::done}, "", Via::log);
   pass(600s);

@@ -65,7 +65,7 @@ class DiskUse : public testing::Test {
   static std::string answer(std::uint64_t number) { return fmt::format("{:{}}", number, kAnswerBytes); }
 
   TempDirectory folder_;
-  storage::LogStore disk_{folder_.path(), false};
+  storage::LogStore disk_{folder_.path()};
   std::optional<Book> book_;
   Instant now_{1h};
   std::uint64_t keys_ = 0;

@@ -26,6 +26,7 @@ class FakeStore final : public storage::Store {
   Failure failure = Failure::none;
   bool full = false;
   size_t records_read = 0;
+  bool lost_keys = false;
 
   /// Until this is called, a crash loses the commits since the last call.
   void finish_sync() { synced_ = commits_.size(); }
@@ -52,6 +53,15 @@ class FakeStore final : public storage::Store {
     return head;
   }
 
+  [[nodiscard]] bool has_lost_keys() const override { return lost_keys; }
+
+  /// Until the next opening.
+  void damage(const Key& key) {
+    for (storage::Record& record : log_) {
+      if (record.key == key) record = {.blob = storage::kUnreadable};
+    }
+  }
+
   storage::Group find(const Key& key) override {
     const auto found = index_.find(key);
     if (found == index_.end() || found->second.first < begin()) return {};
@@ -71,6 +81,7 @@ class FakeStore final : public storage::Store {
 
   [[nodiscard]] Position begin() const override { return expired_.first; }
   [[nodiscard]] Position end() const override { return log_.size(); }
+  [[nodiscard]] BlobId blobs_begin() const override { return expired_.second; }
   [[nodiscard]] BlobId blobs_end() const override { return blobs_.size() + 1; }
 
   void append(storage::Group group) override {
@@ -95,6 +106,7 @@ class FakeStore final : public storage::Store {
     if (failure != Failure::before_writing)
       commits_.push_back(std::make_shared<Commit>(std::exchange(next_, {})));
     if (failure != Failure::none) throw storage::DiskError("no space left on device");
+    lost_keys = false;
   }
 
   bool has_room() override { return !full; }

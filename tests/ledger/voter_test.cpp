@@ -7,9 +7,11 @@
 #include <fstream>
 #include <thread>
 
+#include "ledger/storage/files.hpp"
 #include "ledger/storage/log_store.hpp"
 #include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"
+#include "tests/ledger/storage/simulated_disk.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -27,6 +29,7 @@ class LoneVoter {
     const Term term{{++terms_}, 1, {{kSelf, voter_->status().run}}};
     Attempt attempt{.number = ++attempts_, .stamp = term.number, .origin = origin, .request = request};
     attempt.key.fill(key);
+    last_claim_ = attempt;
     std::string batch = header_for(Kind::batch);
     put(batch, BatchHead());
     put_item(batch, attempt);
@@ -37,6 +40,17 @@ class LoneVoter {
     return take<Vote>(reply).value().kind;
   }
 
+  void release_last_claim() {
+    last_claim_.request = Request::update;
+    last_claim_.state = State::released;
+    std::string batch = header_for(Kind::batch);
+    put(batch, BatchHead());
+    put_item(batch, last_claim_);
+    voter_->step({{kSelf, batch}}, now);
+  }
+
+  [[nodiscard]] Voter::Status status() const { return voter_->status(); }
+
   void run_for(Duration span) {
     for (const Instant end = now + span; now < end; now += 20s) voter_->step({}, now);
   }
@@ -46,13 +60,14 @@ class LoneVoter {
  private:
   storage::Store& disk_;
   std::uint32_t terms_ = 0;
+  Attempt last_claim_;
   std::optional<Voter> voter_;
   std::uint64_t attempts_ = 0;
 };
 
 TEST(Voter, KeepsAKeyForItsRetentionInRunningTime) {
   const TempDirectory folder;
-  storage::LogStore disk(folder.path(), false);
+  storage::LogStore disk(folder.path());
   LoneVoter voter(disk);
   EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
   voter.run_for(30min);
@@ -97,7 +112,7 @@ std::string votes_as_a_disk_fills(const Path& folder) {
   check_errno(unshare(CLONE_NEWNS), "make a mount namespace");
   check_errno(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make mounts private");
   check_errno(mount("tmpfs", folder.c_str(), "tmpfs", 0, "size=16m"), "mount a small file system");
-  storage::LogStore disk(folder / "ledger", false);
+  storage::LogStore disk(folder / "ledger");
   LoneVoter voter(disk);
   std::string votes;
   const auto vote_on = [&](char key) {
@@ -125,15 +140,50 @@ TEST(VoterDeathTest, ResumesAfterItsFileSystemWasFull) {
   EXPECT_EXIT(_exit(run()), testing::ExitedWithCode(0), "^YES ABSTAIN ABSTAIN NO YES $");
 }
 
-TEST(Voter, WithoutCopiesItNeverDiscardsADamagedDisk) {
+TEST(Voter, StandsForNothingOnceItsDiskHasLostCommits) {
   const TempDirectory folder;
   {
-    storage::LogStore earlier(folder.path(), false);
-    EXPECT_EQ(LoneVoter(earlier).claim('a'), Vote::Kind::yes);
+    storage::LogStore earlier(folder.path());
+    LoneVoter voter(earlier);
+    EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+    voter.restart();
+    EXPECT_EQ(voter.claim('b'), Vote::Kind::yes);
+    EXPECT_GT(voter.status().complete[0], TermNumber());
   }
-  write_file(folder.path() / "journal-0000000000000001", "rubbish");
-  storage::LogStore disk(folder.path(), false);
-  EXPECT_EQ(LoneVoter(disk).claim('a'), Vote::Kind::abstain);
+  write_file(folder.path() / "journal-0000000000000002", "rubbish");
+  storage::LogStore disk(folder.path());
+  LoneVoter voter(disk);
+  voter.run_for(1min);
+  EXPECT_EQ(voter.status().complete[0], TermNumber());
+  voter.claim('c');  // so that the next attempt has a number of its own
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
+}
+
+TEST(Voter, WhenFullItStoresOnlyWhatBecameOfItsOwnClaims) {
+  FakeStore disk;
+  LoneVoter voter(disk);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  disk.full = true;
+  voter.release_last_claim();
+  EXPECT_EQ(disk.end(), 2);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::abstain);
+  voter.release_last_claim();
+  EXPECT_EQ(disk.end(), 2);
+}
+
+TEST(Voter, ADiskWithNoByteToSpareIsClearedWhenItsKeysHaveExpired) {
+  const auto disk = std::make_shared<storage::SimulatedDisk>();
+  storage::LogStore store(disk, {.generation_records = 10, .jobs = {[] { return true; }}});
+  LoneVoter voter(store);
+  for (char key = 1; key < 105; ++key) EXPECT_EQ(voter.claim(key), Vote::Kind::yes);
+  voter.restart();
+  for (int generation = 1; disk->open(storage::file_name("journal", generation + 1)); ++generation)
+    disk->remove(storage::file_name("journal", generation));  // its answers have gone already
+  disk->capacity -= disk->space().available;
+  voter.run_for(59min);
+  EXPECT_EQ(voter.claim(105), Vote::Kind::abstain);
+  voter.run_for(3min);
+  EXPECT_EQ(voter.claim(105), Vote::Kind::yes);
 }
 
 TEST(Voter, ARepeatMayJoinOnlyAttemptsAtItsOwnOrigin) {

@@ -16,6 +16,9 @@ class BlobFiles {
   /// several times their age.
   void evict(std::uint64_t bytes, Generation end, std::vector<std::string>& unwanted);
 
+  [[nodiscard]] std::optional<Generation> oldest() const {
+    return journals_.sizes.empty() ? std::nullopt : std::optional(journals_.sizes.begin()->first);
+  }
   [[nodiscard]] std::uint64_t size_bytes() const { return bytes_; }
 
  private:

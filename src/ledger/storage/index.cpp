@@ -20,7 +20,8 @@ constexpr std::uint64_t kRebuildRecords = 4 << 20;
 
 // A crash may leave both a merge's parts and its result, so of those that start together the longest is tried
 // first.
-void Index::open(const Disk::Listing& listing, Extent live, Archive& archive) {
+void Index::open(const Disk::Listing& listing, Extent live, Archive& archive,
+                 absl::FunctionRef<void()> on_loss) {
   std::vector<Extent> extents;
   for (const auto& [name, size] : listing) {
     if (const auto extent = extent_in(name, IndexFile::kKind)) extents.push_back(*extent);
@@ -37,14 +38,14 @@ void Index::open(const Disk::Listing& listing, Extent live, Archive& archive) {
     }
   }
   for (IndexFile::Ptr& file : loaded) {
-    rebuild({live.first, file->extent().first}, archive);
+    rebuild({live.first, file->extent().first}, archive, on_loss);
     live.first = file->extent().end;
     add(std::move(file));
   }
-  rebuild(live, archive);
+  rebuild(live, archive, on_loss);
 }
 
-void Index::rebuild(Extent extent, Archive& archive) {
+void Index::rebuild(Extent extent, Archive& archive, absl::FunctionRef<void()> on_loss) {
   for (Position first = extent.first; first < extent.end; first += kRebuildRecords) {
     const Position end = std::min(extent.end, first + kRebuildRecords);
     spdlog::debug("indexing the ledger's records from {} to {}", first, end);
@@ -52,6 +53,7 @@ void Index::rebuild(Extent extent, Archive& archive) {
     for (Position position = first; position < end;) {
       for (const Archive::Slot& slot : archive.read(position, std::min<Position>(end - position, 4096))) {
         const std::uint32_t offset = position++ - first;
+        if (slot.record.blob == kUnreadable) on_loss();
         if (slot.group_size > 0) entries.push_back({hash_of(slot.record.key), offset});
       }
     }

@@ -19,8 +19,9 @@ class Index {
   ~Index() { stop_.request_stop(); }
 
   /// Loads the listed files that `live` needs, deletes the others, and makes from the records what is
-  /// lacking.
-  void open(const Disk::Listing& listing, Extent live, Archive& archive);
+  /// lacking. It calls `on_loss` before it leaves out a record that is unreadable.
+  void open(
+      const Disk::Listing& listing, Extent live, Archive& archive, absl::FunctionRef<void()> on_loss = [] {});
   /// It starts where the last one ends.
   void add(IndexFile::Ptr file) { files_.push_back(std::move(file)); }
   /// Forgets what has expired, and begins and ends merges, for which there are `spare_bytes` of disk. Adds to
@@ -45,7 +46,7 @@ class Index {
     std::future<IndexFile::Ptr> result;
   };
 
-  void rebuild(Extent extent, Archive& archive);
+  void rebuild(Extent extent, Archive& archive, absl::FunctionRef<void()> on_loss);
   [[nodiscard]] bool is_in_merge(const IndexFile& file) const;
   [[nodiscard]] std::span<const IndexFile::Ptr> choose_merge(Position begin) const;
 

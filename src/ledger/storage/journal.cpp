@@ -41,21 +41,46 @@ void append(std::string& out, std::span<const std::byte> bytes) {
   out.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
 }
 
-/// Reads the frame at `place` if it is whole.
-std::optional<FrameHeader> read_frame(const File& file, std::uint64_t file_size, BlobId place,
-                                      std::string& frame) {
+/// Of a frame but for its blobs, which have their own. It is the last 8 of `blob_bytes`, where a release that
+/// does not know it passes over it. That release's frames have none.
+std::uint64_t checksum_without_blobs(const FrameHeader& header, std::string_view frame, BlobId place) {
+  return checksum(bytes_in(frame).subspan(sizeof header + header.blob_bytes),
+                  checksum(bytes_of(header).subspan(kUncheckedBytes), place));
+}
+
+bool has_sound_records(const FrameHeader& header, std::string_view frame, BlobId place) {
+  std::uint64_t stored = 0;
+  if (header.blob_bytes < sizeof stored || header.blob_bytes > frame.size() - sizeof header) return false;
+  std::memcpy(&stored, &frame[sizeof header + header.blob_bytes - sizeof stored], sizeof stored);
+  return stored == checksum_without_blobs(header, frame, place);
+}
+
+struct Frame {
+  FrameHeader header;
+  bool has_sound_blobs = false;
+};
+
+/// Reads the frame at `place`, if its records are sound.
+std::optional<Frame> read_frame(const File& file, std::uint64_t file_size, BlobId place, std::string& frame) {
   const std::uint32_t offset = place;
   FrameHeader header;
   if (!file.read(offset, writable_bytes_of(header)) || header.magic != kMagic ||
       header.size < sizeof header || header.size > file_size - offset)
     return std::nullopt;
   frame.resize(header.size);
-  if (!file.read(offset, std::as_writable_bytes(std::span(frame))) ||
-      header.checksum != checksum(bytes_in(frame).subspan(kUncheckedBytes), place))
-    return std::nullopt;
+  if (!file.read(offset, std::as_writable_bytes(std::span(frame)))) return std::nullopt;
+  const bool is_whole = header.checksum == checksum(bytes_in(frame).subspan(kUncheckedBytes), place);
+  if (!is_whole && !has_sound_records(header, frame, place)) return std::nullopt;
   if (header.format != kFormat)
     throw DiskError("it is stored in format {}, and this release reads up to {}", header.format, kFormat);
-  return header;
+  return Frame{header, is_whole};
+}
+
+/// Keeps the places of the records that were in so many bytes of damaged frames.
+void fill_gap(Position end, std::uint64_t bytes, Replay& replay) {
+  if (!replay.table || end - replay.table->extent().end > bytes / sizeof(Record)) return;
+  for (const Record filler{.blob = kFiller}; replay.table->extent().end < end; replay.has_gap = true)
+    replay.table->append({&filler, 1});
 }
 
 void apply_frame(const FrameHeader& header, std::string_view frame, Replay& replay) {
@@ -80,16 +105,16 @@ void apply_frame(const FrameHeader& header, std::string_view frame, Replay& repl
   replay.state = header.state;
 }
 
-bool has_frame_after(const File& file, std::uint64_t file_size, BlobId place) {
+std::optional<BlobId> frame_after(const File& file, std::uint64_t file_size, BlobId place) {
   const std::uint32_t offset = place;
   std::string rest(file_size - offset, '\0');
   std::ignore = file.read(offset, std::as_writable_bytes(std::span(rest)));
   const std::string_view magic(kMagic.data(), kMagic.size());
   std::string frame;
   for (size_t at = rest.find(magic, 1); at != std::string::npos; at = rest.find(magic, at + 1)) {
-    if (read_frame(file, file_size, place + at, frame)) return true;
+    if (read_frame(file, file_size, place + at, frame)) return place + at;
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -115,6 +140,7 @@ BlobId JournalWriter::append_blob(std::string_view bytes) {
 
 void JournalWriter::commit(const StoreState& state, const Memtable& table, Position first,
                            const std::string* head) {
+  frame_.append(sizeof(std::uint64_t), '\0');
   FrameHeader header{.blob_bytes = static_cast<std::uint32_t>(frame_.size() - sizeof header),
                      .records = static_cast<std::uint32_t>(table.extent().end - first),
                      .first = first,
@@ -128,6 +154,9 @@ void JournalWriter::commit(const StoreState& state, const Memtable& table, Posit
   if (std::max(size_ + frame_.size(), large_size_ + new_large_.size()) > INT32_MAX)
     throw DiskError("a commit is too large");
   header.size = frame_.size();
+  const std::uint64_t without_blobs = checksum_without_blobs(header, frame_, committed_end());
+  std::memcpy(&frame_[sizeof header + header.blob_bytes - sizeof without_blobs], &without_blobs,
+              sizeof without_blobs);
   std::memcpy(frame_.data(), &header, sizeof header);
   header.checksum = checksum(bytes_in(frame_).subspan(kUncheckedBytes), committed_end());
   std::memcpy(frame_.data(), &header, sizeof header);
@@ -175,19 +204,31 @@ bool JournalWriter::read_blob(BlobId id, OpenFiles& files, std::string& out) con
   return false;
 }
 
-Replay replay_journal(Disk& disk, Generation generation) {
+Replay replay_journal(Disk& disk, Generation generation, BlobId synced) {
   Replay replay{.end = place_in(generation)};
   const std::unique_ptr<File> file = disk.open(file_name(kJournalKind, generation));
   if (!file) return replay;
   file->sync();  // a process that was killed may have left a commit that is whole, but only in memory
   const std::uint64_t size = std::min<std::uint64_t>(file->size(), INT32_MAX);
-  std::string frame;
-  while (const auto header = read_frame(*file, size, replay.end, frame)) {
-    apply_frame(*header, frame, replay);
-    replay.end += header->size;
+  std::string bytes;
+  for (std::optional<BlobId> place = replay.end; place;) {
+    const auto frame = read_frame(*file, size, *place, bytes);
+    if (frame && (frame->has_sound_blobs || *place < synced || frame_after(*file, size, *place))) {
+      fill_gap(frame->header.first, *place - replay.end, replay);
+      apply_frame(frame->header, bytes, replay);
+      place = replay.end = *place + frame->header.size;
+    } else {
+      place = frame_after(*file, size, *place);
+    }
   }
-  replay.has_gap = has_frame_after(*file, size, replay.end);
   return replay;
+}
+
+std::optional<Position> first_in_journal(Disk& disk, Generation generation) {
+  const std::unique_ptr<File> file = disk.open(file_name(kJournalKind, generation));
+  std::string bytes;
+  const auto frame = file ? read_frame(*file, file->size(), place_in(generation), bytes) : std::nullopt;
+  return frame ? std::optional(frame->header.first) : std::nullopt;
 }
 
 }  // namespace seawall::ledger::storage

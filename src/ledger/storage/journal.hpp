@@ -1,8 +1,10 @@
 // The file that a generation's commits go to, each as one frame with one sync:
 //
-//   FrameHeader, blobs, records, their group sizes, the head if it has changed
+//   FrameHeader, blobs, a checksum of all but the blobs, records, their group sizes, the head if it has
+//   changed
 //
-// Once the generation has ended and its records are archived, the file stays only for its blobs. Large blobs
+// Once the generation has ended and its records are archived, the file stays for its blobs, and as a
+// second copy of the records. Large blobs
 // are in a second file, which can be deleted sooner. No journal is written to again after a restart.
 #pragma once
 
@@ -43,6 +45,7 @@ class JournalWriter {
   [[nodiscard]] BlobId committed_end() const { return place_in(generation_, size_); }
   [[nodiscard]] BlobId blobs_end() const { return committed_end() + frame_.size(); }
   [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::uint64_t uncommitted_bytes() const { return frame_.size() + new_large_.size(); }
   [[nodiscard]] std::uint64_t large_size() const { return large_size_; }
 
  private:
@@ -59,16 +62,19 @@ class JournalWriter {
   std::string new_large_;
 };
 
-/// The commits at the start of a journal that are whole.
+/// The commits of a journal that can be read.
 struct Replay {
   StoreState state;
   std::optional<std::string> head;
   std::unique_ptr<Memtable> table;  ///< Null if there are none.
   BlobId end = 0;
-  /// A whole commit follows one that is not. A power cut can tear only the last.
+  /// Records between two commits are lost, and are fillers here. A power cut can tear only the last.
   bool has_gap = false;
 };
 
-Replay replay_journal(Disk& disk, Generation generation);
+/// The commits below `synced` are known to have been whole, as are those that another follows.
+Replay replay_journal(Disk& disk, Generation generation, BlobId synced = 0);
+/// Where its records begin, if its first commit can be read.
+std::optional<Position> first_in_journal(Disk& disk, Generation generation);
 
 }  // namespace seawall::ledger::storage

@@ -13,6 +13,8 @@ namespace {
 
 /// The most memtables beside the active one. Commits wait if archiving falls further behind.
 constexpr size_t kMaxEnded = 4;
+/// A record in the archive and the index.
+constexpr size_t kArchivedBytes = sizeof(Archive::Slot) + 16;
 
 /// A generation that has ended.
 struct Ended {
@@ -30,6 +32,7 @@ struct LogStore::Open {
         head(last.head),
         committed(last.table->extent().end),
         table(std::make_unique<Memtable>(committed)),
+        loss(disk),
         blob_files(listing),
         files(disk),
         archive(disk, state.id, listing, committed),
@@ -52,6 +55,7 @@ struct LogStore::Open {
   std::unique_ptr<Memtable> table;
   std::optional<JournalWriter> journal;
   std::optional<LastCommit> last_commit;
+  LossMark loss;
   BlobFiles blob_files;
   OpenFiles files;
   Archive archive;
@@ -69,32 +73,16 @@ std::uint64_t LogStore::reserve_bytes(std::uint64_t capacity) {
 
 LogStore::LogStore(std::shared_ptr<Disk> disk, Options options)
     : disk_(std::move(disk)), options_(std::move(options)) {}
-LogStore::LogStore(const Path& directory, bool has_copies)
-    : LogStore(disk_at(directory), {.has_copies = has_copies}) {}
+LogStore::LogStore(const Path& directory) : LogStore(disk_at(directory), {}) {}
 LogStore::~LogStore() = default;
-
-std::optional<std::string> LogStore::open() {
-  if (open_) damage_ = open_->archive.damage();
-  open_.reset();
-  try {
-    if (damage_ && options_.has_copies) throw Damage("{}", *damage_);
-    load();
-  } catch (const Damage& damage) {
-    if (!options_.has_copies) throw;
-    spdlog::error("{}; moving the ledger to {}.damaged and starting afresh", damage.what(),
-                  disk_->path().string());
-    disk_->set_aside();
-    damage_.reset();
-    load();
-  }
-  return open_->head;
-}
 
 // All that was found is archived before anything is added. After a failed sync the kernel may show a commit
 // that is not on the disk, and later ones must not rest on that.
-void LogStore::load() {
+std::optional<std::string> LogStore::open() {
+  open_.reset();
   Disk::Listing listing = disk_->list();
-  const Replay last = find_last_commit(*disk_, listing);
+  Replay last = find_last_commit(*disk_, listing);
+  if (has_all_expired_) shed_expired(listing, last);
   disk_->sync_names();
   auto store = std::make_unique<Open>(*disk_, options_.jobs, listing, last);
   store->last_end = last.end;
@@ -110,13 +98,37 @@ void LogStore::load() {
                           unwanted);
   for (const std::string& name : unwanted) disk_->remove(name);
 
-  complete_archive(*disk_, last, store->archive);
-  store->index.open(listing, {last.state.begin, store->committed}, store->archive);
+  const Extent live{last.state.begin, store->committed};
+  store->archive.complete(live, last);
+  store->index.open(listing, live, store->archive,
+                    [&] { store->loss.set("some of the ledger's keys are damaged"); });
   store->last_commit.emplace(*disk_);
   disk_->sync_names();
   store->journal.emplace(*disk_, generation + 1);
   store->space = disk_->space();
   open_ = std::move(store);
+  return open_->head;
+}
+
+// Files go only after a commit has said so, and a disk without a byte to spare takes no commit.
+void LogStore::shed_expired(Disk::Listing& listing, Replay& last) {
+  const Disk::Space space = disk_->space();
+  has_shed_ |= space.available < reserve_bytes(space.capacity);
+  if (!has_shed_) return;
+  last.state.begin = last.table->extent().end;
+  last.state.blobs_begin = last.end;
+  std::erase_if(listing, [&](const auto& file) {
+    const std::string& name = file.first;
+    const bool has_expired = extent_in(name, Archive::kKind) || extent_in(name, IndexFile::kKind) ||
+                             number_in(name, kLargeKind) ||
+                             number_in(name, kJournalKind).value_or(UINT64_MAX) < generation_of(last.end);
+    if (has_expired) disk_->remove(name);
+    return has_expired;
+  });
+}
+
+bool LogStore::has_lost_keys() const {
+  return open_->loss.is_set();
 }
 
 // A new key is looked for only in the memtables that the index does not cover yet.
@@ -135,7 +147,7 @@ Group LogStore::find(const Key& key) {
   open_->index.find(hash_of(key), [&](Position position) {
     if (position < begin()) return true;
     const Group group = open_->archive.group_at(position);
-    if (group.front().key == key) found = group;
+    if (group.front().key == key || group.front().blob == kUnreadable) found = group;
     return !found.empty();
   });
   return found;
@@ -172,6 +184,11 @@ Position LogStore::end() const {
   return open_->table->extent().end;
 }
 
+BlobId LogStore::blobs_begin() const {
+  return std::max(open_->state.blobs_begin,
+                  place_in(open_->blob_files.oldest().value_or(open_->journal->generation())));
+}
+
 BlobId LogStore::blobs_end() const {
   return open_->journal->blobs_end();
 }
@@ -181,6 +198,7 @@ void LogStore::append(Group group) {
 }
 
 BlobId LogStore::append_blob(std::string_view bytes) {
+  if (spare_bytes() < bytes.size() + reserve_bytes(open_->space.capacity) / 2) return kNoBlob;
   return open_->journal->append_blob(bytes);
 }
 
@@ -207,7 +225,9 @@ void LogStore::commit() {
                  needs_head && store.head ? &*store.head : nullptr);
   store.committed = end();
   store.last_end = journal.committed_end();
+  has_all_expired_ = has_shed_ = false;
   store.last_commit->note(store.last_end);
+  store.loss.clear();
 
   // On a small disk, the reserve must hold a few generations.
   const std::uint64_t byte_limit =
@@ -231,7 +251,7 @@ void LogStore::end_generation() {
   store.table->reserve(std::bit_ceil(extent.size() * 5 / 4));
   ended.archiving = options_.jobs.start([this, &store, &table = *ended.table, id = store.state.id, extent] {
     if (extent.size() == 0) return IndexFile::Ptr();
-    store.archive.write(table);
+    store.archive.write(table, extent);
     return IndexFile::write(*disk_, id, extent, table.index_entries());
   });
 }
@@ -285,13 +305,23 @@ void LogStore::tidy() {
   });
 }
 
+std::uint64_t LogStore::spare_bytes() const {
+  std::uint64_t unarchived = open_->table->extent().size();
+  for (const Ended& ended : open_->ended)
+    unarchived += ended.archiving.valid() ? ended.table->extent().size() : 0;
+  const std::uint64_t owed = open_->journal->uncommitted_bytes() +
+                             (end() - open_->committed) * sizeof(Record) + unarchived * kArchivedBytes;
+  return open_->space.available - std::min(open_->space.available, owed);
+}
+
+// It is asked before every claim, so the disk is measured only between commits.
 bool LogStore::has_room() {
-  const Disk::Space space = disk_->space();
-  return space.available > reserve_bytes(space.capacity);
+  if (end() == open_->committed) open_->space = disk_->space();
+  return spare_bytes() > reserve_bytes(open_->space.capacity);
 }
 
 std::uint64_t LogStore::size_bytes() const {
-  if (!open_) return 0;
+  if (!open_ || !open_->journal) return 0;
   return open_->journal->size() + open_->journal->large_size() + open_->blob_files.size_bytes() +
          open_->archive.size_bytes() + open_->index.size_bytes();
 }

@@ -14,11 +14,11 @@
 
 namespace seawall::ledger::storage {
 
+struct Replay;
+
 class LogStore final : public Store {
  public:
   struct Options {
-    /// Other voters can fill it, so if it is damaged it is set aside and begun afresh.
-    bool has_copies = false;
     /// A generation ends at either limit. They bound the memtables, and the work of opening.
     size_t generation_records = 512 << 10;
     std::uint64_t generation_bytes = 256 << 20;
@@ -31,16 +31,19 @@ class LogStore final : public Store {
   static std::uint64_t reserve_bytes(std::uint64_t capacity);
 
   LogStore(std::shared_ptr<Disk> disk, Options options);
-  LogStore(const Path& directory, bool has_copies);
+  explicit LogStore(const Path& directory);
   ~LogStore() override;
 
   std::optional<std::string> open() override;
+  [[nodiscard]] bool has_lost_keys() const override;
+  void note_all_expired() override { has_all_expired_ = true; }
   Group find(const Key& key) override;
   void prefetch(const Key& key) override;
   std::span<const Record> read(Position from, size_t limit) override;
   std::optional<std::string_view> read_blob(BlobId id) override;
   [[nodiscard]] Position begin() const override;
   [[nodiscard]] Position end() const override;
+  [[nodiscard]] BlobId blobs_begin() const override;
   [[nodiscard]] BlobId blobs_end() const override;
 
   void append(Group group) override;
@@ -56,14 +59,17 @@ class LogStore final : public Store {
  private:
   struct Open;
 
-  void load();
+  void shed_expired(Disk::Listing& listing, Replay& last);
+  /// What is free once all so far is committed and archived.
+  [[nodiscard]] std::uint64_t spare_bytes() const;
   void end_generation();
   void take_archived();
   void tidy();
 
   std::shared_ptr<Disk> disk_;
   Options options_;
-  std::optional<std::string> damage_;  ///< Opening reads no old record, so most damage shows later.
+  bool has_all_expired_ = false;  ///< Until the next commit, as is the following.
+  bool has_shed_ = false;
   std::unique_ptr<Open> open_;
 };
 

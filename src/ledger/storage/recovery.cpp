@@ -1,5 +1,7 @@
 #include "ledger/storage/recovery.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "base/random.hpp"
 
 namespace seawall::ledger::storage {
@@ -10,13 +12,25 @@ struct Note {
   std::uint64_t checksum = 0;
 };
 
-/// Nothing if there is no such file, and 0 if it is torn.
-std::optional<BlobId> read_note(Disk& disk) {
+/// 0 if there is none, or it is torn.
+BlobId read_note(Disk& disk) {
   const std::unique_ptr<File> file = disk.open(LastCommit::kName);
-  if (!file) return std::nullopt;
   Note note;
-  return file->read(0, writable_bytes_of(note)) && note.checksum == checksum(bytes_of(note.end), 0) ? note.end
-                                                                                                    : 0;
+  const bool is_sound =
+      file && file->read(0, writable_bytes_of(note)) && note.checksum == checksum(bytes_of(note.end), 0);
+  return is_sound ? note.end : 0;
+}
+
+/// Where the files of records end, as far as they follow on from `end`, and whether any reaches past `end`.
+std::pair<Position, bool> records_after(const Disk::Listing& listing, Position end) {
+  bool has_later = false;
+  for (const auto& [name, size] : listing) {
+    const auto extent = extent_in(name, Archive::kKind);
+    if (!extent || extent->end <= end) continue;
+    has_later = true;
+    if (extent->first <= end && extent->size() == size / sizeof(Archive::Slot)) end = extent->end;
+  }
+  return {end, has_later};
 }
 
 }  // namespace
@@ -29,25 +43,43 @@ void LastCommit::note(BlobId end) {
   file_->write(0, bytes_of(Note{end, checksum(bytes_of(end), 0)}));
 }
 
+void LossMark::set(std::string_view why) {
+  if (is_set_) return;
+  spdlog::error("{} in {}. This voter keeps the rest, and needs the others to make it complete", why,
+                disk_.path().string());
+  disk_.create(kName);
+  disk_.sync_names();
+  is_set_ = true;
+}
+
+void LossMark::clear() {
+  if (!std::exchange(is_set_, false)) return;
+  disk_.remove(kName);
+  disk_.sync_names();
+}
+
 Replay find_last_commit(Disk& disk, Disk::Listing& listing) {
-  const std::optional<BlobId> noted = read_note(disk);
+  const BlobId noted = read_note(disk);
   Replay newest;
-  bool has_gap = false;
   for (auto file = listing.rbegin(); file != listing.rend() && !newest.table; ++file) {
     const auto generation = number_in(file->first, kJournalKind);
-    if (!generation || *generation >= UINT32_MAX) continue;
-    newest = replay_journal(disk, *generation);
-    has_gap |= newest.has_gap;
+    if (generation && *generation < UINT32_MAX) newest = replay_journal(disk, *generation, noted);
   }
-  if (!newest.table) newest = {.state = {.id = secret_number()}, .table = std::make_unique<Memtable>(0)};
+  const Position end = newest.table ? newest.table->extent().end : 0;
+  const auto [archived_end, has_later_records] = records_after(listing, end);
+  const bool is_damaged = newest.has_gap || has_later_records || noted > newest.end;
+  if (!newest.table) {
+    if (is_damaged) {  // only a commit has the id that the other files are checked with
+      spdlog::error("no commit of the ledger can be read; moving it to {}.damaged", disk.path().string());
+      disk.set_aside();
+      listing = disk.list();
+    }
+    newest = {.state = {.id = secret_number()}, .table = std::make_unique<Memtable>(0)};
+  } else if (archived_end > end) {
+    newest.table = std::make_unique<Memtable>(archived_end);
+  }
+  if (is_damaged) LossMark(disk).set("some of the ledger's newest keys are damaged");
 
-  const bool has_later_records = std::ranges::any_of(listing, [&](const auto& file) {
-    return extent_in(file.first, Archive::kKind).value_or(Extent()).end > newest.table->extent().end;
-  });
-  if (noted && (has_gap || has_later_records || *noted > newest.end)) {
-    throw Damage("the ledger's newest keys are damaged; to go on without them, delete {}",
-                 (disk.path() / LastCommit::kName).string());
-  }
   std::erase_if(listing, [&](const auto& file) {
     const std::string& name = file.first;
     const auto generation = std::max(number_in(name, kJournalKind), number_in(name, kLargeKind));
@@ -56,22 +88,6 @@ Replay find_last_commit(Disk& disk, Disk::Listing& listing) {
     return is_unfinished;
   });
   return newest;
-}
-
-void complete_archive(Disk& disk, const Replay& newest, Archive& archive) {
-  const auto missing = [&] { return archive.first_missing(newest.state.begin); };
-  Replay earlier;
-  for (const Replay* replay = &newest;; replay = &earlier) {
-    const Extent extent = replay->table->extent();
-    if (archive.first_missing(extent.first) < extent.end) {
-      archive.write(*replay->table);
-      archive.add(extent);
-    }
-    if (missing() >= newest.table->extent().end) return;
-    earlier = replay_journal(disk, generation_of(replay->end) - 1);
-    if (!earlier.table || earlier.table->extent().end != extent.first)
-      throw Damage("the ledger's records from {} on are missing", missing());
-  }
 }
 
 }  // namespace seawall::ledger::storage

@@ -7,7 +7,7 @@
 namespace seawall::ledger::storage {
 
 /// Notes where the last commit ends, after its sync. The note itself is not synced, so it may lag and never
-/// leads. An operator deletes it to accept the loss of the newest commits.
+/// leads.
 class LastCommit {
  public:
   static constexpr const char* kName = "last-commit";
@@ -19,11 +19,24 @@ class LastCommit {
   std::unique_ptr<File> file_;
 };
 
-/// The newest journal that has a commit, or an empty one with a new id if the store is new. Deletes what a
-/// crash left unfinished. Throws Damage.
-Replay find_last_commit(Disk& disk, Disk::Listing& listing);
+/// Says that keys are lost, from before the evidence is written over until a commit has taken note.
+class LossMark {
+ public:
+  static constexpr const char* kName = "keys-lost";
 
-/// Archives the records that are still only in `newest` and the journals before it. Throws Damage.
-void complete_archive(Disk& disk, const Replay& newest, Archive& archive);
+  explicit LossMark(Disk& disk) : disk_(disk), is_set_(disk.open(kName) != nullptr) {}
+
+  void set(std::string_view why);
+  void clear();
+  [[nodiscard]] bool is_set() const { return is_set_; }
+
+ private:
+  Disk& disk_;
+  bool is_set_;
+};
+
+/// The newest journal that has a commit, or an empty one with a new id if the store is new. Deletes what a
+/// crash left unfinished.
+Replay find_last_commit(Disk& disk, Disk::Listing& listing);
 
 }  // namespace seawall::ledger::storage

@@ -32,6 +32,10 @@ struct Record {
   std::array<std::uint8_t, 64> fields;
 };
 
+/// In place of a blob, these mark a record that is not what was appended.
+constexpr BlobId kUnreadable = UINT64_MAX;   ///< It is damaged, and find() knows whose it was.
+constexpr BlobId kFiller = kUnreadable - 1;  ///< Its commit was lost, as has_lost_keys() said at the time.
+
 /// The records of one append(). Nearly always there is one.
 using Group = std::span<const Record>;
 constexpr size_t kMaxGroup = 32;
@@ -44,9 +48,14 @@ class Store {
   /// is then exactly as some commit left it: the last that returned, unless the disk has lost data.
   virtual std::optional<std::string> open() = 0;
 
+  /// Whether opening found damage that cost keys, and not which. It says so until a commit has followed.
+  [[nodiscard]] virtual bool has_lost_keys() const { return false; }
+  /// Says, before open(), that all it holds has expired. A store that is too full to open then deletes that.
+  virtual void note_all_expired() {}
+
   // Reads see what is not yet committed. A view lasts until the next call.
 
-  /// The key's newest group. Empty if it has none, or that has expired.
+  /// The key's newest group. Empty if it has none, or that has expired. It may be kUnreadable.
   virtual Group find(const Key& key) = 0;
   /// A hint that find() will follow.
   virtual void prefetch(const Key& /*key*/) {}
@@ -57,13 +66,15 @@ class Store {
 
   [[nodiscard]] virtual Position begin() const = 0;
   [[nodiscard]] virtual Position end() const = 0;
+  /// No blob below it is still there.
+  [[nodiscard]] virtual BlobId blobs_begin() const = 0;
   /// Above the id of every blob so far, and not above that of the next.
   [[nodiscard]] virtual BlobId blobs_end() const = 0;
 
   /// 1 to kMaxGroup records with one key, which replace its group. It nearly always follows find() of that
   /// key: a key is appended when it is claimed, and again with its outcome some 100 ms later.
   virtual void append(Group group) = 0;
-  /// Up to 2 MiB.
+  /// Up to 2 MiB. Returns kNoBlob if the space that is left is needed for records.
   virtual BlobId append_blob(std::string_view bytes) = 0;
   /// Up to a few hundred KB, about once a second.
   virtual void set_head(std::string head) = 0;
@@ -76,7 +87,8 @@ class Store {
   /// Makes all changes durable together. Called up to 500 times a second.
   virtual void commit() = 0;
 
-  /// False while so little space is left that only claims already made should be finished.
+  /// False while so little space is left that only claims already made should be finished. It counts what
+  /// is not yet committed.
   virtual bool has_room() = 0;
   [[nodiscard]] virtual std::uint64_t size_bytes() const = 0;
 };

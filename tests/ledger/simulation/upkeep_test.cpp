@@ -139,6 +139,46 @@ TEST(Upkeep, AVoterCopiesTheAnswersThatTheirOwnerCouldNotSendIt) {
   EXPECT_EQ(mesh.forgotten_answers(), 0);
 }
 
+TEST(Upkeep, ALogWithADamagedKeyMakesNobodyComplete) {
+  Upkeep mesh(1, 2);
+  mesh.cluster.set_listed(1, false);
+  mesh.run(3s);
+  mesh.cluster.request(0, "damaged");
+  mesh.run(1s);
+  mesh.cluster.disks[0].damage(mesh.cluster.hash_of("damaged"));
+  mesh.cluster.set_listed(1, true);
+  EXPECT_EQ(mesh.run(8s), 0s);
+  mesh.cluster.request(1, "damaged");
+  EXPECT_EQ(mesh.run(5s), 0s);
+  const History::OfKey& seen = mesh.cluster.history.keys["damaged"];
+  EXPECT_EQ(seen.verdicts, (std::vector{Verdict::proceed, Verdict::unavailable}));
+  EXPECT_FALSE(mesh.cluster.is_at_rest());
+}
+
+TEST(Upkeep, TwoVotersWithDamagedKeysCoverForEachOther) {
+  Upkeep mesh(3, 1);
+  mesh.cluster.kill(2);
+  mesh.run(2s);
+  mesh.cluster.disks[0].damage(mesh.cluster.hash_of("10"));
+  mesh.cluster.disks[1].damage(mesh.cluster.hash_of("20"));
+  EXPECT_EQ(mesh.run(2s), 0s);
+  EXPECT_EQ(mesh.forgotten_answers(), 0);
+}
+
+TEST(Upkeep, AVoterThatHasLostKeysIsRefilledOrRefuses) {
+  for (const int origins : {3, 1}) {
+    Upkeep mesh(origins, 1);
+    mesh.cluster.kill(0);
+    mesh.cluster.disks[0].lost_keys = true;
+    mesh.cluster.start(0);
+    mesh.cluster.time.run_for(10s);
+    mesh.cluster.request(0, "new");
+    mesh.cluster.time.run_for(4s);
+    EXPECT_EQ(mesh.cluster.history.keys["new"].verdicts.at(0),
+              origins == 3 ? Verdict::proceed : Verdict::unavailable);
+  }
+}
+
 enum class Disk { kept, old, empty };
 
 TEST(Upkeep, WithAnOriginDownAGatewayRestartsWithAnyDisk) {

@@ -55,6 +55,8 @@ struct Reference {
 
  private:
   static void require_same(Group found, Group wanted) {
+    if (std::ranges::count(found, kUnreadable, &Record::blob) > 0)
+      throw Damage("it says that a record is unreadable");
     if (!std::ranges::equal(std::as_bytes(found), std::as_bytes(wanted)))
       throw WrongAnswer("{} records differ from the {} that were stored", found.size(), wanted.size());
   }
@@ -65,9 +67,8 @@ class Exercise {
   explicit Exercise(std::uint64_t seed, std::shared_ptr<SimulatedDisk> on = std::make_shared<SimulatedDisk>())
       : random(seed), disk(std::move(on)), store(disk, options()) {}
 
-  [[nodiscard]] LogStore::Options options(bool has_copies = false) {
-    return {.has_copies = has_copies,
-            .generation_records = 12,
+  [[nodiscard]] LogStore::Options options() {
+    return {.generation_records = 12,
             .linger = random.chance(0.5) ? 0h : 1h,
             .jobs = {[this] { return random.chance(job_speed); }}};
   }
@@ -75,6 +76,7 @@ class Exercise {
   /// Opens another store, and returns which of the two commits it is at. It must be at one.
   const Reference& open(Store& other) const {
     const std::optional<std::string> head = other.open();
+    if (other.has_lost_keys()) throw Damage("it says that it has lost keys");
     if (committed.is_at(other, head)) return committed;
     if (is_committing_ && current.is_at(other, head)) return current;
     throw WrongAnswer("it opened at {} with head {}, after commit {}", other.end(), head.value_or("none"),

@@ -1,6 +1,7 @@
 // The store against a plain reference, while its disk loses power, fails, fills and rots.
 #include <gtest/gtest.h>
 
+#include "ledger/storage/journal.hpp"
 #include "tests/ledger/storage/exercise.hpp"
 
 namespace seawall::ledger::storage {
@@ -91,29 +92,55 @@ void damage(Image& image, const std::string& name, Random& random) {
   }
 }
 
-TEST_P(Seeded, DamageNeverGivesAWrongAnswer) {
+/// As when their answers have expired. The newest may not be archived.
+void drop_old_journals(Image& image) {
+  std::vector<std::string> journals;
+  for (const auto& [name, bytes] : image) {
+    if (name.starts_with("journal")) journals.push_back(name);
+  }
+  for (size_t index = 0; index + 6 < journals.size(); ++index) image.erase(journals[index]);
+}
+
+TEST_P(Seeded, DamagedRecordsAreWrittenAgainFromTheirJournal) {
+  run.kept_records = SIZE_MAX;
   steps(120);
   const Image whole = run.disk->image();
-  int detected = 0;
-  for (const auto& [name, bytes] : whole) {
-    for (int trial = 0; trial < 10; ++trial) {
-      SCOPED_TRACE(name);
-      Image image = whole;
-      damage(image, name, random);
-      LogStore store(std::make_shared<SimulatedDisk>(image), run.options());
-      const bool has_blobs = name.starts_with("journal") || name.starts_with("large");
-      const auto check = [&] {
-        run.open(store).check_all(store, has_blobs ? Blobs::may_be_gone : Blobs::all_kept);
-      };
-      try {
-        check();
-      } catch (const DiskError&) {
-        ++detected;
-        if (name.starts_with("index")) check();  // it is made again
+  for (int trial = 0; trial < 20; ++trial) {
+    Image image = whole;
+    for (const auto& [name, bytes] : whole) {
+      if (name.starts_with("records") && random.chance(0.3)) damage(image, name, random);
+    }
+    LogStore store(std::make_shared<SimulatedDisk>(image), run.options());
+    run.open(store).check_all(store);
+  }
+}
+
+TEST_P(Seeded, DamageNeverGivesAWrongAnswer) {
+  steps(120);
+  for (const bool has_journals : {true, false}) {
+    Image whole = run.disk->image();
+    if (!has_journals) drop_old_journals(whole);
+    int detected = 0;
+    for (const auto& [name, bytes] : whole) {
+      for (int trial = 0; trial < 10; ++trial) {
+        SCOPED_TRACE(name);
+        Image image = whole;
+        damage(image, name, random);
+        LogStore store(std::make_shared<SimulatedDisk>(image), run.options());
+        const bool has_blobs = !has_journals || name.starts_with("journal") || name.starts_with("large");
+        const auto check = [&] {
+          run.open(store).check_all(store, has_blobs ? Blobs::may_be_gone : Blobs::all_kept);
+        };
+        try {
+          check();
+        } catch (const DiskError&) {
+          ++detected;
+          if (name.starts_with("index")) check();  // it is made again
+        }
       }
     }
+    if (!has_journals) EXPECT_GT(detected, 100);
   }
-  EXPECT_GT(detected, 100);
 }
 
 TEST_P(Seeded, AFullDiskCostsAnswersAndNeverKeys) {
@@ -161,7 +188,7 @@ TEST(LogStore, ShortOfSpaceTheOldestAndLargestAnswersGoFirst) {
 // Its journal is written in whole blocks, from a buffer of 2 MiB, and read through the page cache.
 TEST(LogStore, RealFilesTakeCommitsOfAnySize) {
   const TempDirectory folder;
-  LogStore store(folder.path(), false);
+  LogStore store(folder.path());
   store.open();
   Random random(1);
   Reference reference;
@@ -201,25 +228,90 @@ class Damaged : public testing::Test {
   Image image;
 };
 
-TEST_F(Damaged, WithCopiesItIsSetAsideEvenIfOnlyAReadFindsIt) {
-  newest("records")[5] ^= 1;
-  const auto disk = std::make_shared<SimulatedDisk>(image);
-  LogStore store(disk, run.options(true));
-  EXPECT_THROW(run.open(store).check_all(store), Damage);
-  EXPECT_EQ(store.open(), std::nullopt);
-  EXPECT_EQ(store.end(), 0);
-  EXPECT_EQ(disk->times_set_aside, 1);
-}
-
-TEST_F(Damaged, WithoutCopiesOnlyAnOperatorAcceptsTheLossOfCommits) {
-  newest("journal")[20] ^= 1;
-  image["last-commit"] = "";  // as after a power cut, so that only the later commits show the loss
+TEST_F(Damaged, ARecordWithNoOtherCopyCostsOnlyItsOwnKey) {
+  drop_old_journals(image);
+  const Key key = run.current.log.front().key;
+  for (auto& [name, bytes] : image) {
+    for (size_t at = 0;
+         name.starts_with("records") && (at = bytes.find(as_text(key), at)) != std::string::npos;)
+      bytes[at] ^= 1;
+  }
+  std::erase_if(image, [](const auto& file) { return file.first == file_name(kJournalKind, 1); });
   const auto disk = std::make_shared<SimulatedDisk>(image);
   LogStore store(disk, run.options());
-  EXPECT_THROW(store.open(), Damage);
-  EXPECT_THROW(store.open(), Damage);
-  disk->remove("last-commit");
-  run.open(store).check_all(store);
+  for (int opening = 0; opening < 2; ++opening) {
+    run.open(store);
+    EXPECT_EQ(store.read(0, 1).front().blob, kUnreadable);
+    for (const auto& [other, group] : run.current.groups) {
+      if (other != key) run.current.check_key(store, other);
+    }
+  }
+  EXPECT_EQ(disk->times_set_aside, 0);
+}
+
+TEST_F(Damaged, TheLossOfACommitIsReportedUntilTheNextOne) {
+  newest("journal")[20] ^= 1;
+  newest("journal").resize(100);
+  const auto disk = std::make_shared<SimulatedDisk>(image);
+  LogStore store(disk, run.options());
+  for (int opening = 0; opening < 2; ++opening) {
+    store.open();
+    EXPECT_TRUE(store.has_lost_keys());
+    run.current.check_all(store);
+  }
+  store.commit();
+  store.open();
+  EXPECT_FALSE(store.has_lost_keys());
+}
+
+/// Three commits of a record and an answer each, in one journal.
+class ThreeCommits : public testing::Test {
+ protected:
+  ThreeCommits() {
+    const auto disk = std::make_shared<SimulatedDisk>();
+    LogStore first(disk, options);
+    first.open();
+    for (const char name : {'a', 'b', 'c'}) {
+      Record record{key_of(name), first.append_blob(std::string(200, name))};
+      first.append({&record, 1});
+      first.commit();
+    }
+    image = disk->image();
+  }
+
+  static Key key_of(char name) {
+    Key key;
+    key.fill(std::toupper(name));
+    return key;
+  }
+
+  Store& open_with_a_bad_bit_in(std::string_view bytes) {
+    std::string& journal = image.at(file_name(kJournalKind, 1));
+    journal.at(journal.find(bytes)) ^= 1;
+    store.emplace(std::make_shared<SimulatedDisk>(image), options).open();
+    return *store;
+  }
+
+  LogStore::Options options{.jobs = {[] { return true; }}};
+  Image image;
+  std::optional<LogStore> store;
+};
+
+TEST_F(ThreeCommits, ADamagedAnswerCostsNoKey) {
+  for (const char name : {'a', 'c'}) {
+    Store& damaged = open_with_a_bad_bit_in(std::string(200, name));
+    EXPECT_FALSE(damaged.has_lost_keys());
+    EXPECT_FALSE(damaged.read_blob(damaged.find(key_of(name)).front().blob));
+    EXPECT_EQ(damaged.read_blob(damaged.find(key_of('b')).front().blob), std::string(200, 'b'));
+  }
+}
+
+TEST_F(ThreeCommits, ADamagedKeyCostsNoOtherCommitAndIsReported) {
+  image.erase("last-commit");  // so that only the later commit shows the loss
+  Store& damaged = open_with_a_bad_bit_in(as_text(key_of('b')));
+  EXPECT_TRUE(damaged.has_lost_keys());
+  EXPECT_EQ(damaged.find(key_of('a')).size(), 1);
+  EXPECT_EQ(damaged.find(key_of('c')).size(), 1);
 }
 
 }  // namespace
