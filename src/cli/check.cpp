@@ -54,7 +54,8 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
   if (left < 0s) return {Level::error, service.name, "its certificate has expired", remedy};
   if (list_due && *list_due < std::time(nullptr)) {
     return {Level::warning, service.name, "a revocation list is out of date, though still enforced",
-            fmt::format("put the newest in {}, and reload", service.tls->client_ca->string())};
+            fmt::format("put the newest in {}, and reload",
+                        service.tls->client_ca.value_or("former_client_ca").string())};
   }
   const std::string text = fmt::format("its certificate is good for {} more days", days);
   return days < kNoticeDays ? Finding{Level::warning, service.name, text, remedy}

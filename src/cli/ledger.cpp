@@ -1,9 +1,10 @@
 // seawall ledger: the state of the retry ledger, single keys, lost outcomes, and retiring an origin.
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
-#include "cli/lost_keys.hpp"
+#include "cli/key_resolving.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -11,8 +12,11 @@ namespace {
 using http::Json;
 
 struct Options {
-  http::Query key;  // key and service
+  std::string key;
+  std::string service;
   std::vector<std::string> account;
+  std::vector<std::string> former_account;
+  std::set<std::string> stopped;
   std::string outcome;
   std::string answer_file;
   std::string keys_file;
@@ -79,11 +83,11 @@ void show_ledger(Context& context, Json ledger) {
   context.print(ledger, [&] { print_ledger(ledger); });
 }
 
-std::string path_at_a_gateway(Context& context, std::string_view path) {
+std::string api_at_a_gateway(Context& context) {
   for (const auto& [name, section] : node_sections(context.call("GET", "/v1/status"), true)) {
-    if (section.value("available", false)) return fmt::format("/v1/nodes/{}{}", name, path);
+    if (section.value("available", false)) return fmt::format("/v1/nodes/{}/v1/ledger", name);
   }
-  throw Error("no gateway can reach a majority of the ledger's voters; see `seawall ledger status`");
+  throw Error("no gateway can use the ledger; see `seawall ledger status`");
 }
 
 void print_key(const Context& context, const Json& key) {
@@ -100,110 +104,70 @@ void print_key(const Context& context, const Json& key) {
 }
 
 http::Query query_for(const Options& options) {
-  http::Query query = options.key;
-  query["account"] = fmt::format("{}", fmt::join(options.account, "\n"));
+  http::Query query{{"service", options.service}, {"key_base64", absl::Base64Escape(options.key)}};
+  for (const auto& [name, parts] :
+       {std::pair("account_base64", options.account), {"former_account_base64", options.former_account}}) {
+    if (!parts.empty()) query[name] = absl::Base64Escape(fmt::to_string(fmt::join(parts, "\n")));
+  }
   return query;
 }
 
 void resolve(Context& context, const Options& options) {
   Json body = query_for(options);
   body["outcome"] = options.outcome;
+  body["stopped"] = options.stopped;
   if (!options.answer_file.empty()) {
     body["answer"] = {{"status", options.answer_status},
                       {"content_type", options.answer_type},
-                      {"body", read_file(options.answer_file)}};
+                      {"body_base64", absl::Base64Escape(read_file(options.answer_file))}};
   }
-  print_key(context, context.call("POST", path_at_a_gateway(context, "/v1/ledger/resolve"), {}, body));
-}
-
-/// Oldest first.
-Json list_lost(Context& context) {
-  const std::string path = path_at_a_gateway(context, "/v1/ledger/lost");
-  Json lost = Json::array();
-  for (http::Query query;;) {
-    const Json page = context.call("GET", path, query);
-    lost.insert(lost.end(), page.at("lost").begin(), page["lost"].end());
-    if (!page.contains("next")) break;
-    query["after"] = page["next"];
-  }
-  std::ranges::sort(lost.get_ref<Json::array_t&>(), {},
-                    [](const Json& key) { return key.value("time", ""); });
-  return lost;
-}
-
-void print_lost(const Json& lost) {
-  Table rows{{"ID", "TIME", "ORIGIN", "SERVICE", "KEY", "ACCOUNT"}};
-  for (const Json& key : lost) {
-    // Clients chose the last two, so they are quoted.
-    rows.push_back({key.at("id"), key.value("time", "?"), key.value("origin", "?"), key.value("service", "?"),
-                    key.contains("key") ? key["key"].dump(-1, ' ', true) : "?",
-                    key.value("account", "").empty() ? "" : key["account"].dump(-1, ' ', true)});
-  }
-  if (lost.empty()) rows = {{"No outcome is lost."}};
-  print_table(rows);
-}
-
-void resolve_all(Context& context, const Options& options) {
-  constexpr size_t kKeysInACall = 1000;
-  const std::string text = read_file(options.keys_file);
-  const Json lost = list_lost(context);
-  const PickedKeys picked = pick_lost_keys(text, lost);
-  if (picked.ids.empty())
-    throw InputError("no line of {} begins with a key or an id that `seawall ledger lost` shows",
-                     options.keys_file);
-
-  const std::string path = path_at_a_gateway(context, "/v1/ledger/resolve-all");
-  Json refused = Json::array();
-  for (auto next = picked.ids.begin(); next != picked.ids.end();) {
-    Json body{{"outcome", options.outcome}};
-    while (next != picked.ids.end() && body["ids"].size() < kKeysInACall) body["ids"].push_back(*next++);
-    const Json part = context.call("POST", path, {}, body).at("refused");
-    refused.insert(refused.end(), part.begin(), part.end());
-  }
-  const size_t resolved = picked.ids.size() - refused.size();
-  context.print({{"resolved", resolved}, {"refused", refused}, {"other_lines", picked.other_lines}}, [&] {
-    fmt::print("Resolved {} of {} lost outcomes as {}. {} lines named no lost key.\n", resolved, lost.size(),
-               options.outcome, picked.other_lines);
-    for (const Json& key : refused) fmt::print("{}: {}\n", key.value("id", ""), key.value("error", ""));
-  });
-  if (!refused.empty()) throw Error("{} keys were not resolved", refused.size());
+  print_key(context, context.call("POST", api_at_a_gateway(context) + "/resolve", {}, body));
 }
 
 void add_outcome_option(CLI::App& command, Options& options) {
   command.add_option("outcome", options.outcome, "not-run frees the key; done keeps it used")
       ->required()
       ->transform(CLI::IsMember({"not-run", "done"}, CLI::ignore_case));
+  command
+      .add_option("--stopped", options.stopped, "A gateway out of reach that you have made sure has ended")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
 }
 
 void add_lost_commands(CLI::App& group, Context& context, const std::shared_ptr<Options>& options) {
   group.add_subcommand("lost", "List the keys whose outcome was lost")->callback([&context] {
-    const Json lost = list_lost(context);
-    context.print({{"lost", lost}}, [&] { print_lost(lost); });
+    show_lost(context, api_at_a_gateway(context));
   });
   CLI::App* command = group.add_subcommand("resolve-all", "Say what became of many lost outcomes at once");
   add_outcome_option(*command, *options);
-  command->add_option("file", options->keys_file, "Each line begins with a key, or its id")
+  command
+      ->add_option("file", options->keys_file,
+                   "CSV with a key and its account in each row, or lines of `lost`")
       ->type_name("FILE")
       ->required();
-  command->callback([&context, options] { resolve_all(context, *options); });
+  command->callback([&context, options] {
+    resolve_all(context, api_at_a_gateway(context), options->outcome, options->keys_file, options->stopped);
+  });
 }
 
 void add_key_commands(CLI::App& group, Context& context, const std::shared_ptr<Options>& options) {
   const auto add = [&](const std::string& name, const std::string& help) {
     CLI::App* command = group.add_subcommand(name, help);
-    command->add_option("key", options->key["key"], "The Idempotency-Key")->type_name("KEY")->required();
-    command->add_option("--service", options->key["service"], "Needed if the mesh has several")
-        ->type_name("NAME");
+    command->add_option("key", options->key, "The Idempotency-Key")->type_name("KEY")->required();
+    command->add_option("--service", options->service, "Needed if the mesh has several")->type_name("NAME");
     command
         ->add_option(
             "--account", options->account,
             "The client certificate's subject, or the account header's value. Repeat it to give both")
         ->allow_extra_args(false);
+    command
+        ->add_option("--former-account", options->former_account,
+                     "The same by the service's former_ lines, if that does not follow from --account")
+        ->allow_extra_args(false);
     return command;
   };
   add("show", "Look a key up")->callback([&context, options] {
-    print_key(context,
-              context.call("GET", path_at_a_gateway(context, "/v1/ledger/key"), query_for(*options)));
+    print_key(context, context.call("GET", api_at_a_gateway(context) + "/key", query_for(*options)));
   });
 
   CLI::App* command = add(
@@ -250,6 +214,13 @@ void add_ledger_commands(CLI::App& app, Context& context) {
                       "Make a change of voters that is held back, though a retry may then run twice")
       ->callback([&context] {
         show_ledger(context, context.call("POST", "/v1/ledger/force-change", {}, Json::object()));
+      });
+  group
+      .add_subcommand(
+          "force-keys",
+          "Let gateways take a new ledger.key or scope at once, though a retry may then run twice")
+      ->callback([&context] {
+        show_ledger(context, context.call("POST", "/v1/ledger/force-keys", {}, Json::object()));
       });
 }
 

@@ -1,50 +1,200 @@
 #include "cli/lost_keys.hpp"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
+
+#include <span>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "cli/key_traces.hpp"
 
 namespace seawall::cli {
 namespace {
 
-std::string bare(std::string text) {
-  absl::StripAsciiWhitespace(&text);
-  return text.size() > 1 && text.starts_with('"') && text.ends_with('"') ? text.substr(1, text.size() - 2)
-                                                                         : text;
-}
+using http::Json;
+
+constexpr size_t kHashDigits = 32;
+constexpr size_t kIdLength = kHashDigits + 17;
+/// So many rows at the start, at the end and between show whose export it is.
+constexpr size_t kSampleRows = 50;
+/// A key that resembles more rows than this is doubtful without asking.
+constexpr size_t kMaxLookAlikes = 1000;
+
+class Picker {
+ public:
+  Picker(const Json& lost, const Identify& identify) : lost_(lost), identify_(identify) {
+    for (size_t index = 0; index < lost.size(); ++index) {
+      by_hash_[hash_in(id_of(index))] = index;
+      by_request_.emplace(lost[index].at("request"), index);
+      if (lost[index].contains("key")) traces_.add(lost[index]["key"].get<std::string>(), index);
+    }
+  }
+
+  PickedKeys run(std::string text) && {
+    take_ids(text);
+    const KeyExport file(text);
+    const std::vector<Row> rows = look_up(file, choose_rows(file));
+    std::map<std::string, size_t> rows_naming;
+    for (const Row& row : rows) rows_naming[row.request] += 1;
+    picked_.other_lines += file.rows().size();
+    for (const Row& row : rows) judge(row, rows_naming[row.request] == 1);
+
+    for (const auto& [index, reason] : doubts_) {
+      for (const size_t twin : entries_of(lost_[index]["request"])) {
+        if (!picked_.named.contains(id_of(twin))) picked_.doubtful.emplace(id_of(twin), reason);
+      }
+    }
+    return std::move(picked_);
+  }
+
+ private:
+  struct Row {
+    ExportRow source;
+    Cells cells;  ///< The reading by which it has matches.
+    std::vector<Match> matches;
+    std::string request;  ///< If they are all of one.
+  };
+
+  [[nodiscard]] std::string id_of(size_t index) const { return lost_[index].at("id"); }
+
+  [[nodiscard]] std::vector<size_t> entries_of(const std::string& request) const {
+    std::vector<size_t> entries;
+    for (auto [next, end] = by_request_.equal_range(request); next != end; ++next)
+      entries.push_back(next->second);
+    return entries;
+  }
+
+  /// Blanks the lines that come from `ledger lost`, which are not CSV.
+  void take_ids(std::string& text) {
+    for (size_t start = 0, end = 0; start < text.size(); start = end + 1) {
+      end = std::min(text.find_first_of("\r\n", start), text.size());
+      const size_t first = std::min(text.find_first_not_of(" \t\"", start), end);
+      const size_t last = std::min(text.find_first_of(" \t\",;|\r\n", first), end);
+      const std::string word = absl::AsciiStrToLower(text.substr(first, last - first));
+      const auto entry = by_hash_.find(hash_in(word));
+      const bool is_id =
+          word.size() == kIdLength && word[kHashDigits] == '-' && text.compare(last, 2, "  ") == 0;
+      picked_.is_whole_list |= word == "id";
+      if (entry == by_hash_.end() && !is_id) continue;
+      std::fill_n(&text[start], end - start, ' ');
+      if (entry == by_hash_.end()) {
+        ++picked_.other_lines;
+      } else if (word != id_of(entry->second)) {
+        picked_.ids.insert(word);  // the gateway will say what is wrong with it
+      } else {
+        for (const size_t twin : entries_of(lost_[entry->second]["request"])) picked_.ids.insert(id_of(twin));
+      }
+    }
+    picked_.is_whole_list &= !picked_.ids.empty();
+  }
+
+  /// Those that are worth a look-up.
+  std::set<size_t> choose_rows(const KeyExport& file) {
+    const std::vector<ExportRow>& rows = file.rows();
+    std::set<size_t> chosen = find_keys_without_notes(file);
+    std::map<size_t, size_t> look_alikes;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (row < kSampleRows || row + kSampleRows >= rows.size() || row % (rows.size() / kSampleRows) == 0)
+        chosen.insert(row);
+      for (const size_t index : traces_.find_in(rows[row].text)) {
+        if (++look_alikes[index] <= kMaxLookAlikes) {
+          chosen.insert(row);
+        } else {
+          doubt(index, rows[row]);
+        }
+      }
+    }
+    return chosen;
+  }
+
+  /// Only their hashes are known, so every row is hashed.
+  [[nodiscard]] std::set<size_t> find_keys_without_notes(const KeyExport& file) const {
+    constexpr size_t kRowsAtOnce = 1000;
+    std::set<size_t> found;
+    if (std::ranges::all_of(lost_, [](const Json& entry) { return entry.contains("key"); })) return found;
+    for (size_t next = 0; next < file.rows().size();) {
+      std::vector<Cells> readings;
+      std::vector<size_t> sources;
+      for (; next < file.rows().size() && readings.size() < kRowsAtOnce; ++next) {
+        std::ranges::move(file.readings(file.rows()[next]), back_inserter(readings));
+        sources.resize(readings.size(), next);
+      }
+      const auto matches = identify_(readings, false);
+      for (size_t i = 0; i < readings.size(); ++i) {
+        if (std::ranges::any_of(matches[i],
+                                [&](const Match& match) { return by_hash_.contains(match.hash); }))
+          found.insert(sources[i]);
+      }
+    }
+    return found;
+  }
+
+  [[nodiscard]] std::vector<Row> look_up(const KeyExport& file, const std::set<size_t>& chosen) const {
+    std::vector<Row> rows;
+    std::vector<Cells> readings;
+    std::vector<size_t> sources;
+    for (const size_t index : chosen) {
+      std::ranges::move(file.readings(file.rows()[index]), back_inserter(readings));
+      sources.resize(readings.size(), rows.size());
+      rows.push_back({file.rows()[index]});
+    }
+    auto matches = identify_(readings, true);
+    for (size_t i = 0; i < readings.size(); ++i) {
+      Row& row = rows[sources[i]];
+      if (!row.matches.empty() || matches[i].empty()) continue;
+      row.cells = std::move(readings[i]);
+      row.matches = std::move(matches[i]);
+      const auto is_in_row = [&](const Match& match) {
+        return std::ranges::find_first_of(match.services, std::span(row.cells).subspan(1)) !=
+               match.services.end();
+      };
+      if (std::ranges::any_of(row.matches, is_in_row)) std::erase_if(row.matches, std::not_fn(is_in_row));
+      const std::string& request = row.matches[0].request;
+      if (std::ranges::count(row.matches, request, &Match::request) == std::ssize(row.matches))
+        row.request = request;
+    }
+    return rows;
+  }
+
+  void judge(const Row& row, bool is_alone) {
+    std::set<size_t> suspects = traces_.find_in(row.source.text);
+    if (row.request.empty()) {
+      for (const Match& match : row.matches)
+        std::ranges::copy(entries_of(match.request), inserter(suspects, suspects.end()));
+    } else {
+      for (const Match& match : row.matches)
+        picked_.services.insert(match.services.begin(), match.services.end());
+      for (const size_t entry : entries_of(row.request)) picked_.named.insert(id_of(entry));
+      picked_.other_lines -= by_request_.contains(row.request) ? 1 : 0;
+      // Its key is accounted for, unless another row has it too: one of the two may have been another key.
+      for (const size_t index : is_alone ? traces_.find_in(row.cells[0]) : std::set<size_t>())
+        suspects.erase(index);
+      for (const std::string& cell : std::span(row.cells).subspan(1)) suspects.merge(traces_.find_in(cell));
+    }
+    for (const size_t index : suspects) doubt(index, row.source);
+  }
+
+  void doubt(size_t index, const ExportRow& row) {
+    if (doubts_.contains(index)) return;
+    doubts_[index] = fmt::format("line {} resembles it, but does not show that it is this request by key{}",
+                                 row.line, lost_[index].value("account", "").empty() ? "" : " and account");
+  }
+
+  const Json& lost_;
+  const Identify& identify_;
+  std::map<std::string, size_t> by_hash_;
+  std::multimap<std::string, size_t> by_request_;
+  KeyTraces traces_;
+  std::map<size_t, std::string> doubts_;
+  PickedKeys picked_;
+};
 
 }  // namespace
 
-PickedKeys pick_lost_keys(std::string_view text, const http::Json& lost) {
+PickedKeys pick_lost_keys(std::string_view text, const Json& lost, const Identify& identify) {
   if (text.find('\0') != std::string_view::npos)
-    throw InputError("the file is not plain text; save it as UTF-8");
-  std::map<std::string, std::vector<std::string>> ids_by_name;
-  for (const http::Json& entry : lost) {
-    const std::string id = entry.at("id");
-    for (const std::string& name : std::set{id, absl::AsciiStrToUpper(id), entry.value("key", id)})
-      ids_by_name[name].push_back(id);
-  }
-
-  PickedKeys picked;
-  const std::vector<std::string> lines =
-      absl::StrSplit(std::string(without_bom(text)), absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
-  for (const std::string& whole : lines) {
-    const std::string line(absl::StripAsciiWhitespace(whole));
-    const size_t column_end = line.find_first_of(",;\t| ", line.starts_with('"') ? line.find('"', 1) : 0);
-    auto found = ids_by_name.find(bare(line));
-    if (found == ids_by_name.end()) found = ids_by_name.find(bare(line.substr(0, column_end)));
-    if (found == ids_by_name.end()) {
-      ++picked.other_lines;
-    } else if (found->second.size() > 1) {
-      throw InputError("several accounts or services have lost the key {}; give its id instead, one of {}",
-                       http::to_text(found->first), fmt::join(found->second, ", "));
-    } else {
-      picked.ids.insert(found->second.front());
-    }
-  }
-  return picked;
+    throw InputError("the file is not plain text; save it as CSV in UTF-8");
+  return Picker(lost, identify).run(std::string(without_bom(text)));
 }
 
 }  // namespace seawall::cli

@@ -66,7 +66,14 @@ DecliningStatuses read_declining(const TomlValue& list) {
   return statuses;
 }
 
-KeySettings read_keys(TomlTable& table) {
+Path read_former_client_ca(const TomlValue& value, const Service& service) {
+  if (value.is_text() ? value.text().empty() : value.boolean())
+    value.fail("must be the file that client_ca named, or false if there was none");
+  if (value.is_text() && !service.tls) value.fail("needs the service's certificate and key");
+  return value.is_text() ? value.text() : "";
+}
+
+KeySettings read_keys(TomlTable& table, const Service& service) {
   KeySettings keys;
   table.read("ledger", keys.ledger);
   table.read("repeat_lost", keys.repeat_lost);
@@ -81,6 +88,8 @@ KeySettings read_keys(TomlTable& table) {
     keys.former_account_fields = read_field_names(*list, formerly_taken);
   }
   if (const auto name = table.find("former_name")) keys.former_name = read_word(*name);
+  if (const auto ca = table.find("former_client_ca"))
+    keys.former_client_ca = read_former_client_ca(*ca, service);
   if (const auto list = table.find("varying_headers")) {
     keys.varying_fields = read_field_names(*list, taken);
     for (const std::string& name : keys.varying_fields) {
@@ -93,7 +102,7 @@ KeySettings read_keys(TomlTable& table) {
   return keys;
 }
 
-ApplicationSettings read_application(TomlTable table) {
+ApplicationSettings read_application(TomlTable table, const Service& service) {
   ApplicationSettings settings;
   table.read("max_in_flight", settings.max_in_flight, 1, 10'000'000);
   table.read("max_rps", settings.max_rps, 1, 10'000'000);
@@ -112,7 +121,7 @@ ApplicationSettings read_application(TomlTable table) {
     if (settings.tls_name.empty()) ca->fail("needs tls_name, the name on the application's certificate");
     settings.tls_ca = ca->text();
   }
-  settings.keys = read_keys(table);
+  settings.keys = read_keys(table, service);
   table.read("hiding", settings.hiding);
   for (const auto& value : table.list("hidden_addresses"))
     settings.hidden_addresses.push_back(value.address());
@@ -140,7 +149,7 @@ GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service
     TomlTable services(*value);
     for (const Service& service : declared) {
       const auto section = services.find(service.name);
-      if (section) settings.services[service.name] = read_application(TomlTable(*section));
+      if (section) settings.services[service.name] = read_application(TomlTable(*section), service);
     }
     services.finish();
   }

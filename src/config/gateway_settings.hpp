@@ -28,9 +28,10 @@ struct KeySettings {
   std::optional<std::vector<std::string>> account_fields;  ///< They replace GatewaySettings::account_header.
   std::vector<std::string> varying_fields;                 ///< Besides the usual ones.
   std::optional<DecliningStatuses> declining;
-  /// What earlier keys were stored under. While either is set, each key is claimed there as well.
+  /// What earlier keys were stored under. While any is set, each key is claimed there as well.
   std::optional<std::vector<std::string>> former_account_fields;
   std::string former_name;
+  std::optional<Path> former_client_ca;  ///< Empty if there was none. Relative to the profile.
   bool repeat_lost = false;  ///< An origin's application knows the keys that it has had, and runs none twice.
 };
 

@@ -4,61 +4,99 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/error.hpp"
 
 namespace seawall::config {
 namespace {
 
-KeySettings keys_of(const MeshConfig& mesh, const std::string& service) {
-  const auto found = mesh.gateway.services.find(service);
-  return found == mesh.gateway.services.end() ? KeySettings() : found->second.keys;
-}
-
-KeyScope make_scope(std::string service, std::vector<std::string> account_fields) {
+KeyScope make_scope(std::string service, std::vector<std::string> account_fields, bool has_subject) {
   for (std::string& name : account_fields) absl::AsciiStrToLower(&name);
   std::ranges::sort(account_fields);
-  return {std::move(service), std::move(account_fields)};
+  return {std::move(service), std::move(account_fields), has_subject};
 }
 
-/// The one of that name, or else the one at that address.
-const Service* find_successor(const MeshConfig& mesh, const Service& service) {
-  auto found = std::ranges::find(mesh.services, service.name, &Service::name);
-  if (found == mesh.services.end())
-    found = std::ranges::find(mesh.services, service.endpoint, &Service::endpoint);
-  return found == mesh.services.end() ? nullptr : &*found;
+bool has_same_clients(const Service& one, const Service& other) {
+  return one.name == other.name || one.endpoint == other.endpoint;
+}
+
+/// Whether `successor` is `service` with a new name and a new address at once.
+bool takes_over(const MeshConfig& earlier, const Service& service, const MeshConfig& next,
+                const Service& successor) {
+  if (std::ranges::any_of(next.services, std::bind_front(has_same_clients, service)) ||
+      std::ranges::any_of(earlier.services, std::bind_front(has_same_clients, successor)))
+    return false;
+  return std::ranges::any_of(earlier.origins, [&](const Origin& was) {
+    const Origin* is = next.find_origin(was.name);
+    if (is == nullptr || !was.applications.contains(service.name) ||
+        !is->applications.contains(successor.name))
+      return false;
+    const std::vector<Endpoint>& applications = was.applications.at(service.name);
+    return std::ranges::find_first_of(applications, is->applications.at(successor.name)) !=
+           applications.end();
+  });
+}
+
+/// The settings that make `before` the former scope of `now`.
+std::string former_lines(const KeyScope& before, const KeyScope& now) {
+  std::string lines;
+  if (before.service != now.service) lines += fmt::format("former_name = {:?}\n", before.service);
+  if (before.has_subject != now.has_subject) {
+    lines += before.has_subject
+                 ? "former_client_ca = \"FILE\"  # as client_ca was: clients show certificates meanwhile\n"
+                 : "former_client_ca = false\n";
+  }
+  return fmt::format("{}former_account_header = {}", lines, before.account_fields);
 }
 
 }  // namespace
 
-std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const std::string& service) {
-  const KeySettings keys = keys_of(mesh, service);
+std::string to_string(const KeyScope& scope) {
+  return fmt::format("name {}, account_header [{}], {}client_ca", scope.service,
+                     fmt::join(scope.account_fields, " "), scope.has_subject ? "" : "no ");
+}
+
+KeySettings key_settings(const MeshConfig& mesh, const std::string& service) {
+  const auto found = mesh.gateway.services.find(service);
+  return found == mesh.gateway.services.end() ? KeySettings() : found->second.keys;
+}
+
+std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service) {
+  const KeySettings keys = key_settings(mesh, service.name);
   std::vector<std::string> fields;
   if (!mesh.gateway.account_header.empty()) fields = {mesh.gateway.account_header};
   fields = keys.account_fields.value_or(fields);
-  KeyScope present = make_scope(service, fields);
-  KeyScope former = make_scope(keys.former_name.empty() ? service : keys.former_name,
-                               keys.former_account_fields.value_or(fields));
+  KeyScope present = make_scope(service.name, fields, service.tls && service.tls->client_ca);
+  KeyScope former = make_scope(keys.former_name.empty() ? service.name : keys.former_name,
+                               keys.former_account_fields.value_or(fields),
+                               keys.former_client_ca ? !keys.former_client_ca->empty() : present.has_subject);
   if (former == present) return {std::move(present)};
   return {std::move(present), std::move(former)};
 }
 
+std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const std::string& origin) {
+  std::string text = fmt::format("{} {} {}", service.endpoint.to_string(), origin,
+                                 key_settings(mesh, service.name).repeat_lost);
+  for (const KeyScope& scope : key_scopes(mesh, service)) text += "\n" + to_string(scope);
+  return stable_hash(text) | 1;
+}
+
 void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {
   for (const Service& service : earlier.services) {
-    const Service* successor = find_successor(next, service);
-    if (successor == nullptr || !keys_of(earlier, service.name).ledger ||
-        !keys_of(next, successor->name).ledger)
-      continue;
-    const std::vector<KeyScope> before = key_scopes(earlier, service.name);
-    const std::vector<KeyScope> after = key_scopes(next, successor->name);
-    if (std::ranges::find_first_of(before, after) != before.end()) continue;
-    throw InputError(
-        "this changes what the idempotency keys of {} are stored under, so a retry could be charged twice. "
-        "Add these to [gateway.service.{}], and keep them until the ledger's retention has passed since the "
-        "last gateway reloaded:\n{}former_account_header = {}",
-        service.name, successor->name,
-        service.name == successor->name ? "" : fmt::format("former_name = {:?}\n", service.name),
-        before.front().account_fields);
+    for (const Service& successor : next.services) {
+      if (!has_same_clients(service, successor) && !takes_over(earlier, service, next, successor)) continue;
+      if (!key_settings(earlier, service.name).ledger || !key_settings(next, successor.name).ledger) continue;
+      const std::vector<KeyScope> before = key_scopes(earlier, service);
+      const std::vector<KeyScope> after = key_scopes(next, successor);
+      if (std::ranges::find_first_of(before, after) != before.end()) continue;
+      throw InputError(
+          "this changes what the idempotency keys of {} are stored under, so a retry could be charged twice. "
+          "Add these to [gateway.service.{}], and keep them until the ledger's retention has passed since "
+          "the "
+          "last gateway reloaded:\n{}",
+          service.name, successor.name, former_lines(before.front(), after.front()));
+    }
   }
 }
 

@@ -9,12 +9,23 @@ namespace seawall::config {
 struct KeyScope {
   std::string service;
   std::vector<std::string> account_fields;  ///< In lower case, and sorted.
+  bool has_subject = false;                 ///< The account begins with that of the client's certificate.
 
+  [[nodiscard]] bool has_accounts() const { return has_subject || !account_fields.empty(); }
   bool operator==(const KeyScope&) const = default;
 };
 
+/// The ledger's roster stores this text, so its form must stay.
+std::string to_string(const KeyScope& scope);
+
+KeySettings key_settings(const MeshConfig& mesh, const std::string& service);
+
 /// The present scope, and then the former one if the service has one.
-std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const std::string& service);
+std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service);
+
+/// Stands for every setting that goes into the service's keys and claims at a gateway of this origin. Never
+/// 0.
+std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const std::string& origin);
 
 /// Throws InputError, with the remedy, if `next` would take a retry from the time of `earlier` for new.
 void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next);

@@ -27,7 +27,9 @@ void add_key_settings(wire::KeySettings& out, const config::KeySettings& keys,
   out.mutable_key_fields()->Assign(keys.key_fields.begin(), keys.key_fields.end());
   out.mutable_varying_fields()->Assign(keys.varying_fields.begin(), keys.varying_fields.end());
   for (const std::string& name : scopes.front().account_fields) out.add_account_fields(name);
+  out.set_ignores_subject(!scopes.front().has_subject);
   if (scopes.size() > 1) {
+    out.mutable_former()->set_ignores_subject(!scopes.back().has_subject);
     out.mutable_former()->set_service(scopes.back().service);
     for (const std::string& name : scopes.back().account_fields)
       out.mutable_former()->add_account_fields(name);
@@ -75,12 +77,17 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
   out.set_name(service.name);
   out.set_endpoint(service.endpoint.to_string());
   try {
-    if (service.tls) add_client_tls(out, *service.tls);
     const auto found = mesh.gateway.services.find(service.name);
     const auto settings =
         found != mesh.gateway.services.end() ? found->second : config::ApplicationSettings();
+    if (std::optional<config::ServiceTls> tls = service.tls) {
+      // Without its certificate, a retry could not be looked up in the former scope.
+      const Path former_ca = settings.keys.former_client_ca.value_or("");
+      if (!tls->client_ca && !former_ca.empty()) tls->client_ca = profile / former_ca;
+      add_client_tls(out, *tls);
+    }
     add_application_settings(out, settings, profile);
-    add_key_settings(*out.mutable_keys(), settings.keys, config::key_scopes(mesh, service.name));
+    add_key_settings(*out.mutable_keys(), settings.keys, config::key_scopes(mesh, service));
   } catch (const InputError& error) {
     throw InputError("service {}: {}", service.name, error.what());
   }
@@ -106,6 +113,7 @@ wire::Setup make_setup(const node::Node& node) {
   const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(node.self().id)->origin);
   for (const config::Service& service : mesh.services) {
     wire::Service& out = *setup.add_services() = load_service(mesh, service, node.directories().config);
+    out.mutable_keys()->set_edition(config::key_edition(mesh, service, origin.name));
     if (const auto found = origin.applications.find(service.name); found != origin.applications.end()) {
       for (const Endpoint& application : found->second) out.add_applications(application.to_string());
     }

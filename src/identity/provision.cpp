@@ -25,21 +25,27 @@ std::vector<std::string> slot_names(const config::MeshConfig& mesh) {
   return names;
 }
 
+/// Whether any certificate has been issued there. Until then, a first run that was cut short may begin again.
+bool is_mesh(const Path& out) {
+  const Path issued = out / kAuthorityFolder / "issued";
+  if (exists(issued) && !fs::is_empty(issued)) return true;
+  return is_directory(out) && std::ranges::any_of(fs::directory_iterator(out), [](const Path& profile) {
+           std::error_code unreadable;
+           return exists(profile / files::kAuthority, unreadable) &&
+                  exists(profile / files::kMesh, unreadable) && profile.filename() != kAuthorityFolder;
+         });
+}
+
 /// The secrets that stay with the operator, and a record of every certificate in force.
 class Authority {
  public:
   Authority(const Path& out, const std::string& mesh) : folder_(out / kAuthorityFolder) {
-    make_private_folder(folder_);
-    fs::create_directories(folder_ / "issued");
-    if (!exists(folder_ / files::kAuthority)) make_authority({mesh, "authority", mesh}).write(folder_ / "ca");
-    pair_ = KeyPair::read(folder_ / "ca");
-    for (const char* file : {files::kKnockKey, files::kLedgerKey}) {
-      if (exists(folder_ / file)) continue;
-      std::array<std::uint8_t, 32> key{};
-      fill_secret(key);
-      write_file(folder_ / file, absl::BytesToHexString(std::string(as_text(key))), 0600);
+    if (is_mesh(out)) {
+      require_whole();
+    } else {
+      create(mesh);
     }
-    if (!exists(folder_ / files::kRevoked)) write_file(folder_ / files::kRevoked, "");
+    pair_ = KeyPair::read(folder_ / "ca");
   }
 
   [[nodiscard]] std::vector<std::string> holders() const {
@@ -95,6 +101,32 @@ class Authority {
   }
 
  private:
+  void create(const std::string& mesh) {
+    make_private_folder(folder_);
+    fs::create_directories(folder_ / "issued");
+    make_authority({mesh, "authority", mesh}).write(folder_ / "ca");
+    for (const char* file : {files::kKnockKey, files::kLedgerKey}) {
+      std::array<std::uint8_t, 32> key{};
+      fill_secret(key);
+      write_file(folder_ / file, absl::BytesToHexString(std::string(as_text(key))), 0600);
+    }
+    write_file(folder_ / files::kRevoked, "");
+  }
+
+  /// A new secret or an empty list in place of a lost one would be handed to nodes that have the old.
+  void require_whole() const {
+    if (!exists(folder_ / "issued") || !exists(folder_ / "ca.key")) {
+      throw InputError(
+          "{} holds profiles, but {} is missing or not whole. Restore it (a copy of DIR/* leaves it out), or "
+          "give an empty folder for a new mesh",
+          folder_.parent_path().string(), folder_.string());
+    }
+    for (const char* file : {files::kAuthority, files::kRevoked, files::kKnockKey, files::kLedgerKey}) {
+      if (!exists(folder_ / file))
+        throw InputError("{} is missing; copy it back from a gateway's profile", (folder_ / file).string());
+    }
+  }
+
   [[nodiscard]] Path record(const std::string& name) const { return folder_ / "issued" / (name + ".pem"); }
 
   Path folder_;
@@ -129,7 +161,7 @@ Provisioned provision(const Path& description, const Path& out, const std::set<s
       throw InputError("{} has no node or user called {}", description.string(), name);
   }
 
-  Provisioned result{.profile_count = holders.size(), .is_new_mesh = !exists(out / kAuthorityFolder)};
+  Provisioned result{.profile_count = holders.size(), .is_new_mesh = !is_mesh(out)};
   Authority authority(out, mesh.name);
   authority.adopt(mesh, text);
   for (const std::string& name : authority.holders()) {
@@ -147,9 +179,13 @@ Provisioned provision(const Path& description, const Path& out, const std::set<s
     write_file(out / name / files::kMesh, text, 0600);
     authority.share(files::kAuthority, out / name);
     authority.share(files::kRevoked, out / name);
-    if (holder.role == Role::site) authority.share(files::kSlots, out / name);
-    if (!is_user(holder.role)) authority.share(files::kKnockKey, out / name, 0600);
-    if (holder.role == Role::gateway) authority.share(files::kLedgerKey, out / name, 0600);
+    // The name may have had another role.
+    const auto share_if = [&](bool is_due, const char* file, mode_t mode) {
+      is_due ? authority.share(file, out / name, mode) : void(fs::remove(out / name / file));
+    };
+    share_if(holder.role == Role::site, files::kSlots, 0644);
+    share_if(!is_user(holder.role), files::kKnockKey, 0600);
+    share_if(holder.role == Role::gateway, files::kLedgerKey, 0600);
   }
   result.fingerprint = fingerprint_of(out / holders.begin()->first);
   return result;

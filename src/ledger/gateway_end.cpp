@@ -10,7 +10,6 @@ constexpr Duration kFlushPeriod = 1ms;
 
 GatewayEnd::GatewayEnd(node::Node& node)
     : node_(node),
-      origin_(origin_id(node.config().find_gateway(node.self().id)->origin)),
       keyring_(Keyring::load(node.directories().config / identity::files::kLedgerKey)),
       station_(node,
                {.on_message = [this](NodeId from, const Envelope& envelope) { receive(from, envelope); },
@@ -19,7 +18,12 @@ GatewayEnd::GatewayEnd(node::Node& node)
                       owner_.handle_session(peer);
                       flush_.request();
                     },
-                .on_roster = [this] { follow_roster(); }}),
+                .on_roster = [this] { follow_roster(); },
+                .on_report =
+                    [this](Health& health) {
+                      for (KeyUse& use : editions_.in_use(Clock::now()))
+                        *health.add_key_uses() = std::move(use);
+                    }}),
       unsent_(node.directories().runtime / "ledger-unsent", node.mesh().run().value),
       owner_(node.mesh().run().value,
              {.reachable = [this](NodeId id) { return station_.reachable(id); },
@@ -34,13 +38,35 @@ GatewayEnd::GatewayEnd(node::Node& node)
         surveys_.tick(now);
         flush_.request();
       }) {
+  configure();
   follow_roster();
-  node.add_need("a majority of the ledger", [this] { return available(); });
+  node.on_reload([this] { reload(); });
+  node.add_need("a majority of the ledger", [this] { return availability_.available(); });
+  node.add_need("the ledger.key that the ledger's keys are stored with, so it refuses keyed requests",
+                [this] { return !editions_.has_other_secret(); });
+  node.add_need(
+      "former_ lines for keys that the ledger still holds, so it refuses keyed requests (see `seawall ledger "
+      "status`)",
+      [this] { return editions_.objection().empty() || editions_.has_other_secret(); });
   node.add_status("ledger", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
 
+void GatewayEnd::configure() {
+  editions_.configure(node_.config(), node_.config().find_gateway(node_.self().id)->origin);
+}
+
+// The operator hears of a mistake at the first gateway, while the others still serve.
+void GatewayEnd::reload() {
+  configure();
+  if (Keyring::load(node_.directories().config / identity::files::kLedgerKey).fingerprint() !=
+      keyring_.fingerprint())
+    throw Error("its ledger.key is not the one that it started with, and a restart would take that up");
+  if (!editions_.objection().empty()) throw Error("{}", editions_.objection());
+}
+
 void GatewayEnd::follow_roster() {
+  editions_.follow(station_.roster().key_record());
   owner_.set_layout(Layout(station_.roster()));
   if (owner_.layout().all_voters().empty()) return;
   for (const Attempt& orphan : unsent_.take_orphans()) owner_.settle({orphan}, State::released);
@@ -48,15 +74,22 @@ void GatewayEnd::follow_roster() {
 }
 
 void GatewayEnd::claim(const KeyedRequest& request, OnVerdict on_verdict) {
-  Attempt attempt{.key = keyring_.key_of(request), .origin = origin_, .request = Request::claim};
+  const Instant now = Clock::now();
+  const KeyEditions::Edition* edition = editions_.admit(request, now);
+  if (edition == nullptr) {
+    return post(node_.loop(), lifetime_.guard([this, claim = Case{.on_verdict = std::move(on_verdict)}] {
+      conclude(claim, Verdict::unavailable, {});
+    }));
+  }
+  Attempt attempt{.key = keyring_.key_of(request), .origin = edition->origin, .request = Request::claim};
   attempt.set_binding(keyring_.binding_of(request));
-  const auto& services = node_.config().gateway.services;
-  const auto service = services.find(std::string(request.service));
   try_claim({.attempt = attempt,
              .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr))),
-             .start = Clock::now(),
+             .start = now,
              .on_verdict = std::move(on_verdict),
-             .is_repeatable = service != services.end() && service->second.keys.repeat_lost});
+             .edition = edition,
+             // The rest of a long body goes to the application before it can be compared.
+             .is_repeatable = edition->repeat_lost && !request.is_partial});
 }
 
 void GatewayEnd::try_claim(Case claim) {
@@ -74,6 +107,11 @@ void GatewayEnd::try_claim(Case claim) {
 // Voters that are behind may still show the claim of a request that was refused or declined. Only its owner
 // can tell.
 void GatewayEnd::weigh(Case claim, Finding finding) {
+  // A gateway with an old roster, or none, hears the record only on the way to its votes.
+  if (claim.edition->conflicts) {
+    if (finding.won) settle(*finding.won, State::released);
+    return conclude(claim, Verdict::unavailable, {});
+  }
   const auto is_alive = [this](std::uint64_t run) { return live_runs().contains(run); };
   const Verdict verdict = judge(finding, claim.attempt.key, claim.attempt.binding(), keyring_, is_alive);
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
@@ -95,11 +133,14 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
 // The repeat is a claim of its own, so the key stays with that origin even if the lost attempt never won.
 void GatewayEnd::repeat(Case claim, Finding finding) {
   if (running_at(finding.rivals)) return conclude(claim, Verdict::running, {});
+  const bool is_same_request = std::ranges::all_of(finding.rivals, [&](const Attempt& rival) {
+    return !rival.is_open() || rival.binding() == claim.attempt.binding();
+  });
   const std::optional<OriginId> origin =
-      finding.majority_heard ? origin_for_repeat(finding.rivals) : std::nullopt;
+      finding.majority_heard && is_same_request ? origin_for_repeat(finding.rivals) : std::nullopt;
   if (!origin || name_of(*origin).empty() || claim.attempt.request == Request::repeat)
     return conclude(claim, Verdict::outcome_lost, {});
-  if (origin != origin_) return conclude(claim, Verdict::run_elsewhere, std::move(finding));
+  if (origin != claim.attempt.origin) return conclude(claim, Verdict::run_elsewhere, std::move(finding));
   claim.attempt.request = Request::repeat;
   try_claim(std::move(claim));
 }
@@ -110,8 +151,17 @@ void GatewayEnd::conclude(const Case& claim, Verdict verdict, Finding finding) {
   claim.on_verdict(verdict, std::move(finding));
 }
 
-void GatewayEnd::look_up(const Key& key, Owner::OnFinding on_finding) {
-  owner_.look_up(key, std::move(on_finding), Clock::now());
+void GatewayEnd::look_up_all(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings) {
+  if (keys.empty()) return on_findings({});
+  const auto shared =
+      std::make_shared<std::pair<Findings, decltype(on_findings)>>(Findings(), std::move(on_findings));
+  for (const Key& key : keys) {
+    const auto gather = [shared, key, count = keys.size()](Finding finding) {
+      shared->first[key] = std::move(finding);
+      if (shared->first.size() == count) shared->second(shared->first);
+    };
+    owner_.look_up(key, gather, Clock::now());
+  }
   flush_.request();
 }
 
@@ -161,6 +211,32 @@ std::optional<std::string> GatewayEnd::running_at(const Attempts& attempts) cons
   return std::nullopt;
 }
 
+// An attempt names its owner's run, and its origin. The run is over once every gateway there is in another.
+std::set<std::string> GatewayEnd::silent_owners(const Attempts& attempts) const {
+  std::set<std::string> names;
+  for (const Attempt& attempt : attempts) {
+    if (attempt.state != State::claimed) continue;
+    const std::string origin = name_of(attempt.origin);
+    for (const config::Gateway* gateway : node_.config().gateways()) {
+      if ((origin.empty() || gateway->origin == origin) && !station_.reachable(gateway->id))
+        names.insert(gateway->name);
+    }
+  }
+  return names;
+}
+
+std::string GatewayEnd::who_may_send(const Attempts& attempts, const std::set<std::string>& stopped) const {
+  for (const std::string& name : silent_owners(attempts)) {
+    if (stopped.contains(name)) continue;
+    return fmt::format(
+        "{0} is out of reach and may yet send the request. Start it again, or make sure that it has ended, "
+        "look in "
+        "the application's records once more, and add --stopped {0}",
+        name);
+  }
+  return {};
+}
+
 std::string GatewayEnd::name_of(OriginId origin) const {
   for (const config::Origin& known : node_.config().origins) {
     if (origin_id(known.name) == origin) return known.name;
@@ -183,6 +259,10 @@ http::Json GatewayEnd::status() const {
   const bool does_its_part = voter == "voting" || voter == "no seat";
   const bool is_at_fault = voter == "disk failed" || voter == "full" || voter == "opening";
   status["state"] = !available() && !is_at_fault ? "no majority" : does_its_part ? "ready" : voter;
+  if (!editions_.objection().empty()) {
+    status["state"] = "refuses keys";
+    status.emplace("error", editions_.objection());
+  }
   status["lost_outcomes"] = lost_outcomes();
   status["claims"] = verdicts_[static_cast<size_t>(Verdict::proceed)];
   status["claim_seconds"] = to_seconds(claim_time_);

@@ -3,11 +3,14 @@
 
 #include "ledger/availability.hpp"
 #include "ledger/inquiries.hpp"
+#include "ledger/key_editions.hpp"
 #include "ledger/surveys.hpp"
 #include "ledger/unsent.hpp"
 #include "ledger/verdict.hpp"
 
 namespace seawall::ledger {
+
+using Findings = std::map<Key, Finding>;
 
 class GatewayEnd {
  public:
@@ -17,7 +20,7 @@ class GatewayEnd {
 
   /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
   void claim(const KeyedRequest& request, OnVerdict on_verdict);
-  void look_up(const Key& key, Owner::OnFinding on_finding);
+  void look_up_all(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings);
   /// Encrypts the answer, if the state is answered.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
   /// Gives a key's open attempts the outcome that an operator has found.
@@ -28,9 +31,16 @@ class GatewayEnd {
 
   [[nodiscard]] const Owner& owner() const { return owner_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
-  [[nodiscard]] bool available() const { return availability_.available(); }
+  [[nodiscard]] bool available() const { return availability_.available() && editions_.objection().empty(); }
   /// The name of a gateway that may still be sending the request of one of these.
   [[nodiscard]] std::optional<std::string> running_at(const Attempts& attempts) const;
+  /// The gateways out of reach that may own one of these. Nothing tells a dead one from one that is frozen or
+  /// cut off, and will still send its request.
+  [[nodiscard]] std::set<std::string> silent_owners(const Attempts& attempts) const;
+  /// Why the key must not be freed for that reason, unless those gateways are known to have stopped. Or
+  /// empty.
+  [[nodiscard]] std::string who_may_send(const Attempts& attempts,
+                                         const std::set<std::string>& stopped) const;
   /// Empty if the mesh has no such origin any more.
   [[nodiscard]] std::string name_of(OriginId origin) const;
 
@@ -40,6 +50,7 @@ class GatewayEnd {
     std::string note;
     Instant start;
     OnVerdict on_verdict;
+    const KeyEditions::Edition* edition = nullptr;
     bool is_repeatable = false;
     bool asked_again = false;
   };
@@ -48,6 +59,8 @@ class GatewayEnd {
   void weigh(Case claim, Finding finding);
   void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
+  void configure();
+  void reload();
   void follow_roster();
   void receive(NodeId from, const Envelope& envelope);
   /// The gateways that are still going, by run.
@@ -57,8 +70,8 @@ class GatewayEnd {
   void collect(node::Metrics& metrics) const;
 
   node::Node& node_;
-  OriginId origin_;
   Keyring keyring_;
+  KeyEditions editions_{keyring_.fingerprint()};
   Station station_;
   Unsent unsent_;
   Owner owner_;
@@ -67,6 +80,7 @@ class GatewayEnd {
   Surveys surveys_{station_};
   Batcher flush_;
   Ticker ticker_;
+  Lifetime lifetime_;
 
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   Duration claim_time_{};  ///< Summed over the claims that won.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/key_search.hpp"
+
 namespace seawall::ledger {
 namespace {
 
@@ -9,58 +11,48 @@ using http::Json;
 using http::Response;
 
 constexpr std::string_view kNoMajority = "the ledger has no majority for this key";
+constexpr std::string_view kNoAccount =
+    "no request without an account holds this key; give --account, or --account '' for none";
 
 /// What an operator has found out from the application's own records.
 struct Resolution {
   State state = State::released;
   std::string answer;
+  std::set<std::string> stopped;  ///< Gateways that are out of reach, and certain to send nothing more.
 };
-
-Key find_key(const config::MeshConfig& config, const Keyring& keyring, const Json& fields) {
-  std::string service = fields.value("service", "");
-  if (service.empty() && config.services.size() == 1) service = config.services.front().name;
-  if (std::ranges::find(config.services, service, &config::Service::name) == config.services.end()) {
-    std::vector<std::string> names(config.services.size());
-    std::ranges::transform(config.services, names.begin(), &config::Service::name);
-    throw InputError("the service must be one of {}", fmt::join(names, ", "));
-  }
-  const std::string text = fields.value("key", "");
-  const std::string_view key = text.starts_with('"') && text.ends_with('"') && text.size() > 1
-                                   ? std::string_view(text).substr(1, text.size() - 2)
-                                   : text;
-  if (key.empty() || key.size() > kMaxKeyBytes) throw InputError("a key has 1 to {} bytes", kMaxKeyBytes);
-  return keyring.key_of({.service = service, .key = key, .account = fields.value("account", "")});
-}
 
 Resolution read_resolution(const Json& fields, const EncodeAnswer& encode_answer) {
   const std::string outcome = fields.at("outcome");
-  if (outcome == "not-run" && !fields.contains("answer")) return {State::released};
+  if (outcome == "not-run" && !fields.contains("answer"))
+    return {.stopped = fields.value("stopped", std::set<std::string>())};
   if (outcome != "done") throw InputError(R"(the outcome must be "done", or "not-run" without an answer)");
   if (!fields.contains("answer")) return {State::done};
   const Json& answer = fields["answer"];
-  const Response response{answer.at("status"), answer.value("content_type", "application/json"),
-                          answer.at("body")};
-  std::string encoded = encode_answer(response);
+  std::optional<std::string> body = bytes_in(answer, "body");
+  if (!body) throw InputError("the answer needs a body or body_base64");
+  std::string encoded = encode_answer(
+      {answer.at("status"), answer.value("content_type", "application/json"), std::move(*body)});
   if (encoded.size() > kMaxAnswerBytes)
     throw InputError("an answer may have {} bytes at most", kMaxAnswerBytes);
   return {State::answered, std::move(encoded)};
 }
 
-/// An operator's view of one key, as the voters knew it a moment ago.
+/// An operator's view of one key in one scope, as the voters knew it a moment ago.
 class KeyView {
  public:
   KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding)
       : gateway_(gateway), finding_(finding), leading_(leading_attempt(finding.rivals)) {
-    if (leading_ == nullptr || leading_->state != State::answered || !read_status) return;
-    const auto answer = gateway.keyring().open(key, leading_->binding(), finding.answer);
-    if (answer) status_ = read_status(*answer);
-    is_kept_ = status_.has_value();
+    if (leading_ == nullptr || leading_->state != State::answered) return;
+    answer_ = gateway.keyring().open(key, leading_->binding(), finding.answer);
+    if (answer_ && read_status) status_ = read_status(*answer_);
+    is_kept_ = !read_status || status_.has_value();
   }
+
+  [[nodiscard]] bool is_unused() const { return leading_ == nullptr && finding_.majority_heard; }
 
   [[nodiscard]] Response describe() const {
     if (is_answered()) {
-      const bool replays =
-          leading_->state > State::done && is_kept_ && Keyring::covers_all_fields(leading_->binding());
+      const bool replays = has_answer() && is_kept_ && Keyring::covers_all_fields(leading_->binding());
       Json state{{"state", replays ? "answered" : "done"}};
       if (status_) state["status"] = *status_;
       return Response::json(state);
@@ -72,34 +64,44 @@ class KeyView {
                                  : Json{{"state", "lost"}});
   }
 
-  /// Why this resolution must not be applied, if so. One that has been applied already is no error.
+  /// Whether the key is already as the resolution would leave it.
+  [[nodiscard]] bool shows(const Resolution& resolution) const {
+    if (resolution.state == State::released) return is_unused();
+    if (resolution.state == State::done) return is_answered() && !has_answer();
+    return answer_ == resolution.answer;
+  }
+
+  /// Why this resolution must not be applied, if so.
   [[nodiscard]] std::optional<Response> objection(const Resolution& resolution) const {
     const auto conflict = [](std::string_view reason) { return Response::error(409, reason); };
     // The first voter that has an answer ends a look-up.
-    const bool has_answer = is_answered() && leading_->state > State::done;
-    if (has_answer ? is_failure() && !gateway_.available() : !finding_.majority_heard)
+    if (has_answer() ? !gateway_.available() : !finding_.majority_heard)
       return Response::error(503, kNoMajority);
-    if (leading_ == nullptr)
-      return resolution.state == State::released ? std::nullopt
-                                                 : std::optional(conflict("no request holds this key"));
     if (resolution.state == State::answered && !Keyring::covers_all_fields(leading_->binding()))
       return conflict(
           "an earlier release stored this key, so no repeat can be given an answer; resolve it without one");
-    if (is_answered()) {
-      if (resolution.state != State::released || is_failure()) return std::nullopt;
+    const bool frees = resolution.state == State::released;
+    if (is_answered() && !is_failure() && (frees || (has_answer() && !is_supplied())))
       return conflict("the application has answered this request, and no error is stored for it");
-    }
-    const auto holder = gateway_.running_at(finding_.rivals);
-    return holder ? std::optional(conflict(fmt::format("the request is still running at {}", *holder)))
-                  : std::nullopt;
+    if (const auto holder = is_answered() && !frees ? std::nullopt : gateway_.running_at(finding_.rivals))
+      return conflict(fmt::format("the request is still running at {}", *holder));
+    const std::string danger = frees ? gateway_.who_may_send(finding_.rivals, resolution.stopped) : "";
+    return danger.empty() ? std::nullopt : std::optional(conflict(danger));
   }
 
+  // An attempt's answer cannot change, so another attempt takes its place: first, or the key would be free
+  // between.
   void apply(const Resolution& resolution) const {
-    if (is_answered() && leading_->state > State::done) {
-      if (is_failure() && resolution.state != State::done) set_answer_aside(resolution);
-      return;
+    if (resolution.state == State::released) {
+      for (const Attempt& attempt : finding_.rivals) {
+        const bool is_meant = &attempt == leading_ || (is_supplied() && attempt.state == State::done);
+        if (is_meant && !attempt.is_open()) gateway_.settle({attempt}, State::freed);
+      }
+      return gateway_.resolve(finding_.rivals, State::released);
     }
-    gateway_.resolve(finding_.rivals, resolution.state, resolution.answer);
+    if (resolution.state == State::answered || has_answer())
+      gateway_.settle({successor()}, resolution.state, resolution.answer);
+    gateway_.settle({*leading_}, has_answer() ? State::freed : State::done);
   }
 
  private:
@@ -107,55 +109,88 @@ class KeyView {
   static constexpr std::uint64_t kSuccessorStep = std::uint64_t{1} << 48;
 
   [[nodiscard]] bool is_answered() const { return leading_ != nullptr && leading_->state >= State::done; }
+  [[nodiscard]] bool has_answer() const { return is_answered() && leading_->state > State::done; }
   /// Such an answer may have come from a proxy before the application. Any other shows that the request ran.
   [[nodiscard]] bool is_failure() const { return status_ >= 400 || status_ == 307 || status_ == 308; }
+  /// By an operator, who may correct it.
+  [[nodiscard]] bool is_supplied() const { return leading_->number >= kSuccessorStep; }
 
-  // An attempt's answer cannot change, so another attempt takes its place: first, or the key would be free
-  // between.
-  void set_answer_aside(const Resolution& resolution) const {
-    if (resolution.state == State::answered) {
-      Ticket successor{*leading_};
-      successor.attempt.number += kSuccessorStep;
-      gateway_.settle(successor, State::answered, resolution.answer);
-    }
-    gateway_.settle({*leading_}, State::freed);
+  [[nodiscard]] Attempt successor() const {
+    Attempt next = *leading_;
+    while (std::ranges::any_of(finding_.rivals, [&](const Attempt& known) { return known.is_same(next); }))
+      next.number += kSuccessorStep;
+    return next;
   }
 
   GatewayEnd& gateway_;
   const Finding& finding_;
   const Attempt* leading_;
+  std::optional<std::string> answer_;
   std::optional<int> status_;
   bool is_kept_ = true;
 };
 
+/// Of the scopes in which a request may hold the key, in the order in which a repeat is judged by them.
+using Views = std::vector<KeyView>;
+
+Response describe(const Views& views) {
+  return views.empty() ? Response::json({{"state", "unused"}}) : views.front().describe();
+}
+
+bool all_show(const Views& views, const Resolution& resolution) {
+  return std::ranges::all_of(views, [&](const KeyView& view) { return view.shows(resolution); });
+}
+
+/// In all scopes or in none. Returns the refusal, if any.
+std::optional<Response> resolve(const Views& views, const Resolution& resolution) {
+  if (views.empty()) return Response::error(409, "no request holds this key, so nothing was changed");
+  if (all_show(views, resolution))
+    return Response::error(409, "the key is so already, and nothing was changed");
+  for (const KeyView& view : views) {
+    if (auto refusal = view.shows(resolution) ? std::nullopt : view.objection(resolution)) return refusal;
+  }
+  for (const KeyView& view : views) {
+    if (!view.shows(resolution)) view.apply(resolution);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status) {
-  const auto look_up = [&gateway, read_status = std::move(read_status)](const Key& key, const auto& on_view) {
-    gateway.look_up(key, [&gateway, read_status, key, on_view](const Finding& finding) {
-      on_view(KeyView(gateway, read_status, key, finding));
+  const auto look_up = [&gateway, read_status = std::move(read_status)](const NamedKey& named,
+                                                                        const auto& on_views) {
+    gateway.look_up_all({named.keys.begin(), named.keys.end()},
+                        [&gateway, read_status, named, on_views](const Findings& findings) {
+                          Views views;
+                          for (const Key& key : named.keys) {
+                            const KeyView view(gateway, read_status, key, findings.at(key));
+                            if (!view.is_unused()) views.push_back(view);
+                          }
+                          on_views(views);
+                        });
+  };
+  auto on_show = [&node, &gateway, look_up](const http::Request& request, const http::Respond& respond) {
+    const NamedKey named = find_key(node.config(), gateway.keyring(), request.query);
+    look_up(named, [named, respond](const Views& views) {
+      respond(views.empty() && named.lacks_account ? Response::error(400, kNoAccount) : describe(views));
     });
   };
-  const auto show = [look_up](const Key& key, const http::Respond& respond) {
-    look_up(key, [respond](const KeyView& view) { respond(view.describe()); });
-  };
-  node.api().add("GET", "/v1/ledger/key",
-                 [&node, &gateway, show](const http::Request& request, const http::Respond& respond) {
-                   show(find_key(node.config(), gateway.keyring(), request.query), respond);
-                 });
-  auto on_resolve = [&node, &gateway, look_up, show, encode = std::move(encode_answer)](
+  auto on_resolve = [&node, &gateway, look_up, encode = std::move(encode_answer)](
                         const http::Request& request, const http::Respond& respond) {
     const Json fields = request.json();
-    const Key key = find_key(node.config(), gateway.keyring(), fields);
+    const NamedKey named = find_key(node.config(), gateway.keyring(), fields);
     const Resolution resolution = read_resolution(fields, encode);
-    spdlog::info("{} resolves the key {} as {}", request.user, fields.at("key").dump(),
+    spdlog::info("{} resolves the key {} as {}", request.user, http::to_text(*bytes_in(fields, "key")),
                  fields.at("outcome").dump());
-    look_up(key, [show, key, resolution, respond](const KeyView& view) {
-      if (const auto refusal = view.objection(resolution)) return respond(*refusal);
-      view.apply(resolution);
-      show(key, respond);  // a voter answers this only when it has stored the updates sent before
+    look_up(named, [look_up, named, resolution, respond](const Views& before) {
+      if (before.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
+      if (const auto refusal = resolve(before, resolution)) return respond(*refusal);
+      // A voter answers this only when it has stored the updates sent before.
+      look_up(named, [respond](const Views& after) { respond(describe(after)); });
     });
   };
+  node.api().add("GET", "/v1/ledger/key", std::move(on_show));
   node.api().add("POST", "/v1/ledger/resolve", std::move(on_resolve));
 }
 

@@ -72,6 +72,10 @@ Keyring::Digest Keyring::hash(std::initializer_list<std::string_view> parts) con
   return digest;
 }
 
+std::uint64_t Keyring::fingerprint() const {
+  return stable_hash(as_text(hash({"fingerprint"})));
+}
+
 Key Keyring::key_of(const KeyedRequest& request) const {
   return hash({"key", request.service, request.account, request.key});
 }

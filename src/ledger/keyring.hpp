@@ -20,6 +20,8 @@ class Keyring {
   /// From a file of 64 hex digits. Throws InputError.
   static Keyring load(const Path& file);
 
+  /// Tells one secret from another, and shows nothing of it.
+  [[nodiscard]] std::uint64_t fingerprint() const;
   [[nodiscard]] Key key_of(const KeyedRequest& request) const;
   /// Identifies the request's content, and apart from that its credential.
   [[nodiscard]] std::string binding_of(const KeyedRequest& request) const;

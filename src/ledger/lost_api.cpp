@@ -4,6 +4,9 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/key_checks.hpp"
+#include "ledger/key_search.hpp"
+
 namespace seawall::ledger {
 namespace {
 
@@ -11,45 +14,62 @@ using http::Json;
 using http::Response;
 
 constexpr size_t kMaxKeys = 1000;  // in one call
+constexpr size_t kMaxCells = 64;
+constexpr size_t kHashDigits = 2 * sizeof(Key);
+constexpr std::string_view kNoMajority = "the ledger has no majority for this key";
 
-using Findings = std::map<Key, Finding>;
-
-std::string id_of(const Key& key) {
+std::string hash_of(const Key& key) {
   return absl::BytesToHexString(std::string(as_text(key)));
 }
 
-Key parse_id(const std::string& id) {
-  const bool is_hex = id.size() == 2 * sizeof(Key) &&
-                      std::ranges::all_of(id, [](unsigned char c) { return std::isxdigit(c) != 0; });
-  if (!is_hex) throw InputError("an id has 32 hex digits");
-  return *parse_key(absl::HexStringToBytes(id));
+/// The key's hash and a digest of its open attempts, so that the id is void once anything more has been
+/// tried.
+std::string id_of(const Key& key, const Attempts& attempts) {
+  std::uint64_t digest = 0;
+  for (const Attempt& attempt : attempts) {
+    if (attempt.is_open())
+      digest +=
+          Random(attempt.owner_run, fmt::format("{} {}", attempt.number, static_cast<int>(attempt.state)))();
+  }
+  return fmt::format("{}-{:016x}", hash_of(key), digest);
 }
 
-void look_up_all(GatewayEnd& gateway, const std::set<Key>& keys,
-                 std::function<void(const Findings&)> on_findings) {
-  if (keys.empty()) return on_findings({});
-  const auto shared =
-      std::make_shared<std::pair<Findings, decltype(on_findings)>>(Findings(), std::move(on_findings));
-  for (const Key& key : keys) {
-    gateway.look_up(key, [shared, key, count = keys.size()](Finding finding) {
-      shared->first[key] = std::move(finding);
-      if (shared->first.size() == count) shared->second(shared->first);
-    });
-  }
+/// Of an id, or of a hash alone.
+Key key_in(const std::string& id) {
+  const std::string hash = id.substr(0, id.find('-'));
+  if (hash.size() != kHashDigits || id.size() > 2 * kHashDigits ||
+      !std::ranges::all_of(hash, absl::ascii_isxdigit))
+    throw InputError("an id must be as `seawall ledger lost` shows it");
+  return *parse_key(absl::HexStringToBytes(hash));
+}
+
+/// The same for one request's entries in two scopes. A binding's last byte depends on the scope.
+std::string request_of(const Attempt& attempt) {
+  return fmt::format("{:016x}", stable_hash(attempt.binding().substr(0, 32)));
+}
+
+const Json& list_in(const Json& fields, const char* name, size_t limit = kMaxKeys) {
+  static const Json none = Json::array();
+  const Json& list = fields.contains(name) ? fields[name] : none;
+  if (!list.is_array() || list.size() > limit)
+    throw InputError("{} must be a list of {} at most", name, limit);
+  return list;
 }
 
 /// Empty if the key's outcome is lost.
 std::string_view why_not_lost(const GatewayEnd& gateway, const Finding& finding) {
   const Attempt* leading = leading_attempt(finding.rivals);
   if (leading != nullptr && !leading->is_open()) return "the application has answered this request";
-  if (!finding.majority_heard) return "the ledger has no majority for this key";
+  if (!finding.majority_heard) return kNoMajority;
   if (leading == nullptr) return "no request holds this key";
   return gateway.running_at(finding.rivals) ? "the request is still running" : "";
 }
 
-Json describe(const GatewayEnd& gateway, const Attempt& attempt, std::string_view sealed_note) {
-  Json lost{{"id", id_of(attempt.key)}};
+Json describe(const GatewayEnd& gateway, const Attempts& attempts, std::string_view sealed_note) {
+  const Attempt& attempt = *leading_attempt(attempts);
+  Json lost{{"id", id_of(attempt.key, attempts)}, {"request", request_of(attempt)}};
   if (const std::string origin = gateway.name_of(attempt.origin); !origin.empty()) lost["origin"] = origin;
+  if (const auto silent = gateway.silent_owners(attempts); !silent.empty()) lost["may_be_sent_by"] = silent;
   if (const auto note = gateway.keyring().open_note(attempt.key, sealed_note)) {
     lost.update({{"time", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t{note->unix_s}))},
                  {"service", note->service},
@@ -65,52 +85,130 @@ void list(GatewayEnd& gateway, const http::Request& request, const http::Respond
     return respond(Response::error(403, "this shows clients' keys, so it needs a writer"));
   if (!gateway.available()) return respond(Response::error(503, "the ledger has no majority for some keys"));
   const auto after = request.query.find("after");
-  const auto from = after == request.query.end() ? std::nullopt : std::optional(parse_id(after->second));
+  const auto from = after == request.query.end() ? std::nullopt : std::optional(key_in(after->second));
   gateway.survey(from, kMaxKeys, [&gateway, respond](const Surveys::Result& survey) {
     std::set<Key> keys;
     for (const auto& [key, note] : survey.notes) keys.insert(key);
-    look_up_all(gateway, keys, [&gateway, respond, survey](const Findings& findings) {
+    gateway.look_up_all(keys, [&gateway, respond, survey](const Findings& findings) {
       Json page{{"lost", Json::array()}, {"unheard_voters", survey.unheard.size()}};
       for (const auto& [key, finding] : findings) {
-        if (why_not_lost(gateway, finding).empty())
-          page["lost"].push_back(describe(gateway, *leading_attempt(finding.rivals), survey.notes.at(key)));
+        const std::string_view reason = why_not_lost(gateway, finding);
+        if (reason == kNoMajority)
+          return respond(Response::error(503, "the ledger has no majority for some keys"));
+        if (reason.empty()) page["lost"].push_back(describe(gateway, finding.rivals, survey.notes.at(key)));
       }
-      if (findings.size() == kMaxKeys) page["next"] = id_of(findings.rbegin()->first);
+      if (findings.size() == kMaxKeys) page["next"] = hash_of(findings.rbegin()->first);
       respond(Response::json(page));
     });
   });
 }
 
-void resolve_all(GatewayEnd& gateway, const http::Request& request, const http::Respond& respond) {
+// It answers for as many of the rows as make about kMaxKeys candidates, so that the loop is not held up.
+void identify(node::Node& node, GatewayEnd& gateway, const http::Request& request,
+              const http::Respond& respond) {
   const Json fields = request.json();
+  const bool looks_up = fields.value("look_up", true);
+  std::vector<std::vector<Candidate>> rows;
+  std::set<Key> keys;
+  for (const Json& row : list_in(fields, "rows")) {
+    if (keys.size() >= kMaxKeys) break;
+    if (!row.is_array() || row.size() > kMaxCells) throw InputError("a row has {} cells at most", kMaxCells);
+    std::vector<std::string> cells;
+    for (const Json& cell : row) cells.push_back(from_base64(cell));
+    for (const Candidate& candidate :
+         rows.emplace_back(candidates_for(node.config(), gateway.keyring(), cells)))
+      keys.insert(candidate.key);
+  }
+  gateway.look_up_all(looks_up ? keys : std::set<Key>(), [rows, looks_up, respond](const Findings& findings) {
+    Json result = Json::array();
+    for (const std::vector<Candidate>& row : rows) {
+      Json& matches = result.emplace_back(Json::array());
+      for (const auto& [key, services] : row) {
+        const Attempt* leading = looks_up ? leading_attempt(findings.at(key).rivals) : nullptr;
+        if (!looks_up) {
+          matches.push_back({{"hash", hash_of(key)}});
+        } else if (leading != nullptr) {
+          matches.push_back(
+              {{"hash", hash_of(key)}, {"request", request_of(*leading)}, {"services", services}});
+        } else if (!findings.at(key).majority_heard) {
+          return respond(Response::error(503, "the ledger has no majority for some keys"));
+        }
+      }
+    }
+    respond(Response::json({{"rows", result}}));
+  });
+}
+
+Json record_check(KeyChecks& checks, const http::Request& request) {
+  const Json fields = request.json();
+  const std::string file = fields.at("file");
+  if (fields.value("begin", false)) checks.begin();
+  for (const Json& doubt : list_in(fields, "doubtful"))
+    checks.add_doubt(doubt.at("id"), file, doubt.at("error"));
+  for (const Json& id : list_in(fields, "absent")) checks.add_absent(id, file);
+  return Json::object();
+}
+
+struct Order {
+  State state = State::done;
+  std::map<Key, std::string> ids;
+  std::set<std::string> stopped;
+  bool needs_check = false;
+};
+
+Order read_order(const Json& fields) {
   const std::string outcome = fields.at("outcome");
   if (outcome != "done" && outcome != "not-run")
     throw InputError(R"(the outcome must be "done" or "not-run")");
-  if (!fields.at("ids").is_array() || fields["ids"].size() > kMaxKeys)
-    throw InputError("ids must be a list of {} at most", kMaxKeys);
-  std::set<Key> keys;
-  for (const Json& id : fields["ids"]) keys.insert(parse_id(id));
-  spdlog::info("{} resolves {} keys as {}", request.user, keys.size(), outcome);
+  Order order{.state = outcome == "done" ? State::done : State::released,
+              .stopped = list_in(fields, "stopped"),
+              .needs_check = fields.value("needs_check", false)};
+  for (const Json& id : list_in(fields, "ids"))
+    order.ids[key_in(id)] = absl::AsciiStrToLower(id.get<std::string>());
+  if (order.ids.empty()) throw InputError("ids must name a lost outcome");
+  return order;
+}
 
-  const State state = outcome == "done" ? State::done : State::released;
-  look_up_all(gateway, keys, [&gateway, respond, keys, state](const Findings& before) {
+std::string objection(const GatewayEnd& gateway, const KeyChecks& checks, const Order& order, const Key& key,
+                      const Finding& finding) {
+  if (const std::string_view reason = why_not_lost(gateway, finding); !reason.empty())
+    return std::string(reason);
+  const std::string& id = order.ids.at(key);
+  if (order.state == State::done && id.size() == kHashDigits) return {};
+  if (id != id_of(key, finding.rivals))
+    return "this id is not that of the key's latest attempt; list it anew";
+  if (order.state == State::done) return {};
+  const std::string danger = gateway.who_may_send(finding.rivals, order.stopped);
+  return danger.empty() ? checks.objection(id, order.needs_check) : danger;
+}
+
+void resolve_all(GatewayEnd& gateway, const std::shared_ptr<KeyChecks>& checks, const http::Request& request,
+                 const http::Respond& respond) {
+  const Order order = read_order(request.json());
+  spdlog::info("{} resolves {} keys as {}", request.user, order.ids.size(),
+               order.state == State::done ? "done" : "not-run");
+  std::set<Key> keys;
+  for (const auto& [key, id] : order.ids) keys.insert(key);
+  gateway.look_up_all(keys, [&gateway, checks, order, respond](const Findings& before) {
+    Json refused = Json::array();
+    std::set<Key> resolved;
     for (const auto& [key, finding] : before) {
-      if (why_not_lost(gateway, finding).empty()) gateway.resolve(finding.rivals, state);
+      if (const std::string reason = objection(gateway, *checks, order, key, finding); !reason.empty()) {
+        refused.push_back({{"id", order.ids.at(key)}, {"error", reason}});
+        continue;
+      }
+      gateway.resolve(finding.rivals, order.state);
+      checks->forget(order.ids.at(key));
+      resolved.insert(key);
     }
     // A voter answers this only when it has stored the updates sent before.
-    look_up_all(gateway, keys, [&gateway, respond, state, before](const Findings& after) {
-      Json result{{"refused", Json::array()}};
+    gateway.look_up_all(resolved, [order, refused, respond](const Findings& after) mutable {
       for (const auto& [key, finding] : after) {
         const Attempt* leading = leading_attempt(finding.rivals);
-        const bool was_lost = why_not_lost(gateway, before.at(key)).empty();
-        const bool is_so =
-            state == State::done ? leading != nullptr && !leading->is_open() : leading == nullptr;
-        if (finding.majority_heard ? was_lost || is_so : is_so && leading != nullptr) continue;
-        const std::string_view reason = why_not_lost(gateway, was_lost ? finding : before.at(key));
-        result["refused"].push_back({{"id", id_of(key)}, {"error", reason}});
+        if (!finding.majority_heard && (leading == nullptr || leading->is_open()))
+          refused.push_back({{"id", order.ids.at(key)}, {"error", kNoMajority}});
       }
-      result["resolved"] = after.size() - result["refused"].size();
-      respond(Response::json(result));
+      respond(Response::json({{"resolved", order.ids.size() - refused.size()}, {"refused", refused}}));
     });
   });
 }
@@ -118,8 +216,12 @@ void resolve_all(GatewayEnd& gateway, const http::Request& request, const http::
 }  // namespace
 
 void add_lost_api(node::Node& node, GatewayEnd& gateway) {
+  const auto checks = std::make_shared<KeyChecks>();
   node.api().add("GET", "/v1/ledger/lost", std::bind_front(list, std::ref(gateway)));
-  node.api().add("POST", "/v1/ledger/resolve-all", std::bind_front(resolve_all, std::ref(gateway)));
+  node.api().add("POST", "/v1/ledger/identify", std::bind_front(identify, std::ref(node), std::ref(gateway)));
+  node.api().add_json("POST", "/v1/ledger/checked",
+                      [checks](const http::Request& request) { return record_check(*checks, request); });
+  node.api().add("POST", "/v1/ledger/resolve-all", std::bind_front(resolve_all, std::ref(gateway), checks));
 }
 
 }  // namespace seawall::ledger

@@ -4,7 +4,13 @@
 
 namespace seawall::ledger {
 
-/// GET /v1/ledger/lost and POST /v1/ledger/resolve-all, at a gateway: only gateways can read a claim's note.
+/// The calls on many keys, below /v1/ledger at a gateway: only gateways can hash a key or read a claim's
+/// note.
+///
+///   GET  lost          lists the lost outcomes
+///   POST identify      finds the keys that the rows of an export mean
+///   POST checked       records what an export has shown of the lost outcomes that it does not name
+///   POST resolve-all   resolves them
 void add_lost_api(node::Node& node, GatewayEnd& gateway);
 
 }  // namespace seawall::ledger

@@ -27,6 +27,9 @@ struct KeyedRequest {
   /// If a service is given, the key is claimed under these two as well, where earlier attempts may be.
   std::string_view former_service;
   std::string_view former_account;
+  /// config::key_edition() of the settings by which it was read and will be sent, or 0 for the present ones.
+  std::uint64_t edition = 0;
+  bool is_partial = false;  ///< `body` covers only its start.
 
   bool operator==(const KeyedRequest&) const = default;
 };

@@ -78,6 +78,7 @@ class Origins : public testing::Test {
       replace_first(text, kPlaceholder, one->endpoint().to_string());
     edit(text);
     write_file(mesh->description(), text);
+    remove_all(mesh->profiles());  // it is a new mesh, and no change to one
     identity::provision(mesh->description(), mesh->profiles());
     start_gateways(3);
     ASSERT_TRUE(run_until(nodes, [&] {

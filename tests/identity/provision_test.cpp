@@ -80,6 +80,44 @@ TEST_F(ProvisionTest, AChangeThatWouldHideEarlierKeysIsRefusedWithItsRemedy) {
   EXPECT_EQ(refusal_of("pay", remedy), "");
 }
 
+TEST_F(ProvisionTest, ARenameIsNoticedWhoeverTakesTheNameAndWhereverItMoves) {
+  const std::string original = read_file(mesh.description());
+  const auto provision_with = [&](const std::map<std::string, std::string>& changes) {
+    write_file(mesh.description(), absl::StrReplaceAll(original, changes));
+    provision(mesh.description(), mesh.profiles());
+  };
+  const auto asks_for_name = testing::ThrowsMessage<InputError>(testing::HasSubstr("former_name = \"api\""));
+  EXPECT_THAT(
+      [&] {
+        provision_with({{"api = ", "v1 = ['10.0.0.1:80'], api = "},
+                        {"{ name = 'api', address = '203.0.113.1', port = 80 }",
+                         "{ name = 'v1', address = '203.0.113.1', port = 80 }, { name = 'api', address = "
+                         "'203.0.113.1', port = 81 }"}});
+      },
+      asks_for_name);
+  EXPECT_THAT([&] { provision_with({{"api = ", "v1 = "}, {"'api'", "'v1'"}, {"port = 80 ", "port = 81 "}}); },
+              asks_for_name);
+}
+
+TEST_F(ProvisionTest, NoFileOfTheAuthorityIsMadeAnew) {
+  const std::string key = read_file(mesh.profiles() / "gateway-0" / files::kLedgerKey);
+  const Path aside = mesh.description().parent_path() / "aside";
+  for (const char* lost : {".authority/ledger.key", ".authority/knock.key", ".authority/revoked.txt",
+                           ".authority/ca.pem", ".authority"}) {
+    rename(mesh.profiles() / lost, aside);
+    ASSERT_THROW(provision(mesh.description(), mesh.profiles()), InputError) << lost;
+    rename(aside, mesh.profiles() / lost);
+  }
+  EXPECT_EQ(read_file(mesh.profiles() / "gateway-0" / files::kLedgerKey), key);
+}
+
+TEST_F(ProvisionTest, ANameThatGetsAnotherRoleLosesTheSecretsOfTheOld) {
+  provision_after_replacing("gateway-0", "gateway-9");
+  provision_after_replacing("viewer", "gateway-0");
+  EXPECT_FALSE(exists(mesh.profiles() / "gateway-0" / files::kLedgerKey));
+  EXPECT_FALSE(exists(mesh.profiles() / "gateway-0" / files::kKnockKey));
+}
+
 class SlotsTest : public testing::TestWithParam<bool> {
  protected:
   /// Each change replaces text in the description, as an operator would.

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "ledger/key_account.hpp"
 #include "ledger/request.hpp"
 #include "proxy/keys/digests.hpp"
 
@@ -49,25 +50,6 @@ std::string host_of(const Head& request, const Sender& sender) {
   return host;
 }
 
-// Stored keys are hashes of this text, so its form must stay. Several fields are told apart by their names.
-std::string account_of(const Head& request, const Sender& sender,
-                       const std::vector<std::string>& account_fields) {
-  std::string account = sender.certificate ? sender.certificate->subject : "";
-  std::vector<std::string> named;
-  for (const Field& field : request.fields) {
-    if (std::ranges::none_of(account_fields, [&](const std::string& name) { return field.is(name); }))
-      continue;
-    if (account_fields.size() == 1) {
-      absl::StrAppend(&account, account.empty() ? "" : "\n", field.value);
-    } else if (!field.value.empty()) {
-      named.push_back(absl::StrCat(absl::AsciiStrToLower(field.name), ": ", field.value));
-    }
-  }
-  std::ranges::sort(named);
-  for (const std::string& line : named) absl::StrAppend(&account, account.empty() ? "" : "\n", line);
-  return account;
-}
-
 template <class Range>
 auto to_vector(const Range& range) {
   return std::vector(range.begin(), range.end());
@@ -75,11 +57,22 @@ auto to_vector(const Range& range) {
 
 }  // namespace
 
+std::string KeyPolicy::AccountRule::of(const Head& request, const Sender& sender) const {
+  ledger::AccountFields found;
+  for (const Field& field : request.fields) {
+    const auto name = std::ranges::find_if(fields, [&](const std::string& one) { return field.is(one); });
+    if (name != fields.end()) found.emplace_back(*name, field.value);
+  }
+  const bool has_subject = sender.certificate && !ignores_subject;
+  return ledger::account_text(has_subject ? sender.certificate->subject : "", found, fields.size());
+}
+
 KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
     : key_fields_(to_vector(settings.key_fields())),
-      account_fields_(to_vector(settings.account_fields())),
+      account_{to_vector(settings.account_fields()), settings.ignores_subject()},
       former_service_(settings.former().service()),
-      former_account_fields_(to_vector(settings.former().account_fields())),
+      former_account_{to_vector(settings.former().account_fields()), settings.former().ignores_subject()},
+      edition_(settings.edition()),
       varying_fields_(to_vector(settings.varying_fields())),
       declining_(to_vector(settings.declining().always())),
       declining_with_retry_after_(to_vector(settings.declining().with_retry_after())) {
@@ -111,10 +104,11 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
   const std::string& name = *key_field(request);
   wire::Question::Keyed keyed;
   keyed.set_key(std::string(without_quotes(*request.find(name))));
-  keyed.set_account(account_of(request, sender, account_fields_));
+  keyed.set_edition(edition_);
+  keyed.set_account(account_.of(request, sender));
   if (!former_service_.empty()) {
     keyed.set_former_service(former_service_);
-    keyed.set_former_account(account_of(request, sender, former_account_fields_));
+    keyed.set_former_account(former_account_.of(request, sender));
   }
   keyed.set_credential(digest_of_fields(request, name));
   keyed.set_method(request.method);

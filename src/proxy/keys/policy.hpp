@@ -25,15 +25,23 @@ class KeyPolicy {
   [[nodiscard]] bool declines(const Head& answer) const;
 
  private:
+  struct AccountRule {
+    std::vector<std::string> fields;
+    bool ignores_subject = false;
+
+    [[nodiscard]] std::string of(const Head& request, const Sender& sender) const;
+  };
+
   /// The first of the key fields that the request has, or null if it does not concern the ledger.
   [[nodiscard]] const std::string* key_field(const Head& request) const;
   [[nodiscard]] std::string digest_of_fields(const Head& request, std::string_view key_field) const;
   [[nodiscard]] bool may_vary(const Field& field) const;
 
   std::vector<std::string> key_fields_;
-  std::vector<std::string> account_fields_;
+  AccountRule account_;
   std::string former_service_;
-  std::vector<std::string> former_account_fields_;
+  AccountRule former_account_;
+  std::uint64_t edition_;
   std::vector<std::string> varying_fields_;
   std::vector<int> declining_;
   std::vector<int> declining_with_retry_after_;

@@ -1,0 +1,221 @@
+#include "cli/key_resolving.hpp"
+
+#include <absl/strings/escaping.h>
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include <span>
+
+#include "base/error.hpp"
+#include "cli/lost_keys.hpp"
+
+namespace seawall::cli {
+namespace {
+
+using http::Json;
+
+constexpr size_t kItemsInACall = 1000;
+
+/// Oldest first.
+Json list_lost(Context& context, const std::string& api) {
+  Json lost = Json::array();
+  int unheard = 0;
+  for (http::Query query;;) {
+    const Json page = context.call("GET", api + "/lost", query);
+    lost.insert(lost.end(), page.at("lost").begin(), page["lost"].end());
+    unheard = std::max(unheard, page.value("unheard_voters", 0));
+    if (!page.contains("next")) break;
+    query["after"] = page["next"];
+  }
+  if (unheard > 0)
+    fmt::print(stderr, "seawall: {} voters did not answer, so more outcomes may be lost\n", unheard);
+  std::ranges::sort(lost.get_ref<Json::array_t&>(), {},
+                    [](const Json& key) { return key.value("time", ""); });
+  return lost;
+}
+
+/// Clients chose it, so it is quoted.
+std::string quoted(const Json& entry, const char* field) {
+  return entry.contains(field) ? entry[field].dump(-1, ' ', true) : "?";
+}
+
+std::vector<std::vector<Match>> identify(Context& context, const std::string& api,
+                                         const std::vector<Cells>& rows, bool looks_up) {
+  constexpr size_t kMaxCells = 64;
+  constexpr size_t kMaxCellBytes = 1024;
+  std::vector<std::vector<Match>> found;
+  for (size_t count = kItemsInACall; found.size() < rows.size();) {
+    Json body{{"look_up", looks_up}};
+    for (const Cells& cells :
+         std::span(rows).subspan(found.size(), std::min(count, rows.size() - found.size()))) {
+      Json& row = body["rows"].emplace_back(Json::array());
+      for (const std::string& cell : std::span(cells).first(std::min(cells.size(), kMaxCells)))
+        row.push_back(absl::Base64Escape(cell.substr(0, kMaxCellBytes)));
+    }
+    const Json answered = context.call("POST", api + "/identify", {}, body).at("rows");
+    count = std::min(2 * answered.size(), kItemsInACall);  // it may take only the first
+    for (const Json& matches : answered) {
+      found.emplace_back();
+      for (const Json& match : matches)
+        found.back().push_back(
+            {match.at("hash"), match.value("request", ""), match.value("services", Cells())});
+    }
+  }
+  return found;
+}
+
+/// One run of resolve-all.
+class Bulk {
+ public:
+  Bulk(Context& context, std::string api, const Path& file, const std::set<std::string>& stopped)
+      : context_(context), api_(std::move(api)), file_(absolute(file)), stopped_(stopped) {}
+
+  void mark_done() {
+    context_.call("POST", api_ + "/checked", {}, {{"file", file_}, {"begin", true}});
+    read();
+    std::set<std::string> ids = picked_.ids;
+    ids.merge(std::set(picked_.named));
+    Json absent = Json::array();
+    Json unjudged = Json::array();
+    for (const Json& entry : lost_) {
+      const std::string id = entry.at("id");
+      if (ids.contains(id) || picked_.doubtful.contains(id) || picked_.services.empty()) continue;
+      const std::string reason = why_absence_says_nothing(entry);
+      reason.empty() ? absent.push_back(id) : unjudged.push_back({{"id", id}, {"error", reason}});
+    }
+    post_all("/checked", {{"file", file_}}, "doubtful", refused_);
+    if (ids.empty() && absent.empty() && refused_.empty() && unjudged.empty()) fail_for_want_of_keys();
+    resolve("done", ids);
+    post_all("/checked", {{"file", file_}}, "absent", absent);
+    report("done", {{"absent", absent.size()}, {"unjudged", unjudged}});
+    if (resolved_ == 0 && absent.empty()) throw Error("nothing was changed");
+  }
+
+  void free() {
+    read();
+    std::set<std::string> ids = picked_.ids;
+    ids.merge(std::set(picked_.named));
+    if (ids.empty() && refused_.empty()) fail_for_want_of_keys();
+    for (const Json& entry : lost_) {
+      const std::string id = entry.at("id");
+      // A key names no attempt, so the file's age has to.
+      const std::string reason =
+          picked_.ids.contains(id) && entry.contains("key") ? "" : why_unknown_to_file(entry);
+      if (!reason.empty() && ids.erase(id) > 0) refused_.push_back({{"id", id}, {"error", reason}});
+    }
+    resolve("not-run", ids);
+    report("not-run", Json::object());
+  }
+
+ private:
+  void read() {
+    struct stat status{};
+    ::stat(file_.c_str(), &status);
+    written_ = fmt::format("{:%FT%TZ}", fmt::gmtime(status.st_mtime));
+    const std::string text = read_file(file_);
+    lost_ = list_lost(context_, api_);
+    try {
+      picked_ = pick_lost_keys(text, lost_, std::bind_front(identify, std::ref(context_), api_));
+    } catch (const InputError& error) {
+      throw InputError("{}: {}", file_, error.what());
+    }
+    for (const auto& [id, reason] : picked_.doubtful) refused_.push_back({{"id", id}, {"error", reason}});
+  }
+
+  [[noreturn]] void fail_for_want_of_keys() const {
+    throw InputError(
+        "no line of {} has a key or an id that `seawall ledger lost` shows, so nothing was changed. A key "
+        "goes in "
+        "the first column or under the heading idempotency_key, with its account in the same row",
+        file_);
+  }
+
+  [[nodiscard]] std::string why_unknown_to_file(const Json& entry) const {
+    if (!entry.contains("key"))
+      return "its key is not known, so it can be freed only by `seawall ledger resolve KEY`";
+    return entry.value("time", "") > written_ ? "it was sent after the file was written" : "";
+  }
+
+  /// Empty if an export that has no trace of this request shows that it did not run.
+  [[nodiscard]] std::string why_absence_says_nothing(const Json& entry) const {
+    if (std::string reason = why_unknown_to_file(entry); !reason.empty()) return reason;
+    if (const std::string service = entry["service"]; !picked_.services.contains(service))
+      return fmt::format("the file has no key of the service {}", service);
+    for (const std::string& gateway : entry.value("may_be_sent_by", Cells())) {
+      if (!stopped_.contains(gateway))
+        return fmt::format("{0} is out of reach and may yet send it; if it has ended, add --stopped {0}",
+                           gateway);
+    }
+    return {};
+  }
+
+  /// Returns the answers.
+  std::vector<Json> post_all(const std::string& path, Json body, const char* field, const Json& items) {
+    std::vector<Json> answers;
+    for (size_t next = 0; next < items.size();) {
+      Json& part = body[field] = Json::array();
+      while (next < items.size() && part.size() < kItemsInACall) part.push_back(items[next++]);
+      answers.push_back(context_.call("POST", api_ + path, {}, body));
+    }
+    return answers;
+  }
+
+  void resolve(const std::string& outcome, const std::set<std::string>& ids) {
+    const Json body{{"outcome", outcome}, {"stopped", stopped_}, {"needs_check", picked_.is_whole_list}};
+    for (const Json& answer : post_all("/resolve-all", body, "ids", ids)) {
+      resolved_ += answer.at("resolved").get<size_t>();
+      refused_.insert(refused_.end(), answer.at("refused").begin(), answer["refused"].end());
+    }
+  }
+
+  void report(const std::string& outcome, Json result) const {
+    result.update({{"resolved", resolved_}, {"refused", refused_}, {"other_lines", picked_.other_lines}});
+    context_.print(result, [&] {
+      fmt::print("Resolved {} of {} lost outcomes as {}. {} lines named no lost key.\n", resolved_,
+                 lost_.size(), outcome, picked_.other_lines);
+      if (const size_t absent = result.value("absent", 0U); absent > 0)
+        fmt::print("The file has no trace of {}, which `resolve-all not-run` may now free.\n", absent);
+      std::map<std::string, std::string> keys;
+      for (const Json& entry : lost_) keys[hash_in(entry.value("id", ""))] = quoted(entry, "key");
+      for (const Json& left : {refused_, result.value("unjudged", Json::array())}) {
+        for (const Json& entry : left) {
+          const std::string id = entry.at("id");
+          fmt::print("{} {}: {}\n", id, keys[hash_in(id)], entry.value("error", ""));
+        }
+      }
+    });
+    if (!refused_.empty()) throw Error("{} keys were not resolved", refused_.size());
+  }
+
+  Context& context_;
+  std::string api_;
+  std::string file_;
+  const std::set<std::string>& stopped_;
+  std::string written_;  ///< In the form of a lost outcome's time.
+  Json lost_;
+  PickedKeys picked_;
+  size_t resolved_ = 0;
+  Json refused_ = Json::array();
+};
+
+}  // namespace
+
+void show_lost(Context& context, const std::string& api) {
+  const Json lost = list_lost(context, api);
+  Table rows{{"ID", "TIME", "ORIGIN", "SERVICE", "KEY", "ACCOUNT"}};
+  for (const Json& key : lost) {
+    rows.push_back({key.at("id"), key.value("time", "?"), key.value("origin", "?"), key.value("service", "?"),
+                    quoted(key, "key"), key.value("account", "").empty() ? "" : quoted(key, "account")});
+  }
+  if (lost.empty()) rows = {{"No outcome is lost."}};
+  context.print({{"lost", lost}}, [&] { print_table(rows); });
+}
+
+void resolve_all(Context& context, const std::string& api, const std::string& outcome, const Path& file,
+                 const std::set<std::string>& stopped) {
+  Bulk bulk(context, api, file, stopped);
+  outcome == "done" ? bulk.mark_done() : bulk.free();
+}
+
+}  // namespace seawall::cli

@@ -1,0 +1,96 @@
+#include "cli/key_traces.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace seawall::cli {
+namespace {
+
+/// A column may have cut a key to this many letters and digits.
+constexpr size_t kLongStart = 16;
+/// A spreadsheet writes longer numbers with an exponent.
+constexpr size_t kExactDigits = 11;
+
+/// Of %20, \xfc or \u00fc at the start of the text, or 0.
+size_t escape_length(std::string_view text) {
+  for (const auto& [start, length] : {std::pair<std::string_view, size_t>{"%", 3}, {"\\x", 4}, {"\\u", 6}}) {
+    if (text.starts_with(start) && text.size() >= length &&
+        std::ranges::all_of(text.substr(start.size(), length - start.size()), absl::ascii_isxdigit))
+      return length;
+  }
+  return 0;
+}
+
+bool ends_cell(char c) {
+  return std::string_view(",;\t| \"'").find(c) != std::string_view::npos;
+}
+
+struct Word {
+  std::string letters;
+  bool may_end_cell = true;
+
+  auto operator<=>(const Word&) const = default;
+};
+
+std::vector<Word> words_of(std::string_view text, bool skips_escapes) {
+  std::vector<Word> words(1);
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (absl::ascii_isalnum(text[at])) {
+      words.back().letters += absl::ascii_tolower(text[at]);
+      continue;
+    }
+    if (!words.back().letters.empty()) {
+      // A cut may fall just after a dash.
+      words.back().may_end_cell = at + 1 == text.size() || ends_cell(text[at]) || ends_cell(text[at + 1]);
+      words.emplace_back();
+    }
+    if (skips_escapes) at += std::max<size_t>(escape_length(text.substr(at)), 1) - 1;
+  }
+  return words;
+}
+
+void extend(std::string& run, std::string_view word) {
+  run += run.empty() ? word.substr(std::min(word.find_first_not_of('0'), word.size())) : word;
+}
+
+bool has_exponent(std::string_view text) {
+  for (size_t at = text.find('+', 2); at != std::string_view::npos; at = text.find('+', at + 1)) {
+    if (absl::ascii_tolower(text[at - 1]) == 'e' && absl::ascii_isdigit(text[at - 2])) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void KeyTraces::add(std::string_view key, size_t number) {
+  for (const bool skips_escapes : {false, true}) {
+    std::string run;
+    for (const Word& word : words_of(key, skips_escapes)) extend(run, word.letters);
+    if (run.size() > kExactDigits && std::ranges::all_of(run, absl::ascii_isdigit)) numeric_.insert(number);
+    keys_.emplace(std::move(run), number);
+  }
+}
+
+std::set<size_t> KeyTraces::find_in(std::string_view text) const {
+  std::set<size_t> found = has_exponent(text) ? numeric_ : std::set<size_t>();
+  // A key without letters or digits may be anywhere.
+  for (auto key = keys_.begin(); key != keys_.end() && key->first.empty(); ++key) found.insert(key->second);
+  for (const std::vector<Word>& words : std::set{words_of(text, false), words_of(text, true)}) {
+    for (size_t first = 0; first < words.size(); ++first) {
+      std::string run;
+      for (size_t last = first; last < words.size(); ++last) {
+        extend(run, words[last].letters);
+        auto key = keys_.lower_bound(run);
+        if (run.empty() || key == keys_.end() || !key->first.starts_with(run)) break;
+        for (; key != keys_.end() && key->first == run; ++key) found.insert(key->second);
+        if (run.size() < kLongStart || !words[last].may_end_cell) continue;
+        for (; key != keys_.end() && key->first.starts_with(run); ++key) found.insert(key->second);
+      }
+    }
+  }
+  return found;
+}
+
+}  // namespace seawall::cli

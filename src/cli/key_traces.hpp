@@ -1,0 +1,24 @@
+// Finds what may be a key in a text, however a database, a spreadsheet or an encoding has changed it.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+namespace seawall::cli {
+
+/// It compares runs of whole words by their ASCII letters and digits alone, without case or leading zeros.
+/// A long start of a key counts too, and so does a number that has been rounded.
+class KeyTraces {
+ public:
+  void add(std::string_view key, size_t number);
+  /// The numbers of the keys that the text may hold.
+  [[nodiscard]] std::set<size_t> find_in(std::string_view text) const;
+
+ private:
+  std::multimap<std::string, size_t> keys_;
+  std::set<size_t> numeric_;
+};
+
+}  // namespace seawall::cli

@@ -1,0 +1,49 @@
+// A gateway's part in key_use.hpp. Each reload may bring a new edition of a service's settings, and a worker
+// goes on with the old one for requests that it has begun, or for all if the reload fails there. So a request
+// says by which it was read, and is judged by that.
+#pragma once
+
+#include <map>
+
+#include "base/time.hpp"
+#include "config/mesh_config.hpp"
+#include "ledger/attempt.hpp"
+#include "ledger/key_use.hpp"
+#include "ledger/request.hpp"
+
+namespace seawall::ledger {
+
+class KeyEditions {
+ public:
+  struct Edition {
+    KeyUse use;
+    OriginId origin;  ///< Whose applications it sends to.
+    bool repeat_lost = false;
+    bool is_present = false;
+    bool conflicts = false;
+    Instant in_use_until;
+  };
+
+  explicit KeyEditions(std::uint64_t secret) : secret_(secret) {}
+
+  void configure(const config::MeshConfig& mesh, const std::string& origin);
+  void follow(const KeyRecord& record);
+
+  /// Null if the request must be refused. An edition is never deleted.
+  const Edition* admit(const KeyedRequest& request, Instant now);
+  [[nodiscard]] std::vector<KeyUse> in_use(Instant now) const;
+
+  [[nodiscard]] bool has_other_secret() const;
+  /// Why requests are refused under the present settings, or empty.
+  [[nodiscard]] const std::string& objection() const { return objection_; }
+
+ private:
+  void review();
+
+  std::uint64_t secret_;
+  KeyRecord record_;
+  std::map<std::uint64_t, Edition> editions_;  ///< By config::key_edition().
+  std::string objection_;
+};
+
+}  // namespace seawall::ledger

@@ -1,0 +1,135 @@
+#include "ledger/key_search.hpp"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <set>
+
+#include "base/error.hpp"
+#include "ledger/key_account.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+using config::KeyScope;
+
+/// For a row in one scope. The cells of a wide row that would make more are not tried.
+constexpr double kMaxAccounts = 1024;
+
+std::string_view without_quotes(std::string_view key) {
+  return key.size() > 1 && key.starts_with('"') && key.ends_with('"') ? key.substr(1, key.size() - 2) : key;
+}
+
+const config::Service& find_service(const config::MeshConfig& mesh, const std::string& name) {
+  if (name.empty() && mesh.services.size() == 1) return mesh.services.front();
+  const auto had_name = [&](const config::Service& service) {
+    return config::key_scopes(mesh, service).back().service == name;
+  };
+  auto found = std::ranges::find(mesh.services, name, &config::Service::name);
+  if (found == mesh.services.end()) found = std::ranges::find_if(mesh.services, had_name);
+  if (found != mesh.services.end()) return *found;
+  std::vector<std::string> names(mesh.services.size());
+  std::ranges::transform(mesh.services, names.begin(), &config::Service::name);
+  throw InputError("the service must be one of {}", fmt::join(names, ", "));
+}
+
+/// The same request's account in the former scope, if that has no part which the present one lacks.
+std::optional<std::string> former_account(const std::string& account, const KeyScope& present,
+                                          const KeyScope& former) {
+  if ((former.has_subject && !present.has_subject) ||
+      !std::ranges::includes(present.account_fields, former.account_fields))
+    return std::nullopt;
+  std::vector<std::string> lines;
+  if (!account.empty()) lines = absl::StrSplit(account, '\n');
+  const size_t subjects = present.has_subject && !lines.empty() ? 1 : 0;
+  AccountFields fields;
+  for (const std::string_view line : std::span(lines).subspan(subjects)) {
+    for (const std::string& name : former.account_fields) {
+      const std::string label = present.account_fields.size() > 1 ? name + ": " : "";
+      if (line.starts_with(label)) fields.emplace_back(name, line.substr(label.size()));
+    }
+  }
+  return account_text(former.has_subject && subjects > 0 ? lines[0] : "", fields,
+                      former.account_fields.size());
+}
+
+std::set<std::string> accounts_from(std::span<const std::string> cells, const KeyScope& scope) {
+  const size_t parts = scope.account_fields.size() + (scope.has_subject ? 1 : 0);
+  size_t choices = cells.size() + 1;  // the last is to leave the part out
+  while (std::pow(choices, parts) > kMaxAccounts) --choices;
+  std::set<std::string> accounts;
+  for (size_t number = 0; number < static_cast<size_t>(std::pow(choices, parts)); ++number) {
+    size_t digits = number;
+    const auto choose = [&] {
+      const size_t index = std::exchange(digits, digits / choices) % choices;
+      return index + 1 < choices ? &cells[index] : nullptr;
+    };
+    const std::string* subject = scope.has_subject ? choose() : nullptr;
+    AccountFields fields;
+    for (const std::string& name : scope.account_fields) {
+      if (const std::string* value = choose()) fields.emplace_back(name, *value);
+    }
+    accounts.insert(account_text(subject != nullptr ? *subject : "", fields, scope.account_fields.size()));
+  }
+  return accounts;
+}
+
+}  // namespace
+
+std::string from_base64(const std::string& text) {
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes)) throw InputError("{:.40?} is not base64", text);
+  return bytes;
+}
+
+std::optional<std::string> bytes_in(const http::Json& fields, const std::string& name) {
+  if (fields.contains(name + "_base64")) return from_base64(fields[name + "_base64"]);
+  return fields.contains(name) ? std::optional(fields[name].get<std::string>()) : std::nullopt;
+}
+
+NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const http::Json& fields) {
+  const std::vector<KeyScope> scopes =
+      config::key_scopes(mesh, find_service(mesh, fields.value("service", "")));
+  const std::string text = bytes_in(fields, "key").value_or("");
+  const std::string_view key = without_quotes(text);
+  if (key.empty() || key.size() > kMaxKeyBytes) throw InputError("a key has 1 to {} bytes", kMaxKeyBytes);
+  const std::optional<std::string> given = bytes_in(fields, "account");
+  const std::string account = given.value_or("");
+  NamedKey named{{keyring.key_of({.service = scopes[0].service, .key = key, .account = account})},
+                 !given && scopes[0].has_accounts()};
+  if (scopes.size() == 1) return named;
+
+  if (named.lacks_account)
+    throw InputError("{} has accounts: give --account, or --account '' for none", scopes[0].service);
+  std::optional<std::string> earlier = bytes_in(fields, "former_account");
+  if (!earlier) earlier = former_account(account, scopes[0], scopes[1]);
+  if (!earlier) {
+    throw InputError(
+        "{} also stores its keys under ({}): give --former-account, or --former-account '' for none",
+        scopes[0].service, to_string(scopes[1]));
+  }
+  const Key twin = keyring.key_of({.service = scopes[1].service, .key = key, .account = *earlier});
+  if (twin != named.keys[0]) named.keys.push_back(twin);
+  return named;
+}
+
+std::vector<Candidate> candidates_for(const config::MeshConfig& mesh, const Keyring& keyring,
+                                      const std::vector<std::string>& cells) {
+  std::vector<Candidate> candidates;
+  const std::string_view key = cells.empty() ? "" : without_quotes(cells[0]);
+  if (key.empty() || key.size() > kMaxKeyBytes) return candidates;
+  for (const config::Service& service : mesh.services) {
+    const std::vector<KeyScope> scopes = config::key_scopes(mesh, service);
+    for (const KeyScope& scope : scopes) {
+      for (const std::string& account : accounts_from(std::span(cells).subspan(1), scope)) {
+        candidates.push_back({keyring.key_of({.service = scope.service, .key = key, .account = account}),
+                              {service.name, scopes.back().service}});
+      }
+    }
+  }
+  return candidates;
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,32 @@
+// From what an operator says of a request to the keys that it may be stored under.
+#pragma once
+
+#include "config/key_scope.hpp"
+#include "http/api.hpp"
+#include "ledger/keyring.hpp"
+
+namespace seawall::ledger {
+
+/// The field NAME, or NAME_base64, since JSON carries only UTF-8. Throws InputError.
+std::optional<std::string> bytes_in(const http::Json& fields, const std::string& name);
+std::string from_base64(const std::string& text);
+
+struct NamedKey {
+  std::vector<Key> keys;       ///< In the present scope, and in the former one if that makes another.
+  bool lacks_account = false;  ///< The service has accounts, and none was given.
+};
+
+/// By the fields service, key, account and former_account. Throws InputError.
+NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const http::Json& fields);
+
+struct Candidate {
+  Key key;
+  std::vector<std::string> services;  ///< The name that its service has, and the former one.
+};
+
+/// Every key that a row of an export may mean: its first cell in each scope of each service, with any of the
+/// other cells for each part of the account.
+std::vector<Candidate> candidates_for(const config::MeshConfig& mesh, const Keyring& keyring,
+                                      const std::vector<std::string>& cells);
+
+}  // namespace seawall::ledger

@@ -1,0 +1,75 @@
+#include "ledger/key_registrar.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+constexpr Duration kRetention = 300s;
+
+KeyUse use_of(const std::vector<std::string>& scopes, std::uint64_t secret = 1) {
+  KeyUse use;
+  use.set_secret(secret);
+  use.set_service(scopes[0]);
+  use.set_endpoint("203.0.113.1:443");
+  use.mutable_scopes()->Assign(scopes.begin(), scopes.end());
+  return use;
+}
+
+class KeyRegistrar : public testing::Test {
+ protected:
+  void run(Duration span, const std::vector<KeyUse>& reported, bool ledger_runs = true) {
+    for (const Instant end = now + span; now < end; now += 50ms)
+      record = registrar.review(record, reported, kRetention, ledger_runs, now);
+  }
+  [[nodiscard]] bool admits(const KeyUse& use) const { return find_conflict(record, use) == nullptr; }
+
+  Registrar registrar;
+  KeyRecord record;
+  Instant now = Instant() + 1h;
+  const KeyUse old_way = use_of({"a"});
+  const KeyUse both_ways = use_of({"b", "a"});
+  const KeyUse new_way = use_of({"b"});
+};
+
+TEST_F(KeyRegistrar, AScopeMayGoARetentionAfterItsLastUseAlone) {
+  run(1s, {old_way});
+  EXPECT_TRUE(admits(both_ways));
+  run(2 * kRetention, {old_way, both_ways, new_way});
+  run(kRetention - 1s, {both_ways, new_way});
+  EXPECT_FALSE(admits(new_way));
+  run(2s, {both_ways, new_way});
+  EXPECT_TRUE(admits(new_way));
+  EXPECT_FALSE(admits(old_way));
+}
+
+TEST_F(KeyRegistrar, AnOutageDoesNotCountAndANewLeaderLosesLittle) {
+  run(1s, {old_way});
+  run(2 * kRetention, {both_ways}, false);
+  run(2 * kRetention, {});
+  run(kRetention - 1s, {both_ways});
+  EXPECT_FALSE(admits(new_way));
+  registrar = {};
+  run(12s, {both_ways});
+  EXPECT_TRUE(admits(new_way));
+}
+
+TEST_F(KeyRegistrar, TheSecretThatMostGatewaysHaveGetsIn) {
+  const KeyUse other = use_of({"a"}, 2);
+  run(1s, {old_way, other, other});
+  EXPECT_TRUE(admits(other));
+  EXPECT_FALSE(admits(old_way));
+}
+
+TEST_F(KeyRegistrar, ForceGivesUpOnlyWhatNoGatewayUses) {
+  run(1s, {old_way});
+  EXPECT_THROW(Registrar::force(record, {old_way, new_way}), InputError);
+  EXPECT_THROW(Registrar::force(record, {both_ways}), InputError);
+  record = Registrar::force(record, {new_way});
+  EXPECT_TRUE(admits(new_way));
+}
+
+}  // namespace
+}  // namespace seawall::ledger
