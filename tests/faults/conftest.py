@@ -1,6 +1,7 @@
 """Gives each test an empty machine, and turns `open_bug` into an expected failure."""
 import os
 import resource
+import sys
 
 import pytest
 
@@ -31,3 +32,11 @@ def pytest_runtest_makereport(item, call):
         report.sections.append(("logs", run("tail -n 15 *.log | cut -c1-240").text))
     elif hasattr(report, "wasxfail") and call.excinfo:
         report.wasxfail += ": " + str(call.excinfo.value).partition("\n")[0]
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_sessionfinish(exitstatus):
+    """Clients and servers that still run are not waited for."""
+    yield
+    sys.stdout.flush()
+    os._exit(exitstatus)

@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 
 from rig.certificates import certificate
-from rig.client import Client, tally, tls_context
+from rig.client import Client, Pool, tally, tls_context
 from rig.mesh import Mesh, Service
-from rig.shell import now, require, sh, spawn, together, until
+from rig.shell import background, now, paced, require, sh, spawn, together, until
 
 CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
 CHUNKED_UPLOAD = b"POST /pay HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
@@ -164,5 +164,6 @@ def test_a_reload_keeps_a_sick_application_out():
     mesh.application(port=8081).handle = lambda request: (request.read_body(), request.answer(500))
     time.sleep(4)
     require(tally(mesh.pay(f"before-{n}" for n in range(40))) == {"200": 40}, "it was never taken out")
-    mesh.reload("a1")
-    assert tally(mesh.pay(f"after-{n}" for n in range(40))) == {"200": 40}
+    background(lambda: (time.sleep(1), mesh.reload("a1")))
+    pool = Pool()
+    assert tally(paced(50, 4, lambda n: pool.ask("/pay?delay=0.1", f"after-{n}"))) == {"200": 200}

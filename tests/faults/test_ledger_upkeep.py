@@ -6,7 +6,7 @@ import pytest
 
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
-from rig.network import cut, heal
+from rig.network import cut, drop, heal, stop_dropping
 from rig.packaged import PackagedMesh
 from rig.shell import background, now, require, sh, together, until
 
@@ -108,25 +108,27 @@ def test_unsent_keys_are_freed_after_systemctl_stop():
 @pytest.mark.open_bug("in a three-way split no claim yields")
 def test_a_key_raced_from_three_origins_runs_at_one():
     mesh = Mesh(three_origins()).up()
-    racers = [[mesh.client_of(gateway) for gateway in mesh.gateways()] for _ in range(4)]
-
-    def race(lane):
-        return [tally(together(lambda client: client.ask(key=f"race-{lane}-{n}"), racers[lane])) for n in range(60)]
-    outcomes = [outcome for lane in together(race, range(4)) for outcome in lane]
+    racers, outcomes = [mesh.client_of(gateway) for gateway in mesh.gateways()], []
+    gateways = ", ".join(mesh.address[gateway] for gateway in mesh.gateways())
+    for n in range(10):
+        # A moment's loss has each gateway hear its own voter before the others, as distance would.
+        for gateway in mesh.gateways():
+            drop(gateway, f'iifname "back" ip saddr {{ {gateways} }}')
+        background(lambda: (time.sleep(0.05), together(stop_dropping, mesh.gateways())))
+        outcomes.append(tally(together(lambda client: client.ask(key=f"race-{n}"), racers)))
+        time.sleep(1)
     assert not [outcome for outcome in outcomes if "200" not in outcome]
 
 
-@pytest.mark.open_bug("a range whose voters stop one after the other waits for both")
+@pytest.mark.open_bug("a range of which two voters stop together waits for both")
 def test_keys_are_served_once_a_majority_of_origins_is_back():
     mesh = Mesh({"a": ["a1", "a2"], "b": ["b1", "b2"], "c": ["c1", "c2"]}).up()
     client = mesh.client_of("c1")
-    mesh.kill("a1")
-    time.sleep(1)
-    mesh.kill("b1")
+    mesh.kill("a1", "b1")
     time.sleep(5)
     mesh.start("b1")
     time.sleep(15)
-    assert tally(client.ask(key=f"pay-{n}") for n in range(20)) == {"200": 20}
+    assert tally(client.ask(key=f"pay-{n}") for n in range(12)) == {"200": 12}
 
 
 @pytest.mark.open_bug("without the runtime directory, a gateway cannot tell which claims it never sent")

@@ -90,3 +90,13 @@ def test_a_map_that_is_cut_in_a_line_is_refused():
     mesh.try_reload("c-1")
     time.sleep(2)
     assert mesh.local("c-1")["steering"]["map_prefixes"] == 50000
+
+
+@pytest.mark.open_bug("only the controllers remember a drain")
+def test_a_drained_site_stays_drained_when_the_controllers_disks_are_lost():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    require(until(lambda: mesh.ctl("drain s1").code == 0, 20), "the drain was refused")
+    require(until(lambda: 1 not in mesh.router.routes(), 20), "the site did not withdraw")
+    mesh.kill("c-1", wipe=True)
+    mesh.start("c-1")
+    assert not until(lambda: 1 in mesh.router.routes(), 20)

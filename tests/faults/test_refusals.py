@@ -6,7 +6,7 @@ import pytest
 from rig.client import Pool, request_bytes, tally
 from rig.mesh import Mesh, Service
 from rig.network import drop
-from rig.shell import background, paced, require, together
+from rig.shell import background, now, paced, require, together
 
 
 def open_clients(mesh, count):
@@ -100,3 +100,27 @@ def test_a_server_that_loses_power_leaves_the_cap_to_the_other():
     pools = [Pool() for _ in range(200)]
     answers = paced(80, 120, lambda n: pools[n % 200].ask("/pay?delay=0.8", timeout=90))
     assert tally(answers[80 * 100:]) == {"200": 80 * 20}
+
+
+def three_origins(cap):
+    return Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, cap=cap, extra="[gateway]\ndrain_s = 60\n").up()
+
+
+@pytest.mark.open_bug("an origin that drains is sent too few guests")
+def test_a_draining_origin_uses_its_cap():
+    mesh = three_origins(60)
+    clients = [Pool() for _ in range(200)]
+    background(lambda: (time.sleep(8), mesh.processes["a1"].terminate()))
+    began = now()
+    paced(250, 25, lambda n: clients[n % 200].ask(timeout=4))
+    require(mesh.processes["a1"].poll() is None, "the drain ended early")
+    times = [receipt.time - began for receipt in mesh.receipts if receipt.origin == "a"]
+    assert min(sum(start < moment <= start + 5 for moment in times) for start in range(8, 20)) >= 0.95 * 5 * 60
+
+
+@pytest.mark.open_bug("newcomers are let in by an average, and some then find no room")
+def test_excess_newcomers_are_refused_at_the_handshake():
+    mesh = three_origins(40)
+    answers = tally(paced(250, 15, lambda _: mesh.ask(timeout=4))[250 * 5:])
+    require(answers.get("refused"), "nobody was refused")
+    assert answers.get("503 over_cap", 0) <= 0.01 * answers["refused"]

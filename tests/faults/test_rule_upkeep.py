@@ -1,5 +1,6 @@
 """Rules through changes of capacity and leader, and the guards around them."""
 import ipaddress
+import signal
 import time
 from pathlib import Path
 
@@ -114,3 +115,38 @@ def test_a_backup_of_two_million_rules_is_restored():
     mesh.must("rules clear feed")
     assert mesh.ctl("rules restore rules.txt").code == 0
     assert mesh.json("rules lists")["lists"]["feed"] == count
+
+
+@pytest.mark.open_bug("with most gateways down, no witness hears of a write")
+def test_an_acknowledged_write_outlives_an_old_disk_while_the_gateways_were_down():
+    mesh = Mesh(controllers=3).up()
+    mesh.kill("a1", "c-3")
+    require(until(lambda: mesh.ctl("rules add drop 198.51.100.128/25").code == 0, 60), "two controllers take no writes")
+    mesh.signal_all("c-2", signal.SIGSTOP)
+    sh("cp -a state-c-2 old-disk")
+    mesh.signal_all("c-2", signal.SIGCONT)
+    acknowledged = mesh.ctl("rules add drop 192.0.2.0/24").code == 0
+    mesh.kill("c-1", "c-2", "s1")
+    sh("rm -r state-c-2; mv old-disk state-c-2")
+    mesh.start("c-2", "c-3", "a1", "s1")
+    is_serving = until(lambda: mesh.router.answers_syn(1, "100.64.0.7"), 30)
+    assert not (acknowledged and is_serving and mesh.router.answers_syn(1, "192.0.2.1"))
+
+
+@pytest.mark.open_bug("a site that has withdrawn serves by the rules that it has")
+def test_a_site_that_is_cut_off_from_new_rules_does_not_serve_by_old_ones():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    require(until(lambda: mesh.router.answers_syn(1, "192.0.2.1"), 10), "s1 does not serve")
+    sh("ip link add island up type bridge; ip link set to-s1 master island; ip link set to-a1 master island")
+    mesh.must("rules add drop 192.0.2.0/24")
+    time.sleep(2.5)
+    assert not mesh.router.answers_syn(1, "192.0.2.1")
+
+
+@pytest.mark.open_bug("`undo` restores what its write replaced, whatever came since")
+def test_undo_leaves_a_later_change_alone():
+    mesh = Mesh().up()
+    version = mesh.json("rules add limit 10 192.0.2.0/24")["version"]
+    mesh.must("rules add drop 192.0.2.0/24")
+    mesh.ctl(f"rules undo {version}")
+    assert "drop 192.0.2.0/24" in mesh.must("rules list")
