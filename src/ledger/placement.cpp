@@ -91,13 +91,22 @@ class Placer {
     return history_of_unknown(nodes, spare_term());
   }
 
+  /// A gateway that drains may run for minutes yet, so it votes if there is no majority without it.
+  std::vector<NodeId> choose_voters(Range range, const Seats& seats) {
+    const auto is_willing = [&](NodeId node) {
+      return voters_.contains(node) && voters_[node].health->willing();
+    };
+    std::vector<NodeId> willing = seats.place(range, is_willing);
+    if (willing.size() >= seats.majority()) return willing;
+    return seats.place(range, [&](NodeId node) {
+      return is_willing(node) || (voters_.contains(node) && voters_[node].health->is_stopping());
+    });
+  }
+
   void advance(History& history, Range range, const Seats& seats) {
     drop_past(history, range);
     Term wanted{new_term(), seats.majority()};
-    const auto can_vote = [&](NodeId node) {
-      return voters_.contains(node) && voters_[node].health->willing();
-    };
-    for (const NodeId node : seats.place(range, can_vote))
+    for (const NodeId node : choose_voters(range, seats))
       wanted.members.push_back({node, voters_[node].health->run()});
     const bool has_quorum = wanted.members.size() >= wanted.quorum;
 

@@ -62,6 +62,7 @@ class Mesh {
   [[nodiscard]] virtual std::vector<Peer> peers(config::Role role) const = 0;
 
   /// May be lost or overtaken, and is never delivered twice. Sends of one turn of the loop leave together.
+  /// One over kMaxDatagramBytes goes as a message.
   virtual void send_datagram(NodeId to, Topic topic, ByteView payload) = 0;
 
   /// Arrives once, and in order among messages of its topic, unless the session ends first. It keeps flowing

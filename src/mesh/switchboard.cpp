@@ -52,7 +52,7 @@ void Switchboard::on_session(SessionHandler handler) {
 }
 
 void Switchboard::send_datagram(NodeId to, Topic topic, ByteView payload) {
-  assert(payload.size() <= kMaxDatagramBytes);
+  if (payload.size() > kMaxDatagramBytes) return send_message(to, topic, payload);
   Session* session = find_session(to);
   if (session == nullptr) return;
   // Control datagrams travel alone: a repeat is sent to beat loss, and must not share its original's fate.

@@ -132,6 +132,17 @@ TEST(Placement, LostRangesResumeWhenTheirKeysWouldHaveExpired) {
   EXPECT_TRUE(clock.expired(placing.roster, 1h, start + 62min).none());
 }
 
+TEST(Placement, ADrainingGatewayVotesAgainIfAnotherOriginIsLost) {
+  Placing placing(3, 1);
+  placing.healths[{0}].set_willing(false);
+  placing.healths[{0}].set_is_stopping(true);
+  placing.settle();
+  EXPECT_TRUE(placing.ranges_of(0).none());
+  placing.healths.erase({1});
+  EXPECT_EQ(placing.settle(), "");
+  EXPECT_TRUE(placing.ranges_of(0).all());
+}
+
 TEST(Placement, TheyCanLeaveInTurn) {
   Placing placing(3, 1);
   for (const std::uint32_t gateway : {2, 1}) {

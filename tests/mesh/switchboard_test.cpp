@@ -83,6 +83,24 @@ TEST_F(SwitchboardTest, EveryPacketFitsTheBackhaulAndHidesItsPayload) {
   EXPECT_LE(largest, 1500 - 20 - 8);
 }
 
+TEST_F(SwitchboardTest, ADatagramThatOutgrowsAPacketStillArrives) {
+  ASSERT_TRUE(connects_within(1s));
+  const std::string report(2 * kMaxDatagramBytes, 'r');
+  network["site-0"].send_datagram(kGateway, Topic::rules, as_bytes(report));
+  network.run_for(300ms);
+  EXPECT_THAT(at_gateway, ElementsAre(report));
+}
+
+TEST_F(SwitchboardTest, AMessageThatIsTooLongCostsOnlyItsSession) {
+  ASSERT_TRUE(connects_within(1s));
+  network["site-0"].send_message(kGateway, Topic::rules, Bytes(kMaxMessageBytes + 1));
+  network.run_for(15s);
+  ASSERT_TRUE(connects_within(5s));
+  network["site-0"].send_message(kGateway, Topic::rules, as_bytes("next"));
+  network.run_for(300ms);
+  EXPECT_THAT(at_gateway, ElementsAre("next"));
+}
+
 TEST_F(SwitchboardTest, TunnelDatagramsOfOneTurnSharePackets) {
   network.cut = {{"site-0", "gateway-0"}};
   ASSERT_TRUE(connects_within(3s));

@@ -1,0 +1,155 @@
+"""The ledger under large replays, and with disks that are damaged, lost or full."""
+import glob
+import os
+import signal
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from rig.client import tally
+from rig.mesh import Mesh
+from rig.shell import require, sh, together, until
+
+THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
+QUICK_STOP = "[gateway]\ndrain_s = 1\n"
+
+
+def paid(mesh, count, path="/pay", prefix="pay"):
+    keys = [f"{prefix}-{n}" for n in range(count)]
+    answers = mesh.pay(keys, path)
+    require(tally(answers) == {"200": count}, tally(answers))
+    time.sleep(1)
+    return keys
+
+
+def largest(gateway, kind):
+    return Path(max(glob.glob(f"state-{gateway}/ledger/store/{kind}-*"), key=os.path.getsize))
+
+
+def flip(file, offset):
+    with file.open("r+b") as out:
+        byte = os.pread(out.fileno(), 1, offset)[0]
+        os.pwrite(out.fileno(), bytes([byte ^ 1]), offset)
+
+
+def commits(journal):
+    """The offset of each, the size of its blobs and the number of its records."""
+    data, at = journal.read_bytes(), 0
+    while data[at:at + 4] == b"swlj":
+        size, blobs, records = (int.from_bytes(data[at + field:at + field + 4], "little") for field in (4, 20, 24))
+        yield at, blobs, records
+        at += size
+
+
+def await_refusal(mesh):
+    return until(lambda: "too many disks have lost keys" in mesh.ctl("ledger status")[1], 30)
+
+
+def test_many_repeats_of_large_answers_at_once_are_all_replayed():
+    mesh = Mesh(THREE).up()
+    path = "/pay?size=1000000"
+    keys = paid(mesh, 4, path)
+    clients = [mesh.client() for _ in range(300)]
+    for client in clients:
+        client.connect()
+    labels = []
+
+    def repeat(n):
+        for _ in range(10):  # on few cores, some are told to come again
+            answer = clients[n].ask(path, keys[n % 4], timeout=30)
+            if answer.label not in ("409 key_running", "503 ledger_unavailable"):
+                break
+        labels.append(answer.label)
+    for name in mesh.gateways():  # so that the repeats arrive together
+        mesh.signal_all(name, signal.SIGSTOP)
+    threading.Timer(0.7, lambda: [mesh.signal_all(name, signal.SIGCONT) for name in mesh.gateways()]).start()
+    together(repeat, range(len(clients)))
+    assert all(mesh.processes[name].poll() is None for name in mesh.gateways())
+    assert set(labels) == {"200 replay"}
+
+
+def test_a_lone_gateway_that_has_lost_its_disk_refuses_keys_until_forced():
+    mesh = Mesh().up()
+    keys = paid(mesh, 8)
+    mesh.kill("a1", wipe=True)
+    mesh.start("a1")
+    require(until(lambda: mesh.ask("/", method="GET", timeout=2).status == 200, 40), "it did not come back")
+    time.sleep(3)
+    assert tally(mesh.pay(keys)) == {"503 ledger_unavailable": 8}
+    assert await_refusal(mesh)
+    assert all(mesh.runs(key) == 1 for key in keys)
+    mesh.must("ledger force-change")
+    assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
+def test_a_damaged_answer_costs_a_lone_gateway_only_that_answer():
+    mesh = Mesh(extra=QUICK_STOP).up()
+    paid(mesh, 1, "/pay?size=12000", "big")
+    keys = paid(mesh, 50)
+    mesh.stop("a1")
+    journal = largest("a1", "journal")
+    flip(journal, next(at for at, blobs, _ in commits(journal) if blobs > 12000) + 6000)
+    mesh.start("a1")
+    assert until(lambda: mesh.ask(key="new").status == 200, 30)
+    assert mesh.ask("/pay?size=12000", "big-0").label == "409 key_answer_withheld"
+    assert tally(mesh.pay(keys)) == {"200 replay": 50}
+
+
+def test_a_damaged_commit_costs_no_later_one():
+    mesh = Mesh(extra=QUICK_STOP).up()
+    paid(mesh, 1, prefix="first")
+    keys = paid(mesh, 50)
+    mesh.stop("a1")
+    journal = largest("a1", "journal")
+    at, blobs, _ = next(commit for commit in commits(journal) if commit[2] > 0)
+    flip(journal, at + 64 + blobs + 4)
+    mesh.start("a1")
+    assert await_refusal(mesh)
+    mesh.must("ledger force-change")
+    assert until(lambda: mesh.ask(key="new").status == 200, 30)
+    assert tally(mesh.pay(keys)) == {"200 replay": 50}
+
+
+@pytest.mark.parametrize("has_journals", [True, False])
+def test_two_voters_with_a_damaged_key_each_forget_none_while_the_third_is_down(has_journals):
+    mesh = Mesh(THREE, extra=QUICK_STOP).up()
+    keys = paid(mesh, 100)
+    for name in ("a1", "b1"):  # their keys go from memory to a file of records
+        journal = largest(name, "journal")
+        mesh.restart(name)
+        mesh.await_service()
+        if not has_journals:
+            journal.write_bytes(b"")
+    mesh.kill("c1")
+    require(until(lambda: mesh.json("ledger status")["moving_ranges"] == 0, 30), "the ledger did not settle")
+    damaged = set()
+    for name in ("a1", "b1"):
+        file = largest(name, "records")
+        data = file.read_bytes()
+        key = next(key for at in range(0, len(data), 96) if (key := data[at:at + 16]) not in damaged)
+        damaged.add(key)
+        flip(file, data.rfind(key) + 40)
+    for _ in range(2):
+        labels = tally(mesh.pay(keys))
+        time.sleep(3)
+    assert all(mesh.runs(key) == 1 for key in keys)
+    if has_journals:  # or else the answers have gone with them
+        assert labels == {"200 replay": 100}
+    assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
+def test_a_full_voter_keeps_its_reserve_while_clients_go_on_sending():
+    mesh = Mesh(extra=QUICK_STOP)
+    sh("mkdir -p state-a1/ledger; mount -t tmpfs -o size=4m tmpfs state-a1/ledger")
+    mesh.up()
+    keys = paid(mesh, 8)
+    free = os.statvfs("state-a1/ledger")
+    os.mkdir("state-a1/ledger/other")
+    Path("state-a1/ledger/other/filler").write_bytes(bytes(free.f_bavail * free.f_frsize - 200_000))
+    for round_number in range(12):
+        together(lambda n, r=round_number: mesh.ask(key=f"refused-{r}-{n}"), range(200))
+    mesh.restart("a1")
+    assert until(lambda: mesh.local("a1").get("ledger", {}).get("voter") == "full", 20)
+    assert all(mesh.runs(key) == 1 for key in keys)
