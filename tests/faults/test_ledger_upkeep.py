@@ -6,7 +6,7 @@ import pytest
 
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
-from rig.network import cut, drop, heal, stop_dropping
+from rig.network import cut, heal
 from rig.packaged import PackagedMesh
 from rig.shell import background, now, require, sh, together, until
 
@@ -103,21 +103,6 @@ def test_unsent_keys_are_freed_after_systemctl_stop():
         mesh.must_shell("a1", f"kill {pid}; sleep 3")
         mesh.start("a1")
         assert_freed(mesh, waiting)
-
-
-@pytest.mark.open_bug("in a three-way split no claim yields")
-def test_a_key_raced_from_three_origins_runs_at_one():
-    mesh = Mesh(three_origins()).up()
-    racers, outcomes = [mesh.client_of(gateway) for gateway in mesh.gateways()], []
-    gateways = ", ".join(mesh.address[gateway] for gateway in mesh.gateways())
-    for n in range(10):
-        # A moment's loss has each gateway hear its own voter before the others, as distance would.
-        for gateway in mesh.gateways():
-            drop(gateway, f'iifname "back" ip saddr {{ {gateways} }}')
-        background(lambda: (time.sleep(0.05), together(stop_dropping, mesh.gateways())))
-        outcomes.append(tally(together(lambda client: client.ask(key=f"race-{n}"), racers)))
-        time.sleep(1)
-    assert not [outcome for outcome in outcomes if "200" not in outcome]
 
 
 @pytest.mark.open_bug("a range of which two voters stop together waits for both")

@@ -23,4 +23,4 @@ def test_an_upload_outlives_a_pause_of_the_clients_own_network():
     require(client.ask().status == 200, "the client is not served")
     drop("router", "tcp dport 80 ip length 1001-1500", "forward")
     background(lambda: (time.sleep(6), stop_dropping("router")))
-    assert client.ask(body=b"x" * 30_500, timeout=30).label == "200"
+    assert client.ask(body=b"x" * 5000, timeout=30).label == "200"

@@ -109,11 +109,12 @@ def three_origins(cap):
 @pytest.mark.open_bug("an origin that drains is sent too few guests")
 def test_a_draining_origin_uses_its_cap():
     mesh = three_origins(60)
+    idle = mesh.client_of("a1")  # which keeps the drain going
     clients = [Pool() for _ in range(200)]
     background(lambda: (time.sleep(8), mesh.processes["a1"].terminate()))
     began = now()
     paced(250, 25, lambda n: clients[n % 200].ask(timeout=4))
-    require(mesh.processes["a1"].poll() is None, "the drain ended early")
+    require(not idle.was_closed(), "the drain ended early")
     times = [receipt.time - began for receipt in mesh.receipts if receipt.origin == "a"]
     assert min(sum(start < moment <= start + 5 for moment in times) for start in range(8, 20)) >= 0.95 * 5 * 60
 

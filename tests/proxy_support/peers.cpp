@@ -132,9 +132,16 @@ void Peer::reset() {
 Listener::Listener() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
-  check_errno(bind(socket_.get(), reinterpret_cast<sockaddr*>(&address), size), "bind to loopback");
+  // A port that the kernel chose would be free after stop(), and another test's server could answer there.
+  // One that is asked for by number stays taken, so a second socket draws the number.
+  const UniqueFd draw(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  for (const int fd : {draw.get(), socket_.get()}) {
+    const int share = 1;
+    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &share, sizeof share);
+    check_errno(bind(fd, reinterpret_cast<sockaddr*>(&address), size), "bind to loopback");
+    getsockname(fd, reinterpret_cast<sockaddr*>(&address), &size);
+  }
   listen(socket_.get(), 1024);
-  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size);
   endpoint_ = {IpAddress::from_v4(INADDR_LOOPBACK), ntohs(address.sin_port)};
 }
 
