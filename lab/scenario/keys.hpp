@@ -55,6 +55,7 @@ void visit_keys(Origins& origins, auto& key) {
   key("gateways", origins.gateways, {1, 16});
   key("cap_rps", origins.cap_rps, {1, kRate.max});
   key("service_ms", origins.service_ms, kServiceMs);
+  key("says_continue", origins.says_continue);
   key("leaky_share", origins.leaky_share, kShare);
   key("look_alike_share", origins.look_alike_share, kShare);
   key("declined_share", origins.declined_share, kShare);

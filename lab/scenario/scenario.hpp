@@ -54,6 +54,7 @@ struct Origins {
   int gateways = 2;                                                 ///< At each origin.
   double cap_rps = 120'000;
   Spread service_ms{2, 20};
+  bool says_continue = true;  ///< Whether the application answers `Expect: 100-continue`.
   double leaky_share = 0.001;
   double look_alike_share = 0.001;
   double declined_share = 0;

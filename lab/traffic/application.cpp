@@ -83,8 +83,12 @@ class Application::Connection final : public Poller::Watcher {
     }
     const HttpMessage request = reader_.take();
     auto [due, answer] = application_.serve(request, gateway_);
+    if (application_.settings_.says_continue && request.field("Expect") == "100-continue") {
+      unsent_ = "HTTP/1.1 100 Continue\r\n\r\n";
+      send_some(socket_.get(), unsent_);
+    }
     application_.working_.emplace(due, this);
-    unsent_ = std::move(answer);
+    unsent_ += answer;
     keep_alive_ = request.keep_alive;
     return working_ = true;
   }

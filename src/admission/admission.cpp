@@ -5,6 +5,7 @@
 #include "admission/governor.hpp"
 #include "admission/notary.hpp"
 #include "admission/stakes.hpp"
+#include "admission/unread_file.hpp"
 #include "node/node.hpp"
 
 namespace seawall::admission {
@@ -13,6 +14,7 @@ class Gate : public Governor {
  public:
   explicit Gate(node::Node& node)
       : Governor(node.self().id, node.config(), secret_number(), Clock::now()),
+        unread_file(std::in_place, node.directories().runtime / "unread"),
         node_(node),
         allotment_(node.self().id, node.config()),
         wake_(node.loop(), [this](Instant) { serve(); }),
@@ -52,9 +54,14 @@ class Gate : public Governor {
     if (const auto due = shard.next_wake(Clock::now())) wake_.set_no_later_than(*due);
   }
 
+  void record_unread() {
+    if (unread_file) unread_file->set(shard.unread());
+  }
+
   [[nodiscard]] Duration input_lag(Instant now) const { return node_.mesh().input_lag(now); }
 
   Admission::Handlers handlers;
+  std::optional<UnreadFile> unread_file;
 
  private:
   void serve() {
@@ -85,7 +92,21 @@ class Gate : public Governor {
         allotment_.permits());
   }
 
+  // By Little's law, a request holds its permit unread for `unread / granted` seconds, and then for one more.
+  void measure_usable_share() {
+    unread_.add(shard.unread(), kTickPeriod);
+    const std::uint64_t granted = shard.counters().granted;
+    granted_.add((granted - std::exchange(granted_before_, granted)) / to_seconds(kTickPeriod), kTickPeriod);
+  }
+
+  [[nodiscard]] double usable_rps() const {
+    const double share = supervisor.share().total();
+    if (granted_.value < 1) return std::max(0.0, share - shard.unread());
+    return std::round(share * granted_.value / (granted_.value + unread_.value));
+  }
+
   void on_tick() {
+    measure_usable_share();
     review_allotment();
     const Supervisor::Orders orders = tick(Clock::now());
     for (const auto& [to, report] : orders.reports)
@@ -97,6 +118,8 @@ class Gate : public Governor {
 
   [[nodiscard]] http::Json status() const {
     return {{"share_rps", supervisor.share().total()},
+            {"usable_rps", usable_rps()},
+            {"unread", shard.unread()},
             {"home_rps", supervisor.share().home()},
             {"demand_rps", std::round(supervisor.demand())},
             {"waiting", shard.waiting()},
@@ -119,6 +142,11 @@ class Gate : public Governor {
     metrics.counter("cap_moved_clients_total", "Clients asked to reconnect, to even out the origins.",
                     counters.moved);
     metrics.gauge("cap_share", "Requests a second that this gateway may send.", supervisor.share().total());
+    metrics.gauge("cap_usable",
+                  "What it can send of that, while its applications are as slow to confirm requests.",
+                  usable_rps());
+    metrics.gauge("cap_unread", "Requests that hold a permit because they are not known to have been read.",
+                  shard.unread());
     metrics.gauge("cap_demand", "Requests a second that ask for a permit, without flooders.",
                   supervisor.demand());
     metrics.gauge("cap_hosts", "Gateways at other origins that would take a detour of any service.",
@@ -130,30 +158,26 @@ class Gate : public Governor {
 
   node::Node& node_;
   Allotment allotment_;
+  Average unread_{.span_s = 5};
+  Average granted_{.span_s = 5};  // a second
+  std::uint64_t granted_before_ = 0;
   Timer wake_;
   Ticker ticker_;
   Ticker staker_;
 };
 
 Permit::~Permit() {
-  presume_read(true);
-}
-
-void Permit::presume_read(bool is_read) {
-  const auto gate = gate_.lock();
-  if (!gate || is_read == read_.has_value()) return;
-  if (is_read) {
-    gate->shard.mark_read(request_, read_.emplace(Clock::now()));
-  } else {
-    gate->shard.mark_unread(request_, *read_);
-    read_.reset();
+  if (const auto gate = gate_.lock()) {
+    gate->shard.mark_read(request_, Clock::now());
+    gate->record_unread();
+    gate->schedule();
   }
-  gate->schedule();
 }
 
 void Permit::return_unused() {
   if (const auto gate = std::exchange(gate_, {}).lock()) {
     gate->shard.return_unused(request_);
+    gate->record_unread();
     gate->schedule();
   }
 }
@@ -194,11 +218,26 @@ void Admission::request(const Request& request, Decision screened,
                         std::function<void(Decision, Grant)> on_decision) {
   auto grant = [this, request, on_decision = std::move(on_decision)](Decision decision) {
     if (decision.kind != Decision::Kind::go) return on_decision(decision, {});
+    gate_->record_unread();
     on_decision(decision,
                 {std::make_shared<Permit>(gate_, request), std::make_unique<Place>(gate_, request)});
   };
   gate_->shard.request(request, screened, std::move(grant), Clock::now());
   gate_->schedule();
+}
+
+std::vector<std::shared_ptr<Permit>> Admission::inherit(size_t service) {
+  const Request request{.service = service, .exempt = true};
+  std::vector<std::shared_ptr<Permit>> permits(gate_->unread_file->get());
+  for (auto& permit : permits) {
+    gate_->shard.take_permit(request);
+    permit = std::make_shared<Permit>(gate_, request);
+  }
+  return permits;
+}
+
+void Admission::bequeath() {
+  gate_->unread_file.reset();
 }
 
 bool Admission::may_store(SourceId source, size_t bytes) {
@@ -215,10 +254,6 @@ bool Admission::has_room(size_t service) const {
 
 bool Admission::is_crowded(size_t service, Weight weight) const {
   return gate_->shard.is_crowded(service, weight);
-}
-
-bool Admission::is_short_of_permits() const {
-  return gate_->shard.is_short_of_permits();
 }
 
 bool Admission::under_attack() const {

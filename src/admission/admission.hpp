@@ -27,13 +27,10 @@ class Permit {
 
   /// No byte was sent, so another request may have the permit at once.
   void return_unused();
-  /// Starts that second now, or takes it back.
-  void presume_read(bool is_read);
 
  private:
   std::weak_ptr<Gate> gate_;
   Request request_;
-  std::optional<Instant> read_;
 };
 
 /// One of a service's places in flight. Destroy it when the exchange with the application is over.
@@ -79,6 +76,11 @@ class Admission {
   /// For a request that screen() let go, when it is ready to be sent. Calls back exactly once, possibly
   /// before it returns. If the client has left, return the permit unused.
   void request(const Request& request, Decision screened, std::function<void(Decision, Grant)> on_decision);
+  /// A permit for each request that the previous run left unread. Call it once, before any request. They
+  /// count towards `service`.
+  std::vector<std::shared_ptr<Permit>> inherit(size_t service);
+  /// Leaves those that are unread now to the next run, as a crash would, whatever becomes of their permits.
+  void bequeath();
   /// Whether the ledger should keep an answer of this size, beside its key.
   bool may_store(SourceId source, size_t bytes);
 
@@ -88,8 +90,6 @@ class Admission {
   [[nodiscard]] bool has_room(size_t service) const;
   /// Whether the mesh has no room for all requests of this weight.
   [[nodiscard]] bool is_crowded(size_t service, Weight weight) const;
-  /// Whether it matters how soon requests are known to have been read.
-  [[nodiscard]] bool is_short_of_permits() const;
   /// Whether sources that ignore refusals are being refused.
   [[nodiscard]] bool under_attack() const;
 

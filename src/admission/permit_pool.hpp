@@ -22,12 +22,6 @@ class PermitPool {
     --unread_;
     cooling_.push_back(now + kCoolingTime);
   }
-  /// Undoes mark_read(), even if the permit has come free since.
-  void mark_unread(Instant marked) {
-    ++unread_;
-    const auto found = std::ranges::lower_bound(cooling_, marked + kCoolingTime);
-    if (found != cooling_.end() && *found == marked + kCoolingTime) cooling_.erase(found);
-  }
 
   void advance(Instant now) {
     while (!cooling_.empty() && cooling_.front() <= now) cooling_.pop_front();

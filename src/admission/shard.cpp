@@ -20,7 +20,8 @@ constexpr Duration kBunch = 200ms;
 /// Where lighter requests alone would fill the mesh, a heavier one runs only below this share of the permits.
 constexpr double kLull = 0.75;
 
-/// Requests that may last leave the rest of the places in flight to those that will not.
+/// Requests that may last leave the rest of the places in flight to those that will not. So too with the
+/// permits, which a long-poll holds throughout if its application does not say when it has read it.
 constexpr double kLastingShare = 0.75;
 constexpr double kUploadShare = 0.25;  // of the permits
 /// An answer up to this size is always stored. Larger ones together may add as much for each permit.
@@ -118,7 +119,7 @@ void Shard::request(const Request& request, Decision screened, OnDecision on_dec
   }
   const Weight weight = screened.weight;
   if (overdue_.empty() && queue_.ahead_of(weight) == 0 && turn_of(weight, now) <= now)
-    return on_decision(grant(request, weight, now));
+    return serve({request, weight, screened.deadline, now, std::move(on_decision)}, now);
   ++counters_.waited;
   if (screened.deadline <= now && !is_excess(request, weight)) {
     overdue_.push_back({request, weight, now + kLongWait, now, std::move(on_decision)});
@@ -208,16 +209,25 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   return std::nullopt;
 }
 
+bool Shard::leaves_permits(const Request& request) const {
+  return request.kind == Request::Kind::brief ||
+         unread_lasting_.has_room(request.source, std::max(kLastingShare * allowance_.own, 1.0));
+}
+
+void Shard::serve(Queue::Waiter waiter, Instant now) {
+  if (!leaves_permits(waiter.request)) return held_back_.push_back(std::move(waiter));
+  waiter.on_decision(grant(waiter.request, waiter.weight, now));
+}
+
 Decision Shard::grant(const Request& request, Weight weight, Instant now) {
   if (const auto refusal = obstacle(request)) return turn_away(request, weight, *refusal);
   ServiceState& service = state(request.service);
   const double max_rps = terms(request.service).max_rps;
   if (max_rps > 0 && !service.rate.take(1, weight, max_rps, now))
     return turn_away(request, weight, Kind::over_cap);
-  pool_.take();
+  take_permit(request);
   paced_until_ =
       std::min(std::max(paced_until_, now) + from_seconds(1 / (kPace * permits(now))), now + 2 * kBunch);
-  ++service.unread;
   service.in_flight.take(request.source);
   if (request.kind == Request::Kind::upload) uploads_.take(request.source);
   ++counters_.granted;
@@ -251,19 +261,25 @@ Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
   return {refusal, weight};
 }
 
-void Shard::mark_read(const Request& request, Instant now) {
-  pool_.mark_read(now);
-  --state(request.service).unread;
+void Shard::take_permit(const Request& request) {
+  pool_.take();
+  ++state(request.service).unread;
+  if (request.kind != Request::Kind::brief) unread_lasting_.take(request.source);
 }
 
-void Shard::mark_unread(const Request& request, Instant marked) {
-  pool_.mark_unread(marked);
-  ++state(request.service).unread;
+void Shard::count_as_read(const Request& request) {
+  --state(request.service).unread;
+  if (request.kind != Request::Kind::brief) unread_lasting_.give_back(request.source);
+}
+
+void Shard::mark_read(const Request& request, Instant now) {
+  pool_.mark_read(now);
+  count_as_read(request);
 }
 
 void Shard::return_unused(const Request& request) {
   pool_.return_unused();
-  --state(request.service).unread;
+  count_as_read(request);
 }
 
 void Shard::finish(const Request& request) {
@@ -290,6 +306,12 @@ std::pair<Weight, Instant> Shard::next_turn(Instant now) const {
   return {queue_.lightest(), turn_of(queue_.lightest(), now)};
 }
 
+Instant Shard::turn_of_held_back(Instant now) const {
+  const Queue::Waiter& waiter = held_back_.front();
+  const Instant turn = leaves_permits(waiter.request) ? turn_of(waiter.weight, now) : Instant::max();
+  return std::min({turn, deadline(waiter, now), waiter.since + kLongWait});
+}
+
 bool Shard::serve_one(Instant now) {
   pool_.advance(now);
   if (const bool has_turn = turn_of(0, now) <= now;
@@ -297,16 +319,23 @@ bool Shard::serve_one(Instant now) {
     Queue::Waiter waiter = std::move(overdue_.front());
     overdue_.pop_front();
     waiter.request.spent = kLongWait;
-    waiter.on_decision(has_turn ? grant(waiter.request, waiter.weight, now)
-                                : turn_away(waiter.request, waiter.weight, Kind::over_cap));
+    has_turn ? serve(std::move(waiter), now)
+             : waiter.on_decision(turn_away(waiter.request, waiter.weight, Kind::over_cap));
+    return true;
+  }
+  if (!held_back_.empty() && turn_of_held_back(now) <= now) {
+    Queue::Waiter waiter = std::move(held_back_.front());
+    held_back_.pop_front();
+    waiter.request.spent = kLongWait - (waiter.deadline - now);
+    const bool may_go = leaves_permits(waiter.request) && turn_of(waiter.weight, now) <= now;
+    waiter.on_decision(may_go ? grant(waiter.request, waiter.weight, now)
+                              : turn_away(waiter.request, waiter.weight, Kind::busy));
     return true;
   }
   if (queue_.size() == 0) return false;
   if (const auto [weight, turn] = next_turn(now); turn <= now) {
     // When some must be refused in any case, the newest go first, and are on time. The others fill the lulls.
-    const Queue::Waiter waiter =
-        queue_.pop(weight, weight >= terms(queue_.front(weight).request.service).excess_from);
-    waiter.on_decision(grant(waiter.request, weight, now));
+    serve(queue_.pop(weight, weight >= terms(queue_.front(weight).request.service).excess_from), now);
     return true;
   }
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1)) {
@@ -321,8 +350,10 @@ bool Shard::serve_one(Instant now) {
 
 std::optional<Instant> Shard::next_wake(Instant now) const {
   if (waiting() == 0) return std::nullopt;
-  const Instant turn = overdue_.empty() ? next_turn(now).second : turn_of(0, now);
+  Instant turn = overdue_.empty() ? Instant::max() : turn_of(0, now);
+  if (overdue_.empty() && queue_.size() > 0) turn = next_turn(now).second;
   Instant wake = turn == Instant::max() ? pool_.next_free() : turn;
+  if (!held_back_.empty()) wake = std::min(wake, turn_of_held_back(now));
   if (!overdue_.empty()) wake = std::min(wake, overdue_.front().deadline);
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
     wake = std::min(wake, deadline(queue_.front(weight), now));

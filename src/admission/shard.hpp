@@ -35,8 +35,9 @@ class Shard {
   Decision screen(const Request& request, Duration lag, Instant now);
   /// Calls back once, now or from serve_one(). After `go`, call mark_read() or return_unused(), and finish().
   void request(const Request& request, Decision screened, OnDecision on_decision, Instant now);
+  /// Takes one whether or not it is free. Follow it with mark_read().
+  void take_permit(const Request& request);
   void mark_read(const Request& request, Instant now);
-  void mark_unread(const Request& request, Instant marked);
   void return_unused(const Request& request);
   /// It is no longer in flight.
   void finish(const Request& request);
@@ -62,9 +63,8 @@ class Shard {
   void allow(Allowance allowance);
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
-  [[nodiscard]] size_t waiting() const { return queue_.size() + overdue_.size(); }
-  /// Whether it matters how soon requests are known to have been read.
-  [[nodiscard]] bool is_short_of_permits() const { return 2 * pool_.held() > allowance_.permits; }
+  [[nodiscard]] size_t waiting() const { return queue_.size() + overdue_.size() + held_back_.size(); }
+  [[nodiscard]] std::uint32_t unread() const { return pool_.unread(); }
 
  private:
   struct ServiceState {
@@ -93,6 +93,14 @@ class Shard {
   [[nodiscard]] Instant deadline(const Queue::Waiter& waiter, Instant now) const;
   [[nodiscard]] std::optional<NodeId> find_detour(const Request& request, Weight weight, double draw) const;
 
+  /// Whether a request that may stay unread for long leaves enough permits to those that will not.
+  [[nodiscard]] bool leaves_permits(const Request& request) const;
+  /// For a waiter whose turn it is.
+  void serve(Queue::Waiter waiter, Instant now);
+  /// When the first of them is served or turned away.
+  [[nodiscard]] Instant turn_of_held_back(Instant now) const;
+  void count_as_read(const Request& request);
+
   Decision grant(const Request& request, Weight weight, Instant now);
   /// Adds to its source's history. True if its client should move.
   bool count_served(const Request& request);
@@ -108,6 +116,9 @@ class Shard {
   Queue queue_;
   /// Those that fit the mesh, and whose time was up before they could ask for a permit. They go first.
   std::deque<Queue::Waiter> overdue_;
+  /// Those that had their turn, and would not leave enough permits.
+  std::deque<Queue::Waiter> held_back_;
+  Slots unread_lasting_;
   std::vector<ServiceState> services_;
   Slots uploads_;
   Bucket ledger_;

@@ -55,6 +55,7 @@ Row describe_gateway(const Json& gateway, const Json& origin) {
   return row_for(gateway, field(gateway, "/proxy/draining", false) ? "draining" : door,
                  {origin.at("name"), count(gateway, "/proxy/connections"), count(gateway, "/cap/demand_rps"),
                   fmt::format("{} of {}", count(gateway, "/cap/share_rps"), count(origin, "/cap_rps")),
+                  count(gateway, "/cap/usable_rps"),
                   count(gateway, "/proxy/healthy_applications") + "/" + count(gateway, "/proxy/applications"),
                   field<std::string>(gateway, "/ledger/state", "")});
 }
@@ -100,8 +101,8 @@ void print_mesh(const Json& mesh) {
   Table sites{{"SITE", "STATE", "BGP UP", "ANNOUNCED", "GBIT/S", "MPPS", "FULL", "RULES", "VERSION"}};
   for (const Json& site : mesh.at("sites")) sites.push_back(describe_site(site));
 
-  Table gateways{
-      {"GATEWAY", "STATE", "ORIGIN", "CLIENTS", "REQUESTS/S", "SHARE", "APPS UP", "LEDGER", "VERSION"}};
+  Table gateways{{"GATEWAY", "STATE", "ORIGIN", "CLIENTS", "REQUESTS/S", "SHARE", "USABLE", "APPS UP",
+                  "LEDGER", "VERSION"}};
   for (const Json& origin : mesh.at("origins")) {
     for (const Json& gateway : origin.at("gateways")) gateways.push_back(describe_gateway(gateway, origin));
   }

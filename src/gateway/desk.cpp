@@ -8,6 +8,8 @@ using proxy::Refusal;
 
 /// While its key is held, a retry of the request elsewhere gets 409.
 constexpr Duration kForecastLife = 1s;
+/// A server says 100 a moment before the request reaches the application's own code, and its clock.
+constexpr Duration kSlackAfterContinue = 20ms;
 
 ledger::KeyedRequest keyed_request(const wire::Question& question) {
   const wire::Question::Keyed& keyed = question.keyed();
@@ -57,9 +59,14 @@ Refusal refusal_for(admission::Decision decision) {
 
 }  // namespace
 
-Desk::Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Detours& detours,
-           Outbox outbox)
-    : admission_(admission), ledger_(ledger), limbo_(limbo), detours_(detours), outbox_(std::move(outbox)) {}
+Desk::Desk(Loop& loop, admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo,
+           Detours& detours, Outbox outbox)
+    : admission_(admission),
+      ledger_(ledger),
+      limbo_(limbo),
+      detours_(detours),
+      outbox_(std::move(outbox)),
+      next_continued_(loop, [this](Instant now) { release_continued(now); }) {}
 
 void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
                        const admission::Request& request) {
@@ -212,20 +219,30 @@ wire::Ruling& Desk::rule(CaseId id) {
   return ruling;
 }
 
-void Desk::on_written(proxy::WorkerId worker, const wire::Written& written) {
-  const auto found = cases_.find(CaseId(worker, written.ticket()));
-  if (found == cases_.end()) return;
-  Case& sent = found->second;
-  if (proxy::SharedPermit permit = sent.permit ? std::move(sent.permit) : sent.hold.take_back())
-    sent.hold = limbo_.hold(std::move(permit), Endpoint::parse(written.application()).value());
+void Desk::release_continued(Instant now) {
+  for (; !continued_.empty() && continued_.front().first <= now; continued_.pop_front()) {
+    if (const auto found = cases_.find(continued_.front().second); found != cases_.end())
+      found->second.permit.reset();
+  }
+  if (!continued_.empty()) next_continued_.set(continued_.front().first);
 }
 
 void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
-  forecasts_.erase(CaseId(worker, report.ticket()));
-  const auto found = cases_.find(CaseId(worker, report.ticket()));
+  const CaseId id(worker, report.ticket());
+  const Endpoint application = Endpoint::parse(report.application()).value_or(Endpoint());
+  forecasts_.erase(id);
+  if (auto watched = watched_.extract(id); watched && report.outcome() == wire::Report::LOST)
+    limbo_.hold(std::move(watched.mapped()), application);
+  const auto found = cases_.find(id);
   if (found == cases_.end()) return;
+  if (report.outcome() == wire::Report::CONTINUED) {
+    limbo_.on_read(application);
+    return next_continued_.set_no_later_than(
+        continued_.emplace_back(Clock::now() + kSlackAfterContinue, id).first);
+  }
   std::shared_ptr<admission::Permit> permit = std::move(found->second.permit);
-  if (report.outcome() != wire::Report::LOST) found->second.hold.release();
+  if (report.outcome() == wire::Report::RECEIVED || report.outcome() == wire::Report::ANSWERED)
+    limbo_.on_read(application);
   if (report.key_unused() && found->second.claim)
     std::exchange(found->second.claim, std::nullopt)->mark_unsent();
   if (report.outcome() == wire::Report::RECEIVED) return;
@@ -237,7 +254,9 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
     if (permit) permit->return_unused();
     if (claim) claim->mark_unsent();
   } else if (permit && report.outcome() == wire::Report::LOST) {
-    limbo_.hold(std::move(permit), Endpoint::parse(report.application()).value());
+    limbo_.hold(std::move(permit), application);
+  } else if (report.outcome() == wire::Report::WATCHED) {
+    watched_[id] = std::move(permit);
   } else if (claim && report.has_answer() && admission_.may_store(source, report.answer().size())) {
     claim->complete(report.answer());
   } else if (claim && report.outcome() == wire::Report::ANSWERED) {
@@ -246,6 +265,10 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
 }
 
 void Desk::on_death(proxy::WorkerId worker) {
+  absl::erase_if(watched_, [&](const auto& entry) {
+    if (entry.first.first == worker) limbo_.hold_for_all(entry.second);
+    return entry.first.first == worker;
+  });
   absl::erase_if(places_, [worker](const auto& entry) { return entry.first.first == worker; });
   absl::erase_if(cases_, [&](const auto& entry) {
     if (entry.first.first == worker && entry.second.permit) limbo_.hold_for_all(entry.second.permit);

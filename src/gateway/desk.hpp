@@ -22,8 +22,8 @@ class Desk {
   /// Gives the next message to a worker, or null if it has died.
   using Outbox = std::function<proxy::wire::ToWorker*(proxy::WorkerId)>;
 
-  Desk(admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo, Detours& detours,
-       Outbox outbox);
+  Desk(Loop& loop, admission::Admission& admission, ledger::Ledger& ledger, proxy::Limbo& limbo,
+       Detours& detours, Outbox outbox);
 
   void on_question(proxy::WorkerId worker, const proxy::wire::Question& question,
                    const admission::Request& request);
@@ -31,7 +31,6 @@ class Desk {
   void on_forecast(proxy::WorkerId worker, const proxy::wire::Question& forecast);
   /// Refuses excess requests whose time is up while their keys are still being claimed, if `can_free_keys`.
   void tick(Instant now, bool can_free_keys);
-  void on_written(proxy::WorkerId worker, const proxy::wire::Written& written);
   void on_report(proxy::WorkerId worker, const proxy::wire::Report& report);
   void on_ended(proxy::WorkerId worker, std::uint64_t ticket) { places_.erase(CaseId(worker, ticket)); }
   /// Any of its requests may have arrived, or may yet.
@@ -53,8 +52,7 @@ class Desk {
     std::uint32_t hops = 0;
     bool is_claiming = false;
     std::optional<ledger::Claim> claim;
-    std::shared_ptr<admission::Permit> permit;  ///< Until the request is written. Then the Limbo has it.
-    proxy::Limbo::Hold hold;
+    std::shared_ptr<admission::Permit> permit;  ///< Until the request is known to have been read.
   };
 
   using Deadline = std::pair<Instant, CaseId>;
@@ -75,6 +73,7 @@ class Desk {
   void detour(CaseId id, admission::Decision decision);
   void refuse(CaseId id, proxy::Refusal refusal, bool move_on = false);
   proxy::wire::Ruling& rule(CaseId id);
+  void release_continued(Instant now);
 
   admission::Admission& admission_;
   ledger::Ledger& ledger_;
@@ -86,6 +85,9 @@ class Desk {
   absl::flat_hash_map<CaseId, Forecast> forecasts_;
   std::deque<Deadline> forecast_deadlines_;
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> claim_deadlines_;
+  absl::flat_hash_map<CaseId, proxy::SharedPermit> watched_;  // of requests that were given up unread
+  std::deque<Deadline> continued_;
+  Timer next_continued_;
   Lifetime lifetime_;
 };
 

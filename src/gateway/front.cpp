@@ -48,14 +48,9 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
                    admission_.on_closed(connection);
                    handlers_.on_closed(connection);
                  }}),
-      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime,
-             {.are_short = [this] { return admission_.is_short_of_permits(); },
-              .presume_read =
-                  [](const proxy::SharedPermit& permit, bool is_read) {
-                    static_cast<admission::Permit*>(permit.get())->presume_read(is_read);
-                  }}),
+      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime),
       detours_(node, crew_),
-      desk_(admission, ledger, limbo_, detours_,
+      desk_(node.loop(), admission, ledger, limbo_, detours_,
             [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
       ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
       ticket_rotation_(node.loop(), [this](Instant) {
@@ -67,6 +62,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       }) {
   admission.set_handlers({.on_ban = std::bind_front(&Front::ban, this),
                           .on_eviction = [this](std::uint64_t connection) { crew_.evict(connection); }});
+  for (const auto& permit : admission.inherit(service_names_.size() + 1)) limbo_.inherit(permit);
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.on_reload([this] { reload(); });
@@ -85,6 +81,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
 
 Front::~Front() {
   admission_.set_handlers({});
+  admission_.bequeath();
 }
 
 proxy::Crew::Size Front::crew_size() const {
@@ -104,6 +101,7 @@ void Front::reload() {
 }
 
 void Front::check_health(const wire::Setup& setup) {
+  if (health_) return health_->reconfigure(setup);
   health_.emplace(node_.loop(), setup, limbo_, [this](std::function<void(proxy::SharedPermit)> decide) {
     // It belongs to no service, so that no service's own limits hold it back.
     const admission::Request request{.service = service_names_.size(), .exempt = true};
@@ -136,7 +134,8 @@ void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) 
     if (admission_.has_room(index_of(forecast.service()))) desk_.on_forecast(worker, forecast);
   }
   for (const detour::wire::Parcel& parcel : message.parcels()) detours_.send(worker, parcel);
-  for (const wire::Written& written : message.written()) desk_.on_written(worker, written);
+  for (const std::string& application : message.silent_applications())
+    limbo_.on_silence(Endpoint::parse(application).value());
   for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
   for (const std::uint64_t ticket : message.ended()) desk_.on_ended(worker, ticket);
   for (const wire::Question& question : message.questions()) on_question(now, worker, question);

@@ -60,12 +60,14 @@ std::string check_request(const std::string& path, const std::string& host) {
 
 struct HealthChecks::Target : std::enable_shared_from_this<Target> {
   Finding finding;
+  int failures = 0;
   std::string path;  // empty if connecting is enough
   std::optional<HostChoice> host;
   std::optional<TlsContext> tls;
   std::optional<SharedPermit> permit;  // once the cap has ruled
   SharedPermit unanswered;             // from the sending of a GET until its answer
   Fiber fiber;
+  std::shared_ptr<Stream> stream;
   Task<> task;
 };
 
@@ -76,11 +78,26 @@ HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, A
       ticker_(loop, 100ms, [this](Instant now) {
         poller_.poll({});  // first, so that a pause of this process is not blamed on an application
         for (const auto& target : targets_) target->fiber.wake_if_due(now);
+        abandoned_.sweep();
       }) {
+  reconfigure(setup);
+}
+
+HealthChecks::~HealthChecks() = default;
+
+void HealthChecks::reconfigure(const wire::Setup& setup) {
+  const auto before = std::exchange(targets_, {});
+  for (const auto& target : before) abandon_unanswered(*target);
   for (const wire::Service& service : setup.services()) {
     for (const std::string& application : service.applications()) {
       Target& target = *targets_.emplace_back(std::make_shared<Target>());
       target.finding = {service.name(), Endpoint::parse(application).value()};
+      for (const auto& old : before) {
+        if (old->finding.service != service.name() || old->finding.application != target.finding.application)
+          continue;
+        target.finding.healthy = old->finding.healthy;
+        target.failures = old->failures;
+      }
       target.tls = application_tls(service);
       target.path = service.health_path();
       target.host.emplace(service);
@@ -90,23 +107,26 @@ HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, A
   }
 }
 
-HealthChecks::~HealthChecks() {
-  for (const auto& target : targets_) hold_unanswered(*target);
-}
-
-void HealthChecks::hold_unanswered(Target& target) {
-  if (target.unanswered) limbo_.hold(std::move(target.unanswered), target.finding.application);
+void HealthChecks::abandon_unanswered(Target& target) {
+  const auto stream = std::exchange(target.stream, nullptr);
+  const SharedPermit permit = std::exchange(target.unanswered, nullptr);
+  if (!permit || stream->was_ended_by_peer()) return;
+  const auto on_end = [this, stream, permit, application = target.finding.application](bool is_settled) {
+    if (!is_settled) limbo_.hold(permit, application);
+  };
+  limbo_.on_silence(target.finding.application);
+  Abandoned::can_watch(*stream) ? abandoned_.watch(*stream, on_end) : on_end(false);
 }
 
 Task<> HealthChecks::watch(Target& target) {
-  int failures = 0;
+  int& failures = target.failures;
   while (true) {
     const Instant next = Clock::now() + kPeriod;
     if (const auto passed = co_await check(target)) {
       failures = *passed ? 0 : std::min(failures + 1, kFailuresThatSicken);
     }
     target.permit.reset();
-    hold_unanswered(target);
+    abandon_unanswered(target);
     Finding& finding = target.finding;
     if (const bool healthy = failures < kFailuresThatSicken;
         healthy != std::exchange(finding.healthy, healthy)) {
@@ -130,10 +150,11 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
     while (!target.permit) co_await target.fiber.wait(Fiber::kNever);
     if (*target.permit == nullptr) co_return std::nullopt;
   }
-  const auto stream = co_await connect_to(poller_, target.fiber, target.finding.application,
-                                          target.tls ? &*target.tls : nullptr);
+  const auto& stream = target.stream = co_await connect_to(poller_, target.fiber, target.finding.application,
+                                                           target.tls ? &*target.tls : nullptr);
   if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;
+  stream->reset_on_close(true);
   const std::string request = check_request(target.path, target.host->name());
   if (co_await stream->send(request, kTimeout) != Io::done) co_return false;
   Parser answer = Parser::for_answer("GET");
@@ -141,7 +162,10 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
   while (answer.state() == Parser::State::in_head && co_await stream->receive(deadline) == Io::done) {
     stream->input.consume(answer.feed(stream->input.view()));
   }
-  if (answer.state() != Parser::State::in_head) target.unanswered.reset();
+  if (answer.state() != Parser::State::in_head) {
+    target.unanswered.reset();
+    stream->reset_on_close(false);
+  }
   co_return target.host->judge(answer.failed() ? 0 : answer.head().status);
 }
 

@@ -26,6 +26,9 @@ class HealthChecks {
   HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, AskPermit ask_permit);
   ~HealthChecks();
 
+  /// What is known of an application that stays is kept.
+  void reconfigure(const wire::Setup& setup);
+
   [[nodiscard]] std::vector<Finding> findings() const;
 
  private:
@@ -34,11 +37,12 @@ class HealthChecks {
   Task<> watch(Target& target);
   /// Nothing if the check could not be sent.
   Task<std::optional<bool>> check(Target& target);
-  void hold_unanswered(Target& target);
+  void abandon_unanswered(Target& target);
 
   Limbo& limbo_;
   AskPermit ask_permit_;
   Poller poller_;
+  Abandoned abandoned_;
   std::vector<std::shared_ptr<Target>> targets_;
   ReadWatch watch_;
   Ticker ticker_;

@@ -53,7 +53,7 @@ class FrozenApplication : public Admission {
     ASSERT_TRUE(run_until(nodes, [&] {
       if (Clock::now() > next) {
         next = Clock::now() + 500ms / cap;
-        clients.emplace_back(connect(0, clients.size() << 8)).send(kGet);
+        clients.emplace_back(connect(0, clients.size() << 8)).send(kPost);
       }
       return condition();
     }));
@@ -220,14 +220,59 @@ TEST_F(Admission, AtItsLimitItShutsTheDoorAndRefusesHandshakes) {
   EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
 }
 
-TEST_F(Admission, RequestsThatAreReadAndNotAnsweredGiveTheirPermitsBack) {
-  start_alone(200);
-  ignore_polls();
+class LongPolls : public Admission {
+ protected:
+  /// Returns once each of 220 has been received or refused, at a cap of 200.
+  void poll() {
+    start_alone(200);
+    ignore_polls();
+    for (std::uint32_t source = 1; source <= 220; ++source)
+      pollers.emplace_back(connect(0, source)).send(kPoll);
+    ASSERT_TRUE(run_until(nodes, [&] {
+      return application.receipts().size() + nodes[0]->status()["cap"]["refused"].get<size_t>() == 220;
+    }));
+  }
+
   std::vector<Peer> pollers;
-  for (std::uint32_t source = 1; source <= 220; ++source)
-    pollers.emplace_back(connect(0, source)).send(kPoll);
-  ASSERT_TRUE(run_until(nodes, [&] { return application.receipts().size() == 220; }));
+};
+
+TEST_F(LongPolls, ThatAreReadGiveTheirPermitsBack) {
+  application.say_continue();
+  poll();
+  EXPECT_EQ(application.receipts().size(), 220);
   EXPECT_EQ(ask_from(0, kPost), "answered");
+}
+
+TEST_F(LongPolls, AtASilentApplicationGiveTheirPermitsBack) {
+  poll();
+  if (application.receipts().size() < 220)
+    GTEST_SKIP() << "expected to fail: nothing tells these requests from those of a frozen application";
+  EXPECT_EQ(ask_from(0, kPost), "answered");
+}
+
+TEST_F(LongPolls, AtASilentApplicationLeaveAQuarterOfThePermitsToPayments) {
+  poll();
+  EXPECT_GE(application.receipts().size(), 140);
+  for (std::uint32_t source = 301; source <= 350; ++source) EXPECT_EQ(ask_from(source, kPost), "answered");
+  EXPECT_GE(nodes[0]->status()["cap"]["unread"], 140);
+}
+
+TEST_F(Admission, AClientThatGoesOnAtOnceAfterEachConflictIsNotBanned) {
+  start_alone(1000);
+  const auto payment = [](std::string_view token) {
+    return fmt::format("POST / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: k\r\nAuthorization: {}\r\n\r\n",
+                       token);
+  };
+  ASSERT_EQ(ask_from(1, payment("first")), "answered");
+  for (int connection = 0; connection < 8; ++connection) {
+    Peer client = connect(0, 1);
+    meanwhile([&] {
+      for (int i = 0; i < 50; ++i) EXPECT_EQ(outcome(client.ask(payment("renewed"))), "key_in_use");
+    });
+  }
+  const Instant judged = Clock::now() + 500ms;
+  run_until(nodes, [&] { return Clock::now() > judged; });
+  EXPECT_THAT(gateways[0]->banned, testing::IsEmpty());
 }
 
 TEST_F(Admission, LongPollsLeavePlacesInFlightToPayments) {

@@ -15,7 +15,8 @@ class SlowClaim : public Origins {
                  proxy::Crew::Handlers{[](auto, const auto&) {}, [](auto) {}, [](auto) {}});
     limbo.emplace(gateway.node.loop(), crew->setup(), 1s);
     detours.emplace(controller->node, *crew);
-    desk.emplace(gateway.admission, gateway.ledger, *limbo, *detours, [this](auto) { return &outbox; });
+    desk.emplace(gateway.node.loop(), gateway.admission, gateway.ledger, *limbo, *detours,
+                 [this](auto) { return &outbox; });
   }
 
   void ask_with_weight(admission::Weight weight) {

@@ -303,20 +303,71 @@ TEST_F(Keys, ALongerBodyIsAnotherRequestEvenIfTheAnswerWasNotKept) {
   EXPECT_EQ(ask(2, post(kKey, body)), "key_answer_withheld");
 }
 
-TEST_F(Keys, AnAnswerThatCameBeforeTheBodysEndIsReplayed) {
-  start();
-  ASSERT_EQ(ask(0, post(key("first"))), "answered");
-  application.handle_raw([](Peer& peer) {
-    while (peer.input.view().size() < 390'000 && peer.receive() == proxy::Io::done) continue;
-    peer.send(answer_text(413, "too long"));
-    peer.read_to_end();
-  });
-  const std::string body(600'000, 'x');
-  Peer client = connect(2);
-  ASSERT_EQ(outcome(meanwhile([&] { return client.ask(post(kKey, body).substr(0, 400'000)); })), "answered");
-  EXPECT_EQ(ask(1, post(kKey, body)), "replayed");
+class EarlyAnswers : public Keys {
+ protected:
+  /// The application answers when it has 390 KB, and reads on. The client sends `bytes`, and then closes.
+  void answer_early(int status, size_t bytes) {
+    start();
+    ASSERT_EQ(ask(0, post(key("first"))), "answered");
+    application.handle_raw([status](Peer& peer) {
+      while (peer.input.view().size() < 390'000 && peer.receive() == proxy::Io::done) continue;
+      peer.send(answer_text(status, "early"));
+      peer.read_to_end();
+    });
+    Peer client = connect(2);
+    ASSERT_EQ(outcome(meanwhile([&] { return client.ask(upload.substr(0, 400'000)); })), "answered");
+    meanwhile([&] {
+      client.send(upload.substr(0, bytes).substr(400'000));
+      client.finish_sending();
+      return client.read_to_end();
+    });
+    application.handle_raw({});
+  }
+
+  std::string retry() {
+    std::string result;
+    do result = ask(1, upload);
+    while (result == "key_running");
+    return result;
+  }
+
+  const std::string body = std::string(600'000, 'x');
+  const std::string upload = post(kKey, body);
+};
+
+TEST_F(EarlyAnswers, AnAcceptanceOfAWholeUploadIsReplayed) {
+  answer_early(202, upload.size());
+  EXPECT_EQ(retry(), "replayed");
   EXPECT_EQ(ask(1, chunked_post(kKey, body + "x")), "key_mismatch");
-  EXPECT_EQ(ask(1, post(kKey, std::string(body).replace(300'000, 1, "y"))), "key_mismatch");
+  EXPECT_EQ(ask(1, post(kKey, std::string(body).replace(500'000, 1, "y"))), "key_mismatch");
+}
+
+TEST_F(EarlyAnswers, AnAcceptanceOfACutUploadIsNeitherReplayedNorRunAgain) {
+  answer_early(202, 500'000);
+  EXPECT_EQ(retry(), "key_outcome_lost");
+}
+
+TEST_F(EarlyAnswers, AnErrorForACutUploadLeavesItsRetryToRun) {
+  answer_early(400, 400'000);
+  EXPECT_EQ(retry(), "answered");
+  EXPECT_EQ(application.receipts().back().body, body);
+}
+
+TEST_F(EarlyAnswers, AnErrorLeavesTheRetryToRunEvenIfTheClientWentOn) {
+  answer_early(400, upload.size());
+  EXPECT_EQ(retry(), "answered");
+}
+
+TEST_F(Keys, ARequestThatGot417ForTheGatewaysExpectationRunsOnceWithoutIt) {
+  start();
+  std::atomic<int> charges = 0;
+  application.handle([&](Peer& peer, const Answer& request) {
+    if (request.head.find("Expect") != nullptr) return peer.send(answer_text(417, ""));
+    return peer.send(answer_text(200, std::to_string(++charges)));
+  });
+  EXPECT_EQ(ask(0, post(kKey)), "answered");
+  EXPECT_EQ(ask(1, post(kKey)), "replayed");
+  EXPECT_EQ(charges, 1);
 }
 
 TEST_F(Keys, AnEventStreamFlowsAndIsReplayed) {

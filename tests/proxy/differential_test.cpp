@@ -165,7 +165,7 @@ Fields without(Fields fields, std::initializer_list<std::string_view> names) {
 }
 
 Fields end_to_end(const Answer& message) {
-  return without(message.head.fields, {"Connection", "Keep-Alive", "TE", "Upgrade", "X-Hop",
+  return without(message.head.fields, {"Connection", "Keep-Alive", "TE", "Upgrade", "X-Hop", "Expect",
                                        "Transfer-Encoding", "Content-Length"});
 }
 

@@ -77,7 +77,8 @@ TEST_P(Exchanges, TheApplicationLearnsTheTrueClientAndNothingForged) {
   write_head(received, application.receipts().at(0).head, {});
   EXPECT_EQ(
       received,
-      get("/", fmt::format("Via: 1.1 seawall\r\nX-Forwarded-For: 198.51.100.7\r\nX-Forwarded-Proto: {}\r\n",
+      get("/", fmt::format("Via: 1.1 seawall\r\nX-Forwarded-For: 198.51.100.7\r\nX-Forwarded-Proto: {}\r\n"
+                           "Expect: 100-continue\r\n",
                            GetParam() ? "https" : "http")));
 }
 
@@ -279,7 +280,7 @@ TEST_P(Exchanges, ASilentApplicationTimesOut) {
   rig.with_crew([&](proxy::Crew& crew) { crew.reconfigure({1, 1000}, hurried); });
   application.handle([](Peer&, const Answer&) { return true; });
   EXPECT_EQ(connect().ask(get("/")).value().head.status, 504);
-  EXPECT_EQ(rig.await_reports(1)[0].outcome(), Report::LOST);
+  EXPECT_EQ(rig.await_reports(1)[0].outcome(), Report::WATCHED);
 }
 
 TEST_P(Exchanges, ACutAnswerNeverPassesAsWhole) {

@@ -221,6 +221,8 @@ void Application::serve(Peer& peer) {
     receipts_.push_back(*request);
     const Handler handler = handler_;
     lock.unlock();
+    if (says_continue_ && request->head.has_item("Expect", "100-continue"))
+      peer.send("HTTP/1.1 100 Continue\r\n\r\n");
     if (!handler(peer, *request)) return;
   }
 }

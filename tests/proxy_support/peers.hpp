@@ -91,6 +91,8 @@ class Application {
 
   void handle(Handler handler);
   void handle_raw(RawHandler handler);
+  /// From now on it answers `Expect: 100-continue`, once it has a whole request.
+  void say_continue() { says_continue_ = true; }
   /// Until thaw() it receives nothing and closes nothing, though its kernel accepts connections and bytes.
   void freeze() { frozen_ = true; }
   void thaw();
@@ -114,6 +116,7 @@ class Application {
   std::vector<proxy::Answer> receipts_;
   std::atomic<int> connections_ = 0;
   std::atomic<bool> frozen_ = false;
+  std::atomic<bool> says_continue_ = false;
   std::vector<std::shared_ptr<Peer>> peers_;
   std::vector<std::jthread> threads_;
   std::jthread acceptor_;

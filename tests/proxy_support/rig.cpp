@@ -83,8 +83,9 @@ std::vector<wire::Report> Rig::await_reports(size_t count) {
   EXPECT_TRUE(eventually([&] {
     const wire::FromWorker all = heard();
     reports.assign(all.reports().begin(), all.reports().end());
-    std::erase_if(reports,
-                  [](const wire::Report& report) { return report.outcome() == wire::Report::RECEIVED; });
+    std::erase_if(reports, [](const wire::Report& report) {
+      return report.outcome() == wire::Report::RECEIVED || report.outcome() == wire::Report::CONTINUED;
+    });
     return reports.size() >= count;
   }));
   reports.resize(count);

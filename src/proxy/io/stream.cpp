@@ -111,6 +111,7 @@ Io Stream::read_socket(char* into, size_t room, size_t& count) {
   }
   readable_ = false;
   failed_ = errno != EAGAIN;
+  was_reset_by_peer_ |= errno == ECONNRESET || errno == EPIPE;
   return failed_ ? Io::failed : Io::blocked;
 }
 
@@ -124,6 +125,7 @@ Io Stream::write_socket(const char* bytes, size_t size, size_t& count) {
   if (errno == EAGAIN) return Io::blocked;
   // The kernel reports a reset only once, and later reads would look like an orderly close.
   reset_seen_ = true;
+  was_reset_by_peer_ |= errno == ECONNRESET;
   return Io::failed;
 }
 
@@ -168,11 +170,6 @@ Task<Io> Stream::handshake(Instant deadline) {
     if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
   }
   co_return Io::done;
-}
-
-bool Stream::has_bytes_in_flight() const {
-  int bytes = 0;
-  return ::ioctl(socket_.get(), TIOCOUTQ, &bytes) == 0 && bytes > 0;
 }
 
 Io Stream::try_receive() {
@@ -261,9 +258,15 @@ bool Stream::is_closing() const {
   return ::poll(&state, 1, 0) > 0;
 }
 
-bool Stream::is_acknowledged() const {
-  int outstanding = 0;
-  return ioctl(socket_.get(), TIOCOUTQ, &outstanding) == 0 && outstanding == 0;
+size_t Stream::unacknowledged_bytes() const {
+  int bytes = 0;
+  ioctl(socket_.get(), TIOCOUTQ, &bytes);
+  return bytes;
+}
+
+void Stream::acknowledge_now() {
+  const int on = 1;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
 }
 
 void Stream::finish_sending() {

@@ -57,9 +57,6 @@ class Stream final : Poller::Listener {
   /// Waits for TCP to connect, and then for TLS.
   Task<Io> handshake(Instant deadline);
 
-  /// Whether the peer's TCP has yet to acknowledge some of what was sent.
-  [[nodiscard]] bool has_bytes_in_flight() const;
-
   /// Adds what has arrived, up to 16 KiB, to `input`.
   Io try_receive();
   Task<Io> receive(Instant deadline);
@@ -78,7 +75,12 @@ class Stream final : Poller::Listener {
   /// Whether the peer has closed or half-closed, though what it sent before may still be unread.
   [[nodiscard]] bool is_closing() const;
   /// Whether the peer's TCP has confirmed all that was sent.
-  [[nodiscard]] bool is_acknowledged() const;
+  [[nodiscard]] bool is_acknowledged() const { return unacknowledged_bytes() == 0; }
+  [[nodiscard]] size_t unacknowledged_bytes() const;
+  /// For a peer that holds its next small write back until its last is acknowledged.
+  void acknowledge_now();
+  /// Whether a read or write has met the peer's close or reset, as against a failure of the way to it.
+  [[nodiscard]] bool was_ended_by_peer() const { return at_end_ || was_reset_by_peer_; }
   /// As the kernel has measured it.
   [[nodiscard]] Duration round_trip() const;
   /// This end's, of a TCP connection. Only the first call asks the kernel.
@@ -88,6 +90,7 @@ class Stream final : Poller::Listener {
   /// While this is on, closing resets the connection, even if the cause is the death of this process.
   void reset_on_close(bool reset);
 
+  [[nodiscard]] int socket() const { return socket_.get(); }
   [[nodiscard]] SSL* tls() const { return tls_.get(); }
   /// Null for a TCP connection.
   [[nodiscard]] detour::Pipe* pipe() const { return pipe_.get(); }
@@ -117,6 +120,7 @@ class Stream final : Poller::Listener {
   bool closing_ = false;  // a FIN or an error may be waiting behind the data
   bool at_end_ = false;
   bool reset_seen_ = false;
+  bool was_reset_by_peer_ = false;
   bool failed_ = false;
 };
 

@@ -2,11 +2,22 @@
 
 #include <charconv>
 
+#include "proxy/http/forwarding.hpp"
+
 namespace seawall::proxy {
 namespace {
 
-/// Longer than a delayed acknowledgement takes, and shorter than a retransmission.
-constexpr Duration kArrivalCheck = 100ms;
+constexpr Duration kNotableSilence = 250ms;
+/// A server may leave more of a body than this in its socket while it works on the start.
+constexpr size_t kOneRead = size_t{16} << 10;
+
+/// Some servers write a body behind such a head all the same, and the next request would take it for its
+/// answer.
+bool may_have_stray_body(const Head& request, const Head& answer) {
+  if (request.method != "HEAD" && answer.status != 204 && answer.status != 304) return false;
+  const std::string* length = answer.find("Content-Length");
+  return length == nullptr || *length != "0" || answer.find("Transfer-Encoding") != nullptr;
+}
 
 std::optional<Duration> announced_idle_timeout(const Head& head) {
   const std::string* keep_alive = head.find("Keep-Alive");
@@ -24,17 +35,22 @@ std::optional<Duration> announced_idle_timeout(const Head& head) {
 
 }  // namespace
 
-Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request)
+Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request,
+           bool expects_continue)
     : context_(context),
       fiber_(fiber),
       application_(application),
       request_(request),
       framing_(request.parser().framing()),
+      awaits_continue_(expects_continue),
       answer_(Parser::for_answer(request.head().method, sender_of(application))) {
   // A body that is already whole gets a plain length, which every application understands.
   if (framing_.kind == Framing::Kind::chunked && !request.is_long() && request.parser().trailers().empty())
     framing_ = Framing::of_length(request.start_of_body().size());
+  std::vector<Field>& fields = request.head().fields;
+  if (expects_continue) fields.push_back({"Expect", "100-continue"});
   write_head(outgoing_, request.head(), framing_);
+  if (expects_continue) fields.pop_back();
   write_body(outgoing_, request.start_of_body(), framing_, false);
   take_tail();
   request_.restart_clock();
@@ -59,10 +75,7 @@ bool Call::upload() {
     }
     if (std::exchange(was_held_up_, false)) request_.restart_clock();
     sent_whole_ = result == Io::done && request_.parser().done();
-    if (sent_whole_ && on_written) {
-      on_written();
-      next_check_ = Clock::now() + kArrivalCheck;
-    }
+    if (sent_whole_ && final_status_ != 0) choose_ending();
     is_uploading_ = result == Io::done && !sent_whole_;  // after a failure an answer may still be there
     outgoing_.clear();
     if (!is_uploading_ || request_.client().must_give_way()) break;
@@ -71,7 +84,7 @@ bool Call::upload() {
     if (client_trouble_) {
       is_uploading_ = false;
       upload_was_cut_ = !answer_.done();
-      if (has_final_head_) application_.finish_sending();  // or it would wait for the rest
+      if (final_status_ != 0) application_.finish_sending();  // or it would wait for the rest
     }
     if (blocked || client_trouble_) break;
     take_tail();
@@ -79,22 +92,45 @@ bool Call::upload() {
   return moved;
 }
 
-// A probe may overtake a request that has to be sent again, so that counts as written anew.
-void Call::check_arrival() {
-  const bool is_lost = application_.has_bytes_in_flight();
-  if (std::exchange(was_lost_, is_lost) || is_lost) on_written();
-  next_check_ = is_lost ? Clock::now() + kArrivalCheck : Instant::max();
+bool Call::is_delivered() {
+  is_delivered_ = is_delivered_ || (sent_whole_ && application_.is_acknowledged());
+  return is_delivered_;
+}
+
+void Call::on_final_head() {
+  const Head& head = answer_.head();
+  final_status_ = head.status;
+  answered_ = Clock::now();
+  idle_timeout_ = announced_idle_timeout(head);
+  // A server that refuses an upgrade may close without saying so. One that refuses a request in place of
+  // saying 100 may believe that no body follows, and take it for the next request.
+  const bool may_leave_body = awaits_continue_ && head.status >= 300 && !request_.start_of_body().empty();
+  const bool is_valid = head.status >= 200 && head.status < 600;
+  may_reuse_ = is_valid && !request_.is_long() && !asks_for_websocket(request_.head()) && !may_leave_body &&
+               !may_have_stray_body(request_.head(), head);
+  if (sent_whole_) choose_ending();
+}
+
+// An application that has accepted a request may still be reading it, which a reset would spoil. Otherwise
+// the reset stays, unless the application closes anyway: TIME_WAIT would hold the port for a minute.
+void Call::choose_ending() {
+  const bool may_read_on = final_status_ == 101 || final_status_ == 202 || !is_delivered() ||
+                           request_.start_of_body().size() > kOneRead;
+  if ((final_status_ < 300 && may_read_on) || (is_delivered() && !answer_.keeps_alive()))
+    application_.reset_on_close(false);
 }
 
 void Call::parse() {
   application_.input.consume(answer_.feed(application_.input.view()));
-  if (!has_final_head_ && answer_.state() != Parser::State::in_head && answer_.head().status >= 200) {
-    has_final_head_ = true;
-    idle_timeout_ = announced_idle_timeout(answer_.head());
+  if (answer_.failed() || answer_.state() == Parser::State::in_head) return;
+  if (final_status_ == 0) {
+    const int status = answer_.head().status;
+    if (status == 100) awaits_continue_ = false;
+    if (status >= 200 || status == 101) on_final_head();
   }
-  if (on_reusable && has_final_head_ && answer_.done() && sent_whole_ && answer_.keeps_alive() &&
-      application_.input.empty())
-    on_reusable(idle_timeout_);
+  if (on_reusable && may_reuse_ && answer_.done() && answer_.keeps_alive() && application_.input.empty() &&
+      is_delivered())
+    on_reusable(answered_, idle_timeout_);
 }
 
 Io Call::try_read() {
@@ -109,8 +145,11 @@ Io Call::try_read() {
 Task<std::optional<Trouble>> Call::read_head() {
   if (answer_.done()) {
     answer_ = Parser::for_answer(request_.head().method, sender_of(application_));
+    if (application_.input.empty()) application_.acknowledge_now();
     parse();
+    on_silence = nullptr;
   }
+  const Instant silent_at = Clock::now() + kNotableSilence;
   Instant deadline = Clock::now() + context_.application_timeout;
   while (answer_.state() == Parser::State::in_head) {
     if (upload()) deadline = Clock::now() + context_.application_timeout;
@@ -119,8 +158,8 @@ Task<std::optional<Trouble>> Call::read_head() {
     if (result == Io::done) continue;
     if (client_trouble_) co_return client_trouble_;
     const bool awaits_client = is_uploading_ && unsent_.empty();
-    if (next_check_ < deadline) {
-      if (!co_await fiber_.wait(next_check_)) check_arrival();
+    if (on_silence && silent_at < deadline) {
+      if (!co_await fiber_.wait(silent_at)) std::exchange(on_silence, nullptr)();
     } else if (!co_await fiber_.wait(awaits_client ? request_.deadline() : deadline)) {
       co_return awaits_client ? Trouble{Refusal::too_slow, Ending::stalled}
                               : Trouble{Refusal::application_timeout};
@@ -145,12 +184,18 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
 
 Task<> Call::finish_upload() {
   Instant deadline = Clock::now() + context_.application_timeout;
+  size_t unacknowledged = 0;
   while (true) {
-    if (upload()) deadline = Clock::now() + context_.application_timeout;
-    if (!is_uploading_ ||
-        !co_await fiber_.wait(std::min(deadline, unsent_.empty() ? request_.deadline() : deadline)))
-      co_return;
+    const bool moved = upload();
+    if (!is_delivering()) co_return;
+    const Instant now = Clock::now();
+    const size_t before = std::exchange(unacknowledged, application_.unacknowledged_bytes());
+    if (moved || unacknowledged < before) deadline = now + context_.application_timeout;
+    const bool awaits_client = is_uploading_ && unsent_.empty();
+    if (application_.was_reset() || now >= deadline || (awaits_client && now >= request_.deadline())) break;
+    co_await fiber_.wait(now);  // acknowledgements raise no event, so this looks again at every sweep
   }
+  application_.reset_on_close(true);
 }
 
 }  // namespace seawall::proxy

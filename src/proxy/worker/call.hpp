@@ -8,8 +8,10 @@ namespace seawall::proxy {
 
 class Call {
  public:
-  /// `application` may be the pipe to another gateway.
-  Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request);
+  /// `application` may be the pipe to another gateway. With `expects_continue` it is asked to say when it has
+  /// read the head. The body does not wait for that.
+  Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request,
+       bool expects_continue = false);
 
   /// Reads the answer's next head, which may be an interim one.
   Task<std::optional<Trouble>> read_head();
@@ -21,22 +23,28 @@ class Call {
   /// Passes on what it can of the request without waiting. Returns whether anything moved.
   bool upload();
   [[nodiscard]] bool is_uploading() const { return is_uploading_; }
-  /// For an application that has answered and reads on.
+  /// For an application that has answered and reads on. Ends once the request is delivered, or never will be.
   Task<> finish_upload();
+  /// Whether the request's last byte has been written. If not, the application cannot have all of it.
   [[nodiscard]] bool sent_whole() const { return sent_whole_; }
+  /// Whether the application's host has acknowledged that byte.
+  bool is_delivered();
+  /// Whether some of the request has yet to arrive, and still may.
+  bool is_delivering() { return is_uploading_ || (sent_whole_ && !is_delivered()); }
   [[nodiscard]] bool upload_was_cut() const { return upload_was_cut_; }
 
   Parser& answer() { return answer_; }
 
-  /// Called when the last byte of the request has been written, and again until it has arrived if it is lost.
-  std::function<void()> on_written;
-  /// Called as soon as the exchange is over and has left the connection clean, with the idle timeout that the
-  /// application announced. The call no longer touches the stream.
-  std::function<void(std::optional<Duration>)> on_reusable;
+  /// Called once if the application has said nothing for a while.
+  std::function<void()> on_silence;
+  /// Called as soon as the exchange is over and has left the connection clean, with the time of the answer's
+  /// head and the idle timeout that it announced. The call no longer touches the stream.
+  std::function<void(Instant, std::optional<Duration>)> on_reusable;
 
  private:
   void take_tail();
-  void check_arrival();
+  void on_final_head();
+  void choose_ending();
   Io try_read();
   void parse();
 
@@ -50,14 +58,16 @@ class Call {
   std::string_view unsent_;  // the end of outgoing_
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
-  Instant next_check_ = Instant::max();
-  bool was_lost_ = false;
   bool sent_whole_ = false;
+  bool is_delivered_ = false;
+  bool awaits_continue_;
   bool upload_was_cut_ = false;
   std::optional<Trouble> client_trouble_;
 
   Parser answer_;
-  bool has_final_head_ = false;
+  int final_status_ = 0;  // until its head has come
+  Instant answered_;
+  bool may_reuse_ = false;
   std::optional<Duration> idle_timeout_;
 };
 

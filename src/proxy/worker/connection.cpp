@@ -118,10 +118,11 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   Exchange exchange(
       context_, service_, fiber_, client_,
       {client_address_, service_->endpoint, client_.tls() != nullptr, client_certificate(client_.tls())},
-      {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_}, lookahead_);
+      {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_, last_found_no_room_}, lookahead_);
   const Next next = co_await exchange.run();
   used_ = true;
   last_was_refused_ = exchange.was_refused();
+  last_found_no_room_ = exchange.was_refused_for_room();
   owes_move_ = exchange.owes_move();
   waited_in_vain_ = exchange.waited_in_vain();
   idle_since_ = Clock::now();

@@ -54,6 +54,7 @@ class Connection {
   bool banned_ = false;
   bool evicted_ = false;
   bool last_was_refused_ = false;
+  bool last_found_no_room_ = false;
   bool owes_move_ = false;
   std::optional<Refusal> waited_in_vain_;
   std::uint8_t refused_behind_ = 0;

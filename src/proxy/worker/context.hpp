@@ -10,6 +10,7 @@
 #include "proxy/hiding/hider.hpp"
 #include "proxy/keys/policy.hpp"
 #include "proxy/outcomes.hpp"
+#include "proxy/worker/abandoned.hpp"
 #include "proxy/worker/access_log.hpp"
 #include "proxy/worker/pool.hpp"
 #include "proxy/worker/uplink.hpp"
@@ -33,6 +34,7 @@ std::optional<TlsContext> application_tls(const wire::Service& service);
 struct Context {
   Poller poller;
   Uplink uplink;
+  Abandoned abandoned;
   detour::Pipes pipes{secret_number()};
   AccessLog access_log;
   Counters counters;

@@ -9,8 +9,6 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kLongWait = 250ms;
-/// How long the rest of a body is read after its answer, so that repeats can be compared with all of it.
-constexpr Duration kTailPatience = 1s;
 
 }  // namespace
 
@@ -107,7 +105,7 @@ wire::Question& Exchange::ask() {
   question.set_long_body(request_.is_long());
   question.set_certified(sender_.certificate.has_value());
   question.set_eager(history_.eager);
-  question.set_follows_refusal(history_.follows_refusal);
+  question.set_follows_refusal(history_.follows_shortage);
   question.set_may_last(request_.head().method == "GET");
   if (is_guest()) *question.mutable_passage() = *history_.passage;
   keyed_ = service_->keys.has_key(request_.head());
@@ -134,25 +132,53 @@ Task<Next> Exchange::answer_repeat(const std::string& stored_bytes) {
 }
 
 Task<Next> Exchange::forward() {
+  // Each holds a connection to the application for as long as it likes, and requests need those too.
+  if (asks_for_websocket(request_.head()) && service_->pool.is_half_used())
+    co_return co_await refuse({Refusal::gateway_busy});
   std::optional<Pool::Lease> lease;
   co_await service_->pool.take(fiber_, lease);
-  if (!lease) {
-    ticket_.close();
-    wire::Question& question = ask();
-    question.set_found_no_application(true);
-    detour::wire::Passage& passage = *question.mutable_passage();
-    passage.set_spent_ms(passage.spent_ms() + (Clock::now() - asked_) / 1ms);
-    co_return co_await obey_ruling();
-  }
+  if (!lease) co_return co_await ask_again(true);
   if (client_.was_reset()) co_return Ending::broken;
   ticket_.mark_sent(lease->application());
-  Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
-  const auto trouble = co_await relay.run(*this);
+  std::optional<Trouble> trouble;
+  bool must_repeat = false;
+  {
+    Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
+    relay_ = &relay;
+    trouble = co_await relay.run(*this);
+    relay_ = nullptr;
+    must_repeat = relay.expectation_failed();
+    if (must_repeat || (trouble && !relay.sent_whole_request())) ticket_.leave_key_unused();
+  }
+  if (trouble && !ticket_.is_known_read()) {
+    must_repeat || status_ != 0 ? ticket_.report_received() : abandon(std::move(*lease));
+  }
   lease.reset();
-  if (keyed_ && (answered_early_ || !request_.parser().done()))
-    co_await settle_unfinished_upload(relay.upload_was_cut());
+  if (must_repeat) co_return co_await ask_again(false);
   if (trouble) co_return co_await refuse(*trouble);
   co_return reply_.next();
+}
+
+Task<Next> Exchange::ask_again(bool found_no_application) {
+  ticket_.close();
+  wire::Question& question = ask();
+  question.set_found_no_application(found_no_application);
+  detour::wire::Passage& passage = *question.mutable_passage();
+  passage.set_spent_ms(passage.spent_ms() + (Clock::now() - asked_) / 1ms);
+  return obey_ruling();
+}
+
+void Exchange::abandon(Pool::Lease lease) {
+  Stream& stream = lease.stream();
+  if (stream.was_ended_by_peer()) return ticket_.report_received();
+  if (!Abandoned::can_watch(stream)) return;
+  struct Kept {
+    std::shared_ptr<Service> service;  // whose pool the lease needs
+    Pool::Lease lease;
+  };
+  context_.abandoned.watch(stream,
+                           [kept = std::make_shared<Kept>(service_, std::move(lease)),
+                            report = ticket_.report_watched()](bool is_settled) { report(is_settled); });
 }
 
 Task<Next> Exchange::take_detour(const wire::Ruling::Detour& ruling) {
@@ -168,34 +194,32 @@ Task<Next> Exchange::take_detour(const wire::Ruling::Detour& ruling) {
   co_return co_await refuse_after_wait(*trouble);
 }
 
-// The end of a long body may lie in buffers for a while, so only its answer shows that it was read.
-void Exchange::on_written() {
-  if (!request_.is_long()) ticket_.report_written();
-}
-
-bool Exchange::on_head(const Head& head, bool is_whole_answer) {
+bool Exchange::on_head(const Head& head, bool ends_at_once) {
   outcome_ = "answered";
+  status_ = head.status;
   if (keyed_ && service_->keys.declines(head)) {
     keyed_ = false;
     ticket_.leave_key_unused();
   }
-  if (!is_whole_answer || !request_.parser().done()) ticket_.report_received();
+  if (!ends_at_once) ticket_.report_received();
   return keyed_;
 }
 
+// Only the answer to a whole request is the answer to its retry. An error leaves that free to run, and so
+// does whatever was said about a request that the client had broken off. After any other answer, nobody knows
+// what the application did with the part that it had.
 void Exchange::on_answer(const Answer* copy) {
   if (!keyed_) return ticket_.report_answered(std::nullopt);
-  if (request_.parser().done()) return ticket_.report_answered(encode_stored(copy, request_.tail_digest()));
-  answered_early_ = true;
-  if (copy != nullptr) early_answer_ = *copy;
+  if (relay_->delivered_request())
+    return ticket_.report_answered(encode_stored(copy, request_.tail_digest()));
+  if (status_ < 400 && !relay_->upload_was_cut()) return ticket_.close();
+  ticket_.leave_key_unused();
+  ticket_.report_answered(std::nullopt);
 }
 
-Task<> Exchange::settle_unfinished_upload(bool was_cut) {
-  // The application never had a whole request, and whatever it said to a cut one is no answer to the retry.
-  if (was_cut || !answered_early_) ticket_.leave_key_unused();
-  if (!answered_early_) co_return;
-  co_await request_.skip_tail(Clock::now() + kTailPatience);
-  ticket_.report_answered(encode_stored(early_answer_ ? &*early_answer_ : nullptr, request_.tail_digest()));
+bool Exchange::was_refused_for_room() const {
+  return refusal_ == Refusal::over_cap || refusal_ == Refusal::slow_down ||
+         refusal_ == Refusal::gateway_busy || refusal_ == Refusal::no_application;
 }
 
 Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
@@ -208,7 +232,7 @@ Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
 Task<Next> Exchange::refuse(Trouble trouble) {
   ticket_.close();
   if (!trouble.refusal) co_return trouble.ending;
-  refused_ = true;
+  refusal_ = trouble.refusal;
   outcome_ = to_string(*trouble.refusal);
   if (is_guest()) {
     client_.pipe()->close(outcome_);

@@ -18,6 +18,7 @@ class Exchange final : Relay::Policy {
     std::optional<Refusal> waited_behind;
     bool follows_refusal = false;
     bool owes_move = false;
+    bool follows_shortage = false;  ///< That refusal was for lack of room, and told its client to wait.
     /// For a guest, which its home has prepared and will answer if it is refused.
     const detour::wire::Passage* passage = nullptr;
   };
@@ -26,9 +27,11 @@ class Exchange final : Relay::Policy {
            History history, std::unique_ptr<Lookahead>& lookahead);
 
   Task<Next> run();
-  [[nodiscard]] bool was_refused() const { return refused_; }
+  [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
+  /// As against an answer that says what is wrong with the request or its key.
+  [[nodiscard]] bool was_refused_for_room() const;
   /// Whether a refusal would have closed the connection, but for the requests behind it.
-  [[nodiscard]] bool owes_move() const { return refused_ && reply_.moves_on(); }
+  [[nodiscard]] bool owes_move() const { return refusal_ && reply_.moves_on(); }
   /// The 503, if this request had to wait for it.
   [[nodiscard]] std::optional<Refusal> waited_in_vain() const { return waited_in_vain_; }
 
@@ -44,10 +47,12 @@ class Exchange final : Relay::Policy {
   Task<Next> answer_repeat(const std::string& stored_bytes);
   Task<Next> forward();
   Task<Next> take_detour(const wire::Ruling::Detour& ruling);
-  void on_written() override;
-  bool on_head(const Head& head, bool is_whole_answer) override;
+  Task<Next> ask_again(bool found_no_application);
+  void abandon(Pool::Lease lease);
+  void on_silence() override { ticket_.report_silence(); }
+  void on_continue() override { ticket_.report_continued(); }
+  bool on_head(const Head& head, bool ends_at_once) override;
   void on_answer(const Answer* copy) override;
-  Task<> settle_unfinished_upload(bool was_cut);
   /// For a refusal that came after the question.
   Task<Next> refuse_after_wait(Trouble trouble);
   Task<Next> refuse(Trouble trouble);
@@ -68,9 +73,9 @@ class Exchange final : Relay::Policy {
   bool has_bad_key_ = false;
   bool keyed_ = false;  // until the application declines
   std::string key_;
-  bool answered_early_ = false;  // before the body's end
-  std::optional<Answer> early_answer_;
-  bool refused_ = false;
+  Relay* relay_ = nullptr;  // while it runs
+  int status_ = 0;          // of the application's answer
+  std::optional<Refusal> refusal_;
   std::optional<Refusal> waited_in_vain_;
 
   std::string_view outcome_;

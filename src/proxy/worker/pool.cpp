@@ -36,16 +36,19 @@ Pool::Lease::~Lease() {
   --member_.busy;
 }
 
-void Pool::Lease::give_back(std::optional<Duration> idle_timeout) {
+void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeout) {
   stream_->attach(nullptr);
   const Duration rest = idle_timeout ? std::min(kMaxRest, *idle_timeout / 2) : kMaxRest;
-  member_.resting.push_back({std::move(stream_), Clock::now() + rest});
+  member_.resting.push_back({std::move(stream_), answered + rest});
 }
 
 Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
-           size_t max_connections)
+           size_t max_connections, bool expects_continue)
     : poller_(poller), tls_(std::move(tls)), members_(endpoints.size()), max_connections_(max_connections) {
-  for (size_t i = 0; i < endpoints.size(); ++i) members_[i].endpoint = endpoints[i];
+  for (size_t i = 0; i < endpoints.size(); ++i) {
+    members_[i].endpoint = endpoints[i];
+    if (!expects_continue) members_[i].expectation = Expectation::refused;
+  }
 }
 
 Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried) {
@@ -82,6 +85,7 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease) {
     }
     if (stream) {
       stream->attach(&fiber);
+      stream->reset_on_close(true);
       lease.emplace(member, std::move(stream));
       co_return;
     }
@@ -95,10 +99,8 @@ void Pool::set_health(std::map<Endpoint, Health> health) {
 }
 
 void Pool::close_stale(Instant now) {
-  for (Member& member : members_) {
-    for (; !member.resting.empty() && member.resting.front().usable_until <= now; member.resting.pop_front())
-      member.resting.front().stream->reset_on_close(true);  // TIME_WAIT would hold its port for a minute
-  }
+  for (Member& member : members_)
+    std::erase_if(member.resting, [now](const Resting& resting) { return resting.usable_until <= now; });
 }
 
 size_t Pool::connections() const {

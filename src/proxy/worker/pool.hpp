@@ -3,6 +3,9 @@
 // A request that is written to a connection just as the application closes it has an unknown outcome, and is
 // never resent. So a connection rests for at most a second, which is less than servers' idle timeouts, and is
 // checked again at the moment it is taken.
+//
+// Unless its user says otherwise, a connection ends in a reset, also when the process dies. After an orderly
+// close the kernel would go on sending a request that had been given up.
 #pragma once
 
 #include <deque>
@@ -26,18 +29,23 @@ class Pool {
  public:
   enum class Health : std::uint8_t { well, sick, barred };
 
+  /// What an application does about `Expect: 100-continue`.
+  enum class Expectation : std::uint8_t { unknown, met, refused };
+
   /// The use of one connection for one request. Unless it is given back, the connection closes.
   class Lease {
    public:
     Lease(Member& member, std::unique_ptr<Stream> stream);
-    Lease(const Lease&) = delete;
-    Lease& operator=(const Lease&) = delete;
+    Lease(Lease&& other) noexcept : Lease(other.member_, std::move(other.stream_)) {}
+    Lease& operator=(Lease&&) = delete;
     ~Lease();
 
     Stream& stream() { return *stream_; }
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
-    /// After a whole exchange. `idle_timeout` is what the application's Keep-Alive field says, if anything.
-    void give_back(std::optional<Duration> idle_timeout);
+    Expectation& expectation() { return member_.expectation; }
+    /// After a whole exchange, whose answer began at `answered`. `idle_timeout` is what the application's
+    /// Keep-Alive field says, if anything.
+    void give_back(Instant answered, std::optional<Duration> idle_timeout);
 
    private:
     Member& member_;
@@ -45,7 +53,7 @@ class Pool {
   };
 
   Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
-       size_t max_connections);
+       size_t max_connections, bool expects_continue);
 
   /// Tries the least busy healthy application first, and then the others that are not barred. Leaves `lease`
   /// empty if all fail.
@@ -64,6 +72,7 @@ class Pool {
   struct Member {
     Endpoint endpoint;
     Health health = Health::well;
+    Expectation expectation = Expectation::unknown;
     Instant avoid_until;
     size_t busy = 0;
     std::deque<Resting> resting;  // the newest is last, and is taken first

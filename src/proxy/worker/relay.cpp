@@ -49,10 +49,12 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       reply_(reply),
       viewer_{sender.uses_tls, request.head(), request.start_of_body()},
       field_masker_(service.hider, viewer_),
-      call_(context, fiber, lease.stream(), without_extensions(request, service)),
+      expects_continue_(lease.expectation() != Pool::Expectation::refused && !request.is_long() &&
+                        !asks_for_websocket(request.head())),
+      call_(context, fiber, lease.stream(), without_extensions(request, service), expects_continue_),
       held_(context) {
   field_masker_.options.is_field = true;
-  call_.on_reusable = [&lease](std::optional<Duration> idle_timeout) { lease.give_back(idle_timeout); };
+  call_.on_reusable = std::bind_front(&Pool::Lease::give_back, &lease);
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
 }
 
@@ -62,17 +64,15 @@ Relay::~Relay() {
 }
 
 Task<std::optional<Trouble>> Relay::run(Policy& policy) {
-  call_.on_written = [&policy] { policy.on_written(); };
+  policy_ = &policy;
+  call_.on_silence = [&policy] { policy.on_silence(); };
   const bool wants_websocket = asks_for_websocket(request_.head());
-  // Each holds a connection to the application for as long as it likes, and requests need those too.
-  if (wants_websocket && service_.pool.is_half_used()) co_return Trouble{Refusal::gateway_busy};
   if (const auto trouble = co_await read_final_head()) co_return trouble;
   Parser& parser = call_.answer();
   const bool switches = parser.head().status == 101;
   if (switches && !(wants_websocket && parser.head().has_item("Upgrade", "websocket")))
     co_return Trouble{Refusal::outcome_unknown};
-  policy_ = &policy;
-  keeps_copy_ = policy.on_head(parser.head(), parser.done());
+  keeps_copy_ = policy.on_head(parser.head(), parser.done() && !switches && !call_.is_delivering());
   ++context_.counters.answers(std::max(parser.head().status / 100, 2));
   head_ = take_head();
   add_date(head_);
@@ -100,7 +100,15 @@ Task<std::optional<Trouble>> Relay::read_final_head() {
   for (int interim = 0; interim <= kMaxInterimAnswers; ++interim) {
     if (const auto trouble = co_await call_.read_head()) co_return trouble;
     const int status = call_.answer().head().status;
+    // An application that is known to say 100 means something else by 417.
+    if (status == 417 && expects_continue_ && lease_.expectation() != Pool::Expectation::met) {
+      lease_.expectation() = Pool::Expectation::refused;
+      expectation_failed_ = true;
+      co_return Trouble{Refusal::no_application};
+    }
     if (status >= 200 || status == 101) co_return std::nullopt;
+    if (status == 100 && expects_continue_) lease_.expectation() = Pool::Expectation::met;
+    if (call_.is_delivered()) policy_->on_continue();
     if (status != 100) co_await reply_.send_interim(take_head());  // the gateway has said that itself
   }
   co_return Trouble{Refusal::outcome_unknown};
@@ -200,7 +208,7 @@ Task<std::optional<Trouble>> Relay::relay_in_parts() {
     if (is_last) copy.trailers = std::move(parser.trailers());
     if (is_last && has_changed() && copy.head.find(kMark) == nullptr)
       copy.trailers.push_back({std::string(kMark), "true"});
-    if ((is_last || !keeps_copy_) && !call_.is_uploading()) report(copy);
+    if ((is_last || !keeps_copy_) && !call_.is_delivering()) report(copy);
 
     // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.
     const Duration patience = service_.pool.is_half_used() ? kPatienceWhenShort : kClientPatience;

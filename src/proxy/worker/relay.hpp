@@ -13,13 +13,16 @@ class Relay {
  public:
   class Policy {
    public:
-    /// All of the request has been written.
-    virtual void on_written() = 0;
+    /// The application has said nothing for a while.
+    virtual void on_silence() = 0;
+    /// It has sent an interim answer, with all of the request at hand.
+    virtual void on_continue() = 0;
     /// The application's final head has come. Returns whether to keep a copy of the answer.
-    virtual bool on_head(const Head& head, bool is_whole_answer) = 0;
+    /// With `ends_at_once`, on_answer() follows without a wait.
+    virtual bool on_head(const Head& head, bool ends_at_once) = 0;
     /// The answer is whole, or has outgrown the copy, and the client has yet to get its end. `copy` is what
     /// the client gets, if one was wanted and it fits the ledger. Not called for an answer that is cut.
-    /// After an early answer this waits for the upload, so sent_whole_request() no longer changes.
+    /// After an early acceptance this waits for the upload. See delivered_request().
     virtual void on_answer(const Answer* copy) = 0;
 
    protected:
@@ -37,6 +40,11 @@ class Relay {
   Task<std::optional<Trouble>> run(Policy& policy);
   /// False if the request's end was never written, so that the application cannot have had all of it.
   [[nodiscard]] bool sent_whole_request() const { return call_.sent_whole(); }
+  /// Whether all of it has arrived there.
+  bool delivered_request() { return call_.is_delivered(); }
+  /// Whether run() ended because the application will not take `Expect`. The request was not carried out, and
+  /// the client has been sent nothing.
+  [[nodiscard]] bool expectation_failed() const { return expectation_failed_; }
   /// Whether the client broke its request off before the answer was whole.
   [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
 
@@ -62,7 +70,7 @@ class Relay {
     return field_masker_.has_changed() || (body_ && body_->has_changed());
   }
   /// An application that has accepted a request early may still want the rest of it.
-  [[nodiscard]] bool reads_on(int status) const { return call_.is_uploading() && status < 300; }
+  bool reads_on(int status) { return status < 300 && call_.is_delivering(); }
 
   Context& context_;
   const Service& service_;
@@ -72,6 +80,8 @@ class Relay {
   Reply& reply_;
   Viewer viewer_;
   TextMasker field_masker_;
+  bool expects_continue_;
+  bool expectation_failed_ = false;
   Call call_;
   HeldBytes held_;
 

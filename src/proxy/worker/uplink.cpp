@@ -32,6 +32,8 @@ wire::Report& Uplink::report(std::uint64_t ticket, wire::Report::Outcome outcome
 wire::Question& Ticket::ask() {
   if (!std::exchange(owes_report_, false)) number_ = uplink_.new_ticket();
   ruling_.Clear();
+  key_unused_ = is_known_read_ = false;
+  sent_to_.clear();
   uplink_.waiting_[number_] = this;
   wire::Question& question = *uplink_.outbox().add_questions();
   question.set_ticket(number_);
@@ -47,21 +49,35 @@ Task<const wire::Ruling*> Ticket::ruling() {
 wire::Report& Ticket::report(wire::Report::Outcome outcome) {
   wire::Report& report = uplink_.report(number_, outcome);
   report.set_key_unused(key_unused_);
+  report.set_application(sent_to_);
   return report;
 }
 
-void Ticket::report_written() {
-  wire::Written& written = *uplink_.outbox().add_written();
-  written.set_ticket(number_);
-  written.set_application(sent_to_.value_or(Endpoint()).to_string());
+void Ticket::report_silence() {
+  uplink_.outbox().add_silent_applications(sent_to_);
+}
+
+void Ticket::report_continued() {
+  if (!std::exchange(is_known_read_, true)) report(wire::Report::CONTINUED);
 }
 
 void Ticket::report_received() {
+  is_known_read_ = true;
   report(wire::Report::RECEIVED);
+}
+
+std::function<void(bool)> Ticket::report_watched() {
+  owes_report_ = false;
+  report(wire::Report::WATCHED);
+  return [&uplink = uplink_, number = number_, application = sent_to_](bool is_settled) {
+    uplink.report(number, is_settled ? wire::Report::RECEIVED : wire::Report::LOST)
+        .set_application(application);
+  };
 }
 
 void Ticket::report_answered(std::optional<std::string> stored) {
   owes_report_ = false;
+  is_known_read_ = true;
   wire::Report& answered = report(wire::Report::ANSWERED);
   if (stored) answered.set_answer(std::move(*stored));
 }
@@ -69,9 +85,8 @@ void Ticket::report_answered(std::optional<std::string> stored) {
 void Ticket::close() {
   if (ruling_.ticket() == 0) uplink_.waiting_.erase(number_);
   if (std::exchange(in_flight_, false)) uplink_.outbox().add_ended(number_);
-  if (!std::exchange(owes_report_, false)) return;
-  wire::Report& last = report(sent_to_ ? wire::Report::LOST : wire::Report::UNSENT);
-  if (sent_to_) last.set_application(sent_to_->to_string());
+  if (std::exchange(owes_report_, false))
+    report(sent_to_.empty() ? wire::Report::UNSENT : wire::Report::LOST);
 }
 
 }  // namespace seawall::proxy

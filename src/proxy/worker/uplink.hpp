@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <optional>
 
 #include "base/address.hpp"
@@ -57,13 +58,20 @@ class Ticket {
   [[nodiscard]] bool has_ruling() const { return ruling_.ticket() != 0; }
 
   /// Call before the first byte goes to the application.
-  void mark_sent(const Endpoint& application) { sent_to_ = application; }
-  /// Call after the last.
-  void report_written();
+  void mark_sent(const Endpoint& application) { sent_to_ = application.to_string(); }
+  /// The application has said nothing for a while.
+  void report_silence();
   /// The next report also frees the key.
   void leave_key_unused() { key_unused_ = true; }
-  /// The answer has begun, and the rest is yet to come.
+  /// The application has sent an interim answer, with all of the request at hand.
+  void report_continued();
+  /// It has read the request, or never will.
   void report_received();
+  /// Whether the main process has been told either.
+  [[nodiscard]] bool is_known_read() const { return is_known_read_; }
+  /// The final report for a request that is given up while it may still be read. Call what it returns once
+  /// its connection has shown that this is over, or has failed.
+  std::function<void(bool is_settled)> report_watched();
   /// `stored` is the answer for the ledger, if there is a claim and the answer is short enough.
   void report_answered(std::optional<std::string> stored);
   /// Reports an attempt without an answer, unless a final report has been made.
@@ -81,7 +89,8 @@ class Ticket {
   bool owes_report_ = false;
   bool in_flight_ = false;
   bool key_unused_ = false;
-  std::optional<Endpoint> sent_to_;
+  bool is_known_read_ = false;
+  std::string sent_to_;  // empty until then
 };
 
 }  // namespace seawall::proxy

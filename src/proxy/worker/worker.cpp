@@ -84,11 +84,12 @@ void Worker::set_up(const wire::Setup& setup) {
     std::vector<Endpoint> applications;
     for (const std::string& text : service.applications())
       applications.push_back(Endpoint::parse(text).value());
-    services_[service.name()] = std::make_shared<Service>(
-        service.name(), Endpoint::parse(service.endpoint()).value(), client_tls(service),
-        hiders_.of(service.name()),
-        Pool(context_.poller, applications, application_tls(service), connections_each),
-        KeyPolicy(service.keys()));
+    services_[service.name()] =
+        std::make_shared<Service>(service.name(), Endpoint::parse(service.endpoint()).value(),
+                                  client_tls(service), hiders_.of(service.name()),
+                                  Pool(context_.poller, applications, application_tls(service),
+                                       connections_each, !service.expect_continue_off()),
+                                  KeyPolicy(service.keys()));
   }
 }
 
@@ -140,6 +141,7 @@ void Worker::sweep(Instant now) {
   newly_banned_.clear();
   newly_evicted_.clear();
   for (const auto& [name, service] : services_) service->pool.close_stale(now);
+  context_.abandoned.sweep();
   context_.access_log.flush();
   const Counters counted = std::exchange(context_.counters, {});
   context_.uplink.outbox().mutable_counts()->Assign(counted.values.begin(), counted.values.end());

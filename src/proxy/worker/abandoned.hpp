@@ -1,0 +1,36 @@
+// Connections whose requests were given up with no sign that they had been read.
+//
+// A request that has reached the application's kernel can be read there even after a reset, whenever a frozen
+// process wakes. Only its own connection can tell when that is over, so it stays open until the application
+// says something or closes.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "proxy/io/stream.hpp"
+
+namespace seawall::proxy {
+
+class Abandoned {
+ public:
+  /// It must keep the stream alive. `is_settled` is false if the connection failed, and so told nothing.
+  using OnEnd = std::function<void(bool is_settled)>;
+
+  /// False if some of the request is still on its way. The caller must then reset the connection.
+  static bool can_watch(const Stream& stream) { return stream.is_acknowledged(); }
+
+  void watch(Stream& stream, OnEnd on_end);
+  /// Call it a few times a second.
+  void sweep();
+
+ private:
+  struct Watch {
+    Stream* stream;
+    OnEnd on_end;
+  };
+
+  std::list<Watch> watches_;
+};
+
+}  // namespace seawall::proxy

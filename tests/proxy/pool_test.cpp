@@ -1,0 +1,177 @@
+// What becomes of a real worker's connections to the application, and what it reports about their requests.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <future>
+#include <latch>
+
+#include "tests/proxy_support/rig.hpp"
+
+namespace seawall::test {
+namespace {
+
+using proxy::Answer;
+using proxy::Io;
+using proxy::wire::Report;
+using testing::ElementsAre;
+
+std::string request(std::string_view method, std::string_view body = "", std::string_view fields = "") {
+  return fmt::format("{} / HTTP/1.1\r\nHost: a\r\n{}Content-Length: {}\r\n\r\n{}", method, fields,
+                     body.size(), body);
+}
+
+class Pools : public testing::Test {
+ protected:
+  void reconfigure(const std::function<void(proxy::wire::Setup&)>& change) {
+    auto setup = plain_setup({application.endpoint()});
+    change(setup);
+    rig.with_crew([&](proxy::Crew& crew) { crew.reconfigure({1, 1000}, setup); });
+  }
+
+  /// Whether a payment gets the connection on which `asked` got `answer`.
+  bool is_reused_after(const std::string& asked, const std::string& answer) {
+    application.handle([=](Peer& peer, const Answer& received) {
+      return peer.send(received.body == "pay" ? answer_text(200, "paid") : answer);
+    });
+    EXPECT_TRUE(rig.connect().ask(asked));
+    const int before = application.connections();
+    EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().body, "paid");
+    return application.connections() == before;
+  }
+
+  std::vector<Report::Outcome> outcomes(size_t count) {
+    EXPECT_TRUE(eventually([&] { return std::cmp_greater_equal(rig.heard().reports_size(), count); }));
+    std::vector<Report::Outcome> all;
+    const auto heard = rig.heard();
+    for (const Report& report : heard.reports()) all.push_back(report.outcome());
+    return all;
+  }
+
+  Application application;
+  Rig rig{plain_setup({application.endpoint()})};
+};
+
+TEST_F(Pools, AConnectionIsReusedAfterAPlainExchange) {
+  EXPECT_TRUE(is_reused_after(request("GET"), answer_text(404, "no")));
+  EXPECT_TRUE(is_reused_after(request("DELETE"), answer_text(204, "")));
+}
+
+TEST_F(Pools, NoneIsReusedOnWhichAStrayBodyMayFollow) {
+  EXPECT_FALSE(is_reused_after(request("HEAD"), "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n"));
+  EXPECT_FALSE(is_reused_after(request("HEAD"), "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"));
+  EXPECT_FALSE(is_reused_after(request("DELETE"), "HTTP/1.1 204 No Content\r\n\r\n"));
+  EXPECT_FALSE(is_reused_after(request("GET"), "HTTP/1.1 304 Not Modified\r\nContent-Length: 9\r\n\r\n"));
+}
+
+TEST_F(Pools, NoneIsReusedAfterARefusedUpgrade) {
+  EXPECT_FALSE(is_reused_after(request("GET", "", "Upgrade: websocket\r\nConnection: Upgrade\r\n"),
+                               answer_text(403, "")));
+}
+
+TEST_F(Pools, NoneIsReusedWhoseServerMayNotExpectTheBody) {
+  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(401, "")));
+  application.say_continue();
+  EXPECT_TRUE(is_reused_after(request("POST", "body"), answer_text(401, "")));
+}
+
+TEST_F(Pools, AnAcceptedUploadArrivesWholeAtASlowReader) {
+  for (const size_t size : {200'000, 1'000'000}) {
+    std::promise<Io> ended;
+    application.handle_raw([&](Peer& peer) {
+      peer.receive();
+      std::this_thread::sleep_for(300ms);
+      peer.send(answer_text(202, "accepted"));
+      std::this_thread::sleep_for(2s);
+      EXPECT_EQ(peer.read_request().value_or(Answer()).body.size(), size);
+      ended.set_value(peer.read_to_end());
+    });
+    EXPECT_EQ(rig.connect().ask(request("PUT", std::string(size, 'x'))).value().body, "accepted");
+    EXPECT_EQ(ended.get_future().get(), Io::closed);
+  }
+}
+
+TEST_F(Pools, AWorkersDeathResetsItsRequests) {
+  std::latch received(1);
+  std::promise<Io> ended;
+  application.handle([&](Peer& peer, const Answer&) {
+    received.count_down();
+    ended.set_value(peer.read_to_end());
+    return false;
+  });
+  Peer client = rig.connect();
+  client.send(request("POST", "pay"));
+  received.wait();
+  rig.expected_deaths = 1;
+  rig.with_crew([](proxy::Crew& crew) { return kill(crew.pids().at(0), SIGKILL); });
+  EXPECT_EQ(ended.get_future().get(), Io::failed);
+  EXPECT_TRUE(
+      eventually([&] { return rig.with_crew([](proxy::Crew& crew) { return crew.deaths(); }) == 1; }));
+}
+
+TEST_F(Pools, A100IsReportedLongBeforeTheAnswer) {
+  std::latch reported(1);
+  application.say_continue();
+  application.handle([&](Peer& peer, const Answer&) {
+    reported.wait();
+    return peer.send(answer_text(200, "paid"));
+  });
+  Peer client = rig.connect();
+  client.send(request("POST", "pay"));
+  EXPECT_THAT(outcomes(1), ElementsAre(Report::CONTINUED));
+  reported.count_down();
+  EXPECT_EQ(client.read_answer().value().body, "paid");
+}
+
+TEST_F(Pools, AServerWithNaglesAlgorithmIsNotHeldUpAfterIts100) {
+  application.say_continue();
+  application.handle([](Peer& peer, const Answer&) {
+    const int off = 0;
+    setsockopt(peer.fd(), IPPROTO_TCP, TCP_NODELAY, &off, sizeof off);
+    return peer.send(answer_text(200, "paid"));
+  });
+  Peer client = rig.connect();
+  Duration fastest = Duration::max();
+  for (int i = 0; i < 60; ++i) {
+    const Instant began = Clock::now();
+    ASSERT_TRUE(client.ask(request("POST", "pay")));
+    if (i >= 30) fastest = std::min(fastest, Clock::now() - began);  // a new connection acknowledges at once
+  }
+  EXPECT_LT(fastest, 35ms);
+}
+
+TEST_F(Pools, ARequestThatTimedOutIsWatchedUntilItsApplicationWakes) {
+  reconfigure([](auto& setup) { setup.set_application_timeout_s(0.1); });
+  application.freeze();
+  EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().head.status, 504);
+  std::this_thread::sleep_for(1s);
+  EXPECT_THAT(outcomes(1), ElementsAre(Report::WATCHED));
+  application.thaw();
+  EXPECT_THAT(outcomes(2), ElementsAre(Report::WATCHED, Report::RECEIVED));
+}
+
+TEST_F(Pools, AServerThatRefusesTheExpectationIsAskedOnlyOnce) {
+  application.handle([](Peer& peer, const Answer& received) {
+    return peer.send(answer_text(received.head.find("Expect") != nullptr ? 417 : 200, ""));
+  });
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().head.status, 200);
+  EXPECT_EQ(application.receipts().size(), 4);
+  EXPECT_EQ(rig.heard().questions_size(), 4);  // each had a permit
+}
+
+TEST_F(Pools, A417AfterA100IsTheApplicationsOwnAnswer) {
+  application.say_continue();
+  application.handle([](Peer& peer, const Answer&) { return peer.send(answer_text(417, "")); });
+  EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().head.status, 417);
+  EXPECT_EQ(application.receipts().size(), 1);
+}
+
+TEST_F(Pools, AServiceCanDoWithoutTheExpectation) {
+  reconfigure([](auto& setup) { setup.mutable_services(0)->set_expect_continue_off(true); });
+  rig.connect().ask(request("POST", "pay"));
+  EXPECT_EQ(application.receipts().at(0).head.find("Expect"), nullptr);
+}
+
+}  // namespace
+}  // namespace seawall::test
