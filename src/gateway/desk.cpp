@@ -22,7 +22,9 @@ ledger::KeyedRequest keyed_request(const wire::Question& question) {
           .body = keyed.body_digest(),
           .host = keyed.host(),
           .former_service = keyed.former_service(),
-          .former_account = keyed.former_account()};
+          .former_account = keyed.former_account(),
+          .edition = keyed.edition(),
+          .is_partial = question.long_body()};
 }
 
 Refusal refusal_for(ledger::Verdict verdict) {

@@ -119,20 +119,29 @@ TEST_F(Keys, ARetryIsKnownAtEveryStepOfAChangeOfAccountHeader) {
     write_file(mesh->description(), original + "[gateway.service.api]\naccount_header = 'Shop'\n" + settings);
     identity::provision(mesh->description(), mesh->profiles());
     const std::string name = fmt::format("gateway-{}", gateway);
-    ASSERT_EQ(meanwhile([&] { return run({mesh->command(name, {"reload"})}); }).exit_code, 0);
+    return meanwhile([&] { return run({mesh->command(name, {"reload"})}); }).exit_code;
   };
   const auto charge = [](std::string_view name, const std::string& shop = "A") {
     return post(key(name) + "Shop: " + shop + "\r\n");
   };
   ASSERT_EQ(ask(0, charge("before")), "answered");
-  for (const int gateway : {1, 2}) reload(gateway, "former_account_header = []\n");
+  for (const int gateway : {1, 2}) ASSERT_EQ(reload(gateway, "former_account_header = []\n"), 0);
   EXPECT_EQ(ask(1, charge("before")), "replayed");
   answer_once(answer_text(429, "no"));
   ASSERT_EQ(fetch(1, charge("during")).value().head.status, 429);
   ASSERT_EQ(ask(1, charge("during")), "answered");
   EXPECT_EQ(ask(0, charge("during")), "replayed");
 
-  reload(2, "");
+  // The key "before" is stored without its account, so it is too early to stop looking there.
+  ASSERT_EQ(reload(0, "former_account_header = []\n"), 0);
+  EXPECT_NE(reload(2, ""), 0);
+  Peer retry = connect(2);
+  EXPECT_EQ(outcome(meanwhile([&] { return retry.ask(charge("before")); })), "ledger_unavailable");
+  const http::Request force{.method = "POST", .path = "/v1/ledger/force-keys", .may_write = true};
+  ASSERT_TRUE(run_until(nodes, [&] {
+    controller->node.api().dispatch(force, [](const http::Response&) {});
+    return gateways[2]->ledger.available();
+  }));
   EXPECT_EQ(ask(2, charge("during")), "replayed");
   EXPECT_EQ(ask(2, charge("during", "B")), "answered");
   EXPECT_EQ(ask(1, charge("during", "B")), "replayed");
@@ -448,8 +457,13 @@ TEST_F(Keys, ThoseOfTheFirstReleaseStopARepeatAndReplayNothing) {
   EXPECT_EQ(ask(0, post(key("declined") + kToken)), "key_in_use");  // it got 429
   EXPECT_EQ(runs(), 0);
 
-  EXPECT_EQ(http::Json::parse(resolve({{"outcome", "done"}}).body),
-            http::Json({{"state", "done"}, {"status", 200}}));
+  for (const char* outcome : {"done", "not-run"}) EXPECT_EQ(resolve({{"outcome", outcome}}).status, 409);
+  std::optional<std::string> shown;
+  gateways[0]->node.api().dispatch(
+      {.method = "GET", .path = "/v1/ledger/key", .query = {{"key", "order-1001"}}},
+      [&](const http::Response& response) { shown = response.body; });
+  ASSERT_TRUE(run_until(nodes, [&] { return shown.has_value(); }));
+  EXPECT_EQ(http::Json::parse(shown.value_or("")), http::Json({{"state", "done"}, {"status", 200}}));
   for (const std::string name : {"declined", "lost"}) {
     EXPECT_THAT(resolve({{"key", name}, {"outcome", "not-run"}}).body, HasSubstr("unused"));
     EXPECT_EQ(ask(0, post(key(name) + kToken)), "answered");
