@@ -56,7 +56,6 @@ const Viewer kViewer{.request = kRequest};
 
 std::string masked_text(std::string_view text, size_t read_size) {
   TextMasker masker(kHider, kViewer);
-  masker.options.may_be_wide = true;
   std::string out;
   for (size_t at = 0; at < text.size(); at += read_size) {
     std::string part(text.substr(at, read_size));
@@ -68,7 +67,8 @@ std::string masked_text(std::string_view text, size_t read_size) {
 
 /// Nothing if it is cut. The head leaves before the first part.
 std::optional<std::string> masked_body(std::string_view coding, const std::vector<std::string>& parts) {
-  const Head head{.status = 200, .fields = {{"Content-Encoding", std::string(coding)}}};
+  const Head head{.status = 200,
+                  .fields = {{"Content-Type", "text/plain"}, {"Content-Encoding", std::string(coding)}}};
   BodyMasker masker(kHider, kViewer, head);
   masker.commit(false);
   for (const std::string& part : parts) {

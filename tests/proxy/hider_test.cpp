@@ -20,7 +20,7 @@ class Hiding : public testing::Test {
   std::string masked(const std::string& text) {
     const auto in_parts_of = [&](size_t size) {
       TextMasker masker(hider, viewer);
-      masker.options.may_be_wide = true;
+      masker.options.format = TextMasker::Format::unknown;
       std::string out;
       for (size_t at = 0; at < text.size(); at += size) {
         std::string part = text.substr(at, size);
@@ -76,6 +76,18 @@ TEST_F(Hiding, MasksEveryFormInWhichServersNameThemselves) {
       {"::ffff:10.20.1.23", "::ffff:0.0.0.0"},
       {"[fd00::17]:80 node:fd00::17: down", "[::]:80 node:::: down"},
       {"FD00:0:0:0:0:0:0:17", "::"},
+      {"JSESSIONID=9F86D081884C7D659A2FEAA0C55AFE66.10.20.1.23;",
+       "JSESSIONID=9F86D081884C7D659A2FEAA0C55AFE66.0.0.0.0;"},
+      {"sid=Zk3_pQ9xT2mW8aLr5Yb-7.10.20.1.23", "sid=Zk3_pQ9xT2mW8aLr5Yb-7.0.0.0.0"},
+      {"api-v2.10.20.1.23.nip.io web-1.10.20.1.23:80", "api-v2.0.0.0.0.nip.io web-1.0.0.0.0:80"},
+      {"<1799295328.10.20.1.23> 10.20.1.23.5f3a", "<1799295328.0.0.0.0> 0.0.0.0.5f3a"},
+      {"10.20.1.23.443 > 10.0.0.1.80:", "0.0.0.0.443 > 0.0.0.0.80:"},
+      {R"(IP-10-20-1-23 \nip-10-20-1-23 hostIp-10-20-1-23)", R"(IP-0-0-0-0 \nip-0-0-0-0 hostIp-0-0-0-0)"},
+      {R"(ip\u002D10\u002D20\u002D1\u002D23 ip%2d10%2d20%2d1%2d23)", R"(ip\u002D0-0-0-0 ip%2d0-0-0-0)"},
+      {R"(10\\u002e20\\u002e1\\u002e23 10&amp;#46;20&amp;#46;1&amp;#46;23)", "0.0.0.0 0.0.0.0"},
+      {"http%3A%2F%2F%5Bfd00%3A%3A17%5D%3A8080", "http%3A%2F%2F%5B::%5D%3A8080"},
+      {R"(fd00\u003a\u003a17 fd00\:\:17 fd00&#58;&#58;17)", ":: :: ::"},
+      {"db:fd00::17 12:30:45:fd00::17 fd00::17:8080: down", "db::: 12:30:45::: :::8080: down"},
       {std::string(700, '/') + "10.20.1.23" + std::string(700, '/'),
        std::string(700, '/') + "0.0.0.0" + std::string(700, '/')},
   };
@@ -91,12 +103,45 @@ TEST_F(Hiding, PointsUrlsAtTheService) {
 }
 
 TEST_F(Hiding, LeavesWhatOnlyResemblesTheAddress) {
-  for (const std::string text :
-       {"169083159", "385946634", "0a140117", "0x0a140117", "[10, 20, 1, 23]", "order-10-20-1-23",
-        "Rp 10.020.001.023", "110.20.1.23", "10.20.1.230", "1.3.10.20.1.23", "10.20.1.23.4", "23.1.20.10",
-        "10.20.1.24", "2001:fd00::17", "fd00::170", "Tue, 05 Jan 2027 12:52:19 GMT",
-        "http://127.0.0.1:53682/callback"})
+  for (const std::string text : {"169083159",
+                                 "385946634",
+                                 "0a140117",
+                                 "0x0a140117",
+                                 "[10, 20, 1, 23]",
+                                 "order-10-20-1-23",
+                                 "Rp 10.020.001.023",
+                                 "110.20.1.23",
+                                 "10.20.1.230",
+                                 "1.3.10.20.1.23",
+                                 "10.20.1.23.4",
+                                 "23.1.20.10",
+                                 "10.20.1.24",
+                                 "2001:fd00::17",
+                                 "fd00::170",
+                                 "Tue, 05 Jan 2027 12:52:19 GMT",
+                                 "http://127.0.0.1:53682/callback",
+                                 "v1.10.20.1.23",
+                                 "1.2.840.113549.10.20.1.23",
+                                 "10.20.1.23.443.1",
+                                 "2001:db8:fd00::17",
+                                 "2001%3Afd00%3A%3A17",
+                                 "trip-10-20-1-23",
+                                 "7-10-20-1-23-4.pdf"})
     EXPECT_EQ(masked(text), text);
+}
+
+TEST_F(Hiding, AnAddressThatReadsAsATimeLeavesTimesAlone) {
+  hider = Hider({.known = {address("10.11.12.13")}});
+  for (const std::string text : {"payouts-2026-10-11-12-13.csv", "payouts-2026-10-11-12-13-59.csv",
+                                 "payouts-10-11-12-13.csv", "2026.10.11.12.13.snapshot", "26-10-11-12-13"}) {
+    EXPECT_EQ(masked(text), text);
+    std::vector<Field> fields = {{"Content-Disposition", text}};
+    TextMasker masker(hider, viewer);
+    masker.options.is_field = true;
+    masker.mask(fields);
+    EXPECT_EQ(fields[0].value, text);
+  }
+  EXPECT_EQ(masked("ip-10-11-12-13 web-01-10-11-12-13.internal"), "ip-0-0-0-0 web-01-0-0-0-0.internal");
 }
 
 TEST_F(Hiding, AGatewaysOutsideAddressCannotBeFoundByGuessing) {
@@ -124,6 +169,28 @@ TEST_F(Hiding, ReadsUtf16) {
     return bytes;
   };
   EXPECT_EQ(masked(wide("at 10.20.1.23, 10.20.1.24")), wide("at 0000.0.0.0, 10.20.1.24"));
+}
+
+TEST_F(Hiding, ReadsWideTextByItsUnits) {
+  const auto wide = [](std::u16string_view text, size_t width, bool is_big_endian) {
+    std::string bytes;
+    for (const char16_t unit : text) {
+      append_little_endian(bytes, unit, static_cast<int>(width));
+      if (is_big_endian) std::reverse(bytes.end() - static_cast<std::ptrdiff_t>(width), bytes.end());
+    }
+    return bytes;
+  };
+  // The high byte of a kana is that of '0', and so is the low byte of U+4E30.
+  for (const size_t width : {2, 4}) {
+    for (const bool is_big_endian : {false, true}) {
+      const auto text = [&](std::u16string_view units) { return wide(units, width, is_big_endian); };
+      EXPECT_EQ(masked(text(u"\u306b10.20.1.23\u306b")), text(u"\u306b0000.0.0.0\u306b"));
+      EXPECT_EQ(masked(text(u"\u4e3010.20.1.23\u4e30")), text(u"\u4e300000.0.0.0\u4e30"));
+      EXPECT_EQ(masked("\x01" + text(u"10.20.1.23") + "\x01"), "\x01" + text(u"0000.0.0.0") + "\x01");
+      for (const std::u16string_view innocent : {u"\u306b110.20.1.23\u306b", u"\u306b10.20.1.230\u306b"})
+        EXPECT_EQ(masked(text(innocent)), text(innocent));
+    }
+  }
 }
 
 TEST_F(Hiding, ACodedStreamPassesAsItCameOrIsSplicedAtAnyBlock) {
@@ -162,12 +229,29 @@ TEST_F(Hiding, AZstdFrameThatStatesItsLengthKeepsIt) {
   EXPECT_TRUE(read.is_whole && read.text == start + "0000.0.0.0\nmore");
 }
 
-TEST_F(Hiding, ABrotliStreamWithoutASeamIsCutAndNotGarbled) {
-  Random random(1);
+std::string letters(size_t size) {
+  Random random(size);
   std::string text;
-  while (text.size() < 4000) text += static_cast<char>('j' + random.below(8));
-  const std::string bytes = test::coded("br", text + "10.20.1.23\n");
-  EXPECT_EQ(streamed("br", {bytes.substr(0, 500), bytes.substr(500)}), std::nullopt);
+  while (text.size() < size) text += static_cast<char>('j' + random.below(8));
+  return text;
+}
+
+TEST_F(Hiding, ABrotliBlockWaitsForItsEnd) {
+  const test::Coder coder = test::make_coder("br");
+  const std::string first = coder("begun\n", Flush::yes);
+  const std::string block = coder(letters(60'000) + " 10.20.1.23\n", Flush::yes);
+  const std::string last = coder("paid\n", Flush::finish);
+  for (const size_t cut : {size_t{0}, size_t{500}}) {
+    const test::Decoded read =
+        test::decoded("br", streamed("br", {first + block.substr(0, cut), block.substr(cut), last}).value());
+    EXPECT_TRUE(read.is_whole && read.text == "begun\n" + letters(60'000) + " 0.0.0.0\npaid\n");
+  }
+}
+
+TEST_F(Hiding, ABrotliStreamWithoutASeamIsCutAndNotGarbled) {
+  const std::string bytes = test::coded("br", letters(4 << 20) + "10.20.1.23\n");
+  EXPECT_EQ(streamed("br", {bytes.substr(0, bytes.size() - 500), bytes.substr(bytes.size() - 500)}),
+            std::nullopt);
 }
 
 }  // namespace

@@ -1,18 +1,39 @@
-// br (RFC 7932). The library does not say where a block ends. A sender that flushes ends one with each write,
-// so every end of input is offered as a seam, and the one that comes to be used is tried out first.
+// br (RFC 7932). The library does not say where a block ends, so the decoder is given a block of metadata.
+// Between two blocks it skips that unharmed. Anywhere else it yields text or an error, and is built anew.
 #include <brotli/decode.h>
+#include <malloc.h>
 
 #include <array>
 
 #include "base/bytes.hpp"
+#include "base/random.hpp"
 #include "proxy/coding/decoder.hpp"
 
 namespace seawall::proxy {
 namespace {
 
-/// Trying a seam out means decoding the stream again from its start, which is done for this much at most.
+/// To build a decoder anew, or to try a splice out, means decoding the stream again from its start. That is
+/// done for this much at most.
 constexpr size_t kMaxReplayedInput = size_t{1} << 20;
 constexpr size_t kMaxReplayedText = size_t{16} << 20;
+/// After that much work in vain, every end of input is taken for a seam until a splice tries it out.
+constexpr size_t kMaxReplayedInAll = size_t{64} << 20;
+
+/// It is longer than any block's tables would swallow. Its length and its first byte are such that, behind
+/// the first bits of a sender's own metadata, it is an error and not one longer block to skip.
+const std::string& metadata_block() {
+  static const std::string block = [] {
+    constexpr size_t kBytes = 4097;
+    constexpr size_t kMetadataWithTwoBytesOfLength = 0x26;
+    std::string bytes;
+    append_little_endian(bytes, (kBytes - 1) << 6 | kMetadataWithTwoBytesOfLength, 3);
+    Random random(1);
+    bytes += '\xff';
+    for (size_t i = 1; i < kBytes; ++i) bytes += static_cast<char>(random());
+    return bytes;
+  }();
+  return block;
+}
 
 class BrotliSplice final : public Splice {
  public:
@@ -73,24 +94,78 @@ class BrotliDecoder final : public Decoder {
     if (history_) *history_ += offered.substr(0, offered.size() - unread);
     if (history_ && (history_->size() > kMaxReplayedInput || text_bytes_ > kMaxReplayedText))
       history_.reset();
+    is_at_seam_ = is_at_seam_ && unread == offered.size();
     input.remove_prefix(offered.size() - unread);
     return Step::went_on;
   }
 
-  [[nodiscard]] std::optional<Seam> seam() const override {
+  std::optional<Seam> seam(bool looks_hard) override {
     if (result_ == BROTLI_DECODER_RESULT_NEEDS_MORE_OUTPUT) return std::nullopt;
-    if (!history_ || is_complete()) return Seam{};
+    if (is_complete()) return Seam{};
+    // Were a test ever mistaken, the decoder could be skipping what a client's reads.
+    if (!is_at_seam_ && text_bytes_ == text_at_seam_) return std::nullopt;
+    if (!history_) return Seam{};
+    if (!is_at_seam_ && !(looks_hard && is_between_blocks())) return Seam{.is_within_block = true};
+    is_at_seam_ = true;
+    text_at_seam_ = text_bytes_;
     return Seam{std::make_unique<BrotliSplice>(history_, history_->size())};
   }
 
+  [[nodiscard]] size_t memory_bytes() const override {
+    return allocated_ + (history_ ? history_->capacity() : 0);
+  }
   [[nodiscard]] bool is_complete() const override { return result_ == BROTLI_DECODER_RESULT_SUCCESS; }
 
  private:
+  BrotliDecoderState* new_state() {
+    return BrotliDecoderCreateInstance(
+        [](void* total, size_t size) {
+          void* memory = malloc(size);
+          *static_cast<size_t*>(total) += malloc_usable_size(memory);
+          return memory;
+        },
+        [](void* total, void* memory) {
+          *static_cast<size_t*>(total) -= malloc_usable_size(memory);
+          free(memory);
+        },
+        &allocated_);
+  }
+
+  /// Until it wants more input, fails, or has more than `most` bytes of text, which is thrown away. Returns
+  /// whether it is the first.
+  bool swallows(std::string_view input, size_t most) {
+    const std::uint8_t* next_in = as_bytes(input).data();
+    size_t unread = input.size();
+    for (size_t text = 0; text <= most;) {
+      size_t no_room = 0;
+      const auto result =
+          BrotliDecoderDecompressStream(state_.get(), &unread, &next_in, &no_room, nullptr, nullptr);
+      if (result == BROTLI_DECODER_RESULT_ERROR || result == BROTLI_DECODER_RESULT_SUCCESS) return false;
+      size_t size = 0;
+      BrotliDecoderTakeOutput(state_.get(), &size);
+      if (size == 0 && result == BROTLI_DECODER_RESULT_NEEDS_MORE_INPUT) return true;
+      text += size;
+    }
+    return false;
+  }
+
+  bool is_between_blocks() {
+    if (replayed_ > kMaxReplayedInAll || swallows(metadata_block(), 0)) return true;
+    replayed_ += history_->size() + text_bytes_ + metadata_block().size();
+    state_.reset(new_state());
+    swallows(*history_, text_bytes_);
+    return false;
+  }
+
+  size_t allocated_ = 0;
   std::unique_ptr<BrotliDecoderState, decltype(&BrotliDecoderDestroyInstance)> state_{
-      BrotliDecoderCreateInstance(nullptr, nullptr, nullptr), BrotliDecoderDestroyInstance};
+      new_state(), BrotliDecoderDestroyInstance};
   BrotliDecoderResult result_ = BROTLI_DECODER_RESULT_NEEDS_MORE_INPUT;
   std::shared_ptr<std::string> history_ = std::make_shared<std::string>();
   size_t text_bytes_ = 0;
+  size_t text_at_seam_ = 0;
+  bool is_at_seam_ = true;
+  size_t replayed_ = 0;
 };
 
 }  // namespace

@@ -22,10 +22,11 @@ class Splice {
   [[nodiscard]] virtual bool fixes_length() const { return false; }
 };
 
-/// A place between two blocks.
+/// A place up to which all input has become text. Most are between two blocks.
 struct Seam {
   std::unique_ptr<Splice> splice;  ///< Null if nothing can follow.
   size_t shared_bytes = 0;         ///< 1 if the next block begins within the last byte that was taken.
+  bool is_within_block = false;    ///< Or it may be. It has no splice, but a later one can.
 };
 
 class Decoder {
@@ -34,14 +35,19 @@ class Decoder {
 
   /// For gzip, deflate, br or zstd. Null for any other name.
   static std::unique_ptr<Decoder> of(std::string_view coding);
+  static bool knows(std::string_view coding);
   /// For a coding that was applied on top of another.
   static std::unique_ptr<Decoder> stacked(std::unique_ptr<Decoder> outer, std::unique_ptr<Decoder> inner);
   virtual ~Decoder() = default;
 
   /// Takes from the front of `input`, and appends at most 128 KiB to `text`. Offer the rest again.
   virtual Step step(std::string_view& input, std::string& text) = 0;
-  /// Before the first step and after one that went on: the seam, if the input taken so far ends at one.
-  [[nodiscard]] virtual std::optional<Seam> seam() const = 0;
+  /// The seam, if the input taken so far ends at one. `looks_hard` allows it work to find a block's end.
+  virtual std::optional<Seam> seam(bool looks_hard) = 0;
+  /// What the stream has carried besides its text since the last call, such as a file's name.
+  virtual std::string take_aside() { return {}; }
+  /// About how much memory it takes, mostly for its window.
+  [[nodiscard]] virtual size_t memory_bytes() const = 0;
   /// Whether the input taken so far is a whole stream.
   [[nodiscard]] virtual bool is_complete() const = 0;
 };

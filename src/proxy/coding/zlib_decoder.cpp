@@ -75,20 +75,23 @@ class ZlibDecoder final : public Decoder {
     const int result = inflate(&stream_, Z_BLOCK);
     const size_t taken = input.size() - stream_.avail_in;
     if (taken > 0) last_byte_ = input[taken - 1];
+    if (header_) take_header(input.substr(0, taken));
     input.remove_prefix(taken);
+    is_drained_ = stream_.avail_out > 0;
     text += as_text({part.data(), part.size() - stream_.avail_out});
     if (result == Z_STREAM_END) within_stream_ = false;
     if (result == Z_BUF_ERROR && (stream_.data_type & kAfterBlock) == 0) return Step::needs_input;
     return result == Z_OK || result == Z_STREAM_END || result == Z_BUF_ERROR ? Step::went_on : Step::broken;
   }
 
-  [[nodiscard]] std::optional<Seam> seam() const override {
+  std::optional<Seam> seam(bool /*looks_hard*/) override {
     if (!within_stream_) {
       if (wrapper_ == Wrapper::gzip)
         return Seam{std::make_unique<ZlibSplice>(wrapper_, "\x1f\x8b\x08\0\0\0\0\0\0\xff"sv, 0, 0)};
       return Seam{has_begun_ ? nullptr : std::make_unique<ZlibSplice>(wrapper_, "\x78\x01", 1, 0)};
     }
-    if ((stream_.data_type & (kAfterBlock | kInLastBlock)) != kAfterBlock) return std::nullopt;
+    if ((stream_.data_type & (kAfterBlock | kInLastBlock)) != kAfterBlock)
+      return is_drained_ && !header_ ? std::optional(Seam{.is_within_block = true}) : std::nullopt;
     // An empty stored block fills up the shared byte. Its three bits of header may spill into the next.
     const int spare_bits = stream_.data_type & 7;
     std::string lead;
@@ -100,14 +103,25 @@ class ZlibDecoder final : public Decoder {
                 spare_bits > 0 ? 1U : 0U};
   }
 
+  std::string take_aside() override { return std::exchange(aside_, {}); }
+  [[nodiscard]] size_t memory_bytes() const override { return size_t{40} << 10; }
   [[nodiscard]] bool is_complete() const override { return has_begun_ && !within_stream_; }
 
  private:
   static constexpr int kInLastBlock = 64;  // bits of z_stream::data_type
   static constexpr int kAfterBlock = 128;
 
+  void take_header(std::string_view bytes) {
+    constexpr size_t kFixedBytes = 10;  // a name, a comment and extra fields may follow
+    *header_ += bytes;
+    if ((stream_.data_type & kAfterBlock) == 0) return;
+    if (header_->size() > kFixedBytes) aside_.append(*header_, kFixedBytes).append("\n");
+    header_.reset();
+  }
+
   bool begin_stream(ByteView start) {
     within_stream_ = true;
+    if (start[0] == 0x1f && start[1] == 0x8b) header_.emplace();
     if (std::exchange(has_begun_, true)) return wrapper_ == Wrapper::gzip && inflateReset(&stream_) == Z_OK;
     const bool has_zlib_header = (start[0] & 0x8f) == Z_DEFLATED && (start[0] << 8 | start[1]) % 31 == 0;
     if (start[0] == 0x1f && start[1] == 0x8b) {
@@ -126,6 +140,9 @@ class ZlibDecoder final : public Decoder {
   Wrapper wrapper_;
   bool has_begun_ = false;
   bool within_stream_ = false;
+  bool is_drained_ = true;
+  std::optional<std::string> header_;  // gzip's, while it is being read
+  std::string aside_;
   std::uint8_t last_byte_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <zstd.h>
 
 #include <array>
+#include <utility>
 
 #include "proxy/coding/decoder.hpp"
 
@@ -13,6 +14,7 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr size_t kBlockHeaderBytes = 3;
+constexpr size_t kSkippableHeaderBytes = 8;
 constexpr int kChecksumBytes = 4;
 
 std::uint64_t little_endian(std::string_view bytes) {
@@ -20,6 +22,10 @@ std::uint64_t little_endian(std::string_view bytes) {
   for (size_t i = 0; i < bytes.size(); ++i)
     value |= std::uint64_t{static_cast<std::uint8_t>(bytes[i])} << 8 * i;
   return value;
+}
+
+bool is_skippable(std::string_view frame) {
+  return (little_endian(frame.substr(0, 4)) & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
 }
 
 /// What an open frame's header has promised.
@@ -88,6 +94,8 @@ class ZstdDecoder final : public Decoder {
     if (ZSTD_isError(result) != 0 || in.pos < in.size) return Step::broken;
     text.append(part.data(), out.pos);
     has_begun_ = true;
+    text_bytes_ += out.pos;
+    if (!frame_ && is_skippable(unit)) aside_.append(unit.substr(kSkippableHeaderBytes)).append("\n");
     if (result == 0) {
       frame_.reset();
     } else if (frame_) {
@@ -98,8 +106,13 @@ class ZstdDecoder final : public Decoder {
     return Step::went_on;
   }
 
-  [[nodiscard]] std::optional<Seam> seam() const override {
+  std::optional<Seam> seam(bool /*looks_hard*/) override {
     return Seam{std::make_unique<ZstdSplice>(frame_)};
+  }
+  std::string take_aside() override { return std::exchange(aside_, {}); }
+  // The window is allocated whole, but its pages are touched only as text comes.
+  [[nodiscard]] size_t memory_bytes() const override {
+    return std::min<size_t>(ZSTD_sizeof_DCtx(context_.get()), text_bytes_ + size_t{2} * ZSTD_BLOCKSIZE_MAX);
   }
   [[nodiscard]] bool is_complete() const override { return has_begun_ && !frame_; }
 
@@ -107,8 +120,7 @@ class ZstdDecoder final : public Decoder {
   /// These two give more than the size of `input` if that is too short to tell.
   static size_t header_size(std::string_view input) {
     if (input.size() < 5) return 5;
-    if ((little_endian(input.substr(0, 4)) & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START)
-      return 8 + little_endian(input.substr(4, 4));
+    if (is_skippable(input)) return kSkippableHeaderBytes + little_endian(input.substr(4, 4));
     const auto flags = static_cast<std::uint8_t>(input[4]);
     const size_t window_bytes = (flags & 0x20) != 0 ? 0 : 1;
     const size_t dictionary_bytes = 1U << (flags & 3) >> 1;
@@ -133,6 +145,8 @@ class ZstdDecoder final : public Decoder {
 
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
   std::optional<Frame> frame_;
+  std::string aside_;
+  size_t text_bytes_ = 0;
   bool has_begun_ = false;
 };
 

@@ -1,14 +1,14 @@
 // Masks the origins' addresses in a body of any coding, in steps of bounded size.
 //
-// Coded bytes leave as they came, block by block, once their text is known to be clean. If an address turns
-// up before anything has left, the body leaves decoded. Later, the coded stream is spliced at its last clean
-// block.
+// Coded bytes are never edited. They leave as they came, block by block, once their text is known to be
+// clean. If an address turns up before anything has left, the body leaves decoded. Later, the coded stream is
+// spliced at its last clean block.
 #pragma once
 
 #include <deque>
 
 #include "proxy/coding/decoder.hpp"
-#include "proxy/hiding/text_masker.hpp"
+#include "proxy/hiding/content_masker.hpp"
 
 namespace seawall::proxy {
 
@@ -24,16 +24,24 @@ class BodyMasker {
   /// The head must stay as it is until commit().
   BodyMasker(const Hider& hider, const Viewer& viewer, const Head& head);
 
+  /// Before the first step. The body then leaves decoded even if it is clean, and fails if it cannot.
+  void undo_coding();
   void add(std::string part, bool is_last);
   /// Adds to output().
   Step step();
   /// Before any of the output is taken. With `keeps_length`, the head will state the body's original length.
   void commit(bool keeps_length);
   std::string& output() { return output_; }
+  /// Makes the head of the answer fit what has been done to its body so far.
+  void describe_changes(Head& head) const;
 
-  [[nodiscard]] bool has_changed() const { return text_masker_.has_changed() || is_decoded(); }
+  [[nodiscard]] bool has_changed() const { return content_.has_changed() || has_found_address_; }
   [[nodiscard]] bool is_decoded() const { return mode_ == Mode::decoding; }
-  [[nodiscard]] size_t held_bytes() const { return input_.size() + text_.size() + output_.size(); }
+  [[nodiscard]] size_t held_bytes() const {
+    return input_.size() + text_.size() + output_.size() + content_.held_bytes();
+  }
+  /// What its decoder takes besides.
+  [[nodiscard]] size_t decoder_bytes() const { return decoder_ ? decoder_->memory_bytes() : 0; }
 
  private:
   enum class Mode : std::uint8_t { plain, passing, decoding, splicing, refusing };
@@ -45,27 +53,42 @@ class BodyMasker {
 
   Step step_coded();
   void begin_decoder(Mode mode);
+  void restart_search();
+  void drop_used_input();
+  bool search(std::string& text, bool is_last);
+  void search_aside();
   void pass_clean_blocks();
+  void pass_input(size_t end);
   bool begin_splice();
-  Step end_text(bool is_complete);
+  Step end_text(bool is_broken);
+  Step go_on_plain(size_t from);
+  [[nodiscard]] std::string_view input_from(size_t offset) const {
+    return std::string_view(input_).substr(std::max(offset, input_start_) - input_start_);
+  }
 
   const Hider& hider_;
   const Viewer& viewer_;
   const Head& head_;
-  TextMasker text_masker_;
+  ContentMasker content_;
   Mode mode_ = Mode::plain;
   std::unique_ptr<Decoder> decoder_;
+  bool is_part_;
+  bool may_splice_;
+  bool is_unread_ = false;          // it is coded, and hiding was off when it began
+  bool must_be_text_ = false;       // it may be in a coding that is unknown here
+  bool has_found_address_ = false;  // in an aside, or before the search began again
   bool is_committed_ = false;
-  bool has_stated_length_ = false;
   bool has_all_input_ = false;
 
   std::string input_;
   size_t input_start_ = 0;  // of input_ within the body
   size_t decoded_input_ = 0;
   size_t decoded_text_ = 0;
-  Place passed_;             // the output has reached this seam
-  std::deque<Place> seams_;  // later ones
-  std::string text_;         // masked, from passed_ on
+  size_t clean_text_ = 0;
+  std::optional<size_t> stream_end_;  // in the input, until more text comes
+  Place passed_;                      // the output has reached this seam
+  std::deque<Place> seams_;           // later ones
+  std::string text_;                  // masked, from passed_ on, if that has a splice
   std::string output_;
 };
 

@@ -9,6 +9,8 @@
 #include <cstring>
 #include <optional>
 
+#include "proxy/hiding/neighbours.hpp"
+#include "proxy/hiding/spelling.hpp"
 #include "proxy/http/text.hpp"
 
 namespace seawall::proxy {
@@ -16,44 +18,6 @@ namespace {
 
 using Text = std::string_view;
 using Wanted = absl::FunctionRef<bool(const Mention&)>;
-
-template <class Test>
-size_t run_length(Text text, Test test) {
-  return std::ranges::find_if_not(text, test) - text.begin();
-}
-
-template <class Test>
-size_t final_run_length(Text text, Test test) {
-  return std::find_if_not(text.rbegin(), text.rend(), test) - text.rbegin();
-}
-
-/// Whether it ends in "%20" or "\u0020" and the like, whose digits are not part of the word that follows.
-bool ends_in_escape(Text text) {
-  static constexpr std::array<std::pair<Text, size_t>, 4> kEscapes = {
-      {{"%", 2}, {"%25", 2}, {"\\x", 2}, {"\\u", 4}}};
-  const size_t digits =
-      final_run_length(text.substr(text.size() - std::min<size_t>(text.size(), 4)), absl::ascii_isxdigit);
-  return std::ranges::any_of(kEscapes, [&](const auto& escape) {
-    return digits >= escape.second && text.substr(0, text.size() - escape.second).ends_with(escape.first);
-  });
-}
-
-/// Takes a separator from the front. Returns '-', or '.' for each way to write a dot, or 0 if there is none.
-char take_separator(Text& text) {
-  static constexpr std::array<Text, 10> kDots = {"%2e",   "%252e", "\\.",    "\\\\.",    "\\u002e",
-                                                 "\\x2e", "&#46;", "&#x2e;", "&period;", "[.]"};
-  if (text.empty()) return 0;
-  if (const char plain = text[0]; plain == '.' || plain == '-') {
-    text.remove_prefix(1);
-    return plain;
-  }
-  for (const Text dot : kDots) {
-    if (dot[0] != text[0] || !starts_ignoring_case(text, dot)) continue;
-    text.remove_prefix(dot.size());
-    return '.';
-  }
-  return 0;
-}
 
 /// Each of these readers gets the text before a place and the text from there on.
 std::optional<Mention> read_quad(Text before, Text from) {
@@ -63,8 +27,8 @@ std::optional<Mention> read_quad(Text before, Text from) {
   char separator = 0;
   for (int i = 0; i < 4; ++i) {
     if (i > 0) {
-      const char next = take_separator(rest);
-      if (next == 0 || (i > 1 && next != separator)) return std::nullopt;
+      const char next = take_mark(rest);
+      if (next == 0 || next == ':' || (i > 1 && next != separator)) return std::nullopt;
       separator = next;
     }
     const size_t digits = run_length(rest.substr(0, 4), absl::ascii_isdigit);
@@ -75,19 +39,11 @@ std::optional<Mention> read_quad(Text before, Text from) {
     value = value << 8 | octet;
     rest.remove_prefix(digits);
   }
-  const Text after_dot = rest.starts_with('.') ? rest.substr(1, 8) : Text();
-  const bool is_host_name = before.ends_with("ip-") || before.ends_with("//") ||
-                            (!after_dot.empty() && absl::ascii_isalpha(after_dot[0]));
-  if (separator !=
-      '-') {  // a longer row of groups is an amount, a version or an OID, unless the last is a port
-    const size_t next_digits = run_length(after_dot, absl::ascii_isdigit);
-    const bool follows_group =
-        before.ends_with('.') && before.size() > 1 && absl::ascii_isdigit(before.end()[-2]);
-    if (follows_group || (next_digits > 0 && next_digits < 4)) return std::nullopt;
-  }
-  if (starts_ignoring_case(after_dot, "in-addr")) value = __builtin_bswap32(value);
+  const Reading reading = read_neighbours({before, rest, value, separator});
+  if (reading == Reading::something_else) return std::nullopt;
+  if (starts_ignoring_case(rest, ".in-addr")) value = __builtin_bswap32(value);
   return Mention{before.size(), from.size() - rest.size(), IpAddress::from_v4(value),
-                 separator == '-' ? "0-0-0-0" : "0.0.0.0", separator == '-' && !is_host_name};
+                 separator == '-' ? "0-0-0-0" : "0.0.0.0", reading == Reading::address_or_identifier};
 }
 
 /// A URL's host may be one number, or be written in hex or octal.
@@ -103,10 +59,7 @@ std::optional<Mention> read_numeric_host(Text before, Text from) {
 /// "ADDRESS.PORT.0000", with both numbers in the wrong byte order. `from` begins at the last dot.
 std::optional<Mention> read_big_ip_cookie(Text before, Text from) {
   if (!from.starts_with(".0000")) return std::nullopt;
-  const auto last_digits = [&] {
-    return final_run_length(before.substr(before.size() - std::min<size_t>(before.size(), 11)),
-                            absl::ascii_isdigit);
-  };
+  const auto last_digits = [&] { return final_run_length(last_bytes(before, 11), absl::ascii_isdigit); };
   before.remove_suffix(last_digits());
   if (!before.ends_with('.')) return std::nullopt;
   before.remove_suffix(1);
@@ -117,22 +70,29 @@ std::optional<Mention> read_big_ip_cookie(Text before, Text from) {
 }
 
 std::optional<Mention> read_ipv6(Text before, Text from, Wanted is_wanted) {
-  if (before.ends_with(':')) {  // a label may stand before it, but not another group
-    const Text label = before.substr(0, before.size() - 1);
-    const Text end = label.substr(label.size() - std::min<size_t>(label.size(), 5));
-    const size_t digits = final_run_length(end, absl::ascii_isxdigit);
-    if (label.ends_with(':') ||
-        (digits > 0 && digits < 5 && digits == final_run_length(end, absl::ascii_isalnum)))
-      return std::nullopt;
+  constexpr size_t kLongest = 46;
+  std::string plain;
+  std::array<size_t, kLongest + 1> ends{};  // in `from`, of each start of `plain`
+  for (Text rest = from; !rest.empty() && plain.size() < kLongest;
+       ends[plain.size()] = from.size() - rest.size()) {
+    if (absl::ascii_isxdigit(rest[0])) {
+      plain += rest[0];
+      rest.remove_prefix(1);
+    } else if (take_mark(rest) == ':') {
+      plain += ':';
+    } else {
+      break;
+    }
   }
-  const auto belongs = [](char c) { return absl::ascii_isxdigit(c) || c == ':'; };
-  Text word = from.substr(0, run_length(from.substr(0, 46), belongs));
-  // The last group may be a port, or the colon that ends a phrase.
-  for (int attempt = 0; attempt < 2; ++attempt, word = word.substr(0, word.rfind(':'))) {
+  Text word = plain;
+  // The last group may be a port, or the colon that ends a phrase, and both may be there.
+  for (int attempt = 0; attempt < (plain.ends_with(':') ? 3 : 2);
+       ++attempt, word = word.substr(0, word.rfind(':'))) {
     if (word.find("::") == Text::npos && std::ranges::count(word, ':') < 7) break;
     const auto address = IpAddress::parse(word);
-    if (!address) continue;
-    if (const Mention mention{before.size(), word.size(), *address, "::"}; is_wanted(mention)) return mention;
+    if (!address || continues_ipv6(before)) continue;
+    if (const Mention mention{before.size(), ends[word.size()], *address, "::"}; is_wanted(mention))
+      return mention;
   }
   return std::nullopt;
 }
@@ -144,8 +104,12 @@ std::optional<Mention> read_at(Text text, size_t anchor, Wanted is_wanted) {
     return mention && is_wanted(*mention) ? mention : std::nullopt;
   };
   if (text[anchor] == '/') return read(read_numeric_host, anchor + 2);
-  const bool is_ipv6 = text[anchor + 1] == ':';
+  Text behind = text.substr(anchor + 1);
+  const char mark = take_mark(behind);
+  if (mark == 0) return std::nullopt;
+  const bool is_ipv6 = mark == ':';
   const auto in_group = is_ipv6 ? absl::ascii_isxdigit : absl::ascii_isdigit;
+  if (!in_group(text[anchor])) return std::nullopt;
   for (size_t start = anchor; anchor - start < (is_ipv6 ? 4U : 3U); --start) {
     const bool is_first = start == 0 || !in_group(text[start - 1]);
     if (is_first || ends_in_escape(text.substr(0, start))) {
@@ -182,7 +146,7 @@ std::array<std::uint64_t, 2> find_anchors(const char* text, bool with_ipv6) {
   const auto goes_on = separator(3) | separator(4) | separator(5) | ((at(2) == '0') & (at(5) == '0'));
   auto found = digit(0) & ((separator(1) & digit(2) & goes_on) | escape(1));
   found |= (at(0) == '/') & (at(1) == '/') & digit(2);
-  if (with_ipv6) found |= hex(0) & (at(1) == ':') & (hex(2) | (at(2) == ':'));
+  if (with_ipv6) found |= hex(0) & (((at(1) == ':') & (hex(2) | (at(2) == ':'))) | escape(1));
   return std::bit_cast<std::array<std::uint64_t, 2>>(found & 1);
 }
 
@@ -216,7 +180,7 @@ size_t undecided_tail(std::string_view text, bool with_ipv6) {
   const auto in_word = [](char c) {
     return absl::ascii_isalnum(c) || c == '\0' || Text(".-_:/\\%&#;[]").find(c) != Text::npos;
   };
-  text.remove_prefix(text.size() - std::min(text.size(), kMentionReach));
+  text = last_bytes(text, kMentionReach);
   const Text word = text.substr(text.size() - final_run_length(text, in_word));
   std::string letters(word);
   std::erase(letters, '\0');

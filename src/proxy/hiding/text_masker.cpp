@@ -2,10 +2,13 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "proxy/hiding/spelling.hpp"
+#include "proxy/hiding/wide_text.hpp"
+
 namespace seawall::proxy {
 namespace {
 
-constexpr size_t kContextBytes = 32;
+constexpr size_t kContextBytes = 128;
 constexpr size_t kMaxHostBytes = kMentionReach / 3;
 
 std::string padded_mask(const Mention& mention) {
@@ -16,6 +19,7 @@ std::string padded_mask(const Mention& mention) {
 
 void TextMasker::mask(std::string& part, bool is_last) {
   if (!hider_->is_on() && carried_.empty()) return;
+  survey(part);
   part.insert(0, carried_);
   const size_t from = context_bytes_;
   size_t cut =
@@ -27,52 +31,97 @@ void TextMasker::mask(std::string& part, bool is_last) {
     if (edit.offset < copied) continue;
     masked.append(part, copied, edit.offset - copied).append(edit.text);
     copied = edit.offset + edit.length;
-    has_changed_ = true;
+    ++edits_;
   }
   cut = std::max(cut, copied);
   context_bytes_ = is_last ? 0 : std::min(cut, kContextBytes);
   carried_.assign(part, cut - context_bytes_);
   part.resize(cut);
   part.replace(0, copied, masked);
+  start_ = is_last ? 0 : start_ + cut - context_bytes_;
+  std::erase_if(edges_, [&](const Edge& edge) { return is_last || edge.offset <= start_; });
+  if (!is_last) return;
+  first_binary_ = UINT64_MAX;
+  protobuf_.reset();
+}
+
+void TextMasker::mask(std::vector<Field>& fields) {
+  for (Field& field : fields) {
+    mask(field.name, true);
+    mask(field.value, true);
+  }
+}
+
+void TextMasker::survey(std::string_view part) {
+  if (!options.keeps_length && !options.is_field && first_binary_ == UINT64_MAX) {
+    if (const size_t at = find_binary(part); at != std::string_view::npos)
+      first_binary_ = start_ + carried_.size() + at;
+  }
+  if (options.format == Format::text) return;
+  if (!protobuf_) protobuf_.emplace(options.format == Format::protobuf);
+  protobuf_->read(part, edges_);
+}
+
+std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
+  std::vector<Mention> mentions;
+  const auto in_word = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == ':'; };
+  size_t from = 0;
+  const auto search_up_to = [&](size_t to) {
+    for (Mention mention : hider_->find(text.substr(from, to - from), *viewer_, guesses_)) {
+      mention.offset += from;
+      mentions.push_back(mention);
+    }
+    from = to;
+  };
+  for (const Edge& edge : edges_) {
+    const size_t at = edge.offset - start_;
+    if (at > from && at < text.size() && in_word(text[at - 1]) && in_word(text[at])) search_up_to(at);
+  }
+  const bool is_divided = from > 0;
+  search_up_to(text.size());
+  if (!is_divided) return mentions;
+
+  // A mistaken edge must let no address through. A true one parts no more than a tag or a length from it.
+  for (const Mention& mention : hider_->find(text, *viewer_, guesses_)) {
+    const std::uint64_t begin = start_ + mention.offset;
+    const std::uint64_t end = begin + mention.length;
+    const auto is_doubtful = [&](const Edge& edge) {
+      return !edge.is_sure || (edge.offset > begin + 1 && edge.offset + 2 < end);
+    };
+    if (std::any_of(std::ranges::upper_bound(edges_, begin, {}, &Edge::offset),
+                    std::ranges::lower_bound(edges_, end, {}, &Edge::offset), is_doubtful))
+      mentions.push_back(mention);
+  }
+  return mentions;
 }
 
 std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size_t from) {
   std::vector<Edit> edits;
-  for (const Mention& mention : hider_->find(text, *viewer_, guesses_)) {
+  for (const Mention& mention : find_narrow(text)) {
     if (mention.offset < from || (mention.may_be_identifier && !options.is_field)) continue;
-    if (options.keeps_length) {
+    if (options.keeps_length || first_binary_ <= start_ + mention.offset + mention.length) {
       edits.push_back({mention.offset, mention.length, padded_mask(mention)});
     } else {
       edits.push_back(point_url(text, from, mention)
                           .value_or(Edit{mention.offset, mention.length, std::string(mention.mask)}));
     }
   }
-  if (options.may_be_wide && text.find('\0') != std::string_view::npos) add_wide_edits(text, from, edits);
+  add_wide_edits(text, from, edits);
+  std::ranges::sort(edits, {}, [](const Edit& edit) { return std::pair(edit.offset, edit.length); });
   return edits;
 }
 
 void TextMasker::add_wide_edits(std::string_view text, size_t from, std::vector<Edit>& edits) {
-  std::string narrow(text);
-  std::erase(narrow, '\0');
-  size_t at = text.find_first_not_of('\0');  // where narrow[passed] stands
-  size_t passed = 0;
-  const auto pass = [&] {
-    at = text.find_first_not_of('\0', at + 1);
-    ++passed;
-  };
-  for (const Mention& mention : hider_->find(narrow, *viewer_, guesses_)) {
-    if (mention.may_be_identifier) continue;
-    while (passed < mention.offset) pass();
-    Edit edit{at};
-    for (const char c : padded_mask(mention)) {
-      edit.text.resize(at - edit.offset, '\0');
-      edit.text += c;
-      pass();
+  for (const WideText& wide : read_wide(text, start_, options.format != Format::text)) {
+    for (const Mention& mention : hider_->find(wide.narrow, *viewer_, guesses_)) {
+      Edit edit{wide.first + mention.offset * wide.width, (mention.length - 1) * wide.width + 1};
+      if (edit.offset < from || mention.may_be_identifier) continue;
+      edit.text = text.substr(edit.offset, edit.length);
+      const std::string mask = padded_mask(mention);
+      for (size_t i = 0; i < mask.size(); ++i) edit.text[i * wide.width] = mask[i];
+      edits.push_back(std::move(edit));
     }
-    edit.length = edit.text.size();
-    if (edit.offset >= from && edit.length > mention.length) edits.push_back(std::move(edit));
   }
-  std::ranges::sort(edits, {}, &Edit::offset);
 }
 
 /// If the mention is in the host of a URL, the scheme, the host and the port become the service's.

@@ -2,16 +2,22 @@
 #pragma once
 
 #include "proxy/hiding/hider.hpp"
+#include "proxy/hiding/protobuf_edges.hpp"
 
 namespace seawall::proxy {
 
+/// The field that says that something was masked.
+constexpr std::string_view kReplacedField = "Seawall-Replaced";
+
 class TextMasker {
  public:
+  enum class Format : std::uint8_t { text, unknown, protobuf };
+
   struct Options {
-    /// Masks are padded to the length of what they cover, and URLs are not pointed at the service.
+    /// Masks are padded to the length of what they cover, and URLs are not pointed at the service. That also
+    /// holds in UTF-16, and behind a byte that no text has.
     bool keeps_length = false;
-    /// Text with null bytes is also read without them, as UTF-16 and UTF-32 need.
-    bool may_be_wide = false;
+    Format format = Format::text;  ///< Change it only between texts.
     /// Servers name themselves in fields, so there a name such as web-10-1-2-3 is taken for a host's.
     bool is_field = false;
   };
@@ -21,7 +27,9 @@ class TextMasker {
   /// Replaces `part` by what can leave now. An end that may be the start of an address waits for the next
   /// part. After the last part, another text may follow.
   void mask(std::string& part, bool is_last);
-  [[nodiscard]] bool has_changed() const { return has_changed_; }
+  void mask(std::vector<Field>& fields);
+  [[nodiscard]] bool has_changed() const { return edits_ > 0; }
+  [[nodiscard]] size_t edits() const { return edits_; }
 
   Options options;
 
@@ -32,6 +40,10 @@ class TextMasker {
     std::string text;
   };
 
+  /// Notes what the next bytes of the text show of its format.
+  void survey(std::string_view part);
+  /// Within strings, where the format has any. They may overlap, and are in no order.
+  std::vector<Mention> find_narrow(std::string_view text);
   /// For mentions that begin at `from` or later, in order.
   std::vector<Edit> find_edits(std::string_view text, size_t from);
   void add_wide_edits(std::string_view text, size_t from, std::vector<Edit>& edits);
@@ -43,7 +55,11 @@ class TextMasker {
   Hider::Guesses guesses_;
   std::string carried_;  // a little of what has left, as context, and then what waits
   size_t context_bytes_ = 0;
-  bool has_changed_ = false;
+  std::uint64_t start_ = 0;  // of carried_, within the text, like the next two
+  std::uint64_t first_binary_ = UINT64_MAX;
+  std::vector<Edge> edges_;
+  std::optional<ProtobufEdges> protobuf_;
+  size_t edits_ = 0;
 };
 
 }  // namespace seawall::proxy

@@ -2,22 +2,37 @@
 
 #include <absl/strings/numbers.h>
 
+#include <array>
+#include <functional>
+
 namespace seawall::proxy {
+
+namespace {
+
+/// Applications put charsets and MIME's transfer encodings in Content-Encoding, and clients ignore them.
+bool changes_nothing(std::string_view name) {
+  static constexpr std::array<std::string_view, 11> kStarts = {
+      "identity", "none", "utf", "iso", "windows-", "us-ascii", "ascii", "latin", "binary", "7bit", "8bit"};
+  return std::ranges::any_of(kStarts,
+                             [&](std::string_view start) { return starts_ignoring_case(name, start); });
+}
+
+}  // namespace
 
 std::vector<std::string_view> codings_of(const Head& answer) {
   std::vector<std::string_view> codings = answer.items("Content-Encoding");
-  std::erase_if(codings, [](std::string_view coding) { return same_ignoring_case(coding, "identity"); });
+  std::erase_if(codings, changes_nothing);
   return codings;
 }
 
 std::unique_ptr<Decoder> decoder_for(const Head& answer) {
   constexpr size_t kMaxCodings = 3;
-  const std::vector<std::string_view> codings = codings_of(answer);
+  std::vector<std::string_view> codings = codings_of(answer);
+  std::erase_if(codings, std::not_fn(Decoder::knows));
   if (codings.size() > kMaxCodings) return nullptr;
   std::unique_ptr<Decoder> decoder;
   for (const std::string_view coding : codings) {
     std::unique_ptr<Decoder> outer = Decoder::of(coding);
-    if (!outer) return nullptr;
     decoder = decoder ? Decoder::stacked(std::move(outer), std::move(decoder)) : std::move(outer);
   }
   return decoder;
@@ -45,6 +60,15 @@ void forget_exact_body(std::vector<Field>& fields) {
   for (Field& field : fields) {
     if (field.is("ETag") && !field.value.starts_with("W/")) field.value.insert(0, "W/");
   }
+}
+
+void withdraw_large_codings(Head& request) {
+  if (!accepts_coding(request, "br") && !accepts_coding(request, "zstd")) return;
+  std::string kept;
+  for (const char* coding : {"gzip", "deflate"}) {
+    if (accepts_coding(request, coding)) kept.append(coding).append(", ");
+  }
+  request.set("Accept-Encoding", kept + "identity");
 }
 
 void make_readable(Answer& answer, const Head& request) {

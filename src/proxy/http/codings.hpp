@@ -9,15 +9,18 @@
 
 namespace seawall::proxy {
 
-/// In the order in which they were applied, without "identity".
+/// In the order in which they were applied, without "identity" and other names that stand for no change.
 std::vector<std::string_view> codings_of(const Head& answer);
-/// Null if there is no coding, or one that is unknown here.
+/// For those of its codings that are known here. Null if there are none, or more than three.
 std::unique_ptr<Decoder> decoder_for(const Head& answer);
 /// A request without Accept-Encoding is taken to read no coding, as is true of most clients that send none.
 bool accepts_coding(const Head& request, std::string_view coding);
 
 /// Removes digests of the body, and makes its ETag weak.
 void forget_exact_body(std::vector<Field>& fields);
+/// Asks for no coding whose window takes megabytes.
+void withdraw_large_codings(Head& request);
+
 /// Undoes the answer's coding unless that request accepts it. An answer that cannot be decoded, or not within
 /// 32 MiB, stays as it is.
 void make_readable(Answer& answer, const Head& request);

@@ -40,7 +40,9 @@ StoredAnswer decode_stored(const std::string& bytes) {
   }
   Parser parser = Parser::for_answer(kAnyMethod);
   if (!stored.message().empty()) parser.feed(stored.message());
-  if (parser.done()) decoded.answer = parser.take_message();
+  if (!parser.done()) return decoded;
+  decoded.answer = parser.take_message();
+  decoded.answer->head.remove("Transfer-Encoding");
   return decoded;
 }
 

@@ -1,9 +1,143 @@
 #include "proxy/worker/replay.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "proxy/http/codings.hpp"
 #include "proxy/keys/stored_answer.hpp"
+#include "proxy/worker/decoder_memory.hpp"
 
 namespace seawall::proxy {
+namespace {
+
+using Step = BodyMasker::Step;
+
+/// A body that decodes to more leaves in parts.
+constexpr size_t kMaxWholeBytes = size_t{1} << 20;
+
+class Replay {
+ public:
+  Replay(Context& context, const Hider& hider, const Viewer& viewer, Fiber& fiber, Stream& client,
+         Reply& reply, Answer answer, size_t stored_bytes)
+      : context_(context),
+        hider_(hider),
+        viewer_(viewer),
+        fiber_(fiber),
+        client_(client),
+        reply_(reply),
+        answer_(std::move(answer)),
+        stored_bytes_(stored_bytes),
+        held_(context),
+        window_(context) {}
+
+  Task<std::optional<Trouble>> run() {
+    const auto is_readable = [&](std::string_view coding) { return accepts_coding(viewer_.request, coding); };
+    const std::vector<std::string_view> codings = codings_of(answer_.head);
+    const bool decodes =
+        !std::ranges::all_of(codings, is_readable) && std::ranges::all_of(codings, Decoder::knows);
+    Step step = co_await begin_body(decodes);
+    if (step == Step::failed && decodes && !is_short_of_memory_) step = co_await begin_body(false);
+    if (is_short_of_memory_) co_return Trouble{Refusal::gateway_busy};
+    if (step == Step::failed) {
+      spdlog::warn(
+          "a stored answer was withheld: it cannot be searched for addresses, or one cannot be taken out");
+      co_return Trouble{Refusal::key_answer_withheld};
+    }
+    ++context_.counters.replays();
+    if (step != Step::done) co_return co_await send_in_parts();
+    prepare_head();
+    answer_.body = std::move(body_->output());
+    co_await reply_.send_whole(std::move(answer_));
+    co_return std::nullopt;
+  }
+
+ private:
+  /// Until it is done, has failed, or is too long to be sent whole.
+  Task<Step> begin_body(bool decodes) {
+    body_.emplace(hider_, viewer_, answer_.head);
+    if (decodes) body_->undo_coding();
+    body_->add(answer_.body, true);
+    Step step = Step::went_on;
+    while (step == Step::went_on && !(body_->is_decoded() && body_->output().size() > kMaxWholeBytes)) {
+      step = co_await advance();
+      is_short_of_memory_ |= !hold(body_->output().size());
+      if (is_short_of_memory_) co_return Step::failed;
+    }
+    co_return step;
+  }
+
+  Task<Step> advance() {
+    const Step step = body_->step();
+    is_short_of_memory_ |= !window_.follow(*body_);
+    if (step == Step::went_on && client_.must_give_way()) co_await fiber_.wait(Fiber::kNever);
+    co_return is_short_of_memory_ ? Step::failed : step;
+  }
+
+  /// Beside the masker's bytes there are the ruling, the answer that was read from it, and what is being
+  /// sent.
+  bool hold(size_t being_sent) { return held_.grow_to(2 * stored_bytes_ + body_->held_bytes() + being_sent); }
+
+  void prepare_head() {
+    TextMasker fields(hider_, viewer_);
+    fields.options.is_field = true;
+    fields.mask(answer_.head.reason, true);
+    fields.mask(answer_.head.fields);
+    fields.mask(answer_.trailers);
+    if (fields.has_changed()) answer_.head.set(kReplacedField, "true");
+    body_->describe_changes(answer_.head);
+    if (body_->has_changed() || body_->is_decoded()) forget_exact_body(answer_.trailers);
+    answer_.head.set("Idempotent-Replayed", "true");
+  }
+
+  Task<std::optional<Trouble>> send_in_parts() {
+    body_->commit(false);
+    prepare_head();
+    reply_.begin(answer_.head, std::nullopt);
+    for (Step step = Step::went_on; step != Step::failed; step = co_await advance()) {
+      const std::string part = std::exchange(body_->output(), {});
+      const bool is_last = step == Step::done;
+      hold(2 * std::max(part.size(), kMaxWholeBytes));  // the reply's buffer does not shrink
+      if (is_last && body_->has_changed() && answer_.head.find(kReplacedField) == nullptr)
+        answer_.trailers.push_back({std::string(kReplacedField), "true"});
+      if (const Next broken = co_await reply_.send_part(part, is_last, kClientPatience, answer_.trailers))
+        co_return Trouble{std::nullopt, *broken};
+      if (is_last) co_return std::nullopt;
+    }
+    co_return Trouble{std::nullopt, Ending::answer_cut};
+  }
+
+  Context& context_;
+  const Hider& hider_;
+  const Viewer& viewer_;
+  Fiber& fiber_;
+  Stream& client_;
+  Reply& reply_;
+  Answer answer_;
+  size_t stored_bytes_;
+  HeldBytes held_;
+  DecoderMemory window_;
+  std::optional<BodyMasker> body_;
+  bool is_short_of_memory_ = false;
+};
+
+}  // namespace
+
+Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, bool uses_tls, Fiber& fiber,
+                                    IncomingRequest& request, Reply& reply, const std::string& stored_bytes) {
+  auto [answer, tail] = decode_stored(stored_bytes);
+  {
+    HeldBytes held(context);
+    if (!held.grow_to(2 * stored_bytes.size())) co_return Trouble{Refusal::gateway_busy};
+    if (tail) request.hash_tail_up_to(tail->covered_bytes);
+    if (const auto trouble = co_await request.skip_tail()) co_return trouble;
+  }
+  if (tail && !tail->fits(request.tail_digest().value_or(TailDigest())))
+    co_return Trouble{Refusal::key_mismatch};
+  if (!answer) co_return Trouble{Refusal::key_answer_withheld};
+  const Viewer viewer{uses_tls, request.head(), request.start_of_body()};
+  Replay sending(context, hider, viewer, fiber, request.client(), reply, std::move(*answer),
+                 stored_bytes.size());
+  co_return co_await sending.run();
+}
 
 Task<std::optional<Trouble>> replay(Context& context, IncomingRequest& request, Reply& reply,
                                     const std::string& stored_bytes) {

@@ -1,9 +1,14 @@
-// Answers a repeat of a keyed request with what the ledger kept of its first answer.
+// Answers a repeat of a keyed request with what the ledger kept of its first answer. That is searched for the
+// present addresses, and decoded if the repeat does not accept its coding.
 #pragma once
 
 #include "proxy/worker/reply.hpp"
 
 namespace seawall::proxy {
+
+/// Reads the rest of the request first. A trouble has a refusal only if nothing has been sent.
+Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, bool uses_tls, Fiber& fiber,
+                                    IncomingRequest& request, Reply& reply, const std::string& stored_bytes);
 
 /// Reads the rest of the request first. After a trouble, nothing has been sent.
 Task<std::optional<Trouble>> replay(Context& context, IncomingRequest& request, Reply& reply,

@@ -1,0 +1,135 @@
+#include "proxy/hiding/content_masker.hpp"
+
+#include <array>
+
+#include "proxy/coding/decoder.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+using Format = TextMasker::Format;
+
+// A message begins with a byte of flags and four of length.
+constexpr size_t kHeaderBytes = 5;
+constexpr std::uint8_t kCompressed = 0x01;
+constexpr std::uint8_t kKnownFlags = 0x83;
+/// Four times what gRPC's clients take by default.
+constexpr size_t kMaxCompressedMessageBytes = size_t{16} << 20;
+
+bool is_framed(std::string_view type) {
+  return type.starts_with("application/grpc") || type.starts_with("application/connect+");
+}
+
+/// In any other type a mask of another length could break what stands behind it.
+bool is_text(std::string_view type) {
+  static constexpr std::array<std::string_view, 12> kEndings = {
+      "/json", "+json", "-json",      "ndjson", "jsonl",      "json-seq",
+      "/xml",  "+xml",  "javascript", "yaml",   "urlencoded", "jsonlines"};
+  if (is_framed(type) || type == "text/x-component") return false;  // React's rows state their lengths
+  return type.starts_with("text/") || type.starts_with("application/x-amz-json") ||
+         std::ranges::any_of(kEndings, [&](std::string_view ending) { return type.ends_with(ending); });
+}
+
+Format format_of(std::string_view type) {
+  if (is_text(type)) return Format::text;
+  const bool is_plain_grpc = is_framed(type) && !contains_ignoring_case(type, "+");
+  return is_plain_grpc || contains_ignoring_case(type, "proto") ? Format::protobuf : Format::unknown;
+}
+
+}  // namespace
+
+ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head)
+    : hider_(&hider), text_(hider, viewer), was_on_(hider.is_on()) {
+  const std::string* field = head.find("Content-Type");
+  if (field == nullptr) {
+    text_.options.format = Format::unknown;
+    return;
+  }
+  const std::string type = absl::AsciiStrToLower(field->substr(0, field->find_first_of("; \t,")));
+  text_.options = {.keeps_length = !is_text(type), .format = format_of(type)};
+  is_framed_ = is_framed(type);
+  if (!is_framed_) return;
+  for (const char* name : {"grpc-encoding", "Connect-Content-Encoding"}) {
+    if (const std::string* coding = head.find(name)) message_coding_ = *coding;
+  }
+}
+
+void ContentMasker::fix_length() {
+  has_fixed_length_ = text_.options.keeps_length = true;
+}
+
+bool ContentMasker::mask(std::string& part, bool is_last) {
+  if (is_framed_) {
+    if (!was_on_) return !hider_->is_on();  // its messages have not been followed
+    std::string out;
+    if (!mask_messages(part, out) || (is_last && held_.size() > kHeaderBytes)) return false;
+    part = std::move(out);
+    if (!is_last) return true;
+    std::string rest = std::exchange(held_, {});
+    text_.mask(rest, true);
+    part += rest;
+    return true;
+  }
+  text_.mask(part, is_last);
+  return true;
+}
+
+bool ContentMasker::mask_messages(std::string_view input, std::string& out) {
+  while (!input.empty()) {
+    if (unread_ == 0) {
+      if (held_.empty() && (input[0] & ~kKnownFlags & 0xff) != 0) {  // an error page, or base64
+        is_framed_ = false;
+        text_.options.format = Format::unknown;
+        std::string rest(input);
+        text_.mask(rest, false);
+        out += rest;
+        return true;
+      }
+      const std::string_view more = input.substr(0, kHeaderBytes - held_.size());
+      input.remove_prefix(more.size());
+      if (held_.append(more).size() < kHeaderBytes) break;
+      for (const std::uint8_t byte : as_bytes(held_).subspan(1)) unread_ = unread_ << 8 | byte;
+      if ((held_[0] & kCompressed) == 0 || unread_ == 0) out += std::exchange(held_, {});
+      if (!held_.empty() && unread_ > kMaxCompressedMessageBytes) return false;
+      continue;
+    }
+    std::string part(input.substr(0, unread_));
+    input.remove_prefix(part.size());
+    unread_ -= part.size();
+    if (held_.empty()) {
+      text_.mask(part, unread_ == 0);
+      out += part;
+    } else {
+      held_ += part;
+      if (unread_ == 0 && !finish_compressed(out)) return false;
+    }
+  }
+  return true;
+}
+
+// Each message says for itself whether it is compressed, so one that names an address can leave plain.
+bool ContentMasker::finish_compressed(std::string& out) {
+  const std::string message = std::exchange(held_, {});
+  const std::unique_ptr<Decoder> decoder = Decoder::of(message_coding_);
+  if (!decoder) return false;
+  std::string_view input = std::string_view(message).substr(kHeaderBytes);
+  std::string text;
+  while (decoder->step(input, text) == Decoder::Step::went_on) {
+    if (text.size() > kMaxCompressedMessageBytes) return false;
+  }
+  if (!decoder->is_complete() || !input.empty()) return false;
+  const size_t edits_before = text_.edits();
+  std::string aside = decoder->take_aside();
+  text_.mask(aside, true);
+  text_.mask(text, true);
+  if (text_.edits() == edits_before) {
+    out += message;
+    return true;
+  }
+  out += static_cast<char>(message[0] & ~kCompressed);
+  append_little_endian(out, __builtin_bswap32(text.size()), 4);
+  out += text;
+  return !has_fixed_length_;
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,35 @@
+// Masks the origins' addresses in a body that has no coding, or no longer has one, as its type demands. Only
+// text may change its length. The messages of gRPC and Connect are searched one by one.
+#pragma once
+
+#include "proxy/hiding/text_masker.hpp"
+
+namespace seawall::proxy {
+
+class ContentMasker {
+ public:
+  ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head);
+
+  /// As TextMasker::mask. False if the part cannot be searched, or an address cannot be taken out of it.
+  bool mask(std::string& part, bool is_last);
+  /// From now on, every byte keeps its place.
+  void fix_length();
+
+  [[nodiscard]] bool has_changed() const { return text_.has_changed(); }
+  [[nodiscard]] size_t held_bytes() const { return held_.size(); }
+
+ private:
+  bool mask_messages(std::string_view input, std::string& out);
+  bool finish_compressed(std::string& out);
+
+  const Hider* hider_;
+  TextMasker text_;
+  bool was_on_;
+  bool has_fixed_length_ = false;
+  bool is_framed_ = false;
+  std::string message_coding_;
+  std::string held_;          // a message's header until it is whole, or all of a compressed message
+  std::uint64_t unread_ = 0;  // of the present message
+};
+
+}  // namespace seawall::proxy

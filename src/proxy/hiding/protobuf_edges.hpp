@@ -1,0 +1,50 @@
+// Finds where the strings of a protocol buffer begin and end. Tags and lengths are often the bytes of digits,
+// and would otherwise be read as part of an address beside them.
+//
+// Without a schema, a string cannot be told from a nested message. So each is read as a message until that
+// fails, and what is found inside is trusted only once a tag or a length has been a byte that text lacks.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+namespace seawall::proxy {
+
+struct Edge {
+  std::uint64_t offset = 0;
+  bool is_sure = false;
+};
+
+class ProtobufEdges {
+ public:
+  /// `is_declared` if its type says that it is a protocol buffer. Any other bytes are safe to give it.
+  explicit ProtobufEdges(bool is_declared) : levels_{{.is_doubted = !is_declared}} {}
+
+  /// Appends the edges up to the end of these bytes, which follow those of the last call.
+  void read(std::string_view bytes, std::vector<Edge>& edges);
+
+ private:
+  enum class Expects : std::uint8_t { tag, number, length };
+  /// The whole, or a field within it that has a length.
+  struct Level {
+    std::uint64_t start = 0;
+    std::uint64_t end = UINT64_MAX;
+    bool is_doubted = true;
+    bool is_binary = false;
+  };
+
+  void take(std::uint8_t byte, std::vector<Edge>& edges);
+  void take_tag(std::uint64_t tag);
+  void open_field(std::uint64_t length, std::vector<Edge>& edges);
+  void give_up() { skip_to_ = levels_.back().end; }
+
+  std::vector<Level> levels_;
+  std::uint64_t at_ = 0;
+  std::uint64_t skip_to_ = 0;
+  Expects expects_ = Expects::tag;
+  std::uint64_t varint_ = 0;
+  int shift_ = 0;
+};
+
+}  // namespace seawall::proxy

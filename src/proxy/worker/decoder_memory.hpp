@@ -1,0 +1,42 @@
+// Counts the window of an answer's decoder among the bytes that a worker holds. In br and zstd it takes
+// megabytes, for as long as the answer lasts.
+#pragma once
+
+#include "proxy/hiding/body_masker.hpp"
+#include "proxy/worker/context.hpp"
+
+namespace seawall::proxy {
+
+class DecoderMemory {
+ public:
+  explicit DecoderMemory(Context& context) : context_(context), held_(context) {}
+
+  /// Whether applications should be asked for codings with small windows only.
+  static bool is_short(Context& context) {
+    return !HeldBytes(context).grow_to(kSmallBytes, HeldBytes::Need::can_do_without);
+  }
+
+  /// Whether a stream with this head has room to grow. It is better refused now than cut later.
+  bool admits(const Head& head) {
+    const bool is_large =
+        head.has_item("Content-Encoding", "br") || head.has_item("Content-Encoding", "zstd");
+    return !is_large || HeldBytes(context_).grow_to(2 * kRoomForRequests);
+  }
+
+  /// Call after each step. False if a large window has grown into the room that requests need.
+  bool follow(const BodyMasker& masker) {
+    const size_t before = std::exchange(bytes_, masker.decoder_bytes());
+    held_.grow_to(bytes_);
+    return bytes_ <= std::max(before, kSmallBytes) || HeldBytes(context_).grow_to(kRoomForRequests);
+  }
+
+ private:
+  static constexpr size_t kSmallBytes = size_t{512} << 10;
+  static constexpr size_t kRoomForRequests = size_t{32} << 20;
+
+  Context& context_;
+  HeldBytes held_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace seawall::proxy

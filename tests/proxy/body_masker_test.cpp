@@ -1,0 +1,200 @@
+// Bodies whose type or coding needs more than a search of their bytes.
+#include "proxy/hiding/body_masker.hpp"
+
+#include <gtest/gtest.h>
+
+#include "proxy/hiding/frame_masker.hpp"
+#include "tests/proxy_support/coder.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+using namespace std::string_literals;
+using Step = BodyMasker::Step;
+using test::coded;
+
+std::string string_field(int number, const std::string& value) {
+  return std::string{static_cast<char>(number << 3 | 2), static_cast<char>(value.size())} + value;
+}
+
+std::string message(const std::string& bytes, char flags = 0) {
+  std::string header(1, flags);
+  append_little_endian(header, __builtin_bswap32(bytes.size()), 4);
+  return header + bytes;
+}
+
+std::string with_file_name(std::string gzip, const std::string& name) {
+  gzip[3] = 8;
+  return gzip.insert(10, name + '\0');
+}
+
+class Bodies : public testing::Test {
+ protected:
+  enum class Head : std::uint8_t { waits, has_left, has_left_with_length };
+
+  static Step run(BodyMasker& masker) {
+    Step step = masker.step();
+    while (step == Step::went_on) step = masker.step();
+    return step;
+  }
+
+  /// "withheld", or what the client gets.
+  std::string relayed(std::vector<Field> fields, const std::string& body, Head head = Head::waits) {
+    const proxy::Head answer{.status = status, .fields = std::move(fields)};
+    BodyMasker masker(hider, viewer, answer);
+    if (head != Head::waits) masker.commit(head == Head::has_left_with_length);
+    masker.add(body, true);
+    return run(masker) == Step::done ? masker.output() : "withheld";
+  }
+  std::string of_type(const char* type, const std::string& body) {
+    return relayed({{"Content-Type", type}}, body);
+  }
+  std::string in_coding(const char* coding, const std::string& body, Head head = Head::waits) {
+    return relayed({{"Content-Encoding", coding}}, body, head);
+  }
+
+  Hider hider{{.known = {*IpAddress::parse("10.0.0.40")}}};
+  proxy::Head request{.method = "GET", .fields = {{"Host", "a"}, {"Accept-Encoding", "gzip, zstd"}}};
+  Viewer viewer{true, request, ""};
+  int status = 200;
+};
+
+TEST_F(Bodies, TheTagsAndLengthsOfProtobufAreNoDigits) {
+  const auto receipt = [](const std::string& address) {
+    const std::string error = address + ":8080: connect: connection refused, retry";  // its length is '2'
+    const std::string inner = string_field(5, address) + string_field(6, "settled") + string_field(1, error);
+    return inner + string_field(2, inner) + string_field(5, "at " + address) + "0\x05";
+  };
+  const std::string innocent = string_field(1, "ch_2") + string_field(5, "10.0.0.4") + "0\x05" +
+                               string_field(1, "110.0.0.40") + string_field(2, "10.0.0.400");
+  for (const char* type : {"application/x-protobuf", "application/octet-stream"}) {
+    EXPECT_EQ(of_type(type, receipt("10.0.0.40")), receipt("000.0.0.0"));
+    EXPECT_EQ(of_type(type, innocent), innocent);
+  }
+  const std::string frame = "\x82\x0d" + string_field(5, "10.0.0.40") + "0\x05";
+  std::string_view input = frame;
+  std::string out;
+  FrameMasker(hider, viewer).mask(input, out);
+  EXPECT_EQ(out, "\x82\x0d" + string_field(5, "000.0.0.0") + "0\x05");
+}
+
+TEST_F(Bodies, FramedJsonKeepsItsLengths) {
+  for (const char* type : {"application/connect+json", "application/grpc-web+json"}) {
+    EXPECT_EQ(of_type(type, message(R"("http://10.0.0.40/")") + message("{}")),
+              message(R"("http://000.0.0.0/")") + message("{}"));
+  }
+  EXPECT_EQ(relayed({}, message("10.0.0.40")), message("000.0.0.0"));
+}
+
+TEST_F(Bodies, AWholeMessageDoesNotWaitForTheNext) {
+  const proxy::Head head{.status = 200, .fields = {{"Content-Type", "application/grpc-web+proto"}}};
+  BodyMasker masker(hider, viewer, head);
+  masker.commit(false);
+  masker.add(message(string_field(2, "pi_3Nx8Qa7")), false);
+  run(masker);
+  EXPECT_EQ(masker.output(), message(string_field(2, "pi_3Nx8Qa7")));
+}
+
+TEST_F(Bodies, ACompressedMessageIsSearchedAndLeavesPlainIfItMustChange) {
+  std::vector<Field> fields = {{"Content-Type", "application/grpc-web"}, {"grpc-encoding", "gzip"}};
+  const std::string clean = message(coded("gzip", string_field(1, "paid")), 1);
+  const std::string body = clean + message(coded("gzip", string_field(1, "10.0.0.40")), 1) + clean;
+  EXPECT_EQ(relayed(fields, body), clean + message(string_field(1, "000.0.0.0")) + clean);
+  EXPECT_EQ(relayed(fields, body, Head::has_left_with_length), "withheld");
+  fields[1].value = "snappy";
+  EXPECT_EQ(relayed(fields, clean), "withheld");
+}
+
+TEST_F(Bodies, CodedBytesThatSpellTheAddressAreLeftAlone) {
+  const std::string bytes =
+      "(\265/\375\000X}\001\000t\002198.51.100.7,EUR,settled,1250\01210.0.0.40\001\000\356c>\001"s;
+  ASSERT_EQ(test::decoded("zstd", bytes).text, "198.51.100.7,EUR,settled,1250\n10.0.0.4,EUR,settled,0");
+  for (const Head head : {Head::waits, Head::has_left, Head::has_left_with_length})
+    EXPECT_EQ(in_coding("zstd", bytes, head), bytes);
+}
+
+TEST_F(Bodies, WhatAStreamCarriesBesidesItsTextIsSearched) {
+  const std::string gzip = coded("gzip", "a,b\n");
+  EXPECT_EQ(in_coding("gzip", with_file_name(gzip, "report.csv")), with_file_name(gzip, "report.csv"));
+  EXPECT_EQ(in_coding("gzip", with_file_name(gzip, "report-10.0.0.40.csv")), "a,b\n");
+  const std::string spliced = in_coding("gzip", with_file_name(gzip, "10.0.0.40"), Head::has_left);
+  EXPECT_EQ(spliced.find("10.0.0.40"), std::string::npos);
+  EXPECT_EQ(test::decoded("gzip", spliced).text, "a,b\n");
+  EXPECT_EQ(in_coding("zstd", "\x50\x2a\x4d\x18\x09\0\0\0"s + "10.0.0.40" + coded("zstd", "a,b\n")), "a,b\n");
+  for (const std::string_view coding : test::kCodings) {
+    EXPECT_EQ(in_coding(coding.data(), coded(coding, "7") + "\nat 10.0.0.40"),
+              coded(coding, "7") + "\nat 000.0.0.0");
+  }
+}
+
+TEST_F(Bodies, ACharsetAmongTheCodingsDoesNotStopTheSearch) {
+  for (const char* codings : {"UTF-8, gzip", "gzip, UTF-8", "text/html, gzip"}) {
+    EXPECT_EQ(in_coding(codings, coded("gzip", "at 10.0.0.40")), "at 0.0.0.0");
+    EXPECT_EQ(in_coding(codings, coded("gzip", "clean")), coded("gzip", "clean"));
+  }
+}
+
+TEST_F(Bodies, WhatCannotBeDecodedIsWithheld) {
+  const std::string text(100, 'a');
+  const std::string window_of_256_mib = "\x28\xb5\x2f\xfd\0\x90\x09\0\0a"s;
+  EXPECT_EQ(in_coding("zstd", window_of_256_mib), "withheld");
+  EXPECT_EQ(in_coding("zstd", coded("zstd", text) + window_of_256_mib), "withheld");
+  EXPECT_EQ(in_coding("zstd", coded("zstd", "10.0.0.40") + window_of_256_mib), "withheld");
+  EXPECT_EQ(in_coding("gzip", coded("zstd", text)), "withheld");
+  EXPECT_EQ(in_coding("x-packed", coded("gzip", text)), "withheld");
+  EXPECT_EQ(in_coding("x-packed, gzip", coded("gzip", coded("gzip", text))), "withheld");
+}
+
+TEST_F(Bodies, ARangeOfACodedBodyPassesOnlyIfItCanBeRead) {
+  status = 206;
+  const auto range = [&](const char* bytes, const std::string& body) {
+    return relayed({{"Content-Encoding", "gzip"}, {"Content-Range", bytes}}, body);
+  };
+  const std::string clean = coded("gzip", "a text of some length");
+  EXPECT_EQ(range("bytes 0-19/41", clean.substr(0, 20)), clean.substr(0, 20));
+  EXPECT_EQ(range("bytes 1-40/41", clean.substr(1)), "withheld");
+  EXPECT_EQ(range("bytes 0-28/29", coded("gzip", "10.0.0.40")), "withheld");
+}
+
+// zlib-ng's fastest level writes any body as one block with the fixed codes (RFC 1951, 3.2.6).
+TEST_F(Bodies, ACleanBlockOfAnyLengthPasses) {
+  constexpr size_t kCopies = 150'000;
+  std::string bits =
+      "110"
+      "10010001";                                                // the last block, and 'a'
+  for (size_t i = 0; i < kCopies; ++i) bits += "1100010100000";  // 258 bytes from one back
+  bits += "0000000";
+  std::string bytes((bits.size() + 7) / 8, '\0');
+  for (size_t i = 0; i < bits.size(); ++i)
+    bytes[i / 8] = static_cast<char>(bytes[i / 8] | (bits[i] - '0') << i % 8);
+  for (const bool states_length : {false, true}) {
+    const proxy::Head head{.status = 200, .fields = {{"Content-Encoding", "deflate"}}};
+    BodyMasker masker(hider, viewer, head);
+    masker.commit(states_length);
+    for (size_t at = 0; at < bytes.size(); at += 1000) {
+      masker.add(bytes.substr(at, 1000), at + 1000 >= bytes.size());
+      ASSERT_NE(run(masker), Step::failed);
+    }
+    EXPECT_TRUE(masker.output() == bytes);
+  }
+}
+
+TEST_F(Bodies, HidingCanBeTurnedOnAndOffUnderAStream) {
+  const Hider on = std::exchange(hider, Hider());
+  const proxy::Head plain_head{.status = 200};
+  const proxy::Head coded_head{.status = 200, .fields = {{"Content-Encoding", "gzip"}}};
+  BodyMasker plain(hider, viewer, plain_head);
+  BodyMasker unread(hider, viewer, coded_head);
+  hider = on;
+  unread.add(coded("gzip", "10.0.0.40"), true);
+  EXPECT_EQ(run(unread), Step::failed);
+  plain.add("10.0.0.40 10.0.", false);
+  run(plain);
+  hider = Hider();
+  plain.add("0.40", true);
+  run(plain);
+  EXPECT_EQ(plain.output(), "0.0.0.0 10.0.0.40");
+}
+
+}  // namespace
+}  // namespace seawall::proxy
