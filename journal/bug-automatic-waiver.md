@@ -1,0 +1,15 @@
+# The controller waived the promise by itself
+
+**Found by** reading: the manual said so. A model tester then reached it with one flipped bit.
+
+**Cause.** With all of a range's voters up and too many disks lost, waiting brings nothing back, so the controller went on. Every retry of a lost key ran again.
+Two emptied disks of three also passed for a mere restart, though the claims of the last second may have been on those two alone.
+
+**Fix.** Waiting does help: after one retention the lost keys would have expired. Until then the range refuses, unless an operator runs `ledger force-change`.
+A quorum of a term's members that are no longer complete for it counts as such a loss.
+
+**Cost.** A lone gateway that loses its disk refuses keyed requests for an hour by default, or until forced. The wait starts again if the leading controller changes.
+
+**Not fixed.** A lone gateway that is given an old copy of its disk cannot know it. Nor can it tell damage to its very last commit from a torn write, if a power cut follows within a second or so. Both need a second disk.
+
+**Tests.** `Placement.RangesWhoseDisksAreLost…`, `LostRangesResume…`; tests/faults/test_ledger_store.py: `a_lone_gateway_that_has_lost_its_disk`.
