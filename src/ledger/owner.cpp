@@ -25,10 +25,14 @@ void learn(Finding& finding, Item rival) {
 }
 
 /// Any order would do, so long as all owners use the same.
+std::pair<std::uint64_t, std::uint64_t> rank_of(const Attempt& attempt) {
+  return {attempt.owner_run, attempt.number};
+}
+
 bool is_outranked(const Attempt& own, const Attempts& others) {
-  const auto rank = [](const Attempt& attempt) { return std::pair(attempt.owner_run, attempt.number); };
-  return std::ranges::any_of(
-      others, [&](const Attempt& other) { return other.state == State::claimed && rank(other) > rank(own); });
+  return std::ranges::any_of(others, [&](const Attempt& other) {
+    return other.state == State::claimed && rank_of(other) > rank_of(own);
+  });
 }
 
 }  // namespace
@@ -40,6 +44,16 @@ Witnesses Owner::Poll::voters(bool yes, bool no) const {
       voters.push_back(ballot.voter);
   }
   return voters;
+}
+
+bool Owner::Poll::is_beaten(const History& history) const {
+  return std::ranges::any_of(ballots, [&](const Ballot& one) {
+    Witnesses backers;
+    for (const Ballot& ballot : ballots) {
+      if (ballot.vote == Vote::Kind::no && ballot.backs == one.backs) backers.push_back(ballot.voter);
+    }
+    return history.is_quorum(backers);
+  });
 }
 
 void Owner::set_layout(Layout layout) {
@@ -150,10 +164,12 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
                                                                                              : nullptr;
     bool has_outcome = false;
     std::uint32_t offered = 0;
+    std::pair<std::uint64_t, std::uint64_t> backs;
     for (std::uint32_t i = 0; i < vote->rivals; ++i) {
       const auto rival = take_item(reply);
       if (!rival) return;
       has_outcome |= rival->attempt.holds_key() && !rival->attempt.is_open();
+      if (rival->attempt.holds_key()) backs = std::max(backs, rank_of(rival->attempt));
       offered = std::max(offered, offered_bytes(*rival));
       if (poll != nullptr) learn(poll->finding, *rival);
     }
@@ -165,7 +181,8 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
                .vote = vote->kind,
                .shows_open = vote->kind == Vote::Kind::no && !has_outcome,
                .offered_bytes = offered,
-               .cast = now};
+               .cast = now,
+               .backs = backs};
     if (fetches_.source_of(vote->number) == from) fetches_.end(vote->number);
     review(vote->number, now);
   }
@@ -186,8 +203,7 @@ bool Owner::should_wait(const Poll& poll, bool heard, Instant now) const {
   const bool is_claimed = rival != nullptr && rival->state == State::claimed;
   // Attempts that split the vote would wait for each other, and give up together. So all but one yield at
   // once.
-  if (is_claimed && heard && !poll.only_looks() &&
-      !layout_.history(poll.range()).is_quorum(poll.voters(false, true)))
+  if (is_claimed && heard && !poll.only_looks() && !poll.is_beaten(layout_.history(poll.range())))
     return !tired && !is_outranked(poll.ticket.attempt, poll.finding.rivals);
   // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
   if ((is_claimed || (rival != nullptr && rival->state == State::answered_elsewhere)) &&

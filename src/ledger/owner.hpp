@@ -86,6 +86,7 @@ class Owner {
     bool shows_open = false;          ///< As far as it knows, the key has no outcome yet.
     std::uint32_t offered_bytes = 0;  ///< The size of an answer that it has, and did not send.
     Instant cast;
+    std::pair<std::uint64_t, std::uint64_t> backs;  ///< The run and number of the rival that holds its vote.
   };
 
   struct Poll {
@@ -100,6 +101,8 @@ class Owner {
     [[nodiscard]] bool only_looks() const { return ticket.attempt.request == Request::look; }
     /// Those who said yes, no, or either.
     [[nodiscard]] Witnesses voters(bool yes, bool no) const;
+    /// Whether a quorum said no for the sake of one rival.
+    [[nodiscard]] bool is_beaten(const History& history) const;
   };
 
   struct Queued {

@@ -9,11 +9,13 @@
 #include <sys/vfs.h>
 
 #include <atomic>
+#include <span>
 
 namespace seawall::ledger {
 namespace {
 
 constexpr std::uint64_t kFormat = 1;
+constexpr size_t kSlots = 65'536;
 
 /// Locks the file, and gives its inode. Nothing if it is in use, or not in memory.
 std::optional<std::uint64_t> seize(const UniqueFd& file) {
@@ -35,13 +37,23 @@ struct Unsent::Table {
   std::uint64_t format;
   std::uint64_t inode;
   std::uint64_t run;
-  std::array<Slot, 65'536> slots;
+  std::array<Slot, kSlots> slots;
 
   Slot& slot_of(const Attempt& attempt) { return slots[attempt.number % slots.size()]; }
 };
 
+struct Unsent::Orphan {
+  Key key;
+  std::uint64_t run;
+  std::uint64_t number;
+};
+
 Unsent::Unsent(const Path& file, std::uint64_t run) {
-  read_orphans(file);
+  const std::vector<Orphan> orphans = read_orphans(file);
+  for (const Orphan& orphan : orphans)
+    orphans_.push_back({.key = orphan.key, .owner_run = orphan.run, .number = orphan.number});
+  const auto kept = std::as_bytes(std::span(orphans).first(std::min(orphans.size(), kSlots)));
+
   unlink(file.c_str());
   file_ = UniqueFd(open(file.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   const auto inode = seize(file_);
@@ -56,22 +68,27 @@ Unsent::Unsent(const Path& file, std::uint64_t run) {
   table_->format = kFormat;
   table_->inode = *inode;
   table_->run = run;
+  if (std::cmp_not_equal(pwrite(file_.get(), kept.data(), kept.size(), sizeof(Table)), kept.size()))
+    spdlog::info("{} has no room for the unsent keys of earlier runs", file.string());
 }
 
 Unsent::~Unsent() {
   if (table_ != nullptr) munmap(table_, sizeof(Table));
 }
 
-void Unsent::read_orphans(const Path& file) {
+// The newest first.
+std::vector<Unsent::Orphan> Unsent::read_orphans(const Path& file) {
   const UniqueFd earlier(open(file.c_str(), O_RDONLY | O_CLOEXEC));
   const auto inode = seize(earlier);
   const auto table = std::make_unique<Table>();
-  if (!inode || read(earlier.get(), table.get(), sizeof(Table)) != sizeof(Table)) return;
-  if (table->format != kFormat || table->inode != inode) return;
+  if (!inode || read(earlier.get(), table.get(), sizeof(Table)) != sizeof(Table)) return {};
+  if (table->format != kFormat || table->inode != inode) return {};
+  std::vector<Orphan> orphans;
   for (const Table::Slot& slot : table->slots) {
-    if (slot.number == 0) continue;
-    orphans_.push_back({.key = slot.key, .owner_run = table->run, .number = slot.number});
+    if (slot.number != 0) orphans.push_back({slot.key, table->run, slot.number});
   }
+  for (Orphan older{}; read(earlier.get(), &older, sizeof older) == sizeof older;) orphans.push_back(older);
+  return orphans;
 }
 
 void Unsent::add(const Attempt& attempt) {

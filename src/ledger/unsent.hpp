@@ -4,6 +4,9 @@
 // An out-of-date copy would release a request that did run. So this is never on a disk, which may lose a
 // write or be restored: it is used only on a tmpfs, and believed only if it is the very file that was
 // written.
+//
+// A run may end before the voters have stored those releases. Releasing twice is harmless, so each run hands
+// the newest orphans on to the next, after its own table.
 #pragma once
 
 #include <utility>
@@ -22,7 +25,7 @@ class Unsent {
   Unsent& operator=(const Unsent&) = delete;
   ~Unsent();
 
-  /// What the previous run left, if it has ended.
+  /// What earlier runs left, if the last has ended.
   std::vector<Attempt> take_orphans() { return std::exchange(orphans_, {}); }
 
   /// Only the newest 65,536 attempts are kept.
@@ -32,8 +35,9 @@ class Unsent {
 
  private:
   struct Table;
+  struct Orphan;
 
-  void read_orphans(const Path& file);
+  static std::vector<Orphan> read_orphans(const Path& file);
 
   std::vector<Attempt> orphans_;
   UniqueFd file_;  ///< Locked while this run lives.

@@ -29,6 +29,14 @@ TEST_F(UnsentAttempts, PassToTheNextRun) {
   EXPECT_EQ(orphans[0].owner_run, 7);
 }
 
+TEST_F(UnsentAttempts, OutliveARunThatCouldNotReleaseThem) {
+  first_run.reset();
+  EXPECT_EQ(Unsent(file, 8).take_orphans().size(), 1);
+  const std::vector<Attempt> orphans = Unsent(file, 9).take_orphans();
+  ASSERT_EQ(orphans.size(), 1);
+  EXPECT_EQ(orphans[0].owner_run, 7);
+}
+
 TEST_F(UnsentAttempts, AreNotTakenFromARunThatMayYetSendThem) {
   EXPECT_TRUE(Unsent(file, 8).take_orphans().empty());
 }

@@ -179,6 +179,13 @@ TEST(Upkeep, AVoterThatHasLostKeysIsRefilledOrRefuses) {
   }
 }
 
+TEST(Upkeep, AKeyRacedFromThreeOriginsRunsAtOne) {
+  Upkeep mesh(3, 1);
+  for (size_t gateway = 0; gateway < 3; ++gateway) mesh.cluster.request(gateway, "raced");
+  mesh.cluster.time.run_for(5s);
+  EXPECT_EQ(mesh.cluster.history.keys["raced"].answers.size(), 1);
+}
+
 enum class Disk { kept, old, empty };
 
 TEST(Upkeep, WithAnOriginDownAGatewayRestartsWithAnyDisk) {
