@@ -2,8 +2,8 @@
 
 #include <boost/asio.hpp>
 
+#include "store/marks.hpp"
 #include "store/sockets.hpp"
-#include "store/store.pb.h"
 
 namespace seawall::store {
 namespace {
@@ -46,8 +46,14 @@ class Bridge::Shared : public std::enable_shared_from_this<Shared> {
     }
   }
 
+  void enter(Epoch epoch) {
+    epoch_ = epoch;
+    close_if([](NodeId) { return true; });
+  }
+
   void receive(NodeId from, const wire::Chunk& chunk) {
     if (chunk.opens()) {
+      if (from_wire(chunk.epoch()) != epoch_) return send_close(from, chunk.connection());
       Local::socket socket(node_.loop());
       const Door door = chunk.to_client_socket() ? Door::client : Door::peer;
       boost::system::error_code shows_at_first_read;
@@ -88,6 +94,10 @@ class Bridge::Shared : public std::enable_shared_from_this<Shared> {
     node_.mesh().send_message(peer, mesh::Topic::store, as_bytes(envelope.SerializeAsString()));
   }
 
+  void send_close(NodeId peer, std::uint64_t id) {
+    send(peer, id, [](wire::Chunk& chunk) { chunk.set_closes(true); });
+  }
+
   awaitable<void> accept(Local::acceptor& acceptor, NodeId peer, Door door) {
     while (acceptor.is_open()) {
       auto [error, socket] = co_await acceptor.async_accept(kAwait);
@@ -95,6 +105,7 @@ class Bridge::Shared : public std::enable_shared_from_this<Shared> {
       const std::uint64_t id = secret_number();
       send(peer, id, [&](wire::Chunk& chunk) {
         chunk.set_opens(true);
+        *chunk.mutable_epoch() = to_wire(epoch_);
         chunk.set_to_client_socket(door == Door::client);
       });
       adopt(std::move(socket), peer, id);
@@ -136,11 +147,12 @@ class Bridge::Shared : public std::enable_shared_from_this<Shared> {
     const auto held = connections_.extract({connection.peer, connection.id});
     if (held.empty()) return;
     connection.socket.close();
-    send(connection.peer, connection.id, [](wire::Chunk& chunk) { chunk.set_closes(true); });
+    send_close(connection.peer, connection.id);
   }
 
   node::Node& node_;
   Path folder_;
+  Epoch epoch_;
   std::map<Path, Local::acceptor> acceptors_;
   std::map<std::pair<NodeId, std::uint64_t>, ConnectionPtr> connections_;
 };
@@ -156,6 +168,10 @@ Bridge::Bridge(node::Node& node, const Path& socket_folder)
 
 Bridge::~Bridge() {
   shared_->stop();
+}
+
+void Bridge::enter(Epoch epoch) {
+  shared_->enter(epoch);
 }
 
 void Bridge::receive(NodeId from, const wire::Chunk& chunk) {

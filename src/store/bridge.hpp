@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "node/node.hpp"
+#include "store/epoch.hpp"
 
 namespace seawall::store {
 
@@ -19,6 +20,8 @@ class Bridge {
   Bridge(node::Node& node, const Path& socket_folder);
   ~Bridge();
 
+  /// Ends all connections. From now on it carries only those of this epoch.
+  void enter(Epoch epoch);
   void receive(config::NodeId from, const wire::Chunk& chunk);
 
  private:

@@ -6,49 +6,40 @@
 namespace seawall::store {
 namespace {
 
-/// Members that are running get this long to elect a leader by themselves.
-constexpr Duration kElectionGrace = 4s;
-/// A membership change may have left the chosen ones short of a quorum. Then the next longest log starts too.
-constexpr Duration kWideningStep = 10s;
+/// A majority that is running gets this long to elect a leader by itself.
+constexpr Duration kElectionGrace = 8s;
 
 }  // namespace
 
-Entrance choose_entrance(config::NodeId self, std::span<const Standing> all, Duration stalled,
-                         std::optional<LogPosition> witnessed) {
+Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Duration stalled,
+                         std::optional<Extent> witnessed) {
   const auto count = [&](Phase phase) {
-    return static_cast<size_t>(std::ranges::count(all, phase, &Standing::phase));
+    return static_cast<size_t>(std::ranges::count_if(
+        all, [&](const Standing& one) { return one.phase == phase && one.promised == own.promised; }));
   };
-  if (count(Phase::serving) > 0) return Entrance::rejoin;
-  const auto is_blank = [](const Standing& one) {
-    return one.phase == Phase::founding || one.log == LogPosition{};
-  };
-  if (std::ranges::all_of(all, is_blank)) return Entrance::found;
-
-  std::vector<Standing> ranked(all.begin(), all.end());
-  std::erase_if(ranked, [](const Standing& one) { return one.phase == Phase::absent; });
-  if (!std::ranges::all_of(ranked, [](const Standing& one) { return one.log.has_value(); }))
-    return Entrance::wait;
-  std::ranges::sort(ranked, std::greater{},
-                    [](const Standing& one) { return std::pair(*one.log, one.controller); });
+  if (count(Phase::serving) > 0) return own.phase == Phase::waiting ? Entrance::rejoin : Entrance::wait;
   const size_t majority = all.size() / 2 + 1;
-  if (ranked.size() < all.size()) {
-    if (ranked.size() < majority || !witnessed) return Entrance::wait;
-    if (ranked.front().log < witnessed) return Entrance::outdated;
-  }
+  if (count(Phase::resuming) > 0 || (count(Phase::running) >= majority && stalled < kElectionGrace))
+    return Entrance::wait;
 
-  size_t started = ranked.size() - count(Phase::waiting);
-  if (started >= majority && stalled < kElectionGrace) return Entrance::wait;
-  const size_t wanted = majority + stalled / kWideningStep;
-  for (const Standing& one : ranked) {
-    const bool is_longest = &one == &ranked.front();
-    if (one.phase != Phase::waiting || one.log == LogPosition{} || (started >= wanted && !is_longest))
-      continue;
-    // The longest log goes first, so that no majority can form without it.
-    if (one.controller == self && (is_longest || ranked.front().phase != Phase::waiting))
-      return Entrance::resume;
-    ++started;
+  // A log may still grow until its controller has promised.
+  const bool proposes = own.phase == Phase::proposing;
+  std::vector<Standing> present(all.begin(), all.end());
+  std::erase_if(present, [&](const Standing& one) {
+    return one.phase == Phase::absent || (proposes && one.promised != own.promised);
+  });
+  if (present.size() < majority ||
+      !std::ranges::all_of(present, [](const Standing& one) { return one.disk.has_value(); }))
+    return Entrance::wait;
+  const Standing longest =
+      std::ranges::max(present, {}, [](const Standing& one) { return std::pair(*one.disk, one.controller); });
+  if (present.size() < all.size()) {
+    if (!witnessed) return Entrance::wait;
+    const bool is_abandoned = longest.disk->epoch.founded_ms < own.promised.founded_ms;
+    if (is_abandoned || longest.disk < witnessed) return Entrance::outdated;
   }
-  return Entrance::wait;
+  if (longest.controller != own.controller) return Entrance::wait;
+  return proposes ? Entrance::resume : Entrance::propose;
 }
 
 }  // namespace seawall::store

@@ -112,6 +112,11 @@ std::vector<EtcdMember> EtcdClient::add_learner(const std::string& controller) c
   return to_members(post("cluster/member/add", learner, kMembershipTimeout));
 }
 
+void EtcdClient::add_voter(const std::string& controller) const {
+  post("cluster/member/add", {{"peerURLs", Json::array({socket_url(controller, Door::peer)})}},
+       kMembershipTimeout);
+}
+
 void EtcdClient::promote(MemberId member) const {
   post("cluster/member/promote", {{"ID", std::to_string(member.value)}}, kMembershipTimeout);
 }

@@ -4,7 +4,7 @@
 #include "base/files.hpp"
 #include "base/time.hpp"
 #include "http/api.hpp"
-#include "store/entrance.hpp"
+#include "store/epoch.hpp"
 #include "store/store.hpp"
 
 namespace seawall::store {
@@ -39,6 +39,7 @@ class EtcdClient {
   [[nodiscard]] std::vector<EtcdMember> members() const;
   /// Returns the members, with the new one.
   [[nodiscard]] std::vector<EtcdMember> add_learner(const std::string& controller) const;
+  void add_voter(const std::string& controller) const;
   /// etcd refuses until the learner has caught up.
   void promote(MemberId member) const;
   void remove(MemberId member) const;

@@ -32,8 +32,8 @@ nlohmann::json settings_for(const EtcdLaunch& launch) {
       {"enable-grpc-gateway", true},
       {"initial-cluster", fmt::format("{}", fmt::join(peers, ","))},
       {"initial-cluster-token", launch.mesh},
-      {"initial-cluster-state", launch.start == Start::existing ? "existing" : "new"},
-      {"force-new-cluster", launch.start == Start::forced},
+      {"initial-cluster-state", launch.start == Start::joining ? "existing" : "new"},
+      {"force-new-cluster", launch.start == Start::alone},
       {"heartbeat-interval", 100},
       {"election-timeout", 1500},  // Five round trips of the longest path on Earth.
       {"pre-vote", true},

@@ -6,9 +6,8 @@
 namespace seawall::store {
 
 enum class Start : std::uint8_t {
-  founding,  ///< With the others, on empty disks.
-  existing,  ///< From its disk, or as a member that has just been added.
-  forced,    ///< From its disk, as the only member.
+  alone,    ///< From its disk, which may be empty, as the only member.
+  joining,  ///< As a member that has just been added.
 };
 
 struct EtcdLaunch {

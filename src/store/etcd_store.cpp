@@ -15,20 +15,19 @@ Entry guard_for(Term term) {
 }
 
 /// Throws Error unless the write has committed.
-Mark commit(const EtcdClient& etcd, const Entry& guard, Term term, const Write& write) {
+Mark commit(const EtcdClient& etcd, Epoch epoch, const Entry& guard, Term term, const Write& write) {
   if (!etcd.write_if(guard, write)) throw Error("another controller has taken a term");
-  return {term, etcd.status().committed};
+  return {epoch, term, etcd.status().committed};
 }
 
-/// The wall clock and the gateways only ever raise a term. They put the terms of a store that was founded
-/// again, after all its disks were lost, above those that the other nodes remember.
-Mark take_next_term(const EtcdClient& etcd, Term witnessed) {
+/// Terms start from the epoch's time and then rise by one, so those of an abandoned store stay below those of
+/// the store that replaced it.
+Mark take_next_term(const EtcdClient& etcd, Epoch epoch, Term witnessed) {
   const auto held = etcd.read(kTermKey);
   const Entry before = held.empty() ? Entry{kTermKey, ""} : held.front();
-  const std::int64_t unix_s = std::chrono::system_clock::now().time_since_epoch() / 1s;
-  const Term next = std::max({Term{std::stoull("0" + before.value)}.next(), witnessed.next(),
-                              Term{static_cast<std::uint64_t>(std::max<std::int64_t>(unix_s, 0))}});
-  return commit(etcd, before, next, {.puts = {guard_for(next)}});
+  const Term next =
+      std::max({Term{std::stoull("0" + before.value)}.next(), witnessed.next(), Term{epoch.resumed_ms}});
+  return commit(etcd, epoch, before, next, {.puts = {guard_for(next)}});
 }
 
 }  // namespace
@@ -39,14 +38,14 @@ EtcdStore::EtcdStore(node::Node& node, Force force)
       writers_(node.loop(), 8),
       member_(node, force),
       ticker_(node.loop(), 50ms, [this](Instant now) { follow_member(now); }) {
-  node.add_need("a quorum", [this] { return member_.serving_status() && member_.leader(); });
+  node.add_need("a quorum", [this] { return member_.has_quorum() && member_.leader(); });
   node.add_need("the last writes, which only an absent controller has",
                 [this] { return !member_.is_outdated(); });
   node.add_status("store",
                   [this] { return http::Json{{"state", member_.describe()}, {"leads", term_.has_value()}}; });
   node.add_metrics([this](node::Metrics& metrics) {
     metrics.gauge("store_serving", "Whether this controller is part of a quorum.",
-                  member_.serving_status() ? 1 : 0);
+                  member_.has_quorum() ? 1 : 0);
     metrics.gauge("store_leading", "Whether this controller leads.", term_ ? 1 : 0);
   });
 }
@@ -57,8 +56,8 @@ void EtcdStore::on_leadership(std::function<void(std::optional<Term>)> handler) 
 
 void EtcdStore::follow_member(Instant now) {
   const auto& status = member_.serving_status();
-  if (!status || status->leader != status->id) return set_term(std::nullopt);
-  if (!term_ && member_.may_lead(now)) claim_term();
+  if (!member_.leads_etcd()) return set_term(std::nullopt);
+  if (!term_ && member_.has_quorum()) claim_term();
   if (!term_) return;
   if (now >= next_housekeeping_) {
     next_housekeeping_ = now + kHousekeepingInterval;
@@ -68,8 +67,8 @@ void EtcdStore::follow_member(Instant now) {
 
 void EtcdStore::claim_term() {
   if (std::exchange(is_claiming_, true)) return;
-  const auto take = [etcd = member_.client(), witnessed = member_.witnessed_term()] {
-    return take_next_term(etcd, witnessed);
+  const auto take = [etcd = member_.client(), epoch = member_.epoch(), witnessed = member_.witnessed_term()] {
+    return take_next_term(etcd, epoch, witnessed);
   };
   writers_.run(take, [this, began = Clock::now()](const Outcome<Mark>& mark) {
     if (!mark.value) {
@@ -84,12 +83,14 @@ void EtcdStore::claim_term() {
 }
 
 void EtcdStore::confirm(Mark mark, Instant began, std::function<void(bool)> done) {
-  member_.witness(mark, began, [this, term = mark.term, done = std::move(done)](Proof proof) {
-    if (proof == Proof::witnessed) return done(true);
-    read(kTermKey, [term, done](const std::optional<std::vector<Entry>>& held) {
-      done(held && !held->empty() && held->front().value == guard_for(term).value);
-    });
-  });
+  member_.witness(mark, began,
+                  [this, epoch = mark.epoch, term = mark.term, done = std::move(done)](Proof proof) {
+                    if (epoch != member_.epoch()) return done(false);
+                    if (proof == Proof::witnessed) return done(true);
+                    read(kTermKey, [term, done](const std::optional<std::vector<Entry>>& held) {
+                      done(held && !held->empty() && held->front().value == guard_for(term).value);
+                    });
+                  });
 }
 
 void EtcdStore::set_term(std::optional<Term> term) {
@@ -98,14 +99,10 @@ void EtcdStore::set_term(std::optional<Term> term) {
   for (const auto& handler : handlers_) handler(term);
 }
 
-/// Drops old revisions, and the members of controllers that the config no longer has.
+/// Drops old revisions.
 void EtcdStore::keep_house(std::uint64_t revision) {
   const std::uint64_t old = std::exchange(revision_to_compact_, revision);
-  const auto tidy = [etcd = member_.client(), controllers = node_.config().controllers, old, revision] {
-    for (const EtcdMember& member : etcd.members()) {
-      if (std::ranges::count(controllers, member.controller, &config::Controller::name) == 0)
-        etcd.remove(member.id);
-    }
+  const auto tidy = [etcd = member_.client(), old, revision] {
     if (old != 0 && old < revision) etcd.compact(old);
     return true;
   };
@@ -126,8 +123,8 @@ void EtcdStore::write(Term term, Write write, std::function<void(bool)> done) {
     if (!counts && term_ == term) set_term(std::nullopt);
     done(counts);
   };
-  writers_.run([etcd = member_.client(), term,
-                write = std::move(write)] { return commit(etcd, guard_for(term), term, write); },
+  writers_.run([etcd = member_.client(), epoch = member_.epoch(), term,
+                write = std::move(write)] { return commit(etcd, epoch, guard_for(term), term, write); },
                [this, finish, began = Clock::now()](const Outcome<Mark>& mark) {
                  if (mark.value) return confirm(*mark.value, began, finish);
                  spdlog::warn("{}", mark.error);

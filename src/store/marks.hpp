@@ -1,4 +1,4 @@
-// A mark as it is sent and stored.
+// Epochs and marks as they are sent and stored.
 #pragma once
 
 #include "store/store.pb.h"
@@ -6,12 +6,26 @@
 
 namespace seawall::store {
 
+inline Epoch from_wire(const wire::Epoch& epoch) {
+  return {epoch.founded_ms(), epoch.resumed_ms(), {epoch.by()}, epoch.is_forced()};
+}
+
+inline wire::Epoch to_wire(Epoch epoch) {
+  wire::Epoch message;
+  message.set_founded_ms(epoch.founded_ms);
+  message.set_resumed_ms(epoch.resumed_ms);
+  message.set_by(epoch.by.value);
+  message.set_is_forced(epoch.is_forced);
+  return message;
+}
+
 inline Mark from_wire(const wire::Mark& mark) {
-  return {{mark.term()}, {mark.log_term(), mark.log_index()}};
+  return {from_wire(mark.epoch()), {mark.term()}, {mark.log_term(), mark.log_index()}};
 }
 
 inline wire::Mark to_wire(Mark mark) {
   wire::Mark message;
+  *message.mutable_epoch() = to_wire(mark.epoch);
   message.set_term(mark.term.value);
   message.set_log_term(mark.log.term);
   message.set_log_index(mark.log.index);

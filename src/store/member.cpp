@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "store/marks.hpp"
+#include "store/seats.hpp"
 #include "store/sockets.hpp"
 #include "store/write_ahead_log.hpp"
 
@@ -13,6 +14,11 @@ namespace {
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kBeaconLifetime = 1500ms;
 constexpr Duration kRetryPause = 500ms;
+/// A forced controller insists for this long, in which it hears of any epoch that it must outrank.
+constexpr Duration kForcingTime = 10s;
+constexpr Duration kLongestStart = 120s;
+/// A controller whose etcd does not start from its disk seems absent for this long, so that another may try.
+constexpr Duration kSilence = 15s;
 
 Path make_folder(const Path& folder) {
   create_directories(folder);
@@ -33,19 +39,16 @@ auto try_call(Call call) -> std::optional<decltype(call())> {
 
 Member::Member(node::Node& node, Force force)
     : node_(node),
-      data_(node.directories().state / "etcd"),
+      disk_(node.directories().state),
       sockets_(make_folder(node.directories().runtime / "etcd")),
       thread_(node.loop(), 1),
       bridge_(node, sockets_),
-      own_{node.self().id, Phase::waiting, read_log_position(data_)},
+      own_{node.self().id, Phase::waiting, disk_.extent(), disk_.promised()},
       last_unstalled_(Clock::now()),
       ticker_(node.loop(), kStepInterval, [this](Instant now) { step(now); }) {
   node.mesh().on_receive(mesh::Topic::store, std::bind_front(&Member::receive, this));
-  if (force == Force::yes) {
-    spdlog::warn("taking this disk as the whole store; changes that only other controllers held are lost");
-    commit_whole_log(data_);
-    start_etcd({node.self().name}, Start::forced);
-  }
+  bridge_.enter(own_.promised);
+  if (force == Force::yes) force_until_ = Clock::now() + kForcingTime;
 }
 
 EtcdClient Member::client_of(const std::string& controller) const {
@@ -58,9 +61,8 @@ std::optional<config::NodeId> Member::leader() const {
   return leader == members_.end() ? std::nullopt : std::optional(config::node_id(leader->controller));
 }
 
-bool Member::may_lead(Instant now) const {
-  return status_ && status_->leader == status_->id &&
-         std::ranges::count(standings(now), Phase::resuming, &Standing::phase) == 0;
+bool Member::has_quorum() const {
+  return status_ && (epoch().is_forced || has_enough_voters(members_, node_.config().controllers.size()));
 }
 
 void Member::witness(Mark mark, Instant began, std::function<void(Proof)> done) {
@@ -70,10 +72,19 @@ void Member::witness(Mark mark, Instant began, std::function<void(Proof)> done) 
 }
 
 std::string_view Member::describe() const {
-  constexpr std::array kWords = {"absent", "waiting", "founding", "no quorum", "serving", "resuming"};
   if (is_outdated_) return "outdated";
-  if (own_.phase == Phase::running && serving_peer(Clock::now())) return "catching up";
-  return kWords.at(static_cast<size_t>(own_.phase));
+  switch (own_.phase) {
+    case Phase::serving:
+      return has_quorum() ? "serving" : "resuming";
+    case Phase::proposing:
+    case Phase::resuming:
+      return "resuming";
+    case Phase::joining:
+    case Phase::running:
+      return serving_peer(Clock::now()) ? "catching up" : "no quorum";
+    default:
+      return "waiting";
+  }
 }
 
 void Member::receive(const mesh::Peer& from, ByteView payload) {
@@ -84,24 +95,26 @@ void Member::receive(const mesh::Peer& from, ByteView payload) {
   if (from.role != config::Role::controller) return;
   const auto envelope = mesh::decode<wire::Envelope>(payload);
   if (!envelope) return;
-  if (envelope->has_chunk()) {
-    // One that was only paused or cut off could win the election with a shorter log.
-    if (!left_out_.contains(from.id)) bridge_.receive(from.id, envelope->chunk());
-    return;
-  }
+  if (envelope->has_chunk()) return bridge_.receive(from.id, envelope->chunk());
   const wire::Beacon& beacon = envelope->beacon();
-  Standing standing{from.id, static_cast<Phase>(beacon.phase())};
-  if (beacon.knows_log()) standing.log = {beacon.log_term(), beacon.log_index()};
+  Standing standing{from.id, static_cast<Phase>(beacon.phase()), {}, from_wire(beacon.promised())};
+  if (beacon.knows_log())
+    standing.disk = {from_wire(beacon.log_epoch()), {beacon.log_term(), beacon.log_index()}};
   heard_[from.id] = {standing, Clock::now()};
 }
 
 void Member::send_beacons() {
+  if (own_.phase == Phase::waiting && Clock::now() < silent_until_) return;
   wire::Envelope envelope;
   wire::Beacon& beacon = *envelope.mutable_beacon();
   beacon.set_phase(static_cast<std::uint32_t>(own_.phase));
-  beacon.set_knows_log(own_.log.has_value());
-  beacon.set_log_term(own_.log.value_or(LogPosition{}).term);
-  beacon.set_log_index(own_.log.value_or(LogPosition{}).index);
+  *beacon.mutable_promised() = to_wire(own_.promised);
+  if (own_.disk) {
+    beacon.set_knows_log(true);
+    *beacon.mutable_log_epoch() = to_wire(own_.disk->epoch);
+    beacon.set_log_term(own_.disk->log.term);
+    beacon.set_log_index(own_.disk->log.index);
+  }
   for (const mesh::Peer& peer : node_.mesh().peers(config::Role::controller)) {
     node_.mesh().send_datagram(peer.id, mesh::Topic::store, as_bytes(envelope.SerializeAsString()));
   }
@@ -111,7 +124,8 @@ void Member::ask_gateways(Instant now) {
   wire::MarkExchange question;
   question.set_asked_ns(now.time_since_epoch() / 1ns);
   // A former leader's mark would pass for proof at a gateway that has lost its disk.
-  if (may_lead(now)) *question.mutable_mark() = to_wire(witnesses_.committed());
+  if (leads_etcd() && witnesses_.committed().epoch == epoch())
+    *question.mutable_mark() = to_wire(witnesses_.committed());
   const std::string payload = question.SerializeAsString();
   std::vector<config::NodeId> gateways;
   size_t reachable = 0;
@@ -139,7 +153,7 @@ std::vector<Standing> Member::standings(Instant now) const {
 
 std::optional<EtcdClient> Member::serving_peer(Instant now) const {
   for (const Standing& other : standings(now)) {
-    if (other.phase == Phase::serving && other.controller != own_.controller) {
+    if (other.phase == Phase::serving && other.promised == epoch() && other.controller != own_.controller) {
       return client_of(node_.config().find_member(other.controller)->name);
     }
   }
@@ -151,31 +165,106 @@ void Member::follow_absences(Instant now) {
   for (const Standing& one : standings(now)) {
     if (one.phase == Phase::absent) absent.insert(one.controller);
   }
-  if (std::exchange(absent_, absent) != absent || status_ || serving_peer(now)) last_unstalled_ = now;
-  if (!is_busy_ && !std::ranges::includes(absent_, left_out_)) {
-    spdlog::info("an absent controller is back, so the store starts again with it");
-    stop_etcd();
-  }
+  const bool has_changed = std::exchange(absent_, absent) != absent;
+  // One that returns may have forgotten a later promise, which only a new proposal is sure to outrank.
+  if (has_changed && own_.phase == Phase::proposing) own_.phase = Phase::waiting;
+  if (has_changed || status_ || serving_peer(now)) last_unstalled_ = now;
 }
 
 void Member::step(Instant now) {
-  if (const auto exit_code = etcd_ ? etcd_->poll() : std::nullopt; exit_code && !is_busy_) {
-    spdlog::error("etcd exited with {}", *exit_code);
-    stop_etcd();
-    next_step_ = now + kRetryPause;
-  }
+  follow_absences(now);
+  attempt([&] { advance(now); });
   send_beacons();
   ask_gateways(now);
-  follow_absences(now);
-  if (is_busy_ || now < next_step_) return;
-  etcd_ ? inspect(now) : enter(now);
+}
+
+void Member::attempt(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const std::runtime_error& error) {
+    spdlog::error("the store: {}", error.what());
+    next_step_ = Clock::now() + kRetryPause;
+    silent_until_ = Clock::now() + kSilence;
+    if (!etcd_) own_.phase = Phase::waiting;
+  }
+}
+
+template <class Work, class Done>
+void Member::run(Work work, Done done) {
+  is_busy_ = true;
+  thread_.run(std::move(work), [this, stops = stops_, done = std::move(done)](auto outcome) {
+    is_busy_ = false;
+    if (stops == stops_) attempt([&] { done(std::move(outcome)); });
+  });
+}
+
+void Member::advance(Instant now) {
+  watch_etcd(now);
+  const Epoch latest = latest_epoch();
+  if (latest > epoch() && own_.phase != Phase::waiting) {
+    spdlog::info("the store is starting again from another disk");
+    stop_etcd();
+  }
+  awaits_joiners_ &= !has_quorum();
+  if (awaits_joiners_ && 2 * absent_.size() >= node_.config().controllers.size()) {
+    // They may go on without it, and one may later forget that along with its disk.
+    spdlog::info("the other controllers left before they had joined");
+    stop_etcd();
+  }
+  if (now < next_step_) return;
+  if (latest > epoch()) promise(latest);
+  if (is_busy_) return;
+  if (!etcd_ && !own_.disk) own_.disk = disk_.extent();
+  if (now < force_until_ && !etcd_) {
+    spdlog::warn("taking this disk as the whole store; changes that only other controllers held are lost");
+    Epoch forced = next_epoch(true);
+    forced.is_forced = true;
+    promise(forced);
+    return resume(now);
+  }
+  enter(now);
+  if (etcd_ && leads_etcd() && now >= next_tending_) tend_members(now);
+  if (etcd_ && !is_busy_) inspect(now);
+}
+
+void Member::watch_etcd(Instant now) {
+  if (!etcd_) return;
+  const bool is_resuming = own_.phase == Phase::resuming;
+  if (const auto exit_code = etcd_->poll()) {
+    spdlog::error("etcd exited with {}", *exit_code);
+  } else if (is_resuming && now > resume_by_) {
+    spdlog::error("etcd does not start from this disk");
+  } else {
+    return;
+  }
+  if (is_resuming) silent_until_ = now + kSilence;
+  next_step_ = now + kRetryPause;
+  stop_etcd();
+}
+
+Epoch Member::latest_epoch() const {
+  Epoch latest = std::max(epoch(), witnesses_.latest_epoch());
+  for (const Standing& one : standings(Clock::now())) latest = std::max(latest, one.promised);
+  return latest;
+}
+
+Epoch Member::next_epoch(bool founds) const {
+  const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const std::uint64_t time =
+      std::max<std::uint64_t>(std::max<std::int64_t>(unix_ms, 0), epoch().resumed_ms + 1);
+  return {founds ? time : epoch().founded_ms, time, own_.controller};
+}
+
+void Member::promise(Epoch epoch) {
+  stop_etcd();
+  disk_.promise(epoch);
+  own_.promised = epoch;
+  bridge_.enter(epoch);
 }
 
 void Member::enter(Instant now) {
-  std::vector<std::string> everyone;
-  for (const auto& controller : node_.config().controllers) everyone.push_back(controller.name);
-  const Entrance entrance = choose_entrance(own_.controller, standings(now), now - last_unstalled_,
-                                            witnesses_.testimony(last_unstalled_));
+  const Entrance entrance =
+      choose_entrance(own_, standings(now), now - last_unstalled_, witnesses_.testimony(last_unstalled_));
   const bool was_outdated = std::exchange(is_outdated_, entrance == Entrance::outdated);
   switch (entrance) {
     case Entrance::wait:
@@ -184,78 +273,90 @@ void Member::enter(Instant now) {
       if (!was_outdated)
         spdlog::error("only an absent controller has the store's last writes; waiting for it");
       return;
-    case Entrance::found:
-      spdlog::info("founding the store");
-      remove_all(data_);
-      start_etcd(everyone, Start::founding);
-      own_.phase = Phase::founding;
+    case Entrance::propose:
+      if (now < silent_until_ && node_.config().controllers.size() > 1) return;
+      promise(next_epoch(own_.disk == Extent{}));
+      own_.phase = Phase::proposing;
       return;
-    case Entrance::resume:
-      spdlog::info("resuming the store from this disk, with {} of {} controllers present",
-                   everyone.size() - absent_.size(), everyone.size());
-      start_etcd(everyone, Start::existing);
-      left_out_ = absent_;
-      if (!left_out_.empty()) own_.phase = Phase::resuming;
-      return;
+    case Entrance::resume: {
+      const size_t all = node_.config().controllers.size();
+      spdlog::info(own_.disk == Extent{}
+                       ? "founding the store"
+                       : fmt::format("resuming the store from this disk, with {} of {} controllers present",
+                                     all - absent_.size(), all));
+      return resume(now);
+    }
     case Entrance::rejoin:
       return rejoin(serving_peer(now).value());
   }
 }
 
+void Member::resume(Instant now) {
+  disk_.prepare_to_resume(epoch());
+  start_etcd({node_.self().name}, Start::alone);
+  own_.phase = Phase::resuming;
+  awaits_joiners_ = !epoch().is_forced;
+  resume_by_ = now + kLongestStart;
+}
+
 void Member::rejoin(const EtcdClient& peer) {
-  is_busy_ = true;
+  own_.phase = Phase::joining;
   const auto replace_old_self = [peer, self = node_.self().name, all = standings(Clock::now())] {
     const std::vector<EtcdMember> members = peer.members();
     // The others believe in a dead leader until their election, and what they pass on to it is lost.
     const auto leader = std::ranges::find(members, peer.status().leader, &EtcdMember::id);
     if (leader == members.end() || leader->controller == self) throw Error("it has no new leader");
-    // etcd has room for one learner, so one that died half way must give up its place.
-    for (const EtcdMember& member : members) {
-      const auto standing = std::ranges::find(all, config::node_id(member.controller), &Standing::controller);
-      const bool is_absent = standing != all.end() && standing->phase == Phase::absent;
-      if (member.controller == self || (member.is_learner && is_absent)) peer.remove(member.id);
-    }
+    const auto leaving = make_room(config::node_id(self), members, all);
+    if (!leaving) throw Error("it is not this controller's turn");
+    for (const MemberId member : *leaving) peer.remove(member);
     return peer.add_learner(self);
   };
-  thread_.run(replace_old_self, [this](const Outcome<std::vector<EtcdMember>>& members) {
-    is_busy_ = false;
-    if (!members.value) {
-      spdlog::debug("cannot rejoin the store yet: {}", members.error);
-      next_step_ = Clock::now() + kRetryPause;
-      return;
-    }
-    spdlog::info("rejoining the store, without a vote until this controller has caught up");
-    std::vector<std::string> cluster;
-    for (const EtcdMember& member : *members.value) {
-      cluster.push_back(member.controller);
-      if (member.controller == node_.self().name) joined_as_ = member.id;
-    }
-    remove_all(data_);
-    start_etcd(cluster, Start::existing);
+  run(replace_old_self, [this](const Outcome<std::vector<EtcdMember>>& members) {
+    if (members.value) return join(*members.value);
+    spdlog::debug("cannot rejoin the store yet: {}", members.error);
+    own_.phase = Phase::waiting;
+    next_step_ = Clock::now() + kRetryPause;
+  });
+}
+
+void Member::join(const std::vector<EtcdMember>& members) {
+  spdlog::info("joining the store, without a vote until this controller has caught up");
+  std::vector<std::string> cluster;
+  for (const EtcdMember& member : members) {
+    cluster.push_back(member.controller);
+    if (member.controller == node_.self().name) joined_as_ = member.id;
+  }
+  disk_.prepare_to_join(epoch());
+  start_etcd(cluster, Start::joining);
+}
+
+void Member::tend_members(Instant now) {
+  const std::vector<Standing> all = standings(now);
+  const auto unwanted = next_to_remove(members_, all);
+  const auto unseated = next_to_seat(members_, all);
+  if (!unwanted && !unseated) return;
+  const auto change = [own = client(), unwanted,
+                       name = unseated ? node_.config().find_member(*unseated)->name : ""] {
+    unwanted ? own.remove(*unwanted) : own.add_voter(name);
+    return true;
+  };
+  run(change, [this](const Outcome<bool>& outcome) {
+    if (!outcome.value) spdlog::debug("cannot change the store's members: {}", outcome.error);
+    next_tending_ = Clock::now() + kRetryPause;  // Time to look at them again.
   });
 }
 
 void Member::inspect(Instant now) {
-  is_busy_ = true;
-  // Raft drops a change of members that meets another, so only the first of those that resume makes one.
-  const std::vector<Standing> all = standings(now);
-  const auto first = std::ranges::find(all, Phase::resuming, &Standing::phase);
-  const bool removes = first != all.end() && first->controller == own_.controller;
-  const auto look = [own = client(), peer = serving_peer(now), known = members_, data = data_,
-                     joined_as = joined_as_, left_out = left_out_, removes] {
-    Inspection found{.status = try_call([&] { return own.status(); }), .members = known};
-    if (found.status && found.status->leader != MemberId{} && !found.status->is_learner) {
-      const bool knows_leader = std::ranges::count(known, found.status->leader, &EtcdMember::id) > 0;
-      if (!knows_leader || !left_out.empty()) found.members = own.members();
-      for (const EtcdMember& member : found.members) {
-        if (!left_out.contains(config::node_id(member.controller))) continue;
-        if (!removes) return Inspection{};
-        own.remove(member.id);
-      }
+  const auto look = [own = client(), peer = serving_peer(now), disk = disk_, joined_as = joined_as_,
+                     is_joining = own_.phase == Phase::joining] {
+    Inspection found{.status = try_call([&] { return own.status(); })};
+    found.has_vote = found.status && !found.status->is_learner && found.status->leader != MemberId{};
+    if (found.has_vote) {
+      found.members = own.members();
       return found;
     }
     if (!peer) {
-      found.log = read_log_position(data);
+      found.disk = disk.extent();
     } else if (const std::optional<MemberId> id = found.status ? found.status->id : joined_as) {
       // A new member answers no call until it has applied its own entry in the log. If that came inside a
       // snapshot, it notices only after 8 s. Its vote need not wait for that.
@@ -264,24 +365,26 @@ void Member::inspect(Instant now) {
       found.was_removed = own_entry == members.end();
       if (!found.was_removed && own_entry->is_learner) {
         peer->promote(*id);
-        spdlog::info("this controller has its vote again");
+        spdlog::info("this controller has its vote");
+      } else if (is_joining) {
+        found.has_vote = log_gives_vote(disk.data());
       }
     }
     found.status.reset();
     return found;
   };
-  thread_.run(look, [this](Outcome<Inspection> outcome) {
-    is_busy_ = false;
-    adopt(std::move(outcome.value).value_or(Inspection{}));
-  });
+  run(look, [this](Outcome<Inspection> outcome) { adopt(std::move(outcome.value).value_or(Inspection{})); });
 }
 
 void Member::adopt(Inspection inspection) {
   if (inspection.was_removed) return stop_etcd();
+  if (own_.phase == Phase::joining && inspection.has_vote) {
+    disk_.finish_join();
+    own_.phase = Phase::running;
+  }
   status_ = inspection.status;
   members_ = std::move(inspection.members);
-  own_.log = inspection.log;
-  if (status_) left_out_.clear();
+  own_.disk = inspection.disk;
   if (status_ && own_.phase != Phase::serving) spdlog::info("the store is serving");
   if (!status_ && own_.phase == Phase::serving) spdlog::warn("the store has no quorum here");
   if (status_ || own_.phase == Phase::serving) own_.phase = status_ ? Phase::serving : Phase::running;
@@ -294,17 +397,19 @@ void Member::start_etcd(const std::vector<std::string>& cluster, Start start) {
                               .self = self,
                               .cluster = cluster,
                               .start = start,
-                              .data = data_,
+                              .data = disk_.data(),
                               .sockets = sockets_}));
-  own_.phase = Phase::running;
 }
 
 void Member::stop_etcd() {
   etcd_.reset();
   status_.reset();
   joined_as_.reset();
-  left_out_.clear();
-  own_ = {own_.controller, Phase::waiting, read_log_position(data_)};
+  awaits_joiners_ = false;
+  ++stops_;
+  own_.phase = Phase::waiting;
+  own_.disk.reset();  // In case it cannot be read.
+  own_.disk = disk_.extent();
 }
 
 }  // namespace seawall::store

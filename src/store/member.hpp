@@ -7,6 +7,7 @@
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
 #include "store/bridge.hpp"
+#include "store/disk.hpp"
 #include "store/entrance.hpp"
 #include "store/etcd_client.hpp"
 #include "store/etcd_command.hpp"
@@ -26,8 +27,10 @@ class Member {
   [[nodiscard]] const std::optional<MemberStatus>& serving_status() const { return status_; }
   /// The controller whose member leads.
   [[nodiscard]] std::optional<config::NodeId> leader() const;
-  /// Whether it leads etcd, and no member remains of a controller that the store resumed without.
-  [[nodiscard]] bool may_lead(Instant now) const;
+  /// Whether it serves, and enough controllers have joined for a write to be safe.
+  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] bool leads_etcd() const { return status_ && status_->leader == status_->id; }
+  [[nodiscard]] Epoch epoch() const { return own_.promised; }
   /// The highest term that a gateway is known to have witnessed.
   [[nodiscard]] Term witnessed_term() const { return witnesses_.highest_term(); }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
@@ -46,7 +49,8 @@ class Member {
   struct Inspection {
     std::optional<MemberStatus> status;
     std::vector<EtcdMember> members;
-    std::optional<LogPosition> log;
+    std::optional<Extent> disk;
+    bool has_vote = false;
     bool was_removed = false;
   };
 
@@ -58,15 +62,27 @@ class Member {
   void ask_gateways(Instant now);
   void follow_absences(Instant now);
   void step(Instant now);
+  void advance(Instant now);
+  void watch_etcd(Instant now);
+  [[nodiscard]] Epoch latest_epoch() const;
+  [[nodiscard]] Epoch next_epoch(bool founds) const;
+  void promise(Epoch epoch);
   void enter(Instant now);
+  void resume(Instant now);
   void rejoin(const EtcdClient& peer);
+  void join(const std::vector<EtcdMember>& members);
+  void tend_members(Instant now);
+  /// One job at a time. `done` is dropped if etcd is stopped meanwhile.
+  template <class Work, class Done>
+  void run(Work work, Done done);
+  void attempt(const std::function<void()>& action);
   void inspect(Instant now);
   void adopt(Inspection inspection);
   void start_etcd(const std::vector<std::string>& cluster, Start start);
   void stop_etcd();
 
   node::Node& node_;
-  Path data_;
+  Disk disk_;
   Path sockets_;
   ThreadPool thread_;  // declared first, so that a call in progress fails fast once what follows is gone
   Bridge bridge_;
@@ -78,10 +94,15 @@ class Member {
   std::map<config::NodeId, Heard> heard_;
   Witnesses witnesses_;
   std::set<config::NodeId> absent_;
-  std::set<config::NodeId> left_out_;  // absent when this one resumed, and not yet removed
+  bool awaits_joiners_ = false;  // to the epoch that it started
   bool is_outdated_ = false;
   Instant last_unstalled_;
   Instant next_step_;
+  Instant next_tending_;
+  Instant force_until_;
+  Instant resume_by_;
+  Instant silent_until_;
+  std::uint64_t stops_ = 0;
   bool is_busy_ = false;
   Ticker ticker_;
 };

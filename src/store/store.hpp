@@ -38,6 +38,8 @@ class Store {
   /// reads its state afresh, and sees every write of earlier terms that will ever take effect.
   virtual void on_leadership(std::function<void(std::optional<Term>)> handler) = 0;
   [[nodiscard]] virtual std::optional<Term> term() const = 0;
+  /// No term is lower since the store last started from a disk, which may have been old or empty.
+  [[nodiscard]] virtual Term first_term() const { return {}; }
   /// Who leads, as far as this controller knows.
   [[nodiscard]] virtual std::optional<config::NodeId> leader() const = 0;
 

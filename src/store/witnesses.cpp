@@ -25,7 +25,10 @@ void Witnesses::tick(size_t reachable_gateways, Instant now) {
 void Witnesses::settle(Instant now) {
   while (!waiting_.empty()) {
     const auto& [mark, write] = *waiting_.begin();
-    const auto covers = [mark](const Answer& answer) { return answer.mark >= mark; };
+    // Another term's mark may be of a store that went on without this write.
+    const auto covers = [mark](const Answer& answer) {
+      return answer.mark.term == mark.term && answer.mark.log >= mark.log;
+    };
     const bool is_witnessed = static_cast<size_t>(std::ranges::count_if(answers(), covers)) >= half();
     if (!is_witnessed && reachable_ >= half() && now - write.committed < kPatience) return;
     const Proof proof =
@@ -48,14 +51,20 @@ Term Witnesses::highest_term() const {
   return highest;
 }
 
-std::optional<LogPosition> Witnesses::testimony(Instant stalled_since) const {
+Epoch Witnesses::latest_epoch() const {
+  Epoch latest;
+  for (const Answer& answer : answers()) latest = std::max(latest, answer.mark.epoch);
+  return latest;
+}
+
+std::optional<Extent> Witnesses::testimony(Instant stalled_since) const {
   Mark newest;
   size_t count = 0;
   for (const Answer& answer : answers()) {
     newest = std::max(newest, answer.mark);
     if (answer.mark != Mark{} && answer.asked >= stalled_since + kSettling) ++count;
   }
-  return 2 * count > gateways_.size() ? std::optional(newest.log) : std::nullopt;
+  return 2 * count > gateways_.size() ? std::optional(Extent{newest.epoch, newest.log}) : std::nullopt;
 }
 
 }  // namespace seawall::store

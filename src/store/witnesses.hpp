@@ -10,13 +10,15 @@
 #include <functional>
 #include <map>
 
-#include "store/entrance.hpp"
+#include "base/time.hpp"
+#include "store/epoch.hpp"
 #include "store/store.hpp"
 
 namespace seawall::store {
 
-/// A committed place in the log. The term comes first, because a forced or refounded store has a shorter log.
+/// A committed place in the log.
 struct Mark {
+  Epoch epoch;
   Term term;
   LogPosition log;
 
@@ -47,8 +49,9 @@ class Witnesses {
   /// What a leader asks the gateways to keep.
   [[nodiscard]] Mark committed() const { return committed_; }
   [[nodiscard]] Term highest_term() const;
+  [[nodiscard]] Epoch latest_epoch() const;
   /// How far a log must go for the store to resume from it, once a majority of gateways have said.
-  [[nodiscard]] std::optional<LogPosition> testimony(Instant stalled_since) const;
+  [[nodiscard]] std::optional<Extent> testimony(Instant stalled_since) const;
 
  private:
   struct Answer {

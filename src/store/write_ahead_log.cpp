@@ -10,10 +10,13 @@
 namespace seawall::store {
 namespace {
 
+constexpr std::int64_t kMetadataRecord = 1;
 constexpr std::int64_t kEntryRecord = 2;
 constexpr std::int64_t kStateRecord = 3;
 constexpr std::int64_t kChecksumRecord = 4;
 constexpr std::int64_t kSnapshotRecord = 5;
+constexpr std::int32_t kMemberChangeEntry = 1;
+constexpr std::int32_t kAddVoter = 0;
 
 // A frame is a little-endian word, then a record padded to whole words. The word has the record's length in
 // its low 56 bits, and the padding's in its top byte.
@@ -50,10 +53,18 @@ struct Scan {
   LogPosition last;
   LogPosition snapshot;  ///< One from the leader stands for entries that this log never held.
   wire::WalState state;
+  wire::WalMetadata owner;
+  bool gives_vote = false;
   std::uint32_t checksum = 0;
   size_t end = 0;
   bool is_damaged = false;  ///< More follows the bad record, so that was not just a torn last write.
 };
+
+bool makes_voter(const wire::WalEntry& entry, std::uint64_t member) {
+  wire::WalMemberChange change;
+  return entry.type() == kMemberChangeEntry && change.ParseFromString(entry.data()) &&
+         change.type() == kAddVoter && change.member() == member;
+}
 
 Scan scan(ByteView file) {
   Scan found;
@@ -67,8 +78,11 @@ Scan scan(ByteView file) {
       found.is_damaged = !is_last;
       break;
     }
-    if (wire::WalEntry entry; record->type() == kEntryRecord && entry.ParseFromString(record->data()))
+    if (record->type() == kMetadataRecord) found.owner.ParseFromString(record->data());
+    if (wire::WalEntry entry; record->type() == kEntryRecord && entry.ParseFromString(record->data())) {
       found.last = {entry.term(), entry.index()};
+      found.gives_vote |= makes_voter(entry, found.owner.member());
+    }
     if (wire::WalSnapshot mark; record->type() == kSnapshotRecord && mark.ParseFromString(record->data()))
       found.snapshot = std::max(found.snapshot, {mark.term(), mark.index()});
     if (record->type() == kStateRecord) found.state.ParseFromString(record->data());
@@ -97,6 +111,11 @@ LogPosition read_log_position(const Path& data_directory) {
     if (found.last != LogPosition{}) break;
   }
   return end;
+}
+
+bool log_gives_vote(const Path& data_directory) {
+  return std::ranges::any_of(newest_first(data_directory),
+                             [](const Path& file) { return scan(as_bytes(read_file(file))).gives_vote; });
 }
 
 void commit_whole_log(const Path& data_directory) {

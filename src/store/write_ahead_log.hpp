@@ -1,13 +1,16 @@
-// Two things that etcd cannot be asked to do while it has no quorum, done on its files.
+// What that etcd cannot be asked to do while it has no quorum, done on its files.
 #pragma once
 
 #include "base/files.hpp"
-#include "store/entrance.hpp"
+#include "store/epoch.hpp"
 
 namespace seawall::store {
 
 /// Where the log in an etcd data directory ends.
 LogPosition read_log_position(const Path& data_directory);
+
+/// Whether the log has the entry that made its own member a voter.
+bool log_gives_vote(const Path& data_directory);
 
 /// Marks the whole log as committed. etcd must not be running.
 ///

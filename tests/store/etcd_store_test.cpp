@@ -30,8 +30,11 @@ class EtcdStoreTest : public testing::Test {
     GatewayEnd witness{node};
   };
 
+  explicit EtcdStoreTest(int controllers = 3)
+      : mesh({.origins = 3, .controllers = controllers}), count(controllers) {}
+
   void SetUp() override {
-    for (const int index : {0, 1, 2}) start(index);
+    for (int index = 0; index < count; ++index) start(index);
     ASSERT_TRUE(all_serve());
   }
 
@@ -117,7 +120,8 @@ class EtcdStoreTest : public testing::Test {
     return std::stod(text.substr(text.find(kMetric) + kMetric.size()));
   }
 
-  test::LoopbackMesh mesh{{.origins = 3, .controllers = 3}};
+  test::LoopbackMesh mesh;
+  int count;
   std::vector<std::unique_ptr<Gateway>> gateways;
   std::map<int, std::unique_ptr<Controller>> running;
   int frozen = -1;
@@ -238,8 +242,24 @@ TEST_F(EtcdStoreTest, AWebProxyInTheEnvironmentIsIgnored) {
   ASSERT_TRUE(all_serve());
 }
 
+TEST_F(EtcdStoreTest, AForcedStoreOutranksTheLongerLogsThatItReplaced) {
+  const int survivor = leader();
+  running.erase(survivor);
+  churn(50, 10);
+  put("/k", "abandoned");
+  running.clear();
+  start(survivor, Force::yes);
+  put("/k", "forced");
+  running.clear();
+  for (const int index : {0, 1, 2}) start(index);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(survivor, "/k"), "forced");
+}
+
 class WitnessedStoreTest : public EtcdStoreTest {
  protected:
+  using EtcdStoreTest::EtcdStoreTest;
+
   void SetUp() override {
     restart_gateways();
     EtcdStoreTest::SetUp();
@@ -313,6 +333,54 @@ TEST_F(WitnessedStoreTest, ALeaderThatWasOnlyFrozenIsFencedAndRejoins) {
   ASSERT_TRUE(run_until([&] { return !running.at(writer)->store.leader(); }));
   ASSERT_TRUE(all_serve());
   EXPECT_EQ(get(writer, "/a") + get(writer, "/b"), "12");
+}
+
+TEST_F(WitnessedStoreTest, WithOneDownASecondMayRestartAtOnce) {
+  running.erase(laggard);
+  put("/a", "1");
+  running.erase(holder);
+  start(holder);
+  ASSERT_TRUE(run_until([&] { return leader() < 0; }));
+  put("/b", "2");
+  EXPECT_EQ(get(leader(), "/a") + get(leader(), "/b"), "12");
+}
+
+TEST_F(WitnessedStoreTest, AControllerThatWasLeftOutStillMakesAMajority) {
+  running.clear();
+  start(writer);
+  start(holder);
+  put("/k", "kept");
+  running.erase(holder);
+  ASSERT_TRUE(run_until([&] { return leader() < 0; }));
+  start(laggard);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(laggard, "/k"), "kept");
+}
+
+TEST_F(WitnessedStoreTest, AControllerThatIsCopyingTheStoreKeepsTheWritesThatItHad) {
+  running.erase(holder);
+  start(holder);
+  ASSERT_TRUE(run_until([&] { return exists(folders(holder).state / "etcd.former"); }));
+  running.clear();
+  EXPECT_NE(Disk(folders(holder).state).extent(), Extent{});
+}
+
+class FiveControllersTest : public WitnessedStoreTest {
+ protected:
+  FiveControllersTest() : WitnessedStoreTest(5) {}
+};
+
+TEST_F(FiveControllersTest, TwoOfThreeThatResumedAreNoQuorumAndAnyThreeResume) {
+  running.clear();
+  for (const int index : {0, 1, 2}) start(index);
+  put("/k", "kept");
+  ASSERT_TRUE(all_serve());
+  running.erase((leader() + 1) % 3);
+  ASSERT_TRUE(run_until([&] { return leader() < 0; }));
+  running.erase(running.begin());
+  for (const int index : {3, 4}) start(index);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(4, "/k"), "kept");
 }
 
 }  // namespace

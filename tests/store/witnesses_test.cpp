@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/random.hpp"
+#include "tests/store/turns.hpp"
 
 namespace seawall::store {
 namespace {
@@ -12,7 +13,11 @@ namespace {
 using config::NodeId;
 
 Mark mark_at(std::uint64_t index, std::uint64_t term = 1) {
-  return {{term}, {1, index}};
+  return {{}, {term}, {1, index}};
+}
+
+Extent extent_of(Mark mark) {
+  return {mark.epoch, mark.log};
 }
 
 Witnesses witnesses_of(std::uint32_t gateways, Instant now) {
@@ -69,9 +74,16 @@ TEST_F(WitnessesTest, TestimonyNeedsFreshWordFromAMajorityThatKeptItsDisks) {
   hear(4, {});
   EXPECT_FALSE(witnesses.testimony(stalled));
   hear(1, mark_at(7));
-  EXPECT_EQ(witnesses.testimony(stalled), mark_at(7).log);
-  hear(4, mark_at(2, 2));
-  EXPECT_EQ(witnesses.testimony(stalled), mark_at(2).log) << "a forced store's later term counts";
+  EXPECT_EQ(witnesses.testimony(stalled), extent_of(mark_at(7)));
+  const Mark forced{{5, 5}, {1}, {1, 2}};
+  hear(4, forced);
+  EXPECT_EQ(witnesses.testimony(stalled), extent_of(forced)) << "a forced store's later epoch counts";
+}
+
+TEST_F(WitnessesTest, AnotherStoresMarkWitnessesNothing) {
+  write(mark_at(7));
+  for (const std::uint32_t gateway : {1, 2, 3, 4}) hear(gateway, {{5, 5}, {5}, {1, 9}});
+  EXPECT_FALSE(proof);
 }
 
 /// A leader writes until everything loses power. One disk then goes back, and a minority stays away.
@@ -81,7 +93,7 @@ class Outage {
     controllers_.resize(3 + 2 * random_.below(2));
     marks_.resize(1 + random_.below(6), mark_at(1));
     NodeId id;
-    for (Standing& one : controllers_) one = {id = id.next(), Phase::waiting, mark_at(1).log};
+    for (Standing& one : controllers_) one = {id = id.next(), Phase::waiting, extent_of(mark_at(1))};
   }
 
   void write() {
@@ -92,7 +104,7 @@ class Outage {
       if (random_.below(4) > 0) continue;
       const Mark mark = mark_at(++index);
       std::ranges::shuffle(controllers_, random_);
-      for (Standing& one : std::span(controllers_).first(majority())) one.log = mark.log;
+      for (Standing& one : std::span(controllers_).first(majority())) one.disk = extent_of(mark);
       leader.await(mark, now_, now_, [this, mark](Proof) { confirmed = std::max(confirmed, mark.log); });
     }
   }
@@ -101,7 +113,7 @@ class Outage {
   bool damage() {
     std::ranges::shuffle(controllers_, random_);
     const bool hits_controller = random_.below(2) == 0;
-    LogPosition& old = hits_controller ? *controllers_[0].log : marks_[random_.below(marks_.size())].log;
+    LogPosition& old = hits_controller ? controllers_[0].disk->log : marks_[random_.below(marks_.size())].log;
     old.index = 1 + random_.below(old.index);
     const bool is_one_empty = random_.below(3) == 0;
     if (is_one_empty) marks_[random_.below(marks_.size())] = {};
@@ -109,7 +121,7 @@ class Outage {
     return !hits_controller && (!is_one_empty || marks_.size() > 2);
   }
 
-  /// The longest log of the majority that starts, if one does.
+  /// The log from which the store resumes, if it does.
   std::optional<LogPosition> resume() {
     const Instant stalled = now_;
     std::vector views(majority(), witnesses_of(marks_.size(), now_));
@@ -117,12 +129,10 @@ class Outage {
       const size_t turn = random_.below(majority());
       Standing& one = controllers_[turn];
       exchange(views[turn]);
-      const Entrance entrance =
-          choose_entrance(one.controller, controllers_, now_ - stalled, views[turn].testimony(stalled));
-      if (entrance == Entrance::resume) one.phase = Phase::resuming;
+      take_turn(one, controllers_, now_ - stalled, views[turn].testimony(stalled));
+      if (one.phase == Phase::resuming) return one.disk->log;
     }
-    if (std::ranges::count(controllers_, Phase::waiting, &Standing::phase) > 0) return std::nullopt;
-    return std::ranges::max(controllers_, {}, &Standing::log).log;
+    return std::nullopt;
   }
 
   LogPosition confirmed;

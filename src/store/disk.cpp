@@ -1,0 +1,103 @@
+#include "store/disk.hpp"
+
+#include "mesh/mesh.hpp"
+#include "store/marks.hpp"
+#include "store/write_ahead_log.hpp"
+
+namespace seawall::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint32_t kFileFormat = 1;
+constexpr const char* kEpochFile = "epoch";
+
+/// Zero, as on the oldest of disks, if the file is missing or damaged.
+Epoch load(const Path& file) {
+  if (!exists(file)) return {};
+  const auto stored = mesh::decode<wire::StoredEpoch>(as_bytes(read_file(file)));
+  const bool is_whole =
+      stored && stored->format() == kFileFormat && from_wire(stored->epoch()) == from_wire(stored->copy());
+  return is_whole ? from_wire(stored->epoch()) : Epoch{};
+}
+
+void save(const Path& file, Epoch epoch) {
+  wire::StoredEpoch stored;
+  stored.set_format(kFileFormat);
+  *stored.mutable_epoch() = *stored.mutable_copy() = to_wire(epoch);
+  write_file(file, stored.SerializeAsString());
+}
+
+void label(const Path& data, Epoch epoch) {
+  create_directories(data);
+  permissions(data, fs::perms::owner_all);
+  save(data / kEpochFile, epoch);
+}
+
+std::uintmax_t size_of(const Path& folder) {
+  std::uintmax_t bytes = 0;
+  for (const auto& entry : fs::recursive_directory_iterator(folder))
+    bytes += entry.is_regular_file() ? entry.file_size() : 0;
+  return bytes;
+}
+
+}  // namespace
+
+Disk::Disk(const Path& state)
+    : promise_(state / "store-promise"),
+      data_(state / "etcd"),
+      former_(state / "etcd.former"),
+      discarded_(state / "etcd.discarded") {}
+
+Epoch Disk::promised() const {
+  return std::max(load(promise_), load(data_ / kEpochFile));
+}
+
+bool Disk::former_counts() const {
+  return exists(former_) && !log_gives_vote(data_);
+}
+
+Extent Disk::extent() const {
+  const Path& folder = former_counts() ? former_ : data_;
+  const LogPosition log = read_log_position(folder);
+  return log == LogPosition{} ? Extent{} : Extent{load(folder / kEpochFile), log};
+}
+
+void Disk::promise(Epoch epoch) const {
+  save(promise_, epoch);
+}
+
+void Disk::prepare_to_resume(Epoch epoch) const {
+  recover();
+  if (read_log_position(data_) == LogPosition{}) discard(data_);
+  commit_whole_log(data_);
+  label(data_, epoch);
+}
+
+void Disk::prepare_to_join(Epoch epoch) const {
+  recover();
+  // Without room for both, the copy would never end.
+  if (exists(data_) && fs::space(data_).available < 2 * size_of(data_)) discard(data_);
+  create_directories(data_);
+  rename(data_, former_);
+  label(data_, epoch);
+}
+
+void Disk::recover() const {
+  if (!former_counts()) return finish_join();
+  discard(data_);
+  rename(former_, data_);
+}
+
+void Disk::finish_join() const {
+  discard(former_);
+}
+
+/// A crash must not leave half of it under its name.
+void Disk::discard(const Path& folder) const {
+  remove_all(discarded_);
+  if (exists(folder)) rename(folder, discarded_);
+  remove_all(discarded_);
+}
+
+}  // namespace seawall::store

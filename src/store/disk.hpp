@@ -1,0 +1,46 @@
+// What a controller keeps of the store.
+//
+//   STATE/store-promise  the latest epoch that it has heard of
+//   STATE/etcd           etcd's data, with the file "epoch"
+//   STATE/etcd.former    the data that it had before, until the member that is joining has a vote
+//
+// So a controller that is stopped while it joins still has every write that it ever voted for.
+#pragma once
+
+#include "base/files.hpp"
+#include "store/epoch.hpp"
+
+namespace seawall::store {
+
+/// Each call may throw if the disk fails.
+class Disk {
+ public:
+  explicit Disk(const Path& state);
+
+  [[nodiscard]] const Path& data() const { return data_; }
+  [[nodiscard]] Epoch promised() const;
+  /// Of the data that counts.
+  [[nodiscard]] Extent extent() const;
+
+  // etcd must not be running for these.
+  void promise(Epoch epoch) const;
+  /// Makes all that the log holds the start of `epoch`.
+  void prepare_to_resume(Epoch epoch) const;
+  void prepare_to_join(Epoch epoch) const;
+  /// If a join was cut short, keeps the data that counts.
+  void recover() const;
+
+  /// Call once the joining member knows that it has a vote.
+  void finish_join() const;
+
+ private:
+  [[nodiscard]] bool former_counts() const;
+  void discard(const Path& folder) const;
+
+  Path promise_;
+  Path data_;
+  Path former_;
+  Path discarded_;
+};
+
+}  // namespace seawall::store
