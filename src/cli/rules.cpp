@@ -161,23 +161,11 @@ void resume(Context& context) {
   context.print(result, [&] { fmt::print("version {} acknowledged\n", stored.at("version").dump()); });
 }
 
-/// One write for each list. What is not in the backup goes first, to make room.
 void restore(Context& context, WriteOptions options) {
-  const std::string file = read_input(options.file);
-  const std::vector<rules::SavedList> saved = rules::read_backup(file);
-  const auto send = [&](http::Request request) {
-    context.call_raw(with_options(options, std::move(request)));
-  };
   options.no_wait = true;
-  const Json present = context.call("GET", "/v1/rules/lists").at("lists");
-  for (const auto& list : present.items()) {
-    if (list.key() == rules::kMeshList || std::ranges::count(saved, list.key(), &rules::SavedList::name) > 0)
-      continue;
-    send({"DELETE", "/v1/rules/lists/" + list.key()});
-  }
-  for (const auto& [name, text] : saved) {
-    send({"POST", "/v1/rules/changes", {{"list", name}, {"replace", "true"}}, std::string(text)});
-  }
+  const std::string file = read_input(options.file);
+  rules::read_backup(file);
+  context.call_raw(with_options(options, {"POST", "/v1/rules/restore", {}, rules::compress_backup(file)}));
   resume(context);
 }
 
@@ -190,10 +178,10 @@ void add_backup_commands(CLI::App& rules, Context& context) {
       });
   backup->add_option("file", options->file, "The file to write")->type_name("FILE")->required();
   CLI::App* restoring =
-      rules.add_subcommand("restore", "Make every list hold what a backup holds, as new versions");
+      rules.add_subcommand("restore", "Make every list hold what a backup holds, as one new version");
   restoring->callback([&context, options] { restore(context, *options); });
   restoring->add_option("file", options->file, "A file that backup wrote")->type_name("FILE")->required();
-  restoring->add_flag("--force", options->force, "Even if it cuts off many live clients");
+  restoring->add_flag("--force", options->force, "Even if it cuts off many live clients, or has no rules");
   rules
       .add_subcommand("resume",
                       "After a loss of the controllers' store: give the sites the rules that it has now")

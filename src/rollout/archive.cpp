@@ -21,7 +21,8 @@ DeltaPtr fold(const std::vector<DeltaPtr>& deltas) {
   layers.reserve(deltas.size());
   for (const DeltaPtr& delta : deltas) layers.push_back(&delta->pages);
   try {
-    return std::make_shared<Delta>(deltas.back()->version, true, deltas.back()->roster, rules::merge(layers));
+    return std::make_shared<Delta>(deltas.back()->version, true, deltas.back()->roster, rules::merge(layers),
+                                   deltas.back()->term);
   } catch (const Error& error) {
     spdlog::error("cannot compact the rule log: {}", error.what());
     return nullptr;
@@ -43,8 +44,16 @@ void Archive::append(DeltaPtr delta) {
 }
 
 void Archive::compact(Version limit, std::function<void(const DeltaPtr&)> on_done) {
-  const size_t due = std::max(snapshot_->pages.records, kLeastWeightToCompact);
-  if (compacting_ || weight_ < due) return;
+  start_snapshot(limit, std::max(snapshot_->pages.records, kLeastWeightToCompact), std::move(on_done));
+}
+
+void Archive::fold_up_to(Version version) {
+  if (snapshot_->version < version) start_snapshot(version, 1, nullptr);
+}
+
+void Archive::start_snapshot(Version limit, size_t least_weight,
+                             std::function<void(const DeltaPtr&)> on_done) {
+  if (compacting_ || weight_ < least_weight) return;
   std::vector<DeltaPtr> deltas = {snapshot_};
   size_t weight = 0;
   for (const DeltaPtr& delta : log_) {
@@ -52,7 +61,7 @@ void Archive::compact(Version limit, std::function<void(const DeltaPtr&)> on_don
     deltas.push_back(delta);
     weight += weight_of(*delta);
   }
-  if (weight < due) return;
+  if (weight < least_weight) return;
 
   compacting_ = true;
   auto folded = std::make_shared<DeltaPtr>();

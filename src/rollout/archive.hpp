@@ -16,13 +16,17 @@ class Archive {
   void append(DeltaPtr delta);
   /// Starts a new snapshot if one is due, of a version no later than `limit`.
   void compact(Version limit, std::function<void(const DeltaPtr& snapshot)> on_done = nullptr);
+  /// Starts one of that version, due or not, unless there is a later one.
+  void fold_up_to(Version version);
 
+  [[nodiscard]] Version snapshot_version() const { return snapshot_->version; }
   [[nodiscard]] Version newest() const { return log_.empty() ? snapshot_->version : log_.back()->version; }
   /// The next step for a node that has `version`. Null if it lacks nothing.
   [[nodiscard]] DeltaPtr after(Version version) const;
   [[nodiscard]] size_t bytes() const;
 
  private:
+  void start_snapshot(Version limit, size_t least_weight, std::function<void(const DeltaPtr&)> on_done);
   void install(DeltaPtr snapshot);
 
   Background background_;

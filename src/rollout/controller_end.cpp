@@ -73,6 +73,9 @@ class ControllerEnd::Shell {
     api::add_read_routes(routes_);
     node.add_need("the rules that its store lost: run `seawall rules restore` or `resume`",
                   [this] { return !logic_.leader() || !logic_.leader()->is_on_hold(); });
+    node.add_need("the word of half of the gateways that its store has lost no rules", [this] {
+      return !logic_.leader() || logic_.leader()->is_checked() || logic_.leader()->is_on_hold();
+    });
     node.add_status("rules", [this] {
       return logic_.leader() ? api::summarise(*logic_.leader()) : http::Json::object();
     });
@@ -80,6 +83,8 @@ class ControllerEnd::Shell {
       if (logic_.leader()) collect(*logic_.leader(), metrics);
     });
   }
+
+  [[nodiscard]] const api::Routes& routes() const { return routes_; }
 
  private:
   ThreadPool editing_;
@@ -93,5 +98,9 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
     : shell_(std::make_unique<Shell>(node, store)) {}
 
 ControllerEnd::~ControllerEnd() = default;
+
+std::optional<http::Response> ControllerEnd::refuse_backup() const {
+  return shell_->routes().refuse_backup();
+}
 
 }  // namespace seawall::rollout

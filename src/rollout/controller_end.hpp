@@ -14,6 +14,9 @@ class ControllerEnd {
   ControllerEnd(node::Node& node, store::Store& store);
   ~ControllerEnd();
 
+  /// The answer to a call for any backup, unless the store is known to have lost nothing.
+  [[nodiscard]] std::optional<http::Response> refuse_backup() const;
+
  private:
   class Shell;
   std::unique_ptr<Shell> shell_;

@@ -11,6 +11,10 @@ constexpr Duration kSampleLifetime = 30s;
 constexpr Duration kAbusersPeriod = 200ms;
 constexpr size_t kMaxWaitingAbusers = 100'000;
 constexpr rules::LogTime kLongestBlock = 24 * 3600;
+/// Time to hear whether most sites have strayed, which is a loss.
+constexpr Duration kStrayPatience = 3s;
+/// One site's word must not use up the numbers.
+constexpr std::uint64_t kFurthestStray = std::uint64_t{1} << 32;
 
 std::optional<IpAddress> to_address(const std::string& bytes) {
   if (bytes.size() != 4 && bytes.size() != 16) return std::nullopt;
@@ -29,13 +33,23 @@ ControllerLogic::ControllerLogic(Surroundings surroundings, Setup setup, std::fu
 
 void ControllerLogic::configure(Setup setup) {
   setup_ = std::move(setup);
+  claims_.set_members(setup_.sites, setup_.gateways);
   if (leader_) leader_->configure(setup_);
 }
 
 void ControllerLogic::handle_leadership(std::optional<store::Term> term) {
   term_ = term;
+  claims_ = Claims(term.value_or(store::Term{}));
+  claims_.set_members(setup_.sites, setup_.gateways);
+  strays_.clear();
+  skip_past_.reset();
+  reload();
+}
+
+void ControllerLogic::reload() {
+  is_replaced_ = false;
   if (std::exchange(leader_, nullptr)) on_leader_gone_();
-  obstacle_ = term ? "the leading controller is loading the rules" : "this controller does not lead";
+  obstacle_ = term_ ? "the leading controller is loading the rules" : "this controller does not lead";
   next_load_ = {};
   next_abusers_ = {};
 }
@@ -74,33 +88,56 @@ void ControllerLogic::take_up(store::Term term, std::vector<store::Entry> entrie
 }
 
 void ControllerLogic::lead(Recovered recovered) {
-  if (recovered.state.head() < seen_.value) {
+  stored::State& state = recovered.state;
+  const bool is_lost = claims_.show_loss(state);
+  if (is_lost || skip_past_) {
+    const Version seen = std::max(claims_.seen(), std::exchange(skip_past_, {}).value_or(Version{}));
+    if (is_lost) state.set_on_hold(true);
     // A deposed leader sees the same, but its write fails.
-    const auto on_skipped = [this, term = term_, head = recovered.state.head(), seen = seen_.value] {
-      spdlog::error(
-          "the store has lost rules: it ends at version {}, and sites have {}. They keep theirs until "
-          "`seawall rules restore` or `seawall rules resume`",
-          head, seen);
+    const auto on_skipped = [this, term = term_, is_lost, head = state.head(), seen] {
+      if (is_lost) {
+        spdlog::error(
+            "the store has lost rules: it ends at version {}, and sites have a version {} that it lacks. "
+            "They "
+            "keep theirs until `seawall rules restore` or `seawall rules resume`",
+            head, seen.value);
+      }
       if (term == term_) next_load_ = {};
     };
-    return skip_ahead(surroundings_.store, *term_, recovered.state, seen_, lifetime_.guard(on_skipped));
+    return skip_ahead(surroundings_.store, *term_, state, seen, lifetime_.guard(on_skipped));
   }
   leader_ = std::make_unique<Leader>(surroundings_, *term_, std::move(recovered), setup_, now_);
   publish_clients();
 }
 
-void ControllerLogic::update_seen() {
-  seen_ = reached_by_majority(setup_.sites, [&](NodeId site) { return received_[site]; });
-  for (const NodeId gateway : setup_.gateways) seen_ = std::max(seen_, received_[gateway]);
+void ControllerLogic::judge_claims(Instant now) {
+  const stored::State& state = leader_->state();
+  is_replaced_ = claims_.show_loss(state);
+  if (is_replaced_ || leader_->is_on_hold()) return;
+  if (!leader_->is_checked()) {
+    if (claims_.are_enough()) leader_->note_checked();
+    return;
+  }
+  // A site that followed an abandoned store needs a snapshot above its number. Each gets one such in a term.
+  for (const NodeId site : setup_.sites) {
+    const Version highest = claims_.highest_at(site);
+    if (!claims_.has_strayed(site, state) || highest.value > state.head() + kFurthestStray) continue;
+    Instant& due = strays_.try_emplace(site, now + kStrayPatience).first->second;
+    if (now < due) continue;
+    spdlog::warn("a site has a version {} of another store, so the numbers skip ahead", highest.value);
+    due = Instant::max();
+    skip_past_ = std::max(skip_past_.value_or(highest), highest);
+    is_replaced_ = true;
+  }
 }
 
 void ControllerLogic::handle_ask(const mesh::Peer& from, ByteView payload, Instant now) {
   if (from.role != Role::site && from.role != Role::gateway) return;
   const auto ask = decode<wire::Ask>(payload);
-  if (!ask) return;
-  received_[from.id] = {std::max(ask->received(), ask->once_received())};
-  if (term_) witness_.handle_ask(from.id, *ask);
-  if (leader()) leader_->handle_ask(from.id, *ask, now);
+  if (!ask || !term_) return;
+  claims_.hear(from.id, *ask);
+  witness_.handle_ask(from.id, *ask);
+  if (leader() && !claims_.has_strayed(from.id, leader_->state())) leader_->handle_ask(from.id, *ask, now);
 }
 
 void ControllerLogic::handle_session(const mesh::Peer& peer) {
@@ -110,9 +147,9 @@ void ControllerLogic::handle_session(const mesh::Peer& peer) {
 void ControllerLogic::tick(Instant now) {
   now_ = now;
   if (!term_) return;
-  update_seen();
-  witness_.tick(seen_, now);
-  if (leader_ && !leader() && leader_->is_idle()) handle_leadership(term_);
+  witness_.tick(*term_, claims_, now);
+  if (leader()) judge_claims(now);
+  if (is_replaced_ && leader_->is_idle()) reload();
   if (now >= next_load_) load();
   if (!leader()) return;
   leader_->tick(now);

@@ -23,9 +23,7 @@ class ControllerLogic {
   void tick(Instant now);
 
   /// Null unless this controller leads and is ready.
-  [[nodiscard]] Leader* leader() const {
-    return leader_ && leader_->head() >= seen_ ? leader_.get() : nullptr;
-  }
+  [[nodiscard]] Leader* leader() const { return is_replaced_ ? nullptr : leader_.get(); }
   /// Why there is none.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
 
@@ -38,7 +36,8 @@ class ControllerLogic {
   void load();
   void take_up(store::Term term, std::vector<store::Entry> entries);
   void lead(Recovered recovered);
-  void update_seen();
+  void judge_claims(Instant now);
+  void reload();
   void publish_clients();
   void block_abusers();
 
@@ -51,9 +50,11 @@ class ControllerLogic {
   std::string obstacle_;
   Instant next_load_;
   std::unique_ptr<Leader> leader_;
+  bool is_replaced_ = false;  // as soon as its writes have landed
 
-  std::map<NodeId, Version> received_;
-  Version seen_;  // by a gateway, or by most sites: one site's word must not stop the log
+  Claims claims_;
+  std::map<NodeId, Instant> strays_;  // sites, and when to skip for their sake
+  std::optional<Version> skip_past_;
 
   std::map<NodeId, Sample> samples_;
   std::map<IpAddress, rules::LogTime> abusers_;  // with their lifetimes, waiting to be written

@@ -125,7 +125,8 @@ void Editor::finish(Job& job, Submission submission, const Done& done) {
   receipt.set_removed(tally.removed);
   receipt.set_unchanged(tally.unchanged);
   receipt.set_left_out(edited.left_out);
-  if (job.dry_run || (submission.skip_if_idle && edited.applied.stored.records == 0 && !edited.new_list)) {
+  if (job.dry_run ||
+      (submission.skip_if_idle && edited.applied.stored.records == 0 && edited.new_lists.empty())) {
     receipt.set_version(last_.value);
     return done({Verdict::Kind::tried, edited.refusal.value_or(""), receipt, std::move(edited.applied.stored),
                  edited.cut_off_share});

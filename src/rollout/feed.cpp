@@ -42,6 +42,9 @@ size_t Feed::send_page(NodeId to, Cursor& cursor) {
   page.set_is_snapshot(delta.is_snapshot);
   set_roster(page.mutable_roster(), delta.roster);
   page.set_records(delta.pages.records);
+  page.set_term(delta.term.value);
+  page.set_previous_term(delta.previous_term.value);
+  page.set_leader_term(leader_term_.value);
   page.set_index(cursor.next_page);
   if (cursor.next_page < delta.pages.pages.size()) page.set_page(delta.pages.pages[cursor.next_page]);
   if (++cursor.next_page >= delta.pages.pages.size()) cursor = {delta.version};

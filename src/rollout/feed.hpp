@@ -10,7 +10,8 @@ namespace seawall::rollout {
 
 class Feed {
  public:
-  Feed(mesh::Mesh& mesh, const Archive& archive) : mesh_(mesh), archive_(archive) {}
+  Feed(mesh::Mesh& mesh, const Archive& archive, store::Term leader_term = {})
+      : mesh_(mesh), archive_(archive), leader_term_(leader_term) {}
 
   void handle_ask(NodeId from, const wire::Ask& ask);
   /// What was sent on the old session may be lost. The stream starts again with the next Ask.
@@ -30,6 +31,7 @@ class Feed {
 
   mesh::Mesh& mesh_;
   const Archive& archive_;
+  store::Term leader_term_;
   std::map<NodeId, Cursor> cursors_;
 };
 

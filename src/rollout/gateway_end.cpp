@@ -1,7 +1,8 @@
 #include "rollout/gateway_end.hpp"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
+
+#include <sstream>
 
 #include "base/files.hpp"
 #include "node/node.hpp"
@@ -39,8 +40,7 @@ class GatewayEnd::Shell {
       if (logic_.handle_partners(from, payload)) save(partners_file_, partners().message());
     });
     load_partners();
-    if (exists(version_file_) && absl::SimpleAtoi(read_file(version_file_), &saved_version_.value))
-      logic_.remember(saved_version_);
+    load_version();
     mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
 
     node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
@@ -77,10 +77,17 @@ class GatewayEnd::Shell {
                  partners_file_.string());
   }
 
+  /// The file has the version, and then its term unless 0.2.0 wrote it.
+  void load_version() {
+    if (!exists(version_file_)) return;
+    std::istringstream(read_file(version_file_)) >> saved_.version.value >> saved_.term.value;
+    logic_.remember(saved_);
+  }
+
   void save_version() {
-    if (logic_.archive().newest() <= saved_version_) return;
-    saved_version_ = logic_.archive().newest();
-    save(version_file_, fmt::format("{}\n", saved_version_.value));
+    if (logic_.received().version <= saved_.version) return;
+    saved_ = logic_.received();
+    save(version_file_, fmt::format("{} {}\n", saved_.version.value, saved_.term.value));
   }
 
   void save(Path file, std::string content) {
@@ -121,7 +128,7 @@ class GatewayEnd::Shell {
   mesh::Mesh& mesh_;
   Path partners_file_;
   Path version_file_;
-  Version saved_version_;
+  Stamp saved_;
   ThreadPool thread_;
   GatewayLogic logic_;
   wire::Abusers abusers_;

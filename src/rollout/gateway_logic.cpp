@@ -18,16 +18,19 @@ void GatewayLogic::handle_datagram(const mesh::Peer& from, ByteView payload, Ins
 void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask) {
   wire::Answer answer = vouches_ ? vouch_for(ask) : wire::Answer();
   answer.set_released(released_.value);
+  answer.set_released_term(released_term_.value);
   answer.set_newest(archive_.newest().value);
   send_lease_datagram(mesh_, site, std::move(answer));
   feed_.handle_ask(site, ask);
 }
 
 void GatewayLogic::handle_answer(NodeId controller, const wire::Answer& answer, Instant now) {
+  if (!subscriber_.heeds({answer.leader_term()})) return;
   leader_ = controller;
   if (asked_at(answer, mesh_)) vouches_ = true;
   if (Version{answer.released()} <= released_) return;
   released_ = {answer.released()};
+  released_term_ = {answer.released_term()};
   ask(controller, now);
 }
 
@@ -42,7 +45,7 @@ void GatewayLogic::handle_page(const mesh::Peer& from, ByteView payload, Instant
 }
 
 bool GatewayLogic::handle_partners(const mesh::Peer& from, ByteView payload) {
-  auto partners = from.role == Role::controller ? Partners::from_message(payload) : std::nullopt;
+  auto partners = from.id == leader_ ? Partners::from_message(payload) : std::nullopt;
   if (!partners || partners->digest() == partners_.digest()) return false;
   partners_ = std::move(*partners);
   return true;
@@ -65,7 +68,9 @@ void GatewayLogic::ask(NodeId controller, Instant now) {
   wire::Ask ask = make_ask(mesh_, now);
   ask.set_wants_log(true);
   ask.set_received(subscriber_.received().value);
-  ask.set_once_received(once_received_.value);
+  ask.set_received_term(subscriber_.term().value);
+  ask.set_once_received(once_received_.version.value);
+  ask.set_once_received_term(once_received_.term.value);
   ask.set_holds(archive_.newest().value);
   ask.set_released(released_.value);
   ask.set_in_service(vouches_);

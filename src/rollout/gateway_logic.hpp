@@ -21,12 +21,13 @@ class GatewayLogic {
   /// Those that an earlier run knew.
   void restore(Partners partners) { partners_ = std::move(partners); }
   /// What an earlier run had received. It shows a loss of the store even if every node has restarted.
-  void remember(Version version) { once_received_ = version; }
+  void remember(Stamp stamp) { once_received_ = stamp; }
   void handle_session(const mesh::Peer& peer, Instant now);
   void tick(Instant now);
 
   [[nodiscard]] const Archive& archive() const { return archive_; }
   [[nodiscard]] const Partners& partners() const { return partners_; }
+  [[nodiscard]] Stamp received() const { return {subscriber_.received(), subscriber_.term()}; }
   [[nodiscard]] Version released() const { return released_; }
   /// An earlier run may have been counted towards an acknowledgement. This one vouches only once the
   /// controller quorum has told it of every release so far.
@@ -44,8 +45,9 @@ class GatewayLogic {
   Archive archive_;
   Feed feed_{mesh_, archive_};
   Partners partners_;
-  Version once_received_;
+  Stamp once_received_;
   Version released_;
+  store::Term released_term_;
   bool vouches_ = false;
   NodeId leader_;
   Instant next_ask_;

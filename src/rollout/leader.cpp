@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rollout/lineage.hpp"
 #include "rollout/subscriber.hpp"
 
 namespace seawall::rollout {
@@ -34,6 +35,8 @@ Submission automatic_write(const std::string& name, std::string summary, rules::
 
 Leader::Leader(Surroundings surroundings, store::Term term, Recovered recovered, Setup setup, Instant now)
     : surroundings_(std::move(surroundings)),
+      term_(term),
+      first_term_(surroundings_.store.first_term()),
       now_(now),
       clock_origin_(now - std::chrono::seconds(recovered.state.clock_s())),
       editor_(std::move(recovered.book), std::move(recovered.history), {recovered.state.head()},
@@ -41,10 +44,11 @@ Leader::Leader(Surroundings surroundings, store::Term term, Recovered recovered,
               {std::bind_front(&Leader::circumstances, this), std::bind_front(&Leader::on_version, this)}),
       roster_(to_roster(recovered.state.roster())),
       roster_since_{recovered.state.roster_since()},
+      last_term_(term_of(recovered.state, {recovered.state.head()})),
       writer_(surroundings_.store, term, recovered.state, [this] { on_stored(); }),
       stored_(surroundings_.compacting),
       served_(surroundings_.compacting),
-      feed_(surroundings_.mesh, served_),
+      feed_(surroundings_.mesh, served_, term),
       capacity_(known_capacity(recovered.state, setup.settings.capacity)),
       staged_{recovered.state.released()},
       acknowledged_{recovered.state.acknowledged()} {
@@ -91,6 +95,10 @@ void Leader::await_acknowledgement(Version version, Duration patience, std::func
   awaiting_acknowledgement_.emplace(version, Waiter{now_ + patience, std::move(done)});
 }
 
+bool Leader::withholds() const {
+  return is_on_hold() || !is_checked() || served_.snapshot_version().value < state().skipped_to();
+}
+
 std::optional<rules::Circumstances> Leader::circumstances() const {
   if (lag() > kMaxLag || unstaged_records_ > kMaxUnstagedRecords) return std::nullopt;
   return rules::Circumstances{.now = clock(),
@@ -106,8 +114,10 @@ void Leader::on_version(const stored::Receipt& receipt, rules::Edited edited, co
   writer_.add_version(receipt, edited, evicted, std::move(roster));
   unstaged_.push_back({version, now_, edited.applied.stored.records});
   unstaged_records_ += unstaged_.back().records;
-  unstored_.emplace_back(std::make_shared<Delta>(version, false, roster_, std::move(edited.applied.stored)),
-                         std::make_shared<Delta>(version, false, roster_, std::move(edited.applied.served)));
+  const store::Term previous = std::exchange(last_term_, term_);
+  unstored_.emplace_back(
+      std::make_shared<Delta>(version, false, roster_, std::move(edited.applied.stored), term_, previous),
+      std::make_shared<Delta>(version, false, roster_, std::move(edited.applied.served), term_, previous));
 }
 
 void Leader::on_stored() {
@@ -119,19 +129,20 @@ void Leader::on_stored() {
   while (!awaiting_store_.empty() && awaiting_store_.begin()->first <= head()) {
     awaiting_store_.extract(awaiting_store_.begin()).mapped()();
   }
-  if (released() > announced_release_) {
+  if (released() > announced_release_ && !withholds()) {
     announced_release_ = released();
     wire::Answer news;
     news.set_released(released().value);
+    news.set_released_term(term_of(state(), released()).value);
+    news.set_leader_term(term_.value);
     for (const NodeId gateway : setup_.gateways) send_lease_datagram(surroundings_.mesh, gateway, news);
   }
   advance();
 }
 
 void Leader::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
-  if (Version{ask.received()} > head()) return;  // Then it is not from this log.
   progress_.handle_ask(from, ask, now);
-  if (is_on_hold()) return;
+  if (withholds()) return;
   feed_.handle_ask(from, ask);
   if (ask.partners_digest() != editor_.partners().digest() &&
       std::ranges::binary_search(setup_.gateways, from))
@@ -151,16 +162,18 @@ void Leader::tick(Instant now) {
   capacity_ = progress_.capacity(capacity_, setup_.settings.capacity, now);
   feed_.pump();
   advance();
-  served_.compact(released());
+  const Version settled = is_on_hold() ? head() : released();
+  served_.fold_up_to({state().skipped_to()});
+  served_.compact(settled);
   if (!writer_.is_writing_snapshot()) {
-    stored_.compact(released(), [this](const DeltaPtr& snapshot) { writer_.add_snapshot(snapshot); });
+    stored_.compact(settled, [this](const DeltaPtr& snapshot) { writer_.add_snapshot(snapshot); });
   }
   do_chores();
 }
 
 void Leader::advance() {
-  if (!is_on_hold()) staged_ = std::max(staged_, progress_.staged(head(), now_));
-  const Version settled = is_on_hold() ? head() : staged_;
+  if (!withholds()) staged_ = std::max(staged_, progress_.staged(head(), now_));
+  const Version settled = withholds() ? head() : staged_;
   for (; !unstaged_.empty() && unstaged_.front().version <= settled; unstaged_.pop_front()) {
     unstaged_records_ -= unstaged_.front().records;
   }

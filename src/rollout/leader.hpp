@@ -34,6 +34,7 @@ class Leader {
 
   void configure(Setup setup);
   void set_live_clients(std::shared_ptr<const rules::LiveClients> clients) { clients_ = std::move(clients); }
+  /// Only from a node that follows this log.
   void handle_ask(NodeId from, const wire::Ask& ask, Instant now);
   void handle_session(NodeId peer) { feed_.handle_session(peer); }
   void tick(Instant now);
@@ -46,7 +47,12 @@ class Leader {
 
   /// Ends the hold that follows a loss of the store, and lets the sites have the log as it now is.
   void resume() { writer_.resume(); }
+  /// Call once enough nodes have been heard, and have nothing that the log lacks.
+  void note_checked() { writer_.note_checked(); }
 
+  /// Whether that has happened since the store last started from a disk. Until then nothing is sent.
+  [[nodiscard]] bool is_checked() const { return state().checked_in_term() >= first_term_.value; }
+  [[nodiscard]] const stored::State& state() const { return writer_.stored(); }
   [[nodiscard]] bool is_on_hold() const { return writer_.stored().on_hold(); }
   [[nodiscard]] bool is_idle() const { return writer_.is_idle(); }
   [[nodiscard]] Version head() const { return {writer_.stored().head()}; }
@@ -73,6 +79,8 @@ class Leader {
     std::function<void()> done;
   };
 
+  /// Whether versions are stored, but go no further.
+  [[nodiscard]] bool withholds() const;
   [[nodiscard]] std::optional<rules::Circumstances> circumstances() const;
   void on_version(const stored::Receipt& receipt, rules::Edited edited, const History::Evicted& evicted,
                   std::optional<Roster> roster);
@@ -84,6 +92,8 @@ class Leader {
   void do_chores();
 
   Surroundings surroundings_;
+  store::Term term_;
+  store::Term first_term_;
   Setup setup_;
   Instant now_;
   Instant clock_origin_;
@@ -92,6 +102,7 @@ class Leader {
   Editor editor_;
   Roster roster_;  // as of the editor's last version
   Version roster_since_;
+  store::Term last_term_;                               // that wrote it
   std::deque<std::pair<DeltaPtr, DeltaPtr>> unstored_;  // as stored, and as served
   std::multimap<Version, std::function<void()>> awaiting_store_;
   LogWriter writer_;

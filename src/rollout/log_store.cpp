@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/error.hpp"
+#include "rollout/lineage.hpp"
 
 namespace seawall::rollout {
 namespace {
@@ -143,9 +144,9 @@ StoredLog parse_log(std::vector<store::Entry> entries) {
 void skip_ahead(store::Store& store, store::Term term, stored::State state, Version seen,
                 std::function<void()> done) {
   store::Write write = erase_leftovers(state);
-  state.set_head(seen.value + kSkip);
+  state.set_head(std::max(state.head(), seen.value) + kSkip);
   state.set_skipped_to(state.head());
-  state.set_on_hold(true);
+  note_term(state, term);
   put_next_state(state, write);
   store.write(term, std::move(write), [done = std::move(done)](bool committed) {
     if (committed) done();
@@ -175,11 +176,10 @@ void LogWriter::add_version(const stored::Receipt& receipt, const rules::Edited&
       steps_.push_back({{.puts = {{page_key(folder, version, i), pages->pages[i]}}}});
     }
   }
-  Step last{
-      {.puts = {{key(kReceipts, version.value), receipt.SerializeAsString()}}}, version, std::move(roster)};
-  if (edited.new_list)
-    last.write.puts.push_back({key(kLists, edited.new_list->first.value), edited.new_list->second});
-  steps_.push_back(std::move(last));
+  for (const auto& [id, name] : edited.new_lists)
+    steps_.push_back({{.puts = {{key(kLists, id.value), name}}}});
+  steps_.push_back(
+      {{.puts = {{key(kReceipts, version.value), receipt.SerializeAsString()}}}, version, std::move(roster)});
   write_next();
 }
 
@@ -200,7 +200,13 @@ void LogWriter::advance(Version released, Version acknowledged, rules::LogTime c
 }
 
 void LogWriter::resume() {
+  if (next_.on_hold()) next_.set_skipped_to(next_.head());
   next_.set_on_hold(false);
+  note_checked();
+}
+
+void LogWriter::note_checked() {
+  next_.set_checked_in_term(term_.value);
   write_next();
 }
 
@@ -212,7 +218,8 @@ void LogWriter::write_next() {
     // While writes are in flight, more are likely to follow, and a release can ride with one.
     const bool state_is_due =
         next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
-        next_.snapshot() != stored_.snapshot() || next_.clock_s() >= stored_.clock_s() + kClockStep;
+        next_.checked_in_term() != stored_.checked_in_term() || next_.snapshot() != stored_.snapshot() ||
+        next_.clock_s() >= stored_.clock_s() + kClockStep;
     if (operations(write) == 0 && !(state_is_due && flights_.empty())) return;
     send(std::move(write));
   }
@@ -226,7 +233,10 @@ void LogWriter::take_steps(store::Write& write) {
     move_to(write.puts, step.write.puts);
     move_to(write.erases, step.write.erases);
     move_to(write.range_erases, step.write.range_erases);
-    if (step.head) next_.set_head(step.head->value);
+    if (step.head) {
+      next_.set_head(step.head->value);
+      note_term(next_, term_);
+    }
     if (step.roster) {
       *next_.mutable_previous_roster() = next_.roster();
       set_roster(next_.mutable_roster(), *step.roster);

@@ -40,7 +40,8 @@ void read_log(store::Store& store, std::function<void(std::optional<std::vector<
 /// Throws Error for a later format, or damage.
 StoredLog parse_log(std::vector<store::Entry> entries);
 
-/// Puts the log on hold, and moves its numbers far above `seen`. No LogWriter may be at work.
+/// Moves the log's numbers far above `seen`, so that every node takes a snapshot. No LogWriter may be at
+/// work.
 void skip_ahead(store::Store& store, store::Term term, stored::State state, Version seen,
                 std::function<void()> done);
 
@@ -57,8 +58,10 @@ class LogWriter {
   /// A new release is written at once, and the others with the next write.
   void advance(Version released, Version acknowledged, rules::LogTime clock, rules::Capacity capacity);
 
-  /// Ends a hold.
+  /// Ends a hold, with a skip to the head, so that no node passes through the versions before it.
   void resume();
+  /// Records that the log has been checked against the other nodes.
+  void note_checked();
 
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
   [[nodiscard]] const stored::State& stored() const { return stored_; }

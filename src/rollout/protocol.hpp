@@ -25,6 +25,7 @@
 #include "base/time.hpp"
 #include "mesh/mesh.hpp"
 #include "rules/pages.hpp"
+#include "store/store.hpp"
 
 namespace seawall::rollout {
 
@@ -42,12 +43,28 @@ constexpr Duration kTickPeriod = 25ms;
 /// The gateways whose majority can vouch for a lease, in order.
 using Roster = std::vector<NodeId>;
 
+/// A version, and the term that wrote it. See lineage.hpp.
+struct Stamp {
+  Version version;
+  store::Term term;
+};
+
+/// A term of zero is unknown, and so neither precedes another nor conflicts with it.
+constexpr bool precedes(store::Term a, store::Term b) {
+  return a.value != 0 && a.value < b.value;
+}
+constexpr bool conflict(store::Term a, store::Term b) {
+  return precedes(a, b) || precedes(b, a);
+}
+
 /// The changes that make one version from the one before, or with `is_snapshot` from nothing.
 struct Delta {
   Version version;
   bool is_snapshot = false;
   Roster roster;  ///< As of this version. If it is empty, only the controllers can vouch.
   rules::Pages pages;
+  store::Term term;  ///< That wrote it.
+  store::Term previous_term;
 };
 using DeltaPtr = std::shared_ptr<const Delta>;
 

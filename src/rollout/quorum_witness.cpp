@@ -8,20 +8,25 @@ constexpr int kMaxReadsInFlight = 4;
 
 }  // namespace
 
-void QuorumWitness::tick(Version seen, Instant now) {
+void QuorumWitness::tick(store::Term term, const Claims& claims, Instant now) {
   if (waiting_.empty() || now < next_read_ || reads_in_flight_ >= kMaxReadsInFlight) return;
   next_read_ = now + kReadPeriod;
   ++reads_in_flight_;
-  read_state(store_,
-             lifetime_.guard([this, seen, answers = std::exchange(waiting_, {})](const auto& state) mutable {
-               --reads_in_flight_;
-               if (!state || state->on_hold() || state->head() < seen.value) return;
-               for (auto& [to, answer] : answers) {
-                 answer.set_released(state->released());
-                 answer.set_newest(state->head());
-                 send_lease_datagram(mesh_, to, std::move(answer));
-               }
-             }));
+  read_state(store_, lifetime_.guard([this, term, claims,
+                                      answers = std::exchange(waiting_, {})](const auto& state) mutable {
+    --reads_in_flight_;
+    if (!state) return;
+    const bool is_checked = state->checked_in_term() >= store_.first_term().value || claims.are_enough();
+    const bool vouches = is_checked && !state->on_hold() && !claims.show_loss(*state);
+    for (auto& [to, answer] : answers) {
+      answer.set_released(state->released());
+      answer.set_released_term(term_of(*state, {state->released()}).value);
+      answer.set_newest(state->head());
+      if (!vouches) answer.Clear();
+      answer.set_leader_term(term.value);
+      send_lease_datagram(mesh_, to, std::move(answer));
+    }
+  }));
 }
 
 }  // namespace seawall::rollout

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "rollout/lineage.hpp"
 #include "rollout/log_store.hpp"
 #include "rollout/subscriber.hpp"
 
@@ -15,9 +16,8 @@ class QuorumWitness {
   QuorumWitness(mesh::Mesh& mesh, store::Store& store) : mesh_(mesh), store_(store) {}
 
   void handle_ask(NodeId from, const wire::Ask& ask) { waiting_[from] = vouch_for(ask); }
-  /// `seen` is a version that nodes are known to have. A store that lacks it has lost data, and proves
-  /// nothing.
-  void tick(Version seen, Instant now);
+  /// Call while this controller has a term. A store that may have lost rules vouches for nothing.
+  void tick(store::Term term, const Claims& claims, Instant now);
 
  private:
   mesh::Mesh& mesh_;

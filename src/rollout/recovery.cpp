@@ -1,5 +1,7 @@
 #include "rollout/recovery.hpp"
 
+#include "rollout/lineage.hpp"
+
 namespace seawall::rollout {
 
 Recovered recover(std::vector<store::Entry> entries) {
@@ -12,9 +14,12 @@ Recovered recover(std::vector<store::Entry> entries) {
     // Earlier rosters are not kept. No roster is always safe, and a site soon passes those versions.
     const Roster roster =
         version.value >= log.state.roster_since() ? to_roster(log.state.roster()) : Roster();
+    const store::Term term = term_of(log.state, version);
+    const store::Term previous = is_snapshot ? store::Term{} : term_of(log.state, {version.value - 1});
     recovered.served.push_back(
-        std::make_shared<Delta>(version, is_snapshot, roster, recovered.book->replay(pages)));
-    recovered.stored.push_back(std::make_shared<Delta>(version, is_snapshot, roster, std::move(pages)));
+        std::make_shared<Delta>(version, is_snapshot, roster, recovered.book->replay(pages), term, previous));
+    recovered.stored.push_back(
+        std::make_shared<Delta>(version, is_snapshot, roster, std::move(pages), term, previous));
   };
   Version version = log.base;
   replay(version, true, std::move(log.snapshot));

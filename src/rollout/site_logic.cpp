@@ -20,11 +20,13 @@ SiteLogic::SiteLogic(mesh::Mesh& mesh, SiteHooks hooks, rules::Capacity capacity
 
 void SiteLogic::handle_answer(const mesh::Peer& from, ByteView payload, Instant now) {
   const auto answer = decode<wire::Answer>(payload);
-  if (!answer) return;
+  if (!answer || !subscriber_.heeds({answer->leader_term()})) return;
   const Version released{answer->released()};
   const Version newest{answer->newest()};
   const auto asked = asked_at(*answer, mesh_);
-  const bool vouches = asked && *asked <= now;
+  // A number that is high enough proves nothing if it is from a store that was replaced.
+  const bool has_strayed = enforced() >= released && precedes(enforced_term_, {answer->released_term()});
+  const bool vouches = asked && *asked <= now && !has_strayed;
   if (from.role == Role::gateway) {
     offers_[from.id] = newest;
     if (newest > received() && !stalled_since_) stalled_since_ = now;
@@ -55,6 +57,7 @@ Instant SiteLogic::next_due() const {
 
 void SiteLogic::work(Instant now) {
   if (const DeltaPtr switched = installer_.work(now)) {
+    enforced_term_ = switched->term;
     lease_.enforce(switched->version, switched->roster);
     publish_lease();
     if (const mesh::Peer* leader = mesh_.find_peer(leader_)) ask(*leader, now);
@@ -96,6 +99,7 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   wire::Ask ask = make_ask(mesh_, now);
   ask.set_wants_log(peer.role == Role::controller || peer.id == stand_in_);
   ask.set_received(received().value);
+  ask.set_received_term(subscriber_.term().value);
   ask.set_holds(enforced().value);
   ask.set_in_service(lease_.until() > now);
   ask.set_room_for_rules(capacity_.rules);

@@ -44,6 +44,7 @@ class SiteLogic {
   Subscriber subscriber_;
   Installer installer_{hooks_};
   Lease lease_;
+  store::Term enforced_term_;
   Instant overridden_until_;
   std::optional<Instant> published_;
 

@@ -2,17 +2,28 @@
 
 namespace seawall::rollout {
 
+bool Subscriber::heeds(store::Term leader) {
+  leader_ = std::max(leader_, leader);
+  return !precedes(leader, leader_);
+}
+
 DeltaPtr Subscriber::handle_page(NodeId from, wire::Page page) {
   const Version version{page.version()};
-  if (page.is_snapshot() ? version <= received_ : version != received_.next()) return nullptr;
+  const store::Term term{page.term()};
+  const store::Term previous_term{page.previous_term()};
+  const bool follows = page.is_snapshot() ? version > received_ && !precedes(term, term_)
+                                          : version == received_.next() && !conflict(previous_term, term_);
+  if (!heeds({page.leader_term()}) || !follows) return nullptr;
   if (page.index() == 0) {
-    incomplete_[from] = {version, page.is_snapshot(), to_roster(page.roster()), {.records = page.records()}};
+    incomplete_[from] = {version, page.is_snapshot(), to_roster(page.roster()), {.records = page.records()},
+                         term,    previous_term};
   }
   const auto entry = incomplete_.find(from);
   if (entry == incomplete_.end()) return nullptr;
   Delta& delta = entry->second;
   auto& [pages, records] = delta.pages;
-  if (delta.version != version || delta.is_snapshot != page.is_snapshot() || page.index() != pages.size()) {
+  if (delta.version != version || delta.term != term || delta.is_snapshot != page.is_snapshot() ||
+      page.index() != pages.size()) {
     return nullptr;
   }
   if (records > 0) pages.push_back(std::move(*page.mutable_page()));
@@ -20,6 +31,7 @@ DeltaPtr Subscriber::handle_page(NodeId from, wire::Page page) {
 
   auto whole = std::make_shared<Delta>(std::move(delta));
   received_ = version;
+  term_ = term;
   std::erase_if(incomplete_, [&](const auto& other) { return other.second.version <= received_; });
   return whole;
 }

@@ -1,5 +1,6 @@
 // The receiving end of feeds. It puts pages together and hands on each version once, whole and in order.
-// Stored versions never change, so it can listen to several feeds at once and take whichever is first.
+// Stored versions never change, so it can listen to several feeds at once and take whichever is first. It
+// takes nothing that continues another store's log, and nothing from a leader whose successor it has heard.
 #pragma once
 
 #include <map>
@@ -14,10 +15,17 @@ class Subscriber {
   /// The version after the last one, or a later snapshot, if this page completes it. Otherwise null.
   DeltaPtr handle_page(NodeId from, wire::Page page);
 
+  /// Notes a leader's term. False if a later one has been heard.
+  [[nodiscard]] bool heeds(store::Term leader);
+
   [[nodiscard]] Version received() const { return received_; }
+  /// That wrote it.
+  [[nodiscard]] store::Term term() const { return term_; }
 
  private:
   Version received_;
+  store::Term term_;
+  store::Term leader_;
   std::map<NodeId, Delta> incomplete_;
 };
 

@@ -1,1 +1,1 @@
-seawall_library(rules base absl::inlined_vector absl::time protobuf::libprotobuf)
+seawall_library(rules base absl::inlined_vector absl::time protobuf::libprotobuf PkgConfig::zstd)

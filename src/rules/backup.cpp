@@ -1,5 +1,7 @@
 #include "rules/backup.hpp"
 
+#include <zstd.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -12,6 +14,8 @@ namespace {
 
 constexpr std::string_view kFirstLine = "# Seawall rules, format 1";
 constexpr std::string_view kLastLine = "# end";
+constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
+constexpr size_t kMaxBackupBytes = size_t{512} << 20;
 
 }  // namespace
 
@@ -21,7 +25,6 @@ std::string write_backup(const Book& book, LogTime now) {
     if (record.list != kMeshListId && (record.expires == 0 || record.expires > now))
       records.push_back(record);
   });
-  // The protected list has the lowest number, so a restore brings it back before any rule that it must stop.
   std::ranges::sort(records, {},
                     [](const Record& record) { return std::tie(record.list, record.rule.match); });
   std::string text = fmt::format("{}\n", kFirstLine);
@@ -35,7 +38,7 @@ std::string write_backup(const Book& book, LogTime now) {
   return text += fmt::format("{}\n", kLastLine);
 }
 
-std::vector<SavedList> read_backup(std::string_view file) {
+Edit read_backup(std::string_view file) {
   file = trim(plain_text(file));
   if (!is_word(trim(file.substr(0, file.find('\n'))), kFirstLine))
     throw InputError("a backup starts with '{}'", kFirstLine);
@@ -44,22 +47,47 @@ std::vector<SavedList> read_backup(std::string_view file) {
   size_t start = file.find("\n[");
   if (!parse_changes(file.substr(0, start)).empty())
     throw InputError("the backup has rules above its first [LIST]");
-  std::vector<SavedList> lists;
+  Edit edit{.kind = Edit::Kind::replace_all};
   while (start != std::string_view::npos) {
     const size_t end = file.find("\n[", start + 1);
     const std::string_view section = file.substr(start + 2, end - start - 2);
     const size_t bracket = section.find(']');
-    const SavedList list{list_name(section.substr(0, bracket)), section.substr(bracket + 1)};
-    if (std::ranges::count(lists, list.name, &SavedList::name) > 0)
-      throw InputError("[{}] appears twice", list.name);
+    const std::string name = list_name(section.substr(0, bracket));
+    if (name == kMeshList) throw InputError("the list 'mesh' follows mesh.toml; use 'protected'");
+    if (std::ranges::count(edit.lists, name) > 0) throw InputError("[{}] appears twice", name);
+    if (edit.lists.size() >= kMaxLists) throw InputError("the backup has more than {} lists", kMaxLists);
     try {
-      if (!parse_changes(list.rules).empty()) lists.push_back(list);
+      const size_t before = edit.records.size();
+      for (Record& record : parse_changes(section.substr(bracket + 1))) {
+        record.list = {static_cast<std::uint16_t>(edit.lists.size())};
+        edit.records.push_back(record);
+      }
+      if (edit.records.size() > before) edit.lists.push_back(name);
     } catch (const InputError& error) {
-      throw InputError("counting from [{}], {}", list.name, error.what());
+      throw InputError("counting from [{}], {}", name, error.what());
     }
     start = end;
   }
-  return lists;
+  return edit;
+}
+
+std::string compress_backup(std::string_view file) {
+  std::string body(ZSTD_compressBound(file.size()), '\0');
+  const size_t size = ZSTD_compress(body.data(), body.size(), file.data(), file.size(), ZSTD_CLEVEL_DEFAULT);
+  if (ZSTD_isError(size) != 0) throw Error("cannot compress the backup: {}", ZSTD_getErrorName(size));
+  body.resize(size);
+  return body;
+}
+
+std::string expand_backup(std::string_view body) {
+  if (!body.starts_with(kZstdMagic)) return std::string(body);
+  const std::uint64_t size = ZSTD_getFrameContentSize(body.data(), body.size());
+  if (size > kMaxBackupBytes)
+    throw InputError("a compressed backup must state its size, of at most {} MiB", kMaxBackupBytes >> 20);
+  std::string file(size, '\0');
+  if (ZSTD_decompress(file.data(), size, body.data(), body.size()) != size)
+    throw InputError("the compressed backup is damaged");
+  return file;
 }
 
 }  // namespace seawall::rules

@@ -8,12 +8,12 @@ namespace seawall::rules {
 
 std::string write_backup(const Book& book, LogTime now);
 
-struct SavedList {
-  std::string name;
-  std::string_view rules;  ///< For parse_changes().
-};
+/// The edit that restores it. Throws InputError for a bad line.
+Edit read_backup(std::string_view file);
 
-/// Checks every line, and throws InputError for a bad one. The result points into `file`.
-std::vector<SavedList> read_backup(std::string_view file);
+/// As zstd, so that one call can carry it.
+std::string compress_backup(std::string_view file);
+/// Leaves plain text as it is. Throws InputError if it is damaged, or too long.
+std::string expand_backup(std::string_view body);
 
 }  // namespace seawall::rules

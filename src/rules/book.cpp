@@ -136,42 +136,60 @@ Applied Book::apply(std::span<const Record> changes) {
 
 Edited Book::edit(Edit edit, const Circumstances& circumstances) {
   Edited result;
-  const bool names_list = edit.kind == Edit::Kind::change || edit.kind == Edit::Kind::sync;
-  const ListId unused{static_cast<std::uint16_t>(names_.size())};
-  const ListId list = find_list(edit.list).value_or(unused);
-  complete(edit, list, circumstances);
-  const bool opens_list = names_list && list == unused && !std::ranges::all_of(edit.records, &Change::remove);
-  if (opens_list && names_.size() >= kMaxLists) {
+  auto new_lists = assign_lists(edit);
+  complete(edit, circumstances);
+  if (std::ranges::all_of(edit.records, &Change::remove)) new_lists.clear();
+  if (names_.size() + new_lists.size() > kMaxLists) {
     result.refusal =
         fmt::format("{} list names have been used, which is the limit; use one of them", kMaxLists);
     return result;
   }
-  honour_protection(edit, result);
-  if (edit.kind == Edit::Kind::sync && table_.size_of(list) > 0) {
+  if (edit.kind == Edit::Kind::replace_all) {
+    add_removals(edit.records, table_, [](const Record& record) { return record.list != kMeshListId; });
+  } else if (const auto list = find_list(edit.list);
+             edit.kind == Edit::Kind::sync && list && table_.size_of(*list) > 0) {
     add_removals(edit.records, table_, [&](const Record& record) { return record.list == list; });
   }
+  honour_protection(edit, result);
   if (const auto crowd = find_crowd(edit.records)) result.refusal = crowd_refusal(*crowd);
   if (result.refusal) return result;
 
   try_out(edit, circumstances, result);
   if (result.refusal || edit.dry_run) {
     replay(result.applied.inverse);
-  } else if (opens_list) {
-    name_list(list, edit.list);
-    result.new_list = {list, edit.list};
+  } else {
+    for (const auto& [id, name] : new_lists) name_list(id, name);
+    result.new_lists = std::move(new_lists);
   }
   return result;
 }
 
-/// Gives each record its list, expiry and version, and puts them in order.
-void Book::complete(Edit& edit, ListId list, const Circumstances& circumstances) const {
+/// Gives each record the number of its list. Returns the lists that have none yet.
+std::vector<std::pair<ListId, std::string>> Book::assign_lists(Edit& edit) const {
+  std::vector<std::pair<ListId, std::string>> new_lists;
+  const auto number = [&](const std::string& name) {
+    if (const auto known = find_list(name)) return *known;
+    const ListId unused{static_cast<std::uint16_t>(names_.size() + new_lists.size())};
+    return new_lists.emplace_back(unused, name).first;
+  };
+  if (edit.kind == Edit::Kind::replace_all) {
+    std::vector<ListId> numbers;
+    std::ranges::transform(edit.lists, std::back_inserter(numbers), number);
+    for (Record& record : edit.records) record.list = numbers.at(record.list.value);
+  } else if (edit.kind == Edit::Kind::change || edit.kind == Edit::Kind::sync) {
+    const ListId list = number(edit.list);
+    for (Record& record : edit.records) record.list = list;
+  }
+  return new_lists;
+}
+
+/// Gives each record its expiry and version, and puts them in order.
+void Book::complete(Edit& edit, const Circumstances& circumstances) const {
   if (edit.kind == Edit::Kind::expire) edit.records = table_.expired(circumstances.now);
+  const bool has_lifetimes = edit.kind != Edit::Kind::restore && edit.kind != Edit::Kind::expire;
   for (Record& record : edit.records) {
-    if (edit.kind == Edit::Kind::change || edit.kind == Edit::Kind::sync) {
-      record.list = list;
-      // The clock counts whole seconds. One more makes the rule last at least as long as was asked.
-      if (record.expires != 0) record.expires += circumstances.now + 1;
-    }
+    // The clock counts whole seconds. One more makes the rule last at least as long as was asked.
+    if (has_lifetimes && record.expires != 0) record.expires += circumstances.now + 1;
     if (record.expires != 0 && record.expires <= circumstances.now) record.remove = true;
     const bool is_allow = record.remove || record.rule.action == Action::allow;
     if (protects(record.list) && !(is_allow && record.rule.match.conditions.is_any())) {

@@ -28,10 +28,11 @@ std::string list_name(std::string_view text);
 
 struct Edit {
   enum class Kind : std::uint8_t {
-    change,   ///< Applies `records` to `list`, in order.
-    sync,     ///< Makes `list` hold `records` and nothing else.
-    restore,  ///< Applies `records` as they are, each with its own list and expiry.
-    expire,   ///< Removes what is due.
+    change,       ///< Applies `records` to `list`, in order.
+    sync,         ///< Makes `list` hold `records` and nothing else.
+    restore,      ///< Applies `records` as they are, each with its own list and expiry.
+    replace_all,  ///< Makes `lists` hold `records`, whose list is an index into them, and empties the others.
+    expire,       ///< Removes what is due.
   };
   Kind kind = Kind::change;
   std::string list;
@@ -39,6 +40,7 @@ struct Edit {
   bool force = false;             ///< Even if it cuts off live clients.
   bool dry_run = false;           ///< Says what would happen, and changes nothing.
   bool refuse_protected = false;  ///< Rather than leave out the rules that would block a protected address.
+  std::vector<std::string> lists;
 };
 
 /// What an edit is judged against.
@@ -56,7 +58,7 @@ struct Edited {
   size_t left_out = 0;  ///< Rules that would have blocked a protected address.
   bool touches_protection = false;
   double cut_off_share = 0;
-  std::optional<std::pair<ListId, std::string>> new_list;
+  std::vector<std::pair<ListId, std::string>> new_lists;
 };
 
 class Book {
@@ -79,7 +81,8 @@ class Book {
   [[nodiscard]] PrefixSet partners() const;
 
  private:
-  void complete(Edit& edit, ListId list, const Circumstances& circumstances) const;
+  [[nodiscard]] std::vector<std::pair<ListId, std::string>> assign_lists(Edit& edit) const;
+  void complete(Edit& edit, const Circumstances& circumstances) const;
   void honour_protection(Edit& edit, Edited& result) const;
   void try_out(const Edit& edit, const Circumstances& circumstances, Edited& result);
   Applied apply(std::span<const Record> changes);

@@ -51,7 +51,6 @@ def test_the_capacity_rises_only_when_every_site_has_restarted():
     assert mesh.ctl("rules sync feed feed.txt").code == 2
 
 
-@pytest.mark.open_bug("removals by `sync` and `clear` do not count as a change of protection")
 @pytest.mark.parametrize("command", ["sync protected one.txt", "clear protected"], ids=["sync", "clear"])
 def test_gateways_learn_that_a_partner_is_no_longer_protected(command):
     mesh, partners = Mesh().up(), Path("state-a1/partners")
@@ -105,7 +104,6 @@ def test_a_write_outlives_the_controller_that_it_called():
     assert now() - began < 30
 
 
-@pytest.mark.open_bug("a restore may carry only as much as one call")
 def test_a_backup_of_two_million_rules_is_restored():
     mesh = Mesh(extra="[rules]\ncapacity = 2500000\n").up()
     write_feed(2_000_000, "128.0.0.0", 523)

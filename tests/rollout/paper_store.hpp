@@ -18,6 +18,7 @@ struct Quorum {
   test::VirtualTime& time;
   std::map<std::string, std::string> entries;
   store::Term term;
+  store::Term first_term{1};
   bool is_up = true;
   Duration round_trip = 60ms;
   Random random{1};
@@ -56,6 +57,7 @@ class PaperStore : public store::Store {
 
   void on_leadership(std::function<void(std::optional<store::Term>)> handler) override { handler_ = handler; }
   [[nodiscard]] std::optional<store::Term> term() const override { return term_; }
+  [[nodiscard]] store::Term first_term() const override { return quorum_.first_term; }
   [[nodiscard]] std::optional<config::NodeId> leader() const override { return std::nullopt; }
 
   void read(const std::string& prefix,

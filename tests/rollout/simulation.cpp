@@ -118,8 +118,10 @@ void Simulation::kill(const std::string& nodes) {
   for (const std::string& name : names_of(nodes)) {
     dead_.insert(name);
     network.start(name);  // Its new switchboard knows none of the old handlers, and is cut off.
-    if (const auto gateway = gateways_.extract(name))
-      gateway_disks_[name] = std::max(gateway_disks_[name], gateway.mapped()->archive().newest());
+    if (const auto gateway = gateways_.extract(name)) {
+      gateway_disks_[name] =
+          std::ranges::max(gateway_disks_[name], gateway.mapped()->received(), {}, &Stamp::version);
+    }
     if (controllers_.erase(name) > 0) {
       for (auto& [id, write] : open_writes_) write.sent_to = nullptr;
     }
@@ -161,6 +163,11 @@ void Simulation::elect(const std::string& controller) {
   elected_ = controller;
   quorum.term = quorum.term.next();
   controllers_.at(controller).store->set_term(quorum.term);
+}
+
+void Simulation::replace_store(std::map<std::string, std::string> entries) {
+  quorum.entries = std::move(entries);
+  quorum.first_term = quorum.term.next();
 }
 
 void Simulation::set_roster(const std::vector<std::string>& gateways) {

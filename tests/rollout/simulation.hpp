@@ -45,6 +45,8 @@ class Simulation {
   void revive();
   /// The former leader is not told.
   void elect(const std::string& controller);
+  /// The controllers' store starts again from a disk with these entries.
+  void replace_store(std::map<std::string, std::string> entries);
   void set_roster(const std::vector<std::string>& gateways);
   /// At the controllers.
   void set_capacity(rules::Capacity capacity);
@@ -103,7 +105,7 @@ class Simulation {
   std::set<std::pair<std::string, std::string>> partitions_;
   Setup setup_;
   std::map<std::string, std::unique_ptr<GatewayLogic>> gateways_;
-  std::map<std::string, Version> gateway_disks_;
+  std::map<std::string, Stamp> gateway_disks_;
   std::map<std::string, Controller> controllers_;
   std::string elected_;
   Instant next_election_;

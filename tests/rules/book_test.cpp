@@ -130,11 +130,33 @@ TEST_F(BookTest, ABackupRestoresEveryList) {
   change("protected", "allow 10.9.0.0/16");
   const std::string backup = write_backup(book, 1);
   Book restored;
-  for (const auto& [name, rules] : read_backup(backup))
-    restored.edit({Edit::Kind::sync, name, parse_changes(rules)}, {});
+  restored.edit(read_backup(expand_backup(compress_backup(backup))), {});
   EXPECT_EQ(write_backup(restored, 1), backup);
   EXPECT_EQ(restored.table().size(), 3);
   EXPECT_THROW(read_backup(backup.substr(0, backup.size() - 8)), InputError);
+}
+
+TEST_F(BookTest, ARestoreIsJudgedByItsEndAndARefusedOneChangesNothing) {
+  change("a", "10.0.0.1\n10.0.0.2\n10.9.0.1");
+  const std::string backup = write_backup(book, 0);
+  change("a", "remove 10.0.0.1\nremove 10.0.0.2");
+  change("newer", "10.0.1.1\n10.0.1.2");
+  change("protected", "allow 10.9.0.0/16");
+  const std::string before = write_backup(book, 0);
+
+  EXPECT_TRUE(book.edit(read_backup("# Seawall rules, format 1\n[b]\n0.0.0.0/0\n# end"), {}).refusal);
+  EXPECT_EQ(write_backup(book, 0), before);
+  EXPECT_FALSE(book.find_list("b"));
+
+  const Edited restored = book.edit(read_backup(backup), {.capacity = {3, 0}});
+  EXPECT_FALSE(restored.refusal);
+  EXPECT_TRUE(restored.touches_protection);
+  EXPECT_EQ(write_backup(book, 0), backup);
+}
+
+TEST_F(BookTest, ClearingTheProtectedListTouchesProtection) {
+  change("protected", "allow 10.9.0.0/16");
+  EXPECT_TRUE(write({.kind = Edit::Kind::sync, .list = "protected"}).touches_protection);
 }
 
 std::string random_change(Random& random) {

@@ -1,2 +1,2 @@
-seawall_tests(steering_system_tests steering SYSTEM)
+seawall_tests(steering_system_tests steering rollout SYSTEM)
 add_dependencies(steering_system_tests seawall)

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/process.hpp"
+#include "rollout/gateway_end.hpp"
 #include "tests/steering/stand_in_site.hpp"
 
 namespace seawall::steering {
@@ -22,7 +23,7 @@ class OperatorTest : public testing::Test {
   }
 
   bool run_until(const std::function<bool()>& done) {
-    return test::run_until({&sites[0]->node, &sites[1]->node, &sites[2]->node}, done);
+    return test::run_until({&sites[0]->node, &sites[1]->node, &sites[2]->node, &gateway}, done);
   }
 
   Finished seawall(std::vector<std::string> arguments, const std::string& user = "admin") {
@@ -53,6 +54,9 @@ class OperatorTest : public testing::Test {
                             .capacity_gbps = {{2, 40}},
                             .controllers = 3,
                             .extra_toml = "[steering]\nmode = 'frozen'"}};
+  // The controllers export nothing until it has told them that their store has lost nothing.
+  node::Node gateway{config::Role::gateway, files.directories("gateway-0")};
+  rollout::GatewayEnd witness{gateway, [] { return rollout::ClientSample{}; }};
   std::map<std::string, Process> controllers;
   std::array<std::optional<StandInSite>, 3> sites;
 };

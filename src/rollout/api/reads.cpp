@@ -95,7 +95,8 @@ void get_rules(const Call& call) {
   });
 }
 
-void get_backup(const Call& call) {
+void get_backup(const Routes& routes, const Call& call) {
+  if (auto refusal = routes.refuse_backup()) return call.respond(std::move(*refusal));
   auto text = std::make_shared<std::string>();
   inspect(
       call, [text, now = call.leader.clock()](const Book& book) { *text = rules::write_backup(book, now); },
@@ -222,7 +223,7 @@ void get_explanation(const node::Node& node, const Call& call) {
 void add_read_routes(Routes& routes) {
   const auto node = std::cref(routes.node());
   routes.add("GET", "/v1/rules", {"list", "within", "offset", "limit"}, get_rules);
-  routes.add("GET", "/v1/rules/backup", {}, get_backup);
+  routes.add("GET", "/v1/rules/backup", {}, std::bind_front(get_backup, std::cref(routes)));
   routes.add("GET", "/v1/rules/lists", {}, get_lists);
   routes.add("GET", "/v1/rules/history", {"user", "mine", "until", "limit"}, get_history);
   routes.add("GET", "/v1/rules/version", {"acknowledged", "timeout_s"}, std::bind_front(get_version, node));

@@ -74,6 +74,17 @@ void Routes::abandon_calls() {
   }
 }
 
+std::optional<http::Response> Routes::refuse_backup() const {
+  if (leader() == nullptr) return http::Response::error(503, logic_.obstacle());
+  if (leader()->is_on_hold()) {
+    return http::Response::error(
+        409, "the store has lost its rules, and gives no backup until `seawall rules restore` or `resume`");
+  }
+  if (leader()->is_checked()) return std::nullopt;
+  return http::Response::error(503,
+                               "the store may have lost rules: too few gateways have been heard to tell");
+}
+
 http::Json summarise(const Leader& leader) {
   return {{"version", leader.head().value},
           {"released", leader.released().value},

@@ -41,6 +41,8 @@ class Routes {
   /// Call when the leader has gone.
   void abandon_calls();
 
+  /// A backup of a store that has lost its rules would replace the good one.
+  [[nodiscard]] std::optional<http::Response> refuse_backup() const;
   [[nodiscard]] const node::Node& node() const { return node_; }
   [[nodiscard]] store::Store& store() const { return store_; }
   [[nodiscard]] Leader* leader() const { return logic_.leader(); }

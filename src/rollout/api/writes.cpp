@@ -2,6 +2,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "rollout/api/routes.hpp"
+#include "rules/backup.hpp"
 #include "rules/list_file.hpp"
 #include "rules/text.hpp"
 
@@ -96,7 +97,7 @@ Submission make_submission(const Call& call, const std::string& summary, const s
 
 Edit make_edit(const Call& call, Edit::Kind kind, std::string_view list = "") {
   Edit edit{.kind = kind, .force = call.parameters.flag("force"), .dry_run = call.parameters.flag("dry_run")};
-  if (kind != Edit::Kind::restore) edit.list = rules::list_name(list);
+  if (kind == Edit::Kind::change || kind == Edit::Kind::sync) edit.list = rules::list_name(list);
   if (edit.list == rules::kMeshList) throw InputError("the list 'mesh' follows mesh.toml; use 'protected'");
   return edit;
 }
@@ -146,6 +147,19 @@ void clear(const Call& call) {
   submit(call.leader, std::move(submission), Reply(call));
 }
 
+void restore(const Call& call) {
+  Submission submission = make_submission(call, "restore");
+  submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body] {
+    Edit edit = rules::read_backup(rules::expand_backup(body));
+    edit.force = options.force;
+    edit.dry_run = options.dry_run;
+    if (edit.records.empty() && !edit.force)
+      throw InputError("the backup has no rules; force it to empty every list");
+    return edit;
+  };
+  submit(call.leader, std::move(submission), Reply(call));
+}
+
 /// The checks come only when its turn does, so that a retry is recognised even if the undo data has gone
 /// since.
 std::function<Edit()> make_undo(Edit edit, Version version, std::optional<stored::Receipt> receipt,
@@ -187,6 +201,7 @@ void add_write_routes(Routes& routes) {
   routes.add("DELETE", list_path, write_parameters({}), clear);
   routes.add("POST", "/v1/rules/undo", write_parameters({"version"}),
              std::bind_front(undo, std::cref(routes)));
+  routes.add("POST", "/v1/rules/restore", write_parameters({}), restore);
   routes.add("POST", "/v1/rules/resume", {}, [](const Call& call) {
     call.leader.resume();
     call.respond(Response::json(summarise(call.leader)));

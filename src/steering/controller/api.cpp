@@ -118,11 +118,16 @@ class Api {
     return nullptr;
   }
 
-  void add_read(const std::string& path, std::function<Json(const Helm&)> read) const {
-    services_.node.api().add(
-        "GET", path, [api = *this, read = std::move(read)](const http::Request&, http::Respond respond) {
-          if (Leader* leader = api.leader_or_refuse(respond)) respond(Response::json(read(leader->helm())));
-        });
+  void add_read(const std::string& path, std::function<Json(const Helm&)> read,
+                RefuseExport refuse = nullptr) const {
+    services_.node.api().add("GET", path,
+                             [api = *this, read = std::move(read), refuse = std::move(refuse)](
+                                 const http::Request&, http::Respond respond) {
+                               if (auto refusal = refuse ? refuse() : std::nullopt)
+                                 return respond(std::move(*refusal));
+                               if (Leader* leader = api.leader_or_refuse(respond))
+                                 respond(Response::json(read(leader->helm())));
+                             });
   }
 
   void add_command(const std::string& path, std::function<void(Helm&, const Json&)> command) const {
@@ -193,8 +198,10 @@ class Api {
 void add_routes(Services& services, std::function<Leader*()> find_leader) {
   const Api api(services, std::move(find_leader));
   api.add_read("/v1/steering", [](const Helm& helm) { return describe(helm, Clock::now()); });
-  api.add_read("/v1/steering/plan",
-               [](const Helm& helm) { return export_plan(helm.state(), helm.layout(), Clock::now()); });
+  api.add_read(
+      "/v1/steering/plan",
+      [](const Helm& helm) { return export_plan(helm.state(), helm.layout(), Clock::now()); },
+      services.refuse_export);
   api.add_command("/v1/steering/plan", [](Helm& helm, const Json& body) {
     helm.import(read_exported_plan(body, helm.layout(), Clock::now()), Clock::now());
   });

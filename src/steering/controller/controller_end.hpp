@@ -7,7 +7,7 @@ namespace seawall::steering {
 
 class ControllerEnd {
  public:
-  ControllerEnd(node::Node& node, store::Store& store);
+  ControllerEnd(node::Node& node, store::Store& store, RefuseExport refuse_export);
 
  private:
   void reload_atlas();

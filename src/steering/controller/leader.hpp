@@ -12,6 +12,9 @@ namespace seawall::steering {
 
 constexpr std::string_view kStateKey = "steering/state";
 
+/// The answer to a call for an export, if the store may have lost the plan.
+using RefuseExport = std::function<std::optional<http::Response>()>;
+
 /// What outlives a term. Storing has a thread of its own, so that it never waits for a search.
 struct Services {
   node::Node& node;
@@ -19,6 +22,7 @@ struct Services {
   ThreadPool planners;
   ThreadPool writer;
   std::shared_ptr<const Atlas> atlas;
+  RefuseExport refuse_export;
 };
 
 class Leader {

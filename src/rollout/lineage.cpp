@@ -1,0 +1,75 @@
+#include "rollout/lineage.hpp"
+
+namespace seawall::rollout {
+namespace {
+
+/// Every write of the state carries them. A node that is further behind is judged by its number alone.
+constexpr int kSpellsKept = 32;
+
+}  // namespace
+
+store::Term term_of(const stored::State& state, Version version) {
+  store::Term term;
+  for (const stored::Spell& spell : state.spells()) {
+    if (spell.first_version() <= version.value) term = {spell.term()};
+  }
+  return term;
+}
+
+void note_term(stored::State& state, store::Term term) {
+  if (term_of(state, {state.head()}) == term) return;
+  if (state.spells_size() >= kSpellsKept) state.mutable_spells()->DeleteSubrange(0, 1);
+  stored::Spell& spell = *state.add_spells();
+  spell.set_first_version(state.head());
+  spell.set_term(term.value);
+}
+
+void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
+  sites_ = std::move(sites);
+  gateways_ = std::move(gateways);
+}
+
+void Claims::hear(NodeId node, const wire::Ask& ask) {
+  claims_[node] = {{{ask.received()}, {ask.received_term()}},
+                   {{ask.once_received()}, {ask.once_received_term()}}};
+}
+
+bool Claims::are_enough() const {
+  const size_t heard = std::ranges::count_if(gateways_, [&](NodeId id) { return claims_.contains(id); });
+  return 2 * heard >= gateways_.size() ||
+         reached_by_majority(sites_, [&](NodeId id) { return highest_at(id); }) != Version{};
+}
+
+bool Claims::is_foreign(Stamp stamp, const stored::State& state) const {
+  if (stamp.version.value > state.head()) return true;
+  if (stamp.version.value >= state.skipped_to()) return conflict(stamp.term, term_of(state, stamp.version));
+  // The snapshot at the skip replaces whatever came before it.
+  const store::Term skipper = term_of(state, {state.skipped_to()});
+  return precedes(skipper, stamp.term) && stamp.term < leader_;
+}
+
+bool Claims::has_strayed(NodeId node, const stored::State& state) const {
+  const auto claim = claims_.find(node);
+  return claim != claims_.end() &&
+         (is_foreign(claim->second.received, state) || is_foreign(claim->second.once_received, state));
+}
+
+bool Claims::show_loss(const stored::State& state) const {
+  const auto strayed = [&](NodeId node) { return has_strayed(node, state); };
+  return std::ranges::any_of(gateways_, strayed) ||
+         2 * static_cast<size_t>(std::ranges::count_if(sites_, strayed)) > sites_.size();
+}
+
+Version Claims::highest_at(NodeId node) const {
+  const auto claim = claims_.find(node);
+  if (claim == claims_.end()) return {};
+  return std::max(claim->second.received.version, claim->second.once_received.version);
+}
+
+Version Claims::seen() const {
+  Version seen = reached_by_majority(sites_, [&](NodeId site) { return highest_at(site); });
+  for (const NodeId gateway : gateways_) seen = std::max(seen, highest_at(gateway));
+  return seen;
+}
+
+}  // namespace seawall::rollout

@@ -1,0 +1,54 @@
+// Whether the store's rule log is the one that sites and gateways have followed.
+//
+// A store that was forced, founded anew or started from an old disk gives the same numbers to other versions.
+// But no two stores share a term, so a number with the term that wrote it names one version and all before
+// it.
+#pragma once
+
+#include <map>
+
+#include "rollout/protocol.hpp"
+#include "rollout/stored.pb.h"
+#include "rollout/wire.pb.h"
+
+namespace seawall::rollout {
+
+/// The term that wrote it. Zero if that is too long ago.
+store::Term term_of(const stored::State& state, Version version);
+/// Records that `term` writes the head.
+void note_term(stored::State& state, store::Term term);
+
+/// What each site and gateway has told the leader of one term that it has.
+class Claims {
+ public:
+  explicit Claims(store::Term leader = {}) : leader_(leader) {}
+
+  void set_members(std::vector<NodeId> sites, Roster gateways);
+  void hear(NodeId node, const wire::Ask& ask);
+
+  /// Whether those that were heard would know of any acknowledged version: half of the gateways, or most
+  /// sites with their rules.
+  [[nodiscard]] bool are_enough() const;
+  /// Whether that node has a version that the log lacks.
+  [[nodiscard]] bool has_strayed(NodeId node, const stored::State& state) const;
+  /// Whether a gateway has one, or most sites. One site's word must not stop the log.
+  [[nodiscard]] bool show_loss(const stored::State& state) const;
+  /// The highest number at a gateway, or at most sites.
+  [[nodiscard]] Version seen() const;
+  [[nodiscard]] Version highest_at(NodeId node) const;
+
+ private:
+  struct Claim {
+    Stamp received;
+    Stamp once_received;
+  };
+
+  [[nodiscard]] bool is_foreign(Stamp stamp, const stored::State& state) const;
+
+  store::Term leader_;
+  std::vector<NodeId> sites_;
+  Roster gateways_;
+  std::map<NodeId, Claim> claims_;
+};
+
+}  // namespace seawall::rollout

@@ -1,0 +1,124 @@
+"""The controllers' store through retirement, forcing and loss, and the backups that make up for a loss."""
+import ipaddress
+import time
+from pathlib import Path
+
+from rig.mesh import Mesh
+from rig.network import drop, stop_dropping
+from rig.shell import background, require, sh, until
+
+THREE_ORIGINS = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
+
+
+def writes(mesh, rule):
+    return mesh.ctl(f"rules add {rule}").code == 0
+
+
+def is_on_hold(mesh):
+    return any(mesh.local(name).get("rules", {}).get("on_hold") for name in mesh.controllers)
+
+
+def lose_the_store(mesh):
+    mesh.kill(*mesh.controllers, wipe=True)
+    mesh.start(*mesh.controllers)
+    require(until(lambda: is_on_hold(mesh), 60), "the log was not put on hold")
+
+
+def test_a_lone_controller_moves_to_another_machine():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 11.0.0.1")
+    others = mesh.nodes()
+    mesh.controllers.append("c-2")
+    mesh.init()
+    mesh.reload(*others)
+    mesh.start("c-2")
+    mesh.await_ready()
+    mesh.controllers.remove("c-1")
+    mesh.init()
+    mesh.reload()
+    assert until(lambda: writes(mesh, "drop 11.0.0.2"), 60)
+    assert "11.0.0.1" in mesh.must("rules list")
+
+
+def test_an_abandoned_leader_that_returns_lifts_no_block():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    away, survivor = mesh.controllers[:2], mesh.controllers[2]
+    sources = [f"192.0.2.{n}" for n in (1, 2, 3)]
+
+    def wall(verb):
+        for one in away:
+            for other in set(mesh.nodes()) - set(away):
+                sh(f"ip -n {one} route {verb} blackhole {mesh.address[other]}; ip -n {other} route {verb} blackhole {mesh.address[one]}")
+
+    Path("passing.txt").write_text("".join(f"drop {source} for {10 + 2 * n}s\n" for n, source in enumerate(sources)))
+    Path("lasting.txt").write_text("\n".join(sources))
+    mesh.must("rules add --file passing.txt")
+    time.sleep(1)
+    wall("add")
+    mesh.stop(survivor)
+    mesh.start(survivor, words="--force-store")
+    write = (f"curl -sf -m 25 --unix-socket /run/{survivor}/api.sock --data-binary @lasting.txt "
+             "'http://localhost/v1/rules/changes?wait=true' || true")
+    require(until(lambda: '"acknowledged":true' in sh(write).replace(" ", ""), 40), "the forced store takes no write")
+    time.sleep(16)
+    wall("del")
+    time.sleep(3)
+    assert not is_on_hold(mesh)
+    mesh.await_ready()
+    assert not any(mesh.router.answers_syn(1, source) for source in sources)
+    assert until(lambda: mesh.router.answers_syn(1, "11.0.0.1"), 10)
+
+
+def test_a_restore_after_a_loss_lifts_no_block_on_its_way():
+    mesh = Mesh().up()
+    first = ipaddress.ip_address("11.0.0.0")
+    Path("feed.txt").write_text("".join(f"{first + 997 * n}\n" for n in range(500000)))
+    mesh.must("rules sync feed feed.txt")
+    mesh.must("rules add drop 192.0.2.0/24")
+    mesh.must("rules backup rules.txt")
+    lose_the_store(mesh)
+    restored, passed = [], 0
+    background(lambda: restored.append(mesh.ctl("rules restore rules.txt")))
+    while not restored:
+        passed += mesh.router.answers_syn(1, "192.0.2.9", patience=0.005)
+    assert restored[0].code == 0, restored[0].text
+    assert passed == 0
+    assert until(lambda: mesh.router.answers_syn(1, "100.64.0.1"), 10)
+
+
+def test_a_store_that_has_lost_its_rules_or_may_have_gives_no_backup():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 192.0.2.1")
+    backups = ["rules backup rules.txt", "steering export plan.json"]
+    for words in backups:
+        mesh.must(words)
+    saved = sh("cat rules.txt plan.json")
+    drop("c-1", "meta l4proto udp")
+    mesh.kill("c-1", wipe=True)
+    mesh.start("c-1")
+    require(until(lambda: mesh.local("c-1").get("rules"), 30), "no controller leads")
+    assert [mesh.ctl(words).code for words in backups] == [1, 1]
+    stop_dropping("c-1")
+    require(until(lambda: is_on_hold(mesh), 30), "the log was not put on hold")
+    assert until(lambda: [mesh.ctl(words).code for words in backups] == [2, 2], 20)
+    assert sh("cat rules.txt plan.json") == saved
+
+    Path("empty.txt").write_text("# Seawall rules, format 1\n# end\n")
+    assert mesh.ctl("rules restore empty.txt").code == 2
+    assert is_on_hold(mesh)
+    mesh.must("rules restore rules.txt")
+    assert "192.0.2.1" in mesh.must("rules list")
+    assert [mesh.ctl(words).code for words in backups] == [0, 0]
+
+
+def test_a_refused_restore_changes_nothing():
+    mesh = Mesh().up()
+    mesh.must("rules add allow 100.64.0.0/10")
+    mesh.must("rules add drop 0.0.0.0/0 --force")
+    mesh.must("rules backup rules.txt")
+    mesh.must("rules add --list protected allow 192.0.2.0/24")
+    before = mesh.json("rules lists")
+    assert mesh.ctl("rules restore rules.txt").code == 2
+    assert mesh.json("rules lists") == before
+    mesh.must("rules restore rules.txt --force")
+    assert "protected" not in mesh.json("rules lists")["lists"]
