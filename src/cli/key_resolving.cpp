@@ -1,5 +1,6 @@
 #include "cli/key_resolving.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
@@ -44,14 +45,19 @@ std::vector<std::vector<Match>> identify(Context& context, const std::string& ap
                                          const std::vector<Cells>& rows, bool looks_up) {
   constexpr size_t kMaxCells = 64;
   constexpr size_t kMaxCellBytes = 1024;
+  constexpr size_t kBytesInACall = size_t{1} << 20;
   std::vector<std::vector<Match>> found;
   for (size_t count = kItemsInACall; found.size() < rows.size();) {
     Json body{{"look_up", looks_up}};
+    size_t bytes = 0;
     for (const Cells& cells :
          std::span(rows).subspan(found.size(), std::min(count, rows.size() - found.size()))) {
       Json& row = body["rows"].emplace_back(Json::array());
-      for (const std::string& cell : std::span(cells).first(std::min(cells.size(), kMaxCells)))
+      for (const std::string& cell : std::span(cells).first(std::min(cells.size(), kMaxCells))) {
         row.push_back(absl::Base64Escape(cell.substr(0, kMaxCellBytes)));
+        bytes += std::min(cell.size(), kMaxCellBytes);
+      }
+      if (bytes > kBytesInACall) break;
     }
     const Json answered = context.call("POST", api + "/identify", {}, body).at("rows");
     count = std::min(2 * answered.size(), kItemsInACall);  // it may take only the first
@@ -140,6 +146,8 @@ class Bulk {
   /// Empty if an export that has no trace of this request shows that it did not run.
   [[nodiscard]] std::string why_absence_says_nothing(const Json& entry) const {
     if (std::string reason = why_unknown_to_file(entry); !reason.empty()) return reason;
+    if (!std::ranges::all_of(entry["key"].get<std::string>(), absl::ascii_isascii))
+      return "its key is not ASCII, and the file may spell it otherwise";
     if (const std::string service = entry["service"]; !picked_.services.contains(service))
       return fmt::format("the file has no key of the service {}", service);
     for (const std::string& gateway : entry.value("may_be_sent_by", Cells())) {

@@ -13,8 +13,10 @@ constexpr size_t kLongStart = 16;
 /// A spreadsheet writes longer numbers with an exponent.
 constexpr size_t kExactDigits = 11;
 
-/// Of %20, \xfc or \u00fc at the start of the text, or 0.
+/// Of %20, \x22, \u0022 or a terminal's colour code at the start of the text, or 0.
 size_t escape_length(std::string_view text) {
+  if (text.starts_with("\x1b["))
+    return std::min(text.find_first_not_of("0123456789;", 2), text.size() - 1) + 1;
   for (const auto& [start, length] : {std::pair<std::string_view, size_t>{"%", 3}, {"\\x", 4}, {"\\u", 6}}) {
     if (text.starts_with(start) && text.size() >= length &&
         std::ranges::all_of(text.substr(start.size(), length - start.size()), absl::ascii_isxdigit))

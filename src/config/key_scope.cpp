@@ -38,6 +38,30 @@ bool takes_over(const MeshConfig& earlier, const Service& service, const MeshCon
   });
 }
 
+bool share_a_gateway(const Origin& one, const Origin& other) {
+  return std::ranges::find_first_of(one.gateways, other.gateways, {}, &Gateway::id, &Gateway::id) !=
+         one.gateways.end();
+}
+
+/// A lost request is repeated at the origin that has the name which its claim recorded.
+void check_origin_names(const MeshConfig& earlier, const MeshConfig& next) {
+  if (std::ranges::none_of(next.gateway.services,
+                           [](const auto& service) { return service.second.keys.repeat_lost; }))
+    return;
+  for (const Origin& was : earlier.origins) {
+    const Origin* heir = next.find_origin(was.name);
+    if (heir == nullptr || heir->applications == was.applications || share_a_gateway(was, *heir)) continue;
+    for (const Origin& renamed : next.origins) {
+      if (renamed.applications != was.applications || !share_a_gateway(was, renamed)) continue;
+      throw InputError(
+          "the origin {0} becomes {1} and another takes its name, so repeat_lost would send the lost "
+          "requests of {0} "
+          "there. Leave the name {0} unused until the ledger's retention has passed",
+          was.name, renamed.name);
+    }
+  }
+}
+
 /// The settings that make `before` the former scope of `now`.
 std::string former_lines(const KeyScope& before, const KeyScope& now) {
   std::string lines;
@@ -83,6 +107,7 @@ std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const 
 }
 
 void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {
+  check_origin_names(earlier, next);
   for (const Service& service : earlier.services) {
     for (const Service& successor : next.services) {
       if (!has_same_clients(service, successor) && !takes_over(earlier, service, next, successor)) continue;

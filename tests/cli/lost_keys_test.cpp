@@ -65,7 +65,7 @@ TEST_F(LostKeys, ANearMissIsADoubt) {
        {"e621e1f8-c36c-495a-93fc-0c247a3e6e5f", "E621E1F8C36C495A93FC0C247A3E6E5F",
         "E621E1F8-C36C-495A-93FC-0C247A3E", "idem:E621E1F8-C36C-495A-93FC-0C247A3E6E5F"}},
       {"m\u00fcller 1", {"m\xfcller 1", "m\\u00fcller 1", "m%C3%BCller%201"}},
-      {"001234", {"1234", "5,001234"}},
+      {"001234", {"1234", "\x1b[01;31m001234\x1b[m", "5,001234"}},
       {"1234567890123456", {"1.23457E+15"}}};
   for (const auto& [key, forms] : exports) {
     requests = {{"a1", key}, {"b2", "unpaid"}};

@@ -1,0 +1,124 @@
+"""Changes to what a key or a claim is made of."""
+import secrets
+from pathlib import Path
+
+import pytest
+
+from rig.certificates import certificate
+from rig.mesh import Mesh, Service
+from rig.shell import require, until
+
+REPEAT_LOST = "[gateway.service.payments]\nrepeat_lost = true\n"
+
+
+def three_origins():
+    return {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
+
+
+def assert_refuses_keys(mesh, gateway, key, reason):
+    # Once the sites have heard, they send it no new connections while another gateway can take them.
+    assert until(lambda: reason in mesh.must("status"), 20)
+    assert "refuses keyed requests" in mesh.must("ledger status")
+    assert mesh.metrics(gateway)["ledger_available"] == 0
+    mesh.pay([key] * 16)
+    assert mesh.runs(key) == 1
+
+
+def test_a_gateway_with_another_ledger_key_and_an_empty_disk_runs_no_retry():
+    mesh = Mesh(three_origins()).up()
+    require(mesh.ask(key="pay").status == 200, "the payment failed")
+    mesh.kill("b1", wipe=True)
+    Path("etc-b1/ledger.key").write_text(secrets.token_hex(32))
+    mesh.start("b1")
+    assert_refuses_keys(mesh, "b1", "pay", "b1 lacks the ledger.key")
+    assert mesh.ctl("ledger force-keys").code == 2, "the others still use the old key"
+
+
+def test_a_new_ledger_key_waits_for_force_and_unkeyed_requests_go_on():
+    mesh = Mesh().up()
+    require(mesh.ask(key="pay").status == 200, "the payment failed")
+    Path("profiles/.authority/ledger.key").write_text(secrets.token_hex(32))
+    mesh.init()
+    assert "ledger.key" in mesh.try_reload("a1").text
+    assert mesh.ask(key="pay").label == "200 replay"
+    mesh.kill("a1")
+    mesh.start("a1")
+    assert until(lambda: mesh.ask(timeout=2).status == 200, 30)
+    assert mesh.ask(key="pay").label == "503 ledger_unavailable"
+    assert until(lambda: mesh.ctl("ledger force-keys").code == 0, 20)
+    assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
+def test_a_gateway_that_missed_the_step_with_former_name_runs_no_retry():
+    mesh = Mesh(services=[Service("api")]).up()
+    require(mesh.ask(key="pay").status == 200, "the payment failed")
+    mesh.services[0].name = "payments"
+    former = '[gateway.service.payments]\nformer_name = "api"\n'
+    for mesh.extra in (former, ""):
+        mesh.init()
+    assert "former_" in mesh.try_reload("a1").text
+    assert_refuses_keys(mesh, "a1", "pay", "former_ lines")
+    mesh.extra = former
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    assert mesh.ask(key="pay").label == "200 replay"
+
+
+@pytest.mark.parametrize("was_on", [False, True])
+def test_a_retry_is_known_after_client_ca_comes_or_goes(was_on):
+    authority = certificate("merchants", authority=True)
+    certificate("shop", "merchants")
+    lines = {True: f'client_ca = "{authority}"', False: ""}
+    mesh = Mesh(services=[Service(port=443, tls="tls", lines=lines[was_on])])
+    mesh.ask = lambda *arguments, **settings: mesh.client(identity="shop").ask_once(*arguments, **settings)
+    mesh.up()
+    require(mesh.ask(key="pay").status == 200, "the payment failed")
+    mesh.services[0].lines = lines[not was_on]
+    assert "former_client_ca" in mesh.try_init().text
+    mesh.extra = "[gateway.service.payments]\nformer_client_ca = " + (f'"{authority}"\n' if was_on else "false\n")
+    mesh.init()
+    mesh.reload()
+    assert mesh.ask(key="pay").label == ("200 replay" if was_on else "409 key_in_use")
+    assert [mesh.ask(key="new").label for _ in range(2)] == ["200", "200 replay"]
+    assert mesh.runs("pay") == 1
+
+
+def test_a_gateway_that_is_moved_by_a_reload_repeats_nothing_at_its_new_origin():
+    mesh = Mesh(three_origins() | {"a": ["a1", "a2"]}, extra=REPEAT_LOST).up()
+    mesh.origins["b"].append(mesh.origins["a"].pop())
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    require(mesh.client_of("a1").ask("/pay?hang_up=1", "pay").status == 502, "the outcome was not lost")
+    mesh.client_of("a2").ask("/pay?hang_up=1", "pay")
+    assert [receipt.origin for receipt in mesh.receipts if receipt.key == "pay"] == ["a", "a"]
+
+
+def test_init_refuses_to_swap_the_names_of_origins_that_repeat_lost_requests():
+    mesh = Mesh(three_origins(), extra=REPEAT_LOST)
+    mesh.init()
+    mesh.edit = lambda text: text.replace('name = "a"', 'name = "x"').replace('name = "b"', 'name = "a"').replace('"x"', '"b"')
+    assert "another takes its name" in mesh.try_init().text
+
+
+def test_repeat_lost_repeats_only_the_very_same_request():
+    mesh = Mesh(extra=REPEAT_LOST).up()
+    start = b"x" * 300_000
+    mesh.lose(["long"], body=start + b"500")
+    mesh.lose(["order"], headers={"Authorization": "one"})
+    assert mesh.ask(key="long", body=start + b"900").status == 409
+    assert mesh.ask(key="order", headers={"Authorization": "two"}).status == 409
+    assert mesh.ask(key="order", headers={"Authorization": "one"}).status == 200
+    assert (mesh.runs("long"), mesh.runs("order")) == (1, 2)
+
+
+@pytest.mark.open_bug("which of a request's key headers counts is no part of a scope")
+def test_a_retry_with_two_key_headers_is_known_after_their_order_changes():
+    mesh = Mesh().up()
+    require(mesh.ask(key="pay", headers={"X-Key": "other"}).status == 200, "the payment failed")
+    mesh.extra = '[gateway.service.payments]\nkey_headers = ["X-Key", "Idempotency-Key"]\n'
+    if mesh.try_init().code == 0:
+        mesh.reload()
+    mesh.ask(key="pay", headers={"X-Key": "other"})
+    assert mesh.runs("pay") == 1

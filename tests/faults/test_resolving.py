@@ -1,0 +1,143 @@
+"""The operator's commands for lost outcomes, above all the manual's three lines."""
+import csv
+import os
+import signal
+import time
+from pathlib import Path
+
+from rig.mesh import Mesh, Service
+from rig.shell import background, require, until
+
+ACCOUNTS = '[gateway.service.payments]\naccount_header = "Account"\n'
+
+
+def export(*rows):
+    with open("charged.csv", "w", newline="") as file:
+        csv.writer(file).writerows(rows)
+
+
+def recipe(mesh):
+    """The three lines as they stand. Returns their exit codes."""
+    return [mesh.ctl(f"ledger {words}").code for words in ("lost > lost.txt", "resolve-all done charged.csv", "resolve-all not-run lost.txt")]
+
+
+def states(mesh, keys, **settings):
+    """What retries show of the keys."""
+    names = {"200": "freed", "409 key_answer_withheld": "done", "409 key_outcome_lost": "lost"}
+    return [names.get(answer.label, answer.label) for answer in mesh.pay(keys, **settings)]
+
+
+def test_the_recipe_reads_csv_and_frees_only_what_has_no_trace():
+    mesh = Mesh().up()
+    charged = ['"8e03978e-40d5"', "invoice 2027-0042", "merchant-7|order-1001", "m7;1002", "m7,1003"]
+    respelled = {"E621E1F8-C36C": "e621e1f8-c36c", "m\xfcller": "mueller"}
+    mesh.lose([*charged, *respelled, "unpaid"])
+    export(["idempotency_key", "amount"], *([key, 500] for key in [*charged, *respelled.values()]))
+    codes = recipe(mesh)
+    assert states(mesh, [*charged, *respelled, "unpaid"]) == ["done"] * 5 + ["lost", "lost", "freed"]
+    assert codes == [0, 1, 1]
+
+
+def test_nothing_is_freed_after_a_second_line_that_failed():
+    mesh = Mesh().up()
+    mesh.lose(["charged", "unpaid"])
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    export(["paid", 500])
+    mesh.must("ledger lost > lost.txt")
+    assert mesh.ctl("ledger resolve-all done charged.csv").code == 0
+    for content in (None, b"", b"ch_1,500\n", "charged,500\n".encode("utf-16"), b'paid,500\n"charg', b"paid,500\ncharg"):
+        os.remove("charged.csv") if content is None else Path("charged.csv").write_bytes(content)
+        assert recipe(mesh) == [0, 2, 1], content
+    assert states(mesh, ["charged", "unpaid"]) == ["lost", "lost"]
+
+
+def test_an_export_frees_nothing_that_is_newer_or_of_another_service():
+    mesh = Mesh(services=[Service(), Service("refunds", 81)]).up()
+    mesh.lose(["charged"])
+    require(mesh.client(service=1).ask("/pay?hang_up=1", "refund").status == 502, "the outcome was not lost")
+    export(["charged", 500])
+    time.sleep(1.1)
+    mesh.lose(["late"])
+    recipe(mesh)
+    assert sorted(entry["key"] for entry in mesh.json("ledger lost")["lost"]) == ["late", "refund"]
+
+
+def test_a_row_resolves_only_the_key_of_its_own_account():
+    mesh = Mesh(extra=ACCOUNTS).up()
+    require(mesh.ask(key="order-1", headers={"Account": "A"}).status == 200, "the payment failed")
+    mesh.lose(["order-1", "order-2", "order-3"], headers={"Account": "B"})
+    export(["order-1", "A", 500], ["order-2", "B", 500], ["order-3", "merchant 17", 500])
+    recipe(mesh)
+    assert states(mesh, ["order-1", "order-2", "order-3"], headers={"Account": "B"}) == ["freed", "done", "lost"]
+    assert mesh.ctl("ledger show order-2").code == 2, "without the account it would seem unused"
+
+
+def test_an_old_list_does_not_free_a_later_attempt():
+    mesh = Mesh().up()
+    mesh.lose(["pay", "other"])
+    export(["other", 500])
+    Path("keys.txt").write_text("pay\n")
+    require(recipe(mesh) == [0, 0, 0], "the recipe failed")
+    Path("picked.txt").write_text(Path("lost.txt").read_text().partition("\n")[2])
+    time.sleep(1.1)
+    mesh.lose(["pay"])
+    for file in ("lost.txt", "picked.txt", "keys.txt"):
+        assert mesh.ctl(f"ledger resolve-all not-run {file}").code != 0, file
+    assert states(mesh, ["pay"]) == ["lost"]
+    mesh.must("ledger lost | tail -n +2 > picked.txt")
+    assert mesh.ctl("ledger resolve-all not-run picked.txt").code == 0
+    assert states(mesh, ["pay"]) == ["freed"]
+
+
+def test_the_commands_cover_a_former_scope():
+    mesh, account = Mesh(services=[Service("api")]).up(), {"headers": {"Account": "A"}}
+    require(mesh.ask(key="paid", **account).status == 200, "the payment failed")
+    mesh.lose([f"before-{n}" for n in range(3)], **account)
+    mesh.services[0].name, mesh.extra = "payments", ACCOUNTS + 'former_name = "api"\nformer_account_header = []\n'
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    mesh.lose([f"after-{n}" for n in range(3)], **account)
+    assert mesh.must("ledger show paid --account A").startswith("answered")
+    for key in ("before-0", "after-0"):
+        assert mesh.ctl(f"ledger resolve {key} not-run --account A --service api").code == 0
+    export(["before-1", "A"], ["after-1", "A"])
+    assert recipe(mesh) == [0, 0, 0]
+    for when in ("before", "after"):
+        assert states(mesh, [f"{when}-{n}" for n in range(3)], **account) == ["freed", "done", "freed"]
+
+
+def test_resolve_takes_effect_or_fails():
+    mesh = Mesh().up()
+    mesh.lose(["alice", "m\xfcller"])
+    require([mesh.ask(path, key).status for key, path in (("paid", "/pay"), ("proxied", "/pay?status=502"))] == [200, 502], "no answers")
+    for receipt in (b"bob", b"alice \xa312"):
+        Path("receipt").write_bytes(receipt)
+        assert mesh.ctl("ledger resolve alice done --answer receipt").code == 0
+        assert mesh.ask(key="alice").body == receipt
+    assert mesh.ctl("ledger resolve proxied done").code == 0
+    assert mesh.ask("/pay?status=502", "proxied").label == "409 key_answer_withheld"
+    assert mesh.ctl(r"ledger resolve $'m\xfcller' not-run").code == 0
+    assert states(mesh, ["m\xfcller"]) == ["freed"]
+    for words in ("proxied done", "proxied not-run", "alice not-run", "alice done --answer receipt", "paid done --answer receipt", "unheard-of not-run"):
+        assert mesh.ctl(f"ledger resolve {words}").code == 2, words
+
+
+def test_a_key_is_not_freed_while_a_silent_gateway_may_send_it():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    for key in ("pay-1", "pay-2"):
+        background(mesh.client_of("c1").ask, "/pay?delay=100", key)
+    require(until(lambda: mesh.runs("pay-1") and mesh.runs("pay-2"), 10), "the requests did not arrive")
+    mesh.signal_all("c1", signal.SIGSTOP)
+    require(until(lambda: mesh.ctl("ledger lost").text.count("pay-") == 2, 40), "the outcomes are not lost")
+    export(["paid", 500])
+    assert recipe(mesh) == [0, 1, 1]
+    assert "--stopped c1" in mesh.ctl("ledger resolve pay-1 not-run").text
+    assert mesh.ctl("ledger lost").text.count("pay-") == 2
+    mesh.kill("c1")
+    assert mesh.ctl("ledger resolve pay-1 not-run --stopped c1").code == 0
+    mesh.start("c1")
+    mesh.await_ready()
+    assert recipe(mesh) == [0, 0, 0]
+    assert states(mesh, ["pay-1", "pay-2"]) == ["freed", "freed"]
