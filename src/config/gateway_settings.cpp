@@ -122,6 +122,7 @@ ApplicationSettings read_application(TomlTable table, const Service& service) {
     settings.tls_ca = ca->text();
   }
   settings.keys = read_keys(table, service);
+  table.read("expect_continue", settings.expect_continue);
   table.read("hiding", settings.hiding);
   for (const auto& value : table.list("hidden_addresses"))
     settings.hidden_addresses.push_back(value.address());

@@ -44,6 +44,7 @@ struct ApplicationSettings {
   KeySettings keys;
   std::uint32_t max_in_flight = 0;  ///< At each origin, like the next. 0 is no limit of its own.
   std::uint32_t max_rps = 0;
+  bool expect_continue = true;
   bool hiding = true;
   std::vector<IpAddress> hidden_addresses;  ///< Besides the gateway's, like the next.
   std::vector<Prefix> shown_addresses;
