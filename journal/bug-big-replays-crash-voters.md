@@ -9,7 +9,7 @@ anything longer, which the owner fetches from the nearest voter within a window 
 Replies and batches are cut at 1 MiB too.
 
 **Siblings.** The outbox sent its whole backlog at once, which could end the session again and again; it now has a window. A message that is too long ends its session, with an error.
-A datagram that is too long goes as a message: by arithmetic, the cap's report passed 1,400 bytes with about 60 services under a flood. The callers of the other assertions, on addresses
+A datagram that is too long goes as a message, as [the cap's report](bug-many-services-crash-gateways.md) needs. The callers of the other assertions, on addresses
 and on the order of rule versions, were read, and check their input first.
 
 **Cost.** The replay of an answer over 2 KiB takes one more round trip to the nearest voter, which is usually local.

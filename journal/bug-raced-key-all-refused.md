@@ -5,5 +5,6 @@
 **Cause.** Each attempt had its own voter's yes and two noes, and took those for a rival's quorum though they backed different rivals. So none yielded, and all gave up together.
 
 **Fix.** Noes make a quorum only if they back one attempt. Otherwise all but the highest yield, as in a split between two.
+That alone left 3 to 7 tries in 960 with a 503, apparently from asking the other loser whether it was running. A loser now hears of the highest rival first.
 
 **Test.** `Upkeep.AKeyRacedFromThreeOriginsRunsAtOne`.

@@ -31,6 +31,11 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
                       .on_session = [this](NodeId peer) { heard_.erase(peer); }}),
       ticker_(node.loop(), kPeriod, [this](Instant now) { tick(now); }) {
   store.on_leadership([this](std::optional<store::Term>) { is_loaded_ = false; });
+  node.add_needs([this] {
+    std::vector<std::string> needs;
+    if (is_loaded_ && !last_.obstacle.empty()) needs.push_back("the ledger's next voters: " + last_.obstacle);
+    return needs;
+  });
   node.add_status("ledger", [this] { return station_.status(); });
   node.api().add("GET", "/v1/ledger", [this](const http::Request&, const http::Respond& respond) {
     respond(is_loaded_ ? Response::json(describe()) : Response::error(503, kNotReady));

@@ -245,6 +245,10 @@ void Owner::finish(Poll poll, bool won) {
     poll.finding.lingers = !can_release(poll.ticket);
     settle(poll.ticket, State::released);
   }
+  // Of claims that split the vote, the highest is the one that goes on, so a repeat should hear of that one.
+  if (const Attempt* rival = leading_attempt(poll.finding.rivals);
+      rival != nullptr && rival->state == State::claimed)
+    std::ranges::sort(poll.finding.rivals, std::greater(), rank_of);
   // If every voter has spoken and none has the answer or still expects it, it has expired or is lost.
   const bool may_come = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
     return ballot.vote == Vote::Kind::abstain || ballot.shows_open || ballot.offered_bytes > 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "identity/profile.hpp"
 #include "ledger/health.hpp"
 #include "ledger/roster.hpp"
 
@@ -14,9 +15,20 @@ Path roster_file(const node::Node& node) {
   return node.directories().state / "ledger-roster";
 }
 
-/// The voters are safe without it. It lets them put right a controller whose store has gone back in time.
-Roster load_roster(const Path& file) {
-  return decode_stored(std::filesystem::exists(file) ? read_file(file) : "").value_or(Roster());
+/// The voters are safe without it. It lets them put right a controller whose store has gone back in time. So
+/// would one that another mesh has left on this disk, if it were believed.
+Roster load_roster(const node::Node& node, std::uint64_t authority) {
+  const Path file = roster_file(node);
+  Roster roster = decode_stored(std::filesystem::exists(file) ? read_file(file) : "").value_or(Roster());
+  const bool is_ours =
+      roster.authority() != 0 ? roster.authority() == authority : !name_in(roster, node.self().id).empty();
+  roster.clear_authority();
+  return is_ours ? roster : Roster();
+}
+
+std::string encode_for_disk(Roster roster, std::uint64_t authority) {
+  roster.set_authority(authority);
+  return encode_stored(roster);
 }
 
 std::string_view state_of(const VoterThread::Status& voter) {
@@ -32,7 +44,8 @@ std::string_view state_of(const VoterThread::Status& voter) {
 Station::Station(node::Node& node, Handlers handlers)
     : node_(node),
       handlers_(std::move(handlers)),
-      roster_(load_roster(roster_file(node))),
+      authority_(stable_hash(read_file(node.directories().config / identity::files::kAuthority))),
+      roster_(load_roster(node, authority_)),
       reporter_(node.loop(), 100ms, [this](Instant now) { report(now); }) {
   for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log}) {
     node.mesh().on_receive(topic, [this](const mesh::Peer& from, ByteView bytes) {
@@ -99,7 +112,7 @@ void Station::follow(const Roster& roster) {
   }
   seat_voter();
   if (handlers_.on_roster) handlers_.on_roster();
-  const auto save = [file = roster_file(node_), bytes = encode_stored(roster_)] {
+  const auto save = [file = roster_file(node_), bytes = encode_for_disk(roster_, authority_)] {
     write_file(file, bytes);
     return true;
   };

@@ -38,6 +38,7 @@ class Station {
 
   node::Node& node_;
   Handlers handlers_;
+  std::uint64_t authority_;  ///< A hash of its certificate, which tells this mesh from another.
   Roster roster_;
   std::uint64_t wish_ = 0;
   bool is_stopping_ = false;

@@ -1,6 +1,7 @@
 """The ledger under large replays, and with disks that are damaged, lost or full."""
 import glob
 import os
+import shutil
 import signal
 import threading
 import time
@@ -138,6 +139,43 @@ def test_two_voters_with_a_damaged_key_each_forget_none_while_the_third_is_down(
     if has_journals:  # or else the answers have gone with them
         assert labels == {"200 replay": 100}
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
+def test_a_disk_from_another_mesh_does_not_stop_the_ledger():
+    mesh = Mesh(dict(THREE)).up()
+    for name in ("b1", "c1", "b1"):  # so that its roster has the higher version
+        mesh.kill(name)
+        mesh.start(name)
+        mesh.await_ready()
+    mesh.kill(*mesh.gateways(), *mesh.controllers)
+    mesh.stop("s1")
+    shutil.move("state-a1", "used")
+    sh("rm -r profiles etc-* state-*")
+    mesh.init()
+    mesh.start(*mesh.nodes())
+    mesh.await_service()
+    keys = paid(mesh, 50)
+    mesh.origins["a"] = ["a1", "a2"]
+    mesh.init()
+    mesh.reload(*(name for name in mesh.nodes() if name != "a2"))
+    sh("cp -a used/. state-a2/")
+    mesh.start("a2")
+    time.sleep(8)
+    assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 50}, 20)
+    assert tally(mesh.pay(f"new-{n}" for n in range(24))) == {"200": 24}
+
+
+def test_status_does_not_pass_while_a_change_of_voters_is_held_back():
+    mesh = Mesh(dict(THREE), extra=QUICK_STOP).up()
+    mesh.stop("c1")
+    del mesh.origins["c"]
+    mesh.init()
+    mesh.reload(*(name for name in mesh.nodes() if name != "a1"))
+    require(until(lambda: "HELD BACK" in mesh.ctl("ledger status")[1], 20), "the change was not held back")
+    code, text = mesh.ctl("status --wait 10")
+    assert code != 0 and "a1 has another mesh.toml" in text
+    mesh.reload("a1")
+    mesh.await_ready()
 
 
 def test_a_full_voter_keeps_its_reserve_while_clients_go_on_sending():

@@ -55,7 +55,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
     } else {
       const SimulatedDisk::Image image{
           {file_name(kJournalKind, 1), frame_around(input.ConsumeRemainingBytesAsString())}};
-      LogStore store(std::make_shared<SimulatedDisk>(image), options);
+      const auto disk = std::make_shared<SimulatedDisk>(image);
+      disk->capacity = 256 << 10;  // which bounds the records that it may claim to lack
+      LogStore store(disk, options);
       store.open();
       for (Position position = store.begin(); position < store.end(); ++position) {
         const Record record = store.read(position, 1).front();

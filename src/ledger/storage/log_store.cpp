@@ -99,6 +99,8 @@ std::optional<std::string> LogStore::open() {
   for (const std::string& name : unwanted) disk_->remove(name);
 
   const Extent live{last.state.begin, store->committed};
+  if (live.size() / 16 > store->space.capacity / sizeof(Record))
+    throw Damage("the last commit names more records than the disk could hold");
   store->archive.complete(live, last);
   store->index.open(listing, live, store->archive,
                     [&] { store->loss.set("some of the ledger's keys are damaged"); });

@@ -1,6 +1,6 @@
 # A draining gateway would not vote, even to make a majority
 
-**Found by** a model tester, from the code. With one of three origins draining, losing another refused every key, though two were running.
+**Found by** a model tester. With one of three origins draining, losing another refused every key, though two were running.
 
 **Cause.** A gateway that is about to stop is unwilling, as a full one is.
 

@@ -1,0 +1,12 @@
+# A gateway with another mesh's disk stopped the ledger
+
+**Found by** a model tester. A machine from a trial mesh was added with its state directory, and all 256 ranges refused until forced.
+
+**Cause.** Its cached roster had the higher version, and every node takes the highest from any other.
+
+**Fix.** The cache carries a hash of the mesh's authority, and another's is ignored. One that 0.2.0 wrote has none, and is believed only if it names this node.
+Refusing to start would also stop a mesh whose authority was lost and made anew, and the cache is never needed.
+
+**Not fixed.** A cache that 0.2.0 wrote in another mesh, under the same node name, is still believed.
+
+**Test.** tests/faults/test_ledger_store.py: `a_disk_from_another_mesh`.
