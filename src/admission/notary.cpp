@@ -5,15 +5,45 @@
 
 namespace seawall::admission {
 
-void add_notary(node::Node& node) {
-  auto attest = [&node, book = StakeBook()](const mesh::Peer& from, ByteView payload) mutable {
+namespace {
+
+class Notary {
+ public:
+  explicit Notary(node::Node& node)
+      : node_(node), teller_(node.loop(), 1s, [this](Instant now) { tell(now); }) {}
+
+  void on_message(const mesh::Peer& from, ByteView payload) {
     const auto stake = mesh::decode<Stake>(payload);
-    if (from.role != config::Role::gateway || !stake || stake->format() != kFormat) return;
-    if (!(stake->part() >= 0 && stake->part() <= 1)) return;
-    const Attestation attestation = book.handle(from.id, *stake, node.config(), Clock::now());
-    node.mesh().send_message(from.id, mesh::Topic::attestations, as_bytes(attestation.SerializeAsString()));
-  };
-  node.mesh().on_receive(mesh::Topic::stakes, std::move(attest));
+    if (stake && stake->format() == kHearsayFormat) {
+      if (const auto hearsay = mesh::decode<Hearsay>(payload))
+        book_.handle(*hearsay, node_.config(), Clock::now());
+    } else if (stake && from.role == config::Role::gateway && is_sane(*stake)) {
+      const Attestation attestation = book_.handle(from.id, *stake, node_.config(), Clock::now());
+      node_.mesh().send_message(from.id, mesh::Topic::attestations,
+                                as_bytes(attestation.SerializeAsString()));
+    }
+  }
+
+ private:
+  void tell(Instant now) {
+    const std::string hearsay = book_.hearsay(node_.config(), now).SerializeAsString();
+    for (const config::Member* member : node_.config().members()) {
+      const mesh::Peer* peer = node_.mesh().find_peer(member->id);
+      if (peer != nullptr && peer->reachable)
+        node_.mesh().send_message(member->id, mesh::Topic::stakes, as_bytes(hearsay));
+    }
+  }
+
+  node::Node& node_;
+  StakeBook book_;
+  Ticker teller_;
+};
+
+}  // namespace
+
+void add_notary(node::Node& node) {
+  node.mesh().on_receive(mesh::Topic::stakes,
+                         std::bind_front(&Notary::on_message, std::make_shared<Notary>(node)));
 }
 
 }  // namespace seawall::admission

@@ -5,6 +5,10 @@
 
 namespace seawall::admission {
 
+bool is_sane(const Stake& stake) {
+  return stake.format() == kFormat && stake.part() >= 0 && stake.part() <= 1;
+}
+
 Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::MeshConfig& config,
                               Instant now) {
   std::erase_if(entries_, [&](const auto& item) {
@@ -28,6 +32,23 @@ Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::Mes
   attestation.set_part(stake.part());
   for (const auto& [id, part] : parts) attestation.set_others_part(attestation.others_part() + part);
   return attestation;
+}
+
+Hearsay StakeBook::hearsay(const config::MeshConfig& config, Instant now) const {
+  constexpr Duration kLately = 3s;
+  Hearsay hearsay;
+  hearsay.set_format(kHearsayFormat);
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.replaced && now - entry.heard < kLately && config.find_gateway(id) != nullptr)
+      (*hearsay.mutable_stakes())[id.value] = entry.stake;
+  }
+  return hearsay;
+}
+
+void StakeBook::handle(const Hearsay& hearsay, const config::MeshConfig& config, Instant now) {
+  for (const auto& [id, stake] : hearsay.stakes()) {
+    if (config.find_gateway(NodeId{id}) == nullptr && is_sane(stake)) handle(NodeId{id}, stake, config, now);
+  }
 }
 
 void Allotment::reconfigure(const config::MeshConfig& config) {

@@ -4,6 +4,8 @@
 // from a dead one. But its clients come through sites that know both. So every gateway stakes its part of the
 // cap at every node that will listen, and takes up only what they all say that the others have left. A node
 // records a stake before it replies, so of two gateways at least one learns of the other.
+//
+// When one gateway replaces another, no node knows both. So nodes also pass on the stakes that they hear.
 #pragma once
 
 #include <map>
@@ -16,10 +18,19 @@ namespace seawall::admission {
 /// By then a gateway that hears no other node has no request left waiting.
 constexpr Duration kStakeMemory = 15s;
 
+constexpr std::uint32_t kHearsayFormat = 100;
+
+bool is_sane(const Stake& stake);
+
 /// The stakes that one node has heard. A silent gateway keeps its stake for as long as it is in `config`.
 class StakeBook {
  public:
   Attestation handle(NodeId from, const Stake& stake, const config::MeshConfig& config, Instant now);
+
+  /// Of the gateways in `config` that it has heard lately.
+  [[nodiscard]] Hearsay hearsay(const config::MeshConfig& config, Instant now) const;
+  /// Takes another node's word for the gateways that are not in `config`.
+  void handle(const Hearsay& hearsay, const config::MeshConfig& config, Instant now);
 
  private:
   struct Entry {

@@ -77,6 +77,28 @@ TEST(Stakes, AnAddedGatewayWaitsForASiblingThatIsFrozenWithTheOldFile) {
   EXPECT_EQ(edit.total(), kCap);
 }
 
+TEST(Stakes, AReplacementWaitsWhileAnySiteStillFeedsTheOldGateway) {
+  Edit lagging = running({1});
+  Edit ahead = running({1});
+  ahead.site_file = file_with({2});
+  ahead.gateways.clear();
+  ahead.load(2, ahead.site_file);
+  const auto run_for = [&](int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      lagging.run_for(1s);
+      ahead.run_for(1s);
+      ahead.site.handle(lagging.site.hearsay(lagging.site_file, lagging.now), ahead.site_file, ahead.now);
+      lagging.site.handle(ahead.site.hearsay(ahead.site_file, ahead.now), lagging.site_file, lagging.now);
+      ASSERT_LE(lagging.total() + ahead.total(), kCap);
+    }
+  };
+  run_for(60);
+  EXPECT_EQ(lagging.total(), kCap);
+  lagging.site_file = ahead.site_file;
+  run_for(20);
+  EXPECT_EQ(ahead.total(), kCap);
+}
+
 TEST(Stakes, ARestartNeedsNoWordFromADeadSibling) {
   Edit edit = running({1, 2});
   edit.gateways.clear();
