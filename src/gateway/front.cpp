@@ -68,7 +68,8 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
   node.on_reload([this] { reload(); });
   node.add_needs([this] {
     std::map<std::string, bool> is_served;
-    for (const auto& finding : health_->findings()) is_served[finding.service] |= finding.healthy;
+    for (const auto& finding : health_->findings())
+      is_served[finding.service] |= finding.healthy && finding.has_passed;
     std::vector<std::string> unmet;
     for (const auto& [service, served] : is_served) {
       if (!served) unmet.push_back("a healthy application of " + service);

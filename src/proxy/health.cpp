@@ -63,9 +63,10 @@ struct HealthChecks::Target : std::enable_shared_from_this<Target> {
   int failures = 0;
   std::string path;  // empty if connecting is enough
   std::optional<HostChoice> host;
-  std::optional<TlsContext> tls;
-  std::optional<SharedPermit> permit;  // once the cap has ruled
-  SharedPermit unanswered;             // from the sending of a GET until its answer
+  std::shared_ptr<const std::optional<TlsContext>> tls;  // the service's
+  std::string manner;                                    // all that decides how it is checked
+  std::optional<SharedPermit> permit;                    // once the cap has ruled
+  SharedPermit unanswered;                               // from the sending of a GET until its answer
   Fiber fiber;
   std::shared_ptr<Stream> stream;
   Task<> task;
@@ -89,6 +90,12 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
   const auto before = std::exchange(targets_, {});
   for (const auto& target : before) abandon_unanswered(*target);
   for (const wire::Service& service : setup.services()) {
+    // Both are slow to make.
+    const auto tls = std::make_shared<const std::optional<TlsContext>>(application_tls(service));
+    const HostChoice host(service);
+    const std::string manner =
+        fmt::format("{} {} {} {}", service.health_path(), service.health_host(), service.application_name(),
+                    std::hash<std::string>()(service.application_ca()));
     for (const std::string& application : service.applications()) {
       Target& target = *targets_.emplace_back(std::make_shared<Target>());
       target.finding = {service.name(), Endpoint::parse(application).value()};
@@ -96,11 +103,13 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
         if (old->finding.service != service.name() || old->finding.application != target.finding.application)
           continue;
         target.finding.healthy = old->finding.healthy;
+        target.finding.has_passed = old->finding.has_passed && old->manner == manner;
         target.failures = old->failures;
       }
-      target.tls = application_tls(service);
+      target.tls = tls;
+      target.manner = manner;
       target.path = service.health_path();
-      target.host.emplace(service);
+      target.host = host;
       target.task = watch(target);
       target.task.start();
     }
@@ -115,7 +124,7 @@ void HealthChecks::abandon_unanswered(Target& target) {
     if (!is_settled) limbo_.hold(permit, application);
   };
   limbo_.on_silence(target.finding.application);
-  Abandoned::can_watch(*stream) ? abandoned_.watch(*stream, on_end) : on_end(false);
+  stream->is_acknowledged() ? abandoned_.watch(*stream, on_end) : on_end(false);
 }
 
 Task<> HealthChecks::watch(Target& target) {
@@ -124,6 +133,7 @@ Task<> HealthChecks::watch(Target& target) {
     const Instant next = Clock::now() + kPeriod;
     if (const auto passed = co_await check(target)) {
       failures = *passed ? 0 : std::min(failures + 1, kFailuresThatSicken);
+      target.finding.has_passed |= *passed;
     }
     target.permit.reset();
     abandon_unanswered(target);
@@ -151,7 +161,7 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
     if (*target.permit == nullptr) co_return std::nullopt;
   }
   const auto& stream = target.stream = co_await connect_to(poller_, target.fiber, target.finding.application,
-                                                           target.tls ? &*target.tls : nullptr);
+                                                           *target.tls ? &**target.tls : nullptr);
   if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;
   stream->reset_on_close(true);

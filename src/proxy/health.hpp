@@ -19,7 +19,8 @@ class HealthChecks {
     std::string service;
     Endpoint application;
     bool healthy = true;
-    bool barred = false;  ///< By the Limbo. It is then not healthy either.
+    bool has_passed = false;  ///< Until then it is only presumed healthy.
+    bool barred = false;      ///< By the Limbo. It is then not healthy either.
   };
 
   /// An application counts as healthy until it has failed twice in a row.

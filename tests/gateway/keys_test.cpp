@@ -367,6 +367,34 @@ TEST_F(EarlyAnswers, AnErrorLeavesTheRetryToRunEvenIfTheClientWentOn) {
   EXPECT_EQ(retry(), "answered");
 }
 
+TEST_F(EarlyAnswers, AFailureInMidUploadLeavesTheOutcomeInDoubt) {
+  answer_early(500, upload.size());
+  EXPECT_EQ(retry(), "key_outcome_lost");
+}
+
+TEST_F(EarlyAnswers, AnApplicationsDeathInMidUploadLeavesTheOutcomeInDoubt) {
+  start();
+  ASSERT_EQ(ask(0, post(key("first"))), "answered");
+  application.handle_raw([](Peer& peer) { peer.receive(); });
+  Peer client = connect(2);
+  ASSERT_EQ(outcome(meanwhile([&] { return client.ask(upload.substr(0, 300'000)); })), "outcome_unknown");
+  application.handle_raw({});
+  EXPECT_EQ(retry(), "key_outcome_lost");
+}
+
+TEST_F(EarlyAnswers, AnApplicationThatGivesUpOnAStalledUploadLeavesItsRetryToRun) {
+  start();
+  ASSERT_EQ(ask(0, post(key("first"))), "answered");
+  application.handle_raw([](Peer& peer) {
+    while (peer.input.view().size() < 299'000 && peer.receive() == proxy::Io::done) continue;
+    std::this_thread::sleep_for(2s);
+  });
+  Peer client = connect(2);
+  ASSERT_EQ(outcome(meanwhile([&] { return client.ask(upload.substr(0, 300'000)); })), "outcome_unknown");
+  application.handle_raw({});
+  EXPECT_EQ(retry(), "answered");
+}
+
 TEST_F(Keys, ARequestThatGot417ForTheGatewaysExpectationRunsOnceWithoutIt) {
   start();
   std::atomic<int> charges = 0;

@@ -32,13 +32,17 @@ class Pools : public testing::Test {
 
   /// Whether a payment gets the connection on which `asked` got `answer`.
   bool is_reused_after(const std::string& asked, const std::string& answer) {
+    const auto answered_on = std::make_shared<std::atomic<Peer*>>();
     application.handle([=](Peer& peer, const Answer& received) {
-      return peer.send(received.body == "pay" ? answer_text(200, "paid") : answer);
+      if (received.body == "pay")
+        return peer.send(answer_text(200, &peer == *answered_on ? "same" : "other"));
+      *answered_on = &peer;
+      return peer.send(answer);
     });
+    EXPECT_TRUE(rig.connect().ask(request("POST", "pay")));
+    std::this_thread::sleep_for(250ms);  // which shows that the application keeps connections open
     EXPECT_TRUE(rig.connect().ask(asked));
-    const int before = application.connections();
-    EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().body, "paid");
-    return application.connections() == before;
+    return rig.connect().ask(request("POST", "pay")).value().body == "same";
   }
 
   std::vector<Report::Outcome> outcomes(size_t count) {
@@ -68,6 +72,38 @@ TEST_F(Pools, NoneIsReusedOnWhichAStrayBodyMayFollow) {
 TEST_F(Pools, NoneIsReusedAfterARefusedUpgrade) {
   EXPECT_FALSE(is_reused_after(request("GET", "", "Upgrade: websocket\r\nConnection: Upgrade\r\n"),
                                answer_text(403, "")));
+}
+
+TEST_F(Pools, NoneIsReusedAfterAServersFailure) {
+  EXPECT_FALSE(is_reused_after(request("GET"), answer_text(500, "")));
+}
+
+TEST_F(Pools, AServerThatClosesSoonAfterEachAnswerStrandsNoRequest) {
+  application.handle([](Peer& peer, const Answer&) {
+    peer.send(answer_text(200, "paid"));
+    std::this_thread::sleep_for(5ms);
+    return false;
+  });
+  Peer client = rig.connect();
+  for (int i = 0; i < 50; ++i) ASSERT_EQ(client.ask(request("POST", "pay")).value().head.status, 200);
+}
+
+TEST_F(Pools, ACutUploadEndsInAResetWhichNoServerTakesForItsEnd) {
+  for (const bool begins_answer : {false, true}) {
+    std::latch received(1);
+    std::promise<Io> ended;
+    application.handle_raw([&](Peer& peer) {
+      if (begins_answer) peer.send("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n");
+      while (peer.input.view().size() < 399'000 && peer.receive() == Io::done) continue;
+      received.count_down();
+      ended.set_value(peer.read_to_end());
+    });
+    Peer client = rig.connect();
+    client.send(request("PUT", std::string(600'000, 'x')).substr(0, 400'000));
+    received.wait();
+    client.finish_sending();
+    EXPECT_EQ(ended.get_future().get(), Io::failed);
+  }
 }
 
 TEST_F(Pools, NoneIsReusedWhoseServerMayNotExpectTheBody) {
@@ -132,6 +168,8 @@ TEST_F(Pools, AServerWithNaglesAlgorithmIsNotHeldUpAfterIts100) {
     return peer.send(answer_text(200, "paid"));
   });
   Peer client = rig.connect();
+  ASSERT_TRUE(client.ask(request("POST", "pay")));
+  std::this_thread::sleep_for(250ms);
   Duration fastest = Duration::max();
   for (int i = 0; i < 60; ++i) {
     const Instant began = Clock::now();

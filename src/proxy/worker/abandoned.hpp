@@ -17,9 +17,7 @@ class Abandoned {
   /// It must keep the stream alive. `is_settled` is false if the connection failed, and so told nothing.
   using OnEnd = std::function<void(bool is_settled)>;
 
-  /// False if some of the request is still on its way. The caller must then reset the connection.
-  static bool can_watch(const Stream& stream) { return stream.is_acknowledged(); }
-
+  /// Only for a request that has arrived whole. Reset the connection of any other.
   void watch(Stream& stream, OnEnd on_end);
   /// Call it a few times a second.
   void sweep();

@@ -8,6 +8,8 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kNotableSilence = 250ms;
+/// An application that gives a request up after such a pause of its client is taken to do so for that reason.
+constexpr Duration kStall = 1s;
 /// A server may leave more of a body than this in its socket while it works on the start.
 constexpr size_t kOneRead = size_t{16} << 10;
 
@@ -84,11 +86,11 @@ bool Call::upload() {
     if (client_trouble_) {
       is_uploading_ = false;
       upload_was_cut_ = !answer_.done();
-      if (final_status_ != 0) application_.finish_sending();  // or it would wait for the rest
     }
     if (blocked || client_trouble_) break;
     take_tail();
   }
+  if (moved && is_uploading_) last_sent_ = Clock::now();
   return moved;
 }
 
@@ -97,16 +99,21 @@ bool Call::is_delivered() {
   return is_delivered_;
 }
 
+void Call::on_application_gave_up() {
+  upload_was_cut_ |= awaits_client() && Clock::now() - last_sent_ >= kStall;
+}
+
 void Call::on_final_head() {
   const Head& head = answer_.head();
   final_status_ = head.status;
   answered_ = Clock::now();
+  if (head.status >= 400) on_application_gave_up();
   idle_timeout_ = announced_idle_timeout(head);
-  // A server that refuses an upgrade may close without saying so. One that refuses a request in place of
-  // saying 100 may believe that no body follows, and take it for the next request.
+  // A server that fails, or refuses an upgrade, may close without saying so. One that refuses a request in
+  // place of saying 100 may believe that no body follows, and take it for the next request.
   const bool may_leave_body = awaits_continue_ && head.status >= 300 && !request_.start_of_body().empty();
-  const bool is_valid = head.status >= 200 && head.status < 600;
-  may_reuse_ = is_valid && !request_.is_long() && !asks_for_websocket(request_.head()) && !may_leave_body &&
+  may_reuse_ = head.status >= 200 && head.status < 500 && !request_.is_long() &&
+               !asks_for_websocket(request_.head()) && !may_leave_body &&
                !may_have_stray_body(request_.head(), head);
   if (sent_whole_) choose_ending();
 }
@@ -154,20 +161,22 @@ Task<std::optional<Trouble>> Call::read_head() {
   while (answer_.state() == Parser::State::in_head) {
     if (upload()) deadline = Clock::now() + context_.application_timeout;
     const Io result = try_read();
-    if (result == Io::failed) co_return Trouble{Refusal::outcome_unknown};
+    if (result == Io::failed) {
+      on_application_gave_up();
+      co_return Trouble{Refusal::outcome_unknown};
+    }
     if (result == Io::done) continue;
     if (client_trouble_) co_return client_trouble_;
-    const bool awaits_client = is_uploading_ && unsent_.empty();
     if (on_silence && silent_at < deadline) {
       if (!co_await fiber_.wait(silent_at)) std::exchange(on_silence, nullptr)();
-    } else if (!co_await fiber_.wait(awaits_client ? request_.deadline() : deadline)) {
-      co_return awaits_client ? Trouble{Refusal::too_slow, Ending::stalled}
-                              : Trouble{Refusal::application_timeout};
+    } else if (!co_await fiber_.wait(awaits_client() ? request_.deadline() : deadline)) {
+      upload_was_cut_ = awaits_client();
+      co_return upload_was_cut_ ? Trouble{Refusal::too_slow, Ending::stalled}
+                                : Trouble{Refusal::application_timeout};
     }
   }
   const int status = answer_.head().status;
   if (answer_.failed() || status < 100 || status > 599) co_return Trouble{Refusal::outcome_unknown};
-  if (client_trouble_ && !answer_.done()) application_.finish_sending();
   co_return std::nullopt;
 }
 
@@ -177,8 +186,14 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
     if (upload()) deadline = Clock::now() + patience;
     if (const Io result = try_read(); result != Io::blocked) co_return result;
     if (for_client && request_.client().was_reset()) co_return Io::failed;
-    if (!co_await fiber_.wait(std::min(until, deadline)))
-      co_return until < deadline ? Io::blocked : Io::failed;
+    // The application would wait for the rest. Only a reset may tell it: some take a close for the body's
+    // end.
+    if (client_trouble_ && final_status_ < 300) co_return Io::failed;
+    const Instant give_up = awaits_client() ? std::min(deadline, request_.deadline()) : deadline;
+    if (co_await fiber_.wait(std::min(until, give_up))) continue;
+    if (until < give_up) co_return Io::blocked;
+    upload_was_cut_ |= awaits_client();
+    co_return Io::failed;
   }
 }
 
@@ -191,8 +206,7 @@ Task<> Call::finish_upload() {
     const Instant now = Clock::now();
     const size_t before = std::exchange(unacknowledged, application_.unacknowledged_bytes());
     if (moved || unacknowledged < before) deadline = now + context_.application_timeout;
-    const bool awaits_client = is_uploading_ && unsent_.empty();
-    if (application_.was_reset() || now >= deadline || (awaits_client && now >= request_.deadline())) break;
+    if (application_.was_reset() || now >= deadline || (awaits_client() && now >= request_.deadline())) break;
     co_await fiber_.wait(now);  // acknowledgements raise no event, so this looks again at every sweep
   }
   application_.reset_on_close(true);

@@ -25,12 +25,11 @@ class Call {
   [[nodiscard]] bool is_uploading() const { return is_uploading_; }
   /// For an application that has answered and reads on. Ends once the request is delivered, or never will be.
   Task<> finish_upload();
-  /// Whether the request's last byte has been written. If not, the application cannot have all of it.
-  [[nodiscard]] bool sent_whole() const { return sent_whole_; }
-  /// Whether the application's host has acknowledged that byte.
+  /// Whether the application's host has acknowledged the request's last byte.
   bool is_delivered();
   /// Whether some of the request has yet to arrive, and still may.
   bool is_delivering() { return is_uploading_ || (sent_whole_ && !is_delivered()); }
+  /// Whether the client had broken the request off, or let it stall, when the application gave up on it.
   [[nodiscard]] bool upload_was_cut() const { return upload_was_cut_; }
 
   Parser& answer() { return answer_; }
@@ -43,6 +42,8 @@ class Call {
 
  private:
   void take_tail();
+  [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty(); }
+  void on_application_gave_up();
   void on_final_head();
   void choose_ending();
   Io try_read();
@@ -58,6 +59,7 @@ class Call {
   std::string_view unsent_;  // the end of outgoing_
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
+  Instant last_sent_;
   bool sent_whole_ = false;
   bool is_delivered_ = false;
   bool awaits_continue_;

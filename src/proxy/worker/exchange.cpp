@@ -142,16 +142,18 @@ Task<Next> Exchange::forward() {
   ticket_.mark_sent(lease->application());
   std::optional<Trouble> trouble;
   bool must_repeat = false;
+  bool is_delivered = false;
   {
     Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
     relay_ = &relay;
     trouble = co_await relay.run(*this);
     relay_ = nullptr;
     must_repeat = relay.expectation_failed();
-    if (must_repeat || (trouble && !relay.sent_whole_request())) ticket_.leave_key_unused();
+    if (must_repeat || (trouble && relay.upload_was_cut())) ticket_.leave_key_unused();
+    is_delivered = trouble && relay.delivered_request();
   }
   if (trouble && !ticket_.is_known_read()) {
-    must_repeat || status_ != 0 ? ticket_.report_received() : abandon(std::move(*lease));
+    must_repeat || status_ != 0 ? ticket_.report_received() : abandon(std::move(*lease), is_delivered);
   }
   lease.reset();
   if (must_repeat) co_return co_await ask_again(false);
@@ -168,10 +170,11 @@ Task<Next> Exchange::ask_again(bool found_no_application) {
   return obey_ruling();
 }
 
-void Exchange::abandon(Pool::Lease lease) {
+// What has not arrived whole never must, so its connection is reset.
+void Exchange::abandon(Pool::Lease lease, bool is_delivered) {
   Stream& stream = lease.stream();
   if (stream.was_ended_by_peer()) return ticket_.report_received();
-  if (!Abandoned::can_watch(stream)) return;
+  if (!is_delivered) return;
   struct Kept {
     std::shared_ptr<Service> service;  // whose pool the lease needs
     Pool::Lease lease;
@@ -205,14 +208,13 @@ bool Exchange::on_head(const Head& head, bool ends_at_once) {
   return keyed_;
 }
 
-// Only the answer to a whole request is the answer to its retry. An error leaves that free to run, and so
-// does whatever was said about a request that the client had broken off. After any other answer, nobody knows
-// what the application did with the part that it had.
+// Only the answer to a whole request is the answer to its retry. That is free to run if the client broke the
+// request off, or the application rejected it. Otherwise nobody knows what it did with the part that it had.
 void Exchange::on_answer(const Answer* copy) {
   if (!keyed_) return ticket_.report_answered(std::nullopt);
   if (relay_->delivered_request())
     return ticket_.report_answered(encode_stored(copy, request_.tail_digest()));
-  if (status_ < 400 && !relay_->upload_was_cut()) return ticket_.close();
+  if (status_ / 100 != 4 && !relay_->upload_was_cut()) return ticket_.close();
   ticket_.leave_key_unused();
   ticket_.report_answered(std::nullopt);
 }

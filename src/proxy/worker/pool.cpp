@@ -9,6 +9,9 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kMaxRest = 1s;
+/// A few connections rest for this long, to show whether their application keeps them open.
+constexpr Duration kTrial = 200ms;
+constexpr size_t kMostOnTrial = 8;
 constexpr Duration kConnectTimeout = 3s;  // allows for one lost SYN
 constexpr Duration kAvoidAfterFailure = 2s;
 constexpr size_t kMaxAttempts = 3;
@@ -37,9 +40,10 @@ Pool::Lease::~Lease() {
 }
 
 void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeout) {
+  if (!member_.keeps_connections && member_.resting.size() >= kMostOnTrial) return stream_.reset();
   stream_->attach(nullptr);
   const Duration rest = idle_timeout ? std::min(kMaxRest, *idle_timeout / 2) : kMaxRest;
-  member_.resting.push_back({std::move(stream_), answered + rest});
+  member_.resting.push_back({std::move(stream_), Clock::now(), answered + rest});
 }
 
 Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
@@ -64,10 +68,18 @@ Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried)
 }
 
 std::unique_ptr<Stream> Pool::take_resting(Member& member, Instant now) {
+  while (!member.keeps_connections) {
+    if (member.resting.empty() || now - member.resting.front().since < kTrial) return nullptr;
+    member.keeps_connections = member.resting.front().stream->is_quiet();
+    if (!member.keeps_connections) member.resting.pop_front();
+  }
   while (!member.resting.empty()) {
     Resting last = std::move(member.resting.back());
     member.resting.pop_back();
-    if (now < last.usable_until && last.stream->is_quiet()) return std::move(last.stream);
+    if (now >= last.usable_until) continue;
+    if (last.stream->is_quiet()) return std::move(last.stream);
+    member.keeps_connections = false;  // and the others may be about to be closed too
+    member.resting.clear();
   }
   return nullptr;
 }

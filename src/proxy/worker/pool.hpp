@@ -2,7 +2,8 @@
 //
 // A request that is written to a connection just as the application closes it has an unknown outcome, and is
 // never resent. So a connection rests for at most a second, which is less than servers' idle timeouts, and is
-// checked again at the moment it is taken.
+// checked again at the moment it is taken. Some servers close after every answer without saying so, so none
+// is reused until one has stayed open for a while.
 //
 // Unless its user says otherwise, a connection ends in a reset, also when the process dies. After an orderly
 // close the kernel would go on sending a request that had been given up.
@@ -67,12 +68,14 @@ class Pool {
  private:
   struct Resting {
     std::unique_ptr<Stream> stream;
+    Instant since;
     Instant usable_until;
   };
   struct Member {
     Endpoint endpoint;
     Health health = Health::well;
     Expectation expectation = Expectation::unknown;
+    bool keeps_connections = false;
     Instant avoid_until;
     size_t busy = 0;
     std::deque<Resting> resting;  // the newest is last, and is taken first

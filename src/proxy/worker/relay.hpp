@@ -38,14 +38,12 @@ class Relay {
 
   /// Nothing if the client has the whole answer. A trouble has a refusal only if none of it was sent.
   Task<std::optional<Trouble>> run(Policy& policy);
-  /// False if the request's end was never written, so that the application cannot have had all of it.
-  [[nodiscard]] bool sent_whole_request() const { return call_.sent_whole(); }
-  /// Whether all of it has arrived there.
+  /// Whether all of the request has arrived at the application's host.
   bool delivered_request() { return call_.is_delivered(); }
   /// Whether run() ended because the application will not take `Expect`. The request was not carried out, and
   /// the client has been sent nothing.
   [[nodiscard]] bool expectation_failed() const { return expectation_failed_; }
-  /// Whether the client broke its request off before the answer was whole.
+  /// Whether the client broke its request off, or let it stall, before the answer was whole.
   [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
 
  private:
