@@ -10,7 +10,6 @@
 namespace seawall::proxy {
 namespace {
 
-constexpr std::string_view kMark = "Seawall-Replaced";
 constexpr int kMaxInterimAnswers = 100;
 constexpr Duration kPatienceWhenShort = 5s;
 
@@ -30,11 +29,19 @@ bool is_live(const Head& head) {
           }));
 }
 
-/// Frames that an extension of WebSocket has compressed could not be searched.
-IncomingRequest& without_extensions(IncomingRequest& request, const Service& service) {
-  if (service.hider.is_on() && asks_for_websocket(request.head()))
-    request.head().remove("Sec-WebSocket-Extensions");
+/// Asks for no answer that could not be searched, as frames that an extension of WebSocket has compressed.
+IncomingRequest& searchable(IncomingRequest& request, Context& context, const Service& service) {
+  if (!service.hider.is_on()) return request;
+  if (asks_for_websocket(request.head())) request.head().remove("Sec-WebSocket-Extensions");
+  if (DecoderMemory::is_short(context)) withdraw_large_codings(request.head());
   return request;
+}
+
+void warn_of_withholding(const Service& service) {
+  spdlog::warn(
+      "an answer of {} was withheld: it cannot be searched for addresses, at least in the memory that is "
+      "free, or one cannot be taken out of it",
+      service.name);
 }
 
 }  // namespace
@@ -51,8 +58,10 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       field_masker_(service.hider, viewer_),
       expects_continue_(lease.expectation() != Pool::Expectation::refused && !request.is_long() &&
                         !asks_for_websocket(request.head())),
-      call_(context, fiber, lease.stream(), without_extensions(request, service), expects_continue_),
-      held_(context) {
+      call_(context, fiber, lease.stream(), searchable(request, context, service), expects_continue_),
+      held_(context),
+      window_(context) {
+  service.hider.add_source(lease.stream().own_address());
   field_masker_.options.is_field = true;
   call_.on_reusable = std::bind_front(&Pool::Lease::give_back, &lease);
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
@@ -84,6 +93,10 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
     body_->output().reserve(std::min<std::uint64_t>(parser.framing().length, kMaxHeldBytes));
   body_->add(std::exchange(parser.body(), {}), parser.done());
   is_live_ = parser.framing().kind != Framing::Kind::length && is_live(head_);
+  if (is_live_ && !keeps_copy_ && service_.hider.is_on() && !window_.admits(head_)) {
+    warn_of_withholding(service_);
+    co_return Trouble{Refusal::outcome_unknown};
+  }
   const Instant until = hold_until();
   Flow flow = Flow::goes_on;
   do flow = co_await advance(until);
@@ -119,16 +132,14 @@ Head Relay::take_head() {
   head.remove_hop_by_hop();
   field_masker_.mask(head.reason, true);
   mask_fields(head.fields);
-  if (field_masker_.has_changed()) head.set(kMark, "true");
+  if (field_masker_.has_changed()) head.set(kReplacedField, "true");
   return head;
 }
 
 void Relay::mask_fields(std::vector<Field>& fields) {
-  std::erase_if(fields, [](const Field& field) { return field.is("Seawall-Status") || field.is(kMark); });
-  for (Field& field : fields) {
-    field_masker_.mask(field.name, true);
-    field_masker_.mask(field.value, true);
-  }
+  std::erase_if(fields,
+                [](const Field& field) { return field.is("Seawall-Status") || field.is(kReplacedField); });
+  field_masker_.mask(fields);
 }
 
 Instant Relay::hold_until() {
@@ -155,12 +166,11 @@ Task<Relay::Flow> Relay::advance(Instant until) {
     body_->add(std::exchange(parser.body(), {}), parser.done());
   }
   step_ = body_->step();
+  if (!window_.follow(*body_)) step_ = BodyMasker::Step::failed;
   if (step_ == BodyMasker::Step::went_on && request_.client().must_give_way())
     co_await fiber_.wait(Fiber::kNever);
   if (step_ == BodyMasker::Step::failed) {
-    spdlog::warn(
-        "an answer of {} was withheld: it cannot be searched for addresses, or one cannot be taken out of it",
-        service_.name);
+    warn_of_withholding(service_);
     co_return Flow::cut;
   }
   if (step_ != BodyMasker::Step::done) co_return Flow::goes_on;
@@ -170,9 +180,8 @@ Task<Relay::Flow> Relay::advance(Instant until) {
 }
 
 void Relay::describe_changes(Head& head) const {
-  if (body_->has_changed()) forget_exact_body(head.fields);
-  if (body_->is_decoded()) head.remove("Content-Encoding");
-  if (has_changed()) head.set(kMark, "true");
+  body_->describe_changes(head);
+  if (has_changed()) head.set(kReplacedField, "true");
 }
 
 Task<> Relay::relay_whole() {
@@ -206,8 +215,8 @@ Task<std::optional<Trouble>> Relay::relay_in_parts() {
     copy.body = keeps_copy_ ? std::move(copy.body) + part : std::string();
     held_.grow_to(body_->held_bytes() + part.size() + copy.body.size());
     if (is_last) copy.trailers = std::move(parser.trailers());
-    if (is_last && has_changed() && copy.head.find(kMark) == nullptr)
-      copy.trailers.push_back({std::string(kMark), "true"});
+    if (is_last && has_changed() && copy.head.find(kReplacedField) == nullptr)
+      copy.trailers.push_back({std::string(kReplacedField), "true"});
     if ((is_last || !keeps_copy_) && !call_.is_delivering()) report(copy);
 
     // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.

@@ -5,6 +5,7 @@
 #include "proxy/hiding/body_masker.hpp"
 #include "proxy/http/request.hpp"
 #include "proxy/worker/call.hpp"
+#include "proxy/worker/decoder_memory.hpp"
 #include "proxy/worker/reply.hpp"
 
 namespace seawall::proxy {
@@ -82,6 +83,7 @@ class Relay {
   bool expectation_failed_ = false;
   Call call_;
   HeldBytes held_;
+  DecoderMemory window_;
 
   Policy* policy_ = nullptr;  // until it has heard of the answer's end
   bool keeps_copy_ = false;
