@@ -7,4 +7,4 @@
 **Fix.** Noes make a quorum only if they back one attempt. Otherwise all but the highest yield, as in a split between two.
 That alone left 3 to 7 tries in 960 with a 503, apparently from asking the other loser whether it was running. A loser now hears of the highest rival first.
 
-**Test.** `Upkeep.AKeyRacedFromThreeOriginsRunsAtOne`.
+**Tests.** `OneClaim.*ThreeWaySplit*`. A race in the simulation passed without the fix too, so it was dropped.

@@ -79,7 +79,6 @@ def assert_freed(mesh, keys):
     assert tally(mesh.pay(keys)) == {"200": len(keys)}
 
 
-@pytest.mark.open_bug("the table of unsent keys is deleted before their releases are stored")
 def test_unsent_keys_are_freed_after_two_restarts():
     mesh = Mesh(four_gateways()).up()
     waiting = queue_behind_slow_requests(mesh, [mesh.client_of("a1") for _ in range(4)])

@@ -162,6 +162,24 @@ TEST_F(OneClaim, OutlastsALowerAttemptInASplitVote) {
   EXPECT_EQ(won, true);
 }
 
+TEST_F(OneClaim, YieldsAThreeWaySplitAtOnceUnlessItIsTheHighest) {
+  say_yes(0);
+  say_no(1, {.owner_run = kRun + 1});
+  say_no(2, {.owner_run = kRun + 2});
+  ASSERT_EQ(won, false);
+  EXPECT_EQ(leading_attempt(finding.rivals)->owner_run, kRun + 2);
+}
+
+TEST_F(OneClaim, OutlastsTwoLowerAttemptsInAThreeWaySplit) {
+  say_yes(0);
+  say_no(1, {.owner_run = kRun - 1});
+  say_no(2, {.owner_run = kRun - 2});
+  owner.tick(now += 2s);
+  EXPECT_FALSE(won.has_value());
+  say_yes(1);
+  EXPECT_EQ(won, true);
+}
+
 TEST_F(OneClaim, GivesUpASplitVoteIfTheOtherNeverYields) {
   split_vote_with(kRun - 1);
   owner.tick(now += 3s);

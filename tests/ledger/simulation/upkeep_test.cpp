@@ -129,9 +129,8 @@ TEST(Upkeep, AVoterCopiesTheAnswersThatTheirOwnerCouldNotSendIt) {
   mesh.cluster.time.run_for(4s);
   mesh.cluster.network.set_cut(0, 2, false);
   mesh.cluster.network.set_cut(2, 0, false);
-  mesh.cluster.set_listed(1, false);
   mesh.cluster.kill(1);
-  mesh.cluster.time.run_for(1s);
+  mesh.cluster.time.run_for(3s);
   mesh.cluster.kill(0);
   mesh.cluster.disks[0].restore({});
   mesh.cluster.start(0);
@@ -177,13 +176,6 @@ TEST(Upkeep, AVoterThatHasLostKeysIsRefilledOrRefuses) {
     EXPECT_EQ(mesh.cluster.history.keys["new"].verdicts.at(0),
               origins == 3 ? Verdict::proceed : Verdict::unavailable);
   }
-}
-
-TEST(Upkeep, AKeyRacedFromThreeOriginsRunsAtOne) {
-  Upkeep mesh(3, 1);
-  for (size_t gateway = 0; gateway < 3; ++gateway) mesh.cluster.request(gateway, "raced");
-  mesh.cluster.time.run_for(5s);
-  EXPECT_EQ(mesh.cluster.history.keys["raced"].answers.size(), 1);
 }
 
 enum class Disk { kept, old, empty };
