@@ -91,7 +91,7 @@ void check_hiding(const std::string& text, size_t read_size, std::string_view co
   const auto spliced = masked_body(coding, {coder("\n", test::Flush::yes), coder(start, test::Flush::yes),
                                             coder(rest, test::Flush::finish)});
   const test::Decoded read = test::decoded(coding, spliced.value());
-  expect(read.is_whole && read.text == "\n" + masked);
+  expect(read.is_whole && read.text == masked_text("\n" + start + rest, read_size));
   masked_body(coding, {text.substr(0, read_size), text.substr(std::min(read_size, text.size()))});
 }
 

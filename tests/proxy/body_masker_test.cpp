@@ -78,6 +78,31 @@ TEST_F(Bodies, TheTagsAndLengthsOfProtobufAreNoDigits) {
   EXPECT_EQ(out, "\x82\x0d" + string_field(5, "000.0.0.0") + "0\x05");
 }
 
+TEST_F(Bodies, NorAreTheLengthsOfOtherFormats) {
+  // What stands before a string of 9 bytes, and before one of 50.
+  const std::vector<std::array<std::string, 3>> formats = {
+      {"application/msgpack", "\x93\xa9",
+       "\331"
+       "2"},
+      {"application/cbor", "\x83i", "x2"},
+      {"avro/binary", "\x12", "d"},
+      {"application/x-thrift", "\0\0\0\t"s, "\0\0\0002"s},
+      {"application/octet-stream", "\xac\xed\0\t"s, "\0002"s}};
+  for (const auto& format : formats) {
+    const auto body = [&](const std::string& address) {
+      return format[1] + address + "2" + format[2] + address + ":8080: connect: connection refused, retry";
+    };
+    EXPECT_EQ(of_type(format[0].c_str(), body("10.0.0.40")), body("000.0.0.0")) << format[0];
+  }
+  for (const std::string& innocent : {"\x01\xa8"
+                                      "10.0.0.40"s,
+                                      "\0\x08"
+                                      "10.0.0.40"s,
+                                      "\x91\xaa"
+                                      "10.0.0.400"s})
+    EXPECT_EQ(of_type("application/msgpack", innocent), innocent);
+}
+
 TEST_F(Bodies, FramedJsonKeepsItsLengths) {
   for (const char* type : {"application/connect+json", "application/grpc-web+json"}) {
     EXPECT_EQ(of_type(type, message(R"("http://10.0.0.40/")") + message("{}")),

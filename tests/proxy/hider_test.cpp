@@ -20,7 +20,7 @@ class Hiding : public testing::Test {
   std::string masked(const std::string& text) {
     const auto in_parts_of = [&](size_t size) {
       TextMasker masker(hider, viewer);
-      masker.options.format = TextMasker::Format::unknown;
+      masker.options.format = Format::unknown;
       std::string out;
       for (size_t at = 0; at < text.size(); at += size) {
         std::string part = text.substr(at, size);

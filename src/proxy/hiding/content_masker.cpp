@@ -7,8 +7,6 @@
 namespace seawall::proxy {
 namespace {
 
-using Format = TextMasker::Format;
-
 // A message begins with a byte of flags and four of length.
 constexpr size_t kHeaderBytes = 5;
 constexpr std::uint8_t kCompressed = 0x01;
@@ -32,6 +30,9 @@ bool is_text(std::string_view type) {
 
 Format format_of(std::string_view type) {
   if (is_text(type)) return Format::text;
+  if (type.ends_with("msgpack")) return Format::message_pack;
+  if (contains_ignoring_case(type, "cbor")) return Format::cbor;
+  if (contains_ignoring_case(type, "avro")) return Format::avro;
   const bool is_plain_grpc = is_framed(type) && !contains_ignoring_case(type, "+");
   return is_plain_grpc || contains_ignoring_case(type, "proto") ? Format::protobuf : Format::unknown;
 }

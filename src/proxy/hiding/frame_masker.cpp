@@ -28,7 +28,7 @@ bool FrameMasker::mask(std::string_view& input, std::string& out) {
       }
       constexpr int kText = 1;
       if (const int opcode = head[0] & 0x0f; opcode != 0)
-        data_.options.format = opcode == kText ? TextMasker::Format::text : TextMasker::Format::unknown;
+        data_.options.format = opcode == kText ? Format::text : Format::unknown;
       unread_ = length;
       ends_message_ = (head[0] & 0x80) != 0;
     }

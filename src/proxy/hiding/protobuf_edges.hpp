@@ -5,16 +5,9 @@
 // fails, and what is found inside is trusted only once a tag or a length has been a byte that text lacks.
 #pragma once
 
-#include <cstdint>
-#include <string_view>
-#include <vector>
+#include "proxy/hiding/format.hpp"
 
 namespace seawall::proxy {
-
-struct Edge {
-  std::uint64_t offset = 0;
-  bool is_sure = false;
-};
 
 class ProtobufEdges {
  public:

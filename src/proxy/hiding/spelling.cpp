@@ -5,6 +5,7 @@
 #include <array>
 #include <charconv>
 #include <cstdint>
+#include <functional>
 
 #include "proxy/http/text.hpp"
 
@@ -81,6 +82,9 @@ char take_mark(Text& text) {
 }
 
 bool drop_mark(Text& text, char mark) {
+  const bool may_end_escape =
+      !text.empty() && (absl::ascii_isxdigit(text.back()) || text.back() == ';' || text.back() == ']');
+  if (!may_end_escape && !text.ends_with(mark)) return false;
   for (size_t size = std::min(text.size(), kLongestEscape); size > 0; --size) {
     Text end = last_bytes(text, size);
     if (take_mark(end) != mark || !end.empty()) continue;
@@ -118,14 +122,17 @@ Text drop_word(Text& text, char mark) {
 
 size_t find_binary(Text bytes) {
   constexpr size_t kBlock = 128;  // which the compiler tests in a few steps
-  size_t at = 0;
-  for (; at + kBlock <= bytes.size(); at += kBlock) {
-    std::uint8_t found = 0;
-    for (size_t i = 0; i < kBlock; ++i) found |= static_cast<std::uint8_t>(is_binary(bytes[at + i]));
-    if (found != 0) break;
+  for (size_t start = 0; start < bytes.size(); start += kBlock) {
+    const Text block = bytes.substr(start, kBlock);
+    std::uint8_t lowest = block.size() == kBlock ? 0xff : 0;
+    if (block.size() == kBlock) {
+      for (size_t i = 0; i < kBlock; ++i)
+        lowest = std::min<std::uint8_t>(lowest, block[i] == '\n' ? ' ' : block[i]);
+    }
+    if (lowest >= ' ') continue;
+    if (const size_t at = run_length(block, std::not_fn(is_binary)); at < block.size()) return start + at;
   }
-  while (at < bytes.size() && !is_binary(bytes[at])) ++at;
-  return at < bytes.size() ? at : Text::npos;
+  return Text::npos;
 }
 
 }  // namespace seawall::proxy

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "proxy/hiding/length_prefixes.hpp"
 #include "proxy/hiding/spelling.hpp"
 #include "proxy/hiding/wide_text.hpp"
 
@@ -57,12 +58,18 @@ void TextMasker::survey(std::string_view part) {
     if (const size_t at = find_binary(part); at != std::string_view::npos)
       first_binary_ = start_ + carried_.size() + at;
   }
-  if (options.format == Format::text) return;
+  if (options.format != Format::protobuf && options.format != Format::unknown) return;
   if (!protobuf_) protobuf_.emplace(options.format == Format::protobuf);
   protobuf_->read(part, edges_);
 }
 
 std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
+  std::vector<Edge> edges = edges_;
+  if (options.format != Format::text && options.format != Format::protobuf) {
+    find_prefixed_strings(text, start_, options.format, edges);
+    std::ranges::sort(edges, {}, [](const Edge& edge) { return std::pair(edge.offset, !edge.is_sure); });
+    edges.erase(std::ranges::unique(edges, {}, &Edge::offset).begin(), edges.end());
+  }
   std::vector<Mention> mentions;
   const auto in_word = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == ':'; };
   size_t from = 0;
@@ -73,7 +80,7 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
     }
     from = to;
   };
-  for (const Edge& edge : edges_) {
+  for (const Edge& edge : edges) {
     const size_t at = edge.offset - start_;
     if (at > from && at < text.size() && in_word(text[at - 1]) && in_word(text[at])) search_up_to(at);
   }
@@ -88,8 +95,8 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
     const auto is_doubtful = [&](const Edge& edge) {
       return !edge.is_sure || (edge.offset > begin + 1 && edge.offset + 2 < end);
     };
-    if (std::any_of(std::ranges::upper_bound(edges_, begin, {}, &Edge::offset),
-                    std::ranges::lower_bound(edges_, end, {}, &Edge::offset), is_doubtful))
+    if (std::any_of(std::ranges::upper_bound(edges, begin, {}, &Edge::offset),
+                    std::ranges::lower_bound(edges, end, {}, &Edge::offset), is_doubtful))
       mentions.push_back(mention);
   }
   return mentions;

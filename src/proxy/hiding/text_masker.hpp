@@ -11,8 +11,6 @@ constexpr std::string_view kReplacedField = "Seawall-Replaced";
 
 class TextMasker {
  public:
-  enum class Format : std::uint8_t { text, unknown, protobuf };
-
   struct Options {
     /// Masks are padded to the length of what they cover, and URLs are not pointed at the service. That also
     /// holds in UTF-16, and behind a byte that no text has.

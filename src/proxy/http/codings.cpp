@@ -11,8 +11,9 @@ namespace {
 
 /// Applications put charsets and MIME's transfer encodings in Content-Encoding, and clients ignore them.
 bool changes_nothing(std::string_view name) {
-  static constexpr std::array<std::string_view, 11> kStarts = {
-      "identity", "none", "utf", "iso", "windows-", "us-ascii", "ascii", "latin", "binary", "7bit", "8bit"};
+  static constexpr std::array<std::string_view, 13> kStarts = {
+      "aws-chunked", "chunked", "identity", "none",   "utf",  "iso", "windows-",
+      "us-ascii",    "ascii",   "latin",    "binary", "7bit", "8bit"};
   return std::ranges::any_of(kStarts,
                              [&](std::string_view start) { return starts_ignoring_case(name, start); });
 }
