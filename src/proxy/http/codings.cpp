@@ -72,22 +72,4 @@ void withdraw_large_codings(Head& request) {
   request.set("Accept-Encoding", kept + "identity");
 }
 
-void make_readable(Answer& answer, const Head& request) {
-  constexpr size_t kMaxDecodedBytes = size_t{32} << 20;
-  const auto is_accepted = [&](std::string_view coding) { return accepts_coding(request, coding); };
-  if (std::ranges::all_of(codings_of(answer.head), is_accepted)) return;
-  const std::unique_ptr<Decoder> decoder = decoder_for(answer.head);
-  if (!decoder) return;
-  std::string_view input = answer.body;
-  std::string text;
-  while (decoder->step(input, text) == Decoder::Step::went_on) {
-    if (text.size() > kMaxDecodedBytes) return;
-  }
-  if (!decoder->is_complete()) return;
-  answer.body = std::move(text);
-  answer.head.remove("Content-Encoding");
-  forget_exact_body(answer.head.fields);
-  forget_exact_body(answer.trailers);
-}
-
 }  // namespace seawall::proxy

@@ -21,8 +21,4 @@ void forget_exact_body(std::vector<Field>& fields);
 /// Asks for no coding whose window takes megabytes.
 void withdraw_large_codings(Head& request);
 
-/// Undoes the answer's coding unless that request accepts it. An answer that cannot be decoded, or not within
-/// 32 MiB, stays as it is.
-void make_readable(Answer& answer, const Head& request);
-
 }  // namespace seawall::proxy

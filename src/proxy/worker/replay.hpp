@@ -10,8 +10,4 @@ namespace seawall::proxy {
 Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, bool uses_tls, Fiber& fiber,
                                     IncomingRequest& request, Reply& reply, const std::string& stored_bytes);
 
-/// Reads the rest of the request first. After a trouble, nothing has been sent.
-Task<std::optional<Trouble>> replay(Context& context, IncomingRequest& request, Reply& reply,
-                                    const std::string& stored_bytes);
-
 }  // namespace seawall::proxy
