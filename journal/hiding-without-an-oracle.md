@@ -31,7 +31,7 @@ We asked what a confirmed guess is worth, address by address.
 | --- | --- | --- |
 | Private | Reaches nothing | Always masked |
 | Public, and the application is never told it: a gateway's end of the tunnels | Is the origin, ready to flood | Never masked, so answers do not depend on it. A sighting is logged |
-| Public, and the application knows it: its own, its peer's, or one in `hidden_addresses` | The same, but a plain leak is likelier than a search by guesses | Masked unless the request held it |
+| Public, and the application knows it: its own, its peer's, one of a host that it shares with a gateway, or one in `hidden_addresses` | The same, but a plain leak is likelier than a search by guesses | Masked unless the request held it |
 
 The second row is the hard choice. Masking there would protect the rare application that has learnt the address, and expose every
 one that stores a string. The third row keeps a stored echo's oracle, and only a private network for the application removes it.

@@ -1,0 +1,13 @@
+# Decoders' windows were not counted
+
+**Found by** a model tester. 300 idle br streams took the workers to 1.5 GB.
+
+**Cause.** A decoder's memory was left out of what a worker holds.
+
+**Fix.** It is counted. From half the limit, applications are asked for gzip or deflate only. Near the limit, a new br or zstd stream is withheld and
+a large window that grows is cut, so that requests keep 32 MiB. Counting alone left 405 MiB in use: the buffer for a block's text kept its capacity
+while the stream was idle, and is now released.
+
+**Cost.** With an application that ignores `Accept-Encoding`, a worker carries about 47 streams with full 4 MiB windows.
+
+**Test.** `Windows.OfIdleStreamsAreCountedAndLeaveRoomForRequests`.
