@@ -5,6 +5,10 @@
 
 namespace seawall::internet {
 
+/// Ethernet's preamble, checksum and gap. They take up a link, and no receiver sees them.
+constexpr int kWireBytesPerFrame = 24;
+
+/// As on the wire.
 struct Rate {
   double bits_per_s = 0;
   double packets_per_s = 0;

@@ -79,8 +79,9 @@ steering::SiteReport Control::measure(internet::SiteIndex site, const internet::
     Counters& counters = counters_[link];
     const internet::Rate passed =
         links.offered[link] * (links.pass[link] * std::exp(kOwnNoise * random_.normal()));
-    counters.received.packets += std::llround(passed.packets_per_s);
-    counters.received.bytes += std::llround(passed.bits_per_s / 8);
+    const std::int64_t packets = std::llround(passed.packets_per_s);
+    counters.received.packets += packets;
+    counters.received.bytes += std::llround(passed.bits_per_s / 8) - internet::kWireBytesPerFrame * packets;
     counters.sent += passed.packets_per_s;
     if (links.pass[link] < 1)
       counters.discards += passed.packets_per_s * std::max(0.0, error / links.pass[link] - 1);

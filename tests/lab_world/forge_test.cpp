@@ -21,9 +21,10 @@ struct Flood {
     return static_cast<double>(std::ranges::count_if(packets, holds)) / kPackets;
   }
 
+  /// With the preamble, checksum and gap.
   [[nodiscard]] double mean_frame_bytes() const {
     double bytes = 0;
-    for (const Bytes& packet : packets) bytes += 14.0 + packet.size();
+    for (const Bytes& packet : packets) bytes += 24 + 14.0 + packet.size();
     return bytes / kPackets;
   }
 

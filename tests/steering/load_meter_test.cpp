@@ -13,7 +13,7 @@ constexpr Instant kStart{100s};
 /// One second in which the site of small_mesh() is full, all from its first neighbour.
 LinkLoad measure_full_second(LoadMeter& meter, Instant from) {
   meter.measure({{}, {}}, from);
-  return meter.measure({{.packets = 1'000'000, .bytes = 1'250'000'000}, {}}, from + 1s)[0];
+  return meter.measure({{.packets = 1'000'000, .bytes = 1'226'000'000}, {}}, from + 1s)[0];
 }
 
 TEST(LoadMeter, AFullSiteWithoutCountersKnowsThatItSeesOnlyPart) {
@@ -21,6 +21,25 @@ TEST(LoadMeter, AFullSiteWithoutCountersKnowsThatItSeesOnlyPart) {
   const LinkLoad load = measure_full_second(meter, kStart);
   EXPECT_DOUBLE_EQ(load.bits_per_s, 10e9);
   EXPECT_TRUE(load.clipped);
+}
+
+TEST(LoadMeter, ALinkThatIsFullOfTheSmallestFramesReadsAsFull) {
+  config::Site site = small_mesh(1)[0];
+  site.neighbours[0].capacity_gbps = 0.672;
+  LoadMeter meter(site);
+  meter.measure({{}, {}}, kStart);
+  const LinkLoad load = meter.measure({{.packets = 1'000'000, .bytes = 60'000'000}, {}}, kStart + 1s)[0];
+  EXPECT_DOUBLE_EQ(load.bits_per_s, 0.672e9);
+  EXPECT_TRUE(load.clipped);
+}
+
+TEST(LoadMeter, OnlyPromptCountersShowThatAFullLinkLosesNothing) {
+  for (const Duration interval : {1s, 20s}) {
+    LoadMeter meter(small_mesh(1)[0]);
+    meter.on_neighbour_counters(0, {1, 0, 0}, kStart - interval);
+    meter.on_neighbour_counters(0, {1, 100, 0}, kStart);
+    EXPECT_EQ(measure_full_second(meter, kStart).clipped, interval == 20s);
+  }
 }
 
 TEST(LoadMeter, DiscardsCountAsOfferedAlsoWhenCountersWrap) {

@@ -1,5 +1,6 @@
 #include "lab/world/flood/forge.hpp"
 
+#include "lab/internet/links.hpp"
 namespace seawall::lab::world {
 namespace {
 
@@ -40,7 +41,7 @@ Forge::Forge(const Layout& layout, const traffic::Population& population, const 
   forged_networks_.resize(1 << 13);
   std::ranges::generate(forged_networks_, [&] { return networks.draw(random); });
   std::ranges::generate(filler_, std::ref(random));
-  if (attack.mpps > 0) fit_sizes(attack.gbps * 1000 / 8 / attack.mpps);
+  if (attack.mpps > 0) fit_sizes(attack.gbps * 1000 / 8 / attack.mpps - internet::kWireBytesPerFrame);
 }
 
 /// Handshake and closing segments stay bare unless the others, at their largest, cannot reach the mean.

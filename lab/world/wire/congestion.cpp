@@ -50,7 +50,8 @@ void Congestion::account(double span_s, const std::vector<Volume>& clean) {
   const double weight = 1 - std::exp(-span_s / kCleanSmoothingS);
   for (LinkIndex link = 0; link < rates_.size(); ++link) {
     LinkRates& rates = rates_[link];
-    const Volume fresh = clean[link] - std::exchange(rates.clean_so_far, clean[link]);
+    Volume fresh = clean[link] - std::exchange(rates.clean_so_far, clean[link]);
+    fresh.bytes += internet::kWireBytesPerFrame * fresh.packets;
     const Volume flood = rates.flood * span_s;
     totals_[link].offered += fresh + flood;
     totals_[link].passed += (fresh + flood) * rates.pass;

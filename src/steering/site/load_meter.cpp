@@ -7,7 +7,9 @@ namespace seawall::steering {
 namespace {
 
 constexpr Duration kCountersGoodFor = 25s;  // Routers often send them only every 20 s.
+constexpr Duration kCountersPromptFor = 3s;
 constexpr double kNearlyFull = 0.9;
+constexpr double kSurelyOverloaded = 1.1;
 constexpr double kMaxOfferedPerSent = 1000;
 constexpr size_t kMaxPorts = 4096;
 constexpr double kMaxMismatch = 0.25;
@@ -54,6 +56,7 @@ void LoadMeter::on_neighbour_counters(size_t link, Sent sent, Instant now) {
   }
   port.offered_per_sent = std::min(kMaxOfferedPerSent, 1 + discards / std::max(1.0, packets));
   port.ratio_at = now;
+  port.ratio_from = before.at;
   port.volume = 0.7 * port.volume + received;
   port.mismatch = 0.7 * port.mismatch + std::abs(packets - received);
 }
@@ -84,10 +87,10 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
   for (size_t link = 0; link < links_.size(); ++link) {
     const Received before = std::exchange(links_[link].received, totals[link]);
     if (seconds <= 0 || totals[link].packets < before.packets) continue;
-    sum.bits_per_s += loads[link].bits_per_s =
-        8 * static_cast<double>(totals[link].bytes - before.bytes) / seconds;
-    sum.packets_per_s += loads[link].packets_per_s =
-        static_cast<double>(totals[link].packets - before.packets) / seconds;
+    const std::uint64_t packets = totals[link].packets - before.packets;
+    const std::uint64_t bytes = totals[link].bytes - before.bytes + kWireBytesPerFrame * packets;
+    sum.bits_per_s += loads[link].bits_per_s = 8 * static_cast<double>(bytes) / seconds;
+    sum.packets_per_s += loads[link].packets_per_s = static_cast<double>(packets) / seconds;
   }
 
   const double site_fullness = std::max(sum.bits_per_s / capacity_bps_, sum.packets_per_s / capacity_pps_);
@@ -95,9 +98,12 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
     LinkLoad& load = loads[link];
     const double fullness = std::max(site_fullness, load.bits_per_s / links_[link].capacity_bps);
     std::erase_if(links_[link].ports, [now](const auto& port) { return now - port.second.at > 5min; });
-    if (const Port* port = port_of(link, now); port == nullptr) {
-      load.clipped = fullness > kNearlyFull && load.packets_per_s > 0;
-    } else if (fullness > 0.5) {  // Otherwise the discards are from a flood that has since ended.
+    const Port* port = port_of(link, now);
+    // Counters that show no overload may be from before a flood, unless they are of the last few seconds.
+    const bool is_counted = port != nullptr && (now - port->ratio_from <= kCountersPromptFor ||
+                                                fullness * port->offered_per_sent > kSurelyOverloaded);
+    load.clipped = !is_counted && fullness > kNearlyFull && load.packets_per_s > 0;
+    if (port != nullptr && fullness > 0.5) {  // Otherwise the discards are from a flood that has since ended.
       load.bits_per_s *= port->offered_per_sent;
       load.packets_per_s *= port->offered_per_sent;
     }

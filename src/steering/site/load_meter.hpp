@@ -10,7 +10,10 @@
 
 namespace seawall::steering {
 
-/// Totals at our end of a link.
+/// Ethernet's preamble, checksum and gap, which take up a link although no filter sees them.
+constexpr std::uint64_t kWireBytesPerFrame = 24;
+
+/// Totals at our end of a link, in frames as the filter sees them.
 struct Received {
   std::uint64_t packets = 0;
   std::uint64_t bytes = 0;
@@ -30,7 +33,7 @@ class LoadMeter {
 
   void on_neighbour_counters(size_t link, Sent sent, Instant now);
 
-  /// The load on each link since the last call.
+  /// The load on each link since the last call, as the wire counts it.
   std::vector<LinkLoad> measure(const std::vector<Received>& totals, Instant now);
 
   /// Whether the neighbour's counters are coming in, and of use.
@@ -43,6 +46,7 @@ class LoadMeter {
     std::uint64_t received_packets = 0;  // By us, when `sent` came.
     double offered_per_sent = 1;
     std::optional<Instant> ratio_at;
+    Instant ratio_from;  // The start of the spell that the ratio is of.
     // Fading sums of what we received, and of how far the port's own count was from that.
     double volume = 0;
     double mismatch = 0;
