@@ -10,14 +10,13 @@ add_custom_command(
   DEPENDS ${PROJECT_SOURCE_DIR}/docs/configuration.md)
 add_custom_target(manual ALL DEPENDS seawall.8.gz seawall-mesh.toml.5.gz)
 
-function(add_unit role preserve_runtime capabilities)
+function(add_unit role capabilities)
   configure_file(systemd/seawall.service.in seawall-${role}.service @ONLY)
   install(FILES ${here}/seawall-${role}.service DESTINATION lib/systemd/system)
 endfunction()
-add_unit(site no "CAP_NET_ADMIN CAP_NET_RAW CAP_NET_BIND_SERVICE CAP_BPF CAP_PERFMON CAP_SYS_ADMIN")
-# A gateway that has crashed finds there which keys it can free.
-add_unit(gateway restart "CAP_NET_ADMIN CAP_NET_BIND_SERVICE CAP_SYS_ADMIN")
-add_unit(controller no "")
+add_unit(site "CAP_NET_ADMIN CAP_NET_RAW CAP_NET_BIND_SERVICE CAP_BPF CAP_PERFMON CAP_SYS_ADMIN")
+add_unit(gateway "CAP_NET_ADMIN CAP_NET_BIND_SERVICE CAP_SYS_ADMIN")
+add_unit(controller "")
 
 install(TARGETS seawall)
 install(FILES ${here}/seawall.8.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)

@@ -92,7 +92,6 @@ def test_unsent_keys_are_freed_after_two_restarts():
     assert_freed(mesh, waiting)
 
 
-@pytest.mark.open_bug("a stop removes the runtime directory, with the table of unsent keys")
 def test_unsent_keys_are_freed_after_systemctl_stop():
     with PackagedMesh(four_gateways(), packaged=["a1"]) as mesh:
         mesh.up()
