@@ -22,6 +22,8 @@ UdpMesh::UdpMesh(Loop& loop, const identity::Profile& profile)
                              .request_poll = [this] { poll_soon(); }}),
       timer_(loop, [this](Instant) { poll(); }),
       watch_(loop, socket_.fd(), [this] { receive(); }) {
+  if (profile.self.role == config::Role::site)
+    socket_.stay_off_other_interfaces(local_endpoint(profile).address);
   poll_soon();
 }
 

@@ -1,12 +1,15 @@
 #include "mesh/udp_socket.hpp"
 
+#include <net/if.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <boost/asio/ip/udp.hpp>
 
 #include "base/asio_address.hpp"
 #include "base/error.hpp"
+#include "base/interfaces.hpp"
 
 namespace seawall::mesh {
 namespace {
@@ -61,6 +64,17 @@ UdpSocket::UdpSocket(const Endpoint& local)
   check_errno(::bind(fd(), address.data(), address.size()), "bind a UDP socket to " + local.to_string());
 }
 
+void UdpSocket::stay_off_other_interfaces(const IpAddress& ours) {
+  const auto addresses = addresses_of_host();
+  if (const auto found = addresses.find(ours); found != addresses.end()) interface_ = found->second;
+}
+
+bool UdpSocket::is_interface_down() const {
+  ifreq request{};
+  return interface_.copy(request.ifr_name, IFNAMSIZ - 1) > 0 && ::ioctl(fd(), SIOCGIFFLAGS, &request) == 0 &&
+         (request.ifr_flags & IFF_UP) == 0;
+}
+
 void UdpSocket::queue(const Endpoint& to, ByteView packet) {
   queued_.push_back({to, outgoing_.size(), packet.size()});
   outgoing_.insert(outgoing_.end(), packet.begin(), packet.end());
@@ -79,6 +93,7 @@ size_t UdpSocket::train_length(size_t first) const {
 }
 
 void UdpSocket::flush() {
+  if (!queued_.empty() && is_interface_down()) queued_.clear();
   std::ranges::sort(queued_, {}, [](const Queued& packet) { return std::tie(packet.to, packet.offset); });
   std::array<iovec, kSendBatch> data;
   for (size_t i = 0; i < queued_.size(); ++i) data[i] = {&outgoing_[queued_[i].offset], queued_[i].size};

@@ -18,6 +18,10 @@ class UdpSocket {
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 
+  /// From now on, packets are dropped while the interface that has our address is down. Its routes go with
+  /// it, so they would otherwise leave by a default route, to the outside.
+  void stay_off_other_interfaces(const IpAddress& ours);
+
   /// Copies the packet. It leaves at the next flush(), or sooner if many are waiting.
   void queue(const Endpoint& to, ByteView packet);
   /// A packet that the kernel will not take is lost, like any other.
@@ -35,9 +39,11 @@ class UdpSocket {
 
   /// Returns whether more may be waiting.
   bool receive_batch(const Handler& handle);
+  [[nodiscard]] bool is_interface_down() const;
   [[nodiscard]] size_t train_length(size_t first) const;
 
   UniqueFd fd_;
+  std::string interface_;
   std::vector<Queued> queued_;
   Bytes outgoing_;
   std::unique_ptr<std::uint8_t[]> incoming_;

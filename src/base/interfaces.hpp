@@ -1,0 +1,13 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/address.hpp"
+
+namespace seawall {
+
+/// This host's addresses, each with the name of its interface.
+std::map<IpAddress, std::string> addresses_of_host();
+
+}  // namespace seawall
