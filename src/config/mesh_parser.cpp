@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "filter/cookie.hpp"
+#include "filter/core/layout.hpp"
 
 namespace seawall::config {
 namespace {
@@ -92,11 +92,27 @@ class MeshParser {
     read_users(root);
     if (const auto ports = root.find("ports")) read_ports(TomlTable(*ports));
     read_settings(root);
+    check_filter_limits(root);
     root.finish();
     return std::move(mesh_);
   }
 
  private:
+  void check_filter_limits(TomlTable& root) const {
+    const auto limit = [&](const char* key, size_t count, size_t most, std::string_view what = "") {
+      if (count > most) root.require(key).fail(fmt::format("is limited to {}{}", most, what));
+    };
+    limit("prefixes", mesh_.prefixes.size(), filter::kMaxPrefixes);
+    limit("service", mesh_.services.size(), filter::kMaxServices);
+    limit("filter", mesh_.filter.host_ports.size(), filter::kMaxHostPorts, " host_ports");
+    const size_t trusted = mesh_.filter.trusted.size() + mesh_.gateways().size() + mesh_.controllers.size();
+    for (const Site& site : mesh_.sites) {
+      limit("site", site.neighbours.size(), filter::kMaxNeighbours, " neighbours each");
+      limit("filter", trusted + site.neighbours.size(), filter::kMaxTrusted,
+            " trusted prefixes, counting gateways, controllers and a site's neighbours");
+    }
+  }
+
   /// The sections that tune one component each.
   void read_settings(TomlTable& root) {
     if (const auto section = root.find("gateway")) {
