@@ -1,5 +1,7 @@
 #include "steering/helm.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -22,6 +24,8 @@ constexpr double kOutgrownAt = 1.3;      // Times the load that a plan was made 
 constexpr double kReluctancePerChange = 0.01;
 constexpr int kLongestRampTicks = 8;
 constexpr double kUrgentMisses = 0.03;  // Past this, the wait for a flood to stop growing is halved.
+/// Times its capacity: the planner's mean guess at what a full link is offered, if no counters tell.
+constexpr double kUsualClippedLoad = 1.6;
 constexpr size_t kDecisionsKept = 20;
 
 Figures by_name(const Forecast& forecast, const Layout& layout) {
@@ -47,6 +51,8 @@ void take_overrides(State& state, const State& imported) {
   for (size_t site = 0; site < state.drained.size(); ++site) {
     if (imported.drained[site]) state.drained[site] = true;
   }
+  state.other_pins.insert(imported.other_pins.begin(), imported.other_pins.end());
+  state.other_drains.insert(imported.other_drains.begin(), imported.other_drains.end());
 }
 
 }  // namespace
@@ -96,7 +102,10 @@ std::optional<Situation> Helm::tick(Instant now) {
 }
 
 void Helm::gather_evidence(Instant now) {
-  state_.history.record(announced(now), now);
+  if (const Levers levers = announced(now); levers != state_.history.newest().levers) {
+    state_.history.record(levers, now);
+    ++revision_;
+  }
   state_.clients.record(std::exchange(arrivals_, {}), state_.history, now, settling_, overloaded_for_ > 0);
 
   LoadSample sample{now};
@@ -108,6 +117,7 @@ void Helm::gather_evidence(Instant now) {
   if (overloaded_for_ > 0) state_.overloaded_at = now;
   loads_.record(std::move(sample));
   if (overloaded_for_ > 0) wear_on(now);
+  watch_moved_flood(now);
 
   for (Decision& decision : state_.decisions) {
     if (decision.cause != "relieve" || decision.advice || decision.outcome ||
@@ -116,6 +126,18 @@ void Helm::gather_evidence(Instant now) {
     decision.outcome = by_name(measured(), *layout_);
     ++revision_;
   }
+}
+
+/// A flood that the plan has moved overloads nothing, but that is no calm: a link that came back into it
+/// could not afford to withdraw again.
+void Helm::watch_moved_flood(Instant now) {
+  constexpr double kOverAt = 0.1;  // Of the most that the flood has added to the load.
+  if (state_.plan == state_.posture) state_.flood.reset();
+  if (!state_.flood) return;
+  const double bps = loads_.newest().total_bits_per_s();
+  auto& [before_bps, peak_bps] = *state_.flood;
+  peak_bps = std::max(peak_bps, bps);
+  if (bps > std::lerp(before_bps, peak_bps, kOverAt)) state_.overloaded_at = now;
 }
 
 /// The longer a flood lasts, the less there is left to try, and a change that still looks good is more likely
@@ -207,6 +229,8 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
     state_.posture = state_.plan;
     return;
   }
+  if (!state_.flood && overloaded_for_ > 0)
+    state_.flood = FloodSize{loads_.least_bits_per_s(), loads_.newest().total_bits_per_s()};
   state_.reluctance *= 1 + kReluctancePerChange * static_cast<double>(proposal.changes.size());
   state_.overloaded_at = now;
   if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
@@ -253,6 +277,8 @@ void Helm::pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, 
 void Helm::drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now) {
   State next = state_;
   for (const SiteIndex site : sites) next.drained[site] = drained;
+  if (const auto stale = stale_sites(next.drained, now); drained && !force && !stale.empty())
+    throw InputError("moved connections could hang: the mesh lacks {}", fmt::join(stale, ", and "));
   obey(std::move(next), drained ? "drain" : "undrain", force, now);
 }
 
@@ -316,6 +342,18 @@ bool Helm::is_usable(LinkIndex link, Instant now) const {
   return is_alive(site, now) && heard_[site].report.usable[link - layout_->sites[site].links.front()];
 }
 
+std::vector<std::string> Helm::stale_sites(const std::vector<bool>& drained, Instant now) const {
+  std::vector<std::string> stale;
+  for (size_t site = 0; site < heard_.size(); ++site) {
+    const std::string& gateway = heard_[site].report.lacking_gateway;
+    if (!gateway.empty() && !drained[site] && is_alive(site, now)) {
+      stale.push_back(fmt::format("the new mesh.toml at {}, which does not know the gateway {}",
+                                  layout_->sites[site].name, gateway));
+    }
+  }
+  return stale;
+}
+
 bool Helm::is_alive(SiteIndex site, Instant now) const {
   return now - heard_[site].alive_at < kSilenceMeansDown;
 }
@@ -370,7 +408,9 @@ Forecast Helm::measured() const {
     if (network.sightings.empty() || total_activity <= 0) continue;
     const LinkIndex link = network.sightings.back().link;
     const bool has_route = has_transit || levers[link] != Lever::withdraw;
-    const double missed = has_route ? missed_share_at(1 / loads_.newest().passed_share(*layout_, link)) : 1;
+    const double offered = std::max(1 / loads_.newest().passed_share(*layout_, link),
+                                    loads_.newest().links[link].clipped ? kUsualClippedLoad : 1);
+    const double missed = has_route ? missed_share_at(offered) : 1;
     now.missed_share += network.activity / total_activity * missed;
   }
   return now;

@@ -16,6 +16,7 @@ struct SiteReport {
   std::vector<LinkLoad> loads;
   std::vector<bool> usable;  ///< The session is up, and the site may announce.
   std::vector<Arrivals> arrivals;
+  std::string lacking_gateway;  ///< One that runs, if the site's config lacks it.
 };
 
 class Helm {
@@ -53,6 +54,9 @@ class Helm {
   /// Whether sites have had time to report. Commands should wait for this.
   [[nodiscard]] bool is_informed() const { return !loads_.empty(); }
   [[nodiscard]] bool is_usable(LinkIndex link, Instant now) const;
+  /// Names each announcing site whose config lacks a running gateway. Such a site cannot carry that
+  /// gateway's connections.
+  [[nodiscard]] std::vector<std::string> stale_sites(const std::vector<bool>& drained, Instant now) const;
   /// The last second's load, and the misses that it implies.
   [[nodiscard]] Forecast measured() const;
 
@@ -72,6 +76,7 @@ class Helm {
   /// What neighbours hold: the orders, but for links that are down.
   [[nodiscard]] Levers announced(Instant now) const;
   void gather_evidence(Instant now);
+  void watch_moved_flood(Instant now);
   void wear_on(Instant now);
   [[nodiscard]] std::optional<Goal> goal_due(Instant now) const;
   [[nodiscard]] bool lacks_routes(Instant now) const;

@@ -7,6 +7,7 @@ namespace seawall::steering {
 using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Decision::Change, link, from, to, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FloodSize, before_bps, peak_bps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, missed_share, utilisation)
 
 namespace {
@@ -97,6 +98,16 @@ void read_learnt(const json& learnt, State& state, const Layout& layout, Instant
   });
   std::vector<std::optional<LinkIndex>> links;
   for (const json& name : learnt.at("links")) links.push_back(layout.find_link(name.get<std::string>()));
+  // A link that has been added since was never announced, so its first announcement is no flap.
+  std::vector<bool> is_old(layout.links.size());
+  for (const auto link : links) {
+    if (link) is_old[*link] = true;
+  }
+  for (Epoch& epoch : state.history.epochs) {
+    for (size_t link = 0; link < is_old.size(); ++link) {
+      if (!is_old[link]) epoch.levers[link] = Lever::withdraw;
+    }
+  }
   for (const json& row : learnt.at("networks")) {
     ClientNetwork& network = state.clients.networks[row.at(0).get<SourceId>()];
     network.activity = read_number(row.at(1), 1e15);
@@ -125,23 +136,43 @@ void write_overrides(json& document, const State& state, const Layout& layout) {
 void read_overrides(const json& document, State& state, const Layout& layout) {
   if (document.contains("mode"))
     state.mode = config::parse_steering_mode(document.at("mode").get<std::string>());
-  for_each_link(document.value("pins", json::object()), layout, [&](LinkIndex link, const json& lever) {
-    state.pins[link] = parse_lever(lever.get<std::string>());
-  });
+  for (const auto& [name, text] : document.value("pins", json::object_t{})) {
+    const Lever lever = parse_lever(text.get<std::string>());
+    if (const auto link = layout.find_link(name)) {
+      state.pins[*link] = lever;
+    } else {
+      state.other_pins[name] = lever;
+    }
+  }
   for (const std::string& name : document.value("drained", std::vector<std::string>{})) {
-    if (const auto site = layout.find_site(name)) state.drained[*site] = true;
+    if (const auto site = layout.find_site(name)) {
+      state.drained[*site] = true;
+    } else {
+      state.other_drains.insert(name);
+    }
   }
 }
 
+/// The links and sites that this mesh had when it exported the plan. None if it is no export of this mesh.
+std::set<std::string> former_names(const json& exported, const Layout& layout) {
+  const auto links = exported.value("learnt", json::object()).value("links", std::set<std::string>{});
+  std::set<std::string> names = links;
+  for (const std::string& link : links) names.insert(link.substr(0, link.find('/')));
+  const bool is_ours =
+      std::ranges::any_of(layout.sites, [&](const auto& site) { return names.contains(site.name); });
+  return is_ours ? names : std::set<std::string>{};
+}
+
 void check_names(const json& exported, const Layout& layout) {
+  const std::set<std::string> former = former_names(exported, layout);
   for (const char* part : {"plan", "posture", "pins"}) {
     for (const auto& [name, lever] : exported.value(part, json::object_t{})) {
-      if (!layout.find_link(name))
+      if (!layout.find_link(name) && !former.contains(name))
         throw InputError("the plan names \"{}\", which is no SITE/NEIGHBOUR of this mesh", name);
     }
   }
   for (const std::string& name : exported.value("drained", std::vector<std::string>{})) {
-    if (!layout.find_site(name))
+    if (!layout.find_site(name) && !former.contains(name))
       throw InputError("the plan drains \"{}\", which is no site of this mesh", name);
   }
 }
@@ -207,8 +238,11 @@ State read_exported_plan(const json& exported, const Layout& layout, Instant now
 
 json save_state(const State& state, const Layout& layout, Instant now) {
   json saved = export_plan(state, layout, now);
+  for (const auto& [name, lever] : state.other_pins) saved["pins"][name] = to_string(lever);
+  for (const std::string& name : state.other_drains) saved["drained"].push_back(name);
   saved["reluctance"] = state.reluctance;
   if (state.overloaded_at) saved["overload_age_s"] = age_of(*state.overloaded_at, now);
+  if (state.flood) saved["flood"] = *state.flood;
   saved["hold_down_s"] = to_seconds(state.hold_down);
   saved["decisions"] = json::array();
   for (const Decision& decision : state.decisions) saved["decisions"].push_back(describe(decision, now));
@@ -229,6 +263,7 @@ State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
   state.reluctance = saved.at("reluctance");
   if (saved.contains("overload_age_s")) state.overloaded_at = read_age(saved.at("overload_age_s"), now);
+  if (saved.contains("flood")) state.flood = saved.at("flood").get<FloodSize>();
   state.hold_down = from_seconds(saved.at("hold_down_s"));
   for (const json& decision : saved.at("decisions")) state.decisions.push_back(read_decision(decision, now));
   return state;

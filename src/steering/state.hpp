@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "config/steering_settings.hpp"
 #include "steering/planner/situation.hpp"
@@ -41,6 +42,12 @@ struct Decision {
   std::optional<Figures> outcome;  ///< Measured once routes had settled.
 };
 
+/// The load of the whole mesh.
+struct FloodSize {
+  double before_bps = 0;
+  double peak_bps = 0;
+};
+
 struct State {
   State(const Layout& layout, Instant now);
 
@@ -52,10 +59,15 @@ struct State {
   Levers posture;  ///< The plan for peacetime.
   std::vector<std::optional<Lever>> pins;
   std::vector<bool> drained;  ///< By site.
+  /// Of links and sites that the layout lacks. Our config may be the one that is out of date, so they are
+  /// kept, and apply once their names are back.
+  std::map<std::string, Lever> other_pins;
+  std::set<std::string> other_drains;
 
   int shaping_tries_left = kShapingTries;
   double reluctance = 1;  ///< Multiplies the price of a change. It grows for as long as one flood lasts.
   std::optional<Instant> overloaded_at;
+  std::optional<FloodSize> flood;          ///< The one for which the plan left the posture.
   Duration hold_down = kShortestHoldDown;  ///< The calm that must pass before the posture is restored.
 
   History history;
@@ -68,12 +80,14 @@ struct State {
 nlohmann::json save_state(const State& state, const Layout& layout, Instant now);
 /// A saved state as text. To fit, it gives up the log of decisions, and then what it has learnt of clients.
 std::string dump_within(nlohmann::json saved, size_t max_bytes);
-/// Leaves out the sites and links that the layout lacks. Throws InputError for another format.
+/// Of sites and links that the layout lacks, it keeps only pins and drains. Throws InputError for another
+/// format.
 State load_state(const nlohmann::json& saved, const Layout& layout, Instant now);
 
 /// The plan, what was learnt, and the operator's mode, pins and drains.
 nlohmann::json export_plan(const State& state, const Layout& layout, Instant now);
-/// Throws InputError if the document is no plan, or names a site or link that the layout lacks.
+/// Throws InputError if the document is no plan, or names a site or link that is neither in the layout nor
+/// in the one that it was exported from.
 State read_exported_plan(const nlohmann::json& exported, const Layout& layout, Instant now);
 
 nlohmann::json describe(const Decision& decision, Instant now);

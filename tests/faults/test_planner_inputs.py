@@ -50,7 +50,6 @@ def test_a_graceful_withdrawal_does_not_get_the_route_damped():
     assert "suppressed" not in route_at_frr()
 
 
-@pytest.mark.open_bug("penalties from failures are stored only with the next command")
 def test_a_new_leader_knows_the_penalties_of_failures():
     mesh = Mesh(sites={"s1": [link(1), link(4)], "s2": [link(2)]}, controllers=3).up()
     require(until(lambda: len(mesh.router.routes()) == 3, 30), "routes are missing")

@@ -35,6 +35,7 @@ class HelmTest : public testing::Test {
       SiteReport report{{{gbps * 1e9, gbps * 1e5}, {gbps * 1e9, gbps * 1e5}}, {true, true}};
       for (SourceId source = 100; site == 0 && source < 120; ++source)
         report.arrivals.push_back({source, static_cast<LinkIndex>(source % 2), 1});
+      if (adjust) adjust(site, report);
       if (site != silent_site) helm->on_report(site, report, now);
       if (cut_off) helm->presume_alive(site, now);
     }
@@ -62,6 +63,7 @@ class HelmTest : public testing::Test {
   double gbps_at_s0 = 1;
   int silent_site = -1;
   bool cut_off = false;
+  std::function<void(SiteIndex, SiteReport&)> adjust;
 };
 
 TEST_F(HelmTest, PlansAgainAtOnceIfAFloodOutgrowsWhatItChoseToAbsorb) {
@@ -116,6 +118,62 @@ TEST_F(HelmTest, RestoresThePostureAfterAHoldDownThatDoublesOnRelapse) {
   EXPECT_FALSE(is_plain());
   run_for(20s);
   EXPECT_TRUE(is_plain());
+}
+
+TEST_F(HelmTest, DoesNotRestoreThePostureIntoAFloodThatItHasMoved) {
+  flood_for(5s);
+  ASSERT_FALSE(is_plain());
+  adjust = [](SiteIndex, SiteReport& report) { report.loads.assign(2, {3e9, 3e5}); };
+  run_for(1min);
+  take_over(load_state(save_state(helm->state(), *layout, now), *layout, now));
+  run_for(40min);
+  EXPECT_FALSE(is_plain());
+  adjust = nullptr;
+  run_for(310s);
+  EXPECT_TRUE(is_plain());
+}
+
+TEST_F(HelmTest, PlansForASecondFloodThatNoCountersMeasure) {
+  bool is_second_flood = false;
+  adjust = [&](SiteIndex site, SiteReport& report) {
+    if (site == 2 || (site == 0 && is_second_flood)) report.loads.assign(2, {4.9e9, 1e5, true});
+  };
+  for (int second = 0; second < 600; ++second) {
+    if (tick()) helm->adopt({}, now);
+  }
+  is_second_flood = true;
+  run_for(20s);
+  EXPECT_FALSE(is_plain());
+}
+
+TEST_F(HelmTest, ANewSiteBeginsWithoutAPenalty) {
+  const Layout smaller(small_mesh(2));
+  State state(smaller, now);
+  state.history.record(Levers(4), now);
+  silent_site = 2;
+  take_over(load_state(save_state(state, smaller, now), *layout, now));
+  run_for(6s);
+  silent_site = -1;
+  run_for(2s);
+  EXPECT_EQ(helm->state().history.penalties[4].at(now).junos, 0);
+}
+
+TEST_F(HelmTest, ALeaderWithAnOlderConfigKeepsThePinsAndDrainsOfWhatItLacks) {
+  helm->pin({5}, Lever::prepend_1, false, now);
+  helm->drain({2}, true, false, now);
+  const Layout older(small_mesh(2));
+  const State stale = load_state(save_state(helm->state(), *layout, now), older, now);
+  const State state = load_state(save_state(stale, older, now), *layout, now);
+  EXPECT_THAT(state.drained, ElementsAre(false, false, true));
+  EXPECT_EQ(state.pins[5], Lever::prepend_1);
+}
+
+TEST_F(HelmTest, AnExportStillLoadsOnceASiteThatItNamesIsRetired) {
+  helm->pin({5}, Lever::prepend_1, false, now);
+  helm->drain({1, 2}, true, false, now);
+  EXPECT_THAT(
+      read_exported_plan(export_plan(helm->state(), *layout, now), Layout(small_mesh(2)), now).drained,
+      ElementsAre(false, true));
 }
 
 TEST_F(HelmTest, AdviceChangesNothingAndAFrozenHelmDoesNotEvenAdvise) {

@@ -51,6 +51,10 @@ void LoadLog::record(LoadSample sample) {
   while (newest().at - samples_.front().at > kMemory) samples_.pop_front();
 }
 
+double LoadLog::least_bits_per_s() const {
+  return std::ranges::min(samples_, {}, &LoadSample::total_bits_per_s).total_bits_per_s();
+}
+
 bool LoadLog::ramping() const {
   return samples_.size() < 2 ||
          newest().total_bits_per_s() > 1.1 * samples_[samples_.size() - 2].total_bits_per_s();
