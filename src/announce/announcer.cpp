@@ -15,15 +15,14 @@ class Announcer::Parts {
  public:
   Parts(Loop& loop, const config::MeshConfig& config, Options options, Legacy legacy)
       : wanted(std::move(legacy.wanted)),
+        knows_sessions(!legacy.keeper),
         loop_(loop),
         config_(config),
         options_(std::move(options)),
         inherited_(legacy.keeper),
         channel_(std::move(legacy.keeper)),
         retry_(loop, [this](Instant) { send_order(); }) {
-    passwords_ = read_passwords(site());
-    list_sessions();
-    send_configs();
+    reconfigure();
   }
 
   ~Parts() {
@@ -34,11 +33,7 @@ class Announcer::Parts {
 
   void reconfigure() {
     list_sessions();
-    try {
-      passwords_ = read_passwords(site());
-    } catch (const InputError& error) {
-      spdlog::error("keeping the old BGP passwords: {}", error.what());
-    }
+    read_passwords();
     send_configs();
   }
 
@@ -48,8 +43,7 @@ class Announcer::Parts {
   }
 
   void hold_until(Instant deadline) {
-    // A predecessor's hold runs on until we have one of our own.
-    if (deadline == deadline_ || (inherited_ && deadline <= Clock::now())) return;
+    if (deadline == deadline_ && !inherited_) return;
     inherited_ = false;
     deadline_ = deadline;
     send_order();
@@ -69,7 +63,10 @@ class Announcer::Parts {
   }
 
   Announcements wanted;
+  std::set<std::string> barred;
   bool leaving = false;
+  bool knows_sessions;
+  std::vector<std::string> password_needs;
   std::vector<Session> sessions;
   std::vector<std::function<void()>> handlers;
 
@@ -83,8 +80,25 @@ class Announcer::Parts {
   }
 
   void list_sessions() {
-    sessions.clear();
-    for (const auto& neighbour : site().neighbours) sessions.push_back({.neighbour = neighbour.name});
+    const std::vector<Session> before = std::exchange(sessions, {});
+    for (const auto& neighbour : site().neighbours) {
+      const auto known = std::ranges::find(before, neighbour.name, &Session::neighbour);
+      sessions.push_back(known != before.end() ? *known : Session{.neighbour = neighbour.name});
+    }
+  }
+
+  void read_passwords() {
+    passwords_.clear();
+    password_needs.clear();
+    for (const auto& neighbour : site().neighbours) {
+      try {
+        if (neighbour.bgp.password_file)
+          passwords_[neighbour.name] = read_password(*neighbour.bgp.password_file);
+      } catch (const Error& error) {
+        spdlog::error("the BGP session with {} stays down: {}", neighbour.name, error.what());
+        password_needs.push_back(fmt::format("the password for {}, and then a reload", neighbour.name));
+      }
+    }
   }
 
   void start_keeper() {
@@ -102,8 +116,8 @@ class Announcer::Parts {
     wire::Order order;
     order.set_hold_until_ns(deadline_.time_since_epoch().count());
     const Instant now = Clock::now();
-    const Announcements softened =
-        farewells_.soften(site(), leaving ? silence() : wanted, now < deadline_, now);
+    Announcements softened = farewells_.soften(site(), leaving ? silence() : wanted, now < deadline_, now);
+    for (const std::string& neighbour : barred) softened[neighbour] = {.announced = false};
     configs_due_ |= std::exchange(announced_, softened) != softened;
     if (configs_due_) {
       order.set_announcing_config(bird_config(config_, site(), passwords_, announced_));
@@ -131,6 +145,7 @@ class Announcer::Parts {
   }
 
   void take(const wire::Report& report) {
+    knows_sessions = true;
     withdrawn_after_.reset();
     if (report.has_withdrawn_after_ns()) {
       withdrawn_after_ = Instant(std::chrono::nanoseconds(report.withdrawn_after_ns()));
@@ -177,6 +192,16 @@ void Announcer::set(Announcements wanted) {
   parts_->send_configs();
 }
 
+const Announcements& Announcer::wanted() const {
+  return parts_->wanted;
+}
+
+void Announcer::bar(std::set<std::string> neighbours) {
+  if (neighbours == parts_->barred) return;
+  parts_->barred = std::move(neighbours);
+  parts_->send_configs();
+}
+
 void Announcer::leave() {
   parts_->leaving = true;
   parts_->send_configs();
@@ -192,6 +217,23 @@ bool Announcer::withdrawn() const {
 
 const std::vector<Session>& Announcer::sessions() const {
   return parts_->sessions;
+}
+
+std::vector<bool> Announcer::usable() const {
+  std::vector<bool> usable;
+  for (const Session& session : parts_->sessions)
+    usable.push_back(session.established && !parts_->leaving && !parts_->barred.contains(session.neighbour));
+  return usable;
+}
+
+bool Announcer::knows_sessions() const {
+  return parts_->knows_sessions;
+}
+
+std::vector<std::string> Announcer::needs() const {
+  std::vector<std::string> needs = parts_->password_needs;
+  if (std::ranges::none_of(parts_->sessions, &Session::established)) needs.emplace_back("a BGP session");
+  return needs;
 }
 
 void Announcer::on_change(std::function<void()> handler) {

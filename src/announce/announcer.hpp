@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "announce/announcement.hpp"
@@ -28,12 +29,16 @@ class Announcer {
     Path program;  ///< The keeper is started as `program keep-bgp`.
   };
 
-  /// `config` must outlive this. Without a legacy, nothing is announced before hold_until().
+  /// `config` must outlive this. Until hold_until(), a predecessor's hold runs on, or nothing is announced. A
+  /// session whose password cannot be read stays down.
   Announcer(Loop& loop, const config::MeshConfig& config, Options options, Legacy legacy = {});
   ~Announcer();
 
   /// What to announce while the hold lasts. Neighbours hear of a change within tens of milliseconds.
   void set(Announcements wanted);
+  [[nodiscard]] const Announcements& wanted() const;
+  /// Withdraws from these neighbours at once, whatever is set, and no longer from any others.
+  void bar(std::set<std::string> neighbours);
   /// Withdraws from every neighbour for good, whatever is set.
   void leave();
 
@@ -44,6 +49,12 @@ class Announcer {
 
   /// In the order of the site's neighbours.
   [[nodiscard]] const std::vector<Session>& sessions() const;
+  /// For each session, whether its neighbour would hear an announcement during a hold.
+  [[nodiscard]] std::vector<bool> usable() const;
+  /// False from a handover until the keeper has described the sessions.
+  [[nodiscard]] bool knows_sessions() const;
+  /// What the operator must mend, each completing "ams lacks ...".
+  [[nodiscard]] std::vector<std::string> needs() const;
   /// Called when sessions() or withdrawn() has changed.
   void on_change(std::function<void()> handler);
 

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -29,8 +30,11 @@ void write_config(const std::string& config) {
 
 Process start(const std::string& config) {
   write_config(config);
+  // It dies with the keeper even if it is frozen, and must not hold the keeper's channel open.
+  const UniqueFd nothing(check_errno(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
   return Process({.arguments = {"bird", "-f", "-c", kConfigFile, "-s", kControlSocket.sun_path},
-                  .parent_death_signal = SIGTERM});
+                  .parent_death_signal = SIGKILL,
+                  .before_exec = [&] { ::dup2(nothing.get(), STDIN_FILENO); }});
 }
 
 // Each line of a reply opens with a code and a dash, or a space. The last has a code and a space.

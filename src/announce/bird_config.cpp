@@ -78,19 +78,20 @@ protocol bgp {name} {{
 
 }  // namespace
 
-Passwords read_passwords(const config::Site& site) {
-  Passwords passwords;
-  for (const auto& neighbour : site.neighbours) {
-    if (!neighbour.bgp.password_file) continue;
-    std::string password(without_bom(read_file(*neighbour.bgp.password_file)));
-    absl::StripAsciiWhitespace(&password);
-    if (password.empty() || password.size() > kMaxPasswordBytes || !can_quote(password)) {
-      throw InputError("{}: a BGP password is one line of 1 to {} ASCII characters, without \" or \\",
-                       neighbour.bgp.password_file->string(), kMaxPasswordBytes);
-    }
-    passwords[neighbour.name] = std::move(password);
+std::string read_password(const Path& file) {
+  std::string password(without_bom(read_file(file)));
+  absl::StripAsciiWhitespace(&password);
+  if (password.empty() || password.size() > kMaxPasswordBytes || !can_quote(password)) {
+    throw InputError("{}: a BGP password is one line of 1 to {} ASCII characters, without \" or \\",
+                     file.string(), kMaxPasswordBytes);
   }
-  return passwords;
+  return password;
+}
+
+void check_passwords(const config::Site& site) {
+  for (const auto& neighbour : site.neighbours) {
+    if (neighbour.bgp.password_file) read_password(*neighbour.bgp.password_file);
+  }
 }
 
 std::string protocol_name(const config::Neighbour& neighbour) {

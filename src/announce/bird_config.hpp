@@ -12,8 +12,10 @@ namespace seawall::announce {
 /// TCP-MD5 passwords, by neighbour name.
 using Passwords = std::map<std::string, std::string>;
 
-/// Throws InputError if a file is missing, or holds what BIRD cannot quote.
-Passwords read_passwords(const config::Site& site);
+/// Throws InputError if the file is missing, or holds what BIRD cannot quote.
+std::string read_password(const Path& file);
+/// Throws as that does, for any neighbour.
+void check_passwords(const config::Site& site);
 
 /// The name of a neighbour's session in BIRD.
 std::string protocol_name(const config::Neighbour& neighbour);

@@ -64,7 +64,7 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
 
 std::vector<Finding> check_passwords(const config::Site& site) {
   try {
-    announce::read_passwords(site);
+    announce::check_passwords(site);
     return {};
   } catch (const Error& error) {
     return {{Level::error, "bgp", error.what(), "put the session's password in that file"}};

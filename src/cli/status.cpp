@@ -85,14 +85,13 @@ std::vector<std::string> obstacles_in(const Json& mesh, Duration max_age) {
 }
 
 /// A change of the mesh, a revocation included, is over only when every node has reloaded.
-Table describe_configs(const Json& mesh) {
+Table describe_differences(const Json& mesh, const char* key, const char* heading) {
   std::map<std::string, std::vector<std::string>> holders;
   for (const Json& node : nodes_of(mesh)) {
-    if (node.at("up").get<bool>() && node.contains("config"))
-      holders[node.at("config")].push_back(node.at("name"));
+    if (node.at("up").get<bool>() && node.contains(key)) holders[node.at(key)].push_back(node.at("name"));
   }
   if (holders.size() < 2) return {};
-  Table rows{{"CONFIG", "NODES, WHICH DO NOT ALL HAVE THE SAME"}};
+  Table rows{{heading, "NODES, WHICH DO NOT ALL HAVE THE SAME"}};
   for (const auto& [config, names] : holders) rows.push_back({config, fmt::to_string(fmt::join(names, " "))});
   return rows;
 }
@@ -123,7 +122,8 @@ void print_mesh(const Json& mesh) {
   fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), headline);
   Table obstacles;
   for (const std::string& obstacle : obstacles_in(mesh, 5s)) obstacles.push_back({obstacle});
-  for (const auto& table : {sites, gateways, controllers, describe_configs(mesh), obstacles}) {
+  for (const auto& table : {sites, gateways, controllers, describe_differences(mesh, "config", "CONFIG"),
+                            describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), obstacles}) {
     if (table.empty()) continue;
     fmt::print("\n");
     print_table(table);

@@ -16,7 +16,7 @@ constexpr Duration kClockLag = 20ms;
 Dataplane::Parts::Parts(Loop& loop, const TableSizes& sizes, size_t max_bytes)
     : filter(sizes),
       tables(filter.tables()),
-      uplinks(filter.program(), tables.state().links),
+      uplinks(loop, filter.program(), tables.state().links),
       watcher(filter.sample_ring(), tables.state().sampling),
       max_packet_bytes(max_bytes),
       clean_ring_(filter.clean_ring(),
@@ -67,6 +67,15 @@ void Dataplane::attach() {
 
 void Dataplane::detach() {
   parts_->uplinks.detach();
+}
+
+std::set<std::string> Dataplane::unfiltered() const {
+  return parts_->uplinks.unfiltered();
+}
+
+void Dataplane::check(const config::MeshConfig& mesh, const config::Site& site) const {
+  parts_->tables.check(mesh, site);
+  parts_->uplinks.check(site.neighbours);
 }
 
 void Dataplane::reconfigure(const config::MeshConfig& mesh, const config::Site& site) {

@@ -10,6 +10,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -54,6 +55,10 @@ class Dataplane {
   void attach();
   /// Leaves alone an interface that a successor has taken.
   void detach();
+  /// The neighbours whose interface has lost the filter since attach(), and cannot get it back for now.
+  [[nodiscard]] std::set<std::string> unfiltered() const;
+  /// Throws Error if reconfigure() could not take all of this.
+  void check(const config::MeshConfig& mesh, const config::Site& site) const;
   /// Takes new services, neighbours, members and limits. The sizes of the tables stay.
   void reconfigure(const config::MeshConfig& mesh, const config::Site& site);
 

@@ -18,6 +18,7 @@ class SiteEnd {
   /// Has the gateways reply through this process, and not through another of the same site.
   void ask_for_replies() { logic_.ask_for_replies(); }
   [[nodiscard]] bool caught_up() const { return logic_.caught_up(); }
+  [[nodiscard]] bool is_cut_off() const { return logic_.roster().is_cut_off(); }
   [[nodiscard]] std::uint64_t forwarded_packets() const { return logic_.counts().forwarded; }
 
   [[nodiscard]] http::Json status() const;

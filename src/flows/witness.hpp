@@ -21,6 +21,9 @@ class Witness {
   void tick();
 
  private:
+  /// It reaches no gateway and no majority of the sites, so the fault is likelier to be its own.
+  [[nodiscard]] bool is_cut_off() const;
+
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
   std::map<mesh::NodeId, Duration> missed_;  // counted in ticks, so that our own pause accuses nobody

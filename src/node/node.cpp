@@ -1,5 +1,6 @@
 #include "node/node.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -83,6 +84,9 @@ class Node::Parts {
                       {"config", profile.fingerprint},
                       {"uptime_s", to_seconds(Clock::now() - started_)},
                       {"lacks", unmet_needs()}};
+    // Enough to tell two keys apart, and far too little to find one.
+    if (!profile.knock_key.empty())
+      status["knock_key_tag"] = fmt::format("{:04x}", stable_hash(profile.knock_key) >> 48);
     for (const auto& [section, describe] : status_sections) status[section] = describe();
     return status;
   }
@@ -106,6 +110,7 @@ class Node::Parts {
   std::map<std::string, std::function<http::Json()>> status_sections;
   std::vector<std::function<void(Metrics&)>> collectors;
   std::vector<std::function<std::vector<std::string>()>> needs;
+  std::vector<std::function<void()>> reload_checks;
   std::vector<std::function<void()>> reload_handlers;
   std::vector<std::function<void(std::function<void()>)>> shutdown_handlers;
 
@@ -177,6 +182,16 @@ class Node::Parts {
     });
   }
 
+  void check(identity::Profile& fresh) {
+    std::swap(profile, fresh);
+    const absl::Cleanup put_back = [&] { std::swap(profile, fresh); };
+    try {
+      for (const auto& check : reload_checks) check();
+    } catch (const Error& refusal) {
+      throw InputError("keeping the present config: {}", refusal.what());
+    }
+  }
+
   void reload() {
     identity::Profile fresh = load_profile(profile.self.role, directories.config, profile.is_understudy);
     const config::Member* member = fresh.mesh.find_member(self().id);
@@ -188,10 +203,11 @@ class Node::Parts {
       throw InputError(
           "this profile is of another mesh; run `seawall init` with the --out that it had before");
     }
+    check(fresh);
     profile = fresh;
     udp.switchboard().reconfigure(std::move(fresh));
 
-    // One component's refusal must not keep a revocation or a new cap from the others.
+    // What no check could foresee must not keep the new config from the other components.
     std::vector<std::string> refusals;
     for (const auto& handler : reload_handlers) {
       try {
@@ -279,6 +295,10 @@ void Node::add_need(std::string what, std::function<bool()> is_met) {
 
 void Node::add_needs(std::function<std::vector<std::string>()> unmet) {
   parts_->needs.push_back(std::move(unmet));
+}
+
+void Node::before_reload(std::function<void()> check) {
+  parts_->reload_checks.push_back(std::move(check));
 }
 
 void Node::on_reload(std::function<void()> handler) {

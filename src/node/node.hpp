@@ -50,7 +50,7 @@ class Node {
   [[nodiscard]] const config::MeshConfig& config() const;
   [[nodiscard]] const config::Member& self() const;
 
-  /// {"version", "config", "uptime_s", "lacks", and each section}
+  /// {"version", "config", "knock_key_tag", "uptime_s", "lacks", and each section}
   [[nodiscard]] http::Json status() const;
   /// Adds a small section to the status that goes to the controllers every second.
   void add_status(const std::string& section, std::function<http::Json()> describe);
@@ -60,7 +60,11 @@ class Node {
   /// For needs that come and go with the config: `unmet` names those that are not met now.
   void add_needs(std::function<std::vector<std::string>()> unmet);
 
-  /// Called on `seawall reload` or SIGHUP, if the new config is good. An Error from it reaches the operator.
+  /// Called first in a reload, with config() as it would be. It must change nothing. An Error from it refuses
+  /// the whole reload.
+  void before_reload(std::function<void()> check);
+  /// Called on `seawall reload` or SIGHUP, once the new config has passed every check. An Error from it
+  /// reaches the operator.
   void on_reload(std::function<void()> handler);
   /// Called on SIGTERM or SIGINT. The loop stops once every handler has called `done`.
   void on_shutdown(std::function<void(std::function<void()> done)> handler);

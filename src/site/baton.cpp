@@ -7,6 +7,7 @@ namespace seawall::site {
 namespace {
 
 constexpr Duration kPollPeriod = 10ms;
+constexpr Duration kTellingPeriod = 100ms;
 /// For each step of a pass, which takes milliseconds. A frozen giver's lease has run out by then.
 constexpr Duration kPatience = 5s;
 /// Outlasts a round trip to the furthest gateway.
@@ -19,6 +20,7 @@ Baton::Baton(Loop& loop, int channel, Part part, Hooks hooks)
       hooks_(std::move(hooks)),
       state_(part == Part::taker ? State::preparing : State::carrying),
       ticker_(loop, kPollPeriod, [this](Instant) { advance(); }),
+      teller_(loop, kTellingPeriod, [this](Instant) { tell_lease(); }),
       patience_(loop, [this](Instant) { give_up(); }),
       linger_(loop, [this](Instant) { hooks_.on_passed(); }) {
   watch_.emplace(loop, channel, [this] { take_cues(); });
@@ -28,7 +30,9 @@ void Baton::take_cues() {
   wire::Cue cue;
   announce::Received received;
   while ((received = announce::receive_on(channel_, cue)) == announce::Received::message) {
-    if (state_ == State::carrying && cue.has_ready()) {
+    if (cue.has_serves_until_ns()) {
+      other_serves_until_ = Instant(std::chrono::nanoseconds(cue.serves_until_ns()));
+    } else if (state_ == State::carrying && cue.has_ready()) {
       cue.set_last_rule_version(hooks_.freeze().value);
       announce::send_on(channel_, cue);
       enter(State::frozen);
@@ -56,6 +60,14 @@ void Baton::advance() {
     cue.set_attached(true);
     enter(State::carrying);
   }
+  announce::send_on(channel_, cue);
+  tell_lease();
+}
+
+void Baton::tell_lease() {
+  if (state_ != State::carrying) return;
+  wire::Cue cue;
+  cue.set_serves_until_ns(hooks_.serves_until().time_since_epoch().count());
   announce::send_on(channel_, cue);
 }
 

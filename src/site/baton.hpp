@@ -31,16 +31,22 @@ class Baton {
     /// The other process has gone, or has fallen silent in the middle of a pass. Nothing is called after
     /// this.
     std::function<void()> on_alone;
+    /// Until when this process can serve.
+    std::function<Instant()> serves_until = [] { return Instant(); };
   };
 
   /// `channel` is a SOCK_SEQPACKET socket, which must outlive this.
   Baton(Loop& loop, int channel, Part part, Hooks hooks);
+
+  /// Until when the other process can serve, as it last said while it carried the traffic.
+  [[nodiscard]] std::optional<Instant> other_serves_until() const { return other_serves_until_; }
 
  private:
   enum class State : std::uint8_t { preparing, asked, catching_up, carrying, frozen, passed, alone };
 
   void take_cues();
   void advance();
+  void tell_lease();
   void enter(State state);
   void give_up();
 
@@ -49,7 +55,9 @@ class Baton {
   State state_;
   rules::Version goal_;
   std::optional<ReadWatch> watch_;
+  std::optional<Instant> other_serves_until_;
   Ticker ticker_;
+  Ticker teller_;
   Timer patience_;
   Timer linger_;
 };

@@ -34,7 +34,8 @@ Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function
                 return dataplane_.enforced_version();
               },
           .on_passed = std::move(on_passed),
-          .on_alone = std::move(on_alone)};
+          .on_alone = std::move(on_alone),
+          .serves_until = [this] { return gate_.announce_until(Clock::now()); }};
 }
 
 rollout::SiteHooks Carrier::rule_hooks(std::function<void()> on_lease) {

@@ -10,7 +10,7 @@
 
 namespace seawall::site {
 
-/// How long announcements stand for a successor that has yet to catch up.
+/// How long announcements stand for a successor to start. From then on they follow the understudy's lease.
 constexpr Duration kHandoverGrace = 20s;
 
 /// A child that stays one across an exec. It is killed and reaped when this goes.

@@ -34,7 +34,7 @@ class Site {
             [this] { apply_gate(Clock::now()); }),
         announcer_(node_.loop(), node_.config(), {node_.self().id, directories.runtime, program},
                    std::move(legacy.announcer)),
-        steering_(node_, steering_hooks()),
+        steering_(node_, steering_hooks(), announcer_.wanted()),
         ticker_(node_.loop(), kGatePeriod, [this](Instant now) { tick(now); }),
         restart_signal_(node_.loop(), SIGUSR2) {
     admission::add_notary(node_);
@@ -78,27 +78,30 @@ class Site {
                     totals.push_back({link.offered().packets, link.offered().bytes});
                   return totals;
                 },
-            .usable =
-                [this] {
-                  std::vector<bool> usable;
-                  for (const announce::Session& session : announcer_.sessions())
-                    usable.push_back(holding_ && session.established);
-                  return usable;
-                },
-            .is_counting = [this] { return carrier_.is_on_duty(); }};
+            .usable = [this] { return holding_ ? announcer_.usable() : std::vector<bool>(); },
+            .is_on_duty = [this] { return carrier_.is_on_duty() && announcer_.knows_sessions(); }};
+  }
+
+  /// Until when the process that has the traffic can serve. A successor does not know that at first.
+  std::optional<Instant> announce_until(Instant now) {
+    const Instant own = carrier_.gate().announce_until(now);
+    if (carrier_.is_on_duty()) return own;
+    const std::optional<Instant> other = baton_ ? baton_->other_serves_until() : std::nullopt;
+    return carrier_.is_frozen() ? std::max(own, other.value_or(own)) : other;
   }
 
   void apply_gate(Instant now) {
-    if (carrier_.is_frozen()) {
-      // The lease that matters now is the understudy's, and its filter closes if that lapses.
-      if (!std::exchange(in_grace_, true) && holding_) announcer_.hold_until(now + kHandoverGrace);
-      return;
+    if (!carrier_.is_frozen()) {
+      if (carrier_.tunnels().caught_up() && steering_.has_orders(now)) carrier_.gate().set_caught_up();
+      carrier_.gate().set_cut_off(carrier_.tunnels().is_cut_off(), now);
+      // In this order, an open gate has its deadline back before anything is announced again.
+      carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, announcer_.withdrawn()));
     }
-    if (carrier_.tunnels().caught_up() && steering_.has_orders(now)) carrier_.gate().set_caught_up();
-    // In this order, an open gate has its deadline back before anything is announced again.
-    carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, announcer_.withdrawn()));
-    announcer_.hold_until(carrier_.gate().announce_until(now));
-    const bool holding = carrier_.gate().announce_until(now) > now;
+    announcer_.bar(carrier_.dataplane().unfiltered());
+    const std::optional<Instant> until = announce_until(now);
+    if (!until) return;
+    announcer_.hold_until(*until);
+    const bool holding = *until > now;
     if (std::exchange(holding_, holding) == holding) return;
     spdlog::info(holding ? "announcing: the rules are fresh and the flows known" : "withdrawing");
   }
@@ -118,13 +121,16 @@ class Site {
   }
 
   void handle_life_cycle() {
+    node_.before_reload([this] {
+      carrier_.dataplane().check(node_.config(), carrier_.self());
+      announce::check_passwords(carrier_.self());
+    });
+    node_.on_reload([this] { carrier_.dataplane().reconfigure(node_.config(), carrier_.self()); });
     node_.on_reload([this] {
       announcer_.reconfigure();
-      carrier_.dataplane().reconfigure(node_.config(), carrier_.self());
       carrier_.uplinks().update(carrier_.self(), announcer_.sessions());
+      apply_gate(Clock::now());
     });
-    // The announcer has carried on with the old passwords. This tells the operator so.
-    node_.on_reload([this] { announce::read_passwords(carrier_.self()); });
     node_.on_shutdown([this](std::function<void()> done) {
       const Instant now = Clock::now();
       announcer_.leave();
@@ -185,10 +191,19 @@ class Site {
   }
 
   void publish() {
-    node_.add_need("a lease on the rules, or the flow directory", [this] { return holding_; });
-    node_.add_need("a BGP session", [this] {
-      return std::ranges::any_of(announcer_.sessions(), &announce::Session::established);
+    node_.add_needs([this] {
+      std::vector<std::string> needs;
+      if (carrier_.gate().is_stranded(Clock::now())) {
+        needs.emplace_back(
+            "a way to any gateway: compare its knock.key and mesh.toml, and check the backhaul");
+      } else if (!holding_) {
+        needs.emplace_back("a lease on the rules, or the flow directory");
+      }
+      for (const std::string& neighbour : carrier_.dataplane().unfiltered())
+        needs.push_back(fmt::format("its filter on the link to {}", neighbour));
+      return needs;
     });
+    node_.add_needs([this] { return announcer_.needs(); });
     node_.add_need("the end of its restart", [this] { return understudy_ == nullptr; });
     node_.add_need("a restart that succeeds", [this] { return handover_error_.empty(); });
     node_.add_status("flows", [this] { return carrier_.tunnels().status(); });
@@ -231,7 +246,6 @@ class Site {
   Timer dismissal_{node_.loop(), [this](Instant) { dismiss_understudy(); }};
   bool holding_ = false;
   bool is_successor_ = false;
-  bool in_grace_ = false;
   bool is_making_way_ = false;
   std::string handover_error_;
   std::uint64_t forwarded_ = 0;

@@ -1,4 +1,5 @@
 // The process that carries a site's traffic while its daemon replaces itself. See handover.hpp.
+#include "announce/bird_config.hpp"
 #include "site/baton.hpp"
 #include "site/carrier.hpp"
 #include "site/site.hpp"
@@ -15,8 +16,9 @@ class Understudy {
         baton_(node_.loop(), channel, Baton::Part::taker,
                carrier_.baton_hooks([this] { node_.stop(); }, [this] { node_.stop(); })),
         ticker_(node_.loop(), 50ms, [this](Instant now) { apply_gate(now); }) {
-    // It cannot see the BGP sessions, so each reply leaves by the link on which its request came.
     const config::Site& site = carrier_.self();
+    announce::check_passwords(site);  // for the successor
+    // It cannot see the BGP sessions, so each reply leaves by the link on which its request came.
     carrier_.uplinks().update(site,
                               std::vector(site.neighbours.size(), announce::Session{.established = true}));
   }

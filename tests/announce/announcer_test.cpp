@@ -123,11 +123,27 @@ TEST_F(Announcing, StandsUnchangedThroughAHandover) {
   const std::string before = neighbour.changes();
 
   start_announcer(announcer->hand_over(1min));
-  announcer->hold_until({});
   EXPECT_TRUE(eventually([limit = Clock::now() + 300ms] { return Clock::now() > limit; }));
   hold();
   EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].exporting; }));
   EXPECT_EQ(neighbour.changes(), before);
+}
+
+TEST_F(Announcing, EndsAPredecessorsHoldIfTheSuccessorCannotServe) {
+  start();
+  hold();
+  ASSERT_TRUE(sees("203.0.113.0/24"));
+  start_announcer(announcer->hand_over(1h));
+  announcer->hold_until({});
+  EXPECT_TRUE(sees_no_route());
+}
+
+TEST_F(Announcing, AReloadForgetsNoSession) {
+  start();
+  hold();
+  ASSERT_TRUE(eventually([&] { return announcer->sessions()[0].established; }));
+  announcer->reconfigure();
+  EXPECT_TRUE(announcer->sessions()[0].established);
 }
 
 TEST_F(Announcing, KeepsToTheNeighboursProfile) {
@@ -167,7 +183,7 @@ TEST_F(Announcing, TriesAgainIfItsPortWasTaken) {
 TEST_F(Announcing, RefusesAPasswordThatWouldBeReadAsSyntax) {
   write_file(folder.path() / "password", R"(x"; export all; #)");
   settings().password_file = folder.path() / "password";
-  EXPECT_THROW(read_passwords(config.sites[0]), InputError);
+  EXPECT_THROW(check_passwords(config.sites[0]), InputError);
 }
 
 }  // namespace

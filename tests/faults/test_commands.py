@@ -84,3 +84,13 @@ def test_a_purge_leaves_no_key_and_no_enabled_unit():
         mesh.up()
         mesh.must_shell("a1", "dpkg --purge seawall")
         assert not mesh.must_shell("a1", "find /etc -path '/etc/seawall/*.key' -o -name 'seawall-*.service'")
+
+
+def test_init_refuses_more_than_a_sites_filter_holds():
+    mesh = Mesh()
+    trusted = ", ".join(f'"172.16.{n}.0/24"' for n in range(254))
+    for mesh.extra, limit in (("host_ports = [1, 2, 3, 4, 5, 6, 7, 8, 9]", "8 host_ports"), (f"trusted = [{trusted}]", "256 trusted")):
+        code, text = mesh.try_init()
+        assert code != 0 and limit in text
+    mesh.extra = "host_ports = [1, 2, 3, 4, 5, 6, 7, 8]"
+    assert mesh.try_init().code == 0

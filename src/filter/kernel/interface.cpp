@@ -50,12 +50,17 @@ int Interface::swap_program(int from, int to, XdpMode mode) const {
   return -bpf_xdp_attach(index_, to, mode_flag | XDP_FLAGS_REPLACE, &options);
 }
 
-XdpMode Interface::attach(int program) const {
-  const std::optional<AttachedProgram> present = attached();
+std::optional<AttachedProgram> Interface::attached_filter() const {
+  std::optional<AttachedProgram> present = attached();
   if (present && present->name != kProgramName) {
     throw Error("{0} already has the XDP program {1}: remove it with `ip link set {0} xdp off`", name_,
                 present->name);
   }
+  return present;
+}
+
+XdpMode Interface::attach(int program) const {
+  const std::optional<AttachedProgram> present = attached_filter();
   XdpMode mode = present ? present->mode : XdpMode::native;
   int error = swap_program(present ? present->fd.get() : -1, program, mode);
   if (error != 0 && !present) error = swap_program(-1, program, mode = XdpMode::generic);

@@ -31,6 +31,8 @@ class Interface {
   [[nodiscard]] uint32_t index() const { return index_; }
 
   [[nodiscard]] std::optional<AttachedProgram> attached() const;
+  /// The earlier filter, if there is one. Throws Error if some other program is attached.
+  std::optional<AttachedProgram> attached_filter() const;  // NOLINT(modernize-use-nodiscard)
   /// Atomically replaces an earlier filter. Throws Error if some other program is attached.
   XdpMode attach(int program) const;
   /// Does nothing unless `program` is the one attached.

@@ -16,37 +16,52 @@ uint64_t as_number(const packet::Mac& mac) {
   return number;
 }
 
-}  // namespace
-
-void Uplinks::configure(const std::vector<config::Neighbour>& neighbours) {
+void check_count(const std::vector<config::Neighbour>& neighbours) {
   if (neighbours.size() > kMaxNeighbours)
     throw InputError("a site has at most {} neighbours", kMaxNeighbours);
+}
+
+}  // namespace
+
+void Uplinks::check(const std::vector<config::Neighbour>& neighbours) const {
+  check_count(neighbours);
+  for (const auto& neighbour : neighbours) {
+    if (!uplinks_.contains(neighbour.interface)) Interface(neighbour.interface).attached_filter();
+  }
+}
+
+void Uplinks::configure(const std::vector<config::Neighbour>& neighbours) {
+  check_count(neighbours);
   std::map<std::string, Uplink> wanted;
   for (const auto& neighbour : neighbours) {
-    wanted.try_emplace(neighbour.interface, Uplink{Interface(neighbour.interface)});
+    const auto kept = uplinks_.find(neighbour.interface);
+    wanted.try_emplace(neighbour.interface,
+                       kept != uplinks_.end() ? kept->second : Uplink{Interface(neighbour.interface)});
   }
   for (auto& [name, uplink] : uplinks_) {
-    const auto kept = wanted.find(name);
-    if (kept != wanted.end() && kept->second.interface.index() == uplink.interface.index()) {
-      kept->second.mode = uplink.mode;
-    } else {
-      detach(uplink);
-    }
+    if (!wanted.contains(name)) detach(uplink);
   }
   uplinks_ = std::move(wanted);
   neighbours_ = neighbours;
   identify_links();
-  if (is_attached_) attach();
+  if (!is_attached_) return;
+  for (auto& [name, uplink] : uplinks_) {
+    if (!uplink.mode) mend(uplink, {false});
+  }
 }
 
 void Uplinks::attach() {
   is_attached_ = true;
   for (auto& [name, uplink] : uplinks_) {
-    if (uplink.mode) continue;
-    uplink.mode = uplink.interface.attach(program_);
-    if (uplink.mode == XdpMode::generic) {
-      spdlog::warn("the filter on {} runs in generic mode, which is several times slower than native", name);
-    }
+    if (!uplink.mode) attach(uplink);
+  }
+}
+
+void Uplinks::attach(Uplink& uplink) const {
+  uplink.mode = uplink.interface.attach(program_);
+  if (uplink.mode == XdpMode::generic) {
+    spdlog::warn("the filter on {} runs in generic mode, which is several times slower than native",
+                 uplink.interface.name());
   }
 }
 
@@ -63,17 +78,58 @@ void Uplinks::detach(Uplink& uplink) const {
 void Uplinks::refresh() {
   for (auto& [name, uplink] : uplinks_) {
     const uint32_t index = ::if_nametoindex(name.c_str());
-    if (index == 0 || index == uplink.interface.index()) continue;
+    if (index == uplink.interface.index()) continue;
+    detach(uplink);
+    if (index == 0) continue;
     spdlog::info("{} is a new interface", name);
     try {
-      detach(uplink);
       uplink.interface = Interface(name);
-      if (is_attached_) attach();
+      if (is_attached_) attach(uplink);
     } catch (const Error& error) {
       spdlog::error("{}", error.what());
     }
   }
   identify_links();
+  if (!is_attached_ || inspections_ > 0) return;
+  for (const auto& [name, uplink] : uplinks_) {
+    if (::if_nametoindex(name.c_str()) == uplink.interface.index()) inspect(uplink.interface);
+  }
+}
+
+void Uplinks::inspect(const Interface& interface) {
+  ++inspections_;
+  inspector_.run(
+      [interface] { return interface.attached_filter().has_value(); },
+      [this, interface](const Outcome<bool>& found) {
+        --inspections_;
+        const auto uplink = uplinks_.find(interface.name());
+        if (is_attached_ && uplink != uplinks_.end() && uplink->second.interface.index() == interface.index())
+          mend(uplink->second, found);
+      });
+}
+
+void Uplinks::mend(Uplink& uplink, const Outcome<bool>& found) const {
+  // Another process's filter is left alone, since that is how a handover goes.
+  if (found.value == true && uplink.mode) return;
+  std::string error = found.error;
+  try {
+    if (found.value) {
+      attach(uplink);
+      spdlog::info("put the filter on {}", uplink.interface.name());
+    }
+  } catch (const Error& failure) {
+    error = failure.what();
+  }
+  if (!error.empty()) uplink.mode.reset();
+  if (std::exchange(uplink.error, error) != error && !error.empty()) spdlog::error("{}", error);
+}
+
+std::set<std::string> Uplinks::unfiltered() const {
+  std::set<std::string> names;
+  for (const config::Neighbour& neighbour : neighbours_) {
+    if (is_attached_ && !uplinks_.at(neighbour.interface).mode) names.insert(neighbour.name);
+  }
+  return names;
 }
 
 void Uplinks::identify_links() {

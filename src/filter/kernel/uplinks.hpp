@@ -2,9 +2,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/thread_pool.hpp"
 #include "config/mesh_config.hpp"
 #include "filter/core/layout.hpp"
 #include "filter/kernel/interface.hpp"
@@ -13,19 +15,24 @@ namespace seawall::filter {
 
 class Uplinks {
  public:
-  Uplinks(int program, Links& links) : program_(program), links_(links) {}
+  Uplinks(Loop& loop, int program, Links& links) : program_(program), links_(links), inspector_(loop, 1) {}
 
+  /// Throws Error if configure() would, or if a new interface has some other program.
+  void check(const std::vector<config::Neighbour>& neighbours) const;
   /// If the filter is attached, it follows to new interfaces and leaves those that are gone.
   void configure(const std::vector<config::Neighbour>& neighbours);
   void attach();
   void detach();
-  /// Call now and then: an interface can be made anew, and a neighbour's MAC address can change.
+  /// Call now and then: an interface can be made anew or lose the filter, and a neighbour's MAC address can
+  /// change.
   void refresh();
 
   [[nodiscard]] const std::vector<config::Neighbour>& neighbours() const { return neighbours_; }
   [[nodiscard]] uint32_t interface_of(uint32_t link) const { return ends_[link].interface; }
   /// Whether the link's BGP speaker sent the frame itself.
   [[nodiscard]] bool is_from_neighbour(uint32_t link, ByteView frame) const;
+  /// The neighbours whose interface should have the filter, and has not.
+  [[nodiscard]] std::set<std::string> unfiltered() const;
   /// Of the interfaces that the filter is attached to, by name.
   [[nodiscard]] std::map<std::string, XdpMode> modes() const;
 
@@ -33,6 +40,7 @@ class Uplinks {
   struct Uplink {
     Interface interface;
     std::optional<XdpMode> mode;
+    std::string error;  // The last one that was logged.
   };
 
   struct Ends {
@@ -40,7 +48,11 @@ class Uplinks {
     std::optional<packet::Mac> mac;  // The neighbour's, if it is an IPv4 one on this wire.
   };
 
+  void attach(Uplink& uplink) const;
   void detach(Uplink& uplink) const;
+  void inspect(const Interface& interface);
+  /// `found` is whether the interface has a filter, or else the error.
+  void mend(Uplink& uplink, const Outcome<bool>& found) const;
   /// Neighbours that share an interface are told apart by their MAC addresses. Any other sender there counts
   /// for the neighbour that is likeliest to speak for others.
   void identify_links();
@@ -51,6 +63,8 @@ class Uplinks {
   std::map<std::string, Uplink> uplinks_;
   std::vector<Ends> ends_;  // By link.
   bool is_attached_ = false;
+  size_t inspections_ = 0;  // Under way.
+  ThreadPool inspector_;    // Asking for a program may wait long for the kernel's routing lock.
 };
 
 }  // namespace seawall::filter

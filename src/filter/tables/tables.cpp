@@ -43,11 +43,20 @@ TableSizes table_sizes(const config::MeshConfig& mesh) {
 Tables::Tables(Memory memory, const TableSizes& sizes)
     : memory_(memory), rules_(memory, sizes.rules), flows_(memory, sizes.most_flows()) {}
 
-void Tables::configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes) {
+std::vector<Endpoint> Tables::numbering_for(const config::MeshConfig& mesh) const {
   std::vector<Endpoint> services = services_;
   for (const auto& service : mesh.services) {
     if (!service_index(service.endpoint)) services.push_back(service.endpoint);
   }
+  return services;
+}
+
+void Tables::check(const config::MeshConfig& mesh, const config::Site& site) const {
+  make_policy(mesh, site, numbering_for(mesh), kMaxForwardedBytes);
+}
+
+void Tables::configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes) {
+  std::vector<Endpoint> services = numbering_for(mesh);
   state().policy = make_policy(mesh, site, services, max_packet_bytes);
   services_ = std::move(services);
 }

@@ -17,6 +17,8 @@ class Tables {
   Tables(Memory memory, const TableSizes& sizes);
 
   /// Throws InputError, and changes nothing, for a configuration that the filter cannot hold.
+  void check(const config::MeshConfig& mesh, const config::Site& site) const;
+  /// Throws as that does.
   void configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes);
 
   void alive_until(Instant deadline) { store(state().alive_until_ns, to_nanoseconds(deadline)); }
@@ -42,6 +44,7 @@ class Tables {
   [[nodiscard]] State& state() const { return memory_.state(); }
 
  private:
+  [[nodiscard]] std::vector<Endpoint> numbering_for(const config::MeshConfig& mesh) const;
   [[nodiscard]] std::optional<uint32_t> service_index(const Endpoint& service) const;
   /// Zero if the flow is not to a service.
   [[nodiscard]] uint64_t entry_of(const packet::Flow& flow) const;

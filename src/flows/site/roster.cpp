@@ -151,6 +151,16 @@ Fate Roster::fate_of_gateway(NodeId gateway) const {
   return entry->second.declared_dead ? Fate::dead : Fate::unknown;
 }
 
+bool Roster::is_cut_off() const {
+  bool any_may_live = false;
+  for (const config::Gateway* gateway : config_.gateways()) {
+    if (is_reachable(mesh_, gateway->id)) return false;
+    const auto entry = entries_.find(gateway->id);
+    any_may_live |= entry == entries_.end() || !entry->second.declared_dead;
+  }
+  return any_may_live;
+}
+
 bool Roster::is_usable(NodeId gateway) const {
   if (fate_of_gateway(gateway) != Fate::alive) return false;
   const Entry& entry = entries_.at(gateway);

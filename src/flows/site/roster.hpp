@@ -38,6 +38,8 @@ class Roster {
   [[nodiscard]] Fate fate_of_gateway(NodeId gateway) const;
   /// It is alive, and we have its keys and all its flows.
   [[nodiscard]] bool is_usable(NodeId gateway) const;
+  /// We reach no gateway, and some may well be alive: no quorum says otherwise.
+  [[nodiscard]] bool is_cut_off() const;
   /// How many flows of runs that are gone took the room of living ones at the last refresh.
   [[nodiscard]] size_t excess_gone_flows() const { return excess_gone_flows_; }
 

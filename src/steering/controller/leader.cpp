@@ -38,6 +38,17 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
   return read;
 }
 
+/// A running gateway that the site's config lacks. A site that lists none does not tell.
+std::string lacking_gateway(const wire::Report& report, node::Node& node) {
+  if (report.gateways().empty()) return {};
+  for (const config::Gateway* gateway : node.config().gateways()) {
+    const mesh::Peer* peer = node.mesh().find_peer(gateway->id);
+    if (peer != nullptr && peer->reachable && std::ranges::count(report.gateways(), gateway->id.value) == 0)
+      return gateway->name;
+  }
+  return {};
+}
+
 }  // namespace
 
 Leader::Leader(Services& services, store::Term term, const nlohmann::json& stored)
@@ -61,7 +72,9 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   const config::Site* configured = services_.node.config().find_site(from);
   const auto site = configured == nullptr ? std::nullopt : layout_->find_site(configured->name);
   if (!site) return;
-  helm_->on_report(*site, read_report(report, *site, *layout_, *services_.atlas), now);
+  SiteReport read = read_report(report, *site, *layout_, *services_.atlas);
+  read.lacking_gateway = lacking_gateway(report, services_.node);
+  helm_->on_report(*site, std::move(read), now);
 
   const auto committed = committed_.find(from);
   if (committed == committed_.end()) return;
@@ -85,10 +98,10 @@ void Leader::note_signs_of_life(Instant now) {
   const size_t near_gateways = std::ranges::count_if(mesh.peers(config::Role::gateway), is_near);
   const bool cut_off = 2 * near_gateways < services_.node.config().gateways().size();
   for (size_t site = 0; site < layout_->sites.size(); ++site) {
-    if (cut_off) {
-      helm_->presume_alive(site, now);
-    } else if (const mesh::Peer* peer = mesh.find_peer(config::node_id(layout_->sites[site].name))) {
-      helm_->presume_alive(site, peer->last_heard);
+    if (cut_off) helm_->presume_alive(site, now);
+    const config::NodeId daemon = config::node_id(layout_->sites[site].name);
+    for (const config::NodeId process : {daemon, mesh::understudy_of(daemon)}) {
+      if (const mesh::Peer* peer = mesh.find_peer(process)) helm_->presume_alive(site, peer->last_heard);
     }
   }
 }
@@ -136,6 +149,10 @@ void Leader::write() {
   written_at_ = Clock::now();
   in_this_write_ = std::exchange(waiting_, {});
   const Levers before = std::exchange(numbered_, helm_->state().orders(*layout_));
+  for (size_t site = 0; site < layout_->sites.size(); ++site) {
+    const auto sent = committed_.find(config::node_id(layout_->sites[site].name));
+    needs_generation_ |= sent != committed_.end() && sent->second.drained() != helm_->state().drained[site];
+  }
   if (std::exchange(needs_generation_, false) || before != numbered_) ++generation_;
   std::map<config::NodeId, wire::Orders> orders;
   for (size_t site = 0; site < layout_->sites.size(); ++site)
@@ -166,10 +183,10 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   wire::Orders orders;
   orders.set_format(kWireFormat);
   orders.set_generation(generation_);
-  for (const LinkIndex link : layout_->sites[site].links) {
-    if (numbered_[link] != Lever::announce)
-      (*orders.mutable_levers())[layout_->links[link].name] = static_cast<std::uint32_t>(numbered_[link]);
-  }
+  orders.set_names_every_link(true);
+  orders.set_drained(helm_->state().drained[site]);
+  for (const LinkIndex link : layout_->sites[site].links)
+    (*orders.mutable_levers())[layout_->links[link].name] = static_cast<std::uint32_t>(numbered_[link]);
   return orders;
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/post.hpp>
+
 #include "base/error.hpp"
 #include "steering/site/sflow.hpp"
 
@@ -12,24 +14,30 @@ constexpr Duration kWaitForOrders = 2s;
 constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
 
 Lever lever_for(const wire::Orders& orders, const std::string& neighbour) {
-  const auto found = orders.levers().find(neighbour);
-  return found == orders.levers().end() ? Lever::announce : static_cast<Lever>(found->second);
+  if (orders.drained()) return Lever::withdraw;
+  for (const auto* levers : {&orders.levers(), &orders.kept()}) {
+    if (const auto found = levers->find(neighbour); found != levers->end())
+      return static_cast<Lever>(found->second);
+  }
+  return Lever::announce;
 }
 
 std::optional<wire::Orders> decode_orders(ByteView payload) {
   auto orders = mesh::decode<wire::Orders>(payload);
   const auto is_known = [](const auto& entry) { return entry.second < kLeverCount; };
   const bool good = orders && orders->format() == kWireFormat &&
-                    std::all_of(orders->levers().begin(), orders->levers().end(), is_known);
+                    std::all_of(orders->levers().begin(), orders->levers().end(), is_known) &&
+                    std::all_of(orders->kept().begin(), orders->kept().end(), is_known);
   return good ? orders : std::nullopt;
 }
 
 }  // namespace
 
-SiteEnd::SiteEnd(node::Node& node, Hooks hooks)
+SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherited)
     : node_(node),
       hooks_(std::move(hooks)),
       orders_file_(node.directories().state / "steering-orders"),
+      inherited_(std::move(inherited)),
       meter_(self()),
       loads_(self().neighbours.size()),
       random_(secret_number()),
@@ -38,15 +46,20 @@ SiteEnd::SiteEnd(node::Node& node, Hooks hooks)
   listen_for_sflow();
   node.mesh().on_receive(mesh::Topic::plan, std::bind_front(&SiteEnd::take_orders, this));
   node.mesh().on_session([this](const mesh::Peer& peer) {
-    if (peer.role == config::Role::controller) send(peer.id, report());
+    if (peer.role == config::Role::controller && hooks_.is_on_duty()) send(peer.id, report());
   });
   node.on_reload([this] {
     meter_ = LoadMeter(self());
     loads_.assign(self().neighbours.size(), {});
     sampled_.clear();
     listen_for_sflow();
+    obey();
   });
   publish();
+}
+
+SiteEnd::~SiteEnd() {
+  saver_.join();
 }
 
 void SiteEnd::on_arrival(const IpAddress& client, size_t link) {
@@ -60,7 +73,7 @@ void SiteEnd::on_arrival(const IpAddress& client, size_t link) {
 }
 
 bool SiteEnd::has_orders(Instant now) const {
-  return confirmed_ || now - started_ > kWaitForOrders;
+  return confirmed_ || !inherited_.empty() || now - started_ > kWaitForOrders;
 }
 
 void SiteEnd::load_orders() {
@@ -79,24 +92,38 @@ void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
   const bool changed = !same_levers(*orders, orders_);
   if (orders->generation() < orders_.generation() + changed) return;
   const bool is_news = orders->generation() > orders_.generation();
+  for (const config::Neighbour& neighbour : self().neighbours) {
+    if (orders->names_every_link() && !orders->levers().contains(neighbour.name))
+      (*orders->mutable_kept())[neighbour.name] =
+          static_cast<std::uint32_t>(lever_for(orders_, neighbour.name));
+  }
   orders_ = std::move(*orders);
   confirmed_ = true;
+  inherited_.clear();
   obey();
   if (changed) spdlog::info("steering: obeying orders {}", orders_.generation());
-  try {
-    if (is_news) write_file(orders_file_, orders_.SerializeAsString());
-  } catch (const Error& error) {
-    spdlog::warn("steering: {}; after a restart this site will need the leader to repeat its orders",
-                 error.what());
-  }
+  if (is_news) save_orders();
+}
+
+void SiteEnd::save_orders() {
+  asio::post(saver_, [file = orders_file_, bytes = orders_.SerializeAsString()] {
+    try {
+      write_file(file, bytes);
+    } catch (const std::exception& error) {
+      spdlog::warn("steering: {}; after a restart this site will need the leader to repeat its orders",
+                   error.what());
+    }
+  });
 }
 
 void SiteEnd::obey() {
-  announce::Announcements announcements;
-  for (const auto& [neighbour, lever] : orders_.levers()) {
-    const bool withdrawn = static_cast<Lever>(lever) == Lever::withdraw;
-    announcements[neighbour] = {.announced = !withdrawn,
-                                .prepends = static_cast<std::uint8_t>(withdrawn ? 0 : lever)};
+  announce::Announcements announcements = inherited_;
+  for (const config::Neighbour& neighbour : self().neighbours) {
+    const Lever lever = lever_for(orders_, neighbour.name);
+    announcements.try_emplace(neighbour.name,
+                              lever == Lever::withdraw
+                                  ? announce::Announcement{.announced = false}
+                                  : announce::Announcement{.prepends = static_cast<std::uint8_t>(lever)});
   }
   hooks_.announce(std::move(announcements));
 }
@@ -123,7 +150,7 @@ void SiteEnd::take_sflow(const Endpoint& from, ByteView datagram) {
 }
 
 void SiteEnd::measure(Instant now) {
-  if (!hooks_.is_counting()) return;
+  if (!hooks_.is_on_duty()) return;
   std::vector<Received> totals = hooks_.received();
   totals.resize(loads_.size());
   loads_ = meter_.measure(totals, now);
@@ -152,6 +179,7 @@ wire::Report SiteEnd::report() const {
                                  static_cast<float>(std::max<size_t>(1, sampled_.size())));
   *report.mutable_orders() = orders_;
   report.set_confirmed(confirmed_);
+  for (const config::Gateway* gateway : node_.config().gateways()) report.add_gateways(gateway->id.value);
   return report;
 }
 

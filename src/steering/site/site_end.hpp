@@ -2,6 +2,8 @@
 // orders. It never sheds load by itself: without a leader the last orders stand, through restarts too.
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
+
 #include "announce/announcement.hpp"
 #include "mesh/udp_socket.hpp"
 #include "node/node.hpp"
@@ -18,11 +20,15 @@ class SiteEnd {
     std::function<std::vector<Received>()> received;
     /// Whether each neighbour would hear an announcement if one were ordered.
     std::function<std::vector<bool>()> usable;
-    /// False while another process has the filter, as in a handover. No load is reported then.
-    std::function<bool()> is_counting = [] { return true; };
+    /// False in a handover, until this process has the filter and knows its sessions. Nothing is reported
+    /// then, and the last report stands.
+    std::function<bool()> is_on_duty = [] { return true; };
   };
 
-  SiteEnd(node::Node& node, Hooks hooks);
+  /// `inherited` is what a predecessor announced. It stands until the leader has spoken.
+  SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherited = {});
+  /// Waits for the orders to reach the disk.
+  ~SiteEnd();
 
   /// A packet of an open connection has come in on this link.
   void on_arrival(const IpAddress& client, size_t link);
@@ -34,6 +40,7 @@ class SiteEnd {
   [[nodiscard]] const config::Site& self() const { return *node_.config().find_site(node_.self().id); }
   void load_orders();
   void take_orders(const mesh::Peer& from, ByteView payload);
+  void save_orders();
   void obey();
   void listen_for_sflow();
   void take_sflow(const Endpoint& from, ByteView datagram);
@@ -46,6 +53,8 @@ class SiteEnd {
   Hooks hooks_;
   Path orders_file_;
   wire::Orders orders_;
+  announce::Announcements inherited_;
+  asio::thread_pool saver_{1};  // A stalled disk must not stall the site.
   bool confirmed_ = false;
   Instant started_ = Clock::now();
 

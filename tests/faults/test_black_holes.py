@@ -1,0 +1,203 @@
+"""A link is announced only while it has its filter and a daemon that can serve, and nobody is told otherwise."""
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from rig.client import tally
+from rig.mesh import Mesh
+from rig.network import cut, link
+from rig.packaged import PackagedMesh
+from rig.shell import background, paced, require, run, sh, together, until
+
+
+def two_sites(**settings):
+    return Mesh(sites={"s1": [link(1, prefer=200)], "s2": [link(2)]}, **settings)
+
+
+def announced(mesh):
+    mesh.up()
+    require(until(lambda: len(mesh.router.routes()) == sum(map(len, mesh.sites.values())), 30), "a route is missing")
+    return mesh
+
+
+def pids_of(mesh, name, word):
+    return [pid for pid in mesh.pids(name) if word in Path(f"/proc/{pid}/cmdline").read_text()]
+
+
+def is_served(mesh):
+    return mesh.ask(timeout=1).status == 200
+
+
+def test_a_reload_with_a_misspelt_interface_changes_nothing():
+    mesh = Mesh()
+    new = link(3, prefer=200)
+    mesh.router.add_link("s1", new)
+    announced(mesh)
+    config = mesh.local("s1")["config"]
+    mesh.sites["s1"].append(new | {"interface": "upp3"})
+    mesh.init()
+    code, text = mesh.try_reload("s1")
+    assert code != 0 and "upp3" in text
+    assert not until(lambda: 3 in mesh.router.routes(), 6)
+    assert mesh.local("s1")["config"] == config and is_served(mesh)
+
+
+def test_a_drain_beside_a_stopping_site_is_refused():
+    mesh = announced(two_sites())
+    mesh.router.force_route(1)
+    background(paced, 5, 20, lambda n: mesh.ask(timeout=1))
+    time.sleep(2)
+    mesh.processes["s1"].terminate()
+    require(until(lambda: 1 not in mesh.router.routes(), 10), "the site did not withdraw")
+    time.sleep(3)
+    require(mesh.processes["s1"].poll() is None, "the site has gone already")
+    code, text = mesh.ctl("drain s2")
+    assert code != 0, text
+
+
+def test_an_unreadable_password_costs_only_its_own_session():
+    Path("password").write_text("sesame\n")
+    mesh = announced(Mesh(sites={"s1": [link(1), link(2, password_file=os.path.abspath("password"), router='password "sesame";')]}))
+    os.remove("password")
+    assert mesh.ctl("restart s1").code != 0
+    assert mesh.processes["s1"].poll() is None and len(mesh.router.routes()) == 2
+    mesh.kill("s1")
+    require(until(lambda: not mesh.router.routes(), 15), "the routes stayed")
+    mesh.start("s1")
+    assert until(lambda: list(mesh.router.routes()) == [1] and is_served(mesh), 30)
+    assert "the password for t2" in mesh.local("s1")["lacks"][0]
+
+
+def test_a_site_that_is_cut_off_in_a_handover_withdraws():
+    mesh = announced(two_sites())
+    daemon = mesh.processes["s1"]
+    daemon.send_signal(signal.SIGUSR2)
+    require(until(lambda: "SEAWALL_HANDOVER" in run(f"cat /proc/{daemon.pid}/environ").text, 30, 0.001), "no handover")
+    daemon.send_signal(signal.SIGSTOP)
+    cut("s1")
+    daemon.send_signal(signal.SIGCONT)
+    assert until(lambda: 1 not in mesh.router.routes(), 8)
+
+
+def test_bird_and_its_keeper_are_replaced_when_both_freeze():
+    mesh = announced(Mesh())
+    frozen = pids_of(mesh, "s1", "keep-bgp") + pids_of(mesh, "s1", "bird.conf")
+    for pid in frozen:
+        os.kill(pid, signal.SIGSTOP)
+    assert until(lambda: not set(frozen) & set(mesh.pids("s1")), 15)
+    assert until(lambda: 1 in mesh.router.routes() and is_served(mesh), 30)
+
+
+def test_a_filter_that_is_taken_off_is_put_back():
+    mesh = announced(Mesh())
+    sh("ip link set up1 xdp off", "s1")
+    assert until(lambda: is_served(mesh), 8)
+
+
+def test_a_link_with_another_xdp_program_is_withdrawn_until_that_goes():
+    mesh = announced(two_sites())
+    Path("other.c").write_text('__attribute__((section("xdp"))) int other(void* frame) { return 2; }')
+    sh("clang-19 -target bpf -O2 -c other.c -o other.o")
+    sh("ip -force link set up1 xdp object other.o section xdp", "s1")
+    assert until(lambda: 1 not in mesh.router.routes(), 8)
+    assert mesh.local("s1")["lacks"] == ["its filter on the link to t1"]
+    assert until(lambda: not mesh.json("steering")["sites"][0]["links"][0]["up"], 5)
+    sh("ip link set up1 xdp off", "s1")
+    assert until(lambda: 1 in mesh.router.routes() and is_served(mesh), 10)
+
+
+def test_a_site_that_is_cut_off_with_the_controller_withdraws_and_resets_nobody():
+    mesh = announced(two_sites(origins={"a": ["a1"], "b": ["b1"], "c": ["c1"]}))
+    clients = [mesh.client() for _ in range(10)]
+    require(all(client.ask().status == 200 for client in clients), "no service")
+    sh("ip link add island type bridge; ip link set island up; ip link set to-s1 master island; ip link set to-c-1 master island")
+    assert until(lambda: list(mesh.router.routes()) == [2], 10)
+    assert tally(together(lambda client: client.ask(), clients)) == {"200": 10}
+
+
+def test_sites_stay_announced_to_refuse_clients_when_every_gateway_is_dead():
+    mesh = announced(two_sites())
+    mesh.kill("a1")
+    assert not until(lambda: len(mesh.router.routes()) < 2, 8)
+    assert mesh.ask(timeout=2).label == "refused"
+
+
+def test_a_site_that_missed_a_new_knock_key_is_shown_and_then_withdraws():
+    mesh = announced(two_sites(extra="[gateway]\ndrain_s = 1\n"))
+    Path("profiles/.authority/knock.key").write_text(os.urandom(32).hex())
+    mesh.init()
+    mesh.reload("c-1", "a1", "s2")
+    assert until(lambda: "DO NOT ALL HAVE THE SAME" in mesh.ctl("status").text, 5)
+    mesh.restart("a1")
+    assert until(lambda: list(mesh.router.routes()) == [2] and is_served(mesh), 20)
+    assert "knock.key" in mesh.local("s1")["lacks"][0]
+
+
+def with_a_site_that_missed_a_gateway():
+    mesh = announced(two_sites())
+    mesh.origins["a"].append("a2")
+    mesh.init()
+    mesh.reload("c-1", "a1", "s1")
+    mesh.start("a2")
+    require(until(lambda: mesh.local("s1")["flows"]["gateways"].get("a2") == "alive", 30), "the gateway did not join")
+    return mesh, mesh.client_of("a2")
+
+
+def test_no_drain_moves_connections_to_a_site_that_missed_a_gateway():
+    mesh, client = with_a_site_that_missed_a_gateway()
+    assert until(lambda: "s2, which does not know the gateway a2" in mesh.ctl("status").text, 5)
+    code, text = mesh.ctl("drain s1")
+    assert code != 0 and "a2" in text
+    mesh.reload("s2")
+    assert until(lambda: mesh.ctl("drain s1").code == 0, 10)
+    require(until(lambda: list(mesh.router.routes()) == [2], 10), "the site did not withdraw")
+    assert client.ask().status == 200
+
+
+@pytest.mark.open_bug("a site announces although its config lacks a gateway")
+def test_a_failure_hangs_no_connection_at_a_site_that_missed_a_gateway():
+    mesh, client = with_a_site_that_missed_a_gateway()
+    mesh.kill("s1")
+    require(until(lambda: 1 not in mesh.router.routes(), 15), "the route stayed")
+    assert client.ask(timeout=15).label != "timeout"
+
+
+def test_a_site_whose_disk_hangs_obeys_orders_and_serves():
+    mesh = announced(Mesh())
+    mesh.must("steering pin prepend-1 s1")
+    require(until(lambda: mesh.router.routes() == {1: 1}, 10), "the pin did not apply")
+    mesh.kill("s1")
+    sh("truncate -s 16M disk; mkfs.ext4 -q disk; mount -o loop disk state-s1")
+    mesh.start("s1")
+    mesh.await_service()
+    sh("fsfreeze -f state-s1")
+    try:
+        mesh.must("steering pin prepend-2 s1")
+        time.sleep(2)
+        assert mesh.router.routes() == {1: 2} and is_served(mesh)
+    finally:
+        sh("fsfreeze -u state-s1")
+
+
+def test_a_site_whose_backhaul_is_down_sends_nothing_for_the_mesh_to_its_transit():
+    mesh = announced(Mesh())
+    sh("ip route add default via 198.18.1.1", "s1")
+    sh("echo 'table ip seen { chain c { type filter hook prerouting priority 0; ip daddr 10.0.0.0/24 counter; }; }' | nft -f -", "router")
+    sh("ip link set back down", "s1")
+    time.sleep(3)
+    assert "packets 0 " in sh("nft list table ip seen", "router")
+    sh("ip link set back up", "s1")
+    assert until(lambda: is_served(mesh), 20)
+
+
+def test_no_unit_removes_the_runtime_directory_when_it_stops():
+    with PackagedMesh(packaged=["s1"]) as mesh:
+        mesh.up()
+        mesh.shell("s1", "systemctl start seawall-controller")
+        mesh.must_shell("s1", "systemctl stop seawall-controller")
+        assert mesh.shell("s1", "seawall reload").code == 0
+        mesh.must_shell("s1", "touch /run/seawall/kept; systemctl stop seawall-site; systemctl start seawall-gateway || systemctl stop seawall-gateway")
+        assert mesh.shell("s1", "test -e /run/seawall/kept").code == 0
