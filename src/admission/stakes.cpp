@@ -1,6 +1,7 @@
 #include "admission/stakes.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace seawall::admission {
@@ -17,11 +18,17 @@ Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::Mes
     const bool repeated = entry.stake.origin() == stake.origin() && entry.stake.part() <= stake.part();
     return repeated || (entry.replaced && now - *entry.replaced > kStartDelay);
   });
+  // An origin may have another name in this node's file than in a gateway's.
+  const auto names = [&](NodeId id, const Stake& of) {
+    const config::Gateway* gateway = config.find_gateway(id);
+    return std::array<std::string_view, 2>{of.origin(), gateway != nullptr ? gateway->origin : of.origin()};
+  };
+  const auto own_names = names(from, stake);
   std::map<NodeId, double> parts;
   for (auto& [id, entry] : entries_) {
     if (id == from) {
       entry.replaced = entry.replaced.value_or(now);
-    } else if (entry.stake.origin() == stake.origin()) {
+    } else if (std::ranges::find_first_of(own_names, names(id, entry.stake)) != own_names.end()) {
       parts[id] = std::max(parts[id], entry.stake.part());
     }
   }

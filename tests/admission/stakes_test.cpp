@@ -99,6 +99,19 @@ TEST(Stakes, AReplacementWaitsWhileAnySiteStillFeedsTheOldGateway) {
   EXPECT_EQ(ahead.total(), kCap);
 }
 
+TEST(Stakes, AnAddedGatewayWaitsThoughItsOriginWasRenamedToo) {
+  Edit edit = running({1});
+  edit.site_file = file_with({1, 2});
+  config::Origin& origin = edit.site_file.origins[0];
+  origin.name = origin.gateways[0].origin = origin.gateways[1].origin = "renamed";
+  edit.load(2, edit.site_file);
+  edit.run_for(30s);
+  edit.load(1, edit.site_file);
+  edit.run_for(10s);
+  EXPECT_EQ(edit.most, kCap);
+  EXPECT_EQ(edit.total(), kCap);
+}
+
 TEST(Stakes, ARestartNeedsNoWordFromADeadSibling) {
   Edit edit = running({1, 2});
   edit.gateways.clear();

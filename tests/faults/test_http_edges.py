@@ -121,7 +121,6 @@ def test_an_early_answer_reaches_a_client_that_uploads_for_long():
 
 
 @pytest.mark.slow
-@pytest.mark.open_bug("once a stream has begun, the request's deadline is ignored")
 def test_an_upload_that_stalls_beside_a_stream_is_ended():
     def handle(request):
         request.answer(200, None, {"Content-Type": "application/x-ndjson"})
@@ -158,7 +157,6 @@ def test_a_grpc_message_that_ends_in_an_id_passes_at_once():
     assert now() - began < 3
 
 
-@pytest.mark.open_bug("a reload makes new health checks, which begin healthy")
 def test_a_reload_keeps_a_sick_application_out():
     mesh = Mesh(services=[Service(servers=(8080, 8081))], extra='[gateway.service.payments]\nhealth_path = "/health"\n').up()
     mesh.application(port=8081).handle = lambda request: (request.read_body(), request.answer(500))

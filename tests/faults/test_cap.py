@@ -1,0 +1,167 @@
+"""The cap behind real servers: never exceeded in any second, and used where the server confirms what it reads."""
+import bisect
+import statistics
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from servers import Server, reads
+
+from rig.client import Pool, tally
+from rig.mesh import Mesh, Service
+from rig.network import cut, drop, heal
+from rig.shell import paced, require, together, until
+
+CAP = 100
+CONFIRMING = ["nginx", "node", "threads"]
+
+
+def start(kind, **settings):
+    mesh = Mesh(cap=CAP, own_applications=True, **settings)
+    server = Server(kind)
+    return mesh.up(), server
+
+
+@contextmanager
+def excess_demand(seconds, delay=0.3):
+    pools = [Pool() for _ in range(300)]
+    with ThreadPoolExecutor() as thread:
+        answers = thread.submit(paced, 1.4 * CAP, seconds, lambda n: pools[n % 300].ask(f"/pay?delay={delay}", timeout=8))
+        yield
+    require(tally(answers.result()).get("200", 0) > 2 * CAP, tally(answers.result()))
+
+
+def fullest_second():
+    times = reads()
+    return max(bisect.bisect_left(times, moment + 1) - first for first, moment in enumerate(times))
+
+
+def use_of_cap(kind):
+    """The median over spans of 5 s, which one pause of the machine does not move. Answers take 0.5 s."""
+    mesh, _ = start(kind)
+    began = time.time()
+    with excess_demand(21, delay=0.5):
+        time.sleep(20)
+        usable = mesh.local("a1")["cap"]["usable_rps"]
+    times = reads()
+    require(fullest_second() <= CAP, "the cap was exceeded")
+    spans = [began + 5 + tenth / 10 for tenth in range(105)]
+    uses = [(bisect.bisect(times, at + 5) - bisect.bisect(times, at)) / (5 * CAP) for at in spans]
+    use = statistics.median(uses)
+    print(f"{kind}: least use {min(uses):.1%}, median {use:.1%}, usable {usable}")
+    return use, usable
+
+
+@pytest.mark.parametrize("kind", CONFIRMING)
+def test_a_slow_server_that_says_100_uses_95_percent_of_its_cap(kind):
+    assert use_of_cap(kind)[0] >= 0.95
+
+
+@pytest.mark.open_bug("without a 100, only its answer shows that a request was read")
+def test_a_slow_silent_server_uses_95_percent_of_its_cap():
+    assert use_of_cap("silent")[0] >= 0.95
+
+
+def test_status_shows_what_a_silent_server_can_use():
+    use, usable = use_of_cap("silent")
+    assert usable == pytest.approx(use * CAP, abs=10)
+
+
+@pytest.mark.parametrize("kind", CONFIRMING + ["nginx-reuseport", "forked", "silent"])
+def test_the_cap_holds_through_freezes_loss_a_partition_and_a_restart(kind):
+    mesh, server = start(kind)
+    with excess_demand(36):
+        for _ in range(3):
+            time.sleep(3)
+            server.freeze()
+            time.sleep(2)
+            server.thaw()
+        drop("app-a", "numgen random mod 100 == 0")
+        time.sleep(5)
+        cut("app-a")
+        time.sleep(4)
+        heal("app-a")
+        time.sleep(5)
+        mesh.kill("a1")
+        mesh.start("a1")
+    assert fullest_second() <= CAP
+
+
+def test_the_cap_holds_when_a_process_is_frozen_for_longer_than_the_timeout():
+    _, server = start("forked", extra="[gateway]\napplication_timeout_s = 1\n")
+    with excess_demand(14):
+        time.sleep(4)
+        server.freeze()
+        time.sleep(7)
+        server.thaw()
+    assert fullest_second() <= CAP
+
+
+def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen():
+    mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081))])
+    server, _ = Server("threads"), Server("threads", 8081)
+    mesh.up()
+    with excess_demand(20):
+        time.sleep(3)
+        server.freeze()
+        time.sleep(2)
+        mesh.kill("a1")
+        mesh.start("a1")
+        time.sleep(12)
+        server.thaw()
+    assert fullest_second() <= CAP
+
+
+@pytest.mark.open_bug("once their connections are gone, nothing shows that one of several processes has requests unread")
+def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_is_frozen():
+    mesh, server = start("forked")
+    with excess_demand(20):
+        time.sleep(3)
+        server.freeze()
+        time.sleep(2)
+        mesh.kill("a1")
+        mesh.start("a1")
+        time.sleep(12)
+        server.thaw()
+    assert fullest_second() <= CAP
+
+
+@pytest.mark.parametrize("ending", ["timeout", "restart"])
+def test_requests_that_were_given_up_in_a_partition_never_arrive(ending):
+    mesh = Mesh(extra="[gateway]\napplication_timeout_s = 2\n" * (ending == "timeout")).up()
+    clients = [mesh.client() for _ in range(10)]
+    for _ in range(3):  # which leaves connections resting in the workers' pools
+        require(tally(together(lambda client: client.ask("/pay?delay=0.1"), clients)) == {"200": 10}, "they were not served")
+        time.sleep(0.3)
+    cut("app-a")
+    before = mesh.local("a1")["cap"]["granted"]
+    together(lambda client: client.ask("/given-up", timeout=3), clients)
+    require(mesh.local("a1")["cap"]["granted"] > before, "no request was sent")
+    if ending == "restart":
+        mesh.kill("a1")
+        mesh.start("a1")
+    heal("app-a")
+    assert not until(lambda: any(receipt.path == "/given-up" for receipt in mesh.receipts), 10)
+    assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 10)
+
+
+def test_a_gateway_is_not_ready_until_a_new_application_has_passed_a_check():
+    mesh = Mesh().up()
+    drop("app-a", "tcp dport 8081")
+    mesh.services = [Service(servers=(8081,))]
+    mesh.init()
+    mesh.reload("a1")
+    assert mesh.local("a1")["lacks"]
+
+
+def test_a_reload_with_many_tls_servers_keeps_connections():
+    mesh = Mesh().up()
+    client = mesh.client()
+    require(client.ask().status == 200, "the client was not served")
+    mesh.own_applications = True
+    mesh.services.append(Service("other", port=81, servers=range(9000, 9300)))
+    mesh.extra = '[gateway.service.other]\ntls_name = "app.example"\n'
+    mesh.init()
+    mesh.reload("a1")
+    assert client.ask().status == 200
