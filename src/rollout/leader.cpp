@@ -180,7 +180,7 @@ void Leader::advance() {
   const stored::State& state = writer_.stored();
   const Electorate electorate{
       to_roster(state.roster()), {state.roster_since()}, to_roster(state.previous_roster())};
-  acknowledged_ = progress_.acknowledgeable(electorate, released(), acknowledged_);
+  acknowledged_ = progress_.acknowledgeable(electorate, released(), acknowledged_, now_);
   writer_.advance(staged_, acknowledged_, clock(), capacity_);
   answer_waiters();
   editor_.resume();

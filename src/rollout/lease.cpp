@@ -35,13 +35,15 @@ void Lease::enforce(Version version, Roster roster) {
 void Lease::update() {
   if (!floor_ || enforced_ < *floor_) return;
   quorum_.settle(enforced_);
-  const Instant by_gateways = reached_by_majority(roster_, [&](NodeId id) {
+  const auto satisfied = [&](NodeId id) {
     Witness& gateway = gateways_[id];
     gateway.settle(enforced_);
     return gateway.satisfied;
-  });
-  const Instant proven = std::max(quorum_.satisfied, by_gateways);
-  if (proven != Instant{}) until_ = std::max(until_.value_or(Instant{}), proven + kLease);
+  };
+  const Instant proven = std::max(quorum_.satisfied, reached_by_majority(roster_, satisfied));
+  if (proven == Instant{}) return;
+  const Instant bridged = std::clamp(reached_by_half(roster_, satisfied), proven, proven + kBridge);
+  until_ = std::max(until_.value_or(Instant{}), bridged + kLease);
 }
 
 }  // namespace seawall::rollout

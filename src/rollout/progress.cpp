@@ -13,6 +13,8 @@ constexpr Duration kPatience = 10s;
 /// So is one that takes this long over what it lacks, however often it starts anew or takes a little.
 constexpr Duration kLongestDebt = 30s;
 constexpr Duration kStuckExcuse = 60s;
+/// For clocks that run at different rates.
+constexpr Duration kClockSlack = 1s;
 
 }  // namespace
 
@@ -78,26 +80,31 @@ Version Progress::staged(Version head, Instant now) const {
   return staged;
 }
 
-Version Progress::acknowledgeable(const Electorate& electorate, Version released, Version already) const {
+Version Progress::acknowledgeable(const Electorate& electorate, Version released, Version already,
+                                  Instant now) {
   Version everywhere = released;
   for (const auto& [id, node] : nodes_) {
     if (node.role == Role::site)
       everywhere = std::min(everywhere, node.has_understudy ? already : node.holds);
   }
-  const auto known_to = [&](const Roster& roster) {
-    return reached_by_majority(roster, [&](NodeId id) {
-      const auto gateway = nodes_.find(id);
-      return gateway == nodes_.end() ? Version{} : std::min(released, gateway->second.knows_released);
-    });
+  const auto known_to = [&](NodeId id) {
+    const auto gateway = nodes_.find(id);
+    return gateway == nodes_.end() ? Version{} : std::min(released, gateway->second.knows_released);
   };
   Version safe = std::max(already, everywhere);
   if (safe < electorate.since) {
     // With no previous roster, a site that lacks the new one can get a lease from the controllers alone.
-    const Version by_previous = electorate.previous.empty() ? released : known_to(electorate.previous);
+    Version by_previous =
+        electorate.previous.empty() ? released : reached_by_majority(electorate.previous, known_to);
+    if (const Version by_half = reached_by_half(electorate.previous, known_to); by_half >= electorate.since) {
+      if (std::exchange(bridged_roster_, electorate.since) != electorate.since)
+        bridge_ends_ = now + kBridge + kClockSlack;
+      if (now >= bridge_ends_) by_previous = by_half;
+    }
     safe = std::max(safe, std::min(by_previous, Version{electorate.since.value - 1}));
     if (by_previous < electorate.since) return safe;
   }
-  return std::max(safe, known_to(electorate.roster));
+  return std::max(safe, reached_by_majority(electorate.roster, known_to));
 }
 
 rules::Capacity Progress::capacity(rules::Capacity known, rules::Capacity configured, Instant now) const {

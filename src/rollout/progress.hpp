@@ -45,8 +45,8 @@ class Progress {
   /// The newest version, up to `head`, that every awaited node has.
   [[nodiscard]] Version staged(Version head, Instant now) const;
   /// The newest version that may be acknowledged, given that `already` is.
-  [[nodiscard]] Version acknowledgeable(const Electorate& electorate, Version released,
-                                        Version already) const;
+  [[nodiscard]] Version acknowledgeable(const Electorate& electorate, Version released, Version already,
+                                        Instant now);
   /// A site's tables keep their size until it restarts, so a higher setting counts once the sites that answer
   /// report it. No report lowers what is `known`: only the configuration can.
   [[nodiscard]] rules::Capacity capacity(rules::Capacity known, rules::Capacity configured,
@@ -56,6 +56,8 @@ class Progress {
 
  private:
   std::map<NodeId, Node> nodes_;
+  Version bridged_roster_;  // half of the roster before it know of this one
+  Instant bridge_ends_;
 };
 
 }  // namespace seawall::rollout

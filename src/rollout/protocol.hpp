@@ -13,6 +13,9 @@
 // counted from when it asked. So it never announces for 2 s without an acknowledged version, and a slow site
 // delays a release instead of going dark.
 //
+// Exactly half of the gateways cover that much too, but for a change of roster that retires the other half.
+// So they carry a lease only for kBridge, and such a change waits that long.
+//
 // The classes here have no sockets, threads or clocks. The three ends give them those.
 #pragma once
 
@@ -37,6 +40,8 @@ constexpr std::uint32_t kWireFormat = 1;
 
 /// Leaves 300 ms of the promised 2 s for the withdrawal, and for clocks that run at different rates.
 constexpr Duration kLease = 1700ms;
+/// Longer than an election of the controllers.
+constexpr Duration kBridge = 10s;
 /// How often tick() should be called.
 constexpr Duration kTickPeriod = 25ms;
 
@@ -71,13 +76,21 @@ using DeltaPtr = std::shared_ptr<const Delta>;
 /// Runs `work` off the loop, after all earlier work, and later `then` on the loop. `work` must not throw.
 using Background = std::function<void(std::function<void()> work, std::function<void()> then)>;
 
-/// The greatest value that a majority of the roster has reached. `T{}` for an empty roster.
+/// The greatest value that so many of the roster have reached. `T{}` for an empty roster.
 template <class ValueOf, class T = std::invoke_result_t<ValueOf, NodeId>>
-T reached_by_majority(const Roster& roster, const ValueOf& value_of) {
+T reached_by(size_t count, const Roster& roster, const ValueOf& value_of) {
   std::vector<T> values;
   for (const NodeId id : roster) values.push_back(value_of(id));
   std::ranges::sort(values, std::greater());
-  return values.empty() ? T{} : values[values.size() / 2];
+  return values.empty() ? T{} : values[count - 1];
+}
+
+auto reached_by_majority(const Roster& roster, const auto& value_of) {
+  return reached_by(roster.size() / 2 + 1, roster, value_of);
+}
+
+auto reached_by_half(const Roster& roster, const auto& value_of) {
+  return reached_by((roster.size() + 1) / 2, roster, value_of);
 }
 
 template <class Numbers>

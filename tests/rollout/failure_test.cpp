@@ -253,6 +253,33 @@ TEST_F(RolloutTest, ANewRosterNeedsTheOldMajorityToo) {
   EXPECT_EQ(mesh.announcing(), 4);
 }
 
+TEST_F(RolloutTest, OneOfTwoGatewaysCarriesTheLeasesThroughAnElection) {
+  mesh.set_roster({"gateway-0", "gateway-1"});
+  mesh.run_for(1s);
+  mesh.kill("gateway-1");
+  mesh.run_for(15s);
+  mesh.kill("controller");
+  mesh.run_for(4s);
+  mesh.start("controller");
+  mesh.run_for(3s);
+  EXPECT_EQ(mesh.withdrawals(), 0);
+}
+
+TEST_F(RolloutTest, OneOfTwoGatewaysIsRetiredWhileASiteHearsOnlyThatOne) {
+  mesh.set_roster({"gateway-0", "gateway-1"});
+  mesh.run_for(1s);
+  for (const char* side : {"site-0", "gateway-1"}) {
+    for (const char* other : {"controller", "gateway-0", "gateway-2"}) mesh.partition(side, other);
+  }
+  mesh.partition("gateway-1", "site-1");
+  mesh.partition("gateway-1", "site-2");
+  mesh.partition("gateway-1", "site-3");
+  mesh.set_roster({"gateway-0"});
+  mesh.run_for(14s);
+  EXPECT_GT(acknowledged_in(2s), 0);
+  EXPECT_EQ(mesh.announcing(), 3);
+}
+
 TEST_F(RolloutTest, MemoryAndTheStoreStayLevelUnderChurn) {
   mesh.churn = 500;
   const auto log_bytes = [&] {
