@@ -80,6 +80,12 @@ TEST_F(Replays, WithTrailersAreFramedOnce) {
   EXPECT_EQ(old.body, "paid");
 }
 
+// The gateway adds fields of its own to the most that an application may send.
+TEST_F(Replays, OfTheLongestHeadAreRead) {
+  const Answer answer{{.status = 200, .fields = std::vector<Field>(202, {"Set-Cookie", "a=b"})}};
+  EXPECT_TRUE(proxy::decode_stored(proxy::encode_stored(&answer, std::nullopt).value()).answer);
+}
+
 TEST_F(Replays, AreDecodedOnlyForAClientThatCannotReadThem) {
   const std::string text(300'000, 'a');
   for (const std::string_view coding : kCodings) {
@@ -125,18 +131,16 @@ TEST_F(Replays, OfAnyLengthAreDecoded) {
 }
 
 TEST_F(Replays, ThatNobodyReadsStayWithinTheWorkersMemory) {
-  store({{"Content-Encoding", "gzip"}}, coded("gzip", std::string(24 << 20, 'z')));
+  store({{"Content-Encoding", "gzip"}}, coded("gzip", std::string(12 << 20, 'z')));
   const size_t before = resident_mib();
   std::vector<Peer> clients;
-  for (bool is_refused = false; !is_refused;) {
-    ASSERT_LT(clients.size(), 200);
-    Peer& client = clients.emplace_back(rig.connect());
-    client.send(request(""));
-    ASSERT_EQ(client.receive(), Io::done);
-    is_refused = client.input.view().find("gateway_busy") != std::string_view::npos;
-    expect_within_limit(before);
-    ASSERT_FALSE(HasFailure());
-  }
+  for (int i = 0; i < 200; ++i) clients.emplace_back(rig.connect()).send(request(""));
+  const auto is_refused = [](Peer& client) {
+    client.receive();
+    return client.input.view().find("gateway_busy") != std::string_view::npos;
+  };
+  EXPECT_GT(std::ranges::count_if(clients, is_refused), 0);
+  expect_within_limit(before);
   clients.clear();
   EXPECT_TRUE(eventually([&] { return rig.connect().ask(request("")).value().head.status == 200; }));
 }

@@ -38,7 +38,7 @@ StoredAnswer decode_stored(const std::string& bytes) {
     decoded.tail = {stored.tail_digest(), stored.tail_covered_bytes(),
                     stored.has_tail_whole_bytes() ? std::optional(stored.tail_whole_bytes()) : std::nullopt};
   }
-  Parser parser = Parser::for_answer(kAnyMethod);
+  Parser parser = Parser::for_answer(kAnyMethod, Parser::From::gateway);
   if (!stored.message().empty()) parser.feed(stored.message());
   if (!parser.done()) return decoded;
   decoded.answer = parser.take_message();
