@@ -24,6 +24,8 @@ A gateway's disk proves only a lower bound. An empty one must abstain, or it pas
 
 ## How to resume
 
+This is how 0.2.0 did it. [Epochs](store-epochs.md) have replaced it.
+
 Forcing the longest log, as the operator would, was tempting. It also works when the membership is half changed. But a store of one member can commit alone, so two
 could be forced at once, and preventing that takes a round of promises at the gateways: a second consensus. The majority instead starts from its disks as it does when all are present.
 With good disks that is plain Raft, and is safe whatever the gateways say.
