@@ -1,5 +1,7 @@
 # Knowing that a request was read
 
+This design let the cap be exceeded, and [was replaced](proof-that-a-request-was-read.md).
+
 ## The problem
 
 A permit was held until a second after its request's *answer*, so an application that took T seconds could use `1 / (1 + T)`
