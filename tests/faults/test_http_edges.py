@@ -70,14 +70,12 @@ def test_an_event_stream_with_a_length_passes_at_once():
     assert first_bytes(mesh_that_answers(head + b"data: ab\n\n", 3))[1] < 0.5
 
 
-@pytest.mark.open_bug("the stored copy, with its added Date, is parsed under the limits for strangers")
 def test_an_answer_with_200_fields_is_replayed():
     mesh = mesh_that_answers(b"HTTP/1.1 200 OK\r\n" + b"Set-Cookie: a=b\r\n" * 199 + b"Content-Length: 0\r\n\r\n")
     require(mesh.ask(key="pay").status == 200, "the first try failed")
     assert mesh.ask(key="pay").label == "200 replay"
 
 
-@pytest.mark.open_bug("an answer that decodes to over 32 MiB is replayed as it was stored")
 def test_a_replay_is_never_in_a_coding_that_the_client_refuses():
     packed = gzip.compress(b"a" * (34 << 20))
     mesh = mesh_that_answers(b"HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n" % len(packed) + packed)
@@ -144,7 +142,6 @@ def test_an_issuing_authority_is_trusted_without_its_root():
     assert mesh.client(identity="merchant", service=1).ask().label == "200"
 
 
-@pytest.mark.open_bug("a last word with a digit is held until more comes")
 def test_a_grpc_message_that_ends_in_an_id_passes_at_once():
     message = b"\x0a\x09succeeded\x12\x0api_3Nx8Qa7"
     frame = struct.pack(">BI", 0, len(message)) + message
