@@ -4,7 +4,7 @@
 #include <google/protobuf/io/zero_copy_stream_impl.h>
 #include <google/protobuf/util/delimited_message_util.h>
 
-#include <condition_variable>
+#include <fstream>
 
 #include "base/unique_fd.hpp"
 
@@ -21,18 +21,19 @@ void sync(const Path& path) {
   if (fd) ::fdatasync(fd.get());
 }
 
+void add_record(std::string& bytes, const Update& update) {
+  google::protobuf::io::StringOutputStream stream(&bytes);
+  google::protobuf::util::SerializeDelimitedToZeroCopyStream(update, &stream);
+}
+
 }  // namespace
 
 Logbook::Logbook(Path file, Publisher& publisher, Directory& others, Instant now)
     : file_(std::move(file)), publisher_(publisher), others_(others) {
   read(others, now);
   rewrite();
-  publisher.on_update([this](const Update& update) {
-    append(update);
-    out_.flush();
-    if (written_bytes_ > rewrite_at_bytes_) rewrite();
-    is_dirty_ = true;
-  });
+  publisher.on_update([this](const Update& update) { append(update); });
+  writer_ = std::jthread([this](const std::stop_token& stop) { keep_writing(stop); });
   syncer_ = std::jthread([this](const std::stop_token& stop) { keep_syncing(stop); });
 }
 
@@ -65,26 +66,49 @@ void Logbook::read(Directory& others, Instant now) {
   others.end_runs(self, now);
 }
 
+void Logbook::append(const Update& update) {
+  std::string record;
+  add_record(record, update);
+  written_bytes_ += record.size();
+  if (written_bytes_ > rewrite_at_bytes_) return rewrite();
+  const std::scoped_lock lock(mutex_);
+  backlog_.bytes += record;
+  has_backlog_.notify_one();
+}
+
 void Logbook::rewrite() {
-  const Path fresh = Path(file_).concat(".new");
-  out_ = std::ofstream(fresh, std::ios::binary);
-  std::error_code full_disk_is_no_reason_to_stop;
-  permissions(fresh, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write,
-              full_disk_is_no_reason_to_stop);
-  out_.put(kFormat);
-  written_bytes_ = 0;
-  const auto write = [this](const Update& update) { append(update); };
+  std::string bytes(1, kFormat);
+  const auto write = [&bytes](const Update& update) { add_record(bytes, update); };
   for (const RunId id : others_.runs_of(publisher_.run().gateway))
     make_snapshot(id, *others_.find_run(id), {}, write);
   make_snapshot(publisher_.id(), publisher_.run(), {}, write);
-  if (out_.flush()) std::filesystem::rename(fresh, file_, full_disk_is_no_reason_to_stop);
-  is_replaced_ = true;
+  written_bytes_ = bytes.size();
   rewrite_at_bytes_ = 4 * written_bytes_ + kLeastRewriteBytes;
+  const std::scoped_lock lock(mutex_);
+  backlog_ = {std::move(bytes), true};
+  has_backlog_.notify_one();
 }
 
-void Logbook::append(const Update& update) {
-  google::protobuf::util::SerializeDelimitedToOstream(update, &out_);
-  written_bytes_ += update.GetCachedSize();
+void Logbook::keep_writing(const std::stop_token& stop) {
+  const Path fresh = Path(file_).concat(".new");
+  std::ofstream out;
+  std::error_code full_disk_is_no_reason_to_stop;
+  std::unique_lock lock(mutex_);
+  while (has_backlog_.wait(lock, stop, [this] { return !backlog_.bytes.empty(); })) {
+    const Backlog batch = std::exchange(backlog_, {});
+    lock.unlock();
+    if (batch.replaces_file) {
+      out = std::ofstream(fresh, std::ios::binary);
+      permissions(fresh, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write,
+                  full_disk_is_no_reason_to_stop);
+    }
+    if (out << batch.bytes << std::flush && batch.replaces_file) {
+      std::filesystem::rename(fresh, file_, full_disk_is_no_reason_to_stop);
+      is_replaced_ = true;
+    }
+    is_dirty_ = true;
+    lock.lock();
+  }
 }
 
 }  // namespace seawall::flows
