@@ -9,6 +9,7 @@ namespace seawall::packet {
 namespace {
 
 constexpr size_t kQuotedTransportBytes = 8;
+constexpr uint8_t kOptionSack = 5;
 
 template <class Header>
 const Header* header_of(ByteView bytes) {
@@ -81,6 +82,10 @@ TcpOptions parse_options(ByteView bytes) {
     if (kind == kOptionSackPermitted && size == 2) options.sack_permitted = true;
     if (kind == kOptionTimestamps && size == 10) {
       options.timestamps = {*header_of<Be32>(bytes.subspan(2)), *header_of<Be32>(bytes.subspan(6))};
+    }
+    for (size_t block = 0; kind == kOptionSack && block < (size - 2) / 8; ++block) {
+      const ByteView edges = bytes.subspan(2 + 8 * block);
+      options.sack.at(block) = {*header_of<Be32>(edges), *header_of<Be32>(edges.subspan(4))};
     }
     bytes = bytes.subspan(size);
   }

@@ -1,6 +1,7 @@
 // Builds and reads whole IPv4 packets, for every program but the filter itself. Numbers are in host order.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 
@@ -25,11 +26,20 @@ struct Timestamps {
   bool operator==(const Timestamps&) const = default;
 };
 
+/// Sequence numbers from `first` up to, and not including, `end`.
+struct SequenceRange {
+  uint32_t first = 0;
+  uint32_t end = 0;
+
+  bool operator==(const SequenceRange&) const = default;
+};
+
 struct TcpOptions {
   std::optional<uint16_t> mss;
   std::optional<uint8_t> window_scale;
   bool sack_permitted = false;
   std::optional<Timestamps> timestamps;
+  std::array<SequenceRange, 4> sack{};  ///< Read, and never written. Unused blocks are empty.
 
   bool operator==(const TcpOptions&) const = default;
 };

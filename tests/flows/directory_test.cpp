@@ -30,9 +30,11 @@ TEST(Directory, KeepsANewerFlowThroughALateClose) {
     Directory directory([](const auto&, const auto&, bool) {});
     directory.apply(change(1, true, kFlow, 100), kNow);
     directory.apply(change(newer_run, true, kFlow, 9000), kNow);
-    EXPECT_EQ(directory.find(kFlow, 9050)->cookie, 9000);
+    EXPECT_EQ(directory.find(kFlow).size(), newer_run);
+    EXPECT_EQ(directory.find(kFlow).back().cookie, 9000);
     directory.apply(change(1, false, kFlow, 100), kNow);
-    EXPECT_EQ(directory.find(kFlow, 0)->cookie, 9000);
+    ASSERT_EQ(directory.find(kFlow).size(), 1);
+    EXPECT_EQ(directory.find(kFlow).front().cookie, 9000);
   }
 }
 

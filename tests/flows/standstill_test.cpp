@@ -211,6 +211,42 @@ TEST(Stall, IsNotShownByAPacketThatCrossedTheAnswer) {
   EXPECT_EQ(stall.look(tracker, {}, Instant(5s)), Verdict::unheard);
 }
 
+/// Each second, segment `next()` of 100 bytes arrives beyond a gap. Returns how long the stall is borne.
+Duration time_borne(bool inbound, const std::function<std::uint32_t(std::uint32_t second)>& next) {
+  Instant now;
+  Tracker tracker(999, 1999, now);
+  const Bytes segment(100);
+  const Bytes answer(inbound ? 0 : 50'000);
+  tracker.note_outbound({.sequence = 1000, .acknowledgement = 2000, .window = 100, .payload = answer}, now);
+  const auto arrive = [&](std::uint32_t number) {
+    TcpPacket packet{.sequence = 2000, .acknowledgement = 1000};
+    if (inbound) {
+      packet.sequence += 100 * number;
+      packet.payload = segment;
+    } else {
+      packet.options.sack = {
+          {{999, 1000}, {1000 + 100 * number, 1100 + 100 * number}}};  // a probe's D-SACK first
+    }
+    tracker.note_inbound(packet);
+  };
+  arrive(next(0));
+  Stall stall(tracker, now);
+  for (std::uint32_t second = 1; second < 60; ++second) {
+    arrive(next(second));
+    if (stall.look(tracker, {.heard = true}, now += 1s) != Verdict::waiting) return now - Instant();
+  }
+  return 1min;
+}
+
+TEST(Stall, IsNoneWhileNewBytesArriveBeyondAGap) {
+  for (const bool inbound : {false, true}) {
+    EXPECT_EQ(time_borne(inbound, [](std::uint32_t second) { return 1 + second; }), 1min);
+    EXPECT_EQ(time_borne(inbound, [](std::uint32_t second) { return 200 - 2 * second; }), 1min);
+    EXPECT_LE(time_borne(inbound, [](std::uint32_t second) { return 1 + 2 * (second % 2); }), 7s)
+        << "repeats";
+  }
+}
+
 struct Upload {
   size_t bytes_a_second = 1000;
   std::uint8_t flags = packet::kAck;

@@ -79,17 +79,15 @@ void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, 
   }
 }
 
-std::optional<Claim> Directory::find(const packet::Flow& flow, std::uint32_t acknowledgement) const {
+Claims Directory::find(const packet::Flow& flow) const {
   // Each run costs a cache miss, and this way they overlap.
   for (const auto& [id, run] : runs_) run.flows.prefetch(flow);
-  std::optional<Claim> best;
+  Claims claims;
   for (const auto& [id, run] : runs_) {
-    const auto found = run.flows.find(flow);
-    if (found == run.flows.end()) continue;
-    const Claim claim{id, found->second};
-    if (!best || claim.distance_to(acknowledgement) < best->distance_to(acknowledgement)) best = claim;
+    if (const auto found = run.flows.find(flow); found != run.flows.end())
+      claims.push_back({id, found->second});
   }
-  return best;
+  return claims;
 }
 
 const Directory::Run* Directory::find_run(RunId run) const {

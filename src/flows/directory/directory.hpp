@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <functional>
 #include <map>
@@ -28,11 +29,13 @@ struct Claim {
   std::uint32_t cookie = 0;
 
   /// How many bytes the service must have sent for a client to acknowledge this. Of several claims to the
-  /// same ports, a packet belongs to the nearest.
+  /// same ports, the nearest is the likeliest, until the connection has run past another's cookie.
   [[nodiscard]] std::uint32_t distance_to(std::uint32_t acknowledgement) const {
     return acknowledgement - cookie - 1;
   }
 };
+
+using Claims = absl::InlinedVector<Claim, 2>;
 
 class Directory {
  public:
@@ -64,7 +67,7 @@ class Directory {
   /// once it has none. A run that stays known, though empty, is not copied again from a node that offers it.
   void forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most, bool with_runs = false);
 
-  [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;
+  [[nodiscard]] Claims find(const packet::Flow& flow) const;
   [[nodiscard]] const Run* find_run(RunId run) const;
   /// A gateway's runs but one, from the oldest to the latest.
   [[nodiscard]] std::vector<RunId> runs_of(NodeId gateway, RunId but = {}) const;

@@ -15,10 +15,20 @@ constexpr double kSilentShare = 0.25;
 /// With more silent handshakes than this, each is probed less often, or a flood of them would be answered
 /// twentyfold.
 constexpr double kProbedShare = 0.02;
+/// Of `filter.flows`. It is below the share at which admission evicts open connections and refuses churners.
+constexpr double kCrowdedShare = 0.9;
+/// Of `filter.flows`: what one source may hold here in silent handshakes, and in lingering flows when
+/// crowded.
+constexpr double kSourceShare = 1.0 / 64;
+constexpr size_t kLeastSourceShare = 32;
 constexpr int kMostPacketsInATurn = 2048;
 
 Handshake handshake_of(const packet::TcpPacket& first) {
   return {first.inbound_flow(), filter::Cookie(first.acknowledgement - 1), first.sequence - 1};
+}
+
+size_t source_share(const config::MeshConfig& config) {
+  return std::max(kLeastSourceShare, static_cast<size_t>(kSourceShare * config.filter.flows));
 }
 
 }  // namespace
@@ -55,7 +65,8 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.has_moved |= known->second.way.site != way.site;
     known->second.way = way;
-    known->second.tracker.note_inbound(*segment);
+    known->second.is_contested = false;
+    if (known->second.tracker.note_inbound(*segment)) known->second.last_progress = now;
     stalls_.note_heard(known->first, known->second, *segment, now);
     stack_.write(frame.ip);
   } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
@@ -102,7 +113,7 @@ void ConnectionTable::handle_handshake(WayIn way, const Frame& frame, const pack
     return router_.reply(way, reset_to_client(handshake.flow, segment.acknowledgement));
   }
   if (frame.kind == Frame::Kind::unrecorded) {
-    silent_.erase(handshake.flow);
+    take_silent(handshake.flow);
     return refuse(handshake, way);
   }
   if (is_bare(segment) && keep_waiting(handshake, way, now)) return;
@@ -114,19 +125,31 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
   if (found != silent_.end() && found->second.handshake.cookie.value() == handshake.cookie.value()) {
     return !found->second.probed;
   }
+  // So many from one address are no lucky forgeries. With sockets, admission charges them to their source.
+  const auto held = silent_by_source_.find(handshake.flow.client);
+  if (held != silent_by_source_.end() && held->second >= source_share(config_)) return false;
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
   if (silent_reminders_.size() < kSilentShare * config_.gateway.max_connections) {
-    silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now});
+    if (silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now}).second)
+      ++silent_by_source_[handshake.flow.client];
     silent_reminders_.emplace(now + StallWatch::kVisitPeriod,
                               Reminder{handshake.flow, handshake.cookie.value()});
   }
   return true;
 }
 
+std::optional<ConnectionTable::Silent> ConnectionTable::take_silent(const packet::Flow& flow) {
+  const auto node = silent_.extract(flow);
+  if (node.empty()) return std::nullopt;
+  if (--silent_by_source_.at(flow.client) == 0) silent_by_source_.erase(flow.client);
+  return node.mapped();
+}
+
 void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
                             const packet::TcpPacket& first, Instant now) {
   const packet::Flow& flow = handshake.flow;
-  const auto silent = silent_.extract(flow);
+  const auto silent = take_silent(flow);
+  // The client has finished a new handshake on these ports, so it has forgotten any old connection.
   if (flows_.contains(flow)) evict(flow, now);
   const auto service = std::ranges::find(config_.services, service_of(flow), &config::Service::endpoint);
   const Caller caller{client_of(flow), static_cast<size_t>(service - config_.services.begin()), way.site};
@@ -141,8 +164,8 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   Tracker tracker(cookie, handshake.client_isn, now);
   tracker.note_inbound(first);
   FlowState& state = flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second;
-  const bool still_waits = !silent.empty() && first.sequence != handshake.client_isn + 1;
-  stalls_.note_heard(flow, state, first, still_waits ? silent.mapped().since : now);
+  const bool still_waits = silent && first.sequence != handshake.client_isn + 1;
+  stalls_.note_heard(flow, state, first, still_waits ? silent->since : now);
   open_.emplace(id, flow);
   publisher_.open(flow, cookie);
   stack_.write(ip);
@@ -180,15 +203,20 @@ void ConnectionTable::end_socket(const packet::Flow& flow, Instant now) {
   }
 }
 
-// The client has finished a new handshake on these ports, so it has forgotten the old connection.
 void ConnectionTable::evict(const packet::Flow& flow, Instant now) {
   end_socket(flow, now);
   forget(flow);
 }
 
+// Sites drop what a forgotten flow's client sends, so this is the last chance to tell it.
+void ConnectionTable::dismiss(const packet::Flow& flow, Instant now) {
+  if (const FlowState& state = flows_.at(flow); !state.tracker.client_has_left()) send_reset(flow, state);
+  evict(flow, now);
+}
+
 void ConnectionTable::forget(const packet::Flow& flow) {
   const auto node = flows_.extract(flow);
-  open_.erase(node.mapped().id);
+  if (open_.erase(node.mapped().id) == 0) closed_.remove(flow, node.mapped());
   publisher_.close(flow, node.mapped().cookie);
 }
 
@@ -220,7 +248,26 @@ void ConnectionTable::release(FlowId id, Instant now) {
   const auto node = open_.extract(id);
   if (node.empty()) return;
   const packet::Flow& flow = node.mapped();
-  lingering_reminders_.emplace(now + kFirstWait, Reminder{flow, flows_.at(flow).cookie, kFirstWait});
+  FlowState& state = flows_.at(flow);
+  state.closed = now;
+  closed_.add(flow, state);
+  lingering_reminders_.emplace(now + kFirstWait, Reminder{flow, state.cookie, kFirstWait});
+}
+
+// Gateways share no order, so only the client can say which of two claims is the later.
+void ConnectionTable::contest(const packet::Flow& flow, Instant now) {
+  const auto found = flows_.find(flow);
+  if (found == flows_.end() || std::exchange(found->second.is_contested, true)) return;
+  stalls_.doubt(flow, found->second, now);
+  contested_reminders_.emplace(now + kStallPatience, Reminder{flow, found->second.cookie});
+}
+
+void ConnectionTable::make_room(size_t flows_elsewhere, Instant now) {
+  const size_t total = flows_.size() + flows_elsewhere;
+  const auto limit = static_cast<size_t>(kCrowdedShare * config_.filter.flows);
+  if (total <= limit) return;
+  for (const packet::Flow& flow : closed_.choose(total - limit, source_share(config_), now))
+    dismiss(flow, now);
 }
 
 void ConnectionTable::tick(Instant now, double idle_share) {
@@ -235,6 +282,8 @@ void ConnectionTable::tick(Instant now, double idle_share) {
     }
   };
   revisit_due(silent_reminders_, [&](const Reminder& reminder) { return revisit_silent(reminder, now); });
+  revisit_due(contested_reminders_,
+              [&](const Reminder& reminder) { return revisit_contested(reminder, now); });
   revisit_due(lingering_reminders_,
               [&](const Reminder& reminder) { return revisit_lingering(reminder, now); });
 }
@@ -259,15 +308,29 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
   }
   router_.reply(silent.way, reset_to_client(reminder.flow, reminder.cookie + 1));
   if (++silent.resets < kResetsForTheSilent) return kFirstWait;
-  silent_.erase(found);
+  take_silent(reminder.flow);
+  return std::nullopt;
+}
+
+std::optional<Duration> ConnectionTable::revisit_contested(const Reminder& reminder, Instant now) {
+  const auto found = flows_.find(reminder.flow);
+  if (found != flows_.end() && found->second.cookie == reminder.cookie && found->second.is_contested)
+    dismiss(reminder.flow, now);
   return std::nullopt;
 }
 
 std::optional<Duration> ConnectionTable::revisit_lingering(const Reminder& reminder, Instant now) {
   const auto found = flows_.find(reminder.flow);
   if (found == flows_.end() || found->second.cookie != reminder.cookie) return std::nullopt;
-  const FlowState& state = found->second;
+  FlowState& state = found->second;
+  Duration wait = std::min(2 * reminder.wait, kLongestWait);
+  // A client that has not looked at its socket would write into the void once the flow is forgotten.
+  if (state.tracker.is_over(now) && state.tracker.is_half_closed()) {
+    state.tracker.note_our_reset(now);
+    wait = kFirstWait;
+  }
   if (state.tracker.is_over(now)) {
+    if (!state.tracker.client_has_left()) send_reset(reminder.flow, state);
     // A socket in TIME_WAIT would keep the client from using these ports again.
     stack_.write(reset_from_client(reminder.flow, state.tracker.received()));
     forget(reminder.flow);
@@ -279,7 +342,7 @@ std::optional<Duration> ConnectionTable::revisit_lingering(const Reminder& remin
     send_reset(reminder.flow, state);
     router_.reply(state.way, probe_to_client(reminder.flow, reminder.cookie, state.tracker.received()));
   }
-  return std::min(2 * reminder.wait, kLongestWait);
+  return wait;
 }
 
 }  // namespace seawall::flows

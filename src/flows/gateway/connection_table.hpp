@@ -5,13 +5,15 @@
 //      └────────────────────── data ─────────────────────▲
 //
 // A silent handshake may be a forgery, so it gets no socket and no place in the directory. A lingering flow
-// has no owner any more, but stays in the directory until its client knows that it is over.
+// has no owner any more, but stays in the directory until its client knows that it is over, or
+// the sites need the room.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "flows/directory/publisher.hpp"
+#include "flows/gateway/closed_flows.hpp"
 #include "flows/gateway/stall_watch.hpp"
 
 namespace seawall::flows {
@@ -44,6 +46,10 @@ class ConnectionTable {
   /// off a client's segments, so if the gateway died in between, no site would know whom to reset.
   void publish();
   void release(FlowId id, Instant now);
+  /// Another run has published these ports. The flow here ends unless its client answers.
+  void contest(const packet::Flow& flow, Instant now);
+  /// Ends lingering flows if the sites' tables, which also hold so many of other gateways, are crowded.
+  void make_room(size_t flows_elsewhere, Instant now);
   /// Call every kTickPeriod, with the share of that time in which this thread had nothing to do.
   void tick(Instant now, double idle_share = 1);
 
@@ -61,7 +67,7 @@ class ConnectionTable {
     bool probed = false;
     int resets = 0;
   };
-  /// A time to look at a silent or lingering flow again.
+  /// A time to look at a silent, contested or lingering flow again.
   struct Reminder {
     packet::Flow flow;
     std::uint32_t cookie = 0;
@@ -71,15 +77,18 @@ class ConnectionTable {
   void handle_handshake(WayIn way, const Frame& frame, const packet::TcpPacket& segment, Instant now);
   void handle_stray(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now);
   bool keep_waiting(const Handshake& handshake, WayIn way, Instant now);
+  std::optional<Silent> take_silent(const packet::Flow& flow);
   void adopt(const Handshake& handshake, WayIn way, ByteView ip, const packet::TcpPacket& first, Instant now);
   void refuse(const Handshake& handshake, WayIn way);
   void abort(const packet::Flow& flow, Instant now);
   void send_reset(const packet::Flow& flow, const FlowState& state);
   void end_socket(const packet::Flow& flow, Instant now);
   void evict(const packet::Flow& flow, Instant now);
+  void dismiss(const packet::Flow& flow, Instant now);
   void forget(const packet::Flow& flow);
   /// Each returns how long to wait before looking again, if at all.
   std::optional<Duration> revisit_silent(const Reminder& reminder, Instant now);
+  std::optional<Duration> revisit_contested(const Reminder& reminder, Instant now);
   std::optional<Duration> revisit_lingering(const Reminder& reminder, Instant now);
 
   const config::MeshConfig& config_;
@@ -89,10 +98,13 @@ class ConnectionTable {
   TcpStack stack_;
   ReplyRouter router_;
   FlowStates flows_;  // open and lingering
+  ClosedFlows closed_{flows_};
   StallWatch stalls_;
   absl::flat_hash_map<FlowId, packet::Flow> open_;
   absl::flat_hash_map<packet::Flow, Silent> silent_;
+  absl::flat_hash_map<std::uint32_t, size_t> silent_by_source_;
   absl::btree_multimap<Instant, Reminder> silent_reminders_;
+  absl::btree_multimap<Instant, Reminder> contested_reminders_;
   absl::btree_multimap<Instant, Reminder> lingering_reminders_;
   FlowId last_id_;
   FlowId last_published_;

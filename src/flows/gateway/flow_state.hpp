@@ -28,6 +28,10 @@ struct FlowState {
   bool is_stalled = false;
   bool is_nudged = false;
   News news;
+  /// Another run has claimed these ports, and the client has not been heard since.
+  bool is_contested = false;
+  Instant last_progress;
+  Instant closed;  ///< When its owner released it.
 };
 
 using FlowStates = absl::flat_hash_map<packet::Flow, FlowState>;

@@ -23,7 +23,9 @@ bool differs_notably(double a, double b) {
 GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, GatewayEnd::Handlers handlers,
                            const Path& logbook, Instant now)
     : mesh_(mesh),
-      others_([](const packet::Flow&, const Claim&, bool) {}),
+      others_([this](const packet::Flow& flow, const Claim&, bool added) {
+        if (added) connections_.contest(flow, last_awake_);
+      }),
       subscriber_(mesh, config, others_),
       publisher_(mesh, others_),
       keys_(now),
@@ -70,10 +72,21 @@ void GatewayLogic::tick(Instant now) {
   just_woke(now);
   if (keys_.tick(now)) publisher_.set_keys(keys_.keys());
   if (now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
+  connections_.make_room(flows_elsewhere(), now);
   connections_.publish();
   publisher_.tick(now);
   subscriber_.tick(now);
   witness_.tick();
+}
+
+// Those of gateways that are gone have room of their own.
+size_t GatewayLogic::flows_elsewhere() const {
+  size_t count = 0;
+  for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {
+    const Directory::Run* run = others_.find_run(gateway.run);
+    if (gateway.reachable && run != nullptr && !run->ended) count += run->flows.size();
+  }
+  return count;
 }
 
 void GatewayLogic::set_room(Room room, Instant now) {

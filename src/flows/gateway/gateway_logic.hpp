@@ -29,6 +29,7 @@ class GatewayLogic {
 
  private:
   bool just_woke(Instant now);
+  [[nodiscard]] size_t flows_elsewhere() const;
   [[nodiscard]] std::string beacon();
   void send_beacons(Instant now);
 

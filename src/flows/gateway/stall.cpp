@@ -12,10 +12,6 @@ constexpr Duration kLongestRoundTrip = 1s;
 /// a new connection is quicker than its recovery.
 constexpr std::uint32_t kLeastBytesOnAClearPath = 32 << 10;
 
-std::uint32_t awaited_byte(const Tracker& tracker) {
-  return tracker.awaits_bytes() ? tracker.received() : tracker.acknowledged();
-}
-
 Stall::Verdict verdict_after(Duration standstill, Stall::News news) {
   return standstill >= (news.moved ? kPatienceAfterMove : kStallPatience) ? Stall::Verdict::hopeless
                                                                           : Stall::Verdict::waiting;
@@ -25,7 +21,7 @@ Stall::Verdict verdict_after(Duration standstill, Stall::News news) {
 
 Stall::Stall(const Tracker& tracker, Instant since)
     : inbound_(tracker.awaits_bytes()),
-      awaited_(awaited_byte(tracker)),
+      progress_(tracker.progress()),
       since_(since),
       clear_since_(since),
       received_when_clear_(tracker.received()) {}
@@ -34,7 +30,7 @@ Stall::Verdict Stall::look(const Tracker& tracker, News news, Instant now) {
   if (tracker.has_ended()) return Verdict::over;
   if (tracker.awaits_bytes() != inbound_) {
     *this = Stall(tracker, now);
-  } else if (std::exchange(awaited_, awaited_byte(tracker)) != awaited_byte(tracker)) {
+  } else if (std::exchange(progress_, tracker.progress()) != tracker.progress()) {
     since_ = now;
     first_heard_.reset();
     is_confirmed_ = false;

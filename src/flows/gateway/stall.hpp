@@ -31,7 +31,7 @@ class Stall {
   Stall(const Tracker& tracker, Instant since);
 
   [[nodiscard]] Verdict look(const Tracker& tracker, News news, Instant now);
-  /// When the byte that is awaited became so.
+  /// When the connection last made progress.
   [[nodiscard]] Instant since() const { return since_; }
 
  private:
@@ -39,7 +39,7 @@ class Stall {
   Verdict await_acknowledgement(News news, Instant now);
 
   bool inbound_;
-  std::uint32_t awaited_;
+  std::uint32_t progress_;
   Instant since_;
   std::optional<Instant> first_heard_;  // since then
   bool is_confirmed_ = false;

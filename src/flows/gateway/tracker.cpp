@@ -22,8 +22,11 @@ constexpr Duration kLingerUntold = 300s;
 bool Tracker::fits(const packet::TcpPacket& segment) const {
   if (!is_between(segment.sequence, received_ - kSequenceSlack, received_ + kSequenceSlack)) return false;
   if ((segment.flags & packet::kRst) != 0) return true;
-  return (segment.flags & packet::kAck) != 0 &&
-         is_between(segment.acknowledgement, acknowledged_ - kAcknowledgementSlack, sent_);
+  if ((segment.flags & packet::kAck) == 0) return false;
+  if (!has_ended()) return is_between(segment.acknowledgement, acknowledged_ - kAcknowledgementSlack, sent_);
+  // The socket may be gone, and the kernel's reset would then end a new connection on the same ports.
+  return is_between(segment.acknowledgement, acknowledged_, sent_) &&
+         !(client_finished_ && is_after(segment.sequence, client_sent_));
 }
 
 bool Tracker::surely_fits(const packet::TcpPacket& segment) const {
@@ -31,18 +34,28 @@ bool Tracker::surely_fits(const packet::TcpPacket& segment) const {
   return fits(segment) && (is_overtaken || is_between(segment.acknowledgement, acknowledged_, sent_));
 }
 
-void Tracker::note_inbound(const packet::TcpPacket& segment) {
+bool Tracker::note_inbound(const packet::TcpPacket& segment) {
   if ((segment.flags & packet::kRst) != 0) {
     client_reset_ |= is_between(segment.sequence, received_ - 1, received_ + kAcknowledgementSlack);
-    return;
+    return false;
   }
+  bool has_news = is_after(segment.acknowledgement, acknowledged_);
   advance(acknowledged_, segment.acknowledgement);
+  for (const packet::SequenceRange& block : segment.options.sack) {
+    if (block.first != block.end && !is_after(block.end, sent_))
+      has_news |= outbound_.add(block, acknowledged_);
+  }
+  has_news |= is_after(segment.sequence, arrived_)
+                  ? inbound_.add({segment.sequence, end_of(segment)}, arrived_)
+                  : is_after(end_of(segment), arrived_);
+  progress_ += has_news ? 1 : 0;
   advance(client_sent_, end_of(segment));
   if (!is_after(segment.sequence, arrived_)) advance(arrived_, end_of(segment));
   if (!is_bare(segment) && end_of(segment) == client_sent_)
     mid_write_ = (segment.flags & (packet::kPsh | packet::kFin)) == 0;
   client_window_is_open_ = segment.window != 0;
   client_finished_ |= (segment.flags & packet::kFin) != 0;
+  return has_news;
 }
 
 bool Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
@@ -74,9 +87,7 @@ void Tracker::forget_missing_bytes() {
 }
 
 bool Tracker::is_over(Instant now) const {
-  const bool told = is_told();
-  if (client_reset_ || (told && client_finished_)) return true;
-  return now - last_sent_ > (told ? kLingerOnceTold : kLingerUntold);
+  return client_has_left() || now - last_sent_ > (is_told() ? kLingerOnceTold : kLingerUntold);
 }
 
 }  // namespace seawall::flows

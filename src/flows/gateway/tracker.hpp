@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "flows/gateway/scoreboard.hpp"
 #include "packet/packet.hpp"
 
 namespace seawall::flows {
@@ -22,8 +23,8 @@ class Tracker {
   /// A stricter test, for a segment that also bears a valid cookie. One gateway's cookies lie within 2^21 of
   /// each other, so a new connection on the same ports would often pass fits().
   [[nodiscard]] bool surely_fits(const packet::TcpPacket& segment) const;
-  /// Takes a segment that fits.
-  void note_inbound(const packet::TcpPacket& segment);
+  /// Takes a segment that fits. True if it shows progress.
+  bool note_inbound(const packet::TcpPacket& segment);
   /// True if it is a retransmission.
   bool note_outbound(const packet::TcpPacket& segment, Instant now);
   void note_our_reset(Instant now);
@@ -34,6 +35,8 @@ class Tracker {
   [[nodiscard]] std::uint32_t acknowledged() const { return acknowledged_; }
   /// The end of all that the gateway has sent.
   [[nodiscard]] std::uint32_t sent() const { return sent_; }
+  /// Grows whenever a new byte is known to have reached either end, in order or not.
+  [[nodiscard]] std::uint32_t progress() const { return progress_; }
   [[nodiscard]] bool awaits_acknowledgement() const { return acknowledged_ != sent_; }
   /// The client's sequence numbers show that it has sent bytes which have not come, and there is room for
   /// them.
@@ -51,6 +54,9 @@ class Tracker {
   [[nodiscard]] bool has_ended() const { return we_reset_ || client_reset_ || is_told(); }
   /// We sent a reset, and have no sign that it arrived.
   [[nodiscard]] bool reset_is_unconfirmed() const { return we_reset_ && !client_reset_; }
+  /// The client has had our FIN, but has neither closed nor been sent a reset, so it may yet write.
+  [[nodiscard]] bool is_half_closed() const { return is_told() && !client_has_left() && !we_reset_; }
+  [[nodiscard]] bool client_has_left() const { return client_reset_ || (is_told() && client_finished_); }
   /// For a closed socket: whether the client knows that the connection is over, or has had long enough to
   /// find out.
   [[nodiscard]] bool is_over(Instant now) const;
@@ -63,6 +69,9 @@ class Tracker {
   std::uint32_t received_;
   std::uint32_t arrived_;  // without a gap; ahead of received_ while the kernel delays its acknowledgement
   std::uint32_t client_sent_;
+  std::uint32_t progress_ = 0;
+  Scoreboard inbound_;
+  Scoreboard outbound_;
   bool mid_write_ = false;
   bool may_trickle_ = false;
   bool our_window_is_open_ = true;

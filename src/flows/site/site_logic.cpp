@@ -46,32 +46,51 @@ SiteLogic::SiteLogic(mesh::Mesh& mesh, const config::MeshConfig& config, Edge& e
 void SiteLogic::handle_packet(const filter::CleanPacket& packet, Instant now) {
   if (packet.verdict == filter::Verdict::too_big) {
     const auto error = packet::parse_too_big(packet.ip);
-    const auto claim = error ? find(packet.flow, error->sequence) : std::nullopt;
-    const Directory::Run* run = claim ? directory_.find_run(claim->run) : nullptr;
-    if (run != nullptr) send_frame(mesh_, run->gateway, {Frame::Kind::too_big, packet.link, packet.ip});
+    for (const Claim& claim : error ? find(packet.flow) : Claims()) {
+      if (const Directory::Run* run = directory_.find_run(claim.run))
+        send_frame(mesh_, run->gateway, {Frame::Kind::too_big, packet.link, packet.ip});
+    }
     return;
   }
   const auto segment = packet::parse_tcp(packet.ip);
   if (!segment) return;
   const bool has_cookie = packet.verdict == filter::Verdict::handshake;
   const Frame frame{has_cookie ? Frame::Kind::handshake : Frame::Kind::segment, packet.link, packet.ip};
-  const auto claim = find(packet.flow, segment->acknowledgement);
-  if (has_cookie && !(claim && may_own(*claim, segment->acknowledgement))) {
+  Claims claims = find(packet.flow);
+  std::ranges::sort(claims, {},
+                    [&](const Claim& claim) { return claim.distance_to(segment->acknowledgement); });
+  if (has_cookie && (claims.empty() || !may_own(claims.front(), segment->acknowledgement))) {
     begin_flow(frame, *segment, {}, now);
-  } else if (claim) {
-    deliver(*claim, frame, *segment, now);
-  } else {
+  } else if (claims.empty()) {
     ++counts_.unowned;
+  } else if (has_cookie || claims.size() == 1) {
+    deliver(claims.front(), frame, *segment, now);
+  } else {
+    deliver_to_rivals(claims, frame, *segment, now);
   }
 }
 
-std::optional<Claim> SiteLogic::find(const packet::Flow& flow, std::uint32_t acknowledgement) const {
-  const auto claim = directory_.find(flow, acknowledgement);
-  const auto fresh = provisional_.find(flow);
-  if (fresh == provisional_.end()) return claim;
-  return claim && claim->distance_to(acknowledgement) <= fresh->second.distance_to(acknowledgement)
-             ? claim
-             : fresh->second;
+Claims SiteLogic::find(const packet::Flow& flow) const {
+  Claims claims = directory_.find(flow);
+  if (const auto fresh = provisional_.find(flow); fresh != provisional_.end())
+    claims.push_back(fresh->second);
+  return claims;
+}
+
+// Only a gateway can tell whether a segment is its own, so each that may still hold the connection gets it.
+void SiteLogic::deliver_to_rivals(const Claims& nearest_first, const Frame& frame,
+                                  const packet::TcpPacket& segment, Instant now) {
+  absl::InlinedVector<RunId, 2> served;
+  for (const Claim& claim : nearest_first) {
+    if (is_gone(roster_.fate(claim.run)) || std::ranges::count(served, claim.run) > 0) continue;
+    if (served.empty()) {
+      deliver(claim, frame, segment, now);
+    } else {
+      send_segment(mesh_, directory_.find_run(claim.run)->gateway, frame, segment);
+    }
+    served.push_back(claim.run);
+  }
+  if (served.empty()) deliver(nearest_first.front(), frame, segment, now);
 }
 
 // A valid cookie on known ports is a client using them again or, once in millions of packets, chance. Only
@@ -168,9 +187,9 @@ void SiteLogic::handle_frame(const mesh::Peer& from, const Frame& frame, Instant
   begin_flow({Frame::Kind::handshake, frame.link, frame.ip}, *segment, from.run, now);
 }
 
-// Only TCP from a declared service goes out, and its header says nothing of the path behind this site.
+// Only TCP from a service goes out, and its header says nothing of the path behind this site.
 void SiteLogic::send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment) {
-  if (!segment.ip.options.empty() || !is_declared(segment.outbound_flow())) {
+  if (!segment.ip.options.empty() || !may_answer(segment.outbound_flow())) {
     ++counts_.replies_withheld;
     return;
   }
@@ -189,7 +208,7 @@ void SiteLogic::send_reply(RunId sender, const Frame& frame, const packet::TcpPa
 // The site writes the message itself, so that a gateway chooses only the flow and the sequence number.
 void SiteLogic::send_nudge(Link link, const packet::TcpPacket& missing) {
   const packet::Flow flow = missing.inbound_flow();
-  if (!is_declared(flow)) {
+  if (!may_answer(flow)) {
     ++counts_.replies_withheld;
     return;
   }
@@ -197,14 +216,18 @@ void SiteLogic::send_nudge(Link link, const packet::TcpPacket& missing) {
   edge_.send(nudge_about(segment_from_client(flow, packet::kAck, missing.sequence)), link);
 }
 
-bool SiteLogic::is_declared(const packet::Flow& flow) const {
-  return std::ranges::count(config_.services, service_of(flow), &config::Service::endpoint) > 0;
+// The connections of a service that has been moved or removed are still owed their answers and their end.
+bool SiteLogic::may_answer(const packet::Flow& flow) const {
+  const Endpoint service = service_of(flow);
+  if (std::ranges::count(config_.services, service, &config::Service::endpoint) > 0) return true;
+  const auto holds_it = [&](const Prefix& prefix) { return prefix.contains(service.address); };
+  return std::ranges::any_of(config_.prefixes, holds_it) && !find(flow).empty();
 }
 
 void SiteLogic::follow(const packet::Flow& flow, const Claim& claim, bool added) {
   if (added) admit(flow);
   drop_provisional(flow, claim.cookie);
-  if (!added && !find(flow, 0)) edge_.remove_flow(flow);
+  if (!added && find(flow).empty()) edge_.remove_flow(flow);
 }
 
 void SiteLogic::admit(const packet::Flow& flow) {
@@ -254,7 +277,9 @@ void SiteLogic::expire(Expiry expiry, Instant now) {
 // have had longest to hear. A dead gateway with no session sends a fresh snapshot if it ever wakes.
 void SiteLogic::make_room() {
   constexpr size_t kMostInATick = 20'000;
-  const auto is_settled = [this](const packet::Flow& flow) { return !find(flow, 0) || edge_.add_flow(flow); };
+  const auto is_settled = [this](const packet::Flow& flow) {
+    return find(flow).empty() || edge_.add_flow(flow);
+  };
   const size_t count = std::min(left_out_.size(), kMostInATick);
   std::vector<packet::Flow> batch(left_out_.end() - count, left_out_.end());
   left_out_.resize(left_out_.size() - count);

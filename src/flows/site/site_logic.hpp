@@ -52,17 +52,19 @@ class SiteLogic {
     int renewals = 0;
   };
 
-  [[nodiscard]] std::optional<Claim> find(const packet::Flow& flow, std::uint32_t acknowledgement) const;
+  [[nodiscard]] Claims find(const packet::Flow& flow) const;
   [[nodiscard]] bool may_own(const Claim& claim, std::uint32_t acknowledgement) const;
   /// `disowner` is a run that has already said that the handshake is not its own.
   void begin_flow(Frame frame, const packet::TcpPacket& segment, RunId disowner, Instant now);
   /// False if there is no room.
   bool record(const packet::Flow& flow, const Claim& claim, Instant now);
   void deliver(const Claim& claim, const Frame& frame, const packet::TcpPacket& segment, Instant now);
+  void deliver_to_rivals(const Claims& nearest_first, const Frame& frame, const packet::TcpPacket& segment,
+                         Instant now);
   void handle_frame(const mesh::Peer& from, const Frame& frame, Instant now);
   void send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment);
   void send_nudge(Link link, const packet::TcpPacket& missing);
-  [[nodiscard]] bool is_declared(const packet::Flow& flow) const;
+  [[nodiscard]] bool may_answer(const packet::Flow& flow) const;
   void follow(const packet::Flow& flow, const Claim& claim, bool added);
   void admit(const packet::Flow& flow);
   void drop_provisional(const packet::Flow& flow, std::uint32_t cookie);

@@ -1,0 +1,213 @@
+// What is left of old connections: ports that are used again, and entries that others need.
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "flows/segments.hpp"
+#include "tests/flows/rig.hpp"
+
+namespace seawall::flows {
+namespace {
+
+using packet::TcpPacket;
+
+constexpr std::uint16_t kPort = 40000;
+
+class OldFlows : public Rig {
+ protected:
+  /// Closes without a packet, as a NAT forgets.
+  static void vanish(UniqueFd& client) {
+    const int on = 1;
+    ASSERT_EQ(::setsockopt(client.get(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on), 0);
+    client = {};
+  }
+  void close_server(Call& made) {
+    made.server.socket = {};
+    table().release(made.server.id, now);
+    settle();
+  }
+  /// The client's kernel may delay its ACK of the FIN, on the real clock.
+  void close_and_tell(Call& made) {
+    const std::uint32_t end = packet::parse_tcp(to_clients.back())->sequence + 2;
+    close_server(made);
+    const int on = 1;
+    ::setsockopt(made.client.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+    ASSERT_TRUE(eventually([&] { return packet::parse_tcp(from_clients.back())->acknowledgement == end; }));
+  }
+  /// Leaves the gateway's flow open, and connects from the same port to gateway 1.
+  Call replace_elsewhere(Call& old) {
+    vanish(old.client);
+    gateways[0]->logic.set_room({}, now);
+    settle();
+    return call(1, kPort);
+  }
+  std::uint32_t cookie_at(size_t gateway) {
+    return gateways[gateway]->logic.publisher().run().flows.begin()->second;
+  }
+  /// Shows a site the client's last segment, as it would be once the answers have run past another cookie.
+  void acknowledge_past(std::uint32_t cookie) {
+    TcpPacket segment = *packet::parse_tcp(from_clients.back());
+    segment.acknowledgement = cookie + 100;
+    to_clients.clear();
+    inject(0, packet::build_tcp(segment));
+    settle();
+  }
+  ConnectionTable& table(size_t gateway = 0) { return gateways[gateway]->logic.connections(); }
+};
+
+TEST_F(OldFlows, OfAnEndedRunDrawNoResetFromARestartedSite) {
+  Call old = call(0, kPort);
+  const std::uint32_t old_cookie = cookie_at(0);
+  vanish(old.client);
+  start_gateway(0);
+  advance(2s);
+  const Call fresh = call(0, kPort);
+  start_site(0);
+  advance(3s);
+  ASSERT_TRUE(converses(fresh));
+  acknowledge_past(old_cookie);
+  EXPECT_EQ(sites[0]->logic.counts().reset, 0);
+}
+
+TEST_F(OldFlows, OfADeadGatewayDrawNoReset) {
+  Call old = call(0, kPort);
+  const std::uint32_t old_cookie = cookie_at(0);
+  vanish(old.client);
+  kill_gateway(0);
+  advance(10s);
+  const Call fresh = call(1, kPort);
+  acknowledge_past(old_cookie);
+  EXPECT_THAT(to_clients, testing::IsEmpty());
+}
+
+TEST_F(OldFlows, AtAnotherGatewayTakeNoSegmentAway) {
+  Call old = call(0, kPort);
+  const Call fresh = replace_elsewhere(old);
+  const std::uint64_t before = table(1).counts().packets_in;
+  acknowledge_past(cookie_at(0));
+  EXPECT_GT(table(1).counts().packets_in, before);
+}
+
+TEST_F(OldFlows, AtAnotherGatewayEndSoThatTheNewOneCanBeReset) {
+  Call old = call(0, kPort);
+  const Call fresh = replace_elsewhere(old);
+  advance(5s);
+  EXPECT_TRUE(was_reset(old.server.socket));
+  EXPECT_EQ(sites[0]->logic.directory().size(), 1);
+  EXPECT_TRUE(converses(fresh));
+}
+
+TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndTheNewOne) {
+  delays = [&](const auto& letter) {
+    return letter.from.id == gateways[0]->mesh.self() && letter.to == gateways[1]->mesh.self();
+  };
+  Call old = call(0, kPort);
+  const Call fresh = replace_elsewhere(old);
+  delays = [](const auto&) { return false; };
+  advance(10s);
+  EXPECT_TRUE(converses(fresh));
+}
+
+TEST_F(OldFlows, AnswerNoSegmentThatOvertookTheFirstOfANewConnection) {
+  Call old = call(0, kPort);
+  close_and_tell(old);
+  old.client = {};
+  settle();
+  ASSERT_EQ(table().lingering_count(), 1);
+  TcpPacket second = *packet::parse_tcp(from_clients.back());
+  second.flags = packet::kAck;
+  second.sequence += 4'000'000;
+  second.acknowledgement -= 30'000;  // a new cookie of the same gateway
+  for (int copy = 0; copy < 2; ++copy) {
+    // The first time its socket waits in TIME_WAIT, and the second it is gone.
+    to_clients.clear();
+    inject(0, packet::build_tcp(second));
+    settle();
+    EXPECT_THAT(to_clients, testing::IsEmpty());
+    inject(0, reset_from_client(second.inbound_flow(), second.sequence - 4'000'000 + 1));
+    settle();
+  }
+}
+
+TEST_F(OldFlows, AreNotForgottenBeforeAClientThatNeverClosedIsReset) {
+  Call made = call();
+  close_and_tell(made);
+  advance(1min);
+  EXPECT_FALSE(was_reset(made.client));
+  delivers = [](ByteView) { return false; };
+  advance(40s);
+  delivers = [](ByteView) { return true; };
+  advance(20s);
+  EXPECT_TRUE(was_reset(made.client));
+  advance(40s);
+  EXPECT_THAT(sites[0]->edge.flows, testing::IsEmpty());
+}
+
+TEST_F(OldFlows, ThatNobodyConfirmsGiveWayOnlyInACrowdedTable) {
+  std::vector<Call> calls(20);
+  std::ranges::generate(calls, [this] { return call(); });
+  route = [](const auto&) { return std::nullopt; };
+  for (Call& made : calls) close_server(made);
+  advance(30s);
+  EXPECT_EQ(sites[0]->edge.flows.size(), 20);
+  config.filter.flows = 20;
+  advance(1s);
+  EXPECT_EQ(sites[0]->edge.flows.size(), 18);
+  EXPECT_TRUE(was_reset(calls.front().client));
+  EXPECT_FALSE(was_reset(calls.back().client));
+}
+
+TEST_F(OldFlows, GiveWayToTheConnectionsOfOtherGateways) {
+  config.filter.flows = 10;
+  Call closed = call();
+  close_and_tell(closed);
+  gateways[0]->logic.set_room({}, now);
+  settle();
+  std::vector<Call> calls(9);
+  std::ranges::generate(calls, [this] { return call(1); });
+  advance(2s);
+  EXPECT_EQ(sites[0]->edge.flows.size(), 9);
+}
+
+TEST_F(OldFlows, OfARemovedServiceStillGetTheirAnswers) {
+  config.prefixes = {*Prefix::parse("203.0.113.0/24")};
+  const Call made = call();
+  config.services[0].endpoint.port = 444;
+  say(made.server.socket, "answer");
+  settle();
+  char first = 0;
+  EXPECT_EQ(::read(made.client.get(), &first, 1), 1);
+}
+
+TEST_F(OldFlows, OfSilentHandshakesAreFewForEachSource) {
+  config.filter.flows = 1000;
+  std::vector<UniqueFd> clients(40);
+  std::ranges::generate(clients, [this] { return dial(); });
+  EXPECT_EQ(table().silent_count(), 32);
+  EXPECT_EQ(gateways[0]->accepted.size(), 8) << "the rest are admission's to count";
+}
+
+TEST(ClosedFlows, SpareLightSourcesAndAnswersThatAreGettingThrough) {
+  const Instant now(1h);
+  FlowStates flows;
+  ClosedFlows closed(flows);
+  const auto add = [&](std::uint32_t source, std::uint16_t port, Duration age, Duration stood) {
+    const packet::Flow flow{.client = source, .client_port = port};
+    FlowState state{
+        .id = {port}, .tracker = Tracker(0, 0, now), .last_progress = now - stood, .closed = now - age};
+    closed.add(flow, flows.emplace(flow, state).first->second);
+    return flow;
+  };
+  const packet::Flow light = add(1, 1, 60s, 60s);
+  const packet::Flow moving = add(2, 2, 30s, 1s);
+  const packet::Flow stalled = add(2, 3, 20s, 20s);
+  add(2, 4, 0s, 0s);
+  EXPECT_THAT(closed.choose(1, 10, now), testing::ElementsAre(stalled));
+  EXPECT_THAT(closed.choose(9, 10, now), testing::ElementsAre(stalled, light));
+  EXPECT_THAT(closed.choose(1, 2, now), testing::ElementsAre(moving)) << "its source holds over its share";
+  closed.remove(stalled, flows.at(stalled));
+  EXPECT_THAT(closed.choose(9, 2, now), testing::ElementsAre(light));
+}
+
+}  // namespace
+}  // namespace seawall::flows
