@@ -1,11 +1,17 @@
 """Clients behind bad paths."""
+import os
+import socket
 import time
 
 import pytest
 
+from rig.client import request_bytes
 from rig.mesh import Mesh
 from rig.network import drop, stop_dropping
-from rig.shell import background, require, sh
+from rig.shell import background, require, sh, until
+
+IP_RECVERR = 11
+LONG_SEGMENTS = "tcp dport 80 ip length 1001-1500"
 
 
 @pytest.mark.parametrize("mtu", [1300, pytest.param(576, marks=pytest.mark.open_bug("probing stops at segments of 1,024 bytes"))])
@@ -21,6 +27,50 @@ def test_an_upload_outlives_a_pause_of_the_clients_own_network():
     mesh = Mesh().up()
     client = mesh.client()
     require(client.ask().status == 200, "the client is not served")
-    drop("router", "tcp dport 80 ip length 1001-1500", "forward")
-    background(lambda: (time.sleep(6), stop_dropping("router")))
-    assert client.ask(body=b"x" * 5000, timeout=30).label == "200"
+    # The pause begins in mid-request: its short last segment gets through, and then nothing for 6 s.
+    drop("router", LONG_SEGMENTS, "forward")
+
+    def pause():
+        time.sleep(0.5)
+        drop("router", "meta l4proto { tcp, icmp } iifname inside", "prerouting")
+        drop("router", "meta l4proto { tcp, icmp } oifname inside", "postrouting")
+        time.sleep(6)
+        stop_dropping("router")
+    background(pause)
+    assert client.ask(body=b"x" * 4200, timeout=30).label == "200"
+
+
+@pytest.mark.open_bug("a nudge is an ICMP error, which such a socket reports")
+def test_a_client_with_ip_recverr_outlives_two_seconds_of_loss():
+    mesh = Mesh().up()
+    client = mesh.client()
+    require(client.ask().status == 200, "the client is not served")
+    client.sock.setsockopt(socket.IPPROTO_IP, IP_RECVERR, 1)
+    drop("router", LONG_SEGMENTS, "forward")
+    background(lambda: (time.sleep(2), stop_dropping("router")))
+    assert client.ask(body=b"x" * 4200, timeout=30).label == "200"
+
+
+@pytest.mark.open_bug("no node knows the connection, and sites drop what they do not know")
+def test_a_client_is_reset_after_a_power_cut_that_lost_the_log_of_flows():
+    mesh = Mesh().up()
+    client = mesh.client()
+    require(client.ask().status == 200, "the client is not served")
+    mesh.kill("s1", "a1")
+    os.remove("state-a1/flows.log")
+    mesh.start("s1", "a1")
+    mesh.await_service()
+    assert client.ask(timeout=6).label == "reset"
+
+
+@pytest.mark.open_bug("a segment without the cookie cannot be told from an ACK flood")
+def test_a_client_is_reset_if_its_gateway_died_and_only_later_segments_arrive():
+    mesh = Mesh().up()
+    client = mesh.client()
+    drop("router", f"ip saddr {client.source} tcp flags & syn == 0 ip length != 200-1000", "forward")
+    client.connect()
+    mesh.kill("a1")
+    mesh.start("a1")
+    mesh.await_service()
+    client.sock.sendall(request_bytes(body=b"x" * 1600))
+    assert until(client.was_closed, 6)
