@@ -6,10 +6,12 @@
 Two emptied disks of three also passed for a mere restart, though the claims of the last second may have been on those two alone.
 
 **Fix.** Waiting does help: after one retention the lost keys would have expired. Until then the range refuses, unless an operator runs `ledger force-change`.
-A quorum of a term's members that are no longer complete for it counts as such a loss.
+Each voter reports the runs that wrote its disk, and a term of which a quorum's runs are missing counts as such a loss.
+
+**Failed try.** At first a lost disk was told by no longer being complete. On real nodes the first of two to return copied enough from the third, within a second, to pass.
 
 **Cost.** A lone gateway that loses its disk refuses keyed requests for an hour by default, or until forced. The wait starts again if the leading controller changes.
 
 **Not fixed.** A lone gateway that is given an old copy of its disk cannot know it. Nor can it tell damage to its very last commit from a torn write, if a power cut follows within a second or so. Both need a second disk.
 
-**Tests.** `Placement.RangesWhoseDisksAreLost…`, `LostRangesResume…`; tests/faults/test_ledger_store.py: `a_lone_gateway_that_has_lost_its_disk`.
+**Tests.** `Placement.RangesWhoseDisksAreLost…`, `CopyingEarlierTerms…`, `LostRangesResume…`; tests/faults/test_ledger_store.py: `a_lone_gateway_that_has_lost_its_disk`.

@@ -32,7 +32,10 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
     throw DiskError("it is stored in format {}, and this release reads up to format {}", head_.format(),
                     kFormat);
   // It keeps what it has, and stands for nothing until it has read the other voters' logs again.
-  if (store.has_lost_keys()) head_.clear_progress();
+  if (store.has_lost_keys()) {
+    head_.clear_progress();
+    head_.clear_run_starts();
+  }
   running_since_ = now - std::chrono::milliseconds(head_.running_ms());
   set_time(now);
   committed_end_ = end_at_head_ = store.end();
@@ -243,6 +246,13 @@ void Book::commit() {
   store_.commit();
   head_changed_ = false;
   committed_end_ = store_.end();
+}
+
+std::vector<std::uint64_t> Book::runs() const {
+  std::vector<std::uint64_t> runs;
+  if (head_.run_starts_size() >= kMaxRunStarts) return runs;
+  for (const Mark& start : head_.run_starts()) runs.push_back(start.run());
+  return runs;
 }
 
 Mark Book::end() const {

@@ -65,6 +65,8 @@ class Book {
   /// Makes every change durable, with one sync.
   void commit();
 
+  /// Those that wrote this log. None once there have been too many to keep.
+  [[nodiscard]] std::vector<std::uint64_t> runs() const;
   [[nodiscard]] Mark end() const;
   /// The first record that may have been written after the mark was made, and is stamped `floor` or later.
   [[nodiscard]] Position position_after(const Mark& mark, TermNumber floor) const;

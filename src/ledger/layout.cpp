@@ -22,14 +22,6 @@ bool is_known_to(const Witnesses& witnesses, const Term& term, const Term& open)
          std::ranges::all_of(term.members, is_heard);
 }
 
-// Every member of the base term was once complete for it, so one that no longer is has lost its disk.
-bool has_lost_a_quorum(const Witnesses& witnesses, const Term& base) {
-  const auto has_lost = [&](const Witness& one) {
-    return one.complete < base.number && std::ranges::count(base.members, one.member.node, &Member::node) > 0;
-  };
-  return std::cmp_greater_equal(std::ranges::count_if(witnesses, has_lost), base.quorum);
-}
-
 using StoredMembers = google::protobuf::RepeatedPtrField<Roster::Voter>;
 
 std::vector<Member> read_members(const StoredMembers& stored) {
@@ -68,8 +60,7 @@ bool History::past_is_known_to(const Witnesses& witnesses) const {
   TermNumber complete;
   for (const Witness& witness : witnesses) complete = std::max(complete, witness.complete);
   return complete >= base && std::all_of(terms.begin(), terms.end() - 1, [&](const Term& term) {
-           return term.number < complete || (is_known_to(witnesses, term, open()) &&
-                                             !(term.number == base && has_lost_a_quorum(witnesses, term)));
+           return term.number < complete || is_known_to(witnesses, term, open());
          });
 }
 

@@ -103,6 +103,21 @@ class Placer {
     });
   }
 
+  /// Voters that have restarted know a term between them only if fewer than a quorum have lost its votes.
+  [[nodiscard]] bool has_lost_a_quorum(const History& history, const Witnesses& witnesses) const {
+    const auto has_lost_votes = [&](const Member& member) {
+      const auto voter = voters_.find(member.node);
+      if (member.run == 0 || voter == voters_.end()) return false;
+      const auto& runs = voter->second.health->runs();
+      return !runs.empty() && std::ranges::count(runs, member.run) == 0;
+    };
+    return std::ranges::any_of(history.terms, [&](const Term& term) {
+      return std::ranges::none_of(witnesses,
+                                  [&](const Witness& one) { return one.complete > term.number; }) &&
+             std::cmp_greater_equal(std::ranges::count_if(term.members, has_lost_votes), term.quorum);
+    });
+  }
+
   void advance(History& history, Range range, const Seats& seats) {
     drop_past(history, range);
     Term wanted{new_term(), seats.majority()};
@@ -125,7 +140,7 @@ class Placer {
     }
     History extended = history;
     extended.terms.push_back(wanted);
-    const bool is_known = extended.past_is_known_to(witnesses);
+    const bool is_known = extended.past_is_known_to(witnesses) && !has_lost_a_quorum(history, witnesses);
     const bool differs = wanted.members != history.open().members || wanted.quorum != history.open().quorum;
     if (has_quorum && is_known) {
       if (differs || !history.decides(witnesses)) history = std::move(extended);

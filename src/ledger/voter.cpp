@@ -225,6 +225,7 @@ Voter::Status Voter::status() const {
   if (!run_) return status;
   const Follower& follower = run_->follower;
   status.run = run_->self.run;
+  status.runs = run_->book.runs();
   status.ledger = follower.ledger();
   status.ranges = follower.ranges();
   status.lacking_keys = follower.lacking_keys();

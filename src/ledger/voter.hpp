@@ -30,7 +30,8 @@ class Voter {
   };
 
   struct Status {
-    std::uint64_t run = 0;  ///< 0 until its disk is open.
+    std::uint64_t run = 0;            ///< 0 until its disk is open.
+    std::vector<std::uint64_t> runs;  ///< As Book::runs().
     std::string disk_error;
     bool full = false;
     RangeSet ranges;  ///< In whose open terms it votes.

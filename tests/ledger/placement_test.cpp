@@ -20,6 +20,7 @@ class Placing {
   void start(std::uint32_t node) {
     Health& health = healths[{node}];
     health.set_run(++runs_);
+    health.add_runs(runs_);
     health.set_willing(true);
     health.mutable_complete()->Resize(kRangeCount, 0);
   }
@@ -117,6 +118,16 @@ TEST(Placement, RangesWhoseDisksAreLostRefuseUntilAnOperatorForces) {
     EXPECT_EQ(placing.step(true).waived_ranges, kRangeCount);
     EXPECT_EQ(placing.settle(), "");
   }
+}
+
+TEST(Placement, CopyingEarlierTermsDoesNotHideALostDisk) {
+  Placing placing(3, 1);
+  placing.start_empty(0);
+  placing.step();
+  *placing.healths[{0}].mutable_complete() = placing.healths[{2}].complete();
+  placing.healths[{0}].set_ledger(placing.roster.ledger());
+  placing.start_empty(1);
+  EXPECT_THAT(placing.step().obstacle, HasSubstr("too many disks have lost keys"));
 }
 
 TEST(Placement, LostRangesResumeWhenTheirKeysWouldHaveExpired) {
