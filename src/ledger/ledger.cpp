@@ -7,8 +7,8 @@ namespace seawall::ledger {
 
 class Claim::Holder {
  public:
-  Holder(std::weak_ptr<GatewayEnd> gateway, Ticket ticket)
-      : gateway_(std::move(gateway)), ticket_(std::move(ticket)) {}
+  Holder(std::weak_ptr<GatewayEnd> gateway, Ticket ticket, ReadStatus read_status)
+      : gateway_(std::move(gateway)), ticket_(std::move(ticket)), read_status_(std::move(read_status)) {}
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
   ~Holder() { settle(sent ? State::lost : State::released); }
@@ -30,12 +30,27 @@ class Claim::Holder {
     return gateway && gateway->owner().can_release(ticket_) && (!twin || twin->can_release());
   }
 
+  /// A 409 to the repeat of a lost request says that the first is still running, and a 5xx may not be the
+  /// application's. Neither tells what became of the first, so its key stays lost.
+  [[nodiscard]] State state_after(std::string_view answer) const {
+    const auto is_repeat = [](const Holder* one) {
+      return one != nullptr && one->ticket_.attempt.request == Request::repeat;
+    };
+    const auto status = read_status_ && (is_repeat(this) || is_repeat(twin.get()))
+                            ? read_status_(std::string(answer))
+                            : std::nullopt;
+    if (status == 409) return State::released;
+    if (status >= 500) return State::lost;
+    return answer.size() <= kMaxAnswerBytes ? State::answered : State::done;
+  }
+
   bool sent = false;
   std::unique_ptr<Holder> twin;  ///< The same key in its former scope, which ends as this one does.
 
  private:
   std::weak_ptr<GatewayEnd> gateway_;
   Ticket ticket_;
+  ReadStatus read_status_;
 };
 
 Claim::Claim(std::unique_ptr<Holder> holder) : holder_(std::move(holder)) {}
@@ -60,12 +75,12 @@ void Claim::complete_without_answer() {
 }
 
 void Claim::complete(std::string_view answer) {
-  holder_->settle(answer.size() <= kMaxAnswerBytes ? State::answered : State::done, answer);
+  holder_->settle(holder_->state_after(answer), answer);
 }
 
 Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status)
-    : gateway_(std::make_shared<GatewayEnd>(node)) {
-  add_key_api(node, *gateway_, std::move(encode_answer), std::move(read_status));
+    : gateway_(std::make_shared<GatewayEnd>(node)), read_status_(std::move(read_status)) {
+  add_key_api(node, *gateway_, std::move(encode_answer), read_status_);
   add_lost_api(node, *gateway_);
 }
 
@@ -95,7 +110,8 @@ void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)
   gateway_->claim(request, [this, on_decision = std::move(on_decision)](Verdict verdict, Finding finding) {
     Decision decision{.verdict = verdict};
     if (finding.won)
-      decision.claim.emplace(std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won)));
+      decision.claim.emplace(
+          std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won), read_status_));
     if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
     if (verdict == Verdict::run_elsewhere)
       decision.origin = gateway_->name_of(leading_attempt(finding.rivals)->origin);

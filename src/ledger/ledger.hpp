@@ -79,6 +79,7 @@ class Ledger {
   void claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision);
 
   std::shared_ptr<GatewayEnd> gateway_;
+  ReadStatus read_status_;
 };
 
 }  // namespace seawall::ledger

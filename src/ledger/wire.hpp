@@ -22,7 +22,18 @@ constexpr std::uint8_t kWireFormat = 2;
 /// A batch or a reply ends with the item that takes it past this.
 constexpr size_t kMessageBytes = 1 << 20;
 
-enum class Kind : std::uint8_t { batch, reply, roster, health, inquiry, pull, page, survey, survey_reply };
+enum class Kind : std::uint8_t {
+  batch,
+  reply,
+  roster,
+  health,
+  inquiry,
+  pull,
+  page,
+  survey,
+  survey_reply,
+  sightings
+};
 
 struct Envelope {
   Kind kind;
