@@ -75,7 +75,9 @@ Helm::Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> at
 
 void Helm::on_report(SiteIndex site, SiteReport report, Instant now) {
   arrivals_.insert(arrivals_.end(), report.arrivals.begin(), report.arrivals.end());
-  heard_[site] = {std::move(report), now, now};
+  const bool should_wait = !report.lacking_gateway.empty() && report.is_silent;
+  heard_[site] = {std::move(report), now, now, should_wait};
+  if (should_wait && sure_transits(state_.orders(*layout_), now) == 0) heard_[site].is_held_back = false;
 }
 
 void Helm::presume_alive(SiteIndex site, Instant at) {
@@ -131,11 +133,13 @@ void Helm::gather_evidence(Instant now) {
 /// A flood that the plan has moved overloads nothing, but that is no calm: a link that came back into it
 /// could not afford to withdraw again.
 void Helm::watch_moved_flood(Instant now) {
-  constexpr double kOverAt = 0.1;  // Of the most that the flood has added to the load.
+  constexpr double kOverAt = 0.1;                   // Of the most that the flood has added to the load.
+  constexpr double kTicksToBecomeUsual = 6 * 3600;  // Clients' own load may have grown meanwhile.
   if (state_.plan == state_.posture) state_.flood.reset();
   if (!state_.flood) return;
   const double bps = loads_.newest().total_bits_per_s();
   auto& [before_bps, peak_bps] = *state_.flood;
+  before_bps = std::lerp(before_bps, bps, 1 / kTicksToBecomeUsual);
   peak_bps = std::max(peak_bps, bps);
   if (bps > std::lerp(before_bps, peak_bps, kOverAt)) state_.overloaded_at = now;
 }
@@ -230,7 +234,7 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
     return;
   }
   if (!state_.flood && overloaded_for_ > 0)
-    state_.flood = FloodSize{loads_.least_bits_per_s(), loads_.newest().total_bits_per_s()};
+    state_.flood = FloodSize{loads_.quiet_bits_per_s(), loads_.newest().total_bits_per_s()};
   state_.reluctance *= 1 + kReluctancePerChange * static_cast<double>(proposal.changes.size());
   state_.overloaded_at = now;
   if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
@@ -277,7 +281,9 @@ void Helm::pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, 
 void Helm::drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now) {
   State next = state_;
   for (const SiteIndex site : sites) next.drained[site] = drained;
-  if (const auto stale = stale_sites(next.drained, now); drained && !force && !stale.empty())
+  std::vector<bool> silent = next.drained;
+  for (size_t site = 0; site < silent.size(); ++site) silent[site] = silent[site] || is_held_back(site);
+  if (const auto stale = stale_sites(silent, now); drained && !force && !stale.empty())
     throw InputError("moved connections could hang: the mesh lacks {}", fmt::join(stale, ", and "));
   obey(std::move(next), drained ? "drain" : "undrain", force, now);
 }
@@ -339,7 +345,8 @@ void Helm::log(Decision decision) {
 
 bool Helm::is_usable(LinkIndex link, Instant now) const {
   const SiteIndex site = layout_->links[link].site;
-  return is_alive(site, now) && heard_[site].report.usable[link - layout_->sites[site].links.front()];
+  return is_alive(site, now) && !is_held_back(site) &&
+         heard_[site].report.usable[link - layout_->sites[site].links.front()];
 }
 
 std::vector<std::string> Helm::stale_sites(const std::vector<bool>& drained, Instant now) const {

@@ -17,6 +17,7 @@ struct SiteReport {
   std::vector<bool> usable;  ///< The session is up, and the site may announce.
   std::vector<Arrivals> arrivals;
   std::string lacking_gateway;  ///< One that runs, if the site's config lacks it.
+  bool is_silent = false;       ///< It cannot announce yet, or has been told not to.
 };
 
 class Helm {
@@ -54,7 +55,10 @@ class Helm {
   /// Whether sites have had time to report. Commands should wait for this.
   [[nodiscard]] bool is_informed() const { return !loads_.empty(); }
   [[nodiscard]] bool is_usable(LinkIndex link, Instant now) const;
-  /// Names each announcing site whose config lacks a running gateway. Such a site cannot carry that
+  /// A site whose config lacks a running gateway does not begin to announce, unless no other has a transit.
+  /// One that announces already goes on, since all are such sites while a new config is being handed out.
+  [[nodiscard]] bool is_held_back(SiteIndex site) const { return heard_[site].is_held_back; }
+  /// Names each undrained site whose config lacks a running gateway. Such a site cannot carry that
   /// gateway's connections.
   [[nodiscard]] std::vector<std::string> stale_sites(const std::vector<bool>& drained, Instant now) const;
   /// The last second's load, and the misses that it implies.
@@ -65,6 +69,7 @@ class Helm {
     SiteReport report;
     std::optional<Instant> at;
     Instant alive_at;
+    bool is_held_back = false;
   };
 
   [[nodiscard]] bool is_alive(SiteIndex site, Instant now) const;

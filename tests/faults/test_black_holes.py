@@ -157,7 +157,21 @@ def test_no_drain_moves_connections_to_a_site_that_missed_a_gateway():
     assert client.ask().status == 200
 
 
-@pytest.mark.open_bug("a site announces although its config lacks a gateway")
+def test_a_site_that_returns_without_a_new_gateway_announces_only_as_the_last_resort_or_once_reloaded():
+    mesh, _ = with_a_site_that_missed_a_gateway()
+    mesh.kill("s2")
+    require(until(lambda: 2 not in mesh.router.routes(), 15), "the route stayed")
+    mesh.start("s2")
+    assert not until(lambda: 2 in mesh.router.routes(), 8)
+    assert mesh.ctl("drain s1").code != 0
+    mesh.kill("s1")
+    assert until(lambda: list(mesh.router.routes()) == [2], 15)
+    mesh.start("s1")
+    mesh.reload("s2")
+    assert until(lambda: len(mesh.router.routes()) == 2, 15)
+
+
+@pytest.mark.open_bug("a site that was announcing goes on, although its config lacks a gateway")
 def test_a_failure_hangs_no_connection_at_a_site_that_missed_a_gateway():
     mesh, client = with_a_site_that_missed_a_gateway()
     mesh.kill("s1")

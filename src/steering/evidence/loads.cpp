@@ -51,8 +51,11 @@ void LoadLog::record(LoadSample sample) {
   while (newest().at - samples_.front().at > kMemory) samples_.pop_front();
 }
 
-double LoadLog::least_bits_per_s() const {
-  return std::ranges::min(samples_, {}, &LoadSample::total_bits_per_s).total_bits_per_s();
+double LoadLog::quiet_bits_per_s() const {
+  std::vector<double> totals(samples_.size());
+  std::ranges::transform(samples_, totals.begin(), &LoadSample::total_bits_per_s);
+  std::ranges::sort(totals);
+  return totals[totals.size() / 4];
 }
 
 bool LoadLog::ramping() const {

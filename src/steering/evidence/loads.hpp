@@ -33,8 +33,8 @@ class LoadLog {
 
   [[nodiscard]] bool empty() const { return samples_.empty(); }
   [[nodiscard]] const LoadSample& newest() const { return samples_.back(); }
-  /// The lowest total of the last minute.
-  [[nodiscard]] double least_bits_per_s() const;
+  /// The lower quartile of the last minute's totals: neither a flood's onset nor a gap in reports.
+  [[nodiscard]] double quiet_bits_per_s() const;
   /// Whether load is still climbing steeply.
   [[nodiscard]] bool ramping() const;
   /// The samples with the flood near its recent peak, the newest first. The gaps between pulses are left out.

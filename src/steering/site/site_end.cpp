@@ -77,13 +77,15 @@ bool SiteEnd::has_orders(Instant now) const {
 }
 
 void SiteEnd::load_orders() {
-  if (!std::filesystem::exists(orders_file_)) return;
-  if (auto stored = decode_orders(as_bytes(read_file(orders_file_)))) {
+  try {
+    if (!std::filesystem::exists(orders_file_)) return;
+    auto stored = decode_orders(as_bytes(read_file(orders_file_)));
+    if (!stored) throw Error("it is damaged, or of another format");
     orders_ = std::move(*stored);
-    obey();
-  } else {
-    spdlog::warn("ignoring {}, which is damaged or of another format", orders_file_.string());
+  } catch (const std::exception& error) {
+    return spdlog::warn("ignoring {}: {}", orders_file_.string(), error.what());
   }
+  obey();
 }
 
 void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
