@@ -158,6 +158,13 @@ TEST_F(HelmTest, ANewSiteBeginsWithoutAPenalty) {
   EXPECT_EQ(helm->state().history.penalties[4].at(now).junos, 0);
 }
 
+TEST_F(HelmTest, ClientsOnALinkThatHasJustComeUpAreNotDatedToBeforeThat) {
+  State state(*layout, now);
+  state.history.record(Levers(6), now);
+  state.clients.record({{100, 0, 1}}, state.history, now + 1s, 30s, false);
+  EXPECT_EQ(state.clients.networks.at(100).sightings.back().last, 1);
+}
+
 TEST_F(HelmTest, ALeaderWithAnOlderConfigKeepsThePinsAndDrainsOfWhatItLacks) {
   helm->pin({5}, Lever::prepend_1, false, now);
   helm->drain({2}, true, false, now);

@@ -25,6 +25,17 @@ void note(std::vector<Sighting>& sightings, Sighting seen) {
   sightings.push_back(seen);
 }
 
+/// A link that none of those epochs announces shows that a later one has taken effect early.
+Sighting sighting_on(LinkIndex link, EpochNumber first, EpochNumber last, const History& history) {
+  first = std::min(first, last);
+  for (EpochNumber epoch = first; epoch - history.oldest < history.epochs.size(); ++epoch) {
+    if (history.epochs[epoch - history.oldest].levers[link] == Lever::withdraw) continue;
+    if (epoch > last) return {epoch, epoch, link};
+    break;
+  }
+  return {first, last, link};
+}
+
 void forget_quietest(absl::btree_map<SourceId, ClientNetwork>& networks, size_t keep) {
   std::vector<std::pair<double, SourceId>> ranking;
   for (const auto& [source, network] : networks) ranking.emplace_back(network.activity, source);
@@ -61,7 +72,7 @@ void Clients::record(std::vector<Arrivals> arrivals, const History& history, Ins
       run = {source, next->link, next->count + (next->link == run.link ? run.count : 0)};
       if (run.count > most.count) most = run;
     }
-    note(network.sightings, {std::min(first, last), last, most.link});
+    note(network.sightings, sighting_on(most.link, first, last, history));
   }
   if (networks.size() > kMaxNetworks) forget_quietest(networks, kMaxNetworks * 3 / 4);
 }
