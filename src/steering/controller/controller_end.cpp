@@ -97,6 +97,10 @@ void ControllerEnd::tick(Instant now) {
 }
 
 void ControllerEnd::publish() {
+  services_.node.add_needs([this] {
+    if (!leader_) return std::vector<std::string>{};
+    return leader_->helm().stale_sites(leader_->helm().state().drained, Clock::now());
+  });
   services_.node.add_status("steering", [this] {
     http::Json status{{"map_networks", services_.atlas->graph.size()},
                       {"map_prefixes", services_.atlas->prefixes.size()}};
