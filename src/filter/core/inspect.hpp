@@ -57,8 +57,9 @@ inline bool find_service(const Policy& policy, Inspection& out) {
   const ServiceEntry* service = policy.services.find([&](const ServiceEntry& entry) {
     return entry.port == out.flow.service_port && entry.address == out.flow.service;
   });
-  if (service != nullptr) out.service_index = service->index % kMaxServices;
-  return service != nullptr;
+  if (service == nullptr) return false;
+  out.service_index = service->index % kMaxServices;
+  return service->index < kMaxServices || (out.tcp_flags & kSyn) == 0;
 }
 
 inline Verdict of_tcp(const Policy& policy, const Frame& frame, uint32_t transport_bytes, Inspection& out) {

@@ -96,7 +96,7 @@ struct Masked {
 struct ServiceEntry {
   uint32_t address;
   uint16_t port;
-  uint16_t index;
+  uint16_t index;  ///< Plus kMaxServices once the service has been removed, and only its open flows pass.
 };
 
 /// A MAC address as a number is its bytes in memory, on a little-endian machine.

@@ -72,6 +72,12 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
     }
     append(policy.services, {endpoint.address.v4(), endpoint.port, index}, "services");
   }
+  for (uint16_t index = 0; index < numbering.size(); ++index) {
+    const Endpoint& endpoint = numbering[index];
+    if (std::ranges::count(mesh.services, endpoint, &config::Service::endpoint) > 0) continue;
+    append(policy.services,
+           {endpoint.address.v4(), endpoint.port, static_cast<uint16_t>(index + kMaxServices)}, "services");
+  }
   for (const uint16_t port : settings.host_ports) append(policy.host_ports, port, "host ports");
   for (const Prefix& source : trusted_sources(mesh, site)) {
     append(policy.trusted, network_of(source), "trusted sources, with neighbours, gateways and controllers");
