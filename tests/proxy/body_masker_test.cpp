@@ -1,6 +1,7 @@
 // Bodies whose type or coding needs more than a search of their bytes.
 #include "proxy/hiding/body_masker.hpp"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "proxy/hiding/frame_masker.hpp"
@@ -49,8 +50,8 @@ class Bodies : public testing::Test {
   std::string of_type(const char* type, const std::string& body) {
     return relayed({{"Content-Type", type}}, body);
   }
-  std::string in_coding(const char* coding, const std::string& body, Head head = Head::waits) {
-    return relayed({{"Content-Encoding", coding}}, body, head);
+  std::string in_coding(std::string_view coding, const std::string& body, Head head = Head::waits) {
+    return relayed({{"Content-Encoding", std::string(coding)}}, body, head);
   }
 
   Hider hider{{.known = {*IpAddress::parse("10.0.0.40")}}};
@@ -90,7 +91,8 @@ TEST_F(Bodies, NorAreTheLengthsOfOtherFormats) {
       {"application/octet-stream", "\xac\xed\0\t"s, "\0002"s}};
   for (const auto& format : formats) {
     const auto body = [&](const std::string& address) {
-      return format[1] + address + "2" + format[2] + address + ":8080: connect: connection refused, retry";
+      return fmt::format("{0}{1}2{2}{1}:8080: connect: connection refused, retry", format[1], address,
+                         format[2]);
     };
     EXPECT_EQ(of_type(format[0].c_str(), body("10.0.0.40")), body("000.0.0.0")) << format[0];
   }
@@ -147,7 +149,7 @@ TEST_F(Bodies, WhatAStreamCarriesBesidesItsTextIsSearched) {
   EXPECT_EQ(test::decoded("gzip", spliced).text, "a,b\n");
   EXPECT_EQ(in_coding("zstd", "\x50\x2a\x4d\x18\x09\0\0\0"s + "10.0.0.40" + coded("zstd", "a,b\n")), "a,b\n");
   for (const std::string_view coding : test::kCodings) {
-    EXPECT_EQ(in_coding(coding.data(), coded(coding, "7") + "\nat 10.0.0.40"),
+    EXPECT_EQ(in_coding(coding, coded(coding, "7") + "\nat 10.0.0.40"),
               coded(coding, "7") + "\nat 000.0.0.0");
   }
 }

@@ -209,7 +209,8 @@ std::string fault_in(const Body& sent, Text got, bool keeps_length, bool is_whol
       if (keeps_length || byte != ' ') continue;
       at = std::min(sent.may_change.find('.', at), sent.bytes.size());
     }
-    if (at >= sent.bytes.size() || sent.bytes[at++] != byte) return "changed: " + sent.around(at);
+    if (at >= sent.bytes.size() || sent.bytes[at] != byte) return "changed: " + sent.around(at);
+    ++at;
   }
   const size_t missing = keeps_length ? at : sent.may_change.find('.', at);
   return is_whole && missing < sent.bytes.size() ? "its end is missing" : "";

@@ -12,7 +12,6 @@ namespace {
 
 using proxy::Answer;
 using proxy::Field;
-using proxy::Io;
 
 std::string request(std::string_view accepted, std::string_view version = "1.1") {
   return fmt::format(
@@ -34,9 +33,10 @@ class OneWorker : public testing::Test {
   }
 
   /// The sanitizers keep memory of their own.
-  void expect_within_limit(size_t before) {
-    if (!__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer))
-      EXPECT_LT(resident_mib(), before + 330);
+  void expect_within_limit([[maybe_unused]] size_t before) {
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+    EXPECT_LT(resident_mib(), before + 330);
+#endif
   }
 
   Application application;
