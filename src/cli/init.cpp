@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
+#include "gateway/key_headers.hpp"
 #include "identity/provision.hpp"
 
 namespace seawall::cli {
@@ -21,6 +22,9 @@ void add_init_command(CLI::App& app, Context& context) {
   init->add_option("--renew", options->renew, "Replace this holder's certificate, and revoke the old one")
       ->type_name("NAME");
   init->callback([&context, options] {
+    const config::MeshConfig mesh =
+        config::parse_mesh_config(read_file(options->description), options->description);
+    for (const config::Service& service : mesh.services) gateway::check_key_headers(mesh, service);
     const auto result = identity::provision(options->description, options->out,
                                             {options->renew.begin(), options->renew.end()});
     context.print(

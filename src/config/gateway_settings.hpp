@@ -1,6 +1,7 @@
 // The [gateway] table: how gateways treat clients and applications.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -20,6 +21,10 @@ struct DecliningStatuses {
   std::vector<int> always;
   std::vector<int> with_retry_after;
 };
+
+/// Of those that a request has, the first holds its key.
+constexpr std::array<std::string_view, 3> kUsualKeyFields{"Idempotency-Key", "X-Idempotency-Key",
+                                                          "PayPal-Request-Id"};
 
 /// How a service's requests use the retry ledger. proxy/keys/policy.cpp has the defaults.
 struct KeySettings {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 
 #include "base/error.hpp"
 
@@ -62,6 +63,24 @@ void check_origin_names(const MeshConfig& earlier, const MeshConfig& next) {
   }
 }
 
+/// A request with two key headers must go on having the same key, for as long as its header counts at all.
+void check_key_fields(const std::string& service, const KeySettings& earlier, const KeySettings& next) {
+  const std::vector<std::string> before = key_fields_of(earlier);
+  const std::vector<std::string> after = key_fields_of(next);
+  for (auto kept = before.begin(); kept != before.end(); ++kept) {
+    const auto place = std::ranges::find(after, *kept);
+    if (place == after.end()) continue;
+    for (const std::string& ahead : std::span(after.begin(), place)) {
+      if (std::find(before.begin(), kept, ahead) != kept) continue;
+      throw InputError(
+          "key_headers of {} puts {} ahead of {}, so the retry of a request that has both would be charged "
+          "twice. Keep "
+          "the order {}, and add new headers at the end",
+          service, ahead, *kept, before);
+    }
+  }
+}
+
 /// The settings that make `before` the former scope of `now`.
 std::string former_lines(const KeyScope& before, const KeyScope& now) {
   std::string lines;
@@ -84,6 +103,13 @@ std::string to_string(const KeyScope& scope) {
 KeySettings key_settings(const MeshConfig& mesh, const std::string& service) {
   const auto found = mesh.gateway.services.find(service);
   return found == mesh.gateway.services.end() ? KeySettings() : found->second.keys;
+}
+
+std::vector<std::string> key_fields_of(const KeySettings& keys) {
+  std::vector<std::string> names = keys.key_fields;
+  if (names.empty()) names.assign(kUsualKeyFields.begin(), kUsualKeyFields.end());
+  for (std::string& name : names) absl::AsciiStrToLower(&name);
+  return names;
 }
 
 std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service) {
@@ -112,6 +138,8 @@ void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {
     for (const Service& successor : next.services) {
       if (!has_same_clients(service, successor) && !takes_over(earlier, service, next, successor)) continue;
       if (!key_settings(earlier, service.name).ledger || !key_settings(next, successor.name).ledger) continue;
+      check_key_fields(successor.name, key_settings(earlier, service.name),
+                       key_settings(next, successor.name));
       const std::vector<KeyScope> before = key_scopes(earlier, service);
       const std::vector<KeyScope> after = key_scopes(next, successor);
       if (std::ranges::find_first_of(before, after) != before.end()) continue;

@@ -20,6 +20,9 @@ std::string to_string(const KeyScope& scope);
 
 KeySettings key_settings(const MeshConfig& mesh, const std::string& service);
 
+/// The headers that may hold a key, in lower case and in order.
+std::vector<std::string> key_fields_of(const KeySettings& keys);
+
 /// The present scope, and then the former one if the service has one.
 std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service);
 

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "config/key_scope.hpp"
+#include "gateway/key_headers.hpp"
 #include "proxy/io/certificates.hpp"
 #include "proxy/worker/context.hpp"
 
@@ -74,6 +75,7 @@ void add_addresses(wire::Setup& setup, const config::MeshConfig& mesh) {
 
 wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
                            const Path& profile) {
+  check_key_headers(mesh, service);
   wire::Service out;
   out.set_name(service.name);
   out.set_endpoint(service.endpoint.to_string());

@@ -16,6 +16,7 @@ GatewayEnd::GatewayEnd(node::Node& node)
                 .on_session =
                     [this](NodeId peer) {
                       owner_.handle_session(peer);
+                      owners_.handle_session();
                       flush_.request();
                     },
                 .on_roster = [this] { follow_roster(); },
@@ -35,6 +36,7 @@ GatewayEnd::GatewayEnd(node::Node& node)
         owner_.tick(now);
         availability_.tick(now);
         inquiries_.tick(now);
+        owners_.tick(now);
         surveys_.tick(now);
         flush_.request();
       }) {
@@ -112,7 +114,7 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
     if (finding.won) settle(*finding.won, State::released);
     return conclude(claim, Verdict::unavailable, {});
   }
-  const auto is_alive = [this](std::uint64_t run) { return live_runs().contains(run); };
+  const auto is_alive = [this](std::uint64_t run) { return owners_.is_live(run); };
   const Verdict verdict = judge(finding, claim.attempt.key, claim.attempt.binding(), keyring_, is_alive);
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
     return repeat(std::move(claim), std::move(finding));
@@ -183,39 +185,36 @@ void GatewayEnd::survey(const std::optional<Key>& after, size_t limit, Surveys::
   Survey survey;
   if (after) survey.set_after(std::string(as_text(*after)));
   survey.set_limit(limit);
-  for (const auto& [run, gateway] : live_runs()) survey.add_live_runs(run);
+  for (const auto& [run, gateway] : owners_.live()) survey.add_live_runs(run);
   surveys_.ask(std::move(survey), owner_.layout().all_voters(), Clock::now(), std::move(on_result));
 }
 
 void GatewayEnd::receive(NodeId from, const Envelope& envelope) {
   if (envelope.kind == Kind::inquiry) inquiries_.receive(from, as_bytes(envelope.body));
+  if (envelope.kind == Kind::sightings) owners_.receive(envelope.body);
   if (envelope.kind == Kind::survey_reply) surveys_.receive(from, envelope.body);
   if (envelope.kind != Kind::reply) return;
   owner_.handle_reply(from, envelope.body, Clock::now());
   flush_.request();
 }
 
-std::map<std::uint64_t, NodeId> GatewayEnd::live_runs() const {
-  std::map<std::uint64_t, NodeId> runs{{node_.mesh().run().value, node_.self().id}};
-  for (const mesh::Peer& peer : node_.mesh().peers(config::Role::gateway)) runs[peer.run.value] = peer.id;
-  return runs;
-}
-
 std::optional<std::string> GatewayEnd::running_at(const Attempts& attempts) const {
-  const auto runs = live_runs();
   for (const Attempt& attempt : attempts) {
-    const auto run = attempt.state == State::claimed ? runs.find(attempt.owner_run) : runs.end();
-    const config::Member* member = run == runs.end() ? nullptr : node_.config().find_member(run->second);
-    if (member != nullptr) return member->name;
+    if (attempt.state == State::claimed && owners_.is_live(attempt.owner_run))
+      return owners_.live()[attempt.owner_run];
   }
   return std::nullopt;
 }
 
-// An attempt names its owner's run, and its origin. The run is over once every gateway there is in another.
 std::set<std::string> GatewayEnd::silent_owners(const Attempts& attempts) const {
   std::set<std::string> names;
   for (const Attempt& attempt : attempts) {
     if (attempt.state != State::claimed) continue;
+    if (const KeyOwners::Run* run = owners_.find(attempt.owner_run)) {
+      if (!run->is_over()) names.insert(run->gateway);
+      continue;
+    }
+    // A run from before this one's time is over if every gateway of its origin is in another.
     const std::string origin = name_of(attempt.origin);
     for (const config::Gateway* gateway : node_.config().gateways()) {
       if ((origin.empty() || gateway->origin == origin) && !station_.reachable(gateway->id))
@@ -245,7 +244,7 @@ std::string GatewayEnd::name_of(OriginId origin) const {
 }
 
 size_t GatewayEnd::lost_outcomes() const {
-  const auto runs = live_runs();
+  const auto runs = owners_.live();
   size_t lost = 0;
   for (const VoterThread::Status voter = *station_.voter_status(); const auto& [run, keys] : voter.open_keys)
     lost += runs.contains(run) ? 0 : keys;

@@ -4,6 +4,7 @@
 #include "ledger/availability.hpp"
 #include "ledger/inquiries.hpp"
 #include "ledger/key_editions.hpp"
+#include "ledger/key_owners.hpp"
 #include "ledger/surveys.hpp"
 #include "ledger/unsent.hpp"
 #include "ledger/verdict.hpp"
@@ -63,8 +64,6 @@ class GatewayEnd {
   void reload();
   void follow_roster();
   void receive(NodeId from, const Envelope& envelope);
-  /// The gateways that are still going, by run.
-  [[nodiscard]] std::map<std::uint64_t, NodeId> live_runs() const;
   [[nodiscard]] size_t lost_outcomes() const;
   [[nodiscard]] http::Json status() const;
   void collect(node::Metrics& metrics) const;
@@ -77,6 +76,7 @@ class GatewayEnd {
   Owner owner_;
   Availability availability_{owner_};
   Inquiries inquiries_;
+  KeyOwners owners_{node_, station_};
   Surveys surveys_{station_};
   Batcher flush_;
   Ticker ticker_;

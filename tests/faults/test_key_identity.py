@@ -113,12 +113,41 @@ def test_repeat_lost_repeats_only_the_very_same_request():
     assert (mesh.runs("long"), mesh.runs("order")) == (1, 2)
 
 
-@pytest.mark.open_bug("which of a request's key headers counts is no part of a scope")
-def test_a_retry_with_two_key_headers_is_known_after_their_order_changes():
+def test_repeat_lost_holds_under_a_former_name():
+    mesh = Mesh(extra=REPEAT_LOST + 'former_name = "api"\n').up()
+    mesh.lose(["pay"])
+    assert [mesh.ask(key="pay").label for _ in range(2)] == ["200", "200 replay"]
+
+
+def test_a_repeat_that_is_told_to_wait_or_meets_a_failure_leaves_the_key_lost():
+    mesh, statuses = Mesh(extra=REPEAT_LOST).up(), [409] * 10 + [502, 200]
+    mesh.lose(["pay"])
+    left = iter(statuses)
+
+    def answer(request):
+        request.read_body()
+        request.answer(next(left) if request.key else 200)
+    mesh.handle_with(answer)
+    assert [mesh.ask(key="pay").label for _ in range(13)] == [*map(str, statuses), "200 replay"]
+
+
+@pytest.mark.parametrize("line, refusal", [('key_headers = ["X-Key", "Idempotency-Key"]', "add new headers at the end"),
+                                           ('account_header = "X-SSL-User"\nformer_account_header = []', "removes the header")],
+                         ids=["reordered", "removed"])
+def test_init_refuses_headers_by_which_a_retry_would_not_be_known(line, refusal):
+    mesh = Mesh()
+    mesh.init()
+    mesh.extra = f"[gateway.service.payments]\n{line}\n"
+    assert refusal in mesh.try_init().text
+    mesh.extra = '[gateway.service.payments]\nkey_headers = ["Idempotency-Key", "X-Key"]\n'
+    assert mesh.try_init().code == 0
+
+
+@pytest.mark.open_bug("a claim's digest covers the headers that did not count as varying when it was made")
+def test_a_retry_gets_its_answer_after_a_header_is_added_to_varying_headers():
     mesh = Mesh().up()
-    require(mesh.ask(key="pay", headers={"X-Key": "other"}).status == 200, "the payment failed")
-    mesh.extra = '[gateway.service.payments]\nkey_headers = ["X-Key", "Idempotency-Key"]\n'
-    if mesh.try_init().code == 0:
-        mesh.reload()
-    mesh.ask(key="pay", headers={"X-Key": "other"})
-    assert mesh.runs("pay") == 1
+    require(mesh.ask(key="pay", headers={"X-Try": "1"}).status == 200, "the payment failed")
+    mesh.extra = '[gateway.service.payments]\nvarying_headers = ["X-Try"]\n'
+    mesh.init()
+    mesh.reload()
+    assert mesh.ask(key="pay", headers={"X-Try": "1"}).label == "200 replay"

@@ -141,3 +141,17 @@ def test_a_key_is_not_freed_while_a_silent_gateway_may_send_it():
     mesh.await_ready()
     assert recipe(mesh) == [0, 0, 0]
     assert states(mesh, ["pay-1", "pay-2"]) == ["freed", "freed"]
+
+
+def test_a_gateway_that_has_not_heard_of_a_new_one_calls_its_requests_running():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    mesh.origins["d"] = ["d1"]
+    mesh.init()
+    mesh.reload("c-1", "b1", "c1", "s1")
+    mesh.start("d1")
+    require(until(lambda: mesh.local("d1").get("ledger", {}).get("available"), 30), "d1 did not start")
+    background(mesh.client_of("d1").ask, "/pay?delay=100", "pay")
+    require(until(lambda: mesh.runs("pay"), 10), "the request did not arrive")
+    assert mesh.client_of("a1").ask("/pay?delay=100", "pay").label == "409 key_running"
+    assert mesh.json("ledger lost")["lost"] == []
+    assert "still running at d1" in mesh.ctl("ledger resolve pay not-run").text

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "config/gateway_settings.hpp"
 #include "ledger/key_account.hpp"
 #include "ledger/request.hpp"
 #include "proxy/keys/digests.hpp"
@@ -17,7 +18,6 @@ constexpr auto names(Names... each) {
 }
 
 constexpr auto kSafeMethods = names("GET", "HEAD", "OPTIONS", "TRACE", "QUERY");
-constexpr auto kUsualKeyFields = names("Idempotency-Key", "X-Idempotency-Key", "PayPal-Request-Id");
 constexpr std::array kUsuallyDeclining = {307, 308, 401, 407, 408, 421, 425, 429};
 /// A bare 503 may come from a proxy whose application made the charge and then fell silent.
 constexpr int kUsuallyDecliningWithRetryAfter = 503;
@@ -76,7 +76,7 @@ KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
       varying_fields_(to_vector(settings.varying_fields())),
       declining_(to_vector(settings.declining().always())),
       declining_with_retry_after_(to_vector(settings.declining().with_retry_after())) {
-  if (key_fields_.empty()) key_fields_.assign(kUsualKeyFields.begin(), kUsualKeyFields.end());
+  if (key_fields_.empty()) key_fields_.assign(config::kUsualKeyFields.begin(), config::kUsualKeyFields.end());
   if (settings.ledger_off()) key_fields_.clear();
   if (!settings.has_declining()) {
     declining_ = to_vector(kUsuallyDeclining);
