@@ -142,13 +142,18 @@ void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {
                        key_settings(next, successor.name));
       const std::vector<KeyScope> before = key_scopes(earlier, service);
       const std::vector<KeyScope> after = key_scopes(next, successor);
-      if (std::ranges::find_first_of(before, after) != before.end()) continue;
+      // A change that is under way may end or be taken back. Any other must keep the scope that has all keys.
+      if (after == std::vector{before.front()} || std::ranges::count(after, before.back()) > 0) continue;
       throw InputError(
           "this changes what the idempotency keys of {} are stored under, so a retry could be charged twice. "
-          "Add these to [gateway.service.{}], and keep them until the ledger's retention has passed since "
+          "{}Put these in [gateway.service.{}], and keep them until the ledger's retention has passed since "
           "the "
           "last gateway reloaded:\n{}",
-          service.name, successor.name, former_lines(before.front(), after.front()));
+          service.name,
+          before.size() > 1
+              ? "If its last change is over, first run `seawall init` with only the former_ lines taken out. "
+              : "",
+          successor.name, former_lines(before.back(), after.front()));
     }
   }
 }

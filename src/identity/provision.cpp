@@ -45,6 +45,8 @@ class Authority {
     } else {
       create(mesh);
     }
+    // Deleting it is how an operator replaces it.
+    if (!exists(folder_ / files::kKnockKey)) make_secret(files::kKnockKey);
     pair_ = KeyPair::read(folder_ / "ca");
   }
 
@@ -101,15 +103,17 @@ class Authority {
   }
 
  private:
+  void make_secret(const char* file) const {
+    std::array<std::uint8_t, 32> key{};
+    fill_secret(key);
+    write_file(folder_ / file, absl::BytesToHexString(std::string(as_text(key))), 0600);
+  }
+
   void create(const std::string& mesh) {
     make_private_folder(folder_);
     fs::create_directories(folder_ / "issued");
     make_authority({mesh, "authority", mesh}).write(folder_ / "ca");
-    for (const char* file : {files::kKnockKey, files::kLedgerKey}) {
-      std::array<std::uint8_t, 32> key{};
-      fill_secret(key);
-      write_file(folder_ / file, absl::BytesToHexString(std::string(as_text(key))), 0600);
-    }
+    make_secret(files::kLedgerKey);
     write_file(folder_ / files::kRevoked, "");
   }
 
@@ -121,7 +125,7 @@ class Authority {
           "give an empty folder for a new mesh",
           folder_.parent_path().string(), folder_.string());
     }
-    for (const char* file : {files::kAuthority, files::kRevoked, files::kKnockKey, files::kLedgerKey}) {
+    for (const char* file : {files::kAuthority, files::kRevoked, files::kLedgerKey}) {
       if (!exists(folder_ / file))
         throw InputError("{} is missing; copy it back from a gateway's profile", (folder_ / file).string());
     }

@@ -42,7 +42,8 @@ GatewayEnd::GatewayEnd(node::Node& node)
       }) {
   configure();
   follow_roster();
-  node.on_reload([this] { reload(); });
+  node.before_reload([this] { check_reload(); });
+  node.on_reload([this] { configure(); });
   node.add_need("a majority of the ledger", [this] { return availability_.available(); });
   node.add_need("the ledger.key that the ledger's keys are stored with, so it refuses keyed requests",
                 [this] { return !editions_.has_other_secret(); });
@@ -58,13 +59,11 @@ void GatewayEnd::configure() {
   editions_.configure(node_.config(), node_.config().find_gateway(node_.self().id)->origin);
 }
 
-// The operator hears of a mistake at the first gateway, while the others still serve.
-void GatewayEnd::reload() {
-  configure();
+void GatewayEnd::check_reload() const {
   if (Keyring::load(node_.directories().config / identity::files::kLedgerKey).fingerprint() !=
       keyring_.fingerprint())
     throw Error("its ledger.key is not the one that it started with, and a restart would take that up");
-  if (!editions_.objection().empty()) throw Error("{}", editions_.objection());
+  editions_.check(node_.config());
 }
 
 void GatewayEnd::follow_roster() {

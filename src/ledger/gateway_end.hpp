@@ -61,7 +61,7 @@ class GatewayEnd {
   void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void configure();
-  void reload();
+  void check_reload() const;
   void follow_roster();
   void receive(NodeId from, const Envelope& envelope);
   [[nodiscard]] size_t lost_outcomes() const;

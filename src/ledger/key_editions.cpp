@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error.hpp"
 #include "config/key_scope.hpp"
 #include "ledger/roster.hpp"
 
@@ -10,18 +11,34 @@ namespace seawall::ledger {
 /// Long enough for a report to tell of a single request.
 constexpr Duration kUseSpan = 1s;
 
+KeyUse KeyEditions::use_of(const config::MeshConfig& mesh, const config::Service& service) const {
+  KeyUse use;
+  use.set_secret(secret_);
+  use.set_service(service.name);
+  use.set_endpoint(service.endpoint.to_string());
+  for (const config::KeyScope& scope : config::key_scopes(mesh, service)) use.add_scopes(to_string(scope));
+  return use;
+}
+
+void KeyEditions::check(const config::MeshConfig& mesh) const {
+  for (const config::Service& service : mesh.services) {
+    const KeyUse use = use_of(mesh, service);
+    const KeyRecord::Entry* conflict = find_conflict(record_, use);
+    if (conflict != nullptr && objection_.empty() && config::key_settings(mesh, service.name).ledger)
+      throw Error("this gateway would refuse keyed requests, as {}", describe_conflict(conflict->use(), use));
+  }
+}
+
 void KeyEditions::configure(const config::MeshConfig& mesh, const std::string& origin) {
   for (auto& [number, edition] : editions_) edition.is_present = false;
   for (const config::Service& service : mesh.services) {
     const config::KeySettings keys = config::key_settings(mesh, service.name);
     if (!keys.ledger) continue;
     Edition& edition = editions_[config::key_edition(mesh, service, origin)];
-    edition = {.origin = origin_id(origin), .repeat_lost = keys.repeat_lost, .is_present = true};
-    edition.use.set_secret(secret_);
-    edition.use.set_service(service.name);
-    edition.use.set_endpoint(service.endpoint.to_string());
-    for (const config::KeyScope& scope : config::key_scopes(mesh, service))
-      edition.use.add_scopes(to_string(scope));
+    edition = {.use = use_of(mesh, service),
+               .origin = origin_id(origin),
+               .repeat_lost = keys.repeat_lost,
+               .is_present = true};
   }
   review();
 }

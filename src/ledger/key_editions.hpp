@@ -26,6 +26,8 @@ class KeyEditions {
 
   explicit KeyEditions(std::uint64_t secret) : secret_(secret) {}
 
+  /// Throws Error if these settings would make it refuse requests that it takes now.
+  void check(const config::MeshConfig& mesh) const;
   void configure(const config::MeshConfig& mesh, const std::string& origin);
   void follow(const KeyRecord& record);
 
@@ -38,6 +40,7 @@ class KeyEditions {
   [[nodiscard]] const std::string& objection() const { return objection_; }
 
  private:
+  [[nodiscard]] KeyUse use_of(const config::MeshConfig& mesh, const config::Service& service) const;
   void review();
 
   std::uint64_t secret_;

@@ -53,12 +53,14 @@ KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& 
 
 KeyRecord Registrar::force(const KeyRecord& record, const std::vector<KeyUse>& reported) {
   KeyRecord next = Registrar().review(record, reported, -1s, false, Instant());
-  const auto is_let_in = [&](const KeyUse& use) {
-    return find_conflict(record, use) != nullptr && find_conflict(next, use) == nullptr;
+  const auto is_kept = [&](const KeyRecord::Entry& entry) {
+    return std::ranges::any_of(reported, [&](const KeyUse& use) {
+      return use.SerializeAsString() == entry.use().SerializeAsString();
+    });
   };
-  if (std::ranges::none_of(reported, is_let_in))
+  if (std::ranges::all_of(record.entries(), is_kept))
     throw InputError(
-        "force would not help: no gateway is held back, or others still make keys the earlier way");
+        "force would not help: gateways still make keys in each way that the ledger has recorded");
   return next;
 }
 

@@ -17,7 +17,7 @@ class Registrar {
   KeyRecord review(const KeyRecord& record, const std::vector<KeyUse>& reported, Duration retention,
                    bool ledger_runs, Instant now);
 
-  /// The record as it would be a retention later. Throws InputError if that would help no gateway.
+  /// The record as it would be a retention later. Throws InputError if all of it is still in use.
   static KeyRecord force(const KeyRecord& record, const std::vector<KeyUse>& reported);
 
  private:

@@ -57,6 +57,9 @@ def test_a_gateway_that_missed_the_step_with_former_name_runs_no_retry():
     for mesh.extra in (former, ""):
         mesh.init()
     assert "former_" in mesh.try_reload("a1").text
+    assert mesh.ask(key="pay").label == "200 replay"
+    mesh.kill("a1")
+    mesh.start("a1")
     assert_refuses_keys(mesh, "a1", "pay", "former_ lines")
     mesh.extra = former
     mesh.init()

@@ -135,13 +135,15 @@ TEST_F(Keys, ARetryIsKnownAtEveryStepOfAChangeOfAccountHeader) {
   // The key "before" is stored without its account, so it is too early to stop looking there.
   ASSERT_EQ(reload(0, "former_account_header = []\n"), 0);
   EXPECT_NE(reload(2, ""), 0);
-  Peer retry = connect(2);
-  EXPECT_EQ(outcome(meanwhile([&] { return retry.ask(charge("before")); })), "ledger_unavailable");
+  EXPECT_EQ(ask(2, charge("before")), "replayed");
   const http::Request force{.method = "POST", .path = "/v1/ledger/force-keys", .may_write = true};
-  ASSERT_TRUE(run_until(nodes, [&] {
-    controller->node.api().dispatch(force, [](const http::Response&) {});
-    return gateways[2]->ledger.available();
+  ASSERT_TRUE(run_until(nodes, [&, is_forced = std::make_shared<bool>()] {
+    controller->node.api().dispatch(
+        force, [is_forced](const http::Response& response) { *is_forced |= response.status == 200; });
+    return *is_forced;
   }));
+  ASSERT_EQ(ask(2, charge("before")), "replayed");  // by now it has the new roster
+  ASSERT_EQ(reload(2, ""), 0);
   EXPECT_EQ(ask(2, charge("during")), "replayed");
   EXPECT_EQ(ask(2, charge("during", "B")), "answered");
   EXPECT_EQ(ask(1, charge("during", "B")), "replayed");

@@ -78,6 +78,8 @@ TEST_F(ProvisionTest, AChangeThatWouldHideEarlierKeysIsRefusedWithItsRemedy) {
   const std::string remedy = "\nformer_name = \"api\"\nformer_account_header = [\"shop\"]";
   EXPECT_THAT(refusal_of("pay", ""), EndsWith(remedy));
   EXPECT_EQ(refusal_of("pay", remedy), "");
+  EXPECT_THAT(refusal_of("payments", "former_name = 'pay'"), EndsWith(remedy));
+  EXPECT_EQ(refusal_of("payments", remedy), "");
 }
 
 TEST_F(ProvisionTest, ARenameIsNoticedWhoeverTakesTheNameAndWhereverItMoves) {
@@ -99,11 +101,11 @@ TEST_F(ProvisionTest, ARenameIsNoticedWhoeverTakesTheNameAndWhereverItMoves) {
               asks_for_name);
 }
 
-TEST_F(ProvisionTest, NoFileOfTheAuthorityIsMadeAnew) {
+TEST_F(ProvisionTest, ALostFileOfTheAuthorityIsNotMadeAnew) {
   const std::string key = read_file(mesh.profiles() / "gateway-0" / files::kLedgerKey);
   const Path aside = mesh.description().parent_path() / "aside";
-  for (const char* lost : {".authority/ledger.key", ".authority/knock.key", ".authority/revoked.txt",
-                           ".authority/ca.pem", ".authority"}) {
+  for (const char* lost :
+       {".authority/ledger.key", ".authority/revoked.txt", ".authority/ca.pem", ".authority"}) {
     rename(mesh.profiles() / lost, aside);
     ASSERT_THROW(provision(mesh.description(), mesh.profiles()), InputError) << lost;
     rename(aside, mesh.profiles() / lost);

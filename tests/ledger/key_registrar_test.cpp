@@ -66,8 +66,7 @@ TEST_F(KeyRegistrar, TheSecretThatMostGatewaysHaveGetsIn) {
 TEST_F(KeyRegistrar, ForceGivesUpOnlyWhatNoGatewayUses) {
   run(1s, {old_way});
   EXPECT_THROW(Registrar::force(record, {old_way, new_way}), InputError);
-  EXPECT_THROW(Registrar::force(record, {both_ways}), InputError);
-  record = Registrar::force(record, {new_way});
+  record = Registrar::force(record, {both_ways});
   EXPECT_TRUE(admits(new_way));
 }
 
