@@ -365,6 +365,19 @@ TEST_F(WitnessedStoreTest, AControllerThatIsCopyingTheStoreKeepsTheWritesThatItH
   EXPECT_NE(Disk(folders(holder).state).extent(), Extent{});
 }
 
+TEST_F(WitnessedStoreTest, IfTheLongestLogDoesNotStartAnotherDoes) {
+  put("/k", "kept");
+  for (const int index : {0, 1, 2}) ASSERT_EQ(get(index, "/k"), "kept");
+  running.clear();
+  const int longest = std::ranges::max({0, 1, 2}, {}, [&](int index) {
+    return std::pair(Disk(folders(index).state).extent(), config::node_id(name_of(index)));
+  });
+  write_file(folders(longest).state / "etcd/member/snap/db", std::string(1 << 16, 'x'));
+  for (const int index : {0, 1, 2}) start(index);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(longest, "/k"), "kept");
+}
+
 class FiveControllersTest : public WitnessedStoreTest {
  protected:
   FiveControllersTest() : WitnessedStoreTest(5) {}
