@@ -2,7 +2,7 @@
 import time
 
 from rig.client import tally
-from rig.mesh import Mesh
+from rig.mesh import Mesh, Service
 from rig.shell import require, sh
 
 
@@ -42,3 +42,14 @@ def test_a_gateway_whose_disk_hangs_serves_requests_without_a_key():
             assert client.ask(timeout=3).label == "200"
     finally:
         sh("fsfreeze -u state-a1")
+
+
+def test_a_site_carries_the_open_connections_of_a_service_that_has_moved():
+    mesh = Mesh().up()
+    client = mesh.client()
+    require(client.ask().status == 200, "the client is not served")
+    mesh.services = [Service(port=81)]
+    mesh.init()
+    mesh.reload("s1")
+    assert client.ask(timeout=5).label == "200"
+    assert not mesh.router.answers_syn(1, "100.64.1.1", port=80)
