@@ -16,7 +16,8 @@ whole as well as between edges: an address found whole is dropped only if a sure
 mistaken edge thus leaks only if it is sure and falls on exactly those places.
 
 Other formats have no tags to follow, so only the one or two bytes before a string of up to 100 bytes are read. The short forms of MessagePack,
-CBOR and Avro look like text or noise too often, and count only under their own types.
+CBOR and Avro look like text or noise too often, and count only under their own types. At first these guesses were also made inside protobuf
+of an unknown type, where a number's last byte passed for a length and split addresses; fresh seeds of the property test showed it.
 
 With the other fixes of its time, this took `bench-hiding` on plain JSON from 1,982 to 1,380 MB/s, and a 600 B answer from 0.74 to 1.10 µs
 (one run each, on a busy machine). Most of that is the look for binary bytes and the reading of each address's neighbours.

@@ -71,6 +71,9 @@ TEST_F(Bodies, TheTagsAndLengthsOfProtobufAreNoDigits) {
   for (const char* type : {"application/x-protobuf", "application/octet-stream"}) {
     EXPECT_EQ(of_type(type, receipt("10.0.0.40")), receipt("000.0.0.0"));
     EXPECT_EQ(of_type(type, innocent), innocent);
+    // A number whose last byte could be the length of a string that ends within the address.
+    EXPECT_EQ(of_type(type, "\x08\x07" + string_field(6, "10.0.0.40") + "0\x05"),
+              "\x08\x07" + string_field(6, "000.0.0.0") + "0\x05");
   }
   const std::string frame = "\x82\x0d" + string_field(5, "10.0.0.40") + "0\x05";
   std::string_view input = frame;

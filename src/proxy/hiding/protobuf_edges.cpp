@@ -46,6 +46,11 @@ void ProtobufEdges::take(std::uint8_t byte, std::vector<Edge>& edges) {
   if (expected == Expects::length) open_field(value, edges);
 }
 
+void ProtobufEdges::give_up() {
+  skip_to_ = levels_.back().end;
+  if (levels_.size() == 1) plausible_bytes_ = at_;
+}
+
 void ProtobufEdges::take_tag(std::uint64_t tag) {
   if (tag >> 3 == 0) return give_up();
   switch (tag & 7) {

@@ -16,6 +16,8 @@ class ProtobufEdges {
 
   /// Appends the edges up to the end of these bytes, which follow those of the last call.
   void read(std::string_view bytes, std::vector<Edge>& edges);
+  /// How far the bytes can be a protocol buffer.
+  [[nodiscard]] std::uint64_t plausible_bytes() const { return plausible_bytes_; }
 
  private:
   enum class Expects : std::uint8_t { tag, number, length };
@@ -30,11 +32,12 @@ class ProtobufEdges {
   void take(std::uint8_t byte, std::vector<Edge>& edges);
   void take_tag(std::uint64_t tag);
   void open_field(std::uint64_t length, std::vector<Edge>& edges);
-  void give_up() { skip_to_ = levels_.back().end; }
+  void give_up();
 
   std::vector<Level> levels_;
   std::uint64_t at_ = 0;
   std::uint64_t skip_to_ = 0;
+  std::uint64_t plausible_bytes_ = UINT64_MAX;
   Expects expects_ = Expects::tag;
   std::uint64_t varint_ = 0;
   int shift_ = 0;

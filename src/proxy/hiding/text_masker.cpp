@@ -65,8 +65,12 @@ void TextMasker::survey(std::string_view part) {
 
 std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
   std::vector<Edge> edges = edges_;
-  if (options.format != Format::text && options.format != Format::protobuf) {
+  // In a protocol buffer, the last byte of a number would often pass for a length.
+  const std::uint64_t protobuf_end = std::max(start_, protobuf_ ? protobuf_->plausible_bytes() : 0);
+  if (options.format != Format::text && protobuf_end - start_ < text.size()) {
     find_prefixed_strings(text, start_, options.format, edges);
+    const auto is_within = [&](const Edge& edge) { return edge.offset < protobuf_end; };
+    edges.erase(std::remove_if(edges.begin() + std::ssize(edges_), edges.end(), is_within), edges.end());
     std::ranges::sort(edges, {}, [](const Edge& edge) { return std::pair(edge.offset, !edge.is_sure); });
     edges.erase(std::ranges::unique(edges, {}, &Edge::offset).begin(), edges.end());
   }
