@@ -65,6 +65,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
   for (const auto& permit : admission.inherit(service_names_.size() + 1)) limbo_.inherit(permit);
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
+  node.before_reload([this] { make_setup(node_); });
   node.on_reload([this] { reload(); });
   node.add_needs([this] {
     std::map<std::string, bool> is_served;

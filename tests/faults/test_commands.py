@@ -31,7 +31,6 @@ def test_check_misses_the_ledgers_key():
     assert mesh.on("a1", "check").code == 1
 
 
-@pytest.mark.open_bug("the parts that were reloaded before the failure keep the new file")
 def test_a_gateways_failed_reload_changes_nothing():
     mesh = Mesh().up()
 
