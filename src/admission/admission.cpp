@@ -198,7 +198,9 @@ void Admission::set_conditions(Conditions conditions) {
 }
 
 bool Admission::admit_connection(const IpAddress& client, bool exempt) {
-  return gate_->shard.admit_connection(source_of(client), exempt, Clock::now());
+  const SourceId source = source_of(client);
+  return gate_->shard.admit_connection(source, exempt, Clock::now()) &&
+         (exempt || !gate_->supervisor.must_leave_room(source));
 }
 
 void Admission::on_opened(std::uint64_t connection, const IpAddress& client) {

@@ -70,6 +70,8 @@ struct Conditions {
   bool withdrawn = false;  ///< It wants no clients, whatever its load.
   bool takes_guests = true;
   bool lends = true;
+  /// Whether that connection's client is never to be evicted.
+  std::function<bool(std::uint64_t connection)> is_exempt;
 };
 
 }  // namespace seawall::admission

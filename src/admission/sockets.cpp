@@ -1,5 +1,7 @@
 #include "admission/sockets.hpp"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace seawall::admission {
 
 void Sockets::open(ConnectionId connection, SourceId source) {
@@ -9,15 +11,29 @@ void Sockets::open(ConnectionId connection, SourceId source) {
   holding.peak = std::max(holding.peak, ++holding.count);
 }
 
-void Sockets::close(ConnectionId connection) {
+std::optional<SourceId> Sockets::unlist(ConnectionId connection) {
   const auto place = places_.extract(connection);
-  if (!place) return;
-  ++closed_;
-  const auto holding = holdings_.find(open_[place.mapped()].second);
-  if (--holding->second.count == 0) holdings_.erase(holding);
+  if (!place) return std::nullopt;
+  const SourceId source = open_[place.mapped()].second;
   open_[place.mapped()] = open_.back();
   open_.pop_back();
   if (place.mapped() < open_.size()) places_[open_[place.mapped()].first] = place.mapped();
+  return source;
+}
+
+void Sockets::close(ConnectionId connection) {
+  const auto evicted = leaving_.extract(connection);
+  const std::optional<SourceId> source = evicted ? evicted.mapped() : unlist(connection);
+  if (!source) return;
+  ++closed_;
+  const auto holding = holdings_.find(*source);
+  holding->second.leaving -= evicted ? 1 : 0;
+  if (--holding->second.count == 0) holdings_.erase(holding);
+}
+
+bool Sockets::has_enough(SourceId source, double free) const {
+  const auto found = holdings_.find(source);
+  return found != holdings_.end() && (found->second.leaving > 0 || found->second.count > free);
 }
 
 std::uint32_t Sockets::pool_of(SourceId source) const {
@@ -27,7 +43,9 @@ std::uint32_t Sockets::pool_of(SourceId source) const {
 
 // A sample is enough, since a source that holds many connections has many in it.
 std::vector<Sockets::ConnectionId> Sockets::evict(size_t most, bool very_short, const Sources& sources,
-                                                  Instant now) {
+                                                  Instant now,
+                                                  const std::function<bool(ConnectionId)>& is_exempt) {
+  if (open_.empty()) return {};
   constexpr size_t kSampleForEach = 64;
   std::vector<std::tuple<float, ConnectionId, SourceId, float>> sample;
   const size_t start = random_.below(open_.size());
@@ -35,14 +53,22 @@ std::vector<Sockets::ConnectionId> Sockets::evict(size_t most, bool very_short, 
   for (size_t step = 0; step < open_.size(); step += stride) {
     const auto [connection, source] = open_[(start + step) % open_.size()];
     const float repeats = sources.repeats(source, now);
-    sample.emplace_back(holdings_.at(source).count / (1 + repeats), connection, source, repeats);
+    sample.emplace_back(holdings_.at(source).staying() / (1 + repeats), connection, source, repeats);
   }
   std::ranges::sort(sample, std::greater());
   std::vector<ConnectionId> evicted;
+  absl::flat_hash_set<SourceId> exempt;
   for (const auto& [weight, connection, source, repeats] : sample) {
     if (evicted.size() == most) break;
-    if (holdings_.at(source).count <= std::ceil(repeats) + (very_short ? 0 : 1)) continue;
-    close(connection);
+    Holding& holding = holdings_.at(source);
+    if (holding.staying() <= std::ceil(repeats) + (very_short ? 0 : 1) || exempt.contains(source)) continue;
+    if (is_exempt && is_exempt(connection)) {
+      exempt.insert(source);
+      continue;
+    }
+    unlist(connection);
+    leaving_[connection] = source;
+    ++holding.leaving;
     evicted.push_back(connection);
   }
   return evicted;

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <vector>
 
 #include "admission/sources.hpp"
@@ -20,7 +21,11 @@ class Sockets {
   void open(ConnectionId connection, SourceId source);
   void close(ConnectionId connection);
 
-  [[nodiscard]] size_t count() const { return open_.size(); }
+  [[nodiscard]] size_t count() const { return open_.size() + leaving_.size(); }
+  /// Those of them that have been evicted, and have yet to close.
+  [[nodiscard]] size_t leaving() const { return leaving_.size(); }
+  /// Whether it should have no more while room is short: it is losing some, or holds more than are `free`.
+  [[nodiscard]] bool has_enough(SourceId source, double free) const;
   /// How many have closed since the last call.
   size_t take_closed() { return std::exchange(closed_, 0); }
   /// The most that it has had open at once, since it last had none.
@@ -29,16 +34,24 @@ class Sockets {
   /// Takes up to `most` connections off the sources that hold the most for each time that they used one
   /// again, the newest first. A source keeps one for each such time, and one more unless room is
   /// `very_short`.
-  std::vector<ConnectionId> evict(size_t most, bool very_short, const Sources& sources, Instant now);
+  std::vector<ConnectionId> evict(size_t most, bool very_short, const Sources& sources, Instant now,
+                                  const std::function<bool(ConnectionId)>& is_exempt = nullptr);
 
  private:
   struct Holding {
     std::uint32_t count = 0;
+    std::uint32_t leaving = 0;
     std::uint32_t peak = 0;
+
+    [[nodiscard]] std::uint32_t staying() const { return count - leaving; }
   };
+
+  /// Takes it out of `open_`, if it is there.
+  std::optional<SourceId> unlist(ConnectionId connection);
 
   std::vector<std::pair<ConnectionId, SourceId>> open_;
   absl::flat_hash_map<ConnectionId, std::uint32_t> places_;
+  absl::flat_hash_map<ConnectionId, SourceId> leaving_;
   absl::flat_hash_map<SourceId, Holding> holdings_;
   size_t closed_ = 0;
   Random random_;

@@ -10,6 +10,7 @@ constexpr double kRecallPerSecond = 0.03;  // of the home share
 
 // Shares of the sockets, or of the flow entries.
 constexpr double kCrowded = 0.94;  // above it, heavy sources lose connections
+constexpr double kVeryCrowded = 0.96;
 constexpr double kNearlyFull = 0.98;
 /// About how long a connection keeps its flow entry after it has closed.
 constexpr double kLingerS = 2;
@@ -278,11 +279,18 @@ std::vector<std::optional<Allowance>> Supervisor::divide(const Allowance& whole,
 std::vector<Sockets::ConnectionId> Supervisor::choose_evictions(double flows, Instant now) {
   constexpr double kMostInATick = 500;
   const double fullness = std::max(sockets_.count() / max_connections_, flows / max_flows_);
+  is_short_of_flows_ = flows / max_flows_ > kCrowded;
   if (fullness <= kCrowded || counts_only_) return {};
   // A third at a time, since the other gateways are making room too.
-  const double excess = sockets_.count() * (1 - kCrowded / fullness);
-  return sockets_.evict(std::min(std::ceil(excess / 3), kMostInATick),
-                        flows / max_flows_ > (kCrowded + kNearlyFull) / 2, sources_, now);
+  const double excess = sockets_.count() * (1 - kCrowded / fullness) - sockets_.leaving();
+  if (excess <= 0) return {};
+  return sockets_.evict(std::min(std::ceil(excess / 3), kMostInATick), flows / max_flows_ > kVeryCrowded,
+                        sources_, now, conditions_.is_exempt);
+}
+
+bool Supervisor::must_leave_room(SourceId source) const {
+  return (is_short_of_flows_ || sockets_.count() / max_connections_ > kVeryCrowded) &&
+         sockets_.has_enough(source, max_connections_ - sockets_.count());
 }
 
 Supervisor::Orders Supervisor::tick(Instant now) {

@@ -19,7 +19,7 @@ class Supervisor {
     std::vector<std::optional<Allowance>> allowances;
     std::vector<std::pair<NodeId, Report>> reports;  ///< To be sent as datagrams.
     std::vector<SourceId> bans;
-    /// Connections to close as soon as that loses no request. They are no longer counted.
+    /// Connections to close. They count until they have.
     std::vector<Sockets::ConnectionId> evictions;
   };
 
@@ -36,6 +36,8 @@ class Supervisor {
   Sources& sources() { return sources_; }
   Sockets& sockets() { return sockets_; }
   [[nodiscard]] flows::Room room() const;
+  /// Whether the sockets and flow entries that are left are for others than this source.
+  [[nodiscard]] bool must_leave_room(SourceId source) const;
   [[nodiscard]] const Door& door() const { return door_; }
   [[nodiscard]] const Share& share() const { return share_; }
   /// Requests a second, without those of flooders.
@@ -110,6 +112,7 @@ class Supervisor {
   Average closings_{0.5};
   Average settled_connections_{60};
   double on_loan_ = 0;
+  bool is_short_of_flows_ = false;
   Instant busy_until_;   ///< Without its flooders.
   Average overload_{3};  ///< The share of the time in which light demand exceeded the caps.
   bool refuse_flooders_ = false;

@@ -1,10 +1,14 @@
 #include "gateway/drain.hpp"
 
+#include <algorithm>
+
 namespace seawall::gateway {
 namespace {
 
 constexpr int kMostQuietSpells = 20;
 constexpr Duration kStragglers = 2s;
+/// From the drain's beginning.
+constexpr Duration kLongestForTransfers = 11min;
 
 }  // namespace
 
@@ -15,11 +19,15 @@ bool Drain::stage_is_done(Instant now, size_t connections) const {
     case Stage::shutting:
       return now - entered_ >= kStragglers;
     case Stage::closing:
-      return connections == 0 || now - entered_ >= patience_;
+      return connections == 0 || (now - entered_ >= patience_ && now >= transferring_until_);
     case Stage::over:
       break;
   }
   return false;
+}
+
+void Drain::on_transfer(Instant now) {
+  transferring_until_ = std::min(now + kStragglers, began_ + kLongestForTransfers);
 }
 
 void Drain::tick(Instant now, size_t connections) {

@@ -22,10 +22,12 @@ class Drain {
 
   /// `quiet` is the silence that ends the wait, and `patience` the longest that a request may then take.
   Drain(Duration quiet, Duration patience, Instant now)
-      : quiet_(quiet), patience_(patience), entered_(now), last_request_(now) {}
+      : quiet_(quiet), patience_(patience), began_(now), entered_(now), last_request_(now) {}
 
   /// Call for each request on a connection that has been used before.
   void on_request(Instant now) { last_request_ = now; }
+  /// Call while requests or answers are on their way from or to clients, whose lines may be slow.
+  void on_transfer(Instant now);
   void tick(Instant now, size_t connections);
   [[nodiscard]] Stage stage() const { return stage_; }
 
@@ -35,8 +37,10 @@ class Drain {
   Duration quiet_;
   Duration patience_;
   Stage stage_ = Stage::waiting;
+  Instant began_;
   Instant entered_;
   Instant last_request_;
+  Instant transferring_until_;
 };
 
 }  // namespace seawall::gateway

@@ -1,6 +1,7 @@
 #include "gateway/front.hpp"
 
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 
 #include "admission/permit_pool.hpp"
 #include "base/error.hpp"
@@ -13,11 +14,11 @@ namespace wire = proxy::wire;
 
 constexpr Duration kTicketKeyLifetime = 12h;
 
-std::vector<std::string> names_of_services(const config::MeshConfig& mesh) {
-  std::vector<std::string> names;
-  names.reserve(mesh.services.size());
-  for (const config::Service& service : mesh.services) names.push_back(service.name);
-  return names;
+std::vector<std::pair<std::string, Endpoint>> services_of(const config::MeshConfig& mesh) {
+  std::vector<std::pair<std::string, Endpoint>> services;
+  services.reserve(mesh.services.size());
+  for (const config::Service& service : mesh.services) services.emplace_back(service.name, service.endpoint);
+  return services;
 }
 
 bool reaches_most_gateways(node::Node& node) {
@@ -33,7 +34,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
     : node_(node),
       admission_(admission),
       handlers_(std::move(handlers)),
-      service_names_(names_of_services(node.config())),
+      services_(services_of(node.config())),
       regulars_(node.loop(), node.directories().state / "regulars", admission.sources()),
       known_addresses_(node),
       crew_(node.loop(), std::move(worker_command), crew_size(), make_setup(node),
@@ -62,7 +63,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       }) {
   admission.set_handlers({.on_ban = std::bind_front(&Front::ban, this),
                           .on_eviction = [this](std::uint64_t connection) { crew_.evict(connection); }});
-  for (const auto& permit : admission.inherit(service_names_.size() + 1)) limbo_.inherit(permit);
+  for (const auto& permit : admission.inherit(services_.size() + 1)) limbo_.inherit(permit);
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.before_reload([this] { make_setup(node_); });
@@ -77,6 +78,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
     }
     return unmet;
   });
+  node.add_need("workers that answer", [this] { return crew_.is_whole(); });
   node.add_status("proxy", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
@@ -97,7 +99,7 @@ void Front::reload() {
   } catch (const Error& error) {
     throw Error("keeping the present certificates and applications: {}", error.what());
   }
-  service_names_ = names_of_services(node_.config());
+  services_ = services_of(node_.config());
   limbo_.reconfigure(crew_.setup());
   check_health(crew_.setup());
 }
@@ -106,7 +108,7 @@ void Front::check_health(const wire::Setup& setup) {
   if (health_) return health_->reconfigure(setup);
   health_.emplace(node_.loop(), setup, limbo_, [this](std::function<void(proxy::SharedPermit)> decide) {
     // It belongs to no service, so that no service's own limits hold it back.
-    const admission::Request request{.service = service_names_.size(), .exempt = true};
+    const admission::Request request{.service = services_.size(), .exempt = true};
     admission_.request(request, {.deadline = Clock::now() + admission::kLongWait},
                        [decide = std::move(decide)](admission::Decision, admission::Grant grant) {
                          decide(std::move(grant.permit));
@@ -116,8 +118,12 @@ void Front::check_health(const wire::Setup& setup) {
 
 bool Front::admit(const IpAddress& client, size_t service) {
   const auto& services = node_.config().services;
-  const bool known =
-      service < services.size() && std::ranges::count(service_names_, services[service].name) > 0;
+  const bool known = service < services.size() && std::ranges::any_of(
+                                                      services_,
+                                                      [&](const auto& one) {
+                                                        return one.first == services[service].name &&
+                                                               one.second == services[service].endpoint;
+                                                      });
   const bool admitted =
       known && crew_.has_room() && !has_reached(Drain::Stage::closing) &&
       admission_.admit_connection(client, node_.config().filter.count_only || handlers_.is_protected(client));
@@ -132,6 +138,7 @@ void Front::accept(std::uint64_t connection, const IpAddress& client, size_t ser
 
 void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
   const Instant now = Clock::now();
+  if (drain_ && message.transferring()) drain_->on_transfer(now);
   for (const wire::Question& forecast : message.forecasts()) {
     if (admission_.has_room(index_of(forecast.service()))) desk_.on_forecast(worker, forecast);
   }
@@ -193,8 +200,11 @@ void Front::drain(std::function<void()> on_drained) {
 }
 
 void Front::tick(Instant now) {
-  if (drain_)
+  if (drain_) {
     drain_->tick(now, crew_.connections() + desk_.in_flight() + desk_.at_applications());  // guests too
+    sd_notify(0,
+              "EXTEND_TIMEOUT_USEC=60000000");  // the settings bound a drain, and the unit cannot know them
+  }
 
   wire::Conditions conditions;
   conditions.set_draining(drain_.has_value());
@@ -223,7 +233,11 @@ void Front::tick(Instant now) {
                              .places = places,
                              .withdrawn = withdrawn,
                              .takes_guests = !drain_ && desk_.can_claim() && !detours_.is_congested(),
-                             .lends = !limbo_.doubts_previous_run()});
+                             .lends = !limbo_.doubts_previous_run(),
+                             .is_exempt = [this](std::uint64_t connection) {
+                               const auto client = crew_.client_of(connection);
+                               return client && handlers_.is_protected(*client);
+                             }});
   flows::Room room = shut ? flows::Room() : admission_.room();
   for (size_t index = 0; index < healthy.size(); ++index) {
     if (!shut && !healthy[index])

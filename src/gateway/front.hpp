@@ -53,7 +53,7 @@ class Front {
   node::Node& node_;
   admission::Admission& admission_;
   Handlers handlers_;
-  std::vector<std::string> service_names_;  // those that the workers know
+  std::vector<std::pair<std::string, Endpoint>> services_;  // those that the workers know
   Regulars regulars_;
   KnownAddresses known_addresses_;
   proxy::Crew crew_;

@@ -4,12 +4,25 @@
 #include <sys/socket.h>
 
 #include "base/error.hpp"
+#include "base/files.hpp"
 
 namespace seawall::proxy {
 namespace {
 
-constexpr Duration kSilenceOfStuckWorker = 2s;
+constexpr Duration kTickPeriod = 100ms;
 constexpr Duration kPauseAfterDeath = 500ms;
+
+// How long a worker may be silent before it is passed over, and before it is killed.
+constexpr Duration kSuspectSilence = 2s;
+constexpr Duration kSilenceOfStopped = 3s;
+constexpr Duration kSilenceOfBusy = 15s;
+
+/// Whether it is running, or waits for a core or a disk, and so will most likely go on.
+bool is_busy(pid_t pid) {
+  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid));
+  const char state = stat.at(stat.rfind(')') + 2);
+  return state == 'R' || state == 'D';
+}
 
 }  // namespace
 
@@ -28,13 +41,16 @@ struct Crew::Member {
     channel.send(message, std::exchange(sockets, {}));
   }
 
+  [[nodiscard]] bool is_heard() const { return silence < kSuspectSilence; }
+
   WorkerId id;
   Process process;
   Channel channel;
   wire::ToWorker outbox;
   std::vector<UniqueFd> sockets;  // of the adoptions in the outbox
   bool has_news = false;
-  Instant last_heard = Clock::now();
+  bool is_killed = false;
+  Duration silence{};  // counted in ticks, so that a pause of this process adds nothing
   absl::flat_hash_map<std::uint64_t, IpAddress> clients;
 };
 
@@ -51,7 +67,10 @@ Crew::Crew(Loop& loop, std::vector<std::string> command, Size size, wire::Setup 
                bury_dead();
                flush();
              }),
-      ticker_(loop, 100ms, [this](Instant now) { keep_staffed(now); }) {
+      ticker_(loop, kTickPeriod, [this](Instant now) {
+        end_stuck();
+        keep_staffed(now);
+      }) {
   while (members_.size() < size_.min_workers) hire();
 }
 
@@ -68,6 +87,23 @@ void Crew::hire() {
   *outbox(*member).mutable_setup() = setup_;
   *outbox(*member).mutable_conditions() = conditions_;
   members_[last_hired_] = std::move(member);
+}
+
+void Crew::end_stuck() {
+  for (const auto& [id, member] : members_) {
+    member->silence += kTickPeriod;
+    const pid_t pid = member->process.pid();
+    if (member->silence < kSilenceOfStopped || member->is_killed) continue;
+    if (member->silence < kSilenceOfBusy && is_busy(pid)) continue;
+    spdlog::error("killing worker {}, which has been silent for {:.0f} s", pid, to_seconds(member->silence));
+    member->is_killed = true;
+    member->process.signal(SIGKILL);
+  }
+}
+
+bool Crew::is_whole() const {
+  return members_.size() >= size_.min_workers &&
+         std::ranges::all_of(members_, [](const auto& entry) { return entry.second->is_heard(); });
 }
 
 void Crew::keep_staffed(Instant now) {
@@ -87,7 +123,7 @@ void Crew::on_message(Member& member, std::string_view bytes) {
     member.process.signal(SIGKILL);
     return;
   }
-  member.last_heard = Clock::now();
+  member.silence = {};
   handlers_.on_message(member.id, inbox_);
   for (const std::uint64_t connection : inbox_.closed_connections()) {
     if (member.clients.erase(connection) == 0) continue;
@@ -121,6 +157,7 @@ void Crew::bury_dead() {
 }
 
 void Crew::reconfigure(Size size, wire::Setup setup) {
+  flush();  // the sockets that are waiting belong to the services of the old setup
   size_ = size;
   setup_ = std::move(setup);
   for (const auto& [id, member] : members_) *outbox(*member).mutable_setup() = setup_;
@@ -163,14 +200,13 @@ bool Crew::has_room() const {
 void Crew::adopt(std::uint64_t connection, const std::string& service, const IpAddress& client,
                  UniqueFd socket) {
   // In turn, not to the emptiest: a new worker would get every TLS handshake.
-  const Instant lively_since = Clock::now() - kSilenceOfStuckWorker;
   Member* chosen = nullptr;
   auto entry = members_.upper_bound(last_dealt_);
   for (size_t i = 0; i < members_.size(); ++i, ++entry) {
     if (entry == members_.end()) entry = members_.begin();
     if (!can_take(*entry->second)) continue;
     chosen = entry->second.get();
-    if (chosen->last_heard > lively_since) break;
+    if (chosen->is_heard()) break;
   }
   if (chosen == nullptr) throw std::logic_error("a connection was adopted without room for it");
   last_dealt_ = chosen->id;
@@ -178,6 +214,9 @@ void Crew::adopt(std::uint64_t connection, const std::string& service, const IpA
   adoption.set_connection(connection);
   adoption.set_service(service);
   adoption.set_client_address(client.bytes().data(), client.bytes().size());
+  // Should the worker die, its client must not take that for an orderly end.
+  const linger reset{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
   chosen->sockets.push_back(std::move(socket));
   chosen->clients.emplace(connection, client);
   ++connections_;
@@ -185,9 +224,20 @@ void Crew::adopt(std::uint64_t connection, const std::string& service, const IpA
 }
 
 std::optional<WorkerId> Crew::next_worker() {
-  if (members_.empty()) return std::nullopt;
-  const auto next = members_.upper_bound(last_named_);
-  return last_named_ = (next == members_.end() ? members_.begin() : next)->first;
+  auto entry = members_.upper_bound(last_named_);
+  for (size_t i = 0; i < members_.size(); ++i, ++entry) {
+    if (entry == members_.end()) entry = members_.begin();
+    if (entry->second->is_heard()) return last_named_ = entry->first;
+  }
+  return std::nullopt;
+}
+
+std::optional<IpAddress> Crew::client_of(std::uint64_t connection) const {
+  for (const auto& [id, member] : members_) {
+    if (const auto found = member->clients.find(connection); found != member->clients.end())
+      return found->second;
+  }
+  return std::nullopt;
 }
 
 wire::ToWorker* Crew::outbox(WorkerId id) {

@@ -1,5 +1,5 @@
 // The main process's side of its workers: it starts them, adds more as connections grow, replaces any that
-// dies, and deals clients' sockets out to them.
+// dies or is stuck, and deals clients' sockets out to them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -47,14 +47,14 @@ class Crew {
   void set_conditions(const wire::Conditions& conditions);
   /// Has the workers drop that source's connections.
   void ban(const IpAddress& source);
-  /// Has its worker close it, as soon as that loses no request.
+  /// Has its worker close it, once a request that has arrived has its answer.
   void evict(std::uint64_t connection);
 
   [[nodiscard]] bool has_room() const;
   /// Needs has_room().
   void adopt(std::uint64_t connection, const std::string& service, const IpAddress& client, UniqueFd socket);
 
-  /// Each living worker in turn.
+  /// Each worker that is being heard, in turn.
   std::optional<WorkerId> next_worker();
   /// The next message to a worker, which leaves when the loop's turn ends. Null if that worker has died.
   wire::ToWorker* outbox(WorkerId id);
@@ -64,6 +64,9 @@ class Crew {
   /// How many connections to the applications its workers have descriptors for.
   [[nodiscard]] size_t application_connections() const;
   [[nodiscard]] std::vector<pid_t> pids() const;
+  /// Whether it has its workers, and hears them all.
+  [[nodiscard]] bool is_whole() const;
+  [[nodiscard]] std::optional<IpAddress> client_of(std::uint64_t connection) const;
   /// The clients of about `count` connections, picked evenly.
   [[nodiscard]] std::vector<IpAddress> sample_clients(size_t count) const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
@@ -75,6 +78,7 @@ class Crew {
   void hire();
   void on_message(Member& member, std::string_view bytes);
   void bury_dead();
+  void end_stuck();
   void keep_staffed(Instant now);
   [[nodiscard]] bool can_take(const Member& member) const;
   wire::ToWorker& outbox(Member& member);

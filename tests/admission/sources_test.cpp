@@ -100,7 +100,11 @@ TEST_F(Table, IdleConnectionsGoFromTheHeaviestSourceAndTheNewestFirst) {
     sockets.open(id, id < 10 ? kHoarder : id < 110 ? kNat : SourceId{id});
   EXPECT_EQ(sockets.evict(50, false, sources, now), (std::vector<std::uint64_t>{9, 8, 7, 6, 5, 4, 3, 2, 1}));
   EXPECT_EQ(sockets.evict(5, true, sources, now), (std::vector<std::uint64_t>{299, 298, 297, 296, 295}));
+  EXPECT_EQ(sockets.count(), 300) << "they count until they have closed";
+  EXPECT_EQ(sockets.leaving(), 14);
+  for (const std::uint64_t id : {9, 8, 7, 6, 5, 4, 3, 2, 1, 299, 298, 297, 296, 295}) sockets.close(id);
   EXPECT_EQ(sockets.count(), 286);
+  EXPECT_EQ(sockets.leaving(), 0);
 }
 
 }  // namespace

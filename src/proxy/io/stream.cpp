@@ -19,6 +19,7 @@ namespace seawall::proxy {
 namespace {
 
 constexpr int kReadsPerTurn = 16;
+constexpr Duration kProgressPeriod = 1s;
 
 /// All zeros if the kernel will not say.
 tcp_info tcp_info_of(const UniqueFd& socket) {
@@ -173,6 +174,7 @@ Task<Io> Stream::handshake(Instant deadline) {
 }
 
 Io Stream::try_receive() {
+  if (is_aborted_) return Io::failed;
   std::array<char, 16384> bytes;
   size_t count = 0;
   Io result = Io::done;
@@ -220,15 +222,32 @@ Io Stream::try_send(std::string_view& bytes) {
   return Io::done;
 }
 
+// The kernel wakes a writer only once a third of its buffer is free, which can take a slow reader minutes.
 Task<Io> Stream::send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile) {
   Instant deadline = Fiber::kNever;
+  size_t unacknowledged = 0;
   while (true) {
     const size_t before = bytes.size();
     if (const Io result = try_send(bytes); result != Io::blocked) co_return result;
     const bool other_moved = meanwhile != nullptr && (*meanwhile)();
-    if (deadline == Fiber::kNever || other_moved || bytes.size() < before) deadline = Clock::now() + patience;
-    if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
+    const size_t earlier = std::exchange(unacknowledged, unacknowledged_bytes());
+    const Instant now = Clock::now();
+    if (deadline == Fiber::kNever || other_moved || bytes.size() < before || unacknowledged != earlier)
+      deadline = now + patience;
+    if (now >= deadline) co_return Io::blocked;
+    co_await fiber_->wait(std::min(deadline, now + kProgressPeriod));
   }
+}
+
+Task<bool> Stream::await_delivery(Duration patience) {
+  Instant deadline = Clock::now() + patience;
+  for (size_t left = unacknowledged_bytes(); left > 0 && !was_reset();) {
+    if (Clock::now() >= deadline) co_return false;
+    co_await fiber_->wait(Clock::now());  // acknowledgements raise no event
+    const size_t earlier = std::exchange(left, unacknowledged_bytes());
+    if (left < earlier) deadline = Clock::now() + patience;
+  }
+  co_return true;
 }
 
 bool Stream::is_quiet() {
@@ -275,7 +294,15 @@ void Stream::finish_sending() {
   shutdown(socket_.get(), SHUT_WR);
 }
 
+void Stream::abort() {
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  std::ignore = ::connect(socket_.get(), &nowhere, sizeof nowhere);
+  input.consume(input.view().size());
+  is_aborted_ = failed_ = closing_ = true;
+}
+
 void Stream::reset_on_close(bool reset) {
+  resets_on_close_ = reset;
   const linger option{.l_onoff = reset ? 1 : 0, .l_linger = 0};
   setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }

@@ -69,6 +69,9 @@ class Stream final : Poller::Listener {
   /// and renews the patience by returning true.
   Task<Io> send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile = nullptr);
 
+  /// Waits until the peer's TCP has confirmed all. False if it takes nothing for as long as `patience`.
+  Task<bool> await_delivery(Duration patience);
+
   /// Asks the kernel, not the last events, whether the peer has neither closed nor sent anything.
   bool is_quiet();
   [[nodiscard]] bool was_reset() const;
@@ -89,6 +92,9 @@ class Stream final : Poller::Listener {
   void finish_sending();
   /// While this is on, closing resets the connection, even if the cause is the death of this process.
   void reset_on_close(bool reset);
+  [[nodiscard]] bool resets_on_close() const { return resets_on_close_; }
+  /// Resets a TCP connection now. From here on it behaves as if the peer had.
+  void abort();
 
   [[nodiscard]] int socket() const { return socket_.get(); }
   [[nodiscard]] SSL* tls() const { return tls_.get(); }
@@ -122,6 +128,8 @@ class Stream final : Poller::Listener {
   bool reset_seen_ = false;
   bool was_reset_by_peer_ = false;
   bool failed_ = false;
+  bool is_aborted_ = false;
+  bool resets_on_close_ = false;
 };
 
 }  // namespace seawall::proxy

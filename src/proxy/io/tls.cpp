@@ -39,10 +39,16 @@ int check_revocation(int is_good, X509_STORE_CTX* verification) {
 
 void trust_authorities(SSL_CTX* context, std::string_view ca) {
   X509_STORE* store = SSL_CTX_get_cert_store(context);
+  size_t name_bytes = 0;
   for (const Certificate& authority : read_certificates(ca, "the CA file")) {
     X509_STORE_add_cert(store, authority.get());
     SSL_CTX_add_client_CA(context, authority.get());
+    name_bytes += 2 + i2d_X509_NAME(X509_get_subject_name(authority.get()), nullptr);
   }
+  // The names only help a client to choose its certificate. A handshake holds 64 KiB of them, and some
+  // clients take less. With none, a client sends the one that it has.
+  constexpr size_t kMostNameBytes = 16'000;
+  if (name_bytes > kMostNameBytes) SSL_CTX_set_client_CA_list(context, sk_X509_NAME_new_null());
   for (const RevocationList& list : read_revocation_lists(ca, "the CA file"))
     X509_STORE_add_crl(store, list.get());
   X509_STORE_set_verify_cb(store, check_revocation);
@@ -61,16 +67,16 @@ int verify_and_keep_issuers(X509_STORE_CTX* verification, void*) {
   return SSL_SESSION_set1_ticket_appdata(SSL_get_session(session), issuers.data(), issuers.size());
 }
 
-std::vector<Certificate> kept_issuers(const SSL* session) {
+std::vector<Certificate> kept_issuers(SSL_SESSION* session) {
   void* pem = nullptr;
   size_t size = 0;
-  SSL_SESSION_get0_ticket_appdata(SSL_get_session(session), &pem, &size);
+  SSL_SESSION_get0_ticket_appdata(session, &pem, &size);
   return size == 0 ? std::vector<Certificate>()
                    : read_certificates({static_cast<char*>(pem), size}, "a ticket");
 }
 
-bool verifies_client(SSL_CTX* context, const SSL* session) {
-  X509* certificate = SSL_get0_peer_certificate(session);
+bool verifies_client(SSL_CTX* context, SSL_SESSION* session) {
+  X509* certificate = SSL_SESSION_get0_peer(session);
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(X509_STORE_CTX_new(),
                                                                                      X509_STORE_CTX_free);
   const std::vector<Certificate> issuers = kept_issuers(session);
@@ -83,6 +89,23 @@ bool verifies_client(SSL_CTX* context, const SSL* session) {
   sk_X509_free(untrusted);
   ERR_clear_error();
   return is_good;
+}
+
+/// A client whose certificate is no longer good gets a full handshake, in which it can show a new one.
+SSL_TICKET_RETURN judge_ticket(SSL* handshake, SSL_SESSION* session, const unsigned char*, size_t,
+                               SSL_TICKET_STATUS status, void*) {
+  const bool is_readable = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
+  if (!is_readable || !verifies_client(SSL_get_SSL_CTX(handshake), session))
+    return SSL_TICKET_RETURN_IGNORE_RENEW;
+  return status == SSL_TICKET_SUCCESS ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_USE_RENEW;
+}
+
+Duration life_of(const X509* certificate) {
+  constexpr int kMostDays = 3650;  // a Duration would overflow before some certificates expire
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate));
+  return std::min(days, kMostDays) * 24h + seconds * 1s;
 }
 
 void show_certificates(SSL_CTX* context, std::string_view certificates, std::string_view keys) {
@@ -135,6 +158,7 @@ TlsContext TlsContext::for_clients(std::string_view chain, std::string_view key,
   if (!client_ca.empty()) {
     trust_authorities(context, client_ca);
     SSL_CTX_set_cert_verify_callback(context, verify_and_keep_issuers, nullptr);
+    SSL_CTX_set_session_ticket_cb(context, nullptr, judge_ticket, nullptr);
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }
   // A request carries its own length, so a bare FIN is a half-close here and cannot cut one unnoticed.
@@ -175,12 +199,22 @@ TlsSession TlsContext::new_session() const {
   return session;
 }
 
-bool TlsContext::trusts(SSL* session) const {
-  SSL_CTX* context = context_.get();
-  if (SSL_get_SSL_CTX(session) == context || SSL_CTX_get_verify_mode(context) == SSL_VERIFY_NONE) return true;
-  if (!verifies_client(context, session)) return false;
-  SSL_set_SSL_CTX(session, context);
-  return true;
+bool TlsContext::trusts(const SSL* session) const {
+  return SSL_get_SSL_CTX(session) == context_.get() || !asks_for_certificate() ||
+         verifies_client(context_.get(), SSL_get_session(session));
+}
+
+bool TlsContext::asks_for_certificate() const {
+  return SSL_CTX_get_verify_mode(context_.get()) != SSL_VERIFY_NONE;
+}
+
+std::optional<Duration> client_certificate_life(const SSL* session) {
+  const X509* certificate = session != nullptr ? SSL_get0_peer_certificate(session) : nullptr;
+  if (certificate == nullptr) return std::nullopt;
+  Duration life = life_of(certificate);
+  for (const Certificate& issuer : kept_issuers(SSL_get_session(session)))
+    life = std::min(life, life_of(issuer.get()));
+  return life;
 }
 
 std::optional<ClientCertificate> client_certificate(const SSL* session) {

@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.hpp"
+
 namespace seawall::proxy {
 
 struct TlsDeleter {
@@ -32,8 +34,8 @@ class TlsContext {
 
   [[nodiscard]] TlsSession new_session() const;
   /// Whether the client of an established session would still be let in, though an earlier context let it in.
-  /// Only the first call for a session costs anything.
-  [[nodiscard]] bool trusts(SSL* session) const;
+  [[nodiscard]] bool trusts(const SSL* session) const;
+  [[nodiscard]] bool asks_for_certificate() const;
 
  private:
   TlsContext();
@@ -49,5 +51,7 @@ struct ClientCertificate {
 
 /// The verified certificate of a session's client, if it was asked for one. `session` may be null.
 std::optional<ClientCertificate> client_certificate(const SSL* session);
+/// The time until that certificate expires, or an issuer that came with it.
+std::optional<Duration> client_certificate_life(const SSL* session);
 
 }  // namespace seawall::proxy

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kUnusedWhenClosing = 5s;  // its first request is most likely on its way
 constexpr Duration kLinger = 10s;
+/// For a connection that has to go, to finish what is on its way.
+constexpr Duration kGrace = 2s;
 constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
 /// After so many in a row the connection is closed, which costs a client with a backlog only a handshake.
 constexpr int kMostIgnoredRefusals = 60;
@@ -14,15 +16,16 @@ constexpr int kUsualPipeline = 4;
 
 }  // namespace
 
-Connection::Connection(Context& context, const std::shared_ptr<Service>& service,
-                       const IpAddress& client_address, UniqueFd socket, Seat& seat,
-                       std::vector<Seat*>& ended)
+Connection::Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
+                       UniqueFd socket, Seat& seat, std::vector<Seat*>& ended)
     : context_(context),
-      service_(service),
+      seat_(seat),
+      service_(std::move(service)),
       client_address_(client_address),
       fiber_(seat.deadline),
-      client_(context.poller, std::move(socket), service->tls ? service->tls->new_session() : nullptr),
-      task_(run(seat, ended)) {
+      client_(context.poller, std::move(socket), service_->tls ? service_->tls->new_session() : nullptr),
+      task_(run(ended)) {
+  seat.review_at = Fiber::kNever;
   client_.attach(&fiber_);
   client_.rank_last();
   task_.start();
@@ -35,39 +38,88 @@ void Connection::ban() {
 
 void Connection::evict() {
   evicted_ = true;
+  review(Clock::now());
+}
+
+void Connection::follow(std::shared_ptr<Service> successor) {
+  has_lapsed_ |= !successor;
+  is_checked_ = false;
+  if (successor) service_ = std::move(successor);
+}
+
+void Connection::check_credentials() {
+  if (!is_established_ || std::exchange(is_checked_, true)) return;
+  SSL* session = client_.tls();
+  const bool needs_certificate = service_->tls && service_->tls->asks_for_certificate();
+  if (needs_certificate && (session == nullptr || !service_->tls->trusts(session)))
+    return cut(Ending::tls_failed);
+  const std::optional<Duration> life = client_certificate_life(session);
+  if (life) seat_.review_at = std::min(seat_.review_at, certified_until_ = Clock::now() + *life);
+  has_lapsed_ |= (session != nullptr) != service_->tls.has_value() || life.has_value() != needs_certificate;
+}
+
+void Connection::review(Instant now) {
+  using Phase = Exchange::Phase;
+  check_credentials();
+  has_lapsed_ |= now >= certified_until_;
+  seat_.review_at = cut_for_ ? Fiber::kNever : evicted_ || has_lapsed_ ? now : certified_until_;
+  if (cut_for_ || (!evicted_ && !has_lapsed_)) return;
+  const std::optional<Phase> phase = exchange_ != nullptr ? std::optional(exchange_->phase()) : std::nullopt;
+  if (grace_until_ == Fiber::kNever || phase == Phase::waiting) grace_until_ = now + kGrace;
+  const bool is_late = now >= grace_until_;
+  if (evicted_ && is_late && (phase || is_ending_)) return cut(Ending::evicted);
+  if (has_lapsed_ && (phase == Phase::reading || (phase == Phase::streaming && is_late)))
+    return cut(Ending::broken);
+  phase ? exchange_->make_last() : fiber_.wake();
+}
+
+void Connection::cut(Ending ending) {
+  cut_for_ = ending;
+  client_.abort();
   fiber_.wake();
 }
 
-Task<> Connection::run(Seat& seat, std::vector<Seat*>& ended) {
-  const Ending ending = co_await serve();
+bool Connection::is_transferring() const {
+  return (exchange_ != nullptr && exchange_->phase() == Exchange::Phase::reading) ||
+         !client_.is_acknowledged();
+}
+
+Task<> Connection::run(std::vector<Seat*>& ended) {
+  const Ending served = co_await serve();
+  const Ending ending = cut_for_.value_or(served);
+  is_ending_ = true;
   lookahead_.reset();
   const bool floods = ending == Ending::finished && ignored_refusals_ == kMostIgnoredRefusals;
   const bool gives_way = evicted_ && (ending == Ending::idle || ending == Ending::finished);
   ++context_.counters.endings(floods ? Ending::flooding : gives_way ? Ending::evicted : ending);
   co_await close(ending);
-  ended.push_back(&seat);
+  ended.push_back(&seat_);
 }
 
 Task<Ending> Connection::serve() {
   std::optional<Ending> ending = co_await shake_hands();
+  is_established_ = !ending;
+  check_credentials();
   while (!ending) {
     const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
     ending = co_await await_request();
-    // A reload may have revoked the client's certificate.
-    if (!ending && client_.tls() != nullptr && service_->tls && !service_->tls->trusts(client_.tls()))
-      ending = Ending::tls_failed;
-    if (!ending) ending = co_await exchange(pipelined);
+    if (ending) break;
+    check_credentials();
+    if (cut_for_ || has_lapsed_) co_return Ending::finished;
+    ending = co_await exchange(pipelined);
   }
   co_return *ending;
 }
 
 Instant Connection::idle_deadline() const {
-  if (is_closing()) return idle_since_ + (used_ ? 0s : kUnusedWhenClosing);
+  if (evicted_) return idle_since_ + (used_ ? 0s : kGrace);
+  if (context_.conditions.closing()) return idle_since_ + (used_ ? 0s : kUnusedWhenClosing);
   return idle_since_ + (used_ ? context_.idle_timeout : std::min(kClientPatience, context_.idle_timeout));
 }
 
 std::optional<Ending> Connection::reason_to_leave(Instant now) const {
   if (banned_) return Ending::banned;
+  if (has_lapsed_) return Ending::idle;
   if (now < idle_deadline()) return std::nullopt;
   return used_ || context_.conditions.closing() ? Ending::idle : Ending::silent;
 }
@@ -119,7 +171,9 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
       context_, service_, fiber_, client_,
       {client_address_, service_->endpoint, client_.tls() != nullptr, client_certificate(client_.tls())},
       {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_, last_found_no_room_}, lookahead_);
+  exchange_ = &exchange;
   const Next next = co_await exchange.run();
+  exchange_ = nullptr;
   used_ = true;
   last_was_refused_ = exchange.was_refused();
   last_found_no_room_ = exchange.was_refused_for_room();
@@ -132,16 +186,26 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
 Task<> Connection::close(Ending ending) {
   // A cut answer ends without TLS's closing alert, and short of its length. A reset would also destroy the
   // whole answers before it that are still on their way.
-  if (is_orderly(ending)) {
-    client_.finish_sending();
-  } else if (ending != Ending::answer_cut && ending != Ending::tls_failed) {
-    client_.reset_on_close(true);
-  }
-  // Closing with unread input sends a reset, which could overtake the last answer.
-  const Instant deadline = Clock::now() + kLinger;
-  while (ending == Ending::finished && Clock::now() < deadline &&
-         co_await client_.receive(deadline) == Io::done) {
-    client_.input.consume(client_.input.view().size());
+  const bool spares_answers =
+      is_orderly(ending) || ending == Ending::answer_cut || ending == Ending::tls_failed;
+  client_.reset_on_close(!spares_answers || client_.resets_on_close());
+  if (!is_orderly(ending)) co_return;
+  const bool is_sending = !client_.is_acknowledged();
+  client_.finish_sending();
+  if (ending == Ending::finished) co_await discard_input();
+  // What lies in the socket is still this connection's, for a drain and for the count of its source.
+  if (is_sending && !co_await client_.await_delivery(kClientPatience)) client_.reset_on_close(true);
+}
+
+// Closing with unread input sends a reset, which could overtake the last answer. Many clients read an early
+// answer only once they have sent all of their request.
+Task<> Connection::discard_input() {
+  Arrival arrival(Clock::now());
+  for (Instant deadline = Clock::now() + kLinger; co_await client_.receive(deadline) == Io::done;) {
+    const size_t bytes = client_.input.view().size();
+    client_.input.consume(bytes);
+    if (!arrival.on_read(Clock::now(), bytes)) break;
+    deadline = arrival.deadline();
   }
 }
 

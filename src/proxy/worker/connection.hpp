@@ -10,46 +10,66 @@
 namespace seawall::proxy {
 
 class Connection;
+class Exchange;
 
 /// Where a worker keeps one connection. Seats lie side by side, so a sweep touches no idle connection's
 /// memory.
 struct Seat {
   Instant deadline = Fiber::kNever;
+  Instant review_at = Fiber::kNever;
   std::uint64_t number = 0;
   std::unique_ptr<Connection> connection;
 };
 
 class Connection {
  public:
-  /// `service` is the place where the current version is kept. When the connection is over it adds its seat
-  /// to `ended`, and can be destroyed.
-  Connection(Context& context, const std::shared_ptr<Service>& service, const IpAddress& client_address,
+  /// When the connection is over it adds its seat to `ended`, and can be destroyed.
+  Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
              UniqueFd socket, Seat& seat, std::vector<Seat*>& ended);
 
   Fiber& fiber() { return fiber_; }
   [[nodiscard]] const IpAddress& client_address() const { return client_address_; }
   /// Ends the connection as soon as no request is in flight.
   void ban();
-  /// Ends it as a drain would: when it is idle, or after its next answer.
+  /// Ends it within seconds. A request that has arrived whole gets its answer first.
   void evict();
+  [[nodiscard]] const Service& service() const { return *service_; }
+  /// After a reload. `successor` is null if its service has gone. Call review() soon.
+  void follow(std::shared_ptr<Service> successor);
+  /// Ends it if a new connection could not be what it is, or its time to give way is up. Call it again at its
+  /// seat's `review_at`.
+  void review(Instant now);
+  [[nodiscard]] bool is_idle() const { return exchange_ == nullptr; }
+  /// Whether a request or an answer is on its way from or to the client.
+  [[nodiscard]] bool is_transferring() const;
 
  private:
-  Task<> run(Seat& seat, std::vector<Seat*>& ended);
+  Task<> run(std::vector<Seat*>& ended);
   Task<Ending> serve();
   Task<std::optional<Ending>> shake_hands();
   Task<std::optional<Ending>> await_request();
   Task<std::optional<Ending>> exchange(bool pipelined);
   Task<> close(Ending ending);
+  Task<> discard_input();
+  void check_credentials();
+  /// Resets the client now. An application that has its request is heard out, as after the client's own
+  /// reset.
+  void cut(Ending ending);
   /// Whether its client sent this request without any pause after the last answer.
   bool is_eager(bool pipelined);
-  [[nodiscard]] bool is_closing() const { return evicted_ || context_.conditions.closing(); }
   [[nodiscard]] Instant idle_deadline() const;
   /// Why a connection with no request in flight should end now, if it should.
   [[nodiscard]] std::optional<Ending> reason_to_leave(Instant now) const;
 
   Context& context_;
-  const std::shared_ptr<Service>& service_;
+  Seat& seat_;
+  std::shared_ptr<Service> service_;
   IpAddress client_address_;
+  bool is_established_ = false;
+  bool is_checked_ = false;  // against this version of its service
+  bool has_lapsed_ = false;  // so it takes no further request
+  bool is_ending_ = false;
+  std::optional<Ending> cut_for_;
   bool used_ = false;
   bool banned_ = false;
   bool evicted_ = false;
@@ -61,6 +81,9 @@ class Connection {
   std::uint8_t pipelined_ = 0;  // requests in a row, as is the next
   std::uint8_t ignored_refusals_ = 0;
   Instant idle_since_ = Clock::now();
+  Instant grace_until_ = Fiber::kNever;  // once it has been evicted, or has lapsed
+  Instant certified_until_ = Fiber::kNever;
+  Exchange* exchange_ = nullptr;  // while it runs
   Fiber fiber_;
   Stream client_;
   std::unique_ptr<Lookahead> lookahead_;

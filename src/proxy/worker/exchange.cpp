@@ -12,16 +12,17 @@ constexpr Duration kLongWait = 250ms;
 
 }  // namespace
 
-Exchange::Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client,
+Exchange::Exchange(Context& context, const std::shared_ptr<Service>& service, Fiber& fiber, Stream& client,
                    Sender sender, History history, std::unique_ptr<Lookahead>& lookahead)
     : context_(context),
-      service_(std::move(service)),
+      newest_service_(service),
+      service_(service),
       fiber_(fiber),
       client_(client),
       sender_(std::move(sender)),
       history_(history),
       lookahead_(lookahead),
-      request_(context, client, began_),
+      request_(context, client, sender_.address, began_),
       ticket_(context.uplink, fiber),
       reply_(context, request_) {
   if (history.owes_move) reply_.move_on();
@@ -30,12 +31,18 @@ Exchange::Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fi
 Task<Next> Exchange::run() {
   const Next next = co_await serve();
   if (context_.access_log.is_on()) {
-    const bool broke_off = next && (outcome_.empty() || next == Ending::answer_cut || next == Ending::broken);
+    const bool broke_off = next && (outcome_.empty() || next == Ending::answer_cut ||
+                                    next == Ending::broken || (next == Ending::stalled && !refusal_));
     context_.access_log.add({service_->name, sender_.address, request_.head().method, request_.head().target,
                              reply_.status(), broke_off ? to_string(*next) : outcome_, reply_.sent_bytes(),
                              Clock::now() - began_});
   }
   co_return next;
+}
+
+Exchange::Phase Exchange::phase() {
+  if (reply_.status() == 0) return request_.parser().done() ? Phase::waiting : Phase::reading;
+  return reply_.is_open_ended() ? Phase::streaming : Phase::answering;
 }
 
 Task<Next> Exchange::serve() {
@@ -54,6 +61,7 @@ Task<Next> Exchange::serve() {
   if (held_back_) {
     if (const auto trouble = co_await await_acknowledgement()) co_return co_await refuse(*trouble);
   }
+  service_ = newest_service_;
   asked_ = Clock::now();
   ask();
   co_return co_await obey_ruling();

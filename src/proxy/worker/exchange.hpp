@@ -23,10 +23,21 @@ class Exchange final : Relay::Policy {
     const detour::wire::Passage* passage = nullptr;
   };
 
-  Exchange(Context& context, std::shared_ptr<Service> service, Fiber& fiber, Stream& client, Sender sender,
-           History history, std::unique_ptr<Lookahead>& lookahead);
+  enum class Phase : std::uint8_t {
+    reading,
+    waiting,    ///< For the ruling or the application, with the request whole.
+    answering,  ///< With a known length.
+    streaming,
+  };
+
+  /// `service` is where the newest version is kept. A request gets the one that holds when it has been read.
+  Exchange(Context& context, const std::shared_ptr<Service>& service, Fiber& fiber, Stream& client,
+           Sender sender, History history, std::unique_ptr<Lookahead>& lookahead);
 
   Task<Next> run();
+  [[nodiscard]] Phase phase();
+  /// The connection ends after this answer.
+  void make_last() { reply_.end_with(reply_.next().value_or(Ending::finished)); }
   [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
   /// As against an answer that says what is wrong with the request or its key.
   [[nodiscard]] bool was_refused_for_room() const;
@@ -58,6 +69,7 @@ class Exchange final : Relay::Policy {
   Task<Next> refuse(Trouble trouble);
 
   Context& context_;
+  const std::shared_ptr<Service>& newest_service_;
   std::shared_ptr<Service> service_;
   Fiber& fiber_;
   Stream& client_;

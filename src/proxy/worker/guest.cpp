@@ -18,8 +18,8 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
                 opening.uses_tls()};
   if (opening.has_certificate_subject()) sender.certificate = {.subject = opening.certificate_subject()};
   std::unique_ptr<Lookahead> no_lookahead;
-  Exchange exchange(context, std::move(service), fiber_, home_, std::move(sender),
-                    {.passage = &opening.passage()}, no_lookahead);
+  Exchange exchange(context, service, fiber_, home_, std::move(sender), {.passage = &opening.passage()},
+                    no_lookahead);
   const Next next = co_await exchange.run();
   if (!next || is_orderly(*next)) home_.finish_sending();
   home_.pipe()->close();

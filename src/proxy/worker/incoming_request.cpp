@@ -4,8 +4,12 @@
 
 namespace seawall::proxy {
 
-IncomingRequest::IncomingRequest(Context& context, Stream& client, Instant began)
-    : client_(client), parser_(Parser::for_request(sender_of(client))), arrival_(began), held_(context) {}
+IncomingRequest::IncomingRequest(Context& context, Stream& client, const IpAddress& address, Instant began)
+    : client_(client),
+      address_(address),
+      parser_(Parser::for_request(sender_of(client))),
+      arrival_(began),
+      held_(context, address) {}
 
 std::optional<Trouble> IncomingRequest::parse() {
   const size_t hashed = tail().size();

@@ -28,7 +28,7 @@ struct Trouble {
 
 class IncomingRequest {
  public:
-  IncomingRequest(Context& context, Stream& client, Instant began);
+  IncomingRequest(Context& context, Stream& client, const IpAddress& address, Instant began);
 
   Task<std::optional<Trouble>> read_head();
   /// Reads until the body is whole, or longer than kHeldBodyBytes.
@@ -44,6 +44,7 @@ class IncomingRequest {
   [[nodiscard]] Instant deadline() const { return arrival_.deadline(); }
 
   Stream& client() { return client_; }
+  [[nodiscard]] const IpAddress& address() const { return address_; }
   Parser& parser() { return parser_; }
   Head& head() { return parser_.head(); }
   [[nodiscard]] const std::string& start_of_body() const { return start_of_body_; }
@@ -63,6 +64,7 @@ class IncomingRequest {
   Task<std::optional<Trouble>> read_more(Instant give_up = Instant::max());
 
   Stream& client_;
+  IpAddress address_;
   Parser parser_;
   Arrival arrival_;
   HeldBytes held_;

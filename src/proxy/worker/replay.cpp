@@ -16,17 +16,17 @@ constexpr size_t kMaxWholeBytes = size_t{1} << 20;
 
 class Replay {
  public:
-  Replay(Context& context, const Hider& hider, const Viewer& viewer, Fiber& fiber, Stream& client,
+  Replay(Context& context, const Hider& hider, const Viewer& viewer, Fiber& fiber, IncomingRequest& request,
          Reply& reply, Answer answer, size_t stored_bytes)
       : context_(context),
         hider_(hider),
         viewer_(viewer),
         fiber_(fiber),
-        client_(client),
+        client_(request.client()),
         reply_(reply),
         answer_(std::move(answer)),
         stored_bytes_(stored_bytes),
-        held_(context),
+        held_(context, request.address()),
         window_(context) {}
 
   Task<std::optional<Trouble>> run() {
@@ -125,7 +125,7 @@ Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, bool u
                                     IncomingRequest& request, Reply& reply, const std::string& stored_bytes) {
   auto [answer, tail] = decode_stored(stored_bytes);
   {
-    HeldBytes held(context);
+    HeldBytes held(context, request.address());
     if (!held.grow_to(2 * stored_bytes.size())) co_return Trouble{Refusal::gateway_busy};
     if (tail) request.hash_tail_up_to(tail->covered_bytes);
     if (const auto trouble = co_await request.skip_tail()) co_return trouble;
@@ -134,8 +134,7 @@ Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, bool u
     co_return Trouble{Refusal::key_mismatch};
   if (!answer) co_return Trouble{Refusal::key_answer_withheld};
   const Viewer viewer{uses_tls, request.head(), request.start_of_body()};
-  Replay sending(context, hider, viewer, fiber, request.client(), reply, std::move(*answer),
-                 stored_bytes.size());
+  Replay sending(context, hider, viewer, fiber, request, reply, std::move(*answer), stored_bytes.size());
   co_return co_await sending.run();
 }
 

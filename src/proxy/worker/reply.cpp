@@ -47,6 +47,9 @@ Task<Next> Reply::send_part(std::string_view part, bool is_last, Duration patien
 }
 
 Task<Next> Reply::flush(Duration patience) {
+  // A guest's progress shows only in large steps. Its home sees each byte, and closes the pipe on a stall.
+  if (client_.pipe() != nullptr && patience == kClientPatience)
+    patience = std::max(patience, context_.idle_timeout);
   if (!broken_) {
     const Io result = co_await client_.send(unsent_, patience, while_blocked ? &while_blocked : nullptr);
     if (result == Io::done) sent_bytes_ += unsent_.size();

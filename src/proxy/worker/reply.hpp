@@ -33,6 +33,10 @@ class Reply {
   /// Once the last part has been sent.
   [[nodiscard]] Next next() const { return broken_ ? broken_ : next_; }
 
+  /// Whether it has begun without a length, and so may never end.
+  [[nodiscard]] bool is_open_ended() const {
+    return framing_.kind == Framing::Kind::chunked || framing_.kind == Framing::Kind::until_close;
+  }
   /// 0 until the answer has begun.
   [[nodiscard]] int status() const { return status_; }
   [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }

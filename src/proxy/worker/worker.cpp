@@ -18,12 +18,27 @@ namespace {
 constexpr Duration kSweepPeriod = 250ms;
 constexpr Duration kTurnPeriod = 500us;
 constexpr int kRulingsPerTurn = 64;
+constexpr int kReviewsPerTurn = 32;
 
 void drop_capabilities() {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   std::array<__user_cap_data_struct, 2> none{};
   check_errno(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up new privileges");
   check_errno(syscall(SYS_capset, &header, none.data()), "give up capabilities");
+}
+
+/// A name may have passed to another service, and so may an address.
+bool succeeds(const wire::Service& next, const Service& old) {
+  return Endpoint::parse(next.endpoint()) == old.endpoint &&
+         (next.name() == old.name || next.keys().former().service() == old.name);
+}
+
+/// While nodes differ in their description, its home may have let in a client that this gateway would not.
+bool takes_guest(const Service& service, const detour::wire::Opening& opening) {
+  const size_t address_bytes = opening.client_address().size();
+  return (address_bytes == 4 || address_bytes == 16) &&
+         (opening.endpoint().empty() || Endpoint::parse(opening.endpoint()) == service.endpoint) &&
+         (opening.has_certificate_subject() || !service.tls || !service.tls->asks_for_certificate());
 }
 
 }  // namespace
@@ -35,9 +50,10 @@ void Worker::run() {
   Instant next_sweep = Clock::now();
   Cadence turns(kTurnPeriod);
   while (channel_.is_open()) {
-    const bool is_behind = !rulings_.empty() || context_.poller.has_queue();
+    const bool is_behind = !rulings_.empty() || !unreviewed_.empty() || context_.poller.has_queue();
     if (!is_behind) std::this_thread::sleep_until(turns.next());
     turns.beat(context_.poller.poll(is_behind ? 0s : next_sweep - Clock::now()));
+    review_connections();
     obey_rulings();
     if (const Instant now = Clock::now(); now >= next_sweep) {
       sweep(now);
@@ -80,6 +96,8 @@ void Worker::set_up(const wire::Setup& setup) {
   }
   hiders_.set_up(setup);
   const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();
+  const auto before = std::exchange(services_, {});
+  absl::flat_hash_map<const Service*, std::shared_ptr<Service>> successors;
   for (const wire::Service& service : setup.services()) {
     std::vector<Endpoint> applications;
     for (const std::string& text : service.applications())
@@ -90,6 +108,22 @@ void Worker::set_up(const wire::Setup& setup) {
                                   Pool(context_.poller, applications, application_tls(service),
                                        connections_each, !service.expect_continue_off()),
                                   KeyPolicy(service.keys()));
+    for (const auto& [name, old] : before) {
+      if (succeeds(service, *old)) successors[old.get()] = services_[service.name()];
+    }
+  }
+  unreviewed_.clear();
+  for (Seat& seat : seats_) {
+    if (!seat.connection) continue;
+    seat.connection->follow(successors[&seat.connection->service()]);
+    seat.connection->is_idle() ? unreviewed_.push_back(&seat) : unreviewed_.push_front(&seat);
+  }
+}
+
+// Each may have a certificate to verify. One that brings a request does not wait for its turn.
+void Worker::review_connections() {
+  for (int i = 0; i < kReviewsPerTurn && !unreviewed_.empty(); ++i, unreviewed_.pop_front()) {
+    if (const auto& connection = unreviewed_.front()->connection) connection->review(Clock::now());
   }
 }
 
@@ -121,8 +155,7 @@ void Worker::adopt(const wire::Adoption& adoption) {
 
 void Worker::receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening) {
   const auto service = services_.find(opening.service());
-  const size_t address_bytes = opening.client_address().size();
-  if (service == services_.end() || (address_bytes != 4 && address_bytes != 16))
+  if (service == services_.end() || !takes_guest(*service->second, opening))
     return pipe->close(to_string(Refusal::no_application));
   auto guest = std::make_unique<Guest>(context_, service->second, std::move(pipe), opening, ended_guests_);
   const Guest* key = guest.get();
@@ -136,6 +169,9 @@ void Worker::sweep(Instant now) {
     if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
       seat.connection->ban();
     if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number)) seat.connection->evict();
+    if (now >= seat.review_at) seat.connection->review(now);
+    if (context_.conditions.closing() && !context_.uplink.outbox().transferring())
+      context_.uplink.outbox().set_transferring(seat.connection->is_transferring());
     if (now >= seat.deadline) seat.connection->fiber().wake_if_due(now);
   }
   newly_banned_.clear();

@@ -28,6 +28,7 @@ class Worker {
   void on_message(std::string_view bytes);
   void obey_rulings();
   void set_up(const wire::Setup& setup);
+  void review_connections();
   void apply_conditions();
   void adopt(const wire::Adoption& adoption);
   void receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening);
@@ -39,7 +40,8 @@ class Worker {
   Channel channel_;
   wire::ToWorker inbox_;
   std::deque<wire::Ruling> rulings_;
-  std::map<std::string, std::shared_ptr<Service>> services_;  // connections point here, so none is erased
+  std::map<std::string, std::shared_ptr<Service>> services_;
+  std::deque<Seat*> unreviewed_;  // since the last setup
   std::vector<Seat*> ended_;
   std::deque<Seat> seats_;
   std::vector<Seat*> free_seats_;

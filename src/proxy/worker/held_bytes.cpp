@@ -1,0 +1,49 @@
+#include "proxy/worker/held_bytes.hpp"
+
+#include "proxy/worker/context.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr size_t kAlwaysFits = size_t{32} << 10;
+constexpr size_t kWorkerLimit = size_t{256} << 20;
+constexpr size_t kReserve = size_t{64} << 20;
+/// A source must leave so many bytes of the reserve free for each that it holds anywhere.
+constexpr size_t kFreeForEachHeld = 4;
+
+/// As admission sees it: an IPv4 address, or an IPv6 /64.
+IpAddress source_of(const IpAddress& client) {
+  if (client.is_v4()) return client;
+  std::array<std::uint8_t, 16> bytes{};
+  std::ranges::copy(client.bytes().first(8), bytes.begin());
+  return IpAddress::from_bytes(bytes);
+}
+
+}  // namespace
+
+HeldBytes::HeldBytes(Context& context, const std::optional<IpAddress>& client) : memory_(context.bodies) {
+  if (client) source_ = source_of(*client);
+}
+
+void HeldBytes::release() {
+  (std::exchange(is_in_reserve_, false) ? memory_.in_reserve : memory_.held) -= own_;
+  if (source_ && own_ > kAlwaysFits && (memory_.by_source[*source_] -= own_) == 0)
+    memory_.by_source.erase(*source_);
+  own_ = 0;
+}
+
+bool HeldBytes::grow_to(size_t bytes, Need need) {
+  release();
+  own_ = bytes;
+  const bool fits = bytes <= kAlwaysFits ||
+                    memory_.held + bytes <= (need == Need::must_hold ? kWorkerLimit : kWorkerLimit / 2);
+  if (source_ && bytes > kAlwaysFits) {
+    const size_t of_source = memory_.by_source[*source_] += bytes;
+    is_in_reserve_ = !fits && need == Need::must_hold &&
+                     memory_.in_reserve + bytes + kFreeForEachHeld * of_source <= kReserve;
+  }
+  (is_in_reserve_ ? memory_.in_reserve : memory_.held) += bytes;
+  return fits || is_in_reserve_;
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,49 @@
+"""One source cannot take what a gateway has for all."""
+import contextlib
+import time
+
+import pytest
+
+from rig.client import request_bytes, tally
+from rig.mesh import Mesh
+from rig.shell import require, until
+
+HOG = "100.64.1.1"
+
+
+def hold(mesh, count, first_bytes):
+    clients = [mesh.client(HOG) for _ in range(count)]
+    for client in clients:
+        with contextlib.suppress(OSError):
+            client.connect(0.05).settimeout(5)
+            client.sock.sendall(first_bytes)
+        time.sleep(0.005)
+    return clients
+
+
+@pytest.mark.parametrize("first_bytes", [b"POST /pay HTTP/1.1\r\n", request_bytes() * 3, request_bytes("/pay?size=1000000")],
+                         ids=["half_a_request", "used_again", "unread_answer"])
+def test_one_source_cannot_take_every_socket(first_bytes):
+    mesh = Mesh(extra="[gateway]\nmax_connections = 200\n").up()
+    clients = hold(mesh, 260, first_bytes)
+    require(sum(client.sock is not None for client in clients) > 160, "the gateway did not fill")
+    time.sleep(3)
+    assert tally(mesh.ask(timeout=3) for _ in range(10)) == {"200": 10}
+
+
+def test_one_source_cannot_take_all_memory_for_bodies():
+    mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
+    clients = hold(mesh, 1200, request_bytes(body=b"x" * 260_000)[:250_000])
+    require(until(lambda: mesh.metrics("a1")['proxy_refusals_total{reason="gateway_busy"}'] > 0, 10), "the memory did not run out")
+    assert tally(mesh.ask(key=f"k{n}", body=b"x" * 250_000) for n in range(10)) == {"200": 10}
+    assert clients
+
+
+def test_a_partner_keeps_its_connections_when_the_gateway_fills():
+    mesh = Mesh(extra=f'[gateway]\nmax_connections = 100\npartners = ["{HOG}/32"]\n').up()
+    pool = [mesh.client(HOG) for _ in range(20)]
+    others = [mesh.client(f"100.64.2.{n // 4 + 1}") for n in range(77)]
+    for client in pool + others:
+        client.ask()
+    require(until(lambda: any(client.sock and client.was_closed() for client in pool + others), 5), "nobody was evicted")
+    assert not any(client.was_closed() for client in pool)
