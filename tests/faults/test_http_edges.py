@@ -101,7 +101,6 @@ def test_a_connection_that_tls_has_half_closed_ends_after_its_answer():
     assert until(client.was_closed, 5)
 
 
-@pytest.mark.open_bug("after an early answer the rest of an upload is read for only 10 s")
 def test_an_early_answer_reaches_a_client_that_uploads_for_long():
     mesh = Mesh(own_applications=True)
     folders = "".join(f"{kind}_temp_path {kind}; " for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
