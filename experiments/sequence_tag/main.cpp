@@ -106,7 +106,7 @@ void try_directory() {
   }
   fmt::print("directory:\n  {} MB at a site, beside the filter's own table\n",
              (heap_bytes() - before) / 1'000'000);
-  flood([&](const packet::Flow& flow, std::uint32_t number) { return !directory.find(flow).empty(); });
+  flood([&](const packet::Flow& flow, std::uint32_t) { return !directory.find(flow).empty(); });
   for (const std::uint32_t site_count : {60, 300}) publish_to(site_count);
 }
 
