@@ -10,6 +10,6 @@
 
 **Cost.** A crash while one server is switched off holds those permits until that server is back or removed.
 
-**Still open.** A reboot loses the file. A frozen *process* of a server that otherwise runs cannot be found once its connections are gone: the test beside this one is expected to fail, with 108 of 100.
+**Still open.** A reboot loses the file. A frozen *process* of a server that otherwise runs cannot be found once its connections are gone: the test beside this one is expected to fail, with 108 and 121 of 100 in two runs.
 
 **Test.** `test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen` in `tests/faults/test_cap.py`.
