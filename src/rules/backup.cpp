@@ -28,6 +28,7 @@ std::string write_backup(const Book& book, LogTime now) {
   std::ranges::sort(records, {},
                     [](const Record& record) { return std::tie(record.list, record.rule.match); });
   std::string text = fmt::format("{}\n", kFirstLine);
+  if (records.empty()) text += fmt::format("{}\n", kNoRulesLine);
   ListId list = kMeshListId;
   for (const Record& record : records) {
     if (std::exchange(list, record.list) != record.list)

@@ -6,6 +6,9 @@
 
 namespace seawall::rules {
 
+/// A line of a backup that is empty by right. 0.2.0 also gave empty ones after it had lost its rules.
+constexpr std::string_view kNoRulesLine = "# no rules";
+
 std::string write_backup(const Book& book, LogTime now);
 
 /// The edit that restores it. Throws InputError for a bad line.

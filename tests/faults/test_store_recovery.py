@@ -122,3 +122,11 @@ def test_a_refused_restore_changes_nothing():
     assert mesh.json("rules lists") == before
     mesh.must("rules restore rules.txt --force")
     assert "protected" not in mesh.json("rules lists")["lists"]
+
+
+def test_a_mesh_without_rules_restores_its_own_backup():
+    mesh = Mesh().up()
+    mesh.must("rules backup rules.txt")
+    lose_the_store(mesh)
+    assert mesh.ctl("rules restore rules.txt").code == 0
+    assert not is_on_hold(mesh)

@@ -150,10 +150,11 @@ void clear(const Call& call) {
 void restore(const Call& call) {
   Submission submission = make_submission(call, "restore");
   submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body] {
-    Edit edit = rules::read_backup(rules::expand_backup(body));
+    const std::string file = rules::expand_backup(body);
+    Edit edit = rules::read_backup(file);
     edit.force = options.force;
     edit.dry_run = options.dry_run;
-    if (edit.records.empty() && !edit.force)
+    if (edit.records.empty() && !edit.force && file.find(rules::kNoRulesLine) == std::string::npos)
       throw InputError("the backup has no rules; force it to empty every list");
     return edit;
   };
