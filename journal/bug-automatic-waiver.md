@@ -12,6 +12,9 @@ Each voter reports the runs that wrote its disk, and a term of which a quorum's 
 
 **Cost.** A lone gateway that loses its disk refuses keyed requests for an hour by default, or until forced. The wait starts again if the leading controller changes.
 
-**Not fixed.** A lone gateway that is given an old copy of its disk cannot know it. Nor can it tell damage to its very last commit from a torn write, if a power cut follows within a second or so. Both need a second disk.
+**Sibling.** After a power cut, damage to a lone gateway's very last commit passed for a torn write, since `last-commit` was not synced. A voter with a quorum of one
+now syncs it before it answers, which is a second sync in each commit (`Voter.AloneItTellsDamage…`).
+
+**Not fixed.** A lone gateway that is given an old copy of its disk, made during the run that it was last seated in, cannot know it. That needs a second disk.
 
 **Tests.** `Placement.RangesWhoseDisksAreLost…`, `CopyingEarlierTerms…`, `LostRangesResume…`; tests/faults/test_ledger_store.py: `a_lone_gateway_that_has_lost_its_disk`.

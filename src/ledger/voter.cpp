@@ -119,6 +119,9 @@ void Voter::take_roster(std::string_view body) {
   if (!roster || roster->version() <= roster_version_) return;
   roster_version_ = roster->version();
   layout_ = Layout(*roster);
+  store_.set_only_copy(std::ranges::any_of(layout_.samples(), [&](Range range) {
+    return layout_.open_term(range).quorum == 1 && layout_.lists(self_, range);
+  }));
   if (run_) run_->follower.set_layout(layout_);
 }
 

@@ -159,6 +159,22 @@ TEST(Voter, StandsForNothingOnceItsDiskHasLostCommits) {
   EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
 }
 
+TEST(Voter, AloneItTellsDamageToItsLastCommitFromATornWrite) {
+  const storage::LogStore::Options options{.jobs = {[] { return true; }}};
+  const auto disk = std::make_shared<storage::SimulatedDisk>();
+  storage::LogStore store(disk, options);
+  ASSERT_EQ(LoneVoter(store).claim('a'), Vote::Kind::yes);
+  Random random(1);
+  for (int cut = 0; cut < 20; ++cut) {
+    auto image = disk->after_power_cut(random);
+    std::string& journal = image.at(storage::file_name("journal", 1));
+    journal.at(journal.rfind(std::string(sizeof(Key), 'a'))) ^= 1;
+    storage::LogStore damaged(std::make_shared<storage::SimulatedDisk>(image), options);
+    damaged.open();
+    EXPECT_TRUE(damaged.has_lost_keys());
+  }
+}
+
 TEST(Voter, WhenFullItStoresOnlyWhatBecameOfItsOwnClaims) {
   FakeStore disk;
   LoneVoter voter(disk);

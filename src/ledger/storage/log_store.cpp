@@ -229,6 +229,7 @@ void LogStore::commit() {
   store.last_end = journal.committed_end();
   has_all_expired_ = has_shed_ = false;
   store.last_commit->note(store.last_end);
+  if (is_only_copy_) store.last_commit->sync();
   store.loss.clear();
 
   // On a small disk, the reserve must hold a few generations.

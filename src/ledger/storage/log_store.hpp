@@ -37,6 +37,7 @@ class LogStore final : public Store {
   std::optional<std::string> open() override;
   [[nodiscard]] bool has_lost_keys() const override;
   void note_all_expired() override { has_all_expired_ = true; }
+  void set_only_copy(bool is_only) override { is_only_copy_ = is_only; }
   Group find(const Key& key) override;
   void prefetch(const Key& key) override;
   std::span<const Record> read(Position from, size_t limit) override;
@@ -68,6 +69,7 @@ class LogStore final : public Store {
 
   std::shared_ptr<Disk> disk_;
   Options options_;
+  bool is_only_copy_ = false;
   bool has_all_expired_ = false;  ///< Until the next commit, as is the following.
   bool has_shed_ = false;
   std::unique_ptr<Open> open_;

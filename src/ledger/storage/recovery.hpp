@@ -6,7 +6,7 @@
 
 namespace seawall::ledger::storage {
 
-/// Notes where the last commit ends, after its sync. The note itself is not synced, so it may lag and never
+/// Notes where the last commit ends, after its sync. Until the note is synced too, it may lag, and never
 /// leads.
 class LastCommit {
  public:
@@ -14,6 +14,7 @@ class LastCommit {
 
   explicit LastCommit(Disk& disk);
   void note(BlobId end);
+  void sync() { file_->sync(); }
 
  private:
   std::unique_ptr<File> file_;

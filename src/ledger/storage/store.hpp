@@ -53,6 +53,10 @@ class Store {
   /// Says, before open(), that all it holds has expired. A store that is too full to open then deletes that.
   virtual void note_all_expired() {}
 
+  /// The only copy of the keys spends a second sync on each commit, so that damage never passes for a torn
+  /// write.
+  virtual void set_only_copy(bool /*is_only*/) {}
+
   // Reads see what is not yet committed. A view lasts until the next call.
 
   /// The key's newest group. Empty if it has none, or that has expired. It may be kUnreadable.
