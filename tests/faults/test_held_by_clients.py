@@ -7,6 +7,7 @@ import pytest
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
 from rig.shell import require, until
+from test_open_connections import WEBSOCKET, serve_streams
 
 HOG = "100.64.1.1"
 
@@ -37,6 +38,18 @@ def test_one_source_cannot_take_all_memory_for_bodies():
     require(until(lambda: mesh.metrics("a1")['proxy_refusals_total{reason="gateway_busy"}'] > 0, 10), "the memory did not run out")
     assert tally(mesh.ask(key=f"k{n}", body=b"x" * 250_000) for n in range(10)) == {"200": 10}
     assert clients
+
+
+def test_one_source_cannot_take_every_websocket():
+    mesh = Mesh(extra="[gateway]\nworkers = 1\n")
+    mesh.program = f"prlimit --nofile=1032 {mesh.program}"
+    mesh.up().handle_with(serve_streams)
+    upgrade = request_bytes("/socket", body=b"", method="GET", headers=WEBSOCKET)
+    clients = hold(mesh, 130, upgrade)
+    require(b" 503 " in clients[-1].sock.recv(4096), "there was room for all")
+    other = mesh.client().connect()
+    other.sendall(upgrade)
+    assert other.recv(4096).startswith(b"HTTP/1.1 101 ")
 
 
 def test_a_partner_keeps_its_connections_when_the_gateway_fills():

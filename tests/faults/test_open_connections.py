@@ -1,10 +1,12 @@
 """What a reload, or time, does to connections that are already open."""
 import contextlib
+import threading
 import time
 from pathlib import Path
 
 import pytest
 
+from rig.application import Application
 from rig.certificates import certificate
 from rig.client import request_bytes
 from rig.mesh import Mesh, Service
@@ -99,6 +101,30 @@ def test_a_request_that_is_finished_after_a_reload_goes_to_the_new_application()
     change(mesh, Service(servers=(8081,)))
     finish_the_request(merchant)
     assert until(lambda: [receipt.port for receipt in mesh.receipts if receipt.path == "/late"], 5) == [8081]
+
+
+def test_a_stream_from_an_application_that_was_taken_out_still_hides_its_address():
+    mesh = Mesh()
+    new, old = mesh.address["app-a"], "10.0.0.200"
+    sh(f"ip address add {old}/24 dev $(ip -o address | awk '/{new}/ {{print $2}}')", "app-a")
+    mesh.edit, reloaded = lambda text: text.replace(new, old), threading.Event()
+
+    def tell(request):
+        if request.path != "/events":
+            return request.answer()
+        request.answer(body=None, headers={"Content-Type": "text/event-stream"})
+        request.chunk(b"data: first\n\n")
+        reloaded.wait()
+        request.chunk(f"data: from {old} here\n\n".encode())
+    Application("app-a", old, 8080, "a", mesh.receipts).handle = tell
+    stream = mesh.up().client().connect()
+    stream.sendall(request_bytes("/events", body=b"", method="GET"))
+    require(until(lambda: b"first" in stream.recv(4096), 5, 0), "the stream did not begin")
+    mesh.edit = lambda text: text
+    change(mesh, Service())
+    reloaded.set()
+    event = stream.recv(4096)
+    assert b"from " in event and old.encode() not in event
 
 
 def test_a_removed_service_answers_what_it_has_and_ends_its_connections():

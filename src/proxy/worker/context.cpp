@@ -2,6 +2,13 @@
 
 namespace seawall::proxy {
 
+IpAddress source_of(const IpAddress& client) {
+  if (client.is_v4()) return client;
+  std::array<std::uint8_t, 16> bytes{};
+  std::ranges::copy(client.bytes().first(8), bytes.begin());
+  return IpAddress::from_bytes(bytes);
+}
+
 std::optional<TlsContext> client_tls(const wire::Service& service) {
   if (service.ticket_key().empty()) return std::nullopt;
   return TlsContext::for_clients(service.certificate(), service.key(), service.client_ca(),

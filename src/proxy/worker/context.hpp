@@ -32,6 +32,9 @@ struct Service {
 std::optional<TlsContext> client_tls(const wire::Service& service);
 std::optional<TlsContext> application_tls(const wire::Service& service);
 
+/// As admission sees it: an IPv4 address, or an IPv6 /64.
+IpAddress source_of(const IpAddress& client);
+
 struct Context {
   Poller poller;
   Uplink uplink;
@@ -43,6 +46,7 @@ struct Context {
   Duration idle_timeout{};
   Duration application_timeout{};
   BodyMemory bodies;
+  absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source.
 };
 
 }  // namespace seawall::proxy

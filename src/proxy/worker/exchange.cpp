@@ -1,5 +1,7 @@
 #include "proxy/worker/exchange.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "proxy/http/forwarding.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "proxy/worker/detour.hpp"
@@ -9,6 +11,7 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kLongWait = 250ms;
+constexpr size_t kFewWebSockets = 8;
 
 }  // namespace
 
@@ -142,7 +145,14 @@ Task<Next> Exchange::answer_repeat(const std::string& stored_bytes) {
 
 Task<Next> Exchange::forward() {
   // Each holds a connection to the application for as long as it likes, and requests need those too.
-  if (asks_for_websocket(request_.head()) && service_->pool.is_half_used())
+  const bool is_websocket = asks_for_websocket(request_.head());
+  const IpAddress source = source_of(sender_.address);
+  const size_t of_source = is_websocket ? ++context_.websockets[source] : 0;
+  const absl::Cleanup uncount = [&] {
+    if (is_websocket && --context_.websockets[source] == 0) context_.websockets.erase(source);
+  };
+  if (is_websocket &&
+      (of_source > kFewWebSockets ? service_->pool.is_half_used() : service_->pool.is_mostly_used()))
     co_return co_await refuse({Refusal::gateway_busy});
   std::optional<Pool::Lease> lease;
   co_await service_->pool.take(fiber_, lease);

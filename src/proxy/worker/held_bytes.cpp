@@ -11,14 +11,6 @@ constexpr size_t kReserve = size_t{64} << 20;
 /// A source must leave so many bytes of the reserve free for each that it holds anywhere.
 constexpr size_t kFreeForEachHeld = 4;
 
-/// As admission sees it: an IPv4 address, or an IPv6 /64.
-IpAddress source_of(const IpAddress& client) {
-  if (client.is_v4()) return client;
-  std::array<std::uint8_t, 16> bytes{};
-  std::ranges::copy(client.bytes().first(8), bytes.begin());
-  return IpAddress::from_bytes(bytes);
-}
-
 }  // namespace
 
 HeldBytes::HeldBytes(Context& context, const std::optional<IpAddress>& client) : memory_(context.bodies) {

@@ -64,6 +64,7 @@ class Pool {
   void set_health(std::map<Endpoint, Health> health);
   void close_stale(Instant now);
   [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
+  [[nodiscard]] bool is_mostly_used() const { return 4 * connections() > 3 * max_connections_; }
 
  private:
   struct Resting {

@@ -94,7 +94,7 @@ void Worker::set_up(const wire::Setup& setup) {
   } catch (const Error& error) {
     spdlog::error("{}", error.what());
   }
-  hiders_.set_up(setup);
+  set_up_hiding(setup);
   const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();
   const auto before = std::exchange(services_, {});
   absl::flat_hash_map<const Service*, std::shared_ptr<Service>> successors;
@@ -108,6 +108,7 @@ void Worker::set_up(const wire::Setup& setup) {
                                   Pool(context_.poller, applications, application_tls(service),
                                        connections_each, !service.expect_continue_off()),
                                   KeyPolicy(service.keys()));
+    versions_.emplace_back(services_[service.name()], applications);
     for (const auto& [name, old] : before) {
       if (succeeds(service, *old)) successors[old.get()] = services_[service.name()];
     }
@@ -118,6 +119,16 @@ void Worker::set_up(const wire::Setup& setup) {
     seat.connection->follow(successors[&seat.connection->service()]);
     seat.connection->is_idle() ? unreviewed_.push_back(&seat) : unreviewed_.push_front(&seat);
   }
+}
+
+// An application that has been taken out goes on with the answers and streams that it has begun.
+void Worker::set_up_hiding(wire::Setup setup) {
+  std::erase_if(versions_, [](const auto& version) { return version.first.expired(); });
+  for (const auto& [version, applications] : versions_) {
+    for (const Endpoint& application : applications)
+      setup.add_hidden_addresses(application.address.to_string());
+  }
+  hiders_.set_up(setup);
 }
 
 // Each may have a certificate to verify. One that brings a request does not wait for its turn.

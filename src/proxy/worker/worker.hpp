@@ -28,6 +28,7 @@ class Worker {
   void on_message(std::string_view bytes);
   void obey_rulings();
   void set_up(const wire::Setup& setup);
+  void set_up_hiding(wire::Setup setup);
   void review_connections();
   void apply_conditions();
   void adopt(const wire::Adoption& adoption);
@@ -41,7 +42,8 @@ class Worker {
   wire::ToWorker inbox_;
   std::deque<wire::Ruling> rulings_;
   std::map<std::string, std::shared_ptr<Service>> services_;
-  std::deque<Seat*> unreviewed_;  // since the last setup
+  std::vector<std::pair<std::weak_ptr<Service>, std::vector<Endpoint>>> versions_;  // with their applications
+  std::deque<Seat*> unreviewed_;                                                    // since the last setup
   std::vector<Seat*> ended_;
   std::deque<Seat> seats_;
   std::vector<Seat*> free_seats_;
