@@ -4,7 +4,7 @@
 
 **Cause.** Admission stopped counting a connection when it chose it for eviction, but the worker ended only idle ones. Nor was a source ever evicted that used each connection twice.
 
-**Fix.** An evicted connection counts until it has closed, and closes within 2 s unless it waits for its answer. While room is short, a source that is losing connections, or holds more than are free, gets no new ones. See [what a client can hold](what-a-client-can-hold.md).
+**Fix.** An evicted connection counts until it has closed, and closes within 2 s unless it waits for its answer. While room is short, a source that is losing many connections, or holds more than are free, gets no new ones. See [what a client can hold](what-a-client-can-hold.md).
 
 **Failed try.** Refusing such sources from 94% of the sockets on, where evictions begin, turned away a hoarder that eviction alone was dealing with. The line is 96%.
 

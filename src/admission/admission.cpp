@@ -258,6 +258,10 @@ bool Admission::is_crowded(size_t service, Weight weight) const {
   return gate_->shard.is_crowded(service, weight);
 }
 
+bool Admission::is_short_of_connections() const {
+  return gate_->supervisor.is_short_of_connections();
+}
+
 bool Admission::under_attack() const {
   return gate_->supervisor.under_attack();
 }

@@ -92,6 +92,8 @@ class Admission {
   [[nodiscard]] bool is_crowded(size_t service, Weight weight) const;
   /// Whether sources that ignore refusals are being refused.
   [[nodiscard]] bool under_attack() const;
+  /// Whether connections that ask for nothing should go, before any that are in use have to.
+  [[nodiscard]] bool is_short_of_connections() const;
 
   /// What the gateway knows of its sources, to be kept across a restart.
   Sources& sources();

@@ -33,7 +33,8 @@ void Sockets::close(ConnectionId connection) {
 
 bool Sockets::has_enough(SourceId source, double free) const {
   const auto found = holdings_.find(source);
-  return found != holdings_.end() && (found->second.leaving > 0 || found->second.count > free);
+  constexpr std::uint32_t kMany = 8;  // any newcomer may lose one or two
+  return found != holdings_.end() && (found->second.leaving >= kMany || found->second.count > free);
 }
 
 std::uint32_t Sockets::pool_of(SourceId source) const {

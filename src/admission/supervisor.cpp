@@ -9,11 +9,15 @@ constexpr double kBorrowAboveLoad = 0.75;
 constexpr double kRecallPerSecond = 0.03;  // of the home share
 
 // Shares of the sockets, or of the flow entries.
+constexpr double kFilling = 0.91;  // above it, connections that ask for nothing go
 constexpr double kCrowded = 0.94;  // above it, heavy sources lose connections
 constexpr double kVeryCrowded = 0.96;
 constexpr double kNearlyFull = 0.98;
 /// About how long a connection keeps its flow entry after it has closed.
 constexpr double kLingerS = 2;
+
+/// Each change wakes every connection.
+constexpr Duration kFillingLasts = 1min;
 
 constexpr size_t kFloodersInAReport = 100;
 constexpr size_t kMostFloodersToTell = 100 * kFloodersInAReport;
@@ -279,6 +283,7 @@ std::vector<std::optional<Allowance>> Supervisor::divide(const Allowance& whole,
 std::vector<Sockets::ConnectionId> Supervisor::choose_evictions(double flows, Instant now) {
   constexpr double kMostInATick = 500;
   const double fullness = std::max(sockets_.count() / max_connections_, flows / max_flows_);
+  if (fullness > kFilling && !counts_only_) filling_until_ = now + kFillingLasts;
   is_short_of_flows_ = flows / max_flows_ > kCrowded;
   if (fullness <= kCrowded || counts_only_) return {};
   // A third at a time, since the other gateways are making room too.

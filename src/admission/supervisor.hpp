@@ -38,6 +38,7 @@ class Supervisor {
   [[nodiscard]] flows::Room room() const;
   /// Whether the sockets and flow entries that are left are for others than this source.
   [[nodiscard]] bool must_leave_room(SourceId source) const;
+  [[nodiscard]] bool is_short_of_connections() const { return last_tick_ < filling_until_; }
   [[nodiscard]] const Door& door() const { return door_; }
   [[nodiscard]] const Share& share() const { return share_; }
   /// Requests a second, without those of flooders.
@@ -113,6 +114,7 @@ class Supervisor {
   Average settled_connections_{60};
   double on_loan_ = 0;
   bool is_short_of_flows_ = false;
+  Instant filling_until_;
   Instant busy_until_;   ///< Without its flooders.
   Average overload_{3};  ///< The share of the time in which light demand exceeded the caps.
   bool refuse_flooders_ = false;

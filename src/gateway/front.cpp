@@ -133,7 +133,8 @@ bool Front::admit(const IpAddress& client, size_t service) {
 
 void Front::accept(std::uint64_t connection, const IpAddress& client, size_t service, UniqueFd socket) {
   admission_.on_opened(connection, client);
-  crew_.adopt(connection, node_.config().services[service].name, client, std::move(socket));
+  crew_.adopt(connection, node_.config().services[service].name, client, std::move(socket),
+              handlers_.is_protected(client));
 }
 
 void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
@@ -208,6 +209,7 @@ void Front::tick(Instant now) {
 
   wire::Conditions conditions;
   conditions.set_draining(drain_.has_value());
+  conditions.set_crowded(admission_.is_short_of_connections());
   conditions.set_closing(has_reached(Drain::Stage::closing));
   for (const IpAddress& address : known_addresses_.all()) conditions.add_known_addresses(address.to_string());
   std::vector<bool> healthy(node_.config().services.size());

@@ -198,7 +198,7 @@ bool Crew::has_room() const {
 }
 
 void Crew::adopt(std::uint64_t connection, const std::string& service, const IpAddress& client,
-                 UniqueFd socket) {
+                 UniqueFd socket, bool is_exempt) {
   // In turn, not to the emptiest: a new worker would get every TLS handshake.
   Member* chosen = nullptr;
   auto entry = members_.upper_bound(last_dealt_);
@@ -213,6 +213,7 @@ void Crew::adopt(std::uint64_t connection, const std::string& service, const IpA
   wire::Adoption& adoption = *outbox(*chosen).add_adoptions();
   adoption.set_connection(connection);
   adoption.set_service(service);
+  adoption.set_is_exempt(is_exempt);
   adoption.set_client_address(client.bytes().data(), client.bytes().size());
   // Should the worker die, its client must not take that for an orderly end.
   const linger reset{.l_onoff = 1, .l_linger = 0};

@@ -52,7 +52,8 @@ class Crew {
 
   [[nodiscard]] bool has_room() const;
   /// Needs has_room().
-  void adopt(std::uint64_t connection, const std::string& service, const IpAddress& client, UniqueFd socket);
+  void adopt(std::uint64_t connection, const std::string& service, const IpAddress& client, UniqueFd socket,
+             bool is_exempt = false);
 
   /// Each worker that is being heard, in turn.
   std::optional<WorkerId> next_worker();

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from rig.client import request_bytes, tally
-from rig.mesh import Mesh
+from rig.mesh import Mesh, Service
 from rig.shell import require, until
 from test_open_connections import WEBSOCKET, serve_streams
 
@@ -30,6 +30,17 @@ def test_one_source_cannot_take_every_socket(first_bytes):
     require(sum(client.sock is not None for client in clients) > 160, "the gateway did not fill")
     time.sleep(3)
     assert tally(mesh.ask(timeout=3) for _ in range(10)) == {"200": 10}
+
+
+def test_idle_bots_go_before_any_connection_that_is_in_use():
+    mesh = Mesh(services=[Service(port=443, tls="tls")], extra="[gateway]\nmax_connections = 200\n").up()
+    bots = [mesh.client() for _ in range(120)]
+    for bot in bots:
+        bot.connect()
+    time.sleep(5)
+    clients = [mesh.client() for _ in range(120)]
+    assert tally(time.sleep(0.1) or client.ask(timeout=3) for client in clients) == {"200": 120}
+    assert not any(client.was_closed() for client in clients)
 
 
 def test_one_source_cannot_take_all_memory_for_bodies():

@@ -5,7 +5,8 @@
 namespace seawall::proxy {
 namespace {
 
-constexpr Duration kUnusedWhenClosing = 5s;  // its first request is most likely on its way
+/// A new connection has this long to speak, even if the gateway is closing or crowded.
+constexpr Duration kFirstRequestSoon = 5s;
 constexpr Duration kLinger = 10s;
 /// For a connection that has to go, to finish what is on its way.
 constexpr Duration kGrace = 2s;
@@ -16,12 +17,13 @@ constexpr int kUsualPipeline = 4;
 
 }  // namespace
 
-Connection::Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
+Connection::Connection(Context& context, std::shared_ptr<Service> service, const wire::Adoption& adoption,
                        UniqueFd socket, Seat& seat, std::vector<Seat*>& ended)
     : context_(context),
       seat_(seat),
       service_(std::move(service)),
-      client_address_(client_address),
+      client_address_(IpAddress::from_bytes(as_bytes(adoption.client_address()))),
+      is_exempt_(adoption.is_exempt()),
       fiber_(seat.deadline),
       client_(context.poller, std::move(socket), service_->tls ? service_->tls->new_session() : nullptr),
       task_(run(ended)) {
@@ -113,8 +115,10 @@ Task<Ending> Connection::serve() {
 
 Instant Connection::idle_deadline() const {
   if (evicted_) return idle_since_ + (used_ ? 0s : kGrace);
-  if (context_.conditions.closing()) return idle_since_ + (used_ ? 0s : kUnusedWhenClosing);
-  return idle_since_ + (used_ ? context_.idle_timeout : std::min(kClientPatience, context_.idle_timeout));
+  if (context_.conditions.closing()) return idle_since_ + (used_ ? 0s : kFirstRequestSoon);
+  if (used_) return idle_since_ + context_.idle_timeout;
+  const bool gives_way = context_.conditions.crowded() && !is_exempt_;
+  return idle_since_ + std::min(gives_way ? kFirstRequestSoon : kClientPatience, context_.idle_timeout);
 }
 
 std::optional<Ending> Connection::reason_to_leave(Instant now) const {

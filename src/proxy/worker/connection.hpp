@@ -24,7 +24,7 @@ struct Seat {
 class Connection {
  public:
   /// When the connection is over it adds its seat to `ended`, and can be destroyed.
-  Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
+  Connection(Context& context, std::shared_ptr<Service> service, const wire::Adoption& adoption,
              UniqueFd socket, Seat& seat, std::vector<Seat*>& ended);
 
   Fiber& fiber() { return fiber_; }
@@ -65,6 +65,7 @@ class Connection {
   Seat& seat_;
   std::shared_ptr<Service> service_;
   IpAddress client_address_;
+  bool is_exempt_;
   bool is_established_ = false;
   bool is_checked_ = false;  // against this version of its service
   bool has_lapsed_ = false;  // so it takes no further request

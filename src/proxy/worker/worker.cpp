@@ -159,8 +159,7 @@ void Worker::adopt(const wire::Adoption& adoption) {
   Seat& seat = *free_seats_.back();
   free_seats_.pop_back();
   seat.number = adoption.connection();
-  seat.connection = std::make_unique<Connection>(context_, services_.at(adoption.service()),
-                                                 IpAddress::from_bytes(as_bytes(adoption.client_address())),
+  seat.connection = std::make_unique<Connection>(context_, services_.at(adoption.service()), adoption,
                                                  channel_.take_socket(), seat, ended_);
 }
 
