@@ -411,14 +411,19 @@ Forecast Helm::measured() const {
   const double total_activity = state_.clients.total_activity();
   const Levers& levers = state_.history.newest().levers;
   const bool has_transit = layout_->sites_with_transit(levers) > 0;
+  const auto missed_on = [&](LinkIndex link) -> double {
+    if (!has_transit && levers[link] == Lever::withdraw) return 1;
+    return missed_share_at(std::max(1 / loads_.newest().passed_share(*layout_, link),
+                                    loads_.newest().links[link].clipped ? kUsualClippedLoad : 1));
+  };
   for (const auto& [source, network] : state_.clients.networks) {
-    if (network.sightings.empty() || total_activity <= 0) continue;
-    const LinkIndex link = network.sightings.back().link;
-    const bool has_route = has_transit || levers[link] != Lever::withdraw;
-    const double offered = std::max(1 / loads_.newest().passed_share(*layout_, link),
-                                    loads_.newest().links[link].clipped ? kUsualClippedLoad : 1);
-    const double missed = has_route ? missed_share_at(offered) : 1;
-    now.missed_share += network.activity / total_activity * missed;
+    if (!network.sightings.empty() && total_activity > 0)
+      now.missed_share += network.activity / total_activity * missed_on(network.sightings.back().link);
+  }
+  // Clients that send one request a connection teach us nothing, and may be behind any link.
+  const auto open = static_cast<double>(std::ssize(levers) - std::ranges::count(levers, Lever::withdraw));
+  for (size_t link = 0; total_activity <= 0 && link < levers.size(); ++link) {
+    if (levers[link] != Lever::withdraw) now.missed_share += missed_on(link) / open;
   }
   return now;
 }

@@ -146,6 +146,15 @@ TEST_F(HelmTest, PlansForASecondFloodThatNoCountersMeasure) {
   EXPECT_FALSE(is_plain());
 }
 
+TEST_F(HelmTest, AFullLinkHasMissesAlthoughNoClientIsKnown) {
+  adjust = [](SiteIndex, SiteReport& report) { report.arrivals.clear(); };
+  take_over(State(*layout, now));
+  helm->set_mode(Mode::frozen);
+  gbps_at_s0 = 50;
+  run_for(2s);
+  EXPECT_NEAR(helm->measured().missed_share, 1.0 / 3, 0.02);
+}
+
 TEST_F(HelmTest, ANewSiteBeginsWithoutAPenalty) {
   const Layout smaller(small_mesh(2));
   State state(smaller, now);
