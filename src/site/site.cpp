@@ -193,7 +193,7 @@ class Site {
   void publish() {
     node_.add_needs([this] {
       std::vector<std::string> needs;
-      if (carrier_.gate().is_stranded(Clock::now())) {
+      if (carrier_.gate().is_ready() && carrier_.tunnels().is_cut_off()) {
         needs.emplace_back(
             "a way to any gateway: compare its knock.key and mesh.toml, and check the backhaul");
       } else if (!holding_) {
