@@ -108,6 +108,38 @@ TEST_F(Bodies, NorAreTheLengthsOfOtherFormats) {
     EXPECT_EQ(of_type("application/msgpack", innocent), innocent);
 }
 
+TEST_F(Bodies, ASentenceWhoseStartCouldBeALengthHidesTheAddressAnywhere) {
+  for (size_t place = 0; place < 90; ++place) {
+    const auto sentence = [&](const std::string& address) {
+      return "Could not" + std::string(place, '_') + " " + address + std::string(100 - place, ' ');
+    };
+    const auto expect_masked = [&](const char* type, auto wrap) {
+      EXPECT_EQ(of_type(type, wrap(sentence("10.0.0.40"))), wrap(sentence("000.0.0.0"))) << type << place;
+    };
+    expect_masked("application/x-tar", [](const std::string& text) { return '\0' + text + '\0'; });
+    expect_masked("application/csv", [](const std::string& text) { return '\n' + text; });
+    expect_masked("application/x-protobuf",
+                  [](const std::string& text) { return string_field(1, '\n' + text); });
+  }
+}
+
+TEST_F(Bodies, LinksArePointedAtTheServiceInEveryKindOfJson) {
+  for (const char* type : {"application/json-rpc", "application/json5", "application/x-json-stream"})
+    EXPECT_EQ(of_type(type, "http://10.0.0.40:8080/next"), "https://a/next");
+}
+
+TEST_F(Bodies, ADownloadThatCanBeResumedKeepsEveryBytesPlace) {
+  const auto download = [&](const std::string& body) {
+    return relayed({{"Content-Type", "text/csv"},
+                    {"Accept-Ranges", "bytes"},
+                    {"Content-Length", std::to_string(body.size())}},
+                   body);
+  };
+  const std::string rows(20'000, '\n');
+  EXPECT_TRUE(download("10.0.0.40 http://10.0.0.40/" + rows) == "000.0.0.0 http://000.0.0.0/" + rows);
+  EXPECT_EQ(download("http://10.0.0.40/"), "https://a/");
+}
+
 TEST_F(Bodies, FramedJsonKeepsItsLengths) {
   for (const char* type : {"application/connect+json", "application/grpc-web+json"}) {
     EXPECT_EQ(of_type(type, message(R"("http://10.0.0.40/")") + message("{}")),

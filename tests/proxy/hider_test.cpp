@@ -76,6 +76,9 @@ TEST_F(Hiding, MasksEveryFormInWhichServersNameThemselves) {
       {"::ffff:10.20.1.23", "::ffff:0.0.0.0"},
       {"[fd00::17]:80 node:fd00::17: down", "[::]:80 node:::: down"},
       {"FD00:0:0:0:0:0:0:17", "::"},
+      {"[::ffff:a14:117]:80 0:0:0:0:0:FFFF:0A14:0117 ::ffff:a14:1170",
+       "[::ffff:0:0]:80 0:0:0:0:0:FFFF:0:0 ::ffff:a14:1170"},
+      {"vip-10-20-1-23 web-2024-10-20-1-23.internal", "vip-0-0-0-0 web-2024-0-0-0-0.internal"},
       {"JSESSIONID=9F86D081884C7D659A2FEAA0C55AFE66.10.20.1.23;",
        "JSESSIONID=9F86D081884C7D659A2FEAA0C55AFE66.0.0.0.0;"},
       {"sid=Zk3_pQ9xT2mW8aLr5Yb-7.10.20.1.23", "sid=Zk3_pQ9xT2mW8aLr5Yb-7.0.0.0.0"},
@@ -142,6 +145,16 @@ TEST_F(Hiding, AnAddressThatReadsAsATimeLeavesTimesAlone) {
     EXPECT_EQ(fields[0].value, text);
   }
   EXPECT_EQ(masked("ip-10-11-12-13 web-01-10-11-12-13.internal"), "ip-0-0-0-0 web-01-0-0-0-0.internal");
+}
+
+TEST_F(Hiding, AHostsNameInAFieldMayHaveANumberAtOneEnd) {
+  std::vector<Field> fields = {{"Via", "web-10-20-1-23-1 pod-10-20-1-23-443 web-1-2-10-20-1-23"},
+                               {"Reference", "7-10-20-1-23-4 2026-01-10-20-1-23"}};
+  TextMasker masker(hider, viewer);
+  masker.options.is_field = true;
+  masker.mask(fields);
+  EXPECT_EQ(fields[0].value, "web-0-0-0-0-1 pod-0-0-0-0-443 web-1-2-0-0-0-0");
+  EXPECT_EQ(fields[1].value, "7-10-20-1-23-4 2026-01-10-20-1-23");
 }
 
 TEST_F(Hiding, AGatewaysOutsideAddressCannotBeFoundByGuessing) {

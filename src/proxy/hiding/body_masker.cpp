@@ -47,7 +47,6 @@ BodyMasker::BodyMasker(const Hider& hider, const Viewer& viewer, const Head& hea
       content_(hider, viewer, head),
       is_part_(head.status == 206),
       may_splice_(!is_part_ && head.find("Content-Length") == nullptr) {
-  if (is_part_) content_.fix_length();
   if (head.find("Content-Encoding") == nullptr) return;
   const std::vector<std::string_view> codings = codings_of(head);
   is_unread_ = !hider.is_on() && !codings.empty();
@@ -88,7 +87,6 @@ void BodyMasker::restart_search() {
   text_.clear();
   output_.clear();
   content_ = ContentMasker(hider_, viewer_, head_);
-  if (is_part_) content_.fix_length();
 }
 
 void BodyMasker::drop_used_input() {

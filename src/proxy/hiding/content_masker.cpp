@@ -1,5 +1,7 @@
 #include "proxy/hiding/content_masker.hpp"
 
+#include <absl/strings/numbers.h>
+
 #include <array>
 
 #include "proxy/coding/decoder.hpp"
@@ -23,8 +25,10 @@ bool is_text(std::string_view type) {
   static constexpr std::array<std::string_view, 12> kEndings = {
       "/json", "+json", "-json",      "ndjson", "jsonl",      "json-seq",
       "/xml",  "+xml",  "javascript", "yaml",   "urlencoded", "jsonlines"};
+  static constexpr std::array<std::string_view, 5> kStarts = {"text/", "application/json", "application/xml",
+                                                              "application/x-json", "application/x-amz-json"};
   if (is_framed(type) || type == "text/x-component") return false;  // React's rows state their lengths
-  return type.starts_with("text/") || type.starts_with("application/x-amz-json") ||
+  return std::ranges::any_of(kStarts, [&](std::string_view start) { return type.starts_with(start); }) ||
          std::ranges::any_of(kEndings, [&](std::string_view ending) { return type.ends_with(ending); });
 }
 
@@ -37,17 +41,30 @@ Format format_of(std::string_view type) {
   return is_plain_grpc || contains_ignoring_case(type, "proto") ? Format::protobuf : Format::unknown;
 }
 
+/// Whether a client may join it to a range of the same body, and so relies on every byte's place. What fits
+/// one TLS record arrives whole or not at all, and keeps its links working instead.
+bool may_meet_range(const Head& request, const Head& answer) {
+  constexpr std::uint64_t kRecordBytes = 16384;
+  if (answer.status == 206) return true;
+  if (answer.status != 200 || request.method != "GET" || !answer.has_item("Accept-Ranges", "bytes"))
+    return false;
+  const std::string* field = answer.find("Content-Length");
+  std::uint64_t length = 0;
+  return field == nullptr || !absl::SimpleAtoi(*field, &length) || length > kRecordBytes;
+}
+
 }  // namespace
 
 ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head)
     : hider_(&hider), text_(hider, viewer), was_on_(hider.is_on()) {
+  if (may_meet_range(viewer.request, head)) fix_length();
   const std::string* field = head.find("Content-Type");
   if (field == nullptr) {
     text_.options.format = Format::unknown;
     return;
   }
   const std::string type = absl::AsciiStrToLower(field->substr(0, field->find_first_of("; \t,")));
-  text_.options = {.keeps_length = !is_text(type), .format = format_of(type)};
+  text_.options = {.keeps_length = has_fixed_length_ || !is_text(type), .format = format_of(type)};
   is_framed_ = is_framed(type);
   if (!is_framed_) return;
   for (const char* name : {"grpc-encoding", "Connect-Content-Encoding"}) {

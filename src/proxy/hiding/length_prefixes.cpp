@@ -16,7 +16,7 @@ struct Prefix {
 };
 
 Prefix read_prefix(std::uint8_t before, std::uint8_t byte, Format format) {
-  if (before == 0) return {byte, true};
+  if (before == 0) return {byte, byte < ' '};  // a letter may as well begin a string of C
   if (format == Format::message_pack && before == 0xd9) return {byte, true};
   if (format == Format::message_pack && byte >> 5 == 5) return {byte & 0x1fU, before < 0x80};  // unless UTF-8
   if (format == Format::cbor && before == 0x78) return {byte};

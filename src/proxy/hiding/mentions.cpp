@@ -69,6 +69,21 @@ std::optional<Mention> read_big_ip_cookie(Text before, Text from) {
   return Mention{before.size() - digits, digits, IpAddress::from_v4(__builtin_bswap32(value)), "0"};
 }
 
+/// The two groups of hex that follow "::ffff:" where a URL parser has written an IPv4 address.
+std::optional<Mention> read_mapped(Text before, Text from) {
+  if (!ends_ignoring_case(before, "::ffff:") && !ends_ignoring_case(before, "0:0:ffff:") &&
+      !ends_ignoring_case(before, "0000:ffff:"))
+    return std::nullopt;
+  std::uint16_t high = 0;
+  std::uint16_t low = 0;
+  const auto first = std::from_chars(from.begin(), from.end(), high, 16);
+  if (first.ec != std::errc() || !Text(first.ptr, from.end()).starts_with(':')) return std::nullopt;
+  const auto second = std::from_chars(first.ptr + 1, from.end(), low, 16);
+  if (second.ec != std::errc()) return std::nullopt;
+  return Mention{before.size(), static_cast<size_t>(second.ptr - from.begin()),
+                 IpAddress::from_v4(std::uint32_t{high} << 16 | low), "0:0"};
+}
+
 std::optional<Mention> read_ipv6(Text before, Text from, Wanted is_wanted) {
   constexpr size_t kLongest = 46;
   std::string plain;
@@ -104,6 +119,9 @@ std::optional<Mention> read_at(Text text, size_t anchor, Wanted is_wanted) {
     return mention && is_wanted(*mention) ? mention : std::nullopt;
   };
   if (text[anchor] == '/') return read(read_numeric_host, anchor + 2);
+  if (starts_ignoring_case(text.substr(anchor), "f:")) {
+    if (const auto mention = read(read_mapped, anchor + 2)) return mention;
+  }
   Text behind = text.substr(anchor + 1);
   const char mark = take_mark(behind);
   if (mark == 0) return std::nullopt;
@@ -146,6 +164,7 @@ std::array<std::uint64_t, 2> find_anchors(const char* text, bool with_ipv6) {
   const auto goes_on = separator(3) | separator(4) | separator(5) | ((at(2) == '0') & (at(5) == '0'));
   auto found = digit(0) & ((separator(1) & digit(2) & goes_on) | escape(1));
   found |= (at(0) == '/') & (at(1) == '/') & digit(2);
+  found |= ((at(0) | 0x20) == 'f') & (at(1) == ':');
   if (with_ipv6) found |= hex(0) & (((at(1) == ':') & (hex(2) | (at(2) == ':'))) | escape(1));
   return std::bit_cast<std::array<std::uint64_t, 2>>(found & 1);
 }

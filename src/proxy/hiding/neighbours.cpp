@@ -35,7 +35,7 @@ bool is_file_ending(Text word) {
 
 /// As in ip-10-1-2-3 and hostIP-10-1-2-3, but not trip-10-1-2-3.
 bool announces_host(Text word) {
-  return same_ignoring_case(word, "ip") || word == "ec2" ||
+  return same_ignoring_case(word, "ip") || word == "ec2" || word == "eip" || word == "vip" ||
          (word.size() > 2 && (word.ends_with("IP") || word.ends_with("Ip")) &&
           absl::ascii_islower(word.end()[-3]));
 }
@@ -71,11 +71,15 @@ Reading read_neighbours(const Quad& quad) {
 
   if (quad.mark == '-') {
     if (announces_host(previous) || is_url_host) return Reading::address;
-    if (is_year(previous)) return Reading::something_else;
+    if (is_year(previous) && (is_time || !has_domain)) return Reading::something_else;
     if (has_domain) return Reading::address;
-    if (is_number(next, 3) || (is_number(previous) && is_number(earlier)) ||
-        (is_time && (is_file || (is_number(previous) && previous.size() > 1))))
-      return Reading::something_else;
+    if (is_number(next, 3) || (is_number(previous) && is_number(earlier))) {
+      // A host's name may have a port or a number at one end.
+      const bool is_row =
+          is_time || is_file || (is_number(previous) && (is_number(next) || is_year(earlier)));
+      return is_row ? Reading::something_else : Reading::address_or_identifier;
+    }
+    if (is_time && (is_file || (is_number(previous) && previous.size() > 1))) return Reading::something_else;
     return is_file || has_port ? Reading::address : Reading::address_or_identifier;
   }
   // A longer row of groups is an amount, a version, a date or an OID.

@@ -24,7 +24,7 @@ void ProtobufEdges::read(std::string_view bytes, std::vector<Edge>& edges) {
     while (at_ == levels_.back().end) {
       levels_.pop_back();
       const Level& parent = levels_.back();
-      if (parent.is_binary || !parent.is_doubted) edges.push_back({at_, parent.is_binary});
+      if (parent.has_edges()) edges.push_back({at_, parent.is_sure()});
       expects_ = Expects::tag;
       varint_ = shift_ = 0;
     }
@@ -34,7 +34,8 @@ void ProtobufEdges::read(std::string_view bytes, std::vector<Edge>& edges) {
 void ProtobufEdges::take(std::uint8_t byte, std::vector<Edge>& edges) {
   Level& level = levels_.back();
   const bool is_space = byte >= '\t' && byte <= '\r';
-  level.is_binary |= byte < ' ' && (!is_space || at_ - level.start <= kShortHeader);
+  level.is_binary |= byte < ' ' && (!is_space || at_ - level.start == kShortHeader);
+  level.opens_with_space |= is_space && at_ - level.start == 1;
   if (shift_ >= 64) return give_up();
   varint_ |= std::uint64_t{byte & 0x7fU} << shift_;
   shift_ += 7;
@@ -73,7 +74,7 @@ void ProtobufEdges::open_field(std::uint64_t length, std::vector<Edge>& edges) {
   const Level parent = levels_.back();
   if (length > parent.end - at_ || at_ + length == UINT64_MAX || levels_.size() > kMaxDepth) return give_up();
   const bool opens_nested = !levels_.front().is_doubted && at_ - parent.start == kShortHeader;
-  if (parent.is_binary || !parent.is_doubted || opens_nested) edges.push_back({at_, parent.is_binary});
+  if (parent.has_edges() || opens_nested) edges.push_back({at_, parent.is_sure()});
   levels_.push_back({at_, at_ + length});
 }
 

@@ -27,6 +27,10 @@ class ProtobufEdges {
     std::uint64_t end = UINT64_MAX;
     bool is_doubted = true;
     bool is_binary = false;
+    bool opens_with_space = false;  ///< The tag of field 1 is a line feed, with which text may begin too.
+
+    [[nodiscard]] bool has_edges() const { return is_binary || opens_with_space || !is_doubted; }
+    [[nodiscard]] bool is_sure() const { return is_binary || (opens_with_space && !is_doubted); }
   };
 
   void take(std::uint8_t byte, std::vector<Edge>& edges);
