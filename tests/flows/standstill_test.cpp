@@ -233,7 +233,8 @@ Duration time_borne(bool inbound, const std::function<std::uint32_t(std::uint32_
   Stall stall(tracker, now);
   for (std::uint32_t second = 1; second < 60; ++second) {
     arrive(next(second));
-    if (stall.look(tracker, {.heard = true}, now += 1s) != Verdict::waiting) return now - Instant();
+    now += 1s;
+    if (stall.look(tracker, {.heard = true}, now) != Verdict::waiting) return now - Instant();
   }
   return 1min;
 }
