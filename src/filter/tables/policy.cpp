@@ -72,7 +72,7 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
     }
     append(policy.services, {endpoint.address.v4(), endpoint.port, index}, "services");
   }
-  for (uint16_t index = 0; index < numbering.size(); ++index) {
+  for (size_t index = 0; index < numbering.size(); ++index) {
     const Endpoint& endpoint = numbering[index];
     if (std::ranges::count(mesh.services, endpoint, &config::Service::endpoint) > 0) continue;
     append(policy.services,
