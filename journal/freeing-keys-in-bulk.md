@@ -5,7 +5,7 @@ Marking a key done by mistake costs a 409. Freeing one by mistake charges twice.
 **Done** needs the ledger's word: a row's key and cells hash to exactly one request that it holds. The gateway does the hashing, so accounts, scopes
 and keys without notes need no logic in the command.
 
-**Not run** needs an export that is shown to be of that service, is newer than the request, and has nothing like the key anywhere in its raw text. The
+**Not run** needs an export that is shown to be of that service, is newer than the request's end, and has nothing like the key anywhere in its raw text. The
 likeness is loose on purpose, and does not depend on the CSV having been read rightly.
 
 The manual's three lines are separate commands, and scripts paste them. The second therefore leaves its findings in one gateway's memory, and wipes

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/error.hpp"
+#include "cli/key_traces.hpp"
 #include "cli/lost_keys.hpp"
 
 namespace seawall::cli {
@@ -17,6 +18,8 @@ namespace {
 using http::Json;
 
 constexpr size_t kItemsInACall = 1000;
+/// If none of so many requests in a file went to an origin, that origin's records are probably not in it.
+constexpr size_t kTellingRows = 20;
 
 /// Oldest first.
 Json list_lost(Context& context, const std::string& api) {
@@ -64,8 +67,8 @@ std::vector<std::vector<Match>> identify(Context& context, const std::string& ap
     for (const Json& matches : answered) {
       found.emplace_back();
       for (const Json& match : matches)
-        found.back().push_back(
-            {match.at("hash"), match.value("request", ""), match.value("services", Cells())});
+        found.back().push_back({match.at("hash"), match.value("request", ""),
+                                match.value("services", Cells()), match.value("origin", "")});
     }
   }
   return found;
@@ -74,8 +77,13 @@ std::vector<std::vector<Match>> identify(Context& context, const std::string& ap
 /// One run of resolve-all.
 class Bulk {
  public:
-  Bulk(Context& context, std::string api, const Path& file, const std::set<std::string>& stopped)
-      : context_(context), api_(std::move(api)), file_(absolute(file)), stopped_(stopped) {}
+  Bulk(Context& context, std::string api, const Path& file, const std::set<std::string>& stopped,
+       const std::set<std::string>& services)
+      : context_(context),
+        api_(std::move(api)),
+        file_(absolute(file)),
+        stopped_(stopped),
+        services_(services) {}
 
   void mark_done() {
     context_.call("POST", api_ + "/checked", {}, {{"file", file_}, {"begin", true}});
@@ -119,10 +127,11 @@ class Bulk {
     struct stat status{};
     ::stat(file_.c_str(), &status);
     written_ = fmt::format("{:%FT%TZ}", fmt::gmtime(status.st_mtime));
+    written_unix_ms_ = status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000;
     const std::string text = read_file(file_);
     lost_ = list_lost(context_, api_);
     try {
-      picked_ = pick_lost_keys(text, lost_, std::bind_front(identify, std::ref(context_), api_));
+      picked_ = pick_lost_keys(text, lost_, std::bind_front(identify, std::ref(context_), api_), services_);
     } catch (const InputError& error) {
       throw InputError("{}: {}", file_, error.what());
     }
@@ -148,13 +157,20 @@ class Bulk {
     if (std::string reason = why_unknown_to_file(entry); !reason.empty()) return reason;
     if (!std::ranges::all_of(entry["key"].get<std::string>(), absl::ascii_isascii))
       return "its key is not ASCII, and the file may spell it otherwise";
+    if (looks_like_a_date_or_fraction(entry["key"].get<std::string>()))
+      return "a spreadsheet would take its key for a date or a number, and spell it otherwise";
     if (const std::string service = entry["service"]; !picked_.services.contains(service))
       return fmt::format("the file has no key of the service {}", service);
+    if (const std::string origin = entry.value("origin", "");
+        picked_.origins.size() >= kTellingRows && !picked_.origins.contains(origin))
+      return fmt::format("the file seems to lack the records of the origin {}", origin);
     for (const std::string& gateway : entry.value("may_be_sent_by", Cells())) {
       if (!stopped_.contains(gateway))
         return fmt::format("{0} is out of reach and may yet send it; if it has ended, add --stopped {0}",
                            gateway);
     }
+    if (entry.at("ended_unix_ms") > written_unix_ms_)
+      return "it may have been running after the file was written; export again";
     return {};
   }
 
@@ -200,7 +216,9 @@ class Bulk {
   std::string api_;
   std::string file_;
   const std::set<std::string>& stopped_;
+  const std::set<std::string>& services_;
   std::string written_;  ///< In the form of a lost outcome's time.
+  std::int64_t written_unix_ms_ = 0;
   Json lost_;
   PickedKeys picked_;
   size_t resolved_ = 0;
@@ -221,8 +239,8 @@ void show_lost(Context& context, const std::string& api) {
 }
 
 void resolve_all(Context& context, const std::string& api, const std::string& outcome, const Path& file,
-                 const std::set<std::string>& stopped) {
-  Bulk bulk(context, api, file, stopped);
+                 const std::set<std::string>& stopped, const std::set<std::string>& services) {
+  Bulk bulk(context, api, file, stopped, services);
   outcome == "done" ? bulk.mark_done() : bulk.free();
 }
 

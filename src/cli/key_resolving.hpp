@@ -9,8 +9,9 @@ namespace seawall::cli {
 
 void show_lost(Context& context, const std::string& api);
 
-/// `stopped` are gateways out of reach that the operator knows to have ended.
+/// `stopped` are gateways out of reach that the operator knows to have ended. `services` are those that the
+/// file is of, or none.
 void resolve_all(Context& context, const std::string& api, const std::string& outcome, const Path& file,
-                 const std::set<std::string>& stopped);
+                 const std::set<std::string>& stopped, const std::set<std::string>& services);
 
 }  // namespace seawall::cli

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <regex>
 #include <vector>
 
 namespace seawall::cli {
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kLongStart = 16;
 /// A spreadsheet writes longer numbers with an exponent.
 constexpr size_t kExactDigits = 11;
+/// A longer number loses digits as a double, and rounding may change the last of these.
+constexpr size_t kDoubleDigits = 15;
 
 /// Of %20, \x22, \u0022 or a terminal's colour code at the start of the text, or 0.
 size_t escape_length(std::string_view text) {
@@ -27,6 +30,10 @@ size_t escape_length(std::string_view text) {
 
 bool ends_cell(char c) {
   return std::string_view(",;\t| \"'").find(c) != std::string_view::npos;
+}
+
+bool begins_with_ellipsis(std::string_view text) {
+  return text.starts_with("..") || text.starts_with("\u2026");
 }
 
 struct Word {
@@ -45,7 +52,9 @@ std::vector<Word> words_of(std::string_view text, bool skips_escapes) {
     }
     if (!words.back().letters.empty()) {
       // A cut may fall just after a dash.
-      words.back().may_end_cell = at + 1 == text.size() || ends_cell(text[at]) || ends_cell(text[at + 1]);
+      words.back().may_end_cell = at + 1 == text.size() || ends_cell(text[at]) || ends_cell(text[at + 1]) ||
+                                  begins_with_ellipsis(text.substr(at)) ||
+                                  begins_with_ellipsis(text.substr(at + 1));
       words.emplace_back();
     }
     if (skips_escapes) at += std::max<size_t>(escape_length(text.substr(at)), 1) - 1;
@@ -67,6 +76,7 @@ bool has_exponent(std::string_view text) {
 }  // namespace
 
 void KeyTraces::add(std::string_view key, size_t number) {
+  if (key.find_first_of("=+-@") == 0) formulas_.insert(number);
   for (const bool skips_escapes : {false, true}) {
     std::string run;
     for (const Word& word : words_of(key, skips_escapes)) extend(run, word.letters);
@@ -77,10 +87,12 @@ void KeyTraces::add(std::string_view key, size_t number) {
 
 std::set<size_t> KeyTraces::find_in(std::string_view text) const {
   std::set<size_t> found = has_exponent(text) ? numeric_ : std::set<size_t>();
+  if (text.find("#NAME?") != std::string_view::npos) found.insert(formulas_.begin(), formulas_.end());
   // A key without letters or digits may be anywhere.
   for (auto key = keys_.begin(); key != keys_.end() && key->first.empty(); ++key) found.insert(key->second);
   for (const std::vector<Word>& words : std::set{words_of(text, false), words_of(text, true)}) {
     for (size_t first = 0; first < words.size(); ++first) {
+      find_rounded(words[first].letters, found);
       std::string run;
       for (size_t last = first; last < words.size(); ++last) {
         extend(run, words[last].letters);
@@ -93,6 +105,19 @@ std::set<size_t> KeyTraces::find_in(std::string_view text) const {
     }
   }
   return found;
+}
+
+void KeyTraces::find_rounded(const std::string& word, std::set<size_t>& found) const {
+  if (word.size() <= kDoubleDigits || !std::ranges::all_of(word, absl::ascii_isdigit)) return;
+  const std::string start = word.substr(0, kDoubleDigits - 1);
+  for (auto key = keys_.lower_bound(start); key != keys_.end() && key->first.starts_with(start); ++key)
+    found.insert(key->second);
+}
+
+bool looks_like_a_date_or_fraction(const std::string& key) {
+  static const std::regex form(
+      R"(-?\d*\.\d*0|\d+[eE]\d{1,3}|(\d\d?[-/.](\d\d?|(19|20)\d\d)|\d{4}[-/]\d\d?)([-/.]\d{1,4})?( [\d:.]+)?)");
+  return std::regex_match(key, form);
 }
 
 }  // namespace seawall::cli

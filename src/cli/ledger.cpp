@@ -17,6 +17,7 @@ struct Options {
   std::vector<std::string> account;
   std::vector<std::string> former_account;
   std::set<std::string> stopped;
+  std::set<std::string> services;
   std::string outcome;
   std::string answer_file;
   std::string keys_file;
@@ -145,8 +146,12 @@ void add_lost_commands(CLI::App& group, Context& context, const std::shared_ptr<
                    "CSV with a key and its account in each row, or lines of `lost`")
       ->type_name("FILE")
       ->required();
+  command->add_option("--service", options->services, "A service whose requests the file lists")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   command->callback([&context, options] {
-    resolve_all(context, api_at_a_gateway(context), options->outcome, options->keys_file, options->stopped);
+    resolve_all(context, api_at_a_gateway(context), options->outcome, options->keys_file, options->stopped,
+                options->services);
   });
 }
 

@@ -1,6 +1,7 @@
 #include "cli/lost_keys.hpp"
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
 #include <span>
 
@@ -22,7 +23,8 @@ constexpr size_t kMaxLookAlikes = 1000;
 
 class Picker {
  public:
-  Picker(const Json& lost, const Identify& identify) : lost_(lost), identify_(identify) {
+  Picker(const Json& lost, const Identify& identify, const std::set<std::string>& services)
+      : lost_(lost), identify_(identify), services_(services) {
     for (size_t index = 0; index < lost.size(); ++index) {
       by_hash_[hash_in(id_of(index))] = index;
       by_request_.emplace(lost[index].at("request"), index);
@@ -34,6 +36,7 @@ class Picker {
     take_ids(text);
     const KeyExport file(text);
     const std::vector<Row> rows = look_up(file, choose_rows(file));
+    if (services_.empty()) require_clear_services(rows);
     std::map<std::string, size_t> rows_naming;
     for (const Row& row : rows) rows_naming[row.request] += 1;
     picked_.other_lines += file.rows().size();
@@ -53,6 +56,7 @@ class Picker {
     Cells cells;  ///< The reading by which it has matches.
     std::vector<Match> matches;
     std::string request;  ///< If they are all of one.
+    bool names_service = false;
   };
 
   [[nodiscard]] std::string id_of(size_t index) const { return lost_[index].at("id"); }
@@ -141,6 +145,10 @@ class Picker {
     auto matches = identify_(readings, true);
     for (size_t i = 0; i < readings.size(); ++i) {
       Row& row = rows[sources[i]];
+      std::erase_if(matches[i], [&](const Match& match) {
+        return !services_.empty() &&
+               std::ranges::find_first_of(match.services, services_) == match.services.end();
+      });
       if (!row.matches.empty() || matches[i].empty()) continue;
       row.cells = std::move(readings[i]);
       row.matches = std::move(matches[i]);
@@ -148,12 +156,30 @@ class Picker {
         return std::ranges::find_first_of(match.services, std::span(row.cells).subspan(1)) !=
                match.services.end();
       };
-      if (std::ranges::any_of(row.matches, is_in_row)) std::erase_if(row.matches, std::not_fn(is_in_row));
+      row.names_service = std::ranges::any_of(row.matches, is_in_row);
+      if (row.names_service) std::erase_if(row.matches, std::not_fn(is_in_row));
       const std::string& request = row.matches[0].request;
       if (std::ranges::count(row.matches, request, &Match::request) == std::ssize(row.matches))
         row.request = request;
     }
     return rows;
+  }
+
+  /// A payment and its refund may have the same key. Once the ledger has forgotten the one, its row looks
+  /// like the other's.
+  static void require_clear_services(const std::vector<Row>& rows) {
+    std::set<std::string> services;
+    bool are_named = true;
+    for (const Row& row : rows) {
+      if (row.request.empty()) continue;
+      services.insert(row.matches[0].services[0]);
+      are_named &= row.names_service;
+    }
+    if (services.size() < 2 || are_named) return;
+    throw InputError(
+        "its keys are known at {}, and two services may use the same key. Add --service for each one whose "
+        "requests the file lists",
+        fmt::join(services, " and "));
   }
 
   void judge(const Row& row, bool is_alone) {
@@ -164,6 +190,7 @@ class Picker {
     } else {
       for (const Match& match : row.matches)
         picked_.services.insert(match.services.begin(), match.services.end());
+      picked_.origins.insert(row.matches[0].origin);
       for (const size_t entry : entries_of(row.request)) picked_.named.insert(id_of(entry));
       picked_.other_lines -= by_request_.contains(row.request) ? 1 : 0;
       // Its key is accounted for, unless another row has it too: one of the two may have been another key.
@@ -182,6 +209,7 @@ class Picker {
 
   const Json& lost_;
   const Identify& identify_;
+  const std::set<std::string>& services_;
   std::map<std::string, size_t> by_hash_;
   std::multimap<std::string, size_t> by_request_;
   KeyTraces traces_;
@@ -191,10 +219,11 @@ class Picker {
 
 }  // namespace
 
-PickedKeys pick_lost_keys(std::string_view text, const Json& lost, const Identify& identify) {
+PickedKeys pick_lost_keys(std::string_view text, const Json& lost, const Identify& identify,
+                          const std::set<std::string>& services) {
   if (text.find('\0') != std::string_view::npos)
     throw InputError("the file is not plain text; save it as CSV in UTF-8");
-  return Picker(lost, identify).run(std::string(without_bom(text)));
+  return Picker(lost, identify, services).run(std::string(without_bom(text)));
 }
 
 }  // namespace seawall::cli

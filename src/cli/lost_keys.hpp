@@ -17,8 +17,9 @@ namespace seawall::cli {
 /// A key that a row may mean.
 struct Match {
   std::string hash;
-  std::string request;  ///< The same for one request in two scopes.
-  std::vector<std::string> services;
+  std::string request;                ///< The same for one request in two scopes.
+  std::vector<std::string> services;  ///< Its service's present name, and then the former.
+  std::string origin;
 };
 
 /// POST /v1/ledger/identify, for each row. With `looks_up` it gives only the keys that the ledger has, and
@@ -31,6 +32,7 @@ struct PickedKeys {
   std::set<std::string> named;                  ///< The ids of those that rows name by key.
   std::map<std::string, std::string> doubtful;  ///< Reasons, by id.
   std::set<std::string> services;               ///< Those of which the file is shown to have keys.
+  std::multiset<std::string> origins;           ///< That of each row which names a request.
   bool is_whole_list = false;                   ///< It has the heading of `ledger lost`.
   size_t other_lines = 0;                       ///< Not blank, and naming no lost key.
 };
@@ -40,7 +42,9 @@ inline std::string hash_in(std::string_view id) {
   return std::string(id.substr(0, id.find('-')));
 }
 
-/// `lost` is the list of GET /v1/ledger/lost. Throws InputError if the file cannot be read whole.
-PickedKeys pick_lost_keys(std::string_view text, const http::Json& lost, const Identify& identify);
+/// `lost` is the list of GET /v1/ledger/lost. `services` are those that the file is of, if the operator has
+/// said. Throws InputError if the file cannot be read whole, or may be of one service or of several.
+PickedKeys pick_lost_keys(std::string_view text, const http::Json& lost, const Identify& identify,
+                          const std::set<std::string>& services = {});
 
 }  // namespace seawall::cli

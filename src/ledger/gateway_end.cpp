@@ -169,6 +169,7 @@ void GatewayEnd::look_up_all(const std::set<Key>& keys, std::function<void(const
 void GatewayEnd::settle(const Ticket& ticket, State state, std::string_view answer) {
   const std::string sealed =
       state == State::answered ? keyring_.seal(ticket.attempt.key, ticket.attempt.binding(), answer) : "";
+  if (state == State::lost) owners_.note_loss(ticket.attempt.number);
   owner_.settle(ticket, state, sealed);
   flush_.request();
 }
@@ -221,6 +222,14 @@ std::set<std::string> GatewayEnd::silent_owners(const Attempts& attempts) const 
     }
   }
   return names;
+}
+
+Instant GatewayEnd::end_of(const Attempts& attempts) const {
+  Instant end;
+  for (const Attempt& attempt : attempts) {
+    if (attempt.is_open()) end = std::max(end, owners_.end_of(attempt));
+  }
+  return end;
 }
 
 std::string GatewayEnd::who_may_send(const Attempts& attempts, const std::set<std::string>& stopped) const {

@@ -42,6 +42,8 @@ class GatewayEnd {
   /// empty.
   [[nodiscard]] std::string who_may_send(const Attempts& attempts,
                                          const std::set<std::string>& stopped) const;
+  /// About when the last of the lost attempts stopped running.
+  [[nodiscard]] Instant end_of(const Attempts& attempts) const;
   /// Empty if the mesh has no such origin any more.
   [[nodiscard]] std::string name_of(OriginId origin) const;
 

@@ -7,6 +7,13 @@ namespace {
 
 constexpr Duration kReportPeriod = 1s;
 constexpr Duration kLongestSilence = 10s;
+constexpr size_t kMaxLosses = 1024;  // of one run
+
+void add_loss(KeyOwners::Run& run, std::uint64_t number, Instant time) {
+  run.losses.erase(run.losses.lower_bound(number), run.losses.end());
+  run.losses[number] = time;
+  if (run.losses.size() > kMaxLosses) run.losses.erase(run.losses.begin());
+}
 
 }  // namespace
 
@@ -22,6 +29,13 @@ void KeyOwners::receive(std::string_view body) {
     run.gateway = seen.gateway();
     run.heard = std::max(run.heard, Clock::now() - seen.silent_ms() * 1ms);
   }
+  if (const Sightings::Loss& loss = sightings.loss(); sightings.has_loss())
+    add_loss(runs_[loss.run()], loss.number(), Clock::now() - loss.age_ms() * 1ms);
+}
+
+void KeyOwners::note_loss(std::uint64_t number) {
+  add_loss(runs_[node_.mesh().run().value], number, Clock::now());
+  unreported_loss_ = std::min(unreported_loss_.value_or(number), number);
 }
 
 void KeyOwners::tick(Instant now) {
@@ -46,8 +60,14 @@ void KeyOwners::tick(Instant now) {
     if (peer != by_name.end() && peer->second->run.value != number)
       run.successor_heard = peer->second->last_heard;
   }
-  if (now < next_report_) return;
+  if (now < next_report_ && !unreported_loss_) return;
   next_report_ = now + kReportPeriod;
+  if (const auto number = std::exchange(unreported_loss_, {})) {
+    Sightings::Loss& loss = *sightings.mutable_loss();
+    loss.set_run(node_.mesh().run().value);
+    loss.set_number(*number);
+    loss.set_age_ms(std::max(now - runs_[loss.run()].losses.rbegin()->second, Duration()) / 1ms);
+  }
   peers.pop_back();
   const std::string message = wrap(Kind::sightings, sightings);
   for (const mesh::Peer& peer : peers) {
@@ -75,6 +95,15 @@ bool KeyOwners::is_live(std::uint64_t run) const {
 const KeyOwners::Run* KeyOwners::find(std::uint64_t run) const {
   const auto found = runs_.find(run);
   return found == runs_.end() ? nullptr : &found->second;
+}
+
+Instant KeyOwners::end_of(const Attempt& attempt) const {
+  const Run* run = find(attempt.owner_run);
+  if (run == nullptr) return started_;
+  if (attempt.state == State::claimed) return run->heard;
+  const auto later = run->losses.upper_bound(attempt.number);
+  if (later != run->losses.begin()) return std::prev(later)->second;
+  return run->losses.size() == kMaxLosses ? later->second : started_;
 }
 
 }  // namespace seawall::ledger

@@ -5,7 +5,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
+#include "ledger/attempt.hpp"
 #include "ledger/station.hpp"
 
 namespace seawall::ledger {
@@ -16,6 +18,8 @@ class KeyOwners {
     std::string gateway;
     Instant heard;
     Instant successor_heard;
+    /// By attempt: it and later ones may have been running until then, and no longer.
+    std::map<std::uint64_t, Instant> losses;
 
     /// Its gateway has started again.
     [[nodiscard]] bool is_over() const { return successor_heard > heard; }
@@ -26,6 +30,8 @@ class KeyOwners {
   void handle_session();
   void receive(std::string_view body);
   void tick(Instant now);
+  /// Of an attempt of this run.
+  void note_loss(std::uint64_t number);
 
   /// The names of the gateways, by run. A run that nobody has heard for as long as a session lasts is left
   /// out.
@@ -33,12 +39,16 @@ class KeyOwners {
   [[nodiscard]] bool is_live(std::uint64_t run) const;
   /// Null if this gateway has never heard of it.
   [[nodiscard]] const Run* find(std::uint64_t run) const;
+  /// About when an attempt whose outcome is lost stopped running. In doubt, later.
+  [[nodiscard]] Instant end_of(const Attempt& attempt) const;
 
  private:
   node::Node& node_;
   Station& station_;
   std::map<std::uint64_t, Run> runs_;
   Instant next_report_;
+  Instant started_ = Clock::now();
+  std::optional<std::uint64_t> unreported_loss_;
 };
 
 }  // namespace seawall::ledger

@@ -68,6 +68,8 @@ std::string_view why_not_lost(const GatewayEnd& gateway, const Finding& finding)
 Json describe(const GatewayEnd& gateway, const Attempts& attempts, std::string_view sealed_note) {
   const Attempt& attempt = *leading_attempt(attempts);
   Json lost{{"id", id_of(attempt.key, attempts)}, {"request", request_of(attempt)}};
+  const auto ended = std::chrono::system_clock::now() - (Clock::now() - gateway.end_of(attempts));
+  lost["ended_unix_ms"] = ended.time_since_epoch() / 1ms;
   if (const std::string origin = gateway.name_of(attempt.origin); !origin.empty()) lost["origin"] = origin;
   if (const auto silent = gateway.silent_owners(attempts); !silent.empty()) lost["may_be_sent_by"] = silent;
   if (const auto note = gateway.keyring().open_note(attempt.key, sealed_note)) {
@@ -119,24 +121,27 @@ void identify(node::Node& node, GatewayEnd& gateway, const http::Request& reques
          rows.emplace_back(candidates_for(node.config(), gateway.keyring(), cells)))
       keys.insert(candidate.key);
   }
-  gateway.look_up_all(looks_up ? keys : std::set<Key>(), [rows, looks_up, respond](const Findings& findings) {
-    Json result = Json::array();
-    for (const std::vector<Candidate>& row : rows) {
-      Json& matches = result.emplace_back(Json::array());
-      for (const auto& [key, services] : row) {
-        const Attempt* leading = looks_up ? leading_attempt(findings.at(key).rivals) : nullptr;
-        if (!looks_up) {
-          matches.push_back({{"hash", hash_of(key)}});
-        } else if (leading != nullptr) {
-          matches.push_back(
-              {{"hash", hash_of(key)}, {"request", request_of(*leading)}, {"services", services}});
-        } else if (!findings.at(key).majority_heard) {
-          return respond(Response::error(503, "the ledger has no majority for some keys"));
+  gateway.look_up_all(
+      looks_up ? keys : std::set<Key>(), [&gateway, rows, looks_up, respond](const Findings& findings) {
+        Json result = Json::array();
+        for (const std::vector<Candidate>& row : rows) {
+          Json& matches = result.emplace_back(Json::array());
+          for (const auto& [key, services] : row) {
+            const Attempt* leading = looks_up ? leading_attempt(findings.at(key).rivals) : nullptr;
+            if (!looks_up) {
+              matches.push_back({{"hash", hash_of(key)}});
+            } else if (leading != nullptr) {
+              matches.push_back({{"hash", hash_of(key)},
+                                 {"request", request_of(*leading)},
+                                 {"services", services},
+                                 {"origin", gateway.name_of(leading->origin)}});
+            } else if (!findings.at(key).majority_heard) {
+              return respond(Response::error(503, "the ledger has no majority for some keys"));
+            }
+          }
         }
-      }
-    }
-    respond(Response::json({{"rows", result}}));
-  });
+        respond(Response::json({{"rows", result}}));
+      });
 }
 
 Json record_check(KeyChecks& checks, const http::Request& request) {

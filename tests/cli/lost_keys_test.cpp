@@ -66,7 +66,7 @@ TEST_F(LostKeys, ANearMissIsADoubt) {
         "E621E1F8-C36C-495A-93FC-0C247A3E", "idem:E621E1F8-C36C-495A-93FC-0C247A3E6E5F"}},
       {"m\u00fcller 1", {"m\xfcller 1", "m\\u00fcller 1", "m%C3%BCller%201"}},
       {"001234", {"1234", "\x1b[01;31m001234\x1b[m", "5,001234"}},
-      {"1234567890123456", {"1.23457E+15"}}};
+      {"1234567890123456", {"1.23457E+15", "1234567890123450", "1234567890123460"}}};
   for (const auto& [key, forms] : exports) {
     requests = {{"a1", key}, {"b2", "unpaid"}};
     for (const std::string& form : forms) {

@@ -2,8 +2,11 @@
 import csv
 import os
 import signal
+import threading
 import time
 from pathlib import Path
+
+import pytest
 
 from rig.mesh import Mesh, Service
 from rig.shell import background, require, until
@@ -155,3 +158,62 @@ def test_a_gateway_that_has_not_heard_of_a_new_one_calls_its_requests_running():
     assert mesh.client_of("a1").ask("/pay?delay=100", "pay").label == "409 key_running"
     assert mesh.json("ledger lost")["lost"] == []
     assert "still running at d1" in mesh.ctl("ledger resolve pay not-run").text
+
+
+def test_a_key_that_two_services_use_does_not_make_one_export_stand_for_both():
+    mesh = Mesh(services=[Service(), Service("refunds", 81)]).up()
+    for key in ("order-17", "refund-5"):
+        require(mesh.client(service=1).ask("/pay?hang_up=1", key).status == 502, "the outcome was not lost")
+    mesh.lose(["order-900", "unpaid"])
+    export(["order-17", 500], ["order-900", 500])  # the first is a payment that the ledger has forgotten
+    assert recipe(mesh) == [0, 2, 1]
+    assert len(mesh.json("ledger lost")["lost"]) == 4
+    mesh.ctl("ledger resolve-all done charged.csv --service payments")
+    mesh.ctl("ledger resolve-all not-run lost.txt")
+    assert states(mesh, ["order-900", "unpaid"]) == ["done", "freed"]
+    assert sorted(entry["key"] for entry in mesh.json("ledger lost")["lost"]) == ["order-17", "refund-5"]
+
+
+@pytest.mark.parametrize("gateway, is_killed", [("a1", False), ("c1", False), ("a1", True), ("c1", True)])
+def test_an_export_frees_nothing_that_was_running_when_it_was_made(gateway, is_killed):
+    """The commands ask a1, which knows of its own requests and of others' in different ways."""
+    mesh, exported = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up(), threading.Event()
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    client = mesh.client_of(gateway)
+    mesh.handle_with(lambda request: (request.read_body(), (exported.wait(), request.hang_up()) if request.key else request.answer()))
+    background(client.ask, "/pay", "slow")
+    require(until(lambda: mesh.runs("slow"), 10), "the request did not arrive")
+    export(["paid", 500])
+    time.sleep(1)
+    if is_killed:
+        mesh.kill(gateway)
+        mesh.start(gateway)
+        mesh.await_ready()
+    exported.set()
+    require(until(lambda: "slow" in mesh.ctl("ledger lost").text, 20), "the outcome is not lost")
+    time.sleep(0.5)
+    assert recipe(mesh) == [0, 1, 1]
+    export(["paid", 500])
+    assert recipe(mesh) == [0, 0, 0]
+
+
+def test_an_export_that_lacks_an_origin_frees_nothing_there():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    paid, client = [f"paid-{n}" for n in range(30)], mesh.client_of("a1")
+    require(all(client.ask(key=key).status == 200 for key in paid), "the payments failed")
+    for gateway, key in (("a1", "unpaid"), ("c1", "charged")):
+        require(mesh.client_of(gateway).ask("/pay?hang_up=1", key).status == 502, "the outcome was not lost")
+    time.sleep(0.5)
+    export(*([key, 500] for key in paid))
+    recipe(mesh)
+    assert [entry["key"] for entry in mesh.json("ledger lost")["lost"]] == ["charged"]
+
+
+def test_a_key_that_a_spreadsheet_has_rewritten_stays_lost():
+    mesh = Mesh().up()
+    saved = {"1879012345678901234": "1879012345678900000", "7-2031": "Jul-31", "2027-01-07 05:21:09": "1/7/2027 5:21", "1001.10": "1001.1",
+             "123456e7": "1.23E+12", "-Xq3ab": "#NAME?", "merchant-7-subscription-renewal": "merchant-7-subscription-re..."}
+    mesh.lose(["charged", "2027-0042", *saved])
+    export(*([key, 500] for key in ["charged", *saved.values()]))
+    recipe(mesh)
+    assert states(mesh, ["charged", "2027-0042", *saved]) == ["done", "freed"] + ["lost"] * len(saved)
