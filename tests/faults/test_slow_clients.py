@@ -10,9 +10,9 @@ from rig.mesh import Mesh
 from rig.shell import require, until
 
 
-def small_window(mesh):
+def with_buffer(mesh, size):
     client = mesh.client()
-    client.connect().setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+    client.connect().setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
     return client
 
 
@@ -34,18 +34,18 @@ def read_steadily(client, rate, seconds):
 @pytest.mark.slow
 def test_a_steady_reader_is_kept_and_one_that_reads_nothing_is_reset():
     mesh = Mesh().up()
-    steady, idle = small_window(mesh), small_window(mesh)
+    steady, idle = with_buffer(mesh, 65536), with_buffer(mesh, 65536)
     for client in steady, idle:
         client.sock.sendall(request_bytes("/export?size=20000000", method="GET", body=b""))
     require(read_steadily(steady, 10**9, 0.2) > 0, "no answer began")
-    read_steadily(steady, 1500, 85)
+    read_steadily(steady, 1000, 85)
     assert (steady.was_closed(), idle.was_closed()) == (False, True)
 
 
 @pytest.mark.parametrize("settings", ["", "drain_s = 1\napplication_timeout_s = 2\n"], ids=["default", "short_patience"])
 def test_a_drain_waits_until_a_slow_reader_has_its_answer(settings):
     mesh = Mesh(extra=f"[gateway]\n{settings}").up()
-    client = small_window(mesh)
+    client = with_buffer(mesh, 16384)
     require(client.ask().status == 200, "the first request failed")
     client.sock.sendall(request_bytes("/pay?size=400000&delay=1", key="pay"))
     mesh.processes["a1"].terminate()
