@@ -19,8 +19,10 @@ HeldBytes::HeldBytes(Context& context, const std::optional<IpAddress>& client) :
 
 void HeldBytes::release() {
   (std::exchange(is_in_reserve_, false) ? memory_.in_reserve : memory_.held) -= own_;
-  if (source_ && own_ > kAlwaysFits && (memory_.by_source[*source_] -= own_) == 0)
-    memory_.by_source.erase(*source_);
+  if (source_ && own_ > kAlwaysFits) {
+    const size_t left = memory_.by_source[*source_] -= own_;
+    if (left == 0) memory_.by_source.erase(*source_);
+  }
   own_ = 0;
 }
 
