@@ -211,6 +211,7 @@ void Front::tick(Instant now) {
   conditions.set_draining(drain_.has_value());
   conditions.set_crowded(admission_.is_short_of_connections());
   conditions.set_closing(has_reached(Drain::Stage::closing));
+  known_addresses_.learn(health_->findings());
   for (const IpAddress& address : known_addresses_.all()) conditions.add_known_addresses(address.to_string());
   std::vector<bool> healthy(node_.config().services.size());
   for (const auto& finding : health_->findings()) {

@@ -47,14 +47,16 @@ std::vector<IpAddress> interface_addresses() {
   return addresses;
 }
 
-std::vector<IpAddress> present_addresses(const config::MeshConfig& mesh, const config::Gateway& self) {
+std::vector<IpAddress> present_addresses(const config::MeshConfig& mesh, const config::Gateway& self,
+                                         std::vector<IpAddress> used_sources) {
   const std::vector<IpAddress> on_host = interface_addresses();
-  std::vector<IpAddress> known;
+  std::vector<IpAddress> known = std::move(used_sources);
   bool shares_host = false;
   for (const auto& [service, applications] : mesh.find_origin(self.origin)->applications) {
     for (const Endpoint& application : applications) {
+      // While the inner link is down this is the outside address, which a mask would let outsiders guess.
       const auto source = source_towards(application);
-      if (source && !proxy::is_loopback(*source)) known.push_back(*source);
+      if (source && proxy::is_private(*source)) known.push_back(*source);
       shares_host |=
           proxy::is_loopback(application.address) || std::ranges::count(on_host, application.address) > 0;
     }
@@ -64,8 +66,9 @@ std::vector<IpAddress> present_addresses(const config::MeshConfig& mesh, const c
     if (!proxy::is_private(self.address)) known.push_back(self.address);  // behind NAT, on no interface
   }
   std::erase_if(known, [&](const IpAddress& address) {
-    return std::ranges::any_of(mesh.services,
-                               [&](const auto& one) { return one.endpoint.address == address; });
+    return proxy::is_loopback(address) || std::ranges::any_of(mesh.services, [&](const auto& one) {
+             return one.endpoint.address == address;
+           });
   });
   std::ranges::sort(known);
   known.erase(std::ranges::unique(known).begin(), known.end());
@@ -88,6 +91,14 @@ KnownAddresses::KnownAddresses(node::Node& node)
   node.mesh().on_receive(mesh::Topic::addresses, [this](const mesh::Peer& from, ByteView payload) {
     if (from.role == config::Role::gateway) hear(from.id, as_text(payload));
   });
+}
+
+void KnownAddresses::learn(const std::vector<proxy::HealthChecks::Finding>& findings) {
+  std::vector<IpAddress> sources;
+  for (const auto& finding : findings) {
+    if (finding.source) sources.push_back(*finding.source);
+  }
+  if (std::exchange(used_sources_, sources) != sources) look_at_host();
 }
 
 std::vector<IpAddress> KnownAddresses::all() const {
@@ -120,7 +131,7 @@ std::string KnownAddresses::to_text() const {
 
 void KnownAddresses::look_at_host() {
   const config::NodeId self = node_.self().id;
-  const auto present = present_addresses(node_.config(), *node_.config().find_gateway(self));
+  const auto present = present_addresses(node_.config(), *node_.config().find_gateway(self), used_sources_);
   std::vector<IpAddress> list = lists_[self];
   std::erase_if(list, [&](const IpAddress& address) { return std::ranges::binary_search(present, address); });
   if (list.size() > kMostFormerAddresses) list.erase(list.begin(), list.end() - kMostFormerAddresses);

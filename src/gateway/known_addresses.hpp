@@ -9,6 +9,7 @@
 
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
+#include "proxy/health.hpp"
 
 namespace seawall::gateway {
 
@@ -16,6 +17,8 @@ class KnownAddresses {
  public:
   explicit KnownAddresses(node::Node& node);
 
+  /// Notes the addresses from which applications have taken connections.
+  void learn(const std::vector<proxy::HealthChecks::Finding>& findings);
   /// Of every gateway in the mesh.
   [[nodiscard]] std::vector<IpAddress> all() const;
 
@@ -32,6 +35,7 @@ class KnownAddresses {
   node::Node& node_;
   Path file_;
   Lists lists_;  // a gateway's former addresses come before its present ones
+  std::vector<IpAddress> used_sources_;
   ThreadPool disk_;
   Ticker looking_;
 };

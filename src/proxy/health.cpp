@@ -104,6 +104,7 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
           continue;
         target.finding.healthy = old->finding.healthy;
         target.finding.has_passed = old->finding.has_passed && old->manner == manner;
+        target.finding.source = old->finding.source;
         target.failures = old->failures;
       }
       target.tls = tls;
@@ -162,6 +163,7 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
   }
   const auto& stream = target.stream = co_await connect_to(poller_, target.fiber, target.finding.application,
                                                            *target.tls ? &**target.tls : nullptr);
+  if (stream) target.finding.source = stream->own_address();
   if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;
   stream->reset_on_close(true);

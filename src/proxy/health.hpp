@@ -19,8 +19,9 @@ class HealthChecks {
     std::string service;
     Endpoint application;
     bool healthy = true;
-    bool has_passed = false;  ///< Until then it is only presumed healthy.
-    bool barred = false;      ///< By the Limbo. It is then not healthy either.
+    bool has_passed = false;          ///< Until then it is only presumed healthy.
+    bool barred = false;              ///< By the Limbo. It is then not healthy either.
+    std::optional<IpAddress> source;  ///< This host's, on the last connection that the application took.
   };
 
   /// An application counts as healthy until it has failed twice in a row.

@@ -1,5 +1,7 @@
 """Which addresses are hidden, as hosts and the mesh change."""
+import gzip
 import json
+import time
 
 import pytest
 
@@ -51,6 +53,50 @@ def test_an_inner_address_that_comes_late_or_changes_is_hidden_at_once():
     # Connections to the application that rest for a second are not used again.
     answer = require(until(lambda: (got := mesh.ask()).status == 200 and len(peers) == 2 and got, 30, 1.2), peers)
     assert answer.body == b'["0.0.0.0", "0.0.0.0"]'
+
+
+def test_a_lost_inner_link_does_not_make_the_outside_address_guessable():
+    mesh = Mesh(own_applications=True)
+    outer, page = mesh.address["app-a"], b"192.0.2.76 192.0.2.77 192.0.2.78"
+    mesh.edit = lambda text: text.replace(f"{outer}:", "172.16.5.40:").replace(f'"{mesh.address["a1"]}"', '"192.0.2.77"')
+    sh("ip address add 172.16.5.40/24 dev back", "app-a")
+    sh("ip address add 172.16.5.21/24 dev back; ip address add 192.0.2.77/24 dev back; ip route add default via 192.0.2.1", "a1")
+    for host in ("c-1", "s1"):
+        sh("ip route add 192.0.2.0/24 dev back", host)
+    Application("app-a", "172.16.5.40", 8080, "a", mesh.receipts).handle = lambda request: request.answer(200, page)
+    require(mesh.up().ask(method="GET").body == page, "it was masked from the start")
+    sh("ip address del 172.16.5.21/24 dev back; sleep 1.5; ip address add 172.16.5.21/24 dev back", "a1")
+    time.sleep(1)
+    answer = require(until(lambda: (got := mesh.ask(method="GET")).status == 200 and got, 30), "the service did not come back")
+    assert answer.body == page
+
+
+def test_a_gateway_hides_the_public_address_from_which_another_reaches_the_application():
+    mesh = Mesh({"a": ["a1", "a2"]}, own_applications=True)
+    outer = mesh.address["app-a"]
+    mesh.edit = lambda text: text.replace(f"{outer}:", "192.0.2.40:")
+    for host, last in (("app-a", 40), ("a1", 21), ("a2", 22)):
+        sh(f"ip address add 192.0.2.{last}/24 dev back", host)
+    Application("app-a", "192.0.2.40", 8080, "a", mesh.receipts).handle = lambda request: request.answer(200, b"192.0.2.21 192.0.2.22")
+    mesh.up()
+    assert until(lambda: {mesh.ask(method="GET").body for _ in range(10)} == {b"0.0.0.0 0.0.0.0"}, 10)
+
+
+@pytest.mark.open_bug("a range of a coded body cannot be searched, and is withheld")
+def test_a_clean_compressed_download_can_be_resumed():
+    mesh, data = Mesh().up(), gzip.compress("".join(f"{n},{n * 7}\n" for n in range(20000)).encode())
+    fields = {"Content-Encoding": "gzip", "Content-Range": f"bytes 5000-{len(data) - 1}/{len(data)}"}
+    mesh.handle_with(lambda request: request.answer(206, data[5000:], fields))
+    assert mesh.ask(method="GET", headers={"Range": "bytes=5000-", "Accept-Encoding": "gzip"}).body == data[5000:]
+
+
+@pytest.mark.open_bug("a letter behind a null byte is also read as a length, and the address that it cuts out is masked")
+def test_a_longer_address_in_a_string_of_c_is_left_alone():
+    mesh = Mesh().up()
+    hidden = mesh.address["app-a"].encode()
+    body = b"\0C" + (b" " + hidden).rjust(ord("C"), b"x") + b"7 has paid\0"
+    mesh.handle_with(lambda request: request.answer(200, body, {"Content-Type": "application/octet-stream"}))
+    assert mesh.ask(method="GET").body == body
 
 
 @pytest.mark.parametrize("place", ["loopback", "interface", "apart"])
