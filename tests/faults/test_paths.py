@@ -1,5 +1,6 @@
 """Clients behind bad paths."""
 import os
+import select
 import socket
 import time
 
@@ -8,7 +9,7 @@ import pytest
 from rig.client import request_bytes
 from rig.mesh import Mesh
 from rig.network import drop, stop_dropping
-from rig.shell import background, require, sh, until
+from rig.shell import background, inside, require, sh, until
 
 IP_RECVERR = 11
 LONG_SEGMENTS = "tcp dport 80 ip length 1001-1500"
@@ -74,3 +75,18 @@ def test_a_client_is_reset_if_its_gateway_died_and_only_later_segments_arrive():
     mesh.await_service()
     client.sock.sendall(request_bytes(body=b"x" * 1600))
     assert until(client.was_closed, 6)
+
+
+@pytest.mark.open_bug("the filter passes the host's own UDP only from trusted sources")
+def test_a_site_hears_the_answer_to_its_own_query():
+    Mesh().up()
+    sh("ip route add default via 198.18.1.1", "s1")
+    with inside("client"):
+        resolver = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    with inside("s1"):
+        asker = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    resolver.bind(("100.64.0.53", 53))
+    resolver.settimeout(10)
+    asker.sendto(b"query", resolver.getsockname())
+    resolver.sendto(b"answer", resolver.recvfrom(100)[1])
+    assert select.select([asker], [], [], 2)[0]

@@ -88,9 +88,12 @@ def test_slow_uploads_leave_the_cap_to_others():
 
 
 @pytest.mark.slow
-@pytest.mark.open_bug("requests that were sent to a server that lost power keep their permits")
+@pytest.mark.open_bug("requests that a server had not confirmed when it lost power keep their permits")
 def test_a_server_that_loses_power_leaves_the_cap_to_the_other():
-    Mesh(cap=100, services=[Service(servers=(8080, 8081))]).up()
+    mesh = Mesh(cap=100, services=[Service(servers=(8080, 8081))])
+    for application in mesh.applications.values():
+        application.says_continue = False
+    mesh.up()
 
     def lose_power():
         time.sleep(10)
