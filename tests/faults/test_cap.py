@@ -38,7 +38,7 @@ def fullest_second():
 
 
 def use_of_cap(kind):
-    """The median over spans of 5 s, which one pause of the machine does not move. Answers take 0.5 s."""
+    """In each span of 5 s, and what `status` calls usable. Answers take 0.5 s."""
     mesh, _ = start(kind)
     began = time.time()
     with excess_demand(21, delay=0.5):
@@ -48,24 +48,26 @@ def use_of_cap(kind):
     require(fullest_second() <= CAP, "the cap was exceeded")
     spans = [began + 5 + tenth / 10 for tenth in range(105)]
     uses = [(bisect.bisect(times, at + 5) - bisect.bisect(times, at)) / (5 * CAP) for at in spans]
-    use = statistics.median(uses)
-    print(f"{kind}: least use {min(uses):.1%}, median {use:.1%}, usable {usable}")
-    return use, usable
+    print(f"{kind}: least use {min(uses):.1%}, median {statistics.median(uses):.1%}, usable {usable}")
+    return uses, usable
 
 
+@pytest.mark.open_bug("on busy cores the worst 5 s fall short")
 @pytest.mark.parametrize("kind", CONFIRMING)
 def test_a_slow_server_that_says_100_uses_95_percent_of_its_cap(kind):
-    assert use_of_cap(kind)[0] >= 0.95
+    uses, _ = use_of_cap(kind)
+    require(statistics.median(uses) >= 0.95, "most spans fell short, which busy cores do not excuse")
+    assert min(uses) >= 0.95
 
 
 @pytest.mark.open_bug("without a 100, only its answer shows that a request was read")
 def test_a_slow_silent_server_uses_95_percent_of_its_cap():
-    assert use_of_cap("silent")[0] >= 0.95
+    assert min(use_of_cap("silent")[0]) >= 0.95
 
 
 def test_status_shows_what_a_silent_server_can_use():
-    use, usable = use_of_cap("silent")
-    assert usable == pytest.approx(use * CAP, abs=10)
+    uses, usable = use_of_cap("silent")
+    assert usable == pytest.approx(statistics.median(uses) * CAP, abs=10)
 
 
 @pytest.mark.parametrize("kind", CONFIRMING + ["nginx-reuseport", "forked", "silent"])

@@ -77,8 +77,7 @@ TEST_P(Exchanges, TheApplicationLearnsTheTrueClientAndNothingForged) {
   write_head(received, application.receipts().at(0).head, {});
   EXPECT_EQ(
       received,
-      get("/", fmt::format("Via: 1.1 seawall\r\nX-Forwarded-For: 198.51.100.7\r\nX-Forwarded-Proto: {}\r\n"
-                           "Expect: 100-continue\r\n",
+      get("/", fmt::format("Via: 1.1 seawall\r\nX-Forwarded-For: 198.51.100.7\r\nX-Forwarded-Proto: {}\r\n",
                            GetParam() ? "https" : "http")));
 }
 

@@ -205,6 +205,24 @@ TEST_F(Pools, A417AfterA100IsTheApplicationsOwnAnswer) {
   EXPECT_EQ(application.receipts().size(), 1);
 }
 
+TEST_F(Pools, A417FromAServerThatHasBorneTheExpectationIsItsOwnAnswer) {
+  application.handle([](Peer& peer, const Answer& received) {
+    return peer.send(answer_text(received.body == "pay" ? 200 : 417, ""));
+  });
+  EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().head.status, 200);
+  EXPECT_EQ(rig.connect().ask(request("POST", "too much")).value().head.status, 417);
+  EXPECT_EQ(application.receipts().size(), 2);
+}
+
+TEST_F(Pools, ARequestWithoutABodyHasTheExpectationOnceTheServerIsKnown) {
+  for (int i = 0; i < 2; ++i) rig.connect().ask(request("GET"));
+  application.handle([](Peer& peer, const Answer&) { return peer.send(answer_text(417, "")); });
+  EXPECT_EQ(rig.connect().ask(request("DELETE")).value().head.status, 417);
+  EXPECT_EQ(application.receipts().size(), 3);
+  EXPECT_EQ(application.receipts().at(0).head.find("Expect"), nullptr);
+  EXPECT_NE(application.receipts().at(1).head.find("Expect"), nullptr);
+}
+
 TEST_F(Pools, AServiceCanDoWithoutTheExpectation) {
   reconfigure([](auto& setup) { setup.mutable_services(0)->set_expect_continue_off(true); });
   rig.connect().ask(request("POST", "pay"));

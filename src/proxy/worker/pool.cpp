@@ -51,7 +51,7 @@ Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional
     : poller_(poller), tls_(std::move(tls)), members_(endpoints.size()), max_connections_(max_connections) {
   for (size_t i = 0; i < endpoints.size(); ++i) {
     members_[i].endpoint = endpoints[i];
-    if (!expects_continue) members_[i].expectation = Expectation::refused;
+    if (!expects_continue) members_[i].expectation.turn_off();
   }
 }
 

@@ -17,6 +17,7 @@
 
 #include "base/address.hpp"
 #include "proxy/io/stream.hpp"
+#include "proxy/worker/expectation.hpp"
 
 namespace seawall::proxy {
 
@@ -30,9 +31,6 @@ class Pool {
  public:
   enum class Health : std::uint8_t { well, sick, barred };
 
-  /// What an application does about `Expect: 100-continue`.
-  enum class Expectation : std::uint8_t { unknown, met, refused };
-
   /// The use of one connection for one request. Unless it is given back, the connection closes.
   class Lease {
    public:
@@ -43,6 +41,8 @@ class Pool {
 
     Stream& stream() { return *stream_; }
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
+    /// The requests that the worker has at that application, with this one.
+    [[nodiscard]] size_t in_flight() const { return member_.busy; }
     Expectation& expectation() { return member_.expectation; }
     /// After a whole exchange, whose answer began at `answered`. `idle_timeout` is what the application's
     /// Keep-Alive field says, if anything.
@@ -75,7 +75,7 @@ class Pool {
   struct Member {
     Endpoint endpoint;
     Health health = Health::well;
-    Expectation expectation = Expectation::unknown;
+    Expectation expectation;
     bool keeps_connections = false;
     Instant avoid_until;
     size_t busy = 0;
