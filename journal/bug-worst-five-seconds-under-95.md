@@ -8,3 +8,6 @@ span which misses one loses more than the 2% that the wait after a 100 costs. Th
 Excusing spans in which a core paused for 20 ms did not help: there were no such pauses.
 
 `test_a_slow_server_that_says_100_uses_95_percent_of_its_cap` judges the worst span as an open bug, and fails outright on a median under 95%.
+
+One run of `tests/independent/schedules/sluggish-nginx.txt` on four cores had 21 of 42 spans under 95%, the least 92.2%, and no second over the
+cap. Its judge found the machine too busy to judge timing.
