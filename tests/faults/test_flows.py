@@ -1,15 +1,42 @@
 """Connections that must go on, and flow entries that must be given back."""
+import socket
 import time
 
-from rig.client import tally
+import pytest
+
+from rig.client import request_bytes, tally
 from rig.mesh import Mesh, Service
-from rig.shell import require, sh
+from rig.shell import background, require, sh, until
 
 
 def test_a_download_outlives_the_overflow_of_a_slow_lines_queue():
     mesh = Mesh().up()
     sh("tc qdisc add dev inside root tbf rate 64kbit burst 1600 limit 40000", "router")
     assert mesh.ask("/pay?size=150000", timeout=40).label == "200"
+
+
+@pytest.mark.open_bug("the others keep the queue full, so one gets no byte for 4.1 s")
+def test_downloads_that_share_a_slow_line_are_not_reset():
+    mesh = Mesh().up()
+    sh("tc qdisc add dev inside root tbf rate 128kbit burst 1600 limit 64000", "router")
+    answers = []
+    for _ in range(6):
+        background(lambda: answers.append(mesh.ask("/pay?size=100000", timeout=60)))
+    assert not until(lambda: "reset" in tally(answers), 40)
+
+
+def test_a_port_is_used_again_at_once_after_an_aborted_download():
+    mesh = Mesh().up()
+    sh("tc qdisc add dev inside root tbf rate 20mbit burst 3000 limit 2000000", "router")
+    answers = []
+    for port in range(20000, 20400):
+        old = mesh.client(source_port=port)
+        old.connect().sendall(request_bytes("/pay?size=100000"))
+        while 0 < len(old.sock.recv(2000, socket.MSG_PEEK)) < 2000:
+            time.sleep(0.001)
+        old.close()  # with bytes unread, so by a reset
+        answers.append(mesh.client(old.source, source_port=port).ask_once())
+    assert tally(answers) == {"200": 400}
 
 
 def test_a_client_that_never_closes_leaves_flow_entries_for_others():

@@ -108,6 +108,39 @@ TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndTheNewOne) {
   EXPECT_TRUE(converses(fresh));
 }
 
+TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndANewOneWhoseClientIsOffline) {
+  delays = [&](const auto& letter) {
+    return letter.from.id == gateways[0]->mesh.self() && letter.to == gateways[1]->mesh.self();
+  };
+  Call old = call(0, kPort);
+  const Call fresh = replace_elsewhere(old);
+  delivers = [](ByteView) { return false; };
+  delays = [](const auto&) { return false; };
+  advance(10s);
+  delivers = [](ByteView) { return true; };
+  advance(5s);
+  EXPECT_TRUE(converses(fresh));
+  EXPECT_EQ(sites[0]->logic.directory().size(), 1);
+}
+
+TEST(Tracker, TakesNoNewCookieForAnAcknowledgementOfALongAnswer) {
+  constexpr std::uint32_t kCookie = 500'000;
+  Tracker tracker(kCookie, 7000, {});
+  const Bytes answer(60'000);
+  tracker.note_outbound(
+      {.sequence = kCookie + 1, .acknowledgement = 7401, .flags = packet::kAck, .payload = answer}, {});
+  const auto at = [](std::uint32_t sequence) {
+    return TcpPacket{.sequence = sequence, .acknowledgement = kCookie + 30'000, .flags = packet::kAck};
+  };
+  EXPECT_TRUE(tracker.surely_fits(at(200'000)));
+  EXPECT_FALSE(tracker.surely_fits(at(4'000'000)));
+
+  tracker.note_inbound({.sequence = 7401, .flags = packet::kRst});
+  EXPECT_TRUE(tracker.surely_fits(at(7401)));
+  EXPECT_FALSE(tracker.surely_fits(at(200'000)));
+  EXPECT_FALSE(tracker.fits(at(200'000)));
+}
+
 TEST_F(OldFlows, AnswerNoSegmentThatOvertookTheFirstOfANewConnection) {
   Call old = call(0, kPort);
   close_and_tell(old);

@@ -65,11 +65,14 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.has_moved |= known->second.way.site != way.site;
     known->second.way = way;
-    known->second.is_contested = false;
+    known->second.rival = FlowState::Rival::none;
     if (known->second.tracker.note_inbound(*segment)) known->second.last_progress = now;
     stalls_.note_heard(known->first, known->second, *segment, now);
-    stack_.write(frame.ip);
-  } else if (has_cookie && (segment->flags & packet::kRst) == 0) {
+    return stack_.write(frame.ip);
+  }
+  if (known != flows_.end() && known->second.rival == FlowState::Rival::claimed)
+    known->second.rival = FlowState::Rival::heard;
+  if (has_cookie && (segment->flags & packet::kRst) == 0) {
     handle_handshake(way, frame, *segment, now);
   } else {
     handle_stray(way, frame.ip, *segment, now);
@@ -257,7 +260,8 @@ void ConnectionTable::release(FlowId id, Instant now) {
 // Gateways share no order, so only the client can say which of two claims is the later.
 void ConnectionTable::contest(const packet::Flow& flow, Instant now) {
   const auto found = flows_.find(flow);
-  if (found == flows_.end() || std::exchange(found->second.is_contested, true)) return;
+  if (found == flows_.end() || found->second.rival != FlowState::Rival::none) return;
+  found->second.rival = FlowState::Rival::claimed;
   stalls_.doubt(flow, found->second, now);
   contested_reminders_.emplace(now + kStallPatience, Reminder{flow, found->second.cookie});
 }
@@ -314,8 +318,11 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
 
 std::optional<Duration> ConnectionTable::revisit_contested(const Reminder& reminder, Instant now) {
   const auto found = flows_.find(reminder.flow);
-  if (found != flows_.end() && found->second.cookie == reminder.cookie && found->second.is_contested)
-    dismiss(reminder.flow, now);
+  if (found == flows_.end() || found->second.cookie != reminder.cookie) return std::nullopt;
+  const FlowState& state = found->second;
+  // Silence proves nothing: the client's network or its site may be out, and the rival the older one.
+  if (state.rival == FlowState::Rival::claimed && !state.tracker.has_ended()) return kFirstWait;
+  if (state.rival != FlowState::Rival::none) dismiss(reminder.flow, now);
   return std::nullopt;
 }
 

@@ -28,8 +28,9 @@ struct FlowState {
   bool is_stalled = false;
   bool is_nudged = false;
   News news;
-  /// Another run has claimed these ports, and the client has not been heard since.
-  bool is_contested = false;
+  /// Since the client was last heard on this connection, another run has claimed these ports, and then a
+  /// segment of another connection has come on them.
+  enum class Rival : std::uint8_t { none, claimed, heard } rival = Rival::none;
   Instant last_progress;
   Instant closed;  ///< When its owner released it.
 };

@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t kSequenceSlack = 1U << 25;
 /// An older acknowledgement has been overtaken, and any data with it will be sent again.
 constexpr std::uint32_t kAcknowledgementSlack = 1U << 16;
+/// Longer than a likely burst of loss, and what Linux's initial sequence numbers gain in 67 ms.
+constexpr std::uint32_t kLongestGap = 1U << 20;
 
 /// Outlasts the kernel's FIN_WAIT2 of 60 s.
 constexpr Duration kLingerOnceTold = 70s;
@@ -26,12 +28,16 @@ bool Tracker::fits(const packet::TcpPacket& segment) const {
   if (!has_ended()) return is_between(segment.acknowledgement, acknowledged_ - kAcknowledgementSlack, sent_);
   // The socket may be gone, and the kernel's reset would then end a new connection on the same ports.
   return is_between(segment.acknowledgement, acknowledged_, sent_) &&
-         !(client_finished_ && is_after(segment.sequence, client_sent_));
+         !((client_finished_ || client_reset_) && is_after(segment.sequence, client_sent_));
 }
 
 bool Tracker::surely_fits(const packet::TcpPacket& segment) const {
   const bool is_overtaken = is_between(segment.sequence, received_ - kAcknowledgementSlack, received_);
-  return fits(segment) && (is_overtaken || is_between(segment.acknowledgement, acknowledged_, sent_));
+  // The unacknowledged part of a long answer covers many cookies, so the sequence number must be close too.
+  const std::uint32_t gap = has_ended() ? 0 : kLongestGap;
+  const bool is_current = is_between(segment.acknowledgement, acknowledged_, sent_) &&
+                          is_between(segment.sequence, received_ - gap, client_sent_ + gap);
+  return fits(segment) && (is_overtaken || is_current);
 }
 
 bool Tracker::note_inbound(const packet::TcpPacket& segment) {
