@@ -34,7 +34,10 @@ class Gateway {
     node_.add_metrics([this](node::Metrics& metrics) { tunnels_.collect(metrics); });
     node_.on_shutdown([this](std::function<void()> done) {
       done_ = std::move(done);
-      front_.drain([this] { farewell_.set(Clock::now() + kLastWords); });
+      front_.drain([this] {
+        ledger_.resign();
+        farewell_.set(Clock::now() + kLastWords);
+      });
     });
   }
 

@@ -111,6 +111,14 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   store_loaded();
 }
 
+void Book::restore_answer(const Attempt& attempt, std::string_view answer) {
+  for (Attempt& known : load(attempt.key)) {
+    if (!known.is_same(attempt) || known.state != State::answered || blob(known)) continue;
+    known.blob = store_.append_blob(answer);
+    return store_loaded();
+  }
+}
+
 void Book::store_loaded() {
   records_.clear();
   for (const Attempt& attempt : loaded_) records_.push_back(std::bit_cast<storage::Record>(attempt));

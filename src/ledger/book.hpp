@@ -55,6 +55,8 @@ class Book {
   }
   /// Logs the attempt, which has the form of a message, if it is news.
   void apply(const Attempt& attempt, std::string_view blob, Via via);
+  /// Stores the answer of a known attempt again, if our copy is damaged or was deleted for want of space.
+  void restore_answer(const Attempt& attempt, std::string_view answer);
 
   /// Writes again the open keys that need it, stamped no lower than `stamps`. Call it when the head is due.
   void rewrite_open_keys(const ByRange<TermNumber>& stamps);

@@ -49,7 +49,10 @@ void Follower::set_layout(const Layout& layout) {
       const bool is_new_term = std::exchange(place.listed_in, open_term(range)) != open_term(range);
       const bool is_leaving = std::ranges::count(layout.open_term(range).members, node, &Member::node) == 0;
       if (earlier[range] && !(is_new_term && is_leaving)) continue;
-      owe_answers(place, answers_complete_[range], {});
+      // The last voter reads every answer again, since it may have lost some of its own.
+      const bool is_last = layout.open_term(range).quorum == 1;
+      owe_answers(place, is_last ? TermNumber() : answers_complete_[range], {});
+      if (is_last) place.answers.at = {};
       place.answers.until = {};
       place.answers.pull = 0;  // the one under way may stop too soon
     }

@@ -29,6 +29,7 @@ class GatewayEnd {
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
   void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
+  void resign() { station_.resign(); }
 
   [[nodiscard]] const Owner& owner() const { return owner_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }

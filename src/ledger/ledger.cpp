@@ -119,6 +119,10 @@ void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)
   });
 }
 
+void Ledger::resign() {
+  gateway_->resign();
+}
+
 Duration Ledger::lag() const {
   return gateway_->owner().lag(Clock::now());
 }

@@ -69,6 +69,8 @@ class Ledger {
 
   /// Calls back exactly once, within a few seconds and never before it returns.
   void claim(const KeyedRequest& request, std::function<void(Decision)> on_decision);
+  /// Call it when a drain has ended, so that the other voters need not take the exit for a death.
+  void resign();
 
   /// How long claims are waiting for the voters to take more.
   [[nodiscard]] Duration lag() const;

@@ -91,16 +91,21 @@ class Placer {
     return history_of_unknown(nodes, spare_term());
   }
 
-  /// A gateway that drains may run for minutes yet, so it votes if there is no majority without it.
+  /// A gateway that drains may run for minutes yet, so it votes if there is no majority without it. Beside a
+  /// controller it does not leave its seat empty, since nobody could seat it again once that one was lost.
   std::vector<NodeId> choose_voters(Range range, const Seats& seats) {
     const auto is_willing = [&](NodeId node) {
       return voters_.contains(node) && voters_[node].health->willing();
     };
     std::vector<NodeId> willing = seats.place(range, is_willing);
-    if (willing.size() >= seats.majority()) return willing;
-    return seats.place(range, [&](NodeId node) {
+    const bool has_controller = std::ranges::any_of(next_.controllers(), [&](const Roster::Node& controller) {
+      return std::ranges::count(willing, NodeId{controller.id()}) > 0;
+    });
+    if (willing.size() >= (has_controller ? seats.count() : seats.majority())) return willing;
+    std::vector<NodeId> running = seats.place(range, [&](NodeId node) {
       return is_willing(node) || (voters_.contains(node) && voters_[node].health->is_stopping());
     });
+    return running.size() > willing.size() ? running : willing;
   }
 
   /// Voters that have restarted know a term between them only if fewer than a quorum have lost its votes.

@@ -147,6 +147,7 @@ void Station::seat_voter() {
 
 void Station::report(Instant now) {
   Health fields = health_of(voter_status().value_or(VoterThread::Status()), wish_, is_stopping_);
+  if (has_resigned_) fields.clear_is_stopping();
   if (handlers_.on_report) handlers_.on_report(fields);
   std::string health = wrap(Kind::health, fields);
   if (health == reported_ && now < next_report_) return;

@@ -24,6 +24,8 @@ class Station {
   [[nodiscard]] bool reachable(NodeId id) const;
   /// Takes it up if it is newer.
   void follow(const Roster& roster);
+  /// The node is about to exit, so it no longer offers to fill a seat.
+  void resign() { has_resigned_ = true; }
 
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] std::optional<VoterThread::Status> voter_status() const;
@@ -42,6 +44,7 @@ class Station {
   Roster roster_;
   std::uint64_t wish_ = 0;
   bool is_stopping_ = false;
+  bool has_resigned_ = false;
   std::string reported_;
   Instant next_report_;
   Lifetime lifetime_;

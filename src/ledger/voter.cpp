@@ -103,6 +103,9 @@ void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Inst
     for_each_item(page->attempts(), [&](const Item& item) {
       run_->book.apply(item.attempt, item.blob, Via::log);
       ++copied_records_;
+      // It costs a read, so only the voter that will have the last copy checks its own.
+      if (item.attempt.state == State::answered && layout_.open_term(range_of(item.attempt.key)).quorum == 1)
+        run_->book.restore_answer(item.attempt, item.blob);
       if (item.attempt.state == State::answered_elsewhere &&
           run_->book.state_of(item.attempt) == State::answered_elsewhere)
         wants.emplace_back(range_of(item.attempt.key), item.attempt.stamp);

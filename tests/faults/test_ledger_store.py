@@ -85,6 +85,39 @@ def test_a_lone_gateway_that_has_lost_its_disk_refuses_keys_until_forced():
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
+@pytest.mark.open_bug("nobody else knows how far a lone gateway's log had got")
+def test_a_lone_gateway_on_a_snapshot_of_its_disk_runs_no_key_twice():
+    mesh = Mesh().up()
+    mesh.signal_all("a1", signal.SIGSTOP)
+    sh("cp -a state-a1 snapshot")
+    mesh.signal_all("a1", signal.SIGCONT)
+    mesh.await_service()
+    keys = paid(mesh, 8)
+    mesh.kill("a1", wipe=True)
+    shutil.move("snapshot", "state-a1")
+    mesh.start("a1")
+    require(until(lambda: mesh.ask("/", method="GET", timeout=2).status == 200, 40), "it did not come back")
+    time.sleep(3)
+    mesh.pay(keys)
+    assert all(mesh.runs(key) == 1 for key in keys)
+
+
+def test_the_last_voter_takes_back_the_answers_that_it_had_lost():
+    mesh = Mesh({"a": ["a1", "a2"]}, extra=QUICK_STOP).up()
+    keys = paid(mesh, 50)
+    journal = largest("a1", "journal")
+    mesh.restart("a1")  # its keys go from that journal to a file of records
+    mesh.await_service()
+    journal.write_bytes(b"")
+    mesh.stop("a2")
+    mesh.origins["a"] = ["a1"]
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    require(until(lambda: mesh.json("ledger status")["moving_ranges"] == 0, 30), "the ledger did not settle")
+    assert tally(mesh.pay(keys)) == {"200 replay": 50}
+
+
 def test_a_damaged_answer_costs_a_lone_gateway_only_that_answer():
     mesh = Mesh(extra=QUICK_STOP).up()
     paid(mesh, 1, "/pay?size=12000", "big")
@@ -139,6 +172,24 @@ def test_two_voters_with_a_damaged_key_each_forget_none_while_the_third_is_down(
     if has_journals:  # or else the answers have gone with them
         assert labels == {"200 replay": 100}
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
+def test_keys_are_taken_when_the_controller_dies_while_one_of_two_gateways_drains():
+    mesh = Mesh({"a": ["a1", "a2"]}, extra="[gateway]\ndrain_s = 120\n").up()
+    idle = mesh.client_of("a1")
+    mesh.processes["a1"].terminate()
+    time.sleep(3)
+    mesh.kill("c-1")
+    served = until(lambda: tally(mesh.pay(f"{time.time()}-{n}" for n in range(8))) == {"200": 8}, 15)
+    require(not idle.was_closed(), "the drain ended")
+    assert served
+
+
+def test_the_controller_may_restart_as_soon_as_one_of_two_gateways_has_stopped():
+    mesh = Mesh({"a": ["a1", "a2"]}, extra=QUICK_STOP).up()
+    mesh.stop("a1")
+    mesh.restart("c-1")
+    assert until(lambda: mesh.ask(key=f"{time.time()}", timeout=4).status == 200, 40)
 
 
 def test_a_disk_from_another_mesh_does_not_stop_the_ledger():
