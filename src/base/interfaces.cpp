@@ -1,6 +1,7 @@
 #include "base/interfaces.hpp"
 
 #include <ifaddrs.h>
+#include <net/if.h>
 
 #include <boost/asio/ip/udp.hpp>
 #include <cstring>
@@ -19,7 +20,8 @@ std::map<IpAddress, std::string> addresses_of_host() {
     boost::asio::ip::udp::endpoint address;
     std::memcpy(address.data(), one->ifa_addr,
                 family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
-    addresses.emplace(from_asio(address).address, one->ifa_name);
+    std::string& name = addresses[from_asio(address).address];
+    if (name.empty() || (one->ifa_flags & IFF_UP) != 0) name = one->ifa_name;
   }
   freeifaddrs(first);
   return addresses;

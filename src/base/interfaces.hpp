@@ -7,7 +7,7 @@
 
 namespace seawall {
 
-/// This host's addresses, each with the name of its interface.
+/// This host's addresses, each with the name of its interface: one that is up, if there are several.
 std::map<IpAddress, std::string> addresses_of_host();
 
 }  // namespace seawall

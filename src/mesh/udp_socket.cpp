@@ -65,8 +65,14 @@ UdpSocket::UdpSocket(const Endpoint& local)
 }
 
 void UdpSocket::stay_off_other_interfaces(const IpAddress& ours) {
+  ours_ = ours;
+  find_interface();
+}
+
+void UdpSocket::find_interface() {
+  found_at_ = Clock::now();
   const auto addresses = addresses_of_host();
-  if (const auto found = addresses.find(ours); found != addresses.end()) interface_ = found->second;
+  if (const auto found = addresses.find(ours_); found != addresses.end()) interface_ = found->second;
 }
 
 bool UdpSocket::is_interface_down() const {
@@ -93,7 +99,10 @@ size_t UdpSocket::train_length(size_t first) const {
 }
 
 void UdpSocket::flush() {
-  if (!queued_.empty() && is_interface_down()) queued_.clear();
+  if (!queued_.empty() && is_interface_down()) {
+    queued_.clear();
+    if (Clock::now() - found_at_ > 200ms) find_interface();  // the address may have moved to another
+  }
   std::ranges::sort(queued_, {}, [](const Queued& packet) { return std::tie(packet.to, packet.offset); });
   std::array<iovec, kSendBatch> data;
   for (size_t i = 0; i < queued_.size(); ++i) data[i] = {&outgoing_[queued_[i].offset], queued_[i].size};

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/address.hpp"
+#include "base/time.hpp"
 #include "base/unique_fd.hpp"
 
 namespace seawall::mesh {
@@ -39,11 +40,14 @@ class UdpSocket {
 
   /// Returns whether more may be waiting.
   bool receive_batch(const Handler& handle);
+  void find_interface();
   [[nodiscard]] bool is_interface_down() const;
   [[nodiscard]] size_t train_length(size_t first) const;
 
   UniqueFd fd_;
+  IpAddress ours_;
   std::string interface_;
+  Instant found_at_;
   std::vector<Queued> queued_;
   Bytes outgoing_;
   std::unique_ptr<std::uint8_t[]> incoming_;

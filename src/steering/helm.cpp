@@ -75,9 +75,14 @@ Helm::Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> at
 
 void Helm::on_report(SiteIndex site, SiteReport report, Instant now) {
   arrivals_.insert(arrivals_.end(), report.arrivals.begin(), report.arrivals.end());
-  const bool should_wait = !report.lacking_gateway.empty() && report.is_silent;
-  heard_[site] = {std::move(report), now, now, should_wait};
-  if (should_wait && sure_transits(state_.orders(*layout_), now) == 0) heard_[site].is_held_back = false;
+  const bool could_wait = !report.lacking_gateway.empty() && report.is_silent;
+  heard_[site] = {std::move(report), now, now};
+  if (!could_wait) return;
+  Levers better = state_.orders(*layout_);
+  for (size_t link = 0; link < better.size(); ++link) {
+    if (!lacking_gateway(layout_->links[link].site).empty()) better[link] = Lever::withdraw;
+  }
+  heard_[site].is_held_back = sure_transits(std::move(better), now) > 0;
 }
 
 void Helm::presume_alive(SiteIndex site, Instant at) {
@@ -352,7 +357,7 @@ bool Helm::is_usable(LinkIndex link, Instant now) const {
 std::vector<std::string> Helm::stale_sites(const std::vector<bool>& drained, Instant now) const {
   std::vector<std::string> stale;
   for (size_t site = 0; site < heard_.size(); ++site) {
-    const std::string& gateway = heard_[site].report.lacking_gateway;
+    const std::string& gateway = lacking_gateway(site);
     if (!gateway.empty() && !drained[site] && is_alive(site, now)) {
       stale.push_back(fmt::format("the new mesh.toml at {}, which does not know the gateway {}",
                                   layout_->sites[site].name, gateway));

@@ -55,8 +55,12 @@ class Helm {
   /// Whether sites have had time to report. Commands should wait for this.
   [[nodiscard]] bool is_informed() const { return !loads_.empty(); }
   [[nodiscard]] bool is_usable(LinkIndex link, Instant now) const;
-  /// A site whose config lacks a running gateway does not begin to announce, unless no other has a transit.
-  /// One that announces already goes on, since all are such sites while a new config is being handed out.
+  /// A running gateway that the site's config lacks, or nothing.
+  [[nodiscard]] const std::string& lacking_gateway(SiteIndex site) const {
+    return heard_[site].report.lacking_gateway;
+  }
+  /// Such a site does not begin to announce while one that lacks none has a transit. One that announces
+  /// already goes on, since all are such sites while a new config is being handed out.
   [[nodiscard]] bool is_held_back(SiteIndex site) const { return heard_[site].is_held_back; }
   /// Names each undrained site whose config lacks a running gateway. Such a site cannot carry that
   /// gateway's connections.

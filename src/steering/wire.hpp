@@ -18,7 +18,8 @@ inline IpAddress unpack_client(std::string packed) {
 }
 
 inline bool same_levers(const wire::Orders& a, const wire::Orders& b) {
-  return a.drained() == b.drained() && a.levers().size() == b.levers().size() &&
+  return a.drained() == b.drained() && a.awaited_gateway() == b.awaited_gateway() &&
+         a.levers().size() == b.levers().size() &&
          std::all_of(a.levers().begin(), a.levers().end(), [&](const auto& entry) {
            const auto other = b.levers().find(entry.first);
            return other != b.levers().end() && other->second == entry.second;

@@ -136,12 +136,21 @@ def test_a_site_that_missed_a_new_knock_key_is_shown_and_then_withdraws():
     assert "knock.key" in mesh.local("s1")["lacks"][0]
 
 
-def with_a_site_that_missed_a_gateway():
-    mesh = announced(two_sites())
+def add_a_gateway(mesh, *reloaded_sites):
+    others = mesh.controllers + mesh.gateways()
     mesh.origins["a"].append("a2")
     mesh.init()
-    mesh.reload("c-1", "a1", "s1")
+    mesh.reload(*others, *reloaded_sites)
     mesh.start("a2")
+
+
+def await_stale(mesh, site):
+    require(until(lambda: f"{site}, which does not know the gateway a2" in mesh.ctl("status").text, 30), "the site is not named")
+
+
+def with_a_site_that_missed_a_gateway(**settings):
+    mesh = announced(two_sites(**settings))
+    add_a_gateway(mesh, "s1")
     require(until(lambda: mesh.local("s1")["flows"]["gateways"].get("a2") == "alive", 30), "the gateway did not join")
     return mesh, mesh.client_of("a2")
 
@@ -169,6 +178,58 @@ def test_a_site_that_returns_without_a_new_gateway_announces_only_as_the_last_re
     mesh.start("s1")
     mesh.reload("s2")
     assert until(lambda: len(mesh.router.routes()) == 2, 15)
+
+
+def with_a_site_held_back(**settings):
+    mesh, _ = with_a_site_that_missed_a_gateway(**settings)
+    await_stale(mesh, "s2")
+    mesh.kill("s2")
+    require(until(lambda: 2 not in mesh.router.routes(), 15), "the route stayed")
+    mesh.start("s2")
+    require(until(lambda: mesh.local("s2").get("lacks") == [], 30), "the site did not start")
+    require(not until(lambda: 2 in mesh.router.routes(), 2), "the site was not held back")
+    return mesh
+
+
+def test_a_reload_frees_a_site_that_was_held_back_although_no_controller_runs():
+    mesh = with_a_site_held_back(origins={"a": ["a1"], "b": ["b1"], "c": ["c1"]})
+    mesh.kill("c-1")
+    mesh.reload("s2")
+    assert until(lambda: 2 in mesh.router.routes(), 15)
+
+
+def test_a_reload_lifts_no_drain_of_a_site_that_was_held_back():
+    mesh = with_a_site_held_back(origins={"a": ["a1"], "b": ["b1"], "c": ["c1"]})
+    mesh.must("drain s2")
+    time.sleep(2)
+    mesh.kill("c-1")
+    mesh.reload("s2")
+    assert not until(lambda: 2 in mesh.router.routes(), 5)
+
+
+@pytest.mark.open_bug("a leader that starts or reloads does not know which sites were held back")
+def test_a_site_stays_held_back_when_the_leader_reloads():
+    mesh = with_a_site_held_back()
+    mesh.reload("c-1")
+    assert not until(lambda: 2 in mesh.router.routes(), 6)
+
+
+def test_no_site_is_held_back_for_one_that_missed_the_gateway_too():
+    mesh = announced(two_sites())
+    add_a_gateway(mesh)
+    await_stale(mesh, "s2")
+    mesh.router.birdc("disable l2")
+    time.sleep(3)
+    mesh.router.birdc("enable l2")
+    assert until(lambda: 2 in mesh.router.routes(), 15)
+
+
+def test_a_site_announces_on_when_one_edit_renames_its_neighbour_and_adds_a_gateway():
+    mesh = announced(two_sites())
+    mesh.sites["s2"][0]["name"] = "renamed"
+    add_a_gateway(mesh, "s1")
+    await_stale(mesh, "s2")
+    assert not until(lambda: 2 not in mesh.router.routes(), 5)
 
 
 @pytest.mark.open_bug("a site that was announcing goes on, although its config lacks a gateway")
@@ -204,6 +265,16 @@ def test_a_site_whose_backhaul_is_down_sends_nothing_for_the_mesh_to_its_transit
     time.sleep(3)
     assert "packets 0 " in sh("nft list table ip seen", "router")
     sh("ip link set back up", "s1")
+    assert until(lambda: is_served(mesh), 20)
+
+
+def test_a_site_serves_again_once_its_address_is_on_a_spare_interface():
+    mesh = announced(Mesh())
+    mac = sh("ip -brief link show back", "s1").split()[2]
+    sh(f"ip link add to-spare type veth peer name spare address {mac} netns s1; ip link set to-spare master hub up")
+    sh("ip link set back down", "s1")
+    require(until(lambda: not mesh.router.routes(), 15), "the route stayed")
+    sh(f"ip address add {mesh.address['s1']}/24 dev spare; ip link set spare up", "s1")
     assert until(lambda: is_served(mesh), 20)
 
 

@@ -58,6 +58,17 @@ def test_a_drained_site_stays_silent_while_its_neighbours_change(first):
     assert not until(lambda: list(mesh.router.routes()) != [3], 7)
 
 
+def test_an_undrain_brings_back_a_link_that_the_leader_does_not_know_yet():
+    mesh = announced(Mesh(sites={"s1": [link(1), link(2)], "s2": [link(3)]}))
+    require(until(lambda: mesh.ctl("drain s1").code == 0, 20), "the drain was refused")
+    require(until(lambda: list(mesh.router.routes()) == [3], 10), "the site did not withdraw")
+    mesh.sites["s1"][0]["name"] = "renamed"
+    mesh.init()
+    mesh.reload("s1")
+    mesh.must("undrain s1")
+    assert until(lambda: 1 in mesh.router.routes(), 15)
+
+
 def test_a_pinned_link_keeps_its_lever_when_the_leader_no_longer_knows_it():
     mesh = announced(Mesh(sites={"s1": [link(1), link(2)], "s2": [link(3)]}))
     require(until(lambda: mesh.ctl("steering pin withdraw s1/t1").code == 0, 20), "the pin was refused")

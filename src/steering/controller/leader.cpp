@@ -53,6 +53,15 @@ bool is_told_to_drain(const Helm& helm, SiteIndex site) {
   return helm.state().drained[site] || helm.is_held_back(site);
 }
 
+std::string awaited_gateway(const Helm& helm, SiteIndex site) {
+  return helm.is_held_back(site) && !helm.state().drained[site] ? helm.lacking_gateway(site) : "";
+}
+
+bool is_outdated(const wire::Orders& orders, const Helm& helm, SiteIndex site) {
+  return orders.drained() != is_told_to_drain(helm, site) ||
+         orders.awaited_gateway() != awaited_gateway(helm, site);
+}
+
 }  // namespace
 
 Leader::Leader(Services& services, store::Term term, const nlohmann::json& stored)
@@ -78,13 +87,14 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   if (!site) return;
   SiteReport read = read_report(report, *site, *layout_, *services_.atlas);
   read.lacking_gateway = lacking_gateway(report, services_.node);
-  read.is_silent = report.orders().drained() || std::ranges::count(read.usable, true) == 0;
+  read.is_silent =
+      report.orders().drained() || std::ranges::none_of(report.links(), &wire::Report::Link::usable);
   helm_->on_report(*site, std::move(read), now);
 
   const auto committed = committed_.find(from);
   if (committed == committed_.end()) return;
   const wire::Orders& orders = committed->second;
-  if (orders.drained() != is_told_to_drain(*helm_, *site)) return commit();
+  if (is_outdated(orders, *helm_, *site)) return commit();
   const std::uint64_t theirs = report.orders().generation();
   const bool agrees = theirs == orders.generation() && same_levers(report.orders(), orders);
   if (!agrees || !report.confirmed()) send_orders(*site);
@@ -157,7 +167,7 @@ void Leader::write() {
   const Levers before = std::exchange(numbered_, helm_->state().orders(*layout_));
   for (size_t site = 0; site < layout_->sites.size(); ++site) {
     const auto sent = committed_.find(config::node_id(layout_->sites[site].name));
-    needs_generation_ |= sent != committed_.end() && sent->second.drained() != is_told_to_drain(*helm_, site);
+    needs_generation_ |= sent != committed_.end() && is_outdated(sent->second, *helm_, site);
   }
   if (std::exchange(needs_generation_, false) || before != numbered_) ++generation_;
   std::map<config::NodeId, wire::Orders> orders;
@@ -191,6 +201,7 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   orders.set_generation(generation_);
   orders.set_names_every_link(true);
   orders.set_drained(is_told_to_drain(*helm_, site));
+  orders.set_awaited_gateway(awaited_gateway(*helm_, site));
   for (const LinkIndex link : layout_->sites[site].links)
     (*orders.mutable_levers())[layout_->links[link].name] = static_cast<std::uint32_t>(numbered_[link]);
   return orders;

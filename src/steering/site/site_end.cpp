@@ -13,8 +13,13 @@ namespace {
 constexpr Duration kWaitForOrders = 2s;
 constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
 
+bool is_drained(const wire::Orders& orders, const config::MeshConfig& config) {
+  return orders.drained() &&
+         std::ranges::count(config.gateways(), orders.awaited_gateway(), &config::Gateway::name) == 0;
+}
+
+/// While the site is not drained.
 Lever lever_for(const wire::Orders& orders, const std::string& neighbour) {
-  if (orders.drained()) return Lever::withdraw;
   for (const auto* levers : {&orders.levers(), &orders.kept()}) {
     if (const auto found = levers->find(neighbour); found != levers->end())
       return static_cast<Lever>(found->second);
@@ -120,8 +125,9 @@ void SiteEnd::save_orders() {
 
 void SiteEnd::obey() {
   announce::Announcements announcements = inherited_;
+  const bool drained = is_drained(orders_, node_.config());
   for (const config::Neighbour& neighbour : self().neighbours) {
-    const Lever lever = lever_for(orders_, neighbour.name);
+    const Lever lever = drained ? Lever::withdraw : lever_for(orders_, neighbour.name);
     announcements.try_emplace(neighbour.name,
                               lever == Lever::withdraw
                                   ? announce::Announcement{.announced = false}
