@@ -5,7 +5,7 @@
 **Cause.** Nothing compared a site's gateways with those that run.
 
 **Fix.** Sites report their gateways. For one that lacks a running gateway, the leader names it in `status`, refuses unforced drains that would rely
-on it, and does not let it begin to announce while another site has a transit.
+on it, and does not let it begin to announce while a site that knows every gateway has a transit.
 
 **Open.** A site that announces already goes on, and connections of that gateway hang if a failure or a flood moves them there. Withdrawing it is
 unsafe: while a file is handed out every site is in that state, and the first to reload would draw all traffic.

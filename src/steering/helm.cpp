@@ -110,6 +110,9 @@ std::optional<Situation> Helm::tick(Instant now) {
 
 void Helm::gather_evidence(Instant now) {
   if (const Levers levers = announced(now); levers != state_.history.newest().levers) {
+    if (std::ranges::count(levers, Lever::withdraw) <
+        std::ranges::count(state_.history.newest().levers, Lever::withdraw))
+      forget_shifted_load();
     state_.history.record(levers, now);
     ++revision_;
   }
@@ -147,6 +150,13 @@ void Helm::watch_moved_flood(Instant now) {
   before_bps = std::lerp(before_bps, bps, 1 / kTicksToBecomeUsual);
   peak_bps = std::max(peak_bps, bps);
   if (bps > std::lerp(before_bps, peak_bps, kOverAt)) state_.overloaded_at = now;
+}
+
+/// Called when links return. An overload that added nothing to the mesh's load came of their absence, and
+/// there is no flood whose end to wait for.
+void Helm::forget_shifted_load() {
+  constexpr double kUsualSwing = 1.1;
+  if (state_.flood && state_.flood->peak_bps < kUsualSwing * state_.flood->before_bps) state_.flood.reset();
 }
 
 /// The longer a flood lasts, the less there is left to try, and a change that still looks good is more likely
@@ -291,6 +301,7 @@ void Helm::drain(const std::vector<SiteIndex>& sites, bool drained, bool force, 
   if (const auto stale = stale_sites(silent, now); drained && !force && !stale.empty())
     throw InputError("moved connections could hang: the mesh lacks {}", fmt::join(stale, ", and "));
   obey(std::move(next), drained ? "drain" : "undrain", force, now);
+  if (!drained) forget_shifted_load();
 }
 
 void Helm::import(State imported, Instant now) {

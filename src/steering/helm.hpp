@@ -86,6 +86,7 @@ class Helm {
   [[nodiscard]] Levers announced(Instant now) const;
   void gather_evidence(Instant now);
   void watch_moved_flood(Instant now);
+  void forget_shifted_load();
   void wear_on(Instant now);
   [[nodiscard]] std::optional<Goal> goal_due(Instant now) const;
   [[nodiscard]] bool lacks_routes(Instant now) const;

@@ -133,6 +133,22 @@ TEST_F(HelmTest, DoesNotRestoreThePostureIntoAFloodThatItHasMoved) {
   EXPECT_TRUE(is_plain());
 }
 
+TEST_F(HelmTest, RestoresThePostureOnceASiteIsBackWhoseLoadHadOverloadedAnother) {
+  std::array<double, 3> gbps = {2, 3, 4};
+  adjust = [&](SiteIndex site, SiteReport& report) {
+    const double swing = (now.time_since_epoch() / 1s) % 2 == 0 ? 1.01 : 0.99;
+    report.loads.assign(2, {gbps[site] * swing * 1e9, 1e5});
+    report.usable.assign(2, gbps[site] > 0);
+  };
+  run_for(1min);
+  gbps = {6, 3, 0};
+  run_for(10s);
+  ASSERT_FALSE(is_plain());
+  gbps = {2, 3, 4};
+  run_for(20min);
+  EXPECT_TRUE(is_plain());
+}
+
 TEST_F(HelmTest, PlansForASecondFloodThatNoCountersMeasure) {
   bool is_second_flood = false;
   adjust = [&](SiteIndex site, SiteReport& report) {
