@@ -36,7 +36,9 @@ void Claims::hear(NodeId node, const wire::Ask& ask) {
 
 bool Claims::are_enough() const {
   const size_t heard = std::ranges::count_if(gateways_, [&](NodeId id) { return claims_.contains(id); });
-  return 2 * heard >= gateways_.size() ||
+  const size_t with_rules =
+      std::ranges::count_if(gateways_, [&](NodeId id) { return highest_at(id) != Version{}; });
+  return 2 * heard > gateways_.size() || 2 * with_rules >= gateways_.size() ||
          reached_by_majority(sites_, [&](NodeId id) { return highest_at(id); }) != Version{};
 }
 

@@ -26,8 +26,8 @@ class Claims {
   void set_members(std::vector<NodeId> sites, Roster gateways);
   void hear(NodeId node, const wire::Ask& ask);
 
-  /// Whether those that were heard would know of any acknowledged version: half of the gateways, or most
-  /// sites with their rules.
+  /// Whether those that were heard would know of any acknowledged version: most gateways, or half of
+  /// them or most sites with their rules. An empty disk may have been lost along with the store.
   [[nodiscard]] bool are_enough() const;
   /// Whether that node has a version that the log lacks.
   [[nodiscard]] bool has_strayed(NodeId node, const stored::State& state) const;

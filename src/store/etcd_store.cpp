@@ -57,6 +57,8 @@ void EtcdStore::on_leadership(std::function<void(std::optional<Term>)> handler) 
 void EtcdStore::follow_member(Instant now) {
   const auto& status = member_.serving_status();
   if (!member_.leads_etcd()) return set_term(std::nullopt);
+  // Nodes heed no leader once they have heard a later one, even of an abandoned store.
+  if (term_ && member_.witnessed_term() > *term_) set_term(std::nullopt);
   if (!term_ && member_.has_quorum()) claim_term();
   if (!term_) return;
   if (now >= next_housekeeping_) {

@@ -34,7 +34,8 @@ void GatewayEnd::receive(const mesh::Peer& from, ByteView payload) {
   if (!message || from.role != config::Role::controller) return;
   const Question question{from.id, message->asked_ns()};
   if (const Mark mark = from_wire(message->mark()); mark > newest_) {
-    newest_ = mark;
+    // An abandoned store may have led in a later term, which the one that replaced it must hear of.
+    newest_ = {mark.epoch, std::max(mark.term, newest_.term), mark.log};
     brought_newest_ = question;
   } else {
     answer(question);

@@ -31,8 +31,11 @@ class Member {
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] bool leads_etcd() const { return status_ && status_->leader == status_->id; }
   [[nodiscard]] Epoch epoch() const { return own_.promised; }
-  /// The highest term that a gateway is known to have witnessed.
-  [[nodiscard]] Term witnessed_term() const { return witnesses_.highest_term(); }
+  /// The highest term that a gateway is known to have witnessed. Zero if this store has been replaced, as it
+  /// must not outbid its successor.
+  [[nodiscard]] Term witnessed_term() const {
+    return witnesses_.latest_epoch() > epoch() ? Term{} : witnesses_.highest_term();
+  }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
   void witness(Mark mark, Instant began, std::function<void(Proof)> done);
   /// Whether it waits for an absent controller, which alone has the last writes.

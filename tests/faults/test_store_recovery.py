@@ -1,7 +1,11 @@
 """The controllers' store through retirement, forcing and loss, and the backups that make up for a loss."""
 import ipaddress
+import os
+import signal
 import time
 from pathlib import Path
+
+import pytest
 
 from rig.mesh import Mesh
 from rig.network import drop, stop_dropping
@@ -14,6 +18,13 @@ def writes(mesh, rule):
     return mesh.ctl(f"rules add {rule}").code == 0
 
 
+def writes_at(controller, rules):
+    """On its own socket, so that no other store takes them. `rules` is as for curl."""
+    answer = sh(f"curl -sf -m 25 --unix-socket /run/{controller}/api.sock --data-binary '{rules}' "
+                "'http://localhost/v1/rules/changes?wait=true' || true")
+    return '"acknowledged":true' in answer.replace(" ", "")
+
+
 def is_on_hold(mesh):
     return any(mesh.local(name).get("rules", {}).get("on_hold") for name in mesh.controllers)
 
@@ -22,6 +33,13 @@ def lose_the_store(mesh):
     mesh.kill(*mesh.controllers, wipe=True)
     mesh.start(*mesh.controllers)
     require(until(lambda: is_on_hold(mesh), 60), "the log was not put on hold")
+
+
+def wall(mesh, away, verb):
+    """Adds or deletes the routes that part those nodes from the others."""
+    for one in away:
+        for other in set(mesh.nodes()) - set(away):
+            sh(f"ip -n {one} route {verb} blackhole {mesh.address[other]}; ip -n {other} route {verb} blackhole {mesh.address[one]}")
 
 
 def test_a_lone_controller_moves_to_another_machine():
@@ -44,29 +62,64 @@ def test_an_abandoned_leader_that_returns_lifts_no_block():
     mesh = Mesh(THREE_ORIGINS, controllers=3).up()
     away, survivor = mesh.controllers[:2], mesh.controllers[2]
     sources = [f"192.0.2.{n}" for n in (1, 2, 3)]
-
-    def wall(verb):
-        for one in away:
-            for other in set(mesh.nodes()) - set(away):
-                sh(f"ip -n {one} route {verb} blackhole {mesh.address[other]}; ip -n {other} route {verb} blackhole {mesh.address[one]}")
-
     Path("passing.txt").write_text("".join(f"drop {source} for {10 + 2 * n}s\n" for n, source in enumerate(sources)))
     Path("lasting.txt").write_text("\n".join(sources))
     mesh.must("rules add --file passing.txt")
     time.sleep(1)
-    wall("add")
+    wall(mesh, away, "add")
     mesh.stop(survivor)
     mesh.start(survivor, words="--force-store")
-    write = (f"curl -sf -m 25 --unix-socket /run/{survivor}/api.sock --data-binary @lasting.txt "
-             "'http://localhost/v1/rules/changes?wait=true' || true")
-    require(until(lambda: '"acknowledged":true' in sh(write).replace(" ", ""), 40), "the forced store takes no write")
+    require(until(lambda: writes_at(survivor, "@lasting.txt"), 40), "the forced store takes no write")
     time.sleep(16)
-    wall("del")
+    wall(mesh, away, "del")
     time.sleep(3)
     assert not is_on_hold(mesh)
     mesh.await_ready()
     assert not any(mesh.router.answers_syn(1, source) for source in sources)
     assert until(lambda: mesh.router.answers_syn(1, "11.0.0.1"), 10)
+
+
+def test_a_forced_store_is_heeded_although_the_abandoned_one_resumed_later():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    others, survivor = mesh.controllers[:2], mesh.controllers[2]
+    mesh.stop(survivor)
+    wall(mesh, [survivor], "add")
+    mesh.start(survivor, words="--force-store")
+    require(until(lambda: mesh.local(survivor).get("store", {}).get("leads"), 40), "the forced store does not lead")
+    mesh.kill(*others)
+    mesh.start(*others)
+    require(until(lambda: writes_at(others[0], "drop 192.0.2.1"), 60), "the others did not resume")
+    wall(mesh, [survivor], "del")
+    require(until(lambda: is_on_hold(mesh), 60), "the log was not put on hold")
+    assert until(lambda: mesh.ctl("rules resume").code == 0, 40)
+    assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
+    assert until(lambda: mesh.router.answers_syn(1, "192.0.2.1") and not mesh.router.answers_syn(1, "192.0.2.2"), 10)
+
+
+def test_one_of_two_gateways_with_an_empty_disk_does_not_clear_an_empty_store():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
+    mesh.must("rules add drop 192.0.2.1")
+    time.sleep(3)  # for the gateways to note the version
+    mesh.kill("b1", "s1")
+    mesh.kill("c-1", "a1", wipe=True)
+    require(until(lambda: not mesh.router.routes(), 20), "the route stays")
+    mesh.start("c-1", "a1", "s1")
+    require(until(lambda: mesh.local("c-1").get("rules"), 30), "no controller leads")
+    assert not until(mesh.router.routes, 8)
+    assert mesh.ctl("rules backup rules.txt").code != 0
+    mesh.start("b1")
+    assert until(lambda: is_on_hold(mesh), 30)
+
+
+@pytest.mark.open_bug("the others wait for the controller whose etcd hangs as it starts")
+def test_two_controllers_resume_beside_one_whose_etcd_hangs():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    mesh.kill(*mesh.controllers)
+    mesh.start(*mesh.controllers)
+    first = until(lambda: [pid for name in mesh.controllers for pid in mesh.workers(name)], 30, 0.01)
+    require(first, "no etcd starts")
+    os.kill(first[0], signal.SIGSTOP)
+    assert until(lambda: mesh.leader(), 30)
 
 
 def test_a_restore_after_a_loss_lifts_no_block_on_its_way():
