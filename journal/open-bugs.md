@@ -10,7 +10,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 | Keys | A wholly new set of nodes starts with no keys. A repeat's 409 or 5xx that is too large to store still marks its key done. `init` passes a new service on a port that another has just left, and the gateways then refuse the reload |
 | Order | A client's kernel acknowledges a refusal that the client never reads, and its next pipelined request runs |
 | Ledger | Answers that one of several voters has lost to damage are not refilled. Damage at most stores of 0.1.0 during their import loses keys. A state directory that 0.2.0 wrote in another mesh, under the same name, stops the ledger |
-| Store | A backup of over 60 MiB probably fails through a controller that does not lead. Between `rules restore` and `steering import` an export is empty. Orders and the ledger's roster carry no term. Nothing clears etcd's quota alarm. Reports of silent sites on lossy links were never rerun |
+| Store | Five controllers 140 ms apart, with 900,000 rules, resume in 21 to 23 s against the promised 20; 0.2.0 took 7 to 9. An etcd that hangs while it joins holds up the others. models/resume.pml searches two writes where it searched three, and keeps disk faults apart from changes of members. A backup of over 60 MiB probably fails through a controller that does not lead. Between `rules restore` and `steering import` an export is empty. Orders and the ledger's roster carry no term. Nothing clears etcd's quota alarm. Reports of silent sites on lossy links were never rerun |
 | Cap | A host that reboots beside one frozen server can exceed it. Long-polls by POST at a silent application can hold every permit. Waitress under another name hangs a worker's first requests without a body |
 | Refusals | A gateway collapses past its peak, and refuses late when short of CPU. A refused detour gets no second try. Bursts are partly refused. Some waits pass 2 s. Admission's tests are looser than in 0.1.0 |
 | Memory | Held answers, decoders and socket buffers are not shared out by source. No soak has been run on the present ledger |
