@@ -8,6 +8,6 @@
 
 **Failed try.** Refusing such sources from 94% of the sockets on, where evictions begin, turned away a hoarder that eviction alone was dealing with. The line is 96%.
 
-**Cost.** An evicted client loses a request that it takes over 2 s to send, or an answer that it takes over 2 s to read.
+**Cost.** An evicted client [that holds many connections](bug-eviction-resets-honest-transfers.md) loses a request that it takes over 2 s to send, or an answer that it takes over 2 s to read.
 
 **Test.** tests/faults/test_held_by_clients.py: `cannot_take_every_socket`.

@@ -112,7 +112,8 @@ class Gate : public Governor {
     for (const auto& [to, report] : orders.reports)
       node_.mesh().send_datagram(to, mesh::Topic::cap, as_bytes(report.SerializeAsString()));
     for (const SourceId source : orders.bans) handlers.on_ban(address_of(source), Sources::kBan);
-    std::ranges::for_each(orders.evictions, handlers.on_eviction);
+    for (const auto connection : orders.evictions)
+      handlers.on_eviction(connection, supervisor.sockets().must_hurry(connection));
     schedule();
   }
 

@@ -58,7 +58,7 @@ class Admission {
   struct Handlers {
     std::function<void(const IpAddress& source, Duration lifetime)> on_ban = [](auto&&...) {};
     /// Close it as soon as that loses no request.
-    std::function<void(std::uint64_t connection)> on_eviction = [](auto) {};
+    std::function<void(std::uint64_t connection, bool must_hurry)> on_eviction = [](auto, auto) {};
   };
 
   explicit Admission(node::Node& node);

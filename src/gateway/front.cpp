@@ -62,7 +62,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
         }
       }) {
   admission.set_handlers({.on_ban = std::bind_front(&Front::ban, this),
-                          .on_eviction = [this](std::uint64_t connection) { crew_.evict(connection); }});
+                          .on_eviction = std::bind_front(&proxy::Crew::evict, &crew_)});
   for (const auto& permit : admission.inherit(services_.size() + 1)) limbo_.inherit(permit);
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);

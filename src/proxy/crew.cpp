@@ -17,11 +17,12 @@ constexpr Duration kSuspectSilence = 2s;
 constexpr Duration kSilenceOfStopped = 3s;
 constexpr Duration kSilenceOfBusy = 15s;
 
-/// Whether it is running, or waits for a core or a disk, and so will most likely go on.
-bool is_busy(pid_t pid) {
+/// By a signal or a debugger. One that computes, or waits for a core, a disk or a log's reader, will most
+/// likely go on.
+bool is_stopped(pid_t pid) {
   const std::string stat = read_file(fmt::format("/proc/{}/stat", pid));
   const char state = stat.at(stat.rfind(')') + 2);
-  return state == 'R' || state == 'D';
+  return state == 'T' || state == 't';
 }
 
 }  // namespace
@@ -94,7 +95,7 @@ void Crew::end_stuck() {
     member->silence += kTickPeriod;
     const pid_t pid = member->process.pid();
     if (member->silence < kSilenceOfStopped || member->is_killed) continue;
-    if (member->silence < kSilenceOfBusy && is_busy(pid)) continue;
+    if (member->silence < kSilenceOfBusy && !is_stopped(pid)) continue;
     spdlog::error("killing worker {}, which has been silent for {:.0f} s", pid, to_seconds(member->silence));
     member->is_killed = true;
     member->process.signal(SIGKILL);
@@ -175,9 +176,11 @@ void Crew::ban(const IpAddress& source) {
   }
 }
 
-void Crew::evict(std::uint64_t connection) {
+void Crew::evict(std::uint64_t connection, bool must_hurry) {
   for (const auto& [id, member] : members_) {
-    if (member->clients.contains(connection)) outbox(*member).add_evicted_connections(connection);
+    if (!member->clients.contains(connection)) continue;
+    must_hurry ? outbox(*member).add_hurried_connections(connection)
+               : outbox(*member).add_evicted_connections(connection);
   }
 }
 

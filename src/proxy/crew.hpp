@@ -48,7 +48,7 @@ class Crew {
   /// Has the workers drop that source's connections.
   void ban(const IpAddress& source);
   /// Has its worker close it, once a request that has arrived has its answer.
-  void evict(std::uint64_t connection);
+  void evict(std::uint64_t connection, bool must_hurry = false);
 
   [[nodiscard]] bool has_room() const;
   /// Needs has_room().

@@ -6,14 +6,14 @@ import pytest
 
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh, Service
-from rig.shell import require, until
+from rig.shell import background, require, until
 from test_open_connections import WEBSOCKET, serve_streams
 
 HOG = "100.64.1.1"
 
 
-def hold(mesh, count, first_bytes):
-    clients = [mesh.client(HOG) for _ in range(count)]
+def hold(mesh, count, first_bytes, source=HOG):
+    clients = [mesh.client(source) for _ in range(count)]
     for client in clients:
         with contextlib.suppress(OSError):
             client.connect(0.05).settimeout(5)
@@ -71,3 +71,29 @@ def test_a_partner_keeps_its_connections_when_the_gateway_fills():
         client.ask()
     require(until(lambda: any(client.sock and client.was_closed() for client in pool + others), 5), "nobody was evicted")
     assert not any(client.was_closed() for client in pool)
+
+
+def test_a_small_pool_finishes_its_uploads_when_it_is_evicted():
+    mesh, answers = Mesh(extra="[gateway]\nmax_connections = 200\n").up(), []
+    others = [mesh.client() for _ in range(188)]
+    require(tally(client.ask() for client in others[4:]) == {"200": 184}, "the gateway did not fill")
+
+    def upload(key):
+        parts = (time.sleep(0.5) or b"x" * 5000 for _ in range(16))
+        answers.append(mesh.client(HOG).ask(key=key, body=parts, headers={"Content-Length": "80000"}))
+    for key in "abcd":
+        background(upload, key)
+    time.sleep(1)
+    for client in others[:4]:
+        client.ask()
+    require(until(lambda: len(answers) == 4, 30), "the uploads did not end")
+    assert tally(answers) == {"200": 4}
+    require(any(answer.headers["Connection"] == "close" for answer in answers), "nobody was evicted")
+
+
+def test_many_small_sources_cannot_take_every_socket():
+    mesh = Mesh(extra="[gateway]\nmax_connections = 200\n").up()
+    clients = [client for n in range(13) for client in hold(mesh, 20, b"POST /pay HTTP/1.1\r\n", f"100.64.{n}.1")]
+    require(sum(client.sock is not None for client in clients) > 160, "the gateway did not fill")
+    time.sleep(3)
+    assert tally(mesh.ask(timeout=3) for _ in range(10)) == {"200": 10}

@@ -7,7 +7,9 @@ import pytest
 
 from rig.client import request_bytes
 from rig.mesh import Mesh
-from rig.shell import require, until
+from rig.shell import background, require, until
+
+SHORT_DRAIN = "[gateway]\ndrain_s = 1\napplication_timeout_s = 6\n"
 
 
 def with_buffer(mesh, size):
@@ -51,6 +53,50 @@ def test_a_drain_waits_until_a_slow_reader_has_its_answer(settings):
     mesh.processes["a1"].terminate()
     assert read_steadily(client, 16_000, 60) > 400_000
     assert mesh.processes["a1"].wait(20) == 0
+
+
+def stream_every(pause, part, count):
+    def stream(request):
+        request.answer(body=None, headers={"Content-Type": "text/event-stream"})
+        for _ in range(count):
+            request.chunk(part)
+            time.sleep(pause)
+        request.chunk(b"")
+    return stream
+
+
+def test_a_drain_does_not_wait_for_an_event_stream():
+    mesh = Mesh(extra=SHORT_DRAIN).up()
+    mesh.handle_with(stream_every(0.05, b"data: tick\n\n", 2000))
+    mesh.router.spoil_line(delay=0.04)
+    client = mesh.client()
+    client.connect().sendall(request_bytes("/events", body=b"", method="GET"))
+    require(b" 200 " in client.sock.recv(4096), "the stream did not begin")
+    background(read_steadily, client, 10**9, 100)
+    mesh.processes["a1"].terminate()
+    assert until(lambda: mesh.processes["a1"].poll() == 0, 30)
+
+
+def test_a_drain_waits_for_a_slow_download_without_a_length():
+    mesh = Mesh(extra=SHORT_DRAIN).up()
+    mesh.handle_with(stream_every(0, b"x" * 100_000, 120))
+    client = with_buffer(mesh, 65536)
+    client.sock.sendall(request_bytes("/export", body=b"", method="GET"))
+    require(b" 200 " in client.sock.recv(100), "the download did not begin")
+    mesh.processes["a1"].terminate()
+    assert read_steadily(client, 500_000, 90) > 12_000_000
+
+
+def test_a_drain_that_waited_for_a_slow_upload_waits_for_its_answer():
+    mesh = Mesh(extra=SHORT_DRAIN).up()
+    client = mesh.client()
+    require(client.ask().status == 200, "the first request failed")
+
+    def parts():
+        mesh.processes["a1"].terminate()
+        for _ in range(24):
+            yield time.sleep(0.5) or b"x" * 1000
+    assert client.ask("/pay?delay=4", "pay", parts(), headers={"Content-Length": "24000"}).label == "200"
 
 
 def test_a_drain_asks_systemd_for_more_time(monkeypatch):

@@ -5,7 +5,7 @@ import time
 
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.shell import require, together, until
+from rig.shell import background, require, together, until
 
 
 def used_clients(mesh, count):
@@ -44,3 +44,19 @@ def test_a_killed_workers_client_reads_a_reset_and_no_end_of_file():
     except OSError as error:
         failure = error
     assert isinstance(failure, ConnectionResetError)
+
+
+def test_a_worker_that_waits_for_its_log_is_not_killed():
+    os.mkfifo("access")
+    reader = os.open("access", os.O_RDWR)
+    mesh = Mesh(extra=f'[gateway]\nworkers = 1\naccess_log = "{os.path.abspath("access")}"\n').up()
+    client, = used_clients(mesh, 1)
+
+    def read_late():
+        time.sleep(7)
+        while os.read(reader, 65536):
+            pass
+    background(read_late)
+    answers = [time.sleep(0.01) or client.ask("/" + "a" * 2000, timeout=15) for _ in range(100)]
+    assert tally(answers) == {"200": 100}
+    require(max(answer.took for answer in answers) > 3, "the worker never had to wait")

@@ -38,8 +38,9 @@ void Connection::ban() {
   fiber_.wake();
 }
 
-void Connection::evict() {
+void Connection::evict(bool must_hurry) {
   evicted_ = true;
+  must_hurry_ = must_hurry;
   review(Clock::now());
 }
 
@@ -67,10 +68,11 @@ void Connection::review(Instant now) {
   seat_.review_at = cut_for_ ? Fiber::kNever : evicted_ || has_lapsed_ ? now : certified_until_;
   if (cut_for_ || (!evicted_ && !has_lapsed_)) return;
   const std::optional<Phase> phase = exchange_ != nullptr ? std::optional(exchange_->phase()) : std::nullopt;
-  if (grace_until_ == Fiber::kNever || phase == Phase::waiting) grace_until_ = now + kGrace;
-  const bool is_late = now >= grace_until_;
-  if (evicted_ && is_late && (phase || is_ending_)) return cut(Ending::evicted);
-  if (has_lapsed_ && (phase == Phase::reading || (phase == Phase::streaming && is_late)))
+  if (leaving_since_ == Fiber::kNever || phase == Phase::waiting) leaving_since_ = now;
+  const Duration taken = now - leaving_since_;
+  if (evicted_ && taken >= (must_hurry_ ? kGrace : kClientPatience) && (phase || is_ending_))
+    return cut(Ending::evicted);
+  if (has_lapsed_ && (phase == Phase::reading || (phase == Phase::streaming && taken >= kGrace)))
     return cut(Ending::broken);
   phase ? exchange_->make_last() : fiber_.wake();
 }
@@ -82,8 +84,10 @@ void Connection::cut(Ending ending) {
 }
 
 bool Connection::is_transferring() const {
-  return (exchange_ != nullptr && exchange_->phase() == Exchange::Phase::reading) ||
-         !client_.is_acknowledged();
+  using Phase = Exchange::Phase;
+  if (exchange_ == nullptr || exchange_->phase() == Phase::answering) return !client_.is_acknowledged();
+  // An event stream always has bytes on their way, and never ends.
+  return exchange_->phase() != Phase::streaming || exchange_->waits_for_reader();
 }
 
 Task<> Connection::run(std::vector<Seat*>& ended) {

@@ -31,8 +31,9 @@ class Connection {
   [[nodiscard]] const IpAddress& client_address() const { return client_address_; }
   /// Ends the connection as soon as no request is in flight.
   void ban();
-  /// Ends it within seconds. A request that has arrived whole gets its answer first.
-  void evict();
+  /// Ends it after its present exchange, which has only seconds if it must hurry. The wait for the
+  /// application does not count.
+  void evict(bool must_hurry);
   [[nodiscard]] const Service& service() const { return *service_; }
   /// After a reload. `successor` is null if its service has gone. Call review() soon.
   void follow(std::shared_ptr<Service> successor);
@@ -40,7 +41,7 @@ class Connection {
   /// seat's `review_at`.
   void review(Instant now);
   [[nodiscard]] bool is_idle() const { return exchange_ == nullptr; }
-  /// Whether a request or an answer is on its way from or to the client.
+  /// Whether a request has yet to arrive or be answered, or its client has yet to take the answer.
   [[nodiscard]] bool is_transferring() const;
 
  private:
@@ -74,6 +75,7 @@ class Connection {
   bool used_ = false;
   bool banned_ = false;
   bool evicted_ = false;
+  bool must_hurry_ = false;
   bool last_was_refused_ = false;
   bool last_found_no_room_ = false;
   bool owes_move_ = false;
@@ -82,7 +84,7 @@ class Connection {
   std::uint8_t pipelined_ = 0;  // requests in a row, as is the next
   std::uint8_t ignored_refusals_ = 0;
   Instant idle_since_ = Clock::now();
-  Instant grace_until_ = Fiber::kNever;  // once it has been evicted, or has lapsed
+  Instant leaving_since_ = Fiber::kNever;  // once it has been evicted, or has lapsed
   Instant certified_until_ = Fiber::kNever;
   Exchange* exchange_ = nullptr;  // while it runs
   Fiber fiber_;

@@ -38,6 +38,7 @@ class Exchange final : Relay::Policy {
   [[nodiscard]] Phase phase();
   /// The connection ends after this answer.
   void make_last() { reply_.end_with(reply_.next().value_or(Ending::finished)); }
+  [[nodiscard]] bool waits_for_reader() const { return reply_.is_blocked(); }
   [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
   /// As against an answer that says what is wrong with the request or its key.
   [[nodiscard]] bool was_refused_for_room() const;

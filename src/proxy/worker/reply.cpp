@@ -51,7 +51,9 @@ Task<Next> Reply::flush(Duration patience) {
   if (client_.pipe() != nullptr && patience == kClientPatience)
     patience = std::max(patience, context_.idle_timeout);
   if (!broken_) {
+    is_blocked_ = true;  // others see this only if send() has to wait
     const Io result = co_await client_.send(unsent_, patience, while_blocked ? &while_blocked : nullptr);
+    is_blocked_ = false;
     if (result == Io::done) sent_bytes_ += unsent_.size();
     if (result != Io::done) broken_ = result == Io::blocked ? Ending::stalled : Ending::broken;
   }

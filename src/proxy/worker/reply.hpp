@@ -37,6 +37,8 @@ class Reply {
   [[nodiscard]] bool is_open_ended() const {
     return framing_.kind == Framing::Kind::chunked || framing_.kind == Framing::Kind::until_close;
   }
+  /// Whether it has more to send than the socket takes.
+  [[nodiscard]] bool is_blocked() const { return is_blocked_; }
   /// 0 until the answer has begun.
   [[nodiscard]] int status() const { return status_; }
   [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
@@ -57,6 +59,7 @@ class Reply {
   Next next_;
   Next broken_;  // nothing is sent after that
   bool moves_on_ = false;
+  bool is_blocked_ = false;
   int status_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };

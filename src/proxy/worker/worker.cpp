@@ -73,7 +73,8 @@ void Worker::on_message(std::string_view bytes) {
   for (const wire::Adoption& adoption : inbox_.adoptions()) adopt(adoption);
   for (const detour::wire::Parcel& parcel : inbox_.parcels())
     context_.pipes.receive(parcel, std::bind_front(&Worker::receive_guest, this));
-  newly_evicted_.insert(inbox_.evicted_connections().begin(), inbox_.evicted_connections().end());
+  for (const std::uint64_t number : inbox_.evicted_connections()) newly_evicted_[number] = false;
+  for (const std::uint64_t number : inbox_.hurried_connections()) newly_evicted_[number] = true;
   for (const std::string& address : inbox_.banned_addresses()) {
     newly_banned_.insert(IpAddress::from_bytes(as_bytes(address)));
   }
@@ -178,7 +179,8 @@ void Worker::sweep(Instant now) {
     if (!seat.connection) continue;
     if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
       seat.connection->ban();
-    if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number)) seat.connection->evict();
+    if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number))
+      seat.connection->evict(newly_evicted_[seat.number]);
     if (now >= seat.review_at) seat.connection->review(now);
     if (context_.conditions.closing() && !context_.uplink.outbox().transferring())
       context_.uplink.outbox().set_transferring(seat.connection->is_transferring());
