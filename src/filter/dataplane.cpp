@@ -1,4 +1,5 @@
 #include "filter/dataplane_parts.hpp"
+#include "filter/preflight.hpp"
 
 namespace seawall::filter {
 namespace {
@@ -76,6 +77,12 @@ std::set<std::string> Dataplane::unfiltered() const {
 void Dataplane::check(const config::MeshConfig& mesh, const config::Site& site) const {
   parts_->tables.check(mesh, site);
   parts_->uplinks.check(site.neighbours);
+  for (const config::Neighbour& neighbour : site.neighbours) {
+    const auto is_same = [&](const config::Neighbour& old) {
+      return old.interface == neighbour.interface && old.local_address == neighbour.local_address;
+    };
+    if (std::ranges::none_of(parts_->uplinks.neighbours(), is_same)) check_interface_of(neighbour);
+  }
 }
 
 void Dataplane::reconfigure(const config::MeshConfig& mesh, const config::Site& site) {

@@ -274,6 +274,17 @@ Findings check_backhaul(const config::Member& member) {
            fmt::format("add it, or correct the address of {} in mesh.toml", member.name)}};
 }
 
+void check_interface_of(const config::Neighbour& neighbour) {
+  const std::vector<Device> devices = list_devices();
+  const auto named = std::ranges::find(devices, neighbour.interface, &Device::name);
+  if (named == devices.end() || has_local_address(neighbour, *named, devices)) return;
+  for (const Device& device : devices) {
+    if (!device.addresses.contains(neighbour.local_address)) continue;
+    throw InputError("the interface of {} is given as {}, but its local address {} is on {}", neighbour.name,
+                     neighbour.interface, neighbour.local_address.to_string(), device.name);
+  }
+}
+
 Findings check_site(const config::MeshConfig& mesh, const config::Site& site, bool daemon_is_running) {
   Findings out = {check_kernel(mesh, site)};
   std::set<std::string> missing;

@@ -20,6 +20,10 @@ struct Finding {
 /// For any node: its address is on this machine, on an interface that carries the mesh's packets whole.
 std::vector<Finding> check_backhaul(const config::Member& member);
 
+/// Throws InputError if the session's address is on this machine, but where the filter on the neighbour's
+/// interface would not see its traffic.
+void check_interface_of(const config::Neighbour& neighbour);
+
 /// The kernel, and each neighbour's interface: addresses, MTU, offloads, driver and attached programs.
 std::vector<Finding> check_site(const config::MeshConfig& mesh, const config::Site& site,
                                 bool daemon_is_running);

@@ -134,6 +134,7 @@ class Site {
     node_.on_shutdown([this](std::function<void()> done) {
       const Instant now = Clock::now();
       announcer_.leave();
+      steering_.send_reports();  // so that no drain counts on us
       farewell_ = {std::move(done), now + kLongestFarewell, now};
     });
     node_.api().add_json("POST", "/v1/restart", [this](const http::Request&) {

@@ -28,6 +28,7 @@ class Understudy {
  private:
   void apply_gate(Instant now) {
     if (carrier_.tunnels().caught_up()) carrier_.gate().set_caught_up();
+    carrier_.gate().set_cut_off(carrier_.tunnels().is_cut_off(), now);
     carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, false));
   }
 

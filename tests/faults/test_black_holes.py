@@ -1,4 +1,5 @@
 """A link is announced only while it has its filter and a daemon that can serve, and nobody is told otherwise."""
+import contextlib
 import os
 import signal
 import time
@@ -45,6 +46,26 @@ def test_a_reload_with_a_misspelt_interface_changes_nothing():
     assert mesh.local("s1")["config"] == config and is_served(mesh)
 
 
+def test_a_reload_that_names_another_links_interface_changes_nothing():
+    mesh = Mesh()
+    mesh.router.add_link("s1", link(3))
+    announced(mesh)
+    mesh.sites["s1"][0]["interface"] = "up3"
+    mesh.init()
+    code, text = mesh.try_reload("s1")
+    assert code != 0 and "is on up1" in text
+    assert is_served(mesh)
+
+
+def test_a_drain_straight_after_the_other_sites_sigterm_is_refused():
+    mesh = announced(two_sites())
+    time.sleep(2)
+    mesh.processes["s1"].terminate()
+    require(until(lambda: 1 not in mesh.router.routes(), 10, 0.01), "the site did not withdraw")
+    code, text = mesh.ctl("drain s2")
+    assert code != 0, text
+
+
 def test_a_drain_beside_a_stopping_site_is_refused():
     mesh = announced(two_sites())
     mesh.router.force_route(1)
@@ -71,15 +92,28 @@ def test_an_unreadable_password_costs_only_its_own_session():
     assert "the password for t2" in mesh.local("s1")["lacks"][0]
 
 
-def test_a_site_that_is_cut_off_in_a_handover_withdraws():
-    mesh = announced(two_sites())
-    daemon = mesh.processes["s1"]
+@contextlib.contextmanager
+def successor_paused(daemon):
     daemon.send_signal(signal.SIGUSR2)
     require(until(lambda: "SEAWALL_HANDOVER" in run(f"cat /proc/{daemon.pid}/environ").text, 30, 0.001), "no handover")
     daemon.send_signal(signal.SIGSTOP)
-    cut("s1")
+    yield
     daemon.send_signal(signal.SIGCONT)
+
+
+def test_a_site_that_is_cut_off_in_a_handover_withdraws():
+    mesh = announced(two_sites())
+    with successor_paused(mesh.processes["s1"]):
+        cut("s1")
     assert until(lambda: 1 not in mesh.router.routes(), 8)
+
+
+def test_a_site_that_is_cut_off_with_the_controller_in_a_handover_withdraws():
+    mesh = announced(two_sites())
+    sh("ip link add island type bridge; ip link set island up")
+    with successor_paused(mesh.processes["s1"]):
+        sh("ip link set to-s1 master island; ip link set to-c-1 master island")
+    assert until(lambda: 1 not in mesh.router.routes(), 12)
 
 
 def test_bird_and_its_keeper_are_replaced_when_both_freeze():

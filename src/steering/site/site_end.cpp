@@ -162,6 +162,11 @@ void SiteEnd::measure(Instant now) {
   std::vector<Received> totals = hooks_.received();
   totals.resize(loads_.size());
   loads_ = meter_.measure(totals, now);
+  send_reports();
+}
+
+void SiteEnd::send_reports() {
+  if (!hooks_.is_on_duty()) return;
   const wire::Report latest = report();
   for (const mesh::Peer& controller : node_.mesh().peers(config::Role::controller))
     send(controller.id, latest);

@@ -30,6 +30,8 @@ class SiteEnd {
   /// Waits for the orders to reach the disk.
   ~SiteEnd();
 
+  /// Tells the controllers now what they would hear within a second.
+  void send_reports();
   /// A packet of an open connection has come in on this link.
   void on_arrival(const IpAddress& client, size_t link);
 
