@@ -123,6 +123,47 @@ TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndANewOneWhoseClientIsOffline) {
   EXPECT_EQ(sites[0]->logic.directory().size(), 1);
 }
 
+TEST_F(OldFlows, KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem) {
+  delays = [&](const auto& letter) {
+    return letter.from.id == gateways[1]->mesh.self() && letter.to == gateways[0]->mesh.self();
+  };
+  Call old = call(0, kPort);
+  const Call fresh = replace_elsewhere(old);
+  delivers = [](ByteView) { return false; };
+  start_gateway(1);
+  advance(1s);
+  delivers = [](ByteView) { return true; };
+  say(fresh.client, "anyone?");
+  advance(6s);
+  EXPECT_TRUE(was_reset(old.server.socket));
+  EXPECT_TRUE(eventually([&] { return was_reset(fresh.client); }));
+}
+
+TEST_F(OldFlows, KeepNoResetFromAHandshakeWhoseGatewayDied) {
+  Call old = call(0, kPort);
+  vanish(old.client);
+  gateways[0]->logic.set_room({}, now);
+  settle();
+  const UniqueFd fresh = dial(kPort);
+  delivers = [](ByteView) { return false; };
+  start_gateway(1);
+  advance(1s);
+  delivers = [](ByteView) { return true; };
+  say(fresh, "anyone?");
+  settle();
+  EXPECT_TRUE(was_reset(fresh));
+}
+
+TEST_F(OldFlows, HideNoRecentClientOfADeadGatewayBehindTheirProbes) {
+  Call old = call(0, kPort);
+  const Call fresh = replace_elsewhere(old);
+  route = [](const auto&) { return std::nullopt; };
+  advance(1s);
+  start_gateway(1);
+  advance(1s);
+  EXPECT_TRUE(was_reset(fresh.client));
+}
+
 TEST(Tracker, TakesNoNewCookieForAnAcknowledgementOfALongAnswer) {
   constexpr std::uint32_t kCookie = 500'000;
   Tracker tracker(kCookie, 7000, {});

@@ -70,8 +70,13 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
     stalls_.note_heard(known->first, known->second, *segment, now);
     return stack_.write(frame.ip);
   }
-  if (known != flows_.end() && known->second.rival == FlowState::Rival::claimed)
+  if (known != flows_.end() && known->second.rival != FlowState::Rival::none) {
     known->second.rival = FlowState::Rival::heard;
+  } else if (known != flows_.end() && !has_cookie) {
+    // The rival's gateway may have died before it told us, and this flow keeps sites from resetting its
+    // client.
+    contest(known->first, now);
+  }
   if (has_cookie && (segment->flags & packet::kRst) == 0) {
     handle_handshake(way, frame, *segment, now);
   } else {

@@ -46,7 +46,7 @@ class ConnectionTable {
   /// off a client's segments, so if the gateway died in between, no site would know whom to reset.
   void publish();
   void release(FlowId id, Instant now);
-  /// Another run has published these ports. The flow here ends if its client speaks only on another.
+  /// Another connection may have these ports. The flow here ends if its client speaks only on another.
   void contest(const packet::Flow& flow, Instant now);
   /// Ends lingering flows if the sites' tables, which also hold so many of other gateways, are crowded.
   void make_room(size_t flows_elsewhere, Instant now);

@@ -28,8 +28,8 @@ struct FlowState {
   bool is_stalled = false;
   bool is_nudged = false;
   News news;
-  /// Since the client was last heard on this connection, another run has claimed these ports, and then a
-  /// segment of another connection has come on them.
+  /// Since the client was last heard on this connection, another has claimed these ports, by the directory or
+  /// a stray segment, and has then been heard on them.
   enum class Rival : std::uint8_t { none, claimed, heard } rival = Rival::none;
   Instant last_progress;
   Instant closed;  ///< When its owner released it.

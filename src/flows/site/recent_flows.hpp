@@ -40,6 +40,9 @@ class RecentFlows {
 
   void note_reply(const packet::TcpPacket& reply, RunId run, Link link) {
     if (is_bare(reply)) return;
+    // An older connection's probes must not displace the one that the client speaks on.
+    const auto seen = newer_.find(reply.outbound_flow());
+    if (seen != newer_.end() && seen->second.run != run && seen->second.acknowledged) return;
     Sighting& sighting = see(reply.outbound_flow(), run, link);
     if (!sighting.sent || is_after(end_of(reply), *sighting.sent)) sighting.sent = end_of(reply);
   }

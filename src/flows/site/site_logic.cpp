@@ -63,7 +63,7 @@ void SiteLogic::handle_packet(const filter::CleanPacket& packet, Instant now) {
     begin_flow(frame, *segment, {}, now);
   } else if (claims.empty()) {
     ++counts_.unowned;
-  } else if (has_cookie || claims.size() == 1) {
+  } else if (has_cookie || claims.size() == 1 || is_opening(packet.flow, segment->acknowledgement)) {
     deliver(claims.front(), frame, *segment, now);
   } else {
     deliver_to_rivals(claims, frame, *segment, now);
@@ -75,6 +75,12 @@ Claims SiteLogic::find(const packet::Flow& flow) const {
   if (const auto fresh = provisional_.find(flow); fresh != provisional_.end())
     claims.push_back(fresh->second);
   return claims;
+}
+
+// It belongs to the latest handshake here. If that gateway dies before it publishes, no rival ever gives way.
+bool SiteLogic::is_opening(const packet::Flow& flow, std::uint32_t acknowledgement) const {
+  const auto fresh = provisional_.find(flow);
+  return fresh != provisional_.end() && fresh->second.distance_to(acknowledgement) == 0;
 }
 
 // Only a gateway can tell whether a segment is its own, so each that may still hold the connection gets it.

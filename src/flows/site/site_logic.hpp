@@ -53,6 +53,7 @@ class SiteLogic {
   };
 
   [[nodiscard]] Claims find(const packet::Flow& flow) const;
+  [[nodiscard]] bool is_opening(const packet::Flow& flow, std::uint32_t acknowledgement) const;
   [[nodiscard]] bool may_own(const Claim& claim, std::uint32_t acknowledgement) const;
   /// `disowner` is a run that has already said that the handshake is not its own.
   void begin_flow(Frame frame, const packet::TcpPacket& segment, RunId disowner, Instant now);
