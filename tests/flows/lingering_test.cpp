@@ -125,7 +125,7 @@ TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndANewOneWhoseClientIsOffline) {
 
 TEST_F(OldFlows, KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem) {
   delays = [&](const auto& letter) {
-    return letter.from.id == gateways[1]->mesh.self() && letter.to == gateways[0]->mesh.self();
+    return letter.topic == mesh::Topic::directory && letter.to == gateways[0]->mesh.self();
   };
   Call old = call(0, kPort);
   const Call fresh = replace_elsewhere(old);
