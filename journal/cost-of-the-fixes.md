@@ -14,3 +14,5 @@
 
 Hiding is slower, since it searches more spellings. Small requests are level within the noise, with one worse run. Those have no key, so the
 ledger's third copy of each answer and a lone gateway's second sync are not in these figures, and have not been measured.
+
+When one of two servers that do not say 100 loses power, at 80% of the cap, 53% of requests were refused 90 s later, against 18% before (one run, on busy cores).

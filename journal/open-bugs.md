@@ -18,7 +18,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 | Security | A replayed first handshake packet draws an answer. Forged SYNs can lock out a /24. No rule applies to a site's own ports. Mesh certificates never expire, and sFlow is not authenticated. A detour's host does not verify the client's certificate again |
 | Drains | One slow client can hold the last stage for 11 minutes. A gateway that the others have already dropped takes about 80 s longer to stop than in 0.2.0 |
 | Connections | An open one outlives the expiry of its authority until the next reload. Under extreme loss fewer than 95% survive a move, and some hang or are reset late. A download without SACK is reset if a retransmission queues for 4 s. A gateway that loses more than `filter.flows` connections quickly leaves some unreset |
-| Sites | Some cards hide headers from the filter. Two route servers on one interface count as one. Pins, drains and failures can pass the flap limit. While no transit is sure, any drain passes unforced |
+| Sites | A start with a wrong interface that exists is not refused. Clean load that grows by a tenth during an overload keeps the posture away, which 0.2.0 restored. Some cards hide headers from the filter. Two route servers on one interface count as one. Pins, drains and failures can pass the flap limit. While no transit is sure, any drain passes unforced |
 | Commands | A spreadsheet's `#` error in an AS file is read as a comment. With only a wildcard certificate, 400, 403 and 421 count as healthy |
 
 [The work that was set aside](unreleased-work.md) names a few more.

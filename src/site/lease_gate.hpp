@@ -24,7 +24,7 @@ class LeaseGate {
   static constexpr Duration kLongestCutOff = 3500ms;
 
   void set_lease(Instant until, Instant now) {
-    if ((lease_ && *lease_ > now) || until >= now + kLeastToBegin) lease_ = until;
+    if (has_lease(now) || until >= now + kLeastToBegin) lease_ = until;
   }
   /// The site has its copy of the flow directory.
   void set_caught_up() { caught_up_ = true; }
@@ -37,6 +37,7 @@ class LeaseGate {
     return cut_off_at_ && now - *cut_off_at_ >= kLongestCutOff;
   }
   [[nodiscard]] bool is_ready() const { return lease_ && caught_up_; }
+  [[nodiscard]] bool has_lease(Instant now) const { return lease_ && *lease_ > now; }
 
   [[nodiscard]] Instant announce_until(Instant now) const {
     return is_ready() && !is_stranded(now) ? std::min(*lease_, now + kLongestHold) : Instant();

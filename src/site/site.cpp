@@ -194,11 +194,12 @@ class Site {
   void publish() {
     node_.add_needs([this] {
       std::vector<std::string> needs;
-      if (carrier_.gate().is_ready() && carrier_.tunnels().is_cut_off()) {
+      const bool is_cut_off = carrier_.gate().is_ready() && carrier_.tunnels().is_cut_off();
+      if (is_cut_off ? !carrier_.gate().has_lease(Clock::now()) : !holding_)
+        needs.emplace_back("a lease on the rules, or the flow directory");
+      if (is_cut_off) {
         needs.emplace_back(
             "a way to any gateway: compare its knock.key and mesh.toml, and check the backhaul");
-      } else if (!holding_) {
-        needs.emplace_back("a lease on the rules, or the flow directory");
       }
       for (const std::string& neighbour : carrier_.dataplane().unfiltered())
         needs.push_back(fmt::format("its filter on the link to {}", neighbour));
