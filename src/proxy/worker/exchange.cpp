@@ -230,12 +230,12 @@ bool Exchange::on_head(const Head& head, bool ends_at_once) {
 // Only the answer to a whole request is the answer to its retry. That is free to run if the client broke the
 // request off, or the application rejected it. Otherwise nobody knows what it did with the part that it had.
 void Exchange::on_answer(const Answer* copy) {
-  if (!keyed_) return ticket_.report_answered(std::nullopt);
+  if (!keyed_) return ticket_.report_answered(status_, std::nullopt);
   if (relay_->delivered_request())
-    return ticket_.report_answered(encode_stored(copy, request_.tail_digest()));
+    return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest()));
   if (status_ / 100 != 4 && !relay_->upload_was_cut()) return ticket_.close();
   ticket_.leave_key_unused();
-  ticket_.report_answered(std::nullopt);
+  ticket_.report_answered(status_, std::nullopt);
 }
 
 bool Exchange::was_refused_for_room() const {

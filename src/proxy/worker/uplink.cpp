@@ -75,10 +75,11 @@ std::function<void(bool)> Ticket::report_watched() {
   };
 }
 
-void Ticket::report_answered(std::optional<std::string> stored) {
+void Ticket::report_answered(int status, std::optional<std::string> stored) {
   owes_report_ = false;
   is_known_read_ = true;
   wire::Report& answered = report(wire::Report::ANSWERED);
+  answered.set_status(status);
   if (stored) answered.set_answer(std::move(*stored));
 }
 

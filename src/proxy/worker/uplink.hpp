@@ -73,7 +73,7 @@ class Ticket {
   /// its connection has shown that this is over, or has failed.
   std::function<void(bool is_settled)> report_watched();
   /// `stored` is the answer for the ledger, if there is a claim and the answer is short enough.
-  void report_answered(std::optional<std::string> stored);
+  void report_answered(int status, std::optional<std::string> stored);
   /// Reports an attempt without an answer, unless a final report has been made.
   void close();
 
