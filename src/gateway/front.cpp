@@ -127,7 +127,10 @@ bool Front::admit(const IpAddress& client, size_t service) {
   const bool admitted =
       known && crew_.has_room() && !has_reached(Drain::Stage::closing) &&
       admission_.admit_connection(client, node_.config().filter.count_only || handlers_.is_protected(client));
-  if (!admitted) ++refused_connections_;
+  if (!admitted) {
+    ++refused_connections_;
+    last_refusal_ = Clock::now();
+  }
   return admitted;
 }
 
@@ -252,8 +255,12 @@ void Front::tick(Instant now) {
 }
 
 http::Json Front::status() const {
+  constexpr Duration kLately = 5s;
   const auto findings = health_->findings();
   return {
+      {"refused_connections", refused_connections_},
+      {"refused_lately", last_refusal_ && Clock::now() - *last_refusal_ < kLately},
+      {"refused_requests", crew_.counters().unavailable()},
       {"connections", crew_.connections()},
       {"requests_in_flight", desk_.in_flight()},
       {"workers", crew_.pids().size()},

@@ -64,6 +64,7 @@ class Front {
   std::optional<Drain> drain_;
   std::function<void()> on_drained_;
   std::uint64_t refused_connections_ = 0;
+  std::optional<Instant> last_refusal_;
   std::uint64_t bans_ = 0;
   Instant next_ban_told_;
   Ticker ticker_;

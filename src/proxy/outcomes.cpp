@@ -91,6 +91,14 @@ bool closes_connection(Refusal refusal) {
   return wording(refusal).closes;
 }
 
+std::uint64_t Counters::unavailable() const {
+  std::uint64_t total = 0;
+  for (size_t i = 0; i < kRefusalCount; ++i) {
+    if (kRefusals.at(i).status == 503) total += values.at(kFirstRefusal + i);
+  }
+  return total;
+}
+
 std::string_view to_string(Ending ending) {
   return kEndings.at(static_cast<size_t>(ending));
 }

@@ -65,6 +65,8 @@ constexpr bool is_orderly(Ending ending) {
 /// All counters in one array, so that they cross from a worker and add up in one line.
 class Counters {
  public:
+  static constexpr size_t kFirstRefusal = 8;
+
   /// Answers of the application, by the first digit of their status.
   std::uint64_t& answers(int status_class) { return values[status_class - 2]; }
   std::uint64_t& replays() { return values[4]; }
@@ -74,10 +76,14 @@ class Counters {
   std::uint64_t& guests() { return values[6]; }
   /// Detours from which neither an answer nor a refusal came back.
   std::uint64_t& lost_detours() { return values[7]; }
-  std::uint64_t& refusals(Refusal refusal) { return values[8 + static_cast<size_t>(refusal)]; }
-  std::uint64_t& endings(Ending ending) { return values[8 + kRefusalCount + static_cast<size_t>(ending)]; }
+  std::uint64_t& refusals(Refusal refusal) { return values[kFirstRefusal + static_cast<size_t>(refusal)]; }
+  std::uint64_t& endings(Ending ending) {
+    return values[kFirstRefusal + kRefusalCount + static_cast<size_t>(ending)];
+  }
+  /// The refusals that are sent as 503.
+  [[nodiscard]] std::uint64_t unavailable() const;
 
-  std::array<std::uint64_t, 8 + kRefusalCount + kEndingCount> values{};
+  std::array<std::uint64_t, kFirstRefusal + kRefusalCount + kEndingCount> values{};
 };
 
 }  // namespace seawall::proxy

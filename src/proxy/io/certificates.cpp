@@ -122,8 +122,16 @@ std::vector<CertifiedKey> read_certified_keys(std::string_view certificates_pem,
 
 std::time_t first_expiry(const std::vector<CertifiedKey>& keys) {
   std::time_t first = std::numeric_limits<std::time_t>::max();
-  for (const CertifiedKey& pair : keys)
-    first = std::min(first, to_time(X509_get0_notAfter(pair.certificate.get())));
+  const auto expiry = [](const Certificate& one) { return to_time(X509_get0_notAfter(one.get())); };
+  for (const CertifiedKey& pair : keys) {
+    first = std::min(first, expiry(pair.certificate));
+    for (const Certificate& issuer : pair.issuers) {
+      const bool is_outlived = std::ranges::any_of(pair.issuers, [&](const Certificate& other) {
+        return X509_subject_name_cmp(other.get(), issuer.get()) == 0 && expiry(other) > expiry(issuer);
+      });
+      if (!is_outlived) first = std::min(first, expiry(issuer));
+    }
+  }
   return first;
 }
 

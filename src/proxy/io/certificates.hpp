@@ -40,7 +40,7 @@ struct CertifiedKey {
 /// InputError unless all pair up, with one key of each type.
 std::vector<CertifiedKey> read_certified_keys(std::string_view certificates_pem, std::string_view keys_pem);
 
-/// Of a server's own certificates, and so not of their issuers.
+/// Of a server's certificates and their issuers. An authority with several lasts as long as the last.
 std::time_t first_expiry(const std::vector<CertifiedKey>& keys);
 /// Their DNS names, wildcards aside, in order.
 std::vector<std::string> host_names(const std::vector<CertifiedKey>& keys);
