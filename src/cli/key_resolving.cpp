@@ -68,7 +68,8 @@ std::vector<std::vector<Match>> identify(Context& context, const std::string& ap
       found.emplace_back();
       for (const Json& match : matches)
         found.back().push_back({match.at("hash"), match.value("request", ""),
-                                match.value("services", Cells()), match.value("origin", "")});
+                                match.value("services", Cells()), match.value("origin", ""),
+                                match.value("answered", false)});
     }
   }
   return found;
@@ -164,6 +165,12 @@ class Bulk {
     if (const std::string origin = entry.value("origin", "");
         picked_.origins.size() >= kTellingRows && !picked_.origins.contains(origin))
       return fmt::format("the file seems to lack the records of the origin {}", origin);
+    if (picked_.past_the_file.contains(entry.at("id"))) {
+      return fmt::format(
+          "the file lacks {}, which succeeded just before it. Is the file old, or without that origin or "
+          "path?",
+          quoted(entry, "prior_key"));
+    }
     for (const std::string& gateway : entry.value("may_be_sent_by", Cells())) {
       if (!stopped_.contains(gateway))
         return fmt::format("{0} is out of reach and may yet send it; if it has ended, add --stopped {0}",

@@ -1,6 +1,7 @@
 #include "cli/key_traces.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 
 #include <algorithm>
 #include <regex>
@@ -16,10 +17,18 @@ constexpr size_t kExactDigits = 11;
 /// A longer number loses digits as a double, and rounding may change the last of these.
 constexpr size_t kDoubleDigits = 15;
 
-/// Of %20, \x22, \u0022 or a terminal's colour code at the start of the text, or 0.
+/// A shorter key in hex or base64 could be any amount or word.
+constexpr size_t kShortestEncoded = 3;
+
+/// Of %20, \x22, \u0022, &amp;, &#39; or a terminal's colour code at the start of the text, or 0.
 size_t escape_length(std::string_view text) {
   if (text.starts_with("\x1b["))
     return std::min(text.find_first_not_of("0123456789;", 2), text.size() - 1) + 1;
+  if (text.starts_with('&')) {
+    const auto* end = std::find_if(text.begin() + 1, text.end(),
+                                   [](char c) { return c != '#' && !absl::ascii_isalnum(c); });
+    if (end != text.end() && *end == ';') return end - text.begin() + 1;
+  }
   for (const auto& [start, length] : {std::pair<std::string_view, size_t>{"%", 3}, {"\\x", 4}, {"\\u", 6}}) {
     if (text.starts_with(start) && text.size() >= length &&
         std::ranges::all_of(text.substr(start.size(), length - start.size()), absl::ascii_isxdigit))
@@ -66,6 +75,12 @@ void extend(std::string& run, std::string_view word) {
   run += run.empty() ? word.substr(std::min(word.find_first_not_of('0'), word.size())) : word;
 }
 
+std::string run_of(std::string_view text, bool skips_escapes) {
+  std::string run;
+  for (const Word& word : words_of(text, skips_escapes)) extend(run, word.letters);
+  return run;
+}
+
 bool has_exponent(std::string_view text) {
   for (size_t at = text.find('+', 2); at != std::string_view::npos; at = text.find('+', at + 1)) {
     if (absl::ascii_tolower(text[at - 1]) == 'e' && absl::ascii_isdigit(text[at - 2])) return true;
@@ -78,11 +93,14 @@ bool has_exponent(std::string_view text) {
 void KeyTraces::add(std::string_view key, size_t number) {
   if (key.find_first_of("=+-@") == 0) formulas_.insert(number);
   for (const bool skips_escapes : {false, true}) {
-    std::string run;
-    for (const Word& word : words_of(key, skips_escapes)) extend(run, word.letters);
+    std::string run = run_of(key, skips_escapes);
     if (run.size() > kExactDigits && std::ranges::all_of(run, absl::ascii_isdigit)) numeric_.insert(number);
     keys_.emplace(std::move(run), number);
   }
+  if (key.size() < kShortestEncoded) return;
+  const std::string hex = absl::BytesToHexString(std::string(key));
+  for (const std::string& spelling : {hex, "x" + hex, absl::Base64Escape(std::string(key))})
+    keys_.emplace(run_of(spelling, false), number);
 }
 
 std::set<size_t> KeyTraces::find_in(std::string_view text) const {

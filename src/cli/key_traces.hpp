@@ -9,7 +9,8 @@
 namespace seawall::cli {
 
 /// It compares runs of whole words by their ASCII letters and digits alone, without case or leading zeros.
-/// A long start of a key counts too, and so does a number that has been rounded, or a formula's error.
+/// A long start of a key counts too, and so do its hex and base64, a number that has been rounded, and a
+/// formula's error.
 class KeyTraces {
  public:
   void add(std::string_view key, size_t number);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
+#include <ranges>
 #include <span>
 
 #include "base/error.hpp"
@@ -20,6 +21,11 @@ constexpr size_t kIdLength = kHashDigits + 17;
 constexpr size_t kSampleRows = 50;
 /// A key that resembles more rows than this is doubtful without asking.
 constexpr size_t kMaxLookAlikes = 1000;
+
+std::string without_ellipsis(std::string text) {
+  if (text.ends_with("\u2026")) text.resize(text.rfind("\u2026"));
+  return text.substr(0, text.find_last_not_of('.') + 1);
+}
 
 class Picker {
  public:
@@ -41,6 +47,10 @@ class Picker {
     for (const Row& row : rows) rows_naming[row.request] += 1;
     picked_.other_lines += file.rows().size();
     for (const Row& row : rows) judge(row, rows_naming[row.request] == 1);
+    doubt_cut_keys(file, rows);
+    if (std::ranges::any_of(
+            rows, [](const Row& row) { return !row.request.empty() && row.matches[0].is_answered; }))
+      find_prior_keys(file);
 
     for (const auto& [index, reason] : doubts_) {
       for (const size_t twin : entries_of(lost_[index]["request"])) {
@@ -199,6 +209,53 @@ class Picker {
       for (const std::string& cell : std::span(row.cells).subspan(1)) suspects.merge(traces_.find_in(cell));
     }
     for (const size_t index : suspects) doubt(index, row.source);
+  }
+
+  /// The keys that the ledger knows show how wide the column is at least. A longer one may have been cut to
+  /// any width from there on, and its row is then unknown to the ledger, or is a second one with another's
+  /// key.
+  void doubt_cut_keys(const KeyExport& file, const std::vector<Row>& looked_up) {
+    size_t width = 0;
+    for (const Row& row : looked_up) width = std::max(width, row.request.empty() ? 0 : row.cells[0].size());
+    std::multimap<std::string, size_t> longer;
+    for (size_t index = 0; index < lost_.size() && width > 0; ++index) {
+      if (const std::string key = lost_[index].value("key", ""); key.size() > width)
+        longer.emplace(absl::AsciiStrToLower(key), index);
+    }
+    std::map<size_t, std::set<size_t>> suspects;  // by row
+    for (size_t row = 0; row < file.rows().size() && !longer.empty(); ++row) {
+      for (const Cells& cells : file.readings(file.rows()[row])) {
+        // A cut may have left a space at the end, which has been trimmed.
+        const std::string start = without_ellipsis(absl::AsciiStrToLower(cells[0]));
+        if (start.empty() || cells[0].size() + 1 < width) continue;
+        for (auto key = longer.upper_bound(start); key != longer.end() && key->first.starts_with(start);
+             ++key)
+          suspects[row].insert(key->second);
+      }
+    }
+    const auto numbers = std::views::keys(suspects);
+    const std::vector<Row> rows = look_up(file, {numbers.begin(), numbers.end()});
+    std::multiset<std::string> requests;
+    for (const Row& row : rows) requests.insert(row.request);
+    for (auto row = rows.begin(); const auto& [number, indexes] : suspects) {
+      if (row->request.empty() || requests.count(row->request) > 1) {
+        for (const size_t index : indexes) doubt(index, row->source);
+      }
+      ++row;
+    }
+  }
+
+  void find_prior_keys(const KeyExport& file) {
+    KeyTraces priors;
+    for (size_t index = 0; index < lost_.size(); ++index) {
+      if (!lost_[index].contains("prior_key")) continue;
+      priors.add(lost_[index]["prior_key"].get<std::string>(), index);
+      picked_.past_the_file.insert(id_of(index));
+    }
+    for (const ExportRow& row : std::views::reverse(file.rows())) {
+      if (picked_.past_the_file.empty()) return;
+      for (const size_t index : priors.find_in(row.text)) picked_.past_the_file.erase(id_of(index));
+    }
   }
 
   void doubt(size_t index, const ExportRow& row) {

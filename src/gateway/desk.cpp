@@ -24,7 +24,8 @@ ledger::KeyedRequest keyed_request(const wire::Question& question) {
           .former_service = keyed.former_service(),
           .former_account = keyed.former_account(),
           .edition = keyed.edition(),
-          .is_partial = question.long_body()};
+          .is_partial = question.long_body(),
+          .earlier_credentials = {keyed.earlier_credentials().begin(), keyed.earlier_credentials().end()}};
 }
 
 Refusal refusal_for(ledger::Verdict verdict) {
@@ -259,10 +260,10 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
     limbo_.hold(std::move(permit), application);
   } else if (report.outcome() == wire::Report::WATCHED) {
     watched_[id] = std::move(permit);
-  } else if (claim && report.has_answer() && admission_.may_store(source, report.answer().size())) {
-    claim->complete(report.answer());
   } else if (claim && report.outcome() == wire::Report::ANSWERED) {
-    claim->complete_without_answer();
+    const bool is_kept = report.has_answer() && admission_.may_store(source, report.answer().size());
+    claim->complete(is_kept ? std::optional<std::string_view>(report.answer()) : std::nullopt,
+                    report.status());
   }
 }
 

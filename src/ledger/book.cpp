@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <numeric>
+#include <ranges>
 
 namespace seawall::ledger {
 namespace {
@@ -31,11 +32,7 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
   if (head_.format() != kFormat)
     throw DiskError("it is stored in format {}, and this release reads up to format {}", head_.format(),
                     kFormat);
-  // It keeps what it has, and stands for nothing until it has read the other voters' logs again.
-  if (store.has_lost_keys()) {
-    head_.clear_progress();
-    head_.clear_run_starts();
-  }
+  if (store.has_lost_keys()) disown_past();
   running_since_ = now - std::chrono::milliseconds(head_.running_ms());
   set_time(now);
   committed_end_ = end_at_head_ = store.end();
@@ -241,6 +238,30 @@ void Book::set_progress(Head::Progress progress) {
   head_changed_ = true;
 }
 
+void Book::disown_past() {
+  head_.clear_progress();
+  head_.clear_run_starts();
+  head_changed_ = true;
+}
+
+void Book::age_open_keys(TermNumber term, Duration age) {
+  const auto latest_s = static_cast<std::int32_t>(now_s_ - std::min(age, 2 * retention_) / 1s);
+  std::vector<Key> keys;
+  for (const auto& [key, open] : open_) {
+    if (open.stamp < term && open.time_s > latest_s) keys.push_back(key);
+  }
+  std::ranges::sort(keys);
+  for (const Key& key : keys) {
+    if (load(key).empty() || !store_.has_room()) continue;
+    for (Attempt& attempt : loaded_) {
+      if (attempt.is_open() && attempt.stamp < term) attempt.time_s = std::min(attempt.time_s, latest_s);
+    }
+    store_loaded();
+    loaded_key_.reset();  // some may have expired by this
+    note_if_open(key, store_.end() - records_.size());
+  }
+}
+
 void Book::commit() {
   if (head_is_due()) {
     records_per_s_ = 1000.0 * (store_.end() - end_at_head_) / (in_ms(running_) - head_.running_ms());
@@ -268,6 +289,24 @@ Mark Book::end() const {
   end.set_run(run_);
   end.set_position(store_.end());
   return end;
+}
+
+Reach Book::reach() const {
+  Reach reach;
+  reach.set_ledger(head_.progress().ledger());
+  for (const Mark& start : head_.run_starts()) reach.add_runs(start.run());
+  reach.set_end(store_.end());
+  return reach;
+}
+
+// The two logs are one up to the end of the last run that both have. With none, this is another disk.
+bool Book::falls_short_of(const Reach& reach) const {
+  Position end = store_.end();
+  for (const Mark& start : std::views::reverse(head_.run_starts())) {
+    if (std::ranges::count(reach.runs(), start.run()) > 0) return end < reach.end();
+    end = start.position();
+  }
+  return false;
 }
 
 // If this disk is an old copy, it ends the mark's run early, and later runs have used the positions since.

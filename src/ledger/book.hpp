@@ -64,12 +64,20 @@ class Book {
   [[nodiscard]] bool head_is_due() const;
   [[nodiscard]] const Head::Progress& progress() const { return head_.progress(); }
   void set_progress(Head::Progress progress);
+  /// It keeps what it has, and stands for nothing until it has read the other voters' logs again.
+  void disown_past();
+  /// Takes the open attempts that are stamped below `term` to be at least so old.
+  void age_open_keys(TermNumber term, Duration age);
   /// Makes every change durable, with one sync.
   void commit();
 
   /// Those that wrote this log. None once there have been too many to keep.
   [[nodiscard]] std::vector<std::uint64_t> runs() const;
   [[nodiscard]] Mark end() const;
+  /// How far the log has got. Call it when the book has just been committed.
+  [[nodiscard]] Reach reach() const;
+  /// Whether this is an old copy of a log that had got so far.
+  [[nodiscard]] bool falls_short_of(const Reach& reach) const;
   /// The first record that may have been written after the mark was made, and is stamped `floor` or later.
   [[nodiscard]] Position position_after(const Mark& mark, TermNumber floor) const;
   /// The records from there on: some, unless that is the end. Those that are lost are empty. Call it when the

@@ -30,6 +30,7 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
       station_(node, {.on_message = std::bind_front(&ControllerEnd::receive, this),
                       .on_session = [this](NodeId peer) { heard_.erase(peer); }}),
       ticker_(node.loop(), kPeriod, [this](Instant now) { tick(now); }) {
+  note_ledgers(station_.keeper()->all());
   store.on_leadership([this](std::optional<store::Term>) { is_loaded_ = false; });
   node.add_needs([this] {
     std::vector<std::string> needs;
@@ -50,19 +51,28 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
 }
 
 void ControllerEnd::receive(NodeId from, const Envelope& envelope) {
+  if (envelope.kind == Kind::reaches) note_ledgers(parse<Reaches>(envelope.body).value_or(Reaches()));
   if (envelope.kind != Kind::health) return;
   if (auto health = parse<Health>(envelope.body)) heard_[from] = {std::move(*health), Clock::now()};
+}
+
+void ControllerEnd::note_ledgers(const Reaches& kept) {
+  for (const Reach& reach : kept.reaches()) {
+    if (reach.ledger() != 0 && reach.unix_s() > ledgers_[reach.ledger()].unix_s())
+      ledgers_[reach.ledger()] = reach;
+  }
 }
 
 void ControllerEnd::tick(Instant now) {
   if (!is_loaded_) return load();
   if (!is_ready()) return;
+  absences_.note(station_.roster(), last_.stuck_ranges == 0, now);
   PlacementInputs known = inputs();
   const size_t nodes = node_.config().gateways().size() + node_.config().controllers.size();
   if (now - started_ < kSettling && known.healths.size() < nodes) return;
 
-  std::string summary =
-      fmt::format("{} {} {}", station_.roster().version(), hash_of(known.wish), known.expired.count());
+  std::string summary = fmt::format("{} {} {} {}", station_.roster().version(), hash_of(known.wish),
+                                    known.expired.count(), known.ledgers.size());
   known.key_record = registrar_.review(station_.roster().key_record(), key_uses_in(known.healths),
                                        node_.config().ledger.retention, last_.stuck_ranges == 0, now);
   summary += known.key_record->SerializeAsString();
@@ -95,7 +105,11 @@ PlacementInputs ControllerEnd::inputs() const {
   PlacementInputs inputs{
       .wish = roster_of(node_.config()),
       .expired = losses_.expired(station_.roster(), node_.config().ledger.retention, Clock::now()),
-      .new_ledger = secret_number() | 1};
+      .new_ledger = secret_number() | 1,
+      .absences = absences_.absences()};
+  for (const auto& [ledger, reach] : ledgers_) {
+    if (is_recent(reach, node_.config().ledger.retention)) inputs.ledgers.insert(ledger);
+  }
   for (const auto& [node, heard] : heard_) {
     if (station_.reachable(node) && Clock::now() - heard.at < kReportLifetime)
       inputs.healths[node] = heard.health;

@@ -20,6 +20,7 @@ class ControllerEnd {
   };
 
   void receive(NodeId from, const Envelope& envelope);
+  void note_ledgers(const Reaches& kept);
   void tick(Instant now);
   void load();
   [[nodiscard]] PlacementInputs inputs() const;
@@ -36,6 +37,7 @@ class ControllerEnd {
   node::Node& node_;
   store::Store& store_;
   std::map<NodeId, Heard> heard_;
+  std::map<std::uint64_t, Reach> ledgers_;  ///< The latest word of each that keepers know.
   Station station_;
   const Instant started_ = Clock::now();
   bool is_loaded_ = false;  ///< We lead, and the station's roster is no older than the store's.
@@ -43,6 +45,7 @@ class ControllerEnd {
   Registrar registrar_;
   Placement last_;
   LossClock losses_;
+  AbsenceClock absences_;
   std::string last_inputs_;
   Ticker ticker_;
 };

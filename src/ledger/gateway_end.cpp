@@ -84,13 +84,29 @@ void GatewayEnd::claim(const KeyedRequest& request, OnVerdict on_verdict) {
   }
   Attempt attempt{.key = keyring_.key_of(request), .origin = edition->origin, .request = Request::claim};
   attempt.set_binding(keyring_.binding_of(request));
+  std::vector<std::string> earlier_bindings;
+  for (const std::string_view credential : request.earlier_credentials) {
+    KeyedRequest earlier = request;
+    earlier.credential = credential;
+    earlier_bindings.push_back(keyring_.binding_of(earlier));
+  }
+  const std::string_view prior_key =
+      successes_.latest(Successes::path_of(request), now - node_.config().ledger.retention);
   try_claim({.attempt = attempt,
-             .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr))),
+             .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr)),
+                                        prior_key),
              .start = now,
              .on_verdict = std::move(on_verdict),
              .edition = edition,
              // The rest of a long body goes to the application before it can be compared.
-             .is_repeatable = edition->repeat_lost && !request.is_partial});
+             .is_repeatable = edition->repeat_lost && !request.is_partial,
+             .earlier_bindings = std::move(earlier_bindings)});
+}
+
+std::string_view GatewayEnd::Case::binding_beside(const Attempt* rival) const {
+  const auto earlier =
+      rival != nullptr ? std::ranges::find(earlier_bindings, rival->binding()) : earlier_bindings.end();
+  return earlier != earlier_bindings.end() ? *earlier : attempt.binding();
 }
 
 void GatewayEnd::try_claim(Case claim) {
@@ -114,10 +130,10 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
     return conclude(claim, Verdict::unavailable, {});
   }
   const auto is_alive = [this](std::uint64_t run) { return owners_.is_live(run); };
-  const Verdict verdict = judge(finding, claim.attempt.key, claim.attempt.binding(), keyring_, is_alive);
+  const Attempt* rival = leading_attempt(finding.rivals);
+  const Verdict verdict = judge(finding, claim.attempt.key, claim.binding_beside(rival), keyring_, is_alive);
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
     return repeat(std::move(claim), std::move(finding));
-  const Attempt* rival = leading_attempt(finding.rivals);
   const bool may_be_stale =
       (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
@@ -135,7 +151,7 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
 void GatewayEnd::repeat(Case claim, Finding finding) {
   if (running_at(finding.rivals)) return conclude(claim, Verdict::running, {});
   const bool is_same_request = std::ranges::all_of(finding.rivals, [&](const Attempt& rival) {
-    return !rival.is_open() || rival.binding() == claim.attempt.binding();
+    return !rival.is_open() || rival.binding() == claim.binding_beside(&rival);
   });
   const std::optional<OriginId> origin =
       finding.majority_heard && is_same_request ? origin_for_repeat(finding.rivals) : std::nullopt;

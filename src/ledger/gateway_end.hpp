@@ -5,6 +5,7 @@
 #include "ledger/inquiries.hpp"
 #include "ledger/key_editions.hpp"
 #include "ledger/key_owners.hpp"
+#include "ledger/successes.hpp"
 #include "ledger/surveys.hpp"
 #include "ledger/unsent.hpp"
 #include "ledger/verdict.hpp"
@@ -29,6 +30,7 @@ class GatewayEnd {
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
   void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
+  void note_success(Successes::Request request) { successes_.add(std::move(request), Clock::now()); }
   void resign() { station_.resign(); }
 
   [[nodiscard]] const Owner& owner() const { return owner_; }
@@ -57,6 +59,10 @@ class GatewayEnd {
     const KeyEditions::Edition* edition = nullptr;
     bool is_repeatable = false;
     bool asked_again = false;
+    std::vector<std::string> earlier_bindings;
+
+    /// The rival's binding if this request would once have had it, and otherwise its own.
+    [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;
   };
 
   void try_claim(Case claim);
@@ -81,6 +87,7 @@ class GatewayEnd {
   Inquiries inquiries_;
   KeyOwners owners_{node_, station_};
   Surveys surveys_{station_};
+  Successes successes_;
   Batcher flush_;
   Ticker ticker_;
   Lifetime lifetime_;

@@ -18,12 +18,13 @@ constexpr size_t kCredentialBytes = 12;  // it covers the host too
 constexpr size_t kBindingBytes = kContentBytes + kHostBytes + kCredentialBytes + 1;
 constexpr size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
 
-// A note is the low bytes of the nonce's counter, and then, encrypted, this and the three texts. The key is
+// A note is the low bytes of the nonce's counter, and then, encrypted, this and the four texts. The key is
 // the rest of its nonce.
 struct NoteHead {
   std::uint32_t unix_s;
   std::uint16_t service_bytes;
-  std::uint16_t key_bytes;
+  std::uint8_t key_bytes;
+  std::uint8_t prior_key_bytes;
 };
 constexpr size_t kNoteCounterBytes = 8;
 constexpr size_t kNoteAccountBytes = 96;
@@ -136,18 +137,20 @@ std::optional<std::string> Keyring::open(const Key& key, std::string_view bindin
   return opens(false) ? std::optional(std::move(answer)) : std::nullopt;
 }
 
-std::string Keyring::seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s) {
+std::string Keyring::seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s,
+                               std::string_view prior_key) {
   sodium_increment(nonce_.data(), nonce_.size());
   auto nonce = nonce_;
   std::ranges::copy(key, nonce.begin() + kNoteCounterBytes);
   const std::string_view account = request.account.substr(0, kNoteAccountBytes);
   std::string note;
   note.reserve(kNoteCounterBytes + sizeof(NoteHead) + request.service.size() + request.key.size() +
-               account.size() + kTagBytes);
+               prior_key.size() + account.size() + kTagBytes);
   note.append(as_text(nonce), 0, kNoteCounterBytes);
-  put(note, NoteHead{unix_s, static_cast<std::uint16_t>(request.service.size()),
-                     static_cast<std::uint16_t>(request.key.size())});
-  note.append(request.service).append(request.key).append(account).append(kTagBytes, '\0');
+  put(note,
+      NoteHead{unix_s, static_cast<std::uint16_t>(request.service.size()),
+               static_cast<std::uint8_t>(request.key.size()), static_cast<std::uint8_t>(prior_key.size())});
+  note.append(request.service).append(request.key).append(prior_key).append(account).append(kTagBytes, '\0');
   std::uint8_t* text = writable(note) + kNoteCounterBytes;
   crypto_aead_xchacha20poly1305_ietf_encrypt(text, nullptr, text, note.size() - kNoteCounterBytes - kTagBytes,
                                              nullptr, 0, nullptr, nonce.data(), note_secret_.data());
@@ -165,9 +168,11 @@ std::optional<Keyring::Note> Keyring::open_note(const Key& key, std::string_view
     return std::nullopt;
   std::string_view texts = plain;
   const NoteHead head = *take<NoteHead>(texts);
-  return Note{head.unix_s, std::string(texts.substr(0, head.service_bytes)),
-              std::string(texts.substr(head.service_bytes, head.key_bytes)),
-              std::string(texts.substr(head.service_bytes + head.key_bytes))};
+  const auto next = [&](size_t size) {
+    return std::string(std::exchange(texts, texts.substr(size)).substr(0, size));
+  };
+  return Note{head.unix_s, next(head.service_bytes), next(head.key_bytes), next(head.prior_key_bytes),
+              std::string(texts)};
 }
 
 }  // namespace seawall::ledger

@@ -41,9 +41,11 @@ class Keyring {
     std::uint32_t unix_s = 0;
     std::string service;
     std::string key;
-    std::string account;  ///< Its first 96 bytes.
+    std::string prior_key;  ///< From Successes, or empty.
+    std::string account;    ///< Its first 96 bytes.
   };
-  std::string seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s = 0);
+  std::string seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s = 0,
+                        std::string_view prior_key = {});
   [[nodiscard]] std::optional<Note> open_note(const Key& key, std::string_view sealed) const;
 
  private:

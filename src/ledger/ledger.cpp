@@ -7,8 +7,8 @@ namespace seawall::ledger {
 
 class Claim::Holder {
  public:
-  Holder(std::weak_ptr<GatewayEnd> gateway, Ticket ticket, ReadStatus read_status)
-      : gateway_(std::move(gateway)), ticket_(std::move(ticket)), read_status_(std::move(read_status)) {}
+  Holder(std::weak_ptr<GatewayEnd> gateway, Ticket ticket, Successes::Request request)
+      : gateway_(std::move(gateway)), ticket_(std::move(ticket)), request_(std::move(request)) {}
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
   ~Holder() { settle(sent ? State::lost : State::released); }
@@ -17,6 +17,11 @@ class Claim::Holder {
   void settle(State state, std::string_view answer = {}) {
     if (const auto gateway = std::exchange(gateway_, {}).lock()) gateway->settle(ticket_, state, answer);
     if (twin) twin->settle(state, answer);
+  }
+
+  void note_success() {
+    if (const auto gateway = gateway_.lock()) gateway->note_success(std::move(request_));
+    if (twin) twin->note_success();
   }
 
   void mark_sent() {
@@ -32,16 +37,15 @@ class Claim::Holder {
 
   /// A 409 to the repeat of a lost request says that the first is still running, and a 5xx may not be the
   /// application's. Neither tells what became of the first, so its key stays lost.
-  [[nodiscard]] State state_after(std::string_view answer) const {
+  [[nodiscard]] State state_after(int status, std::optional<std::string_view> answer) const {
     const auto is_repeat = [](const Holder* one) {
       return one != nullptr && one->ticket_.attempt.request == Request::repeat;
     };
-    const auto status = read_status_ && (is_repeat(this) || is_repeat(twin.get()))
-                            ? read_status_(std::string(answer))
-                            : std::nullopt;
-    if (status == 409) return State::released;
-    if (status >= 500) return State::lost;
-    return answer.size() <= kMaxAnswerBytes ? State::answered : State::done;
+    if (is_repeat(this) || is_repeat(twin.get())) {
+      if (status == 409) return State::released;
+      if (status >= 500) return State::lost;
+    }
+    return answer && answer->size() <= kMaxAnswerBytes ? State::answered : State::done;
   }
 
   bool sent = false;
@@ -50,7 +54,7 @@ class Claim::Holder {
  private:
   std::weak_ptr<GatewayEnd> gateway_;
   Ticket ticket_;
-  ReadStatus read_status_;
+  Successes::Request request_;
 };
 
 Claim::Claim(std::unique_ptr<Holder> holder) : holder_(std::move(holder)) {}
@@ -70,17 +74,15 @@ void Claim::mark_sent() {
 void Claim::mark_unsent() {
   holder_->sent = false;
 }
-void Claim::complete_without_answer() {
-  holder_->settle(State::done);
-}
 
-void Claim::complete(std::string_view answer) {
-  holder_->settle(holder_->state_after(answer), answer);
+void Claim::complete(std::optional<std::string_view> answer, int status) {
+  if (status / 100 == 2) holder_->note_success();
+  holder_->settle(holder_->state_after(status, answer), answer.value_or(""));
 }
 
 Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status)
-    : gateway_(std::make_shared<GatewayEnd>(node)), read_status_(std::move(read_status)) {
-  add_key_api(node, *gateway_, std::move(encode_answer), read_status_);
+    : gateway_(std::make_shared<GatewayEnd>(node)) {
+  add_key_api(node, *gateway_, std::move(encode_answer), std::move(read_status));
   add_lost_api(node, *gateway_);
 }
 
@@ -107,11 +109,13 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
 }
 
 void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
-  gateway_->claim(request, [this, on_decision = std::move(on_decision)](Verdict verdict, Finding finding) {
+  Successes::Request brief{Successes::path_of(request), std::string(request.key)};
+  gateway_->claim(request, [this, brief = std::move(brief), on_decision = std::move(on_decision)](
+                               Verdict verdict, Finding finding) mutable {
     Decision decision{.verdict = verdict};
     if (finding.won)
       decision.claim.emplace(
-          std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won), read_status_));
+          std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won), std::move(brief)));
     if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
     if (verdict == Verdict::run_elsewhere)
       decision.origin = gateway_->name_of(leading_attempt(finding.rivals)->origin);

@@ -40,10 +40,8 @@ class Claim {
   /// Takes mark_sent() back, when it is certain that the request was not carried out.
   void mark_unsent();
   /// Stores the answer, in any form that the proxy can replay. The client need not wait for that. Call it
-  /// even if the client has left: its retry will want the answer.
-  void complete(std::string_view answer);
-  /// The application answered, with more than kMaxAnswerBytes.
-  void complete_without_answer();
+  /// even if the client has left: its retry will want the answer. There is none if it is not to be kept.
+  void complete(std::optional<std::string_view> answer, int status = 200);
 
  private:
   std::unique_ptr<Holder> holder_;
@@ -81,7 +79,6 @@ class Ledger {
   void claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision);
 
   std::shared_ptr<GatewayEnd> gateway_;
-  ReadStatus read_status_;
 };
 
 }  // namespace seawall::ledger

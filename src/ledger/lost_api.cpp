@@ -77,6 +77,7 @@ Json describe(const GatewayEnd& gateway, const Attempts& attempts, std::string_v
                  {"service", note->service},
                  {"key", note->key},
                  {"account", note->account}});
+    if (!note->prior_key.empty()) lost["prior_key"] = note->prior_key;
   }
   return lost;
 }
@@ -134,6 +135,7 @@ void identify(node::Node& node, GatewayEnd& gateway, const http::Request& reques
               matches.push_back({{"hash", hash_of(key)},
                                  {"request", request_of(*leading)},
                                  {"services", services},
+                                 {"answered", leading->state > State::done},
                                  {"origin", gateway.name_of(leading->origin)}});
             } else if (!findings.at(key).majority_heard) {
               return respond(Response::error(503, "the ledger has no majority for some keys"));

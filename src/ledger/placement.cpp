@@ -12,6 +12,14 @@ History history_of_unknown(const std::set<NodeId>& nodes, TermNumber number) {
   return history;
 }
 
+std::set<NodeId> open_members(const Layout& layout) {
+  std::set<NodeId> nodes;
+  for (const Range range : layout.samples()) {
+    for (const Member& member : layout.open_term(range).members) nodes.insert(member.node);
+  }
+  return nodes;
+}
+
 class Placer {
  public:
   Placer(const Roster& current, const PlacementInputs& inputs)
@@ -27,9 +35,11 @@ class Placer {
     const Seats seats(next_);
     const Layout layout(current_);
     const bool is_first = current_.histories().empty();
+    const bool lacks_past = take_predecessors();
     ByRange<History> histories;
     for (Range range = 0; range < kRangeCount; ++range) {
       histories[range] = is_first ? first_history() : layout.history(range);
+      if (lacks_past) histories[range] = history_of_lost(histories[range]);
       advance(histories[range], range, seats);
     }
     if (result_.stuck_ranges > 0) describe_stuck(is_first);
@@ -38,6 +48,7 @@ class Placer {
 
     set_histories(next_, histories);
     name_former_voters();
+    name_returns();
     next_.clear_controllers_leaving();
     if (inputs_.key_record) *next_.mutable_key_record() = *inputs_.key_record;
     if (is_first) next_.set_ledger(inputs_.new_ledger);
@@ -89,6 +100,23 @@ class Placer {
       if (earlier.controllers_leaving()) nodes.insert({controller.id()});
     }
     return history_of_unknown(nodes, spare_term());
+  }
+
+  /// Whether it is news that the mesh had another ledger, whose keys have not expired.
+  bool take_predecessors() {
+    for (const std::uint64_t ledger : inputs_.ledgers) {
+      if (ledger != current_.ledger() && std::ranges::count(current_.predecessors(), ledger) == 0)
+        next_.add_predecessors(ledger);
+    }
+    return next_.predecessors_size() > current_.predecessors_size();
+  }
+
+  /// The same nodes with a past that none of them knows.
+  [[nodiscard]] History history_of_lost(const History& history) const {
+    const std::vector<NodeId> nodes = history.nodes();
+    History lost = history_of_unknown({nodes.begin(), nodes.end()}, spare_term());
+    lost.base = spare_term();
+    return lost;
   }
 
   /// A gateway that drains may run for minutes yet, so it votes if there is no majority without it. Beside a
@@ -210,6 +238,25 @@ class Placer {
     }
   }
 
+  /// Each is named for as long as that run is up.
+  void name_returns() {
+    next_.clear_returns();
+    for (const NodeId node : open_members(Layout(next_))) {
+      if (!voters_.contains(node)) continue;
+      const std::uint64_t run = voters_[node].health->run();
+      const auto named = std::ranges::find(current_.returns(), run, &Roster::Return::run);
+      const auto absence = inputs_.absences.find(node);
+      if (named != current_.returns().end()) {
+        *next_.add_returns() = *named;
+      } else if (absence != inputs_.absences.end()) {
+        Roster::Return& back = *next_.add_returns();
+        back.set_run(run);
+        back.set_left_in(absence->second.since.value);
+        back.set_away_s(absence->second.span / 1s);
+      }
+    }
+  }
+
   const Roster& current_;
   const PlacementInputs& inputs_;
   std::map<NodeId, Voter> voters_;
@@ -239,6 +286,19 @@ RangeSet LossClock::expired(const Roster& roster, Duration retention, Instant no
   for (const auto& [range, loss] : losses_)
     expired[range] = loss.term == layout.open_term(range).number && now - loss.since > retention;
   return expired;
+}
+
+void AbsenceClock::note(const Roster& roster, bool ledger_runs, Instant now) {
+  constexpr Duration kLongestPause = 2s;  // after which another controller may have led
+  const Duration pause = now - std::exchange(noted_, now);
+  const std::uint64_t earlier = std::exchange(version_, roster.version());
+  // A node may have come and gone in a roster that was missed.
+  if (version_ > earlier + 2) absences_.clear();
+  for (auto& [node, absence] : absences_) absence.span += ledger_runs && pause < kLongestPause ? pause : 0s;
+  if (version_ == earlier) return;
+  for (const NodeId node : Seats(roster).nodes())
+    absences_.try_emplace(node, Absence{{static_cast<std::uint32_t>(version_)}});
+  for (const NodeId node : open_members(Layout(roster))) absences_.erase(node);
 }
 
 }  // namespace seawall::ledger

@@ -15,6 +15,13 @@ namespace seawall::ledger {
 /// What the nodes that are up have lately said.
 using Healths = std::map<NodeId, Health>;
 
+/// Of a node that is in no open term.
+struct Absence {
+  TermNumber since;  ///< The version of the first roster that was seen without it.
+  Duration span{};   ///< For which the ledger has run since.
+};
+using Absences = std::map<NodeId, Absence>;
+
 struct Placement {
   std::optional<Roster> next;  ///< With its version, if anything changes.
   std::string obstacle;        ///< What the ledger is waiting for, in words for an operator.
@@ -32,6 +39,8 @@ struct PlacementInputs {
   RangeSet expired;                         ///< Lost for a whole retention, so no key is missed any more.
   std::uint64_t new_ledger = 1;             ///< Random.
   std::optional<KeyRecord> key_record;      ///< To take the place of the roster's.
+  std::set<std::uint64_t> ledgers;  ///< Those that took keys within a retention, by the keepers' word.
+  Absences absences;
 };
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs);
@@ -48,6 +57,18 @@ class LossClock {
     Instant since;
   };
   std::map<Range, Loss> losses_;
+};
+
+/// How long nodes have been away. It counts only while this controller leads, so never too much.
+class AbsenceClock {
+ public:
+  void note(const Roster& roster, bool ledger_runs, Instant now);
+  [[nodiscard]] const Absences& absences() const { return absences_; }
+
+ private:
+  Absences absences_;
+  std::uint64_t version_ = 0;
+  Instant noted_;
 };
 
 }  // namespace seawall::ledger

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 namespace seawall::ledger {
 
@@ -30,6 +31,8 @@ struct KeyedRequest {
   /// config::key_edition() of the settings by which it was read and will be sent, or 0 for the present ones.
   std::uint64_t edition = 0;
   bool is_partial = false;  ///< `body` covers only its start.
+  /// What `credential` would have been under earlier settings, by which more fields had to be equal.
+  std::vector<std::string_view> earlier_credentials;
 
   bool operator==(const KeyedRequest&) const = default;
 };

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "identity/profile.hpp"
 #include "ledger/health.hpp"
 #include "ledger/roster.hpp"
 
@@ -44,17 +43,19 @@ std::string_view state_of(const VoterThread::Status& voter) {
 Station::Station(node::Node& node, Handlers handlers)
     : node_(node),
       handlers_(std::move(handlers)),
-      authority_(stable_hash(read_file(node.directories().config / identity::files::kAuthority))),
+      authority_(authority_of(node)),
       roster_(load_roster(node, authority_)),
       reporter_(node.loop(), 100ms, [this](Instant now) { report(now); }) {
+  if (node.self().role == Role::controller) keeper_.emplace(node);
   for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log}) {
     node.mesh().on_receive(topic, [this](const mesh::Peer& from, ByteView bytes) {
-      if (from.role == Role::gateway || from.role == Role::controller) receive(from.id, as_text(bytes));
+      const auto envelope = unwrap(as_text(bytes));
+      const bool is_from_keeper = from.role == Role::site && envelope && envelope->kind == Kind::reaches;
+      if (from.role == Role::gateway || from.role == Role::controller || is_from_keeper)
+        receive(from.id, as_text(bytes));
     });
   }
-  node.mesh().on_session([this](const mesh::Peer& peer) {
-    if (peer.role != Role::site) handle_session(peer.id);
-  });
+  node.mesh().on_session([this](const mesh::Peer& peer) { handle_session(peer); });
   node.add_need("its part of the ledger", [this] {
     const http::Json voter = status();
     return voter["voter"] == "no seat" || (voter["voter"] == "voting" && voter["has_all_answers"]);
@@ -87,6 +88,11 @@ void Station::receive(NodeId from, std::string_view bytes) {
   const Kind kind = envelope->kind;
   if (kind == Kind::batch || kind == Kind::pull || kind == Kind::page || kind == Kind::survey) {
     if (voter_) voter_->deliver(from, bytes);
+  } else if (kind == Kind::reaches && !keeper_) {
+    voter_->deliver(from, bytes);
+  } else if (kind == Kind::reach) {
+    if (!keeper_ && from == node_.self().id) tell_keepers(bytes);
+    if (keeper_ && from != node_.self().id) keeper_->receive(from, envelope->body);
   } else if (kind == Kind::roster) {
     if (const auto roster = parse<Roster>(envelope->body)) follow(*roster);
   } else if (handlers_.on_message) {
@@ -94,11 +100,21 @@ void Station::receive(NodeId from, std::string_view bytes) {
   }
 }
 
-void Station::handle_session(NodeId peer) {
-  send(peer, wrap(Kind::roster, roster_));
+void Station::handle_session(const mesh::Peer& peer) {
+  if (keeper_ && peer.role != Role::site) send(peer.id, keeper_->message());
+  if (!reach_.empty() && peer.role != Role::gateway) send(peer.id, reach_);
+  if (peer.role == Role::site) return;
+  send(peer.id, wrap(Kind::roster, roster_));
   next_report_ = {};
-  if (voter_) voter_->deliver(peer, {});
-  if (handlers_.on_session) handlers_.on_session(peer);
+  if (voter_) voter_->deliver(peer.id, {});
+  if (handlers_.on_session) handlers_.on_session(peer.id);
+}
+
+void Station::tell_keepers(std::string_view reach) {
+  reach_ = reach;
+  for (const Role role : {Role::controller, Role::site}) {
+    for (const mesh::Peer& peer : node_.mesh().peers(role)) send(peer.id, reach_);
+  }
 }
 
 // Everyone hands it on before acting on it. So it is ahead of every ask and vote that needs it, and a

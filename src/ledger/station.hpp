@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/thread_pool.hpp"
+#include "ledger/keeper.hpp"
 #include "ledger/voter_thread.hpp"
 #include "node/node.hpp"
 
@@ -27,20 +28,25 @@ class Station {
   /// The node is about to exit, so it no longer offers to fill a seat.
   void resign() { has_resigned_ = true; }
 
+  /// Null except at a controller.
+  [[nodiscard]] const Keeper* keeper() const { return keeper_ ? &*keeper_ : nullptr; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] std::optional<VoterThread::Status> voter_status() const;
   [[nodiscard]] http::Json status() const;
 
  private:
   void receive(NodeId from, std::string_view bytes);
-  void handle_session(NodeId peer);
+  void handle_session(const mesh::Peer& peer);
+  void tell_keepers(std::string_view reach);
   void seat_voter();
   void report(Instant now);
   void collect(node::Metrics& metrics) const;
 
   node::Node& node_;
   Handlers handlers_;
-  std::uint64_t authority_;  ///< A hash of its certificate, which tells this mesh from another.
+  std::uint64_t authority_;
+  std::optional<Keeper> keeper_;  ///< At a controller.
+  std::string reach_;             ///< At a gateway, its last word to the keepers.
   Roster roster_;
   std::uint64_t wish_ = 0;
   bool is_stopping_ = false;

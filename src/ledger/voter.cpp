@@ -1,5 +1,7 @@
 #include "ledger/voter.hpp"
 
+#include <spdlog/spdlog.h>
+
 namespace seawall::ledger {
 namespace {
 
@@ -27,6 +29,7 @@ Voter::Voter(NodeId self, std::uint64_t seed, storage::Store& store, Settings se
 
 Letters Voter::step(const Letters& inputs, Instant now) {
   next_step_ = now + kTick;
+  take_reaches(inputs);
   try {
     if (!run_ && now >= next_open_) {
       if (failing_since_ && now - *failing_since_ > settings_.retention) store_.note_all_expired();
@@ -34,6 +37,7 @@ Letters Voter::step(const Letters& inputs, Instant now) {
       settings_.on_open(run_->book);
       run_->follower.set_layout(layout_);
     }
+    if (run_) check_reaches();
     if (run_) return work(inputs, now);
   } catch (const DiskError& error) {
     run_.reset();
@@ -42,6 +46,30 @@ Letters Voter::step(const Letters& inputs, Instant now) {
     next_open_ = now + kReopenPause;
   }
   return abstain(inputs);
+}
+
+void Voter::take_reaches(const Letters& inputs) {
+  for (const auto& [from, bytes] : inputs) {
+    const auto envelope = unwrap(bytes);
+    const auto kept =
+        envelope && envelope->kind == Kind::reaches ? parse<Reaches>(envelope->body) : std::nullopt;
+    if (!kept) continue;
+    for (const Reach& reach : kept->reaches()) {
+      if (reach.gateway() == self_.value) unchecked_[from] = reach;
+    }
+  }
+}
+
+// The next run has no past, so the controller sees a disk that has lost its votes.
+void Voter::check_reaches() {
+  const auto is_beyond = [&](const auto& kept) { return run_->book.falls_short_of(kept.second); };
+  if (std::ranges::any_of(unchecked_, is_beyond)) {
+    run_->book.disown_past();
+    run_->book.commit();
+    run_.reset();
+    spdlog::error("the ledger's disk is an old copy, which lacks keys that it once had");
+  }
+  unchecked_.clear();
 }
 
 // Pages are made after the commit, and name the term that we are in by then. So a vote is either in the log
@@ -122,10 +150,20 @@ void Voter::take_roster(std::string_view body) {
   if (!roster || roster->version() <= roster_version_) return;
   roster_version_ = roster->version();
   layout_ = Layout(*roster);
-  store_.set_only_copy(std::ranges::any_of(layout_.samples(), [&](Range range) {
+  is_only_copy_ = std::ranges::any_of(layout_.samples(), [&](Range range) {
     return layout_.open_term(range).quorum == 1 && layout_.lists(self_, range);
-  }));
-  if (run_) run_->follower.set_layout(layout_);
+  });
+  store_.set_only_copy(is_only_copy_);
+  if (!run_) return;
+  run_->follower.set_layout(layout_);
+  // Its clock stood while it was away, and the outcomes of its open claims aged at the others.
+  const auto own = std::ranges::find(roster->returns(), run_->self.run, &Roster::Return::run);
+  if (own != roster->returns().end() && std::exchange(aged_run_, own->run()) != own->run())
+    run_->book.age_open_keys({own->left_in()}, own->away_s() * 1s);
+}
+
+std::optional<Reach> Voter::reach() const {
+  return run_ ? std::optional(run_->book.reach()) : std::nullopt;
 }
 
 // The index is far larger than any cache, so it is asked for each key a little ahead of the need.

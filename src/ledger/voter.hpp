@@ -58,6 +58,10 @@ class Voter {
     settings_.answer_retention = answers;
   }
   [[nodiscard]] Status status() const;
+  /// How far its log had got at the last step, if its disk is open.
+  [[nodiscard]] std::optional<Reach> reach() const;
+  /// Whether some range has no other voter.
+  [[nodiscard]] bool is_only_copy() const { return is_only_copy_; }
 
  private:
   /// What lasts while the disk works. One that failed may come back with less, so each opening is a new run.
@@ -74,6 +78,8 @@ class Voter {
   Letters abstain(const Letters& inputs);
   void handle(NodeId from, const Envelope& envelope, Letters& outputs, Instant now);
   void take_roster(std::string_view body);
+  void take_reaches(const Letters& inputs);
+  void check_reaches();
   void for_each_item(std::string_view items, const std::function<void(Item&)>& use);
   void answer_batch(NodeId from, std::string_view batch, Letters& outputs);
   void cast_vote(const Item& ask, std::string& reply);
@@ -86,6 +92,9 @@ class Voter {
   Settings settings_;
   std::uint64_t roster_version_ = 0;
   Layout layout_;
+  bool is_only_copy_ = false;
+  std::uint64_t aged_run_ = 0;         ///< The last that has heard how long it was away.
+  std::map<NodeId, Reach> unchecked_;  ///< What keepers have said of this node's log.
 
   std::optional<Run> run_;
   std::optional<Instant> failing_since_;

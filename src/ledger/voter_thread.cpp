@@ -12,10 +12,14 @@ namespace seawall::ledger {
 constexpr Duration kCommitPeriod = 2ms;
 constexpr Duration kStatusPeriod = 200ms;
 constexpr Duration kStall = 3s;
+/// The least time between two words to the keepers, from the only copy of some keys and from any other.
+constexpr Duration kLoneReachPeriod = 20ms;
+constexpr Duration kReachPeriod = 10s;
 
 VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
                          std::function<void(Letters)> send)
-    : store_(std::make_unique<storage::LogStore>(directory / "store")),
+    : self_(self),
+      store_(std::make_unique<storage::LogStore>(directory / "store")),
       voter_(self, secret_number(), *store_,
              {.retention = settings.retention,
               .answer_retention = settings.answer_retention,
@@ -54,6 +58,7 @@ void VoterThread::run(const std::stop_token& stop) {
   Cadence commits(kCommitPeriod);
   while (!stop.stop_requested() || !arrivals.empty()) {
     Letters letters = voter_.step(std::exchange(arrivals, {}), Clock::now());
+    tell_reach(letters, Clock::now());
     if (!letters.empty()) send_(std::move(letters));
     if (Clock::now() >= published_ + kStatusPeriod) publish_status();
 
@@ -64,6 +69,15 @@ void VoterThread::run(const std::stop_token& stop) {
     voter_.set_retention(settings_.retention, settings_.answer_retention);
     commits.beat(Clock::now());
   }
+}
+
+// It leaves ahead of the votes that it covers, and so ahead of their requests.
+void VoterThread::tell_reach(Letters& letters, Instant now) {
+  const bool is_due = now - told_at_ >= (voter_.is_only_copy() ? kLoneReachPeriod : kReachPeriod);
+  const auto reach = is_due ? voter_.reach() : std::nullopt;
+  if (!reach || std::exchange(told_end_, reach->end()) == reach->end()) return;
+  told_at_ = now;
+  letters.insert(letters.begin(), {self_, wrap(Kind::reach, *reach)});
 }
 
 void VoterThread::publish_status() {

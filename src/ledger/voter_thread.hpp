@@ -19,8 +19,8 @@ class VoterThread {
     bool is_opening = true;  ///< Its first step may take long.
   };
 
-  /// `send` is called on the thread. `has_copies` says that other voters share the keys of a store in format
-  /// 1 or 2.
+  /// `send` is called on the thread. A letter to itself may be a Kind::reach, which is for the keepers.
+  /// `has_copies` says that other voters share the keys of a store in format 1 or 2.
   VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
               std::function<void(Letters)> send);
 
@@ -31,10 +31,14 @@ class VoterThread {
  private:
   void run(const std::stop_token& stop);
   void publish_status();
+  void tell_reach(Letters& letters, Instant now);
 
+  NodeId self_;
   std::unique_ptr<storage::Store> store_;
   Voter voter_;
   std::function<void(Letters)> send_;
+  std::uint64_t told_end_ = 0;
+  Instant told_at_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any arrived_;

@@ -32,7 +32,9 @@ enum class Kind : std::uint8_t {
   page,
   survey,
   survey_reply,
-  sightings
+  sightings,
+  reach,
+  reaches
 };
 
 struct Envelope {

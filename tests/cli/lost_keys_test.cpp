@@ -65,6 +65,8 @@ TEST_F(LostKeys, ANearMissIsADoubt) {
        {"e621e1f8-c36c-495a-93fc-0c247a3e6e5f", "E621E1F8C36C495A93FC0C247A3E6E5F",
         "E621E1F8-C36C-495A-93FC-0C247A3E", "idem:E621E1F8-C36C-495A-93FC-0C247A3E6E5F"}},
       {"m\u00fcller 1", {"m\xfcller 1", "m\\u00fcller 1", "m%C3%BCller%201"}},
+      {"tom&jerry's", {"tom&amp;jerry&#39;s", "tom&#x26;jerry&apos;s"}},
+      {"order-7", {"6F726465722D37", "\\x6f726465722d37", "0x6F726465722D37", "b3JkZXItNw=="}},
       {"001234", {"1234", "\x1b[01;31m001234\x1b[m", "5,001234"}},
       {"1234567890123456", {"1.23457E+15", "1234567890123450", "1234567890123460"}}};
   for (const auto& [key, forms] : exports) {
@@ -75,6 +77,13 @@ TEST_F(LostKeys, ANearMissIsADoubt) {
       EXPECT_THAT(picked.doubtful, ElementsAre(Key("a1-1"))) << form;
     }
   }
+}
+
+TEST_F(LostKeys, OneThatANarrowColumnMayHaveCutIsADoubt) {
+  requests = {{"a1", "order-1234567"}, {"b2", "unpaid-so-far"}, {"c3", "order-12", "", false}};
+  EXPECT_THAT(pick("order-12,5\n").doubtful, IsEmpty());
+  for (const char* cut : {"order-123", "ORDER-1234", "order-1...", "order-123\u2026", "order-12"})
+    EXPECT_THAT(pick(fmt::format("order-12,5\n{},6\n", cut)).doubtful, ElementsAre(Key("a1-1"))) << cut;
 }
 
 TEST_F(LostKeys, ARowNamesTheKeyOfItsOwnAccount) {

@@ -146,7 +146,6 @@ def test_init_refuses_headers_by_which_a_retry_would_not_be_known(line, refusal)
     assert mesh.try_init().code == 0
 
 
-@pytest.mark.open_bug("a claim's digest covers the headers that did not count as varying when it was made")
 def test_a_retry_gets_its_answer_after_a_header_is_added_to_varying_headers():
     mesh = Mesh().up()
     require(mesh.ask(key="pay", headers={"X-Try": "1"}).status == 200, "the payment failed")
@@ -154,3 +153,9 @@ def test_a_retry_gets_its_answer_after_a_header_is_added_to_varying_headers():
     mesh.init()
     mesh.reload()
     assert mesh.ask(key="pay", headers={"X-Try": "1"}).label == "200 replay"
+    require(mesh.ask(key="later", headers={"X-Try": "1", "X-Span": "a"}).status == 200, "the payment failed")
+    mesh.extra = '[gateway.service.payments]\nvarying_headers = ["X-Span", "X-Try"]\n'
+    mesh.init()
+    mesh.reload()
+    assert mesh.ask(key="later", headers={"X-Try": "2", "X-Span": "a"}).label == "200 replay"
+    assert mesh.ask(key="later", headers={"X-Try": "2", "X-Span": "a", "Authorization": "other"}).status == 409

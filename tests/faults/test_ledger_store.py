@@ -85,21 +85,49 @@ def test_a_lone_gateway_that_has_lost_its_disk_refuses_keys_until_forced():
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
-@pytest.mark.open_bug("nobody else knows how far a lone gateway's log had got")
-def test_a_lone_gateway_on_a_snapshot_of_its_disk_runs_no_key_twice():
-    mesh = Mesh().up()
-    mesh.signal_all("a1", signal.SIGSTOP)
-    sh("cp -a state-a1 snapshot")
-    mesh.signal_all("a1", signal.SIGCONT)
+def snapshot(mesh, name):
+    mesh.signal_all(name, signal.SIGSTOP)
+    sh(f"cp -a state-{name} snapshot-{name}")
+    mesh.signal_all(name, signal.SIGCONT)
     mesh.await_service()
-    keys = paid(mesh, 8)
-    mesh.kill("a1", wipe=True)
-    shutil.move("snapshot", "state-a1")
-    mesh.start("a1")
-    require(until(lambda: mesh.ask("/", method="GET", timeout=2).status == 200, 40), "it did not come back")
+
+
+def restore(mesh, name):
+    mesh.kill(name, wipe=True)
+    shutil.move(f"snapshot-{name}", f"state-{name}")
+
+
+def assert_refused_until_forced(mesh, keys):
+    require(until(lambda: mesh.ask("/", method="GET", timeout=2).status == 200, 60), "it did not come back")
     time.sleep(3)
     mesh.pay(keys)
     assert all(mesh.runs(key) == 1 for key in keys)
+    assert await_refusal(mesh)
+    mesh.must("ledger force-change")
+    assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
+def test_a_lone_gateway_on_a_snapshot_of_its_disk_runs_no_key_twice():
+    mesh = Mesh().up()
+    snapshot(mesh, "a1")
+    keys = paid(mesh, 8)
+    restore(mesh, "a1")
+    mesh.start("a1")
+    assert_refused_until_forced(mesh, keys)
+    mesh.kill("a1")
+    mesh.start("a1")
+    assert until(lambda: mesh.ask(key="new").label == "200 replay" and mesh.ask(key="newer").status == 200, 30)
+
+
+def test_a_snapshot_is_known_after_every_node_has_died():
+    mesh = Mesh().up()
+    snapshot(mesh, "a1")
+    keys = paid(mesh, 8)
+    require(until(lambda: os.path.exists("state-c-1/ledger-reach"), 10), "the controller has noted nothing")
+    mesh.kill("c-1", "s1")
+    restore(mesh, "a1")
+    mesh.start(*mesh.nodes())
+    assert_refused_until_forced(mesh, keys)
 
 
 def test_the_last_voter_takes_back_the_answers_that_it_had_lost():

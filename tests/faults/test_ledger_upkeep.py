@@ -44,7 +44,6 @@ def test_removing_a_gateway_with_reloads_first_refuses_nothing():
 
 
 @pytest.mark.slow
-@pytest.mark.open_bug("a voter that was away for a retention spreads its stale claims")
 def test_a_voter_that_returns_late_brings_no_old_claims_back():
     mesh = Mesh(three_origins(), extra="[ledger]\nretention_s = 300\n[gateway]\ndrain_s = 1\n").up()
     clients = {f"pay-{gateway}-{n}": mesh.client_of(gateway) for gateway in ("a1", "b1") for n in range(5)}

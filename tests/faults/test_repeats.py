@@ -1,17 +1,53 @@
 """Honest requests and repeats that do not get their due."""
+import time
+
 import pytest
 
-from rig.client import tally
+from rig.application import pay
+from rig.client import request_bytes, tally
 from rig.mesh import Mesh
 from rig.shell import require, together, until
 
 
-@pytest.mark.open_bug("these statuses are taken to mean that the application did nothing")
 def test_a_payment_that_ran_before_a_declining_status_does_not_run_again():
     mesh = Mesh().up()
     for _ in range(2):
         mesh.ask("/pay?status=408", "pay")
     assert mesh.runs("pay") == 1
+
+
+@pytest.mark.open_bug("nothing tells such a 429 from one that came instead of the payment, whose retry must run")
+def test_a_payment_that_ran_before_a_429_does_not_run_again():
+    mesh = Mesh().up()
+    for _ in range(2):
+        mesh.ask("/pay?status=429", "pay")
+    assert mesh.runs("pay") == 1
+
+
+def test_no_status_frees_a_key_if_none_is_listed():
+    mesh = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = []\n").up()
+    assert [mesh.ask("/pay?status=429", "pay").label for _ in range(2)] == ["429", "429 replay"]
+
+
+@pytest.mark.parametrize("status", [409, 500])
+def test_a_large_error_to_a_repeat_leaves_its_key_lost(status):
+    mesh = Mesh(extra="[gateway.service.payments]\nrepeat_lost = true\n").up()
+    mesh.lose(["pay"])
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(status if request.key else 200, b"x" * 1_500_000)))
+    require(mesh.ask(key="pay").status == status, "the repeat did not reach the application")
+    mesh.handle_with(pay)
+    assert until(lambda: mesh.ask(key="pay").status == 200, 10)
+
+
+@pytest.mark.open_bug("nothing shows whether a client has read what its kernel has acknowledged")
+def test_nothing_runs_behind_a_refusal_that_is_never_read():
+    mesh = Mesh().up()
+    client = mesh.client()
+    require(client.ask(key="used").status == 200, "the payment failed")
+    for request in (request_bytes("/other", "used"), request_bytes(key="behind")):
+        client.sock.sendall(request)
+        time.sleep(1.5)
+    assert mesh.runs("behind") == 0
 
 
 @pytest.mark.open_bug("an answer over 1 MiB is not stored")

@@ -217,3 +217,36 @@ def test_a_key_that_a_spreadsheet_has_rewritten_stays_lost():
     export(*([key, 500] for key in ["charged", *saved.values()]))
     recipe(mesh)
     assert states(mesh, ["charged", "2027-0042", *saved]) == ["done", "freed"] + ["lost"] * len(saved)
+
+
+def test_a_fresh_copy_of_an_old_export_frees_nothing():
+    mesh = Mesh().up()
+    require(all(mesh.ask(key=key).status == 200 for key in ("monday", "tuesday")), "the payments failed")
+    mesh.lose(["charged", "unpaid"])
+    export(["monday", 500])
+    assert recipe(mesh) == [0, 1, 1]
+    assert states(mesh, ["charged", "unpaid"]) == ["lost", "lost"]
+    export(["monday", 500], ["tuesday", 500], ["charged", 500])
+    assert recipe(mesh) == [0, 0, 0]
+    assert states(mesh, ["charged", "unpaid"]) == ["done", "freed"]
+
+
+def test_a_short_export_that_lacks_an_origin_frees_nothing_there():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    for gateway, key in (("a1", "unpaid"), ("c1", "charged")):
+        client = mesh.client_of(gateway)
+        require(client.ask(key=f"paid-at-{gateway}").status == 200, "the payment failed")
+        require(client.ask("/pay?hang_up=1", key).status == 502, "the outcome was not lost")
+    time.sleep(0.5)
+    export(["paid-at-a1", 500])
+    recipe(mesh)
+    assert [entry["key"] for entry in mesh.json("ledger lost")["lost"]] == ["charged"]
+
+
+def test_a_key_that_is_cut_short_or_respelled_stays_lost():
+    mesh = Mesh().up()
+    saved = {"order-1234567": "order-12", "tom&jerry": "tom&amp;jerry", "refund-7": "726566756E642D37"}
+    mesh.lose(["charged", "unpaid", *saved])
+    export(*([key, 500] for key in ["charged", *saved.values()]))
+    recipe(mesh)
+    assert states(mesh, ["charged", "unpaid", *saved]) == ["done", "freed"] + ["lost"] * len(saved)

@@ -152,7 +152,7 @@ TEST_F(Keys, ARetryIsKnownAtEveryStepOfAChangeOfAccountHeader) {
 
 TEST_F(Keys, ADeclinedRequestLeavesItsKeyUnused) {
   start();
-  for (const int status : {307, 308, 401, 407, 408, 421, 425, 429, 503}) {
+  for (const int status : {307, 308, 401, 407, 421, 425, 429, 503}) {
     answer_once(answer_text(status, "no", status == 503 ? "Retry-After: 1\r\n" : ""));
     const std::string own_key = key(std::to_string(status));
     ASSERT_EQ(fetch(0, post(own_key + kToken)).value().head.status, status);
@@ -164,7 +164,7 @@ TEST_F(Keys, ADeclinedRequestLeavesItsKeyUnused) {
 
 TEST_F(Keys, AnAnswerThatMayHideAChargeIsStored) {
   start();
-  for (const int status : {303, 402, 409, 500, 502, 503, 504}) {
+  for (const int status : {303, 402, 408, 409, 500, 502, 503, 504}) {
     answer_once(answer_text(status, "no"));
     ASSERT_EQ(ask(0, post(key(std::to_string(status)))), "answered");
     EXPECT_EQ(ask(1, post(key(std::to_string(status)))), "replayed") << status;

@@ -40,8 +40,12 @@ class Placing {
 
   Placement step(bool force = false) {
     for (auto& [node, health] : healths) health.set_wish(node == stale ? 0 : hash_of(roster_of(file)));
-    Placement placement = place_ranges(
-        roster, {.wish = roster_of(file), .healths = healths, .force = force, .expired = expired});
+    Placement placement = place_ranges(roster, {.wish = roster_of(file),
+                                                .healths = healths,
+                                                .force = force,
+                                                .expired = expired,
+                                                .ledgers = ledgers,
+                                                .absences = absences.absences()});
     roster = placement.next.value_or(roster);
     return placement;
   }
@@ -70,6 +74,8 @@ class Placing {
   Healths healths;
   std::optional<NodeId> stale;
   RangeSet expired;
+  std::set<std::uint64_t> ledgers;
+  AbsenceClock absences;
 
  private:
   std::uint64_t runs_ = 0;
@@ -99,6 +105,32 @@ TEST(Placement, AGatewayThatLeavesMovesOnlyItsOwnRanges) {
   EXPECT_EQ(placing.step().moving_ranges, leaving.count());
   EXPECT_EQ(placing.ranges_of(0) & ~leaving, first);
   EXPECT_NEAR(placing.ranges_of(0).count(), kRangeCount / 2.0, 24);
+}
+
+TEST(Placement, WordOfAnEarlierLedgerLosesEveryRangeOnce) {
+  Placing placing(3, 2);
+  placing.ledgers = {placing.roster.ledger()};
+  EXPECT_FALSE(placing.step().next);
+  placing.ledgers.insert(77);
+  EXPECT_THAT(placing.settle(), HasSubstr("have lost keys"));
+  EXPECT_TRUE(placing.step().lost.all());
+  placing.expired.set();
+  EXPECT_EQ(placing.settle(), "");
+}
+
+TEST(Placement, AVoterThatReturnsIsToldHowLongTheLedgerRanWithoutIt) {
+  Placing placing(3, 1);
+  placing.healths.erase({2});
+  placing.settle();
+  Instant now{1h};
+  for (int second = 0; second <= 100; ++second)
+    placing.absences.note(placing.roster, second <= 60, now += 1s);
+  placing.absences.note(placing.roster, true, now + 1h);  // another controller has led
+  placing.start(2);
+  placing.settle();
+  ASSERT_EQ(placing.roster.returns_size(), 1);
+  EXPECT_EQ(placing.roster.returns(0).run(), placing.healths[{2}].run());
+  EXPECT_EQ(placing.roster.returns(0).away_s(), 60);
 }
 
 TEST(Placement, AMajorityOfAKeysVotersCannotLeaveTogether) {

@@ -49,6 +49,25 @@ class LoneVoter {
     voter_->step({{kSelf, batch}}, now);
   }
 
+  void hear(Reach reach) {
+    reach.set_gateway(kSelf.value);
+    Reaches kept;
+    *kept.add_reaches() = std::move(reach);
+    voter_->step({{NodeId{1}, wrap(Kind::reaches, kept)}}, now);
+    voter_->step({}, now);
+  }
+
+  void hear_of_absence(Duration span) {
+    voter_->step({}, now);
+    Roster roster = roster_with({{}, {{{++terms_}, 1, {{kSelf, status().run}}}}});
+    Roster::Return& back = *roster.add_returns();
+    back.set_run(status().run);
+    back.set_left_in(terms_);
+    back.set_away_s(span / 1s);
+    voter_->step({{kSelf, wrap(Kind::roster, roster)}}, now);
+  }
+
+  [[nodiscard]] Reach reach() const { return voter_->reach().value(); }
   [[nodiscard]] Voter::Status status() const { return voter_->status(); }
 
   void run_for(Duration span) {
@@ -81,6 +100,43 @@ TEST(Voter, KeepsAKeyForItsRetentionInRunningTime) {
   EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
   EXPECT_EQ(voter.claim('b'), Vote::Kind::no);
   EXPECT_GT(disk.begin(), 0);
+}
+
+TEST(Voter, ItsOpenClaimsHaveAgedWhileTheLedgerRanWithoutIt) {
+  FakeStore disk;
+  LoneVoter voter(disk);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  voter.restart();
+  voter.hear_of_absence(50min);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::yes);
+  voter.hear_of_absence(50min);  // every later roster says so too
+  voter.run_for(9min);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
+  voter.run_for(2min);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::no);
+}
+
+TEST(Voter, DisownsItsPastOnlyIfItsLogOnceReachedFurther) {
+  const TempDirectory folder;
+  storage::LogStore disk(folder.path());
+  LoneVoter voter(disk);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  Reach reach = voter.reach();
+  voter.run_for(2h);
+  voter.restart();
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::yes);
+  voter.hear(reach);
+  EXPECT_EQ(voter.status().runs.size(), 2);
+
+  reach.set_end(reach.end() + 1);  // which the second run has used again
+  voter.hear(reach);
+  EXPECT_EQ(voter.status().runs, std::vector{voter.status().run});
+  EXPECT_EQ(voter.status().complete[0], TermNumber());
+  const std::uint64_t run = voter.status().run;
+  voter.hear(reach);
+  EXPECT_EQ(voter.status().run, run);
+  EXPECT_EQ(voter.claim('b'), Vote::Kind::no);
 }
 
 TEST(Voter, AFullDiskRefusesNewKeysAndForgetsNone) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <array>
+#include <ranges>
 
 #include "config/gateway_settings.hpp"
 #include "ledger/key_account.hpp"
@@ -18,7 +19,8 @@ constexpr auto names(Names... each) {
 }
 
 constexpr auto kSafeMethods = names("GET", "HEAD", "OPTIONS", "TRACE", "QUERY");
-constexpr std::array kUsuallyDeclining = {307, 308, 401, 407, 408, 421, 425, 429};
+/// Not 408: frameworks give it when a handler takes too long, and let that handler go on.
+constexpr std::array kUsuallyDeclining = {307, 308, 401, 407, 421, 425, 429};
 /// A bare 503 may come from a proxy whose application made the charge and then fell silent.
 constexpr int kUsuallyDecliningWithRetryAfter = 503;
 
@@ -38,6 +40,8 @@ constexpr auto kVaryingFields = names(
     "X-Attempt", "Retry-Count", "X-Retry-Count", "Retry-Attempt", "X-Retry-Attempt",
     "X-Stainless-Retry-Count", "amz-sdk-request", "X-Envoy-Attempt-Count");
 constexpr auto kVaryingPrefixes = names("X-B3-", "X-Datadog-");
+/// Each doubles the digests of a request that has it.
+constexpr size_t kMostNewlyVarying = 4;
 
 std::string_view without_quotes(std::string_view key) {
   const bool quoted = key.size() >= 2 && key.starts_with('"') && key.ends_with('"');
@@ -110,7 +114,8 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
     keyed.set_former_service(former_service_);
     keyed.set_former_account(former_account_.of(request, sender));
   }
-  keyed.set_credential(digest_of_fields(request, name));
+  keyed.set_credential(digest_of_fields(request, name, {}));
+  for (std::string& digest : earlier_digests(request, name)) keyed.add_earlier_credentials(std::move(digest));
   keyed.set_method(request.method);
   keyed.set_host(host_of(request, sender));
   keyed.set_target(request.target);
@@ -118,12 +123,30 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
   return keyed;
 }
 
+// The first attempt may be from before any of the service's own varying fields were listed.
+std::vector<std::string> KeyPolicy::earlier_digests(const Head& request, std::string_view key_field) const {
+  std::vector<std::string_view> present;
+  for (const std::string& name : std::views::reverse(varying_fields_)) {
+    if (present.size() < kMostNewlyVarying && request.find(name) != nullptr) present.push_back(name);
+  }
+  std::vector<std::string> digests;
+  for (unsigned choice = 1; choice < 1U << present.size(); ++choice) {
+    std::vector<std::string_view> unlisted;
+    for (size_t i = 0; i < present.size(); ++i) {
+      if ((choice >> i & 1U) != 0) unlisted.push_back(present[i]);
+    }
+    digests.push_back(digest_of_fields(request, key_field, unlisted));
+  }
+  return digests;
+}
+
 // Only fields of one name have an order that means anything.
-std::string KeyPolicy::digest_of_fields(const Head& request, std::string_view key_field) const {
+std::string KeyPolicy::digest_of_fields(const Head& request, std::string_view key_field,
+                                        Names unlisted) const {
   std::vector<std::pair<std::string, const std::string*>> fields;
   fields.reserve(request.fields.size());
   for (const Field& field : request.fields) {
-    if (!field.is(key_field) && !may_vary(field))
+    if (!field.is(key_field) && !may_vary(field, unlisted))
       fields.emplace_back(absl::AsciiStrToLower(field.name), &field.value);
   }
   std::ranges::sort(fields);
@@ -132,11 +155,11 @@ std::string KeyPolicy::digest_of_fields(const Head& request, std::string_view ke
   return digest_of(text);
 }
 
-bool KeyPolicy::may_vary(const Field& field) const {
+bool KeyPolicy::may_vary(const Field& field, Names unlisted) const {
   const auto is_named = [&](std::string_view name) { return field.is(name); };
   const auto begins = [&](std::string_view start) { return starts_ignoring_case(field.name, start); };
   return std::ranges::any_of(kVaryingFields, is_named) || std::ranges::any_of(kVaryingPrefixes, begins) ||
-         std::ranges::any_of(varying_fields_, is_named);
+         (std::ranges::any_of(varying_fields_, is_named) && std::ranges::none_of(unlisted, is_named));
 }
 
 bool KeyPolicy::declines(const Head& answer) const {

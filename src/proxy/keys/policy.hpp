@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ class KeyPolicy {
   [[nodiscard]] bool declines(const Head& answer) const;
 
  private:
+  using Names = std::span<const std::string_view>;
+
   struct AccountRule {
     std::vector<std::string> fields;
     bool ignores_subject = false;
@@ -34,8 +37,12 @@ class KeyPolicy {
 
   /// The first of the key fields that the request has, or null if it does not concern the ledger.
   [[nodiscard]] const std::string* key_field(const Head& request) const;
-  [[nodiscard]] std::string digest_of_fields(const Head& request, std::string_view key_field) const;
-  [[nodiscard]] bool may_vary(const Field& field) const;
+  [[nodiscard]] std::vector<std::string> earlier_digests(const Head& request,
+                                                         std::string_view key_field) const;
+  /// Both go by the service's varying fields less `unlisted`.
+  [[nodiscard]] std::string digest_of_fields(const Head& request, std::string_view key_field,
+                                             Names unlisted) const;
+  [[nodiscard]] bool may_vary(const Field& field, Names unlisted) const;
 
   std::vector<std::string> key_fields_;
   AccountRule account_;

@@ -1,0 +1,53 @@
+// No disk can tell that it has been put back to a snapshot, and no new set of nodes that there was a ledger
+// before it. So gateways tell the controllers and the sites how far their logs have got, and those hand it
+// back at the start of each session: before the roster that would let a voter vote, and before any client.
+#pragma once
+
+#include <map>
+
+#include "base/thread_pool.hpp"
+#include "ledger/ledger.pb.h"
+#include "node/node.hpp"
+
+namespace seawall::ledger {
+
+class Keeper {
+ public:
+  explicit Keeper(node::Node& node);
+  ~Keeper();
+
+  /// Takes the body of a gateway's Kind::reach.
+  void receive(config::NodeId gateway, std::string_view body);
+  [[nodiscard]] Reaches all() const;
+  /// The same, wrapped.
+  [[nodiscard]] std::string message() const;
+
+ private:
+  void save();
+
+  node::Node& node_;
+  Path file_;
+  std::uint64_t authority_;
+  std::map<std::uint32_t, Reach> reaches_;  ///< By gateway.
+  bool has_news_ = false;
+  bool is_saving_ = false;
+  std::optional<ThreadPool> saver_;
+  Ticker ticker_;
+};
+
+/// A site's whole part in the ledger.
+class SiteKeeper {
+ public:
+  explicit SiteKeeper(node::Node& site);
+
+ private:
+  Keeper keeper_;
+};
+
+/// A hash of the node's certificate authority, which tells this mesh's files from another's.
+std::uint64_t authority_of(const node::Node& node);
+
+/// Whether a key that was stored by then may still be within its retention.
+bool is_recent(const Reach& reach, Duration retention);
+
+}  // namespace seawall::ledger
