@@ -1,10 +1,11 @@
+# Each node is scraped through every controller, so its series come once for each value of `via`.
 groups:
   - name: seawall
     rules:
       - alert: SeawallAttackBegan
         expr: >-
-          sum(rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m]))
-          > 1000 + 10 * sum(avg_over_time(rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m])[1h:1m] offset 5m))
+          sum(max without (via) (rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m])))
+          > 1000 + 10 * sum(avg_over_time(max without (via) (rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m]))[1h:1m] offset 5m))
         for: 15s
         labels: { severity: info }
         annotations:
@@ -19,24 +20,28 @@ groups:
       - alert: SeawallOriginsRefusing
         expr: >-
           sum(rate(seawall_cap_requests_total{outcome="refused"}[1m])) > 0 or max(seawall_cap_door_open) == 0
+          or sum(rate(seawall_filter_packets_total{verdict="syn_refused"}[1m])) > 0
+          or sum(rate(seawall_proxy_refused_connections_total[1m])) > 0
+          or sum(rate(seawall_proxy_refusals_total{reason=~"gateway_busy|no_application"}[1m])) > 0
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Demand is over the origins' caps."
+          summary: "Clients are refused for want of room at the origins. See `seawall status`."
       - alert: SeawallSitesDark
         expr: >-
-          sum(max by (instance) (seawall_bgp_announcing)) < 0.8 * count(max by (instance) (seawall_bgp_announcing))
+          (sum(max by (instance) (seawall_bgp_announcing)) or vector(0))
+          < 0.8 * count(max by (peer) (seawall_node_up{role="site"}))
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "Over a fifth of the sites announce nothing. See `seawall status`."
       - alert: SeawallKeyedRequestsRefused
         expr: >-
-          min(seawall_ledger_available) == 0
+          min(seawall_ledger_available) == 0 or sum(rate(seawall_proxy_refusals_total{reason="ledger_unavailable"}[1m])) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "A gateway cannot reach a majority of the retry ledger. See `seawall ledger`."
+          summary: "The retry ledger cannot record keys. See `seawall ledger`."
       - alert: SeawallLostOutcomes
         expr: >-
           max(seawall_ledger_lost_outcomes) > 0
@@ -51,9 +56,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has no healthy application for {{ $labels.service }}."
+      - alert: SeawallUnwatched
+        expr: >-
+          absent(seawall_store_leading)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No controller can be scraped, so the other alerts are blind. See `seawall status`."
       - alert: SeawallNoLeader
         expr: >-
-          (max(seawall_store_leading) or vector(0)) == 0
+          max(seawall_store_leading) == 0
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -67,7 +79,7 @@ groups:
           summary: "No controller hears the {{ $labels.role }} {{ $labels.peer }}."
       - alert: SeawallNodeNotReady
         expr: >-
-          seawall_ready == 0
+          max without (via) (seawall_ready) == 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -87,7 +99,7 @@ groups:
           summary: "The certificate of {{ $labels.service }} expires within 14 days."
       - alert: SeawallBgpSessionDown
         expr: >-
-          seawall_bgp_session_up == 0
+          max without (via) (seawall_bgp_session_up) == 0
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -101,7 +113,7 @@ groups:
           summary: "A slow site is holding rule writers back."
       - alert: SeawallTableNearlyFull
         expr: >-
-          seawall_filter_table_entries > 0.9 * seawall_filter_table_capacity_entries
+          max without (via) (seawall_filter_table_entries / seawall_filter_table_capacity_entries) > 0.9
         for: 5m
         labels: { severity: warning }
         annotations:

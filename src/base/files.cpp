@@ -23,8 +23,13 @@ std::string read_file(const Path& path) {
   throw InputError("cannot read {}: {}", path.string(), std::generic_category().message(errno));
 }
 
-void write_file(const Path& path, std::string_view content, mode_t mode) {
-  const std::string attempt = "write " + path.string();
+void write_file(const Path& name, std::string_view content, mode_t mode) {
+  const std::string attempt = "write " + name.string();
+  // Renaming would put a file in the place of a link, a pipe or a device.
+  std::error_code unreadable;
+  if (exists(symlink_status(name, unreadable)) && !is_regular_file(name, unreadable))
+    throw InputError("cannot {}: it is neither a file nor a link to one", attempt);
+  const Path path = is_symlink(name, unreadable) ? canonical(name) : name;
   const Path draft = path.string() + ".new";
   const UniqueFd file(
       check_errno(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), attempt));

@@ -19,8 +19,8 @@ constexpr std::string_view without_bom(std::string_view text) {
   return text.starts_with(kMark) ? text.substr(kMark.size()) : text;
 }
 
-/// Replaces the file whole and durably: a crash leaves the old content or the new.
-void write_file(const Path& path, std::string_view content, mode_t mode = 0644);
+/// Replaces the file whole and durably: a crash leaves the old content or the new. A link is followed.
+void write_file(const Path& name, std::string_view content, mode_t mode = 0644);
 
 /// A fresh directory that is removed, with its content, when this goes.
 class TempDirectory {

@@ -1,15 +1,14 @@
 // `seawall check`: is this machine ready to run the node of a profile?
-#include <pwd.h>
-#include <unistd.h>
-
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
 #include "base/process.hpp"
+#include "cli/check_access.hpp"
 #include "cli/check_ledger.hpp"
 #include "cli/commands.hpp"
 #include "filter/preflight.hpp"
 #include "gateway/setup.hpp"
 #include "identity/profile.hpp"
+#include "ledger/keyring.hpp"
 #include "proxy/io/certificates.hpp"
 
 namespace seawall::cli {
@@ -51,7 +50,7 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
   const std::chrono::seconds left(*expiry - std::time(nullptr));
   const auto days = left / 24h;
   const std::string remedy = fmt::format("replace {}, and reload", service.tls->certificate.string());
-  if (left < 0s) return {Level::error, service.name, "its certificate has expired", remedy};
+  if (left < 0s) return {Level::error, service.name, "its certificate has expired, or an issuer's", remedy};
   if (list_due && *list_due < std::time(nullptr)) {
     return {Level::warning, service.name, "a revocation list is out of date, though still enforced",
             fmt::format("put the newest in {}, and reload",
@@ -71,34 +70,13 @@ std::vector<Finding> check_passwords(const config::Site& site) {
   }
 }
 
-std::vector<Path> files_read_by(const identity::Profile& profile, const config::Member& self) {
-  std::vector<Path> files{std::filesystem::directory_iterator(profile.folder), {}};
-  if (const config::Site* site = profile.mesh.find_site(self.id)) {
-    for (const auto& neighbour : site->neighbours) files.push_back(neighbour.bgp.password_file.value_or(""));
-  }
-  for (const auto& service : profile.mesh.services) {
-    if (self.role != config::Role::gateway || !service.tls) continue;
-    files.insert(files.end(),
-                 {service.tls->certificate, service.tls->key, service.tls->client_ca.value_or("")});
-  }
-  std::erase_if(files, [](const Path& file) { return !is_regular_file(file); });
-  return files;
-}
-
-/// Root can read a key that the package's user cannot, and the daemon would fail where this check passed.
-std::vector<Finding> check_access(const identity::Profile& profile, const config::Member& self) {
-  constexpr const char* kUser = "seawall";
-  if (::geteuid() != 0 || profile.folder != node::Directories().config || ::getpwnam(kUser) == nullptr)
+std::vector<Finding> check_ledger_key(const identity::Profile& profile) {
+  try {
+    ledger::Keyring::load(profile.folder / identity::files::kLedgerKey);
     return {};
-  std::vector<Finding> findings;
-  for (const Path& file : files_read_by(profile, self)) {
-    if (run({{"runuser", "-u", kUser, "--", "test", "-r", file}}).exit_code == 0) continue;
-    findings.push_back({Level::error, "files",
-                        fmt::format("the user {} cannot read {}", kUser, file.string()),
-                        fmt::format("chgrp {0} {1} && chmod g+r {1}, and let it enter the folders above",
-                                    kUser, file.string())});
+  } catch (const Error& error) {
+    return {{Level::error, "ledger", error.what(), "install this gateway's whole profile"}};
   }
-  return findings;
 }
 
 std::vector<Finding> check_machine(const Context& context) {
@@ -122,8 +100,9 @@ std::vector<Finding> check_machine(const Context& context) {
     add(check_passwords(*mesh.find_site(self->id)));
     add(filter::check_site(mesh, *mesh.find_site(self->id), daemon_answers(context)));
   }
-  for (const auto& service : mesh.services) {
-    if (self->role == config::Role::gateway) add({check_service(profile, service)});
+  if (self->role == config::Role::gateway) {
+    add(check_ledger_key(profile));
+    for (const auto& service : mesh.services) add({check_service(profile, service)});
   }
   return findings;
 }

@@ -127,7 +127,11 @@ void print_table(const Table& rows) {
     std::string line;
     for (size_t column = 0; column < row.size(); ++column)
       line += fmt::format("{:{}}  ", row[column], widths[column]);
-    // What other users wrote must not drive this terminal.
+    // What other users wrote must not drive this terminal. In UTF-8, the second set of controls begins with
+    // C2.
+    for (size_t at = 0; at + 1 < line.size(); ++at) {
+      if (line[at] == '\xc2' && (line[at + 1] & 0xe0) == 0x80) line.replace(at, 2, "  ");
+    }
     std::ranges::replace_if(line, absl::ascii_iscntrl, ' ');
     absl::StripTrailingAsciiWhitespace(&line);
     fmt::print("{}\n", line);

@@ -72,6 +72,7 @@ int main(int argc, char** argv) {
 
   try {
     app.parse(argc, argv);
+    check_errno(std::fflush(stdout), "write the output");
     return 0;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

@@ -52,7 +52,7 @@ Row describe_site(const Json& site) {
 
 Row describe_gateway(const Json& gateway, const Json& origin) {
   const bool is_open =
-      field(gateway, "/cap/door_open", false) && !field(gateway, "/proxy/refused_lately", false);
+      field(gateway, "/flows/bearable", 0.0) >= 1 && !field(gateway, "/proxy/refused_lately", false);
   const char* door = is_open ? "open" : "no room";
   return row_for(gateway, field(gateway, "/proxy/draining", false) ? "draining" : door,
                  {origin.at("name"), count(gateway, "/proxy/connections"), count(gateway, "/cap/demand_rps"),

@@ -3,20 +3,16 @@ import os
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.certificates import certificate
 from rig.mesh import Mesh, Service
 from rig.packaged import PackagedMesh
 from rig.shell import sh
 
 
-@pytest.mark.open_bug("standard output is never checked")
 def test_output_to_a_full_disk_fails():
     assert Mesh().up().ctl("steering export > /dev/full").code == 1
 
 
-@pytest.mark.open_bug("the new file is renamed over the link")
 def test_a_backup_to_a_symbolic_link_reaches_its_target():
     mesh = Mesh().up()
     sh("mkdir vault; echo old > vault/rules.txt; ln -s vault/rules.txt rules.txt")
@@ -24,7 +20,19 @@ def test_a_backup_to_a_symbolic_link_reaches_its_target():
     assert "Seawall" in Path("vault/rules.txt").read_text()
 
 
-@pytest.mark.open_bug("`check` never loads the ledger's key")
+def test_a_backup_leaves_a_pipe_in_its_place():
+    mesh = Mesh().up()
+    os.mkfifo("pipe")
+    assert mesh.ctl("rules backup pipe").code == 2 and Path("pipe").is_fifo()
+
+
+def test_a_note_cannot_drive_the_terminal():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 198.51.100.7 --note 'a\u009b2Jb\u00a3'")
+    text = mesh.must("rules history")
+    assert "2Jb\u00a3" in text and "\u009b" not in text
+
+
 def test_check_misses_the_ledgers_key():
     mesh = Mesh().up()
     os.remove("etc-a1/ledger.key")
@@ -44,7 +52,6 @@ def test_a_gateways_failed_reload_changes_nothing():
     assert share() == before
 
 
-@pytest.mark.open_bug("only the leaf's date is read")
 def test_check_warns_of_an_intermediate_that_ends_soon():
     certificate("root", days=900)
     certificate("middle", "root", days=3, authority=True)
@@ -54,7 +61,15 @@ def test_check_warns_of_an_intermediate_that_ends_soon():
     assert next(line for line in mesh.on("a1", "check").text.splitlines() if "payments:" in line).startswith("warning")
 
 
-@pytest.mark.open_bug("`check` runs outside the unit's sandbox, and knows neither tls_ca, the log nor the device")
+def test_check_goes_by_the_later_of_an_authoritys_two_certificates():
+    certificate("root", days=900)
+    certificate("middle", "root", days=300, authority=True)
+    certificate("leaf", "middle", days=90)
+    sh("openssl x509 -in middle.pem -CA root.pem -CAkey root.key -days 3 | cat - middle.pem >> leaf.pem")
+    mesh = Mesh(services=[Service("open"), Service(port=443, tls="leaf")]).up()
+    assert "good for 89 more days" in mesh.on("a1", "check").text
+
+
 def test_a_gateway_that_passes_check_can_start():
     cases = {
         "a log outside the unit's folder": ("install -d -o seawall /var/log/payments", '[gateway]\naccess_log = "/var/log/payments/access.log"\n', ""),
@@ -77,11 +92,27 @@ def test_a_gateway_that_passes_check_can_start():
         assert not wrongly_passed
 
 
-@pytest.mark.open_bug("a purge leaves /etc/seawall and the unit's link")
+def test_check_passes_what_the_unit_can_open():
+    with PackagedMesh(packaged=["a1"], extra='[gateway]\naccess_log = "/var/log/seawall/access.log"\n') as mesh:
+        mesh.up()
+        mesh.must_shell("a1", """systemctl stop seawall-gateway; rm -r /var/log/seawall
+            install -m 0640 -g seawall /dev/null '/etc/seawall/$HOME ${USER} %h'""")
+        assert mesh.shell("a1", "seawall check").code == 0
+        mesh.extra = '[gateway]\naccess_log = "/var/log/payments/access.log"\n'
+        mesh.init()
+        mesh.install("a1")
+        mesh.must_shell("a1", """install -d -o seawall /var/log/payments /etc/systemd/system/seawall-gateway.service.d
+            printf '[Service]\\nReadWritePaths=/var/log/payments' > /etc/systemd/system/seawall-gateway.service.d/log.conf
+            systemctl daemon-reload""")
+        assert mesh.shell("a1", "seawall check && systemctl start seawall-gateway").code == 0
+
+
 def test_a_purge_leaves_no_key_and_no_enabled_unit():
     with PackagedMesh(packaged=["a1"]) as mesh:
         mesh.up()
-        mesh.must_shell("a1", "dpkg --purge seawall")
+        mesh.must_shell("a1", "systemctl stop seawall-gateway; mount --bind /var/lib/seawall /var/lib/seawall")
+        assert mesh.shell("a1", "dpkg --purge seawall").code == 0
+        assert not mesh.must_shell("a1", "ls /var/lib/seawall")
         assert not mesh.must_shell("a1", "find /etc -path '/etc/seawall/*.key' -o -name 'seawall-*.service'")
 
 

@@ -10,7 +10,6 @@ from rig.shell import background, paced, require, sh, until
 
 
 @pytest.mark.slow
-@pytest.mark.open_bug("a dead site leaves both sides of the alert's ratio")
 def test_an_alert_fires_when_every_site_is_dead():
     mesh = Mesh().up()
     prometheus = Prometheus(mesh)
@@ -20,7 +19,6 @@ def test_an_alert_fires_when_every_site_is_dead():
 
 
 @pytest.mark.slow
-@pytest.mark.open_bug("a full voter answers the look-ups by which the ledger is judged")
 def test_an_alert_fires_when_full_disks_refuse_every_key():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]})
     sh("for name in a1 b1 c1; do mount -t tmpfs -o size=256m tmpfs state-$name; done")
@@ -33,7 +31,6 @@ def test_an_alert_fires_when_full_disks_refuse_every_key():
 
 
 @pytest.mark.slow
-@pytest.mark.open_bug("no alert reads the count of connections refused for want of sockets")
 def test_an_alert_fires_when_a_full_gateway_refuses_connections():
     mesh = Mesh(extra="[gateway]\nmax_connections = 200\n").up()
     prometheus, idle = Prometheus(mesh), [mesh.client() for _ in range(400)]
@@ -45,8 +42,20 @@ def test_an_alert_fires_when_a_full_gateway_refuses_connections():
     assert refused < 150 or "critical" in prometheus.firing().values()
 
 
+def test_status_says_that_a_full_gateway_has_no_room():
+    mesh = Mesh(extra="[gateway]\nmax_connections = 200\n").up()
+    idle = [mesh.client() for _ in range(400)]
+    for client in idle:
+        client.ask(timeout=2)
+        time.sleep(0.02)
+
+    def some_are_reset():
+        return any(not answer.status for answer in paced(3000, 0.01, lambda _: mesh.ask(timeout=4)))
+    require(until(some_are_reset, 40, 0.5), "nobody was refused")
+    assert until(lambda: "no room" in mesh.must("status"), 4)
+
+
 @pytest.mark.slow
-@pytest.mark.open_bug("the manual scrapes through one controller, and no data is taken for no leader")
 def test_alerts_outlive_the_first_controller():
     mesh = Mesh(controllers=3).up()
     prometheus = Prometheus(mesh)
@@ -70,7 +79,6 @@ def ask_for_more_than_the_cap(mesh):
     background(paced, 140, 20, lambda _: mesh.ask(timeout=4))
 
 
-@pytest.mark.open_bug("the headline leaves out controllers, announcements and refusals")
 @pytest.mark.parametrize("trouble", [drain_the_only_site, kill_a_controller, ask_for_more_than_the_cap])
 def test_the_dashboard_is_not_calm_in_trouble(trouble):
     mesh = Mesh({"a": ["a1", "a2"]}, controllers=3, cap=40).up()

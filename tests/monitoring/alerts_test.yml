@@ -16,7 +16,7 @@ tests:
             exp_annotations:
               summary: The filters are turning away ten times their usual packets. Nothing needs doing unless another alert follows.
 
-  - name: One controller's broken path is not a dead node, and no controller at all is no leader
+  - name: One controller's broken path is not a dead node, and no controller at all is an alarm
     interval: 1m
     input_series:
       - { series: 'seawall_node_up{instance="a", peer="ams", role="site"}', values: 0+0x10 }
@@ -29,11 +29,33 @@ tests:
           - exp_labels: { severity: warning, peer: ams, role: site }
             exp_annotations: { summary: No controller hears the site ams. }
       - eval_time: 2m
+        alertname: SeawallUnwatched
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No controller can be scraped, so the other alerts are blind. See `seawall status`.
+
+  - name: Controllers that answer and do not lead are no leader, and a series that comes two ways counts once
+    interval: 1m
+    input_series:
+      - { series: 'seawall_store_leading{instance="a", via="a"}', values: 0+0x10 }
+      - { series: 'seawall_node_up{instance="a", via="a", peer="ams", role="site"}', values: 1+0x10 }
+      - { series: 'seawall_node_up{instance="a", via="a", peer="fra", role="site"}', values: 0+0x10 }
+      - { series: 'seawall_bgp_announcing{instance="ams", via="a"}', values: 1+0x10 }
+      - { series: 'seawall_bgp_announcing{instance="ams", via="b"}', values: 1+0x10 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: SeawallUnwatched, exp_alerts: [] }
+      - eval_time: 2m
         alertname: SeawallNoLeader
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: No controller leads. Traffic is served, but rules and announcements cannot change, and restarted nodes wait.
+      - eval_time: 3m
+        alertname: SeawallSitesDark
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: Over a fifth of the sites announce nothing. See `seawall status`. }
 
   - name: A reload may take a while to reach everyone, and a certificate gives two weeks' notice
     interval: 1m

@@ -1,10 +1,12 @@
 // Reads the API once a second, works out one view of the mesh, and has each panel draw it.
 
-import { fill, html, sum } from "./draw.js";
+import { fill, html, si, sum } from "./draw.js";
 import { drawMap } from "./map.js";
 import { panels } from "./panels.js";
 
 /** @typedef {ReturnType<typeof makeView>} View */
+
+const STALE_REPORT_S = 5;
 
 /** @type {Map<string, {at: number, total: number, rate: number}>} */
 const counters = new Map();
@@ -59,7 +61,8 @@ function viewOrigin(origin) {
     location: /** @type {number[]} */ (gateways[0].location),
     cap: Number(origin.cap_rps),
     granted: sum(gateways, (gateway) => rateOf(gateway, "granted", gateway.cap?.granted)),
-    refused: sum(gateways, (gateway) => rateOf(gateway, "refused", gateway.cap?.refused)),
+    refused: sum(gateways, (gateway) =>
+      rateOf(gateway, "refused", gateway.proxy?.refused_requests + gateway.proxy?.refused_connections || 0)),
     gateways: gateways.length,
     gatewaysUp: sum(gateways, (gateway) => Number(gateway.up)),
   };
@@ -79,6 +82,7 @@ function makeView(status, steering) {
   const leader = status.controllers.find((/** @type {any} */ controller) => controller.name === status.leader);
   return {
     status, steering, drops,
+    refusedSyns: sum(sites, (site) => rateOf(site, "syn_refused", site.filter?.packets.syn_refused)),
     rules: leader?.rules?.capacity === undefined ? undefined : leader.rules,
     sites: sites.map((site) => viewSite(site, steering)).sort((a, b) => b.fullness - a.fullness),
     origins: /** @type {any[]} */ (status.origins).map(viewOrigin),
@@ -89,17 +93,23 @@ function makeView(status, steering) {
 }
 
 /** @param {View} view */
-function condition({ status, steering, sites, origins }) {
-  const down = sum(sites, (site) => Number(!site.up)) + sum(origins, (origin) => origin.gateways - origin.gatewaysUp);
-  const full = sum(sites, (site) => Number(site.fullness > 1));
+function condition({ status, steering, sites, origins, refusedSyns }) {
   /** @type {any[]} */
   const nodes = [...status.sites, ...status.origins.flatMap((/** @type {any} */ origin) => origin.gateways), ...status.controllers];
+  const down = sum(nodes, (node) => Number(!node.up));
+  const silent = sum(nodes, (node) => Number(node.up && node.report_age_s > STALE_REPORT_S));
+  const full = sum(sites, (site) => Number(site.fullness > 1));
   const unready = nodes.filter((node) => node.up && node.lacks?.length > 0);
+  const refused = refusedSyns + sum(origins, (origin) => origin.refused);
   const troubles = [
     status.leader ? "" : "No controller leads",
+    sites.some((site) => site.announcing) ? "" : "No site announces",
     full > 0 ? `Under attack, ${full} of ${sites.length} sites over capacity` : steering?.phase === "attack" ? "Holding the attack plan" : "",
+    nodes.some((node) => node.up && node.proxy?.under_siege) ? "Under siege" : "",
+    refused > 0 ? `Refusing ${si(refused, "/s")}` : "",
     down > 0 ? `${down} down` : "",
-    unready.length > 1 ? `${unready.length} not ready` : unready.map((node) => `${node.name} lacks ${node.lacks[0]}`).join(),
+    silent > 0 ? `${silent} not reporting` : "",
+    unready.length > 1 ? `${unready.length} not ready` : unready.map((node) => `${node.name} lacks ${node.lacks.join("; ")}`).join(),
     nodes.some((node) => node.up && node.filter?.count_only) ? "Count-only: rules drop nothing" : "",
   ].filter(Boolean);
   return [html("span", troubles.length > 0 ? "bad" : "good", troubles.join(" · ") || "Calm"),

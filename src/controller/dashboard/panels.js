@@ -31,11 +31,12 @@ function drawFigures({ sites, origins, drops, steering, rules }) {
 }
 
 /** @param {View} view */
-function drawOrigins({ origins }) {
+function drawOrigins({ origins, refusedSyns }) {
   fill("origins", table(["Origin", "", "Sent / cap", "Refused", "Gateways"], origins.map((origin) => [
     origin.name, bar(origin.granted / origin.cap), `${si(origin.granted)} / ${si(origin.cap)}`,
     html("span", origin.refused > 0 ? "warn" : "", si(origin.refused)),
-    html("span", origin.gatewaysUp < origin.gateways ? "bad" : "", `${origin.gatewaysUp} of ${origin.gateways}`)])));
+    html("span", origin.gatewaysUp < origin.gateways ? "bad" : "", `${origin.gatewaysUp} of ${origin.gateways}`)])),
+  html("p", refusedSyns > 0 ? "warn" : "faint", `New connections refused at the sites: ${si(refusedSyns, "/s")}`));
 }
 
 /** @param {View} view */

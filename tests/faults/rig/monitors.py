@@ -43,19 +43,19 @@ class Prometheus:
     """Set up as docs/operations.md says. It has scraped every node."""
 
     def __init__(self, mesh):
-        relay = mesh.address[mesh.controllers[0]] + ":7443"
+        groups = [{"targets": mesh.nodes(), "labels": {"via": f"{mesh.address[name]}:7443"}} for name in mesh.controllers]
         Path("prometheus.yml").write_text(json.dumps({
             "global": {"scrape_interval": "5s", "evaluation_interval": "5s"},
             "rule_files": [str(SOURCE / "packaging/monitoring/alerts.yml")],
             "scrape_configs": [{
-                "job_name": "seawall", "scheme": "https", "static_configs": [{"targets": mesh.nodes()}],
+                "job_name": "seawall", "scheme": "https", "static_configs": groups,
                 "tls_config": {"ca_file": "profiles/admin/ca.pem", "cert_file": "profiles/admin/node.pem", "key_file": "profiles/admin/node.key"},
                 "relabel_configs": [
                     {"source_labels": ["__address__"], "target_label": "instance"},
                     {"source_labels": ["__address__"], "target_label": "__metrics_path__", "replacement": "/v1/nodes/$1/metrics"},
-                    {"target_label": "__address__", "replacement": relay}]}]}))
+                    {"source_labels": ["via"], "target_label": "__address__"}]}]}))
         spawn("prometheus", "prometheus --config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address 127.0.0.1:9090")
-        scraped = f'"{len(mesh.nodes())}"]'
+        scraped = f'"{len(mesh.nodes()) * len(groups)}"]'
         require(until(lambda: scraped in run("curl -s '127.0.0.1:9090/api/v1/query?query=sum(up)'").text, 60, 1), "a node was not scraped")
 
     def firing(self):
