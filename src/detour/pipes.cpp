@@ -60,6 +60,7 @@ void Pipe::close(std::string_view refusal) {
 }
 
 void Pipe::receive(wire::Frame& frame) {
+  was_heard_ = true;
   const bool fits = frame.offset() == received_ && frame.consumed() <= written_ &&
                     received_ + frame.data().size() <= consumed_told_ + kWindowBytes;
   if (!fits) return close();
@@ -93,7 +94,9 @@ void Pipes::receive(const wire::Parcel& parcel, const OnGuest& on_guest) {
     } else if (link.is_host && frame.has_opening()) {
       auto pipe = std::make_unique<Pipe>(*this, link, frame.pipe());
       pipe->receive(frame);
-      if (!pipe->is_closed()) on_guest(std::move(pipe), frame.opening());
+      if (pipe->is_closed()) continue;
+      pipe->next_frame();  // an empty one, so that the home knows that we were there
+      on_guest(std::move(pipe), frame.opening());
     }
   }
 }

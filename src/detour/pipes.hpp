@@ -47,6 +47,8 @@ class Pipe {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Whether either end has closed, or the link has broken. What had arrived can still be read.
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  /// Whether anything has come from the other end. A host says a word as soon as it has the opening.
+  [[nodiscard]] bool was_heard() const { return was_heard_; }
   /// Empty unless the host has said so. Without it, the request may have run.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
 
@@ -68,6 +70,7 @@ class Pipe {
   size_t input_start_ = 0;
   std::uint64_t received_ = 0;
   std::uint64_t consumed_told_ = 0;
+  bool was_heard_ = false;
   bool is_finished_ = false;
   bool is_closed_ = false;
   std::string refusal_;

@@ -18,6 +18,7 @@ class Detour {
 
   /// As Relay::run(). A refusal says that the request did not run only if the host has said so.
   Task<std::optional<Trouble>> run();
+  [[nodiscard]] bool host_was_heard() { return host_.pipe()->was_heard(); }
 
  private:
   Task<std::optional<Trouble>> read_final_head();
