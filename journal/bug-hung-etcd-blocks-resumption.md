@@ -1,9 +1,11 @@
-# A hung etcd holds up a resumption (open)
+# A hung etcd held up a resumption
 
-A model tester found it by freezing one controller's etcd as it started after a power cut, while the controller itself ran on. If that is the disk to resume from, the other two wait
-until it gives up, which is set to 120 s. If it is the first to join, it keeps etcd's only place for a learner, and the others wait until that controller is restarted or stopped.
-Before epochs, the same fault cost up to 13 s.
+**Found by** a model tester, who froze one controller's etcd as it started after a power cut. If that was the disk to resume from, the others waited 120 s.
+If it was the first to join, it kept etcd's only place for a learner for ever.
 
-A short limit would end the start or the copy of a large store again and again, so a fix needs a measure of progress.
+**Cause.** Nothing told a hung etcd from one that was reading or copying a large store, and a short deadline would end those again and again.
 
-Test: `test_two_controllers_resume_beside_one_whose_etcd_hangs`, expected to fail.
+**Fix.** A working etcd uses CPU, if only for its timers. One that resumes or joins and has used none for 30 of the controller's ticks is killed. Ticks are counted so that a pause of the
+whole machine proves nothing, and the number doubles each time, in case it only waited for its disk. One that spins without progress still has the 120 s.
+
+**Tests.** `test_two_controllers_resume_beside_one_whose_etcd_hangs` and `test_a_controller_joins_although_the_etcd_of_the_first_to_try_hangs`.

@@ -42,9 +42,7 @@ At first both resuming controllers removed the absent one. Raft dropped one chan
 
 ## What is left open
 
-With fewer than half of the gateways up, a write cannot be witnessed. Waiting would be exact, but would stop steering, and the retirement of the very origins that are down. A new
-leader could take no term either, so that two dead origins and one dead controller would withdraw every site. Writes therefore go on. To lose one takes four faults together: most gateways
-down, one controller lagging, a second with an old disk, and the third away. No rule can close that, since gateways that come back cannot know whether the controllers outlived them.
+With fewer than half of the gateways up, a write cannot be witnessed. At first such writes went on, and [could be lost](bug-unwitnessed-write-is-lost.md). They now need more controllers.
 
 When a majority of disks really is lost, the rule log goes on hold if a gateway has a later version. After a restart of everything none had, and sites announced with the old rules. Gateways
 now note that number on disk too.

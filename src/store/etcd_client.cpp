@@ -15,6 +15,7 @@ constexpr Duration kLocalTimeout = 1s;
 constexpr Duration kQuorumTimeout = 10s;
 /// Raft silently drops a change of members that meets another or an election, so these are soon tried again.
 constexpr Duration kMembershipTimeout = 3s;
+constexpr Duration kRewriteTimeout = 300s;
 
 /// The JSON mapping writes 64-bit numbers as text, and leaves out zeros.
 std::uint64_t number(const Json& object, const char* key) {
@@ -70,7 +71,8 @@ MemberStatus EtcdClient::status() const {
           .leader = {number(answer, "leader")},
           .revision = number(answer.at("header"), "revision"),
           .committed = {number(answer, "raftTerm"), number(answer, "raftIndex")},
-          .is_learner = answer.value("isLearner", false)};
+          .is_learner = answer.value("isLearner", false),
+          .is_full = answer.value("errors", Json::array()).dump().find("NOSPACE") != std::string::npos};
 }
 
 std::vector<Entry> EtcdClient::read(const std::string& prefix) const {
@@ -101,6 +103,20 @@ bool EtcdClient::write_if(const Entry& guard, const Write& write) const {
 
 void EtcdClient::compact(std::uint64_t revision) const {
   post("kv/compaction", {{"revision", std::to_string(revision)}}, kQuorumTimeout);
+}
+
+void EtcdClient::free_space() const {
+  try {
+    post("kv/compaction", {{"revision", std::to_string(status().revision)}, {"physical", true}},
+         kRewriteTimeout);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): another member has compacted as far.
+  }
+  post("maintenance/defragment", Json::object(), kRewriteTimeout);
+  for (Json alarm :
+       post("maintenance/alarm", {{"action", "GET"}}, kQuorumTimeout).value("alarms", Json::array())) {
+    alarm["action"] = "DEACTIVATE";
+    if (alarm.at("alarm") == "NOSPACE") post("maintenance/alarm", alarm, kQuorumTimeout);
+  }
 }
 
 std::vector<EtcdMember> EtcdClient::members() const {

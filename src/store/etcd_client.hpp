@@ -17,6 +17,8 @@ struct MemberStatus {
   std::uint64_t revision = 0;
   LogPosition committed;  ///< It covers every write that this member has confirmed.
   bool is_learner = false;
+  bool is_full =
+      false;  ///< A member has passed its quota, and etcd takes no writes until that alarm is cleared.
 };
 
 struct EtcdMember {
@@ -35,6 +37,8 @@ class EtcdClient {
   /// Applies `write` if `guard` holds its value, or does not exist and that value is empty.
   [[nodiscard]] bool write_if(const Entry& guard, const Write& write) const;
   void compact(std::uint64_t revision) const;
+  /// Shrinks this member's file to what is live, and clears the quota's alarms.
+  void free_space() const;
 
   [[nodiscard]] std::vector<EtcdMember> members() const;
   /// Returns the members, with the new one.

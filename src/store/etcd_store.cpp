@@ -41,6 +41,8 @@ EtcdStore::EtcdStore(node::Node& node, Force force)
   node.add_need("a quorum", [this] { return member_.has_quorum() && member_.leader(); });
   node.add_need("the last writes, which only an absent controller has",
                 [this] { return !member_.is_outdated(); });
+  node.add_need("half of the gateways, or the other controllers, to keep a write safe",
+                [this] { return !term_ || takes_writes(); });
   node.add_status("store",
                   [this] { return http::Json{{"state", member_.describe()}, {"leads", term_.has_value()}}; });
   node.add_metrics([this](node::Metrics& metrics) {
@@ -55,11 +57,13 @@ void EtcdStore::on_leadership(std::function<void(std::optional<Term>)> handler) 
 }
 
 void EtcdStore::follow_member(Instant now) {
+  send_writes();
   const auto& status = member_.serving_status();
+  if (status && status->is_full && now >= next_freeing_) free_space();
   if (!member_.leads_etcd()) return set_term(std::nullopt);
   // Nodes heed no leader once they have heard a later one, even of an abandoned store.
   if (term_ && member_.witnessed_term() > *term_) set_term(std::nullopt);
-  if (!term_ && member_.has_quorum()) claim_term();
+  if (!term_ && member_.has_quorum() && !status->is_full) claim_term();
   if (!term_) return;
   if (now >= next_housekeeping_) {
     next_housekeeping_ = now + kHousekeepingInterval;
@@ -77,17 +81,17 @@ void EtcdStore::claim_term() {
       is_claiming_ = false;
       return spdlog::warn("cannot take the lead: {}", mark.error);
     }
-    confirm(*mark.value, began, [this, term = mark.value->term](bool counts) {
+    confirm(*mark.value, Stake::term, began, [this, term = mark.value->term](bool counts) {
       is_claiming_ = false;
       if (counts) set_term(term);
     });
   });
 }
 
-void EtcdStore::confirm(Mark mark, Instant began, std::function<void(bool)> done) {
-  member_.witness(mark, began,
+void EtcdStore::confirm(Mark mark, Stake stake, Instant began, std::function<void(bool)> done) {
+  member_.witness(mark, stake, began,
                   [this, epoch = mark.epoch, term = mark.term, done = std::move(done)](Proof proof) {
-                    if (epoch != member_.epoch()) return done(false);
+                    if (proof == Proof::none || epoch != member_.epoch()) return done(false);
                     if (proof == Proof::witnessed) return done(true);
                     read(kTermKey, [term, done](const std::optional<std::vector<Entry>>& held) {
                       done(held && !held->empty() && held->front().value == guard_for(term).value);
@@ -99,6 +103,7 @@ void EtcdStore::set_term(std::optional<Term> term) {
   if (std::exchange(term_, term) == term) return;
   spdlog::info(term ? fmt::format("leading, in term {}", term->value) : "no longer leading");
   for (const auto& handler : handlers_) handler(term);
+  if (!term) member_.abandon_writes();
 }
 
 /// Drops old revisions.
@@ -113,6 +118,19 @@ void EtcdStore::keep_house(std::uint64_t revision) {
   });
 }
 
+void EtcdStore::free_space() {
+  spdlog::warn("etcd has passed its quota; freeing space");
+  next_freeing_ = Instant::max();
+  const auto free = [etcd = member_.client()] {
+    etcd.free_space();
+    return true;
+  };
+  writers_.run(free, [this](const Outcome<bool>& outcome) {
+    if (!outcome.value) spdlog::error("cannot free space in the store: {}", outcome.error);
+    next_freeing_ = Clock::now() + kHousekeepingInterval;
+  });
+}
+
 void EtcdStore::read(const std::string& prefix, std::function<void(std::optional<std::vector<Entry>>)> done) {
   if (!member_.serving_status()) return post(node_.loop(), [done] { done(std::nullopt); });
   readers_.run(
@@ -121,17 +139,32 @@ void EtcdStore::read(const std::string& prefix, std::function<void(std::optional
 }
 
 void EtcdStore::write(Term term, Write write, std::function<void(bool)> done) {
-  const auto finish = [this, term, done = std::move(done)](bool counts) {
-    if (!counts && term_ == term) set_term(std::nullopt);
-    done(counts);
-  };
-  writers_.run([etcd = member_.client(), epoch = member_.epoch(), term,
-                write = std::move(write)] { return commit(etcd, epoch, guard_for(term), term, write); },
-               [this, finish, began = Clock::now()](const Outcome<Mark>& mark) {
-                 if (mark.value) return confirm(*mark.value, began, finish);
-                 spdlog::warn("{}", mark.error);
-                 finish(false);
-               });
+  unsent_.push_back({term, std::move(write), std::move(done)});
+  send_writes();
+}
+
+void EtcdStore::send_writes() {
+  for (auto& [term, write, done] : std::exchange(unsent_, {})) {
+    if (term_ != term) {
+      post(node_.loop(), [done] { done(false); });
+      continue;
+    }
+    if (!takes_writes()) {
+      unsent_.push_back({term, std::move(write), std::move(done)});
+      continue;
+    }
+    const auto finish = [this, term, done = std::move(done)](bool counts) {
+      if (!counts && term_ == term) set_term(std::nullopt);
+      done(counts);
+    };
+    writers_.run([etcd = member_.client(), epoch = member_.epoch(), term,
+                  write = std::move(write)] { return commit(etcd, epoch, guard_for(term), term, write); },
+                 [this, term, finish, began = Clock::now()](const Outcome<Mark>& mark) {
+                   if (mark.value && term_ == term) return confirm(*mark.value, Stake::data, began, finish);
+                   if (!mark.value) spdlog::warn("{}", mark.error);
+                   finish(false);
+                 });
+  }
 }
 
 }  // namespace seawall::store

@@ -65,10 +65,18 @@ bool Member::has_quorum() const {
   return status_ && (epoch().is_forced || has_enough_voters(members_, node_.config().controllers.size()));
 }
 
-void Member::witness(Mark mark, Instant began, std::function<void(Proof)> done) {
+void Member::witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done) {
   const Instant now = Clock::now();
-  witnesses_.await(mark, began, now, std::move(done));
+  witnesses_.await(mark, began, now, std::move(done), stake);
   ask_gateways(now);
+}
+
+bool Member::can_confirm() const {
+  const Instant now = Clock::now();
+  const size_t serving = std::ranges::count_if(standings(now), [&](const Standing& one) {
+    return one.phase == Phase::serving && one.promised == epoch();
+  });
+  return witnesses_.can_confirm(epoch(), serving, now);
 }
 
 std::string_view Member::describe() const {
@@ -101,6 +109,8 @@ void Member::receive(const mesh::Peer& from, ByteView payload) {
   if (beacon.knows_log())
     standing.disk = {from_wire(beacon.log_epoch()), {beacon.log_term(), beacon.log_index()}};
   heard_[from.id] = {standing, Clock::now()};
+  if (standing.phase == Phase::serving)
+    witnesses_.note_copy(from.id, {standing.promised, {.index = beacon.committed_index()}}, Clock::now());
 }
 
 void Member::send_beacons() {
@@ -109,6 +119,7 @@ void Member::send_beacons() {
   wire::Beacon& beacon = *envelope.mutable_beacon();
   beacon.set_phase(static_cast<std::uint32_t>(own_.phase));
   *beacon.mutable_promised() = to_wire(own_.promised);
+  if (status_) beacon.set_committed_index(status_->committed.index);
   if (own_.disk) {
     beacon.set_knows_log(true);
     *beacon.mutable_log_epoch() = to_wire(own_.disk->epoch);
@@ -137,6 +148,7 @@ void Member::ask_gateways(Instant now) {
     node_.mesh().send_datagram(gateway->id, mesh::Topic::store, as_bytes(payload));
   }
   witnesses_.set_gateways(std::move(gateways));
+  witnesses_.set_controllers(node_.config().controllers.size());
   witnesses_.tick(reachable, now);
 }
 
@@ -234,6 +246,8 @@ void Member::watch_etcd(Instant now) {
     spdlog::error("etcd exited with {}", *exit_code);
   } else if (is_resuming && now > resume_by_) {
     spdlog::error("etcd does not start from this disk");
+  } else if ((is_resuming || own_.phase == Phase::joining) && pulse_.has_stopped(*etcd_)) {
+    spdlog::error("etcd hangs, and the other controllers may be waiting for it");
   } else {
     return;
   }
@@ -385,6 +399,10 @@ void Member::adopt(Inspection inspection) {
   status_ = inspection.status;
   members_ = std::move(inspection.members);
   own_.disk = inspection.disk;
+  if (status_) {
+    pulse_ = {};
+    witnesses_.note_copy(own_.controller, {epoch(), status_->committed}, Clock::now());
+  }
   if (status_ && own_.phase != Phase::serving) spdlog::info("the store is serving");
   if (!status_ && own_.phase == Phase::serving) spdlog::warn("the store has no quorum here");
   if (status_ || own_.phase == Phase::serving) own_.phase = status_ ? Phase::serving : Phase::running;

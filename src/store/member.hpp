@@ -11,6 +11,7 @@
 #include "store/entrance.hpp"
 #include "store/etcd_client.hpp"
 #include "store/etcd_command.hpp"
+#include "store/pulse.hpp"
 #include "store/witnesses.hpp"
 
 namespace seawall::store {
@@ -37,7 +38,10 @@ class Member {
     return witnesses_.latest_epoch() > epoch() ? Term{} : witnesses_.highest_term();
   }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
-  void witness(Mark mark, Instant began, std::function<void(Proof)> done);
+  void witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done);
+  void abandon_writes() { witnesses_.abandon(); }
+  /// Whether enough gateways or controllers are there for a write to count.
+  [[nodiscard]] bool can_confirm() const;
   /// Whether it waits for an absent controller, which alone has the last writes.
   [[nodiscard]] bool is_outdated() const { return is_outdated_; }
   /// One word for the operator.
@@ -90,6 +94,7 @@ class Member {
   ThreadPool thread_;  // declared first, so that a call in progress fails fast once what follows is gone
   Bridge bridge_;
   std::optional<Process> etcd_;
+  Pulse pulse_;
   Standing own_;
   std::optional<MemberStatus> status_;
   std::optional<MemberId> joined_as_;

@@ -65,9 +65,15 @@ std::optional<config::NodeId> next_to_seat(std::span<const EtcdMember> members,
     return !member.is_learner && (phase == Phase::serving || phase == Phase::running);
   });
   if (up < quorum_of(count_voters(members) + 1)) return std::nullopt;
-  const auto unseated = std::ranges::find_if(all, [&](const Standing& one) {
-    return one.phase == Phase::absent && std::ranges::count(members, one.controller, owner_of) == 0;
-  });
+  const auto first_unseated = [&](Phase phase) {
+    return std::ranges::find_if(all, [&](const Standing& one) {
+      return one.phase == phase && std::ranges::count(members, one.controller, owner_of) == 0;
+    });
+  };
+  auto unseated = first_unseated(Phase::absent);
+  // Writes need not wait for one more copy of the store.
+  if (unseated == all.end() && !has_enough_voters(members, all.size()))
+    unseated = first_unseated(Phase::waiting);
   return unseated == all.end() ? std::nullopt : std::optional(unseated->controller);
 }
 

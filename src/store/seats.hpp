@@ -17,7 +17,7 @@ bool has_enough_voters(std::span<const EtcdMember> members, size_t controllers);
 std::optional<std::vector<MemberId>> make_room(config::NodeId self, std::span<const EtcdMember> members,
                                                std::span<const Standing> all);
 
-/// An absent controller that the leader should give a seat.
+/// A controller that the leader should give a seat: an absent one, or a waiting one while voters are too few.
 std::optional<config::NodeId> next_to_seat(std::span<const EtcdMember> members,
                                            std::span<const Standing> all);
 

@@ -22,6 +22,11 @@ struct Entry {
 
 constexpr size_t kMaxWriteBytes = size_t{8} << 20;
 
+/// For an operator, while Store::takes_writes() is false.
+constexpr const char* kUnsafeToWrite =
+    "with most gateways and a controller away, a write could be lost; bring them back, or take either out of "
+    "mesh.toml";
+
 /// Applied whole or not at all. It may touch a key once, and hold 1,000 operations.
 struct Write {
   std::vector<Entry> puts;
@@ -48,6 +53,8 @@ class Store {
   virtual void read(const std::string& prefix,
                     std::function<void(std::optional<std::vector<Entry>>)> done) = 0;
 
+  /// False while too few gateways and controllers are there for a write to be safe. Writes then wait.
+  [[nodiscard]] virtual bool takes_writes() const { return true; }
   /// Takes effect only while `term` is the newest. After `false` the outcome is unknown and the term is over.
   virtual void write(Term term, Write write, std::function<void(bool committed)> done) = 0;
 };

@@ -4,7 +4,8 @@
 // that covers all that anyone has acted on, and so can say whether a controller's log is recent enough to
 // resume from. models/resume.pml checks this together with entrance.hpp.
 //
-// Without half of the gateways, writes go on unwitnessed, since steering and the ledger's repair need them.
+// Without half of the gateways, a write counts once so many controllers hold it that every majority has two
+// copies, and so one on a good disk. A term needs neither: a lost one is outranked, and leases need a leader.
 #pragma once
 
 #include <functional>
@@ -26,10 +27,14 @@ struct Mark {
 };
 
 /// How a write stands once it need wait no longer.
-enum class Proof : bool {
+enum class Proof : std::uint8_t {
+  none,          ///< Its term is over.
   witnessed,     ///< In time for any resumption to hear of it.
   needs_quorum,  ///< It counts only if a quorum read then shows that the store has not resumed without it.
 };
+
+/// What a write stores.
+enum class Stake : bool { data, term };
 
 class Witnesses {
  public:
@@ -41,11 +46,19 @@ class Witnesses {
   void set_gateways(std::vector<config::NodeId> gateways) { gateways_ = std::move(gateways); }
   /// `mark` is on that gateway's disk, and zero if that is empty. `asked` is when the question was sent.
   void hear(config::NodeId gateway, Mark mark, Instant asked, Instant now);
+  void set_controllers(size_t count) { controllers_ = count; }
+  /// That controller's log holds all that was committed up to `extent`.
+  void note_copy(config::NodeId controller, Extent extent, Instant now);
   /// For a write that was sent at `began`, and has now committed at or before `mark`.
-  void await(Mark mark, Instant began, Instant now, std::function<void(Proof)> done);
+  void await(Mark mark, Instant began, Instant now, std::function<void(Proof)> done,
+             Stake stake = Stake::data);
   /// Gives up on witnesses that are late, or of whom too few are reachable.
   void tick(size_t reachable_gateways, Instant now);
+  /// Ends the wait of every write.
+  void abandon();
 
+  /// Whether a new write could count, with so many controllers serving in `epoch`.
+  [[nodiscard]] bool can_confirm(Epoch epoch, size_t serving, Instant now) const;
   /// What a leader asks the gateways to keep.
   [[nodiscard]] Mark committed() const { return committed_; }
   [[nodiscard]] Term highest_term() const;
@@ -63,16 +76,21 @@ class Witnesses {
   struct Waiting {
     Instant began;
     Instant committed;
+    Stake stake;
     std::function<void(Proof)> done;
   };
 
   [[nodiscard]] size_t half() const { return (gateways_.size() + 1) / 2; }
   [[nodiscard]] std::vector<Answer> answers() const;
+  [[nodiscard]] size_t copies_needed(Epoch epoch) const;
+  [[nodiscard]] size_t copies_of(Extent extent) const;
   void settle(Instant now);
 
   std::vector<config::NodeId> gateways_;
   std::map<config::NodeId, Answer> answers_;
   size_t reachable_ = 0;
+  size_t controllers_ = 0;
+  std::map<config::NodeId, Extent> copies_;
   Mark committed_;
   std::multimap<Mark, Waiting> waiting_;
 };

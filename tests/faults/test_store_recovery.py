@@ -111,7 +111,6 @@ def test_one_of_two_gateways_with_an_empty_disk_does_not_clear_an_empty_store():
     assert until(lambda: is_on_hold(mesh), 30)
 
 
-@pytest.mark.open_bug("the others wait for the controller whose etcd hangs as it starts")
 def test_two_controllers_resume_beside_one_whose_etcd_hangs():
     mesh = Mesh(THREE_ORIGINS, controllers=3).up()
     mesh.kill(*mesh.controllers)
@@ -119,6 +118,16 @@ def test_two_controllers_resume_beside_one_whose_etcd_hangs():
     first = until(lambda: [pid for name in mesh.controllers for pid in mesh.workers(name)], 30, 0.01)
     require(first, "no etcd starts")
     os.kill(first[0], signal.SIGSTOP)
+    assert until(lambda: mesh.leader(), 30)
+
+
+def test_a_controller_joins_although_the_etcd_of_the_first_to_try_hangs():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    mesh.kill(*mesh.controllers)
+    mesh.start(*mesh.controllers)
+    joining = until(lambda: [name for name in mesh.controllers if Path(f"state-{name}/etcd.former").exists() and mesh.workers(name)], 30, 0.002)
+    require(joining, "nobody joins")
+    os.kill(mesh.workers(joining[0])[0], signal.SIGSTOP)
     assert until(lambda: mesh.leader(), 30)
 
 

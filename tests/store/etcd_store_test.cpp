@@ -5,6 +5,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "http/client.hpp"
 #include "store/gateway_end.hpp"
 #include "store/sockets.hpp"
@@ -45,6 +47,12 @@ class EtcdStoreTest : public testing::Test {
   }
   void start(int index, Force force = Force::no) {
     running[index] = std::make_unique<Controller>(folders(index), force);
+  }
+
+  void restart_gateways() {
+    gateways.clear();
+    for (const char* name : {"gateway-0", "gateway-1", "gateway-2"})
+      gateways.push_back(std::make_unique<Gateway>(mesh.directories(name)));
   }
 
   bool run_until(const std::function<bool()>& done, Duration limit = 90s) {
@@ -136,6 +144,7 @@ TEST_F(EtcdStoreTest, WritesApplyWholeAndReadsSeeThemEverywhere) {
 }
 
 TEST_F(EtcdStoreTest, AFrozenLeaderIsReplacedAndFenced) {
+  restart_gateways();
   frozen = leader();
   const Term old_term = *running.at(frozen)->store.term();
   put("/k", "new");
@@ -172,6 +181,7 @@ TEST_F(EtcdStoreTest, ARestartedLeaderDoesNotWaitOnItsDeadSelf) {
 }
 
 TEST_F(EtcdStoreTest, MemoryHoldsOnlyRecentWritesAndAMemberThatMissedMoreCatchesUp) {
+  restart_gateways();
   constexpr int kWrites = 2000;
   constexpr size_t kBytes = 40'000;
   const int writer = leader();
@@ -194,8 +204,10 @@ TEST_F(EtcdStoreTest, AnOldDiskAndALaggardCannotOutvoteTheOnlyCopyOfAWrite) {
   const Path disk = folders(writer).state;
   fs::copy(disk, disk.string() + ".old", fs::copy_options::recursive);
   running.erase(laggard);
+  restart_gateways();
   put("/k", "committed");
   running.clear();
+  gateways.clear();
   fs::remove_all(disk);
   fs::rename(disk.string() + ".old", disk);
 
@@ -234,6 +246,20 @@ TEST_F(EtcdStoreTest, ALearnerThatDiedDoesNotKeepOthersOut) {
   EXPECT_EQ(get((survivor + 2) % 3, "/k"), "kept");
 }
 
+TEST_F(EtcdStoreTest, TheQuotasAlarmClearsByItself) {
+  const http::Json alarm{{"action", "ACTIVATE"},
+                         {"alarm", "NOSPACE"},
+                         {"memberID", std::to_string(EtcdClient(socket_of(0)).status().id.value)}};
+  auto raised = std::async(std::launch::async, [&] {
+    return http::Client(socket_of(0))
+        .send({.method = "POST", .path = "/v3/maintenance/alarm", .body = alarm.dump()}, 30s);
+  });
+  ASSERT_TRUE(run_until([&] { return raised.wait_for(0s) == std::future_status::ready; }));
+  ASSERT_EQ(raised.get().status, 200);
+  put("/k", "written");
+  EXPECT_EQ(get(leader(), "/k"), "written");
+}
+
 TEST_F(EtcdStoreTest, AWebProxyInTheEnvironmentIsIgnored) {
   running.clear();
   ::setenv("http_proxy", "http://127.0.0.1:1", 1);
@@ -245,9 +271,11 @@ TEST_F(EtcdStoreTest, AWebProxyInTheEnvironmentIsIgnored) {
 TEST_F(EtcdStoreTest, AForcedStoreOutranksTheLongerLogsThatItReplaced) {
   const int survivor = leader();
   running.erase(survivor);
+  restart_gateways();
   churn(50, 10);
   put("/k", "abandoned");
   running.clear();
+  gateways.clear();
   start(survivor, Force::yes);
   put("/k", "forced");
   running.clear();
@@ -266,12 +294,6 @@ class WitnessedStoreTest : public EtcdStoreTest {
     writer = leader();
     laggard = (writer + 1) % 3;
     holder = (writer + 2) % 3;
-  }
-
-  void restart_gateways() {
-    gateways.clear();
-    for (const char* name : {"gateway-0", "gateway-1", "gateway-2"})
-      gateways.push_back(std::make_unique<Gateway>(mesh.directories(name)));
   }
 
   bool is_outdated(int index) { return running.at(index)->node.status()["store"]["state"] == "outdated"; }

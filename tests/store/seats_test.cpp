@@ -46,6 +46,14 @@ TEST_F(SeatsTest, TheAbsentGetSeatsOnceThoseThatAreUpCanCarryThem) {
   EXPECT_FALSE(next_to_seat(members, all));
 }
 
+TEST_F(SeatsTest, OneThatWaitsItsTurnGetsASeatOnlyWhileVotersAreTooFew) {
+  all[3].phase = all[4].phase = Phase::waiting;
+  members.pop_back();
+  EXPECT_FALSE(next_to_seat(members, all));
+  members.pop_back();
+  EXPECT_EQ(next_to_seat(members, all), all[3].controller);
+}
+
 TEST_F(SeatsTest, OnlyTheRetiredAndAbsentLearnersAreRemoved) {
   all[3].phase = Phase::absent;
   EXPECT_FALSE(next_to_remove(members, all));

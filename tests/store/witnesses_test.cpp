@@ -25,6 +25,7 @@ Witnesses witnesses_of(std::uint32_t gateways, Instant now) {
   std::ranges::generate(ids, [id = NodeId{}]() mutable { return id = id.next(); });
   Witnesses witnesses;
   witnesses.set_gateways(ids);
+  witnesses.set_controllers(3);
   witnesses.tick(gateways, now);
   return witnesses;
 }
@@ -59,8 +60,34 @@ TEST_F(WitnessesTest, LateWitnessesProveNothingByThemselves) {
   EXPECT_EQ(proof, Proof::needs_quorum);
 }
 
-TEST_F(WitnessesTest, WritesDoNotWaitForGatewaysThatAreDown) {
+TEST_F(WitnessesTest, WithoutTheGatewaysAWriteNeedsTwoCopiesInEveryMajority) {
+  for (const auto& [controllers, needed] : {std::pair(1U, 1U), {2, 2}, {3, 3}, {4, 3}, {5, 4}}) {
+    witnesses = witnesses_of(4, now);
+    witnesses.set_controllers(controllers);
+    write(mark_at(7));
+    witnesses.tick(1, now);
+    for (std::uint32_t id = 1; id <= controllers; ++id) witnesses.note_copy({id}, extent_of(mark_at(6)), now);
+    for (std::uint32_t id = 1; id <= needed; ++id) {
+      EXPECT_FALSE(proof) << id - 1 << " of " << controllers;
+      EXPECT_FALSE(witnesses.can_confirm({}, id - 1, now));
+      witnesses.note_copy({id}, extent_of(mark_at(7)), now);
+    }
+    EXPECT_EQ(std::exchange(proof, {}), Proof::needs_quorum);
+    EXPECT_TRUE(witnesses.can_confirm({}, needed, now));
+  }
+}
+
+TEST_F(WitnessesTest, AWriteThatNobodyWitnessesWaitsUntilItsTermEnds) {
   write(mark_at(7));
+  witnesses.tick(4, now += 1min);
+  EXPECT_FALSE(proof);
+  EXPECT_FALSE(witnesses.can_confirm({}, 2, now));
+  witnesses.abandon();
+  EXPECT_EQ(proof, Proof::none);
+}
+
+TEST_F(WitnessesTest, ATermDoesNotWaitForGatewaysThatAreDown) {
+  witnesses.await(mark_at(7), now, now, [this](Proof given) { proof = given; }, Stake::term);
   witnesses.tick(1, now);
   EXPECT_EQ(proof, Proof::needs_quorum);
 }
