@@ -1,5 +1,8 @@
 #include "controller/call_routing.hpp"
 
+#include "base/error.hpp"
+#include "rules/backup.hpp"
+
 namespace seawall::controller {
 namespace {
 
@@ -16,6 +19,15 @@ void pass_to_node(node::Node& node, http::Request request, const http::Respond& 
   node.call_api(member->id, request, respond);
 }
 
+http::Response expand(http::Response response) {
+  if (response.content_type != rules::kCompressedBackupType) return response;
+  try {
+    return {.content_type = "text/plain", .body = rules::expand_backup(response.body)};
+  } catch (const Error& error) {
+    return http::Response::error(500, error.what());
+  }
+}
+
 bool is_answered_here(std::string_view path) {
   return !path.starts_with("/v1/") || path == "/v1/status" || path == "/v1/node" || path == "/v1/reload";
 }
@@ -28,7 +40,12 @@ void route_calls(node::Node& node, const store::Store& store) {
     if (request.path.starts_with(kNodesPrefix)) {
       pass_to_node(node, request, respond);
     } else if (const auto leader = store.leader()) {
-      node.call_api(*leader, request, respond);
+      if (request.method != "GET" && request.may_write && !store.takes_writes()) {
+        respond(http::Response::error(503, store::kUnsafeToWrite));
+        return true;
+      }
+      node.call_api(*leader, request,
+                    [respond](http::Response response) { respond(expand(std::move(response))); });
     } else {
       respond(
           http::Response::error(503, "the controllers have no leader; `seawall status` shows which are up"));

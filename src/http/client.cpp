@@ -8,6 +8,34 @@ namespace seawall::http {
 namespace {
 
 constexpr long kConnectTimeoutMs = 3000;
+constexpr Duration kQuietBeforeProbe = 2s;
+constexpr int kMaxFailedProbes = 2;
+
+/// Tells a controller that is slow to answer from one that is frozen or gone, which shakes no more hands.
+struct Vigil {
+  CURL* call;
+  CURL* probe;
+  curl_off_t moved = 0;
+  Instant last_sign = Clock::now();
+  int failed_probes = 0;
+
+  /// Not zero to give up.
+  static int look(void* self, curl_off_t /*expected*/, curl_off_t read, curl_off_t /*to_send*/,
+                  curl_off_t sent) {
+    Vigil& vigil = *static_cast<Vigil*>(self);
+    curl_off_t connected_after = 0;
+    curl_easy_getinfo(vigil.call, CURLINFO_PRETRANSFER_TIME_T, &connected_after);
+    if (std::exchange(vigil.moved, read + sent) == read + sent && connected_after != 0) {
+      if (Clock::now() < vigil.last_sign + kQuietBeforeProbe) return 0;
+      const identity::Owned<CURL, curl_easy_cleanup> probe(curl_easy_duphandle(vigil.probe));
+      if (curl_easy_perform(probe.get()) != CURLE_OK)
+        return ++vigil.failed_probes >= kMaxFailedProbes ? 1 : 0;
+    }
+    vigil.last_sign = Clock::now();
+    vigil.failed_probes = 0;
+    return 0;
+  }
+};
 
 size_t append_to_string(const char* data, size_t /*one*/, size_t size, void* body) {
   static_cast<std::string*>(body)->append(data, size);
@@ -31,7 +59,9 @@ std::string url_for(const std::string& base, const Request& request) {
 }  // namespace
 
 Client::Client(std::string base_url)
-    : base_url_(std::move(base_url)), curl_(curl_easy_init(), curl_easy_cleanup) {
+    : base_url_(std::move(base_url)),
+      curl_(curl_easy_init(), curl_easy_cleanup),
+      probe_(nullptr, curl_easy_cleanup) {
   curl_easy_setopt(curl_.get(), CURLOPT_PROXY, "");
   curl_easy_setopt(curl_.get(), CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(curl_.get(), CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
@@ -49,6 +79,11 @@ Client::Client(const Endpoint& controller, const Path& profile_folder)
   curl_easy_setopt(curl_.get(), CURLOPT_CAPATH, nullptr);
   curl_easy_setopt(curl_.get(), CURLOPT_SSLCERT, (own + ".pem").c_str());
   curl_easy_setopt(curl_.get(), CURLOPT_SSLKEY, (own + ".key").c_str());
+  probe_.reset(curl_easy_duphandle(curl_.get()));
+  curl_easy_setopt(probe_.get(), CURLOPT_URL, base_url_.c_str());
+  curl_easy_setopt(probe_.get(), CURLOPT_CONNECT_ONLY, 1L);
+  curl_easy_setopt(curl_.get(), CURLOPT_XFERINFOFUNCTION, Vigil::look);
+  curl_easy_setopt(curl_.get(), CURLOPT_NOPROGRESS, 0L);
 }
 
 Response Client::send(const Request& request, Duration timeout) {
@@ -62,8 +97,12 @@ Response Client::send(const Request& request, Duration timeout) {
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout / 1ms));
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &response.body);
+  Vigil vigil{curl, probe_.get()};
+  curl_easy_setopt(curl, CURLOPT_XFERINFODATA, &vigil);
   if (const CURLcode code = curl_easy_perform(curl); code != CURLE_OK) {
-    return {.status = 0, .content_type = "text/plain", .body = curl_easy_strerror(code)};
+    return {.status = 0,
+            .content_type = "text/plain",
+            .body = code == CURLE_ABORTED_BY_CALLBACK ? "It fell silent" : curl_easy_strerror(code)};
   }
   long status = 0;
   const char* content_type = nullptr;

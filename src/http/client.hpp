@@ -14,7 +14,7 @@ class Client {
  public:
   /// Plain HTTP on a Unix socket.
   explicit Client(const Path& socket);
-  /// HTTPS to a controller, as the holder of a profile.
+  /// HTTPS to a controller, as the holder of a profile. A call ends early if the controller falls silent.
   Client(const Endpoint& controller, const Path& profile_folder);
 
   /// Status 0 means that no answer came, and then the body says why.
@@ -25,6 +25,7 @@ class Client {
 
   std::string base_url_;
   std::unique_ptr<void, void (*)(void*)> curl_;
+  std::unique_ptr<void, void (*)(void*)> probe_;  // the settings for a bare handshake
 };
 
 }  // namespace seawall::http

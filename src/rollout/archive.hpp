@@ -19,6 +19,7 @@ class Archive {
   /// Starts one of that version, due or not, unless there is a later one.
   void fold_up_to(Version version);
 
+  [[nodiscard]] const DeltaPtr& snapshot() const { return snapshot_; }
   [[nodiscard]] Version snapshot_version() const { return snapshot_->version; }
   [[nodiscard]] Version newest() const { return log_.empty() ? snapshot_->version : log_.back()->version; }
   /// The next step for a node that has `version`. Null if it lacks nothing.

@@ -24,8 +24,8 @@ Setup make_setup(const config::MeshConfig& mesh) {
   return setup;
 }
 
-std::int64_t unix_time_s() {
-  return std::chrono::system_clock::now().time_since_epoch() / 1s;
+std::int64_t unix_time_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1ms;
 }
 
 void collect(const Leader& leader, node::Metrics& metrics) {
@@ -53,10 +53,13 @@ class ControllerEnd::Shell {
   Shell(node::Node& node, store::Store& store)
       : editing_(node.loop(), 1),
         compacting_(node.loop(), 1),
-        logic_({node.mesh(), store, on_thread(editing_), on_thread(compacting_), unix_time_s},
+        logic_({node.mesh(), store, on_thread(editing_), on_thread(compacting_), unix_time_ms},
                make_setup(node.config()), [this] { routes_.abandon_calls(); }),
         routes_(node, store, logic_),
-        ticker_(node.loop(), kTickPeriod, [this](Instant now) { logic_.tick(now); }) {
+        ticker_(node.loop(), kTickPeriod, [this](Instant now) {
+          logic_.tick(now);
+          routes_.abandon_stuck_writes();
+        }) {
     mesh::Mesh& mesh = node.mesh();
     mesh.on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
       logic_.handle_ask(from, payload, Clock::now());

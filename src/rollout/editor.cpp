@@ -36,6 +36,7 @@ Editor::Editor(std::shared_ptr<rules::Book> book, History history, Version last,
 
 void Editor::submit(Submission submission, Done done) {
   if (queue_.size() >= kMaxWaiting || queued_bytes_ + submission.bytes > kMaxWaitingBytes) {
+    if (auto verdict = recognise_retry(submission.receipt)) return done(std::move(*verdict));
     return done({Verdict::Kind::busy, "too many writes are waiting for the sites; try again shortly"});
   }
   queued_bytes_ += submission.bytes;
@@ -125,6 +126,7 @@ void Editor::finish(Job& job, Submission submission, const Done& done) {
   receipt.set_removed(tally.removed);
   receipt.set_unchanged(tally.unchanged);
   receipt.set_left_out(edited.left_out);
+  receipt.set_kept(edited.kept);
   if (job.dry_run ||
       (submission.skip_if_idle && edited.applied.stored.records == 0 && edited.new_lists.empty())) {
     receipt.set_version(last_.value);

@@ -17,8 +17,12 @@ void Feed::handle_ask(NodeId from, const wire::Ask& ask) {
   }
   Cursor& cursor = cursors_[from];
   const Version received{ask.received()};
-  cursor.sent = std::max(cursor.sent, received);
-  if (cursor.sending && cursor.sending->version <= received) cursor.sending = nullptr;
+  if (ask.fresh_start() > cursor.fresh_start) {
+    cursor = {.sent = received, .fresh_start = ask.fresh_start(), .awaits_snapshot = true};
+  } else if (ask.fresh_start() == 0) {
+    cursor.sent = std::max(cursor.sent, received);
+    if (cursor.sending && cursor.sending->version <= received && !cursor.repeats) cursor.sending = nullptr;
+  }
   pump(from, cursor);
 }
 
@@ -28,9 +32,17 @@ void Feed::pump() {
 }
 
 void Feed::pump(NodeId to, Cursor& cursor) {
-  for (size_t sent = 0; sent < kBurstBytes && cursor.sent < archive_.newest();) {
+  if (cursor.awaits_snapshot) {
+    if (archive_.newest() < cursor.sent) return;
+    if (archive_.snapshot_version() < cursor.sent) return archive_.fold_up_to(archive_.newest());
+    cursor = {.sent = cursor.sent,
+              .sending = archive_.snapshot(),
+              .fresh_start = cursor.fresh_start,
+              .repeats = true};
+  }
+  for (size_t sent = 0; sent < kBurstBytes && (cursor.sending || cursor.sent < archive_.newest());) {
     if (mesh_.backlog_bytes(to, mesh::Topic::rules) >= kWindowBytes) return;
-    if (!cursor.sending) cursor = {cursor.sent, archive_.after(cursor.sent)};
+    if (!cursor.sending) cursor = {cursor.sent, archive_.after(cursor.sent), 0, cursor.fresh_start};
     sent += send_page(to, cursor);
   }
 }
@@ -47,7 +59,8 @@ size_t Feed::send_page(NodeId to, Cursor& cursor) {
   page.set_leader_term(leader_term_.value);
   page.set_index(cursor.next_page);
   if (cursor.next_page < delta.pages.pages.size()) page.set_page(delta.pages.pages[cursor.next_page]);
-  if (++cursor.next_page >= delta.pages.pages.size()) cursor = {delta.version};
+  if (++cursor.next_page >= delta.pages.pages.size())
+    cursor = {.sent = delta.version, .fresh_start = cursor.fresh_start};
 
   const std::string message = encode(page);
   mesh_.send_message(to, mesh::Topic::rules, as_bytes(message));

@@ -10,7 +10,7 @@ namespace seawall::rollout {
 
 class Feed {
  public:
-  Feed(mesh::Mesh& mesh, const Archive& archive, store::Term leader_term = {})
+  Feed(mesh::Mesh& mesh, Archive& archive, store::Term leader_term = {})
       : mesh_(mesh), archive_(archive), leader_term_(leader_term) {}
 
   void handle_ask(NodeId from, const wire::Ask& ask);
@@ -24,13 +24,16 @@ class Feed {
     Version sent;
     DeltaPtr sending;
     size_t next_page = 0;
+    std::uint64_t fresh_start = 0;  ///< The last that was asked for.
+    bool awaits_snapshot = false;   ///< Of `sent` or later.
+    bool repeats = false;           ///< That snapshot is on its way, whatever a late Ask says.
   };
 
   void pump(NodeId to, Cursor& cursor);
   size_t send_page(NodeId to, Cursor& cursor);
 
   mesh::Mesh& mesh_;
-  const Archive& archive_;
+  Archive& archive_;
   store::Term leader_term_;
   std::map<NodeId, Cursor> cursors_;
 };

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kSliceRecords = 2 * rules::kPageRecords;
 /// Versions that come faster than this share a switch.
 constexpr Duration kRestAfterSwitch = 20ms;
+/// After a failure. The pause doubles, since the newest rules may not fit either.
+constexpr Duration kFirstRetryPause = 200ms;
+constexpr Duration kLongestRetryPause = 8s;
 
 }  // namespace
 
@@ -18,12 +21,19 @@ void Installer::add(DeltaPtr delta) {
     queue_.clear();
     next_page_ = 0;
     needs_snapshot_ = false;
+    retry_at_ = Instant::max();
   }
   if (!needs_snapshot_) queue_.push_back(std::move(delta));
 }
 
 std::optional<Instant> Installer::next_work() const {
   return queue_.empty() ? std::nullopt : std::optional(rest_until_);
+}
+
+bool Installer::take_wish_for_snapshot(Instant now) {
+  if (now < retry_at_) return false;
+  retry_at_ = Instant::max();
+  return true;
 }
 
 DeltaPtr Installer::work(Instant now) {
@@ -33,12 +43,15 @@ DeltaPtr Installer::work(Instant now) {
     if (!whole) return nullptr;
     if (queue_.empty()) rest_until_ = now + kRestAfterSwitch;
     hooks_.commit(whole->version);
+    retry_pause_ = {};
     return whole;
   } catch (const Error& error) {
     // The filter has dropped what was staged, so later changes would make a version that never existed.
-    spdlog::error("{}; this site takes no more rules, and will lose its lease", error.what());
+    spdlog::error("{}; this site will ask for the newest rules afresh", error.what());
     queue_.clear();
     needs_snapshot_ = true;
+    retry_pause_ = std::clamp(2 * retry_pause_, kFirstRetryPause, kLongestRetryPause);
+    retry_at_ = now + retry_pause_;
     return nullptr;
   }
 }

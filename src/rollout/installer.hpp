@@ -17,6 +17,9 @@ class Installer {
   DeltaPtr work(Instant now);
   /// When work() should be called next. Nothing if all is installed.
   [[nodiscard]] std::optional<Instant> next_work() const;
+  /// True once after each failure, when it is time to ask for a snapshot. Nothing else is installed until
+  /// then.
+  [[nodiscard]] bool take_wish_for_snapshot(Instant now);
 
  private:
   /// Returns the last version that it staged, unless it stopped inside one.
@@ -28,6 +31,8 @@ class Installer {
   size_t next_page_ = 0;  // of the first in the queue
   Instant rest_until_;
   bool needs_snapshot_ = false;
+  Instant retry_at_ = Instant::max();
+  Duration retry_pause_{};
   std::vector<rules::Change> changes_;
 };
 

@@ -22,6 +22,13 @@ rules::Capacity known_capacity(const stored::State& state, rules::Capacity confi
   return {state.room_for_rules(), state.room_for_detailed_rules()};
 }
 
+/// Where the last leader's clock stopped. It ran on for up to a second after it was stored, and for no longer
+/// than has really passed.
+Duration last_reading(const stored::State& state, std::int64_t unix_time_ms) {
+  const std::int64_t since = state.clock_unix_ms() == 0 ? 0 : unix_time_ms - state.clock_unix_ms();
+  return state.clock_s() * 1s + std::clamp<std::int64_t>(since, 0, 1000) * 1ms;
+}
+
 }  // namespace
 
 Submission automatic_write(const std::string& name, std::string summary, rules::Edit edit) {
@@ -38,7 +45,7 @@ Leader::Leader(Surroundings surroundings, store::Term term, Recovered recovered,
       term_(term),
       first_term_(surroundings_.store.first_term()),
       now_(now),
-      clock_origin_(now - std::chrono::seconds(recovered.state.clock_s())),
+      clock_origin_(now - last_reading(recovered.state, surroundings_.unix_time_ms())),
       editor_(std::move(recovered.book), std::move(recovered.history), {recovered.state.head()},
               surroundings_.editing,
               {std::bind_front(&Leader::circumstances, this), std::bind_front(&Leader::on_version, this)}),
@@ -61,7 +68,7 @@ void Leader::configure(Setup setup) {
   setup_ = std::move(setup);
   std::ranges::sort(setup_.gateways);
   progress_.set_members(setup_.sites, setup_.gateways, now_);
-  capacity_ = progress_.capacity(capacity_, setup_.settings.capacity, now_);
+  capacity_ = progress_.capacity(capacity_, setup_.settings.capacity);
   next_protection_ = now_;
   do_chores();
 }
@@ -71,7 +78,7 @@ rules::LogTime Leader::clock() const {
 }
 
 void Leader::submit(Submission submission, Editor::Done done) {
-  submission.receipt.set_unix_time_s(surroundings_.unix_time_s());
+  submission.receipt.set_unix_time_s(surroundings_.unix_time_ms() / 1000);
   editor_.submit(std::move(submission), [this, done = std::move(done)](Verdict verdict) {
     const Version version{verdict.receipt.version()};
     when_stored(version, [done, verdict = std::move(verdict)]() mutable { done(std::move(verdict)); });
@@ -96,7 +103,10 @@ void Leader::await_acknowledgement(Version version, Duration patience, std::func
 }
 
 bool Leader::withholds() const {
-  return is_on_hold() || !is_checked() || served_.snapshot_version().value < state().skipped_to();
+  // A former leader's last versions may never have counted, and are safe only once a later write does.
+  const bool is_unconfirmed = !writer_.has_written() && head() > released();
+  return is_on_hold() || !is_checked() || is_unconfirmed ||
+         served_.snapshot_version().value < state().skipped_to();
 }
 
 std::optional<rules::Circumstances> Leader::circumstances() const {
@@ -159,10 +169,10 @@ void Leader::send_partners(NodeId gateway, Instant now) {
 void Leader::tick(Instant now) {
   now_ = now;
   progress_.tick(surroundings_.mesh, staged_, head(), now);
-  capacity_ = progress_.capacity(capacity_, setup_.settings.capacity, now);
+  capacity_ = progress_.capacity(capacity_, setup_.settings.capacity);
   feed_.pump();
   advance();
-  const Version settled = is_on_hold() ? head() : released();
+  const Version settled = is_on_hold() || !is_checked() ? head() : released();
   served_.fold_up_to({state().skipped_to()});
   served_.compact(settled);
   if (!writer_.is_writing_snapshot()) {
@@ -181,7 +191,9 @@ void Leader::advance() {
   const Electorate electorate{
       to_roster(state.roster()), {state.roster_since()}, to_roster(state.previous_roster())};
   acknowledged_ = progress_.acknowledgeable(electorate, released(), acknowledged_, now_);
-  writer_.advance(staged_, acknowledged_, clock(), capacity_);
+  const ClockReading reading{clock(), surroundings_.unix_time_ms() - (now_ - clock_origin_) % 1s / 1ms,
+                             editor_.next_expiry() != 0};
+  writer_.advance(staged_, acknowledged_, reading, capacity_);
   answer_waiters();
   editor_.resume();
 }
@@ -212,7 +224,8 @@ void Leader::do_chores() {
   // One change at a time: the stored state remembers only the roster before this one.
   if (roster_ != setup_.gateways && acknowledged_ >= roster_since_ &&
       !std::exchange(changing_roster_, true)) {
-    Submission submission = automatic_write("mesh", "new roster of gateways", {Kind::restore});
+    Submission submission =
+        automatic_write("mesh", "new roster of gateways", {Kind::change, std::string(rules::kMeshList)});
     submission.roster = setup_.gateways;
     submission.skip_if_idle = false;
     submit(std::move(submission), [this](const Verdict&) { changing_roster_ = false; });

@@ -25,7 +25,7 @@ struct Surroundings {
   store::Store& store;
   Background editing;
   Background compacting;
-  std::function<std::int64_t()> unix_time_s;  ///< For the audit trail alone.
+  std::function<std::int64_t()> unix_time_ms;  ///< It may jump.
 };
 
 class Leader {

@@ -19,8 +19,8 @@ constexpr size_t kWriteBytes = size_t{1} << 20;
 constexpr size_t kMaxFlights = 5;
 constexpr size_t kWriteOperations = 700;
 constexpr size_t kSnapshotPagesPerWrite = 8;
-/// The clock stands still between leaders. This bounds what an idle one's death takes off it.
-constexpr rules::LogTime kClockStep = 5;
+/// How often an idle leader stores its state, while no rule expires.
+constexpr rules::LogTime kIdleStep = 5;
 
 /// Clears the versions of nodes that were not heard, too.
 constexpr std::uint64_t kSkip = 1'000'000;
@@ -189,11 +189,13 @@ void LogWriter::add_snapshot(DeltaPtr snapshot) {
   write_next();
 }
 
-void LogWriter::advance(Version released, Version acknowledged, rules::LogTime clock,
+void LogWriter::advance(Version released, Version acknowledged, ClockReading clock,
                         rules::Capacity capacity) {
   next_.set_released(std::max(next_.released(), released.value));
   next_.set_acknowledged(acknowledged.value);
-  next_.set_clock_s(clock);
+  next_.set_clock_s(clock.seconds);
+  next_.set_clock_unix_ms(clock.turned_unix_ms);
+  clock_times_rules_ = clock.times_rules;
   next_.set_room_for_rules(capacity.rules);
   next_.set_room_for_detailed_rules(capacity.detailed_rules);
   write_next();
@@ -219,7 +221,7 @@ void LogWriter::write_next() {
     const bool state_is_due =
         next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
         next_.checked_in_term() != stored_.checked_in_term() || next_.snapshot() != stored_.snapshot() ||
-        next_.clock_s() >= stored_.clock_s() + kClockStep;
+        next_.clock_s() >= stored_.clock_s() + (clock_times_rules_ ? 1 : kIdleStep);
     if (operations(write) == 0 && !(state_is_due && flights_.empty())) return;
     send(std::move(write));
   }

@@ -45,6 +45,12 @@ StoredLog parse_log(std::vector<store::Entry> entries);
 void skip_ahead(store::Store& store, store::Term term, stored::State state, Version seen,
                 std::function<void()> done);
 
+struct ClockReading {
+  rules::LogTime seconds = 0;
+  std::int64_t turned_unix_ms = 0;  ///< When that second began.
+  bool times_rules = false;         ///< Then each second is stored.
+};
+
 class LogWriter {
  public:
   /// `on_stored` is called after each write that took effect. After one that failed, nothing more is written.
@@ -56,13 +62,14 @@ class LogWriter {
   /// Goes out a little at a time, so that it delays no version. Then the log that it covers is erased.
   void add_snapshot(DeltaPtr snapshot);
   /// A new release is written at once, and the others with the next write.
-  void advance(Version released, Version acknowledged, rules::LogTime clock, rules::Capacity capacity);
+  void advance(Version released, Version acknowledged, ClockReading clock, rules::Capacity capacity);
 
   /// Ends a hold, with a skip to the head, so that no node passes through the versions before it.
   void resume();
   /// Records that the log has been checked against the other nodes.
   void note_checked();
 
+  [[nodiscard]] bool has_written() const { return has_erased_leftovers_; }
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
   [[nodiscard]] const stored::State& stored() const { return stored_; }
   [[nodiscard]] bool is_writing_snapshot() const { return snapshot_ != nullptr; }
@@ -94,6 +101,7 @@ class LogWriter {
   std::deque<Step> steps_;
   std::deque<Flight> flights_;
   bool has_erased_leftovers_ = false;
+  bool clock_times_rules_ = false;
   DeltaPtr snapshot_;
   size_t next_snapshot_page_ = 0;
   std::uint64_t last_snapshot_write_ = 0;

@@ -107,11 +107,11 @@ Version Progress::acknowledgeable(const Electorate& electorate, Version released
   return std::max(safe, reached_by_majority(electorate.roster, known_to));
 }
 
-rules::Capacity Progress::capacity(rules::Capacity known, rules::Capacity configured, Instant now) const {
+rules::Capacity Progress::capacity(rules::Capacity known, rules::Capacity configured) const {
   const auto settle = [&](std::uint32_t rules::Capacity::* field) {
     std::optional<std::uint32_t> reported;
     for (const auto& [id, node] : nodes_) {
-      if (node.role != Role::site || (node.run == 0 && !node.is_awaited(now))) continue;
+      if (node.role != Role::site) continue;
       reported = std::min(node.capacity.*field, reported.value_or(configured.*field));
     }
     return std::min(configured.*field, std::max(known.*field, reported.value_or(0)));

@@ -47,10 +47,9 @@ class Progress {
   /// The newest version that may be acknowledged, given that `already` is.
   [[nodiscard]] Version acknowledgeable(const Electorate& electorate, Version released, Version already,
                                         Instant now);
-  /// A site's tables keep their size until it restarts, so a higher setting counts once the sites that answer
-  /// report it. No report lowers what is `known`: only the configuration can.
-  [[nodiscard]] rules::Capacity capacity(rules::Capacity known, rules::Capacity configured,
-                                         Instant now) const;
+  /// A site's tables keep their size until it restarts, so a higher setting counts once every site has
+  /// reported it. No report lowers what is `known`: only the configuration can.
+  [[nodiscard]] rules::Capacity capacity(rules::Capacity known, rules::Capacity configured) const;
 
   [[nodiscard]] const std::map<NodeId, Node>& nodes() const { return nodes_; }
 

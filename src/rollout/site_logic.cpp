@@ -63,6 +63,7 @@ void SiteLogic::work(Instant now) {
     if (const mesh::Peer* leader = mesh_.find_peer(leader_)) ask(*leader, now);
   }
   if (now < next_ask_) return;
+  if (installer_.take_wish_for_snapshot(now)) subscriber_.start_afresh();
   choose_stand_in(now);
   const double loss = ask_everyone(now);
   // A site whose lease is long gone is in no hurry.
@@ -100,6 +101,7 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   ask.set_wants_log(peer.role == Role::controller || peer.id == stand_in_);
   ask.set_received(received().value);
   ask.set_received_term(subscriber_.term().value);
+  ask.set_fresh_start(subscriber_.fresh_start());
   ask.set_holds(enforced().value);
   ask.set_in_service(lease_.until() > now);
   ask.set_room_for_rules(capacity_.rules);

@@ -11,8 +11,10 @@ DeltaPtr Subscriber::handle_page(NodeId from, wire::Page page) {
   const Version version{page.version()};
   const store::Term term{page.term()};
   const store::Term previous_term{page.previous_term()};
-  const bool follows = page.is_snapshot() ? version > received_ && !precedes(term, term_)
-                                          : version == received_.next() && !conflict(previous_term, term_);
+  const bool follows =
+      page.is_snapshot()
+          ? version >= (awaits_snapshot_ ? received_ : received_.next()) && !precedes(term, term_)
+          : !awaits_snapshot_ && version == received_.next() && !conflict(previous_term, term_);
   if (!heeds({page.leader_term()}) || !follows) return nullptr;
   if (page.index() == 0) {
     incomplete_[from] = {version, page.is_snapshot(), to_roster(page.roster()), {.records = page.records()},
@@ -32,6 +34,7 @@ DeltaPtr Subscriber::handle_page(NodeId from, wire::Page page) {
   auto whole = std::make_shared<Delta>(std::move(delta));
   received_ = version;
   term_ = term;
+  awaits_snapshot_ = false;
   std::erase_if(incomplete_, [&](const auto& other) { return other.second.version <= received_; });
   return whole;
 }

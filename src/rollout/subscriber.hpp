@@ -15,6 +15,14 @@ class Subscriber {
   /// The version after the last one, or a later snapshot, if this page completes it. Otherwise null.
   DeltaPtr handle_page(NodeId from, wire::Page page);
 
+  /// From now on takes only a snapshot, of received() or a later version.
+  void start_afresh() {
+    awaits_snapshot_ = true;
+    ++fresh_starts_;
+  }
+  /// For Ask::fresh_start.
+  [[nodiscard]] std::uint64_t fresh_start() const { return awaits_snapshot_ ? fresh_starts_ : 0; }
+
   /// Notes a leader's term. False if a later one has been heard.
   [[nodiscard]] bool heeds(store::Term leader);
 
@@ -26,6 +34,8 @@ class Subscriber {
   Version received_;
   store::Term term_;
   store::Term leader_;
+  bool awaits_snapshot_ = false;
+  std::uint64_t fresh_starts_ = 0;
   std::map<NodeId, Delta> incomplete_;
 };
 

@@ -14,6 +14,7 @@ std::string write_backup(const Book& book, LogTime now);
 /// The edit that restores it. Throws InputError for a bad line.
 Edit read_backup(std::string_view file);
 
+constexpr const char* kCompressedBackupType = "application/zstd";
 /// As zstd, so that one call can carry it.
 std::string compress_backup(std::string_view file);
 /// Leaves plain text as it is. Throws InputError if it is damaged, or too long.

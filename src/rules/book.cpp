@@ -137,6 +137,7 @@ Applied Book::apply(std::span<const Record> changes) {
 Edited Book::edit(Edit edit, const Circumstances& circumstances) {
   Edited result;
   auto new_lists = assign_lists(edit);
+  if (edit.kind == Edit::Kind::undo) keep_later_changes(edit, circumstances.now, result);
   complete(edit, circumstances);
   if (std::ranges::all_of(edit.records, &Change::remove)) new_lists.clear();
   if (names_.size() + new_lists.size() > kMaxLists) {
@@ -183,10 +184,18 @@ std::vector<std::pair<ListId, std::string>> Book::assign_lists(Edit& edit) const
   return new_lists;
 }
 
+void Book::keep_later_changes(Edit& edit, LogTime now, Edited& result) const {
+  result.kept = std::erase_if(
+      edit.records, [&](const Record& undo) { return table_.has_changed_since(edit.undone, undo, now); });
+  if (result.kept > 0 && edit.records.empty())
+    result.refusal =
+        fmt::format("later writes have changed every rule that version {} did", edit.undone.value);
+}
+
 /// Gives each record its expiry and version, and puts them in order.
 void Book::complete(Edit& edit, const Circumstances& circumstances) const {
   if (edit.kind == Edit::Kind::expire) edit.records = table_.expired(circumstances.now);
-  const bool has_lifetimes = edit.kind != Edit::Kind::restore && edit.kind != Edit::Kind::expire;
+  const bool has_lifetimes = edit.kind != Edit::Kind::undo && edit.kind != Edit::Kind::expire;
   for (Record& record : edit.records) {
     // The clock counts whole seconds. One more makes the rule last at least as long as was asked.
     if (has_lifetimes && record.expires != 0) record.expires += circumstances.now + 1;
@@ -227,15 +236,18 @@ void Book::honour_protection(Edit& edit, Edited& result) const {
 void Book::try_out(const Edit& edit, const Circumstances& circumstances, Edited& result) {
   const LiveClients& live = *circumstances.clients;
   const std::vector<LiveClient> touched = live.touched_by(edit.records);
-  const std::vector<LiveClient> cut_before = live.cut_off(touched, table_);
+  const auto before = live.try_out(touched, table_);
   const size_t size_before = table_.size();
   const size_t detailed_before = table_.detailed_size();
 
   result.applied = apply(edit.records);
 
   std::vector<LiveClient> cut;
-  std::ranges::set_difference(live.cut_off(touched, table_), cut_before, std::back_inserter(cut), {},
-                              &LiveClient::address, &LiveClient::address);
+  const auto after = live.try_out(touched, table_);
+  for (size_t i = 0; i < touched.size(); ++i) {
+    if (const double share = share_cut_off(*before[i], *after[i]); share > 0)
+      cut.push_back({touched[i].address, share * touched[i].connections});
+  }
   result.cut_off_share = live.share(cut);
   const Capacity& capacity = circumstances.capacity;
   if (table_.size() > std::max<size_t>(capacity.rules, size_before)) {

@@ -30,7 +30,7 @@ struct Edit {
   enum class Kind : std::uint8_t {
     change,       ///< Applies `records` to `list`, in order.
     sync,         ///< Makes `list` hold `records` and nothing else.
-    restore,      ///< Applies `records` as they are, each with its own list and expiry.
+    undo,         ///< Applies the Applied::undo of version `undone`, but for what has changed since.
     replace_all,  ///< Makes `lists` hold `records`, whose list is an index into them, and empties the others.
     expire,       ///< Removes what is due.
   };
@@ -41,6 +41,7 @@ struct Edit {
   bool dry_run = false;           ///< Says what would happen, and changes nothing.
   bool refuse_protected = false;  ///< Rather than leave out the rules that would block a protected address.
   std::vector<std::string> lists;
+  Version undone;
 };
 
 /// What an edit is judged against.
@@ -56,6 +57,7 @@ struct Edited {
   std::optional<std::string> refusal;  ///< If set, nothing changed.
   Applied applied;
   size_t left_out = 0;  ///< Rules that would have blocked a protected address.
+  size_t kept = 0;      ///< Later changes that an undo left alone.
   bool touches_protection = false;
   double cut_off_share = 0;
   std::vector<std::pair<ListId, std::string>> new_lists;
@@ -82,6 +84,7 @@ class Book {
 
  private:
   [[nodiscard]] std::vector<std::pair<ListId, std::string>> assign_lists(Edit& edit) const;
+  void keep_later_changes(Edit& edit, LogTime now, Edited& result) const;
   void complete(Edit& edit, const Circumstances& circumstances) const;
   void honour_protection(Edit& edit, Edited& result) const;
   void try_out(const Edit& edit, const Circumstances& circumstances, Edited& result);

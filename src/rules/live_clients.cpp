@@ -1,19 +1,40 @@
 #include "rules/live_clients.hpp"
 
 #include <algorithm>
-#include <array>
-
-#include "rules/reference_matcher.hpp"
+#include <map>
 
 namespace seawall::rules {
 namespace {
 
-/// A SYN, a bare ACK and a request, as ordinary clients send them.
-constexpr std::array<PacketFacts, 3> kUsualPackets = {{
-    {.source_port = 49152, .tcp_flags = 0x02, .length = 60, .ttl = 52},
-    {.source_port = 49152, .tcp_flags = 0x10, .length = 52, .ttl = 52},
-    {.source_port = 49152, .tcp_flags = 0x18, .length = 600, .ttl = 52},
+/// SYNs, bare ACKs and requests as ordinary clients send them, by flags and length.
+constexpr std::array<std::pair<std::uint8_t, std::uint16_t>, kUsualShapes> kShapes = {{
+    {0x02, 52},
+    {0x02, 60},
+    {0x02, 64},
+    {0x10, 40},
+    {0x10, 52},
+    {0x10, 1400},
+    {0x10, 1500},
+    {0x18, 80},
+    {0x18, 120},
+    {0x18, 200},
+    {0x18, 300},
+    {0x18, 450},
+    {0x18, 600},
+    {0x18, 900},
+    {0x18, 1200},
+    {0x18, 1500},
 }};
+
+/// Evenly over the upper half, from which systems pick them.
+std::uint16_t usual_port(size_t index) {
+  return 0x8000 + (2 * index + 1) * 0x4000 / kUsualPorts;
+}
+
+/// Up to 24 hops below 64 or 128.
+std::uint8_t usual_ttl(size_t index) {
+  return (index % 2 == 0 ? 64 : 128) - index / 2;
+}
 
 double connections_of(std::span<const LiveClient> clients) {
   double sum = 0;
@@ -51,27 +72,63 @@ std::vector<LiveClient> LiveClients::touched_by(std::span<const Record> changes)
   return clients;
 }
 
-bool LiveClients::is_cut_off(const IpAddress& address, const Table& table) const {
-  std::vector<Rule> candidates;
-  for (const Record& record : table.covering(address)) candidates.push_back(record.rule);
-  for (const std::uint16_t port : ports_) {
-    for (PacketFacts packet : kUsualPackets) {
-      packet.source = address;
-      packet.destination_port = port;
-      const auto rule = judge(candidates, packet).decided_by;
-      if (!rule || rule->action == Action::allow) continue;
-      if (rule->action == Action::drop || rule->rate_pps < connections_of(within(rule->match.source)))
-        return true;
-    }
-  }
-  return false;
+bool LiveClients::stops(const std::vector<Rule>& candidates, PacketFacts packet) const {
+  return std::ranges::any_of(ports_, [&](std::uint16_t port) {
+    packet.destination_port = port;
+    const auto rule = judge(candidates, packet).decided_by;
+    if (!rule || rule->action == Action::allow) return false;
+    return rule->action == Action::drop || rule->rate_pps < connections_of(within(rule->match.source));
+  });
 }
 
-std::vector<LiveClient> LiveClients::cut_off(std::span<const LiveClient> clients, const Table& table) const {
-  std::vector<LiveClient> found;
-  std::ranges::copy_if(clients, std::back_inserter(found),
-                       [&](const LiveClient& client) { return is_cut_off(client.address, table); });
-  return found;
+/// A port or TTL that no rule looks at is tried once.
+Stopped LiveClients::try_usual_packets(const std::vector<Rule>& candidates, const IpAddress& source) const {
+  const auto any_rule_has = [&](auto condition) {
+    return std::ranges::any_of(
+        candidates, [&](const Rule& rule) { return !(rule.match.conditions.*condition).is_any(); });
+  };
+  const size_t ports = any_rule_has(&Conditions::source_port) ? kUsualPorts : 1;
+  const size_t ttls = any_rule_has(&Conditions::ttl) ? kUsualTtls : 1;
+  Stopped stopped;
+  for (size_t ttl = 0; ttl < ttls; ++ttl) {
+    for (size_t port = 0; port < ports; ++port) {
+      for (size_t shape = 0; shape < kUsualShapes; ++shape) {
+        stopped[ttl][port][shape] = stops(candidates, {.source = source,
+                                                       .source_port = usual_port(port),
+                                                       .tcp_flags = kShapes[shape].first,
+                                                       .length = kShapes[shape].second,
+                                                       .ttl = usual_ttl(ttl)});
+      }
+    }
+    if (ports == 1) stopped[ttl].fill(stopped[ttl][0]);
+  }
+  if (ttls == 1) stopped.fill(stopped[0]);
+  return stopped;
+}
+
+std::vector<std::shared_ptr<const Stopped>> LiveClients::try_out(std::span<const LiveClient> clients,
+                                                                 const Table& table) const {
+  std::map<std::vector<Rule>, std::shared_ptr<const Stopped>> tried;
+  std::vector<std::shared_ptr<const Stopped>> results;
+  for (const LiveClient& client : clients) {
+    std::vector<Rule> candidates;
+    for (const Record& record : table.covering(client.address)) candidates.push_back(record.rule);
+    auto& result = tried[candidates];
+    if (!result) result = std::make_shared<Stopped>(try_usual_packets(candidates, client.address));
+    results.push_back(result);
+  }
+  return results;
+}
+
+double share_cut_off(const Stopped& before, const Stopped& after) {
+  size_t worst = 0;
+  for (size_t ttl = 0; ttl < kUsualTtls; ++ttl) {
+    size_t ports = 0;
+    for (size_t port = 0; port < kUsualPorts; ++port)
+      ports += (after[ttl][port] & ~before[ttl][port]).any() ? 1 : 0;
+    worst = std::max(worst, ports);
+  }
+  return static_cast<double>(worst) / kUsualPorts;
 }
 
 double LiveClients::share(std::span<const LiveClient> clients) const {

@@ -2,10 +2,14 @@
 // is tried before it is accepted.
 #pragma once
 
+#include <array>
+#include <bitset>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "rules/reference_matcher.hpp"
 #include "rules/table.hpp"
 
 namespace seawall::rules {
@@ -15,6 +19,16 @@ struct LiveClient {
   double connections = 0;  ///< How many it stands for.
 };
 
+constexpr size_t kUsualTtls = 50;
+constexpr size_t kUsualPorts = 16;
+constexpr size_t kUsualShapes = 16;
+/// Which of the packets that clients usually send do not get through, by TTL, source port and shape. The
+/// sample has only addresses.
+using Stopped = std::array<std::array<std::bitset<kUsualShapes>, kUsualPorts>, kUsualTtls>;
+
+/// Of a client's connections. They spread over the ports, but share one TTL, which is taken to be the worst.
+double share_cut_off(const Stopped& before, const Stopped& after);
+
 class LiveClients {
  public:
   LiveClients() = default;
@@ -23,15 +37,15 @@ class LiveClients {
 
   /// Those whose address is in the source of one of the changes.
   [[nodiscard]] std::vector<LiveClient> touched_by(std::span<const Record> changes) const;
-  /// Those of `clients`, in order, whose SYN or data the table drops, or limits to under a packet a second
-  /// for each connection.
-  [[nodiscard]] std::vector<LiveClient> cut_off(std::span<const LiveClient> clients,
-                                                const Table& table) const;
+  /// For each client, what the table drops, or limits to under a packet a second for each connection.
+  [[nodiscard]] std::vector<std::shared_ptr<const Stopped>> try_out(std::span<const LiveClient> clients,
+                                                                    const Table& table) const;
   [[nodiscard]] double share(std::span<const LiveClient> clients) const;
 
  private:
   [[nodiscard]] std::span<const LiveClient> within(const Prefix& prefix) const;
-  [[nodiscard]] bool is_cut_off(const IpAddress& address, const Table& table) const;
+  [[nodiscard]] bool stops(const std::vector<Rule>& candidates, PacketFacts packet) const;
+  [[nodiscard]] Stopped try_usual_packets(const std::vector<Rule>& candidates, const IpAddress& source) const;
 
   std::vector<LiveClient> clients_;  // by address, each once
   std::vector<std::uint16_t> ports_;

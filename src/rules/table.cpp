@@ -14,6 +14,13 @@ Record removal(const Match& match, ListId list = {}) {
   return {{.rule = {.match = match}, .remove = true}, list};
 }
 
+/// The expiry in the high half, and the action and rate in the low. Zero for a removal, and in older logs.
+std::uint64_t fingerprint(const Record& record) {
+  if (record.remove) return 0;
+  const std::uint32_t effect = record.rule.rate_pps << 3 | static_cast<unsigned>(record.rule.action) << 1 | 1;
+  return std::uint64_t{record.expires} << 32 | effect;
+}
+
 }  // namespace
 
 struct Table::Writers {
@@ -68,7 +75,7 @@ void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
   out.stored.add(change);
   Record before = old.value_or(removal(rule.match, change.list));
   out.inverse.add(before);
-  before.since = {};
+  before.since = {fingerprint(change)};
   out.undo.add(before);
   if (old) {
     index(*old, -1);
@@ -78,6 +85,19 @@ void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
   index(change, +1);
   slots.push_back(
       {rule.match.conditions, rule.action, change.list, rule.rate_pps, change.expires, change.since});
+}
+
+bool Table::has_changed_since(Version version, const Record& undo, LogTime now) const {
+  const std::uint64_t left = undo.since.value;
+  if (const auto entry = by_source_.find(undo.rule.match.source); entry != by_source_.end()) {
+    for (const Slot& slot : entry->second) {
+      const Record held = slot.to_record(entry->first);
+      if (compare_keys(held, undo) != 0) continue;
+      return held.since != version && fingerprint(held) != left && fingerprint(held) != fingerprint(undo);
+    }
+  }
+  const LogTime expires = left >> 32;
+  return left != 0 && !undo.remove && (expires == 0 || expires > now);
 }
 
 void Table::index(const Record& record, int step) {

@@ -23,7 +23,7 @@ struct Tally {
 struct Applied {
   Pages stored;   ///< The changes that did something.
   Pages inverse;  ///< Applying these takes them back.
-  Pages undo;     ///< The same without `since`, which an undo sets anew and which would double their size.
+  Pages undo;     ///< The same, but `since` tells what the change left, for has_changed_since().
   Pages served;   ///< What changes for a site: the strongest rule of each Match, without list or expiry.
   Tally tally;
   std::optional<Prefix> crowded;  ///< One that now has more than kMaxRulesOnOnePrefix.
@@ -33,6 +33,9 @@ class Table {
  public:
   /// The changes are in the order of compare_keys(), with no key twice.
   Applied apply(std::span<const Record> changes);
+
+  /// Whether a later write has changed what `undo`, a record of that version's Applied::undo, would put back.
+  [[nodiscard]] bool has_changed_since(Version version, const Record& undo, LogTime now) const;
 
   /// In no order.
   void for_each(const std::function<void(const Record&)>& visit) const;

@@ -9,7 +9,7 @@ import pytest
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.network import cut, heal, link
-from rig.shell import background, now, require, sh, together, until
+from rig.shell import background, now, require, run, sh, together, until
 
 
 def write_feed(count, first="11.0.0.0", step=3):
@@ -23,7 +23,6 @@ def set_capacity(mesh, capacity):
     mesh.reload()
 
 
-@pytest.mark.open_bug("a new site must fit every old version, and gives up after one failure")
 def test_a_site_restarts_after_the_capacity_was_lowered():
     mesh = Mesh(extra="[rules]\ncapacity = 100000\n").up()
     for count in (30000, 15000):
@@ -36,7 +35,6 @@ def test_a_site_restarts_after_the_capacity_was_lowered():
     assert not mesh.router.answers_syn(1, "11.0.0.3")
 
 
-@pytest.mark.open_bug("a new leader skips the sites that it has not heard")
 def test_the_capacity_rises_only_when_every_site_has_restarted():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}, extra="[rules]\ncapacity = 1000\n").up()
     set_capacity(mesh, 5000)
@@ -63,7 +61,6 @@ def test_gateways_learn_that_a_partner_is_no_longer_protected(command):
     assert until(lambda: partners.read_bytes() != before, 5)
 
 
-@pytest.mark.open_bug("the guard takes every client to send from one port, with one TTL")
 def test_a_rule_with_conditions_that_cuts_off_live_clients_needs_force():
     mesh = Mesh().up()
     clients = [mesh.client() for _ in range(40)]
@@ -74,7 +71,6 @@ def test_a_rule_with_conditions_that_cuts_off_live_clients_needs_force():
     assert mesh.ctl("rules add drop 0.0.0.0/0 sport 0-49151").code == 2
 
 
-@pytest.mark.open_bug("an idle leader stores its clock only every 5 s")
 def test_a_change_of_leader_does_not_make_expiry_late():
     mesh = Mesh().up()
     mesh.must("rules add drop 192.0.2.0/24 for 12s")
@@ -89,7 +85,6 @@ def test_a_change_of_leader_does_not_make_expiry_late():
     assert led + now() - began < 13.5
 
 
-@pytest.mark.open_bug("a silent connection is given 120 s")
 def test_a_write_outlives_the_controller_that_it_called():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, controllers=3).up()
     write_feed(500000, step=997)
@@ -104,6 +99,32 @@ def test_a_write_outlives_the_controller_that_it_called():
     assert now() - began < 30
 
 
+def test_a_write_outlives_a_controller_that_freezes_during_the_call():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, controllers=3).up()
+    write_feed(500000, step=997)
+
+    def freeze_during_the_call():
+        until(lambda: "ESTAB" in sh("ss -tn sport = :7443", "c-1"), 10, 0.01)
+        time.sleep(0.25)
+        mesh.signal_all("c-1", signal.SIGSTOP)
+    background(freeze_during_the_call)
+    began = now()
+    mesh.ctl("rules sync feed feed.txt")
+    assert now() - began < 30
+
+
+def test_a_backup_of_over_60_mib_comes_through_every_controller():
+    mesh = Mesh(controllers=3).up()
+    write_feed(1_200_000, "2001:db8:1111:2222:3333:4444:5555:6666", 0x10001)
+    mesh.must("rules sync feed feed.txt drop for 300d --no-wait")
+    for name in mesh.controllers:
+        call = f"curl -sf -m 60 --unix-socket /run/{name}/api.sock -o {name}.txt http://localhost/v1/rules/backup"
+        assert until(lambda: run(call).code == 0, 30)
+        text = Path(f"{name}.txt").read_bytes()
+        require(len(text) > 60 << 20, "the backup is too small to tell")
+        assert text.count(b"\ndrop ") == 1_200_000 and text.endswith(b"# end\n")
+
+
 def test_a_backup_of_two_million_rules_is_restored():
     mesh = Mesh(extra="[rules]\ncapacity = 2500000\n").up()
     write_feed(2_000_000, "128.0.0.0", 523)
@@ -115,20 +136,36 @@ def test_a_backup_of_two_million_rules_is_restored():
     assert mesh.json("rules lists")["lists"]["feed"] == count
 
 
-@pytest.mark.open_bug("with most gateways down, no witness hears of a write")
-def test_an_acknowledged_write_outlives_an_old_disk_while_the_gateways_were_down():
+@pytest.mark.parametrize("away", [["a1", "c-3"], ["a1"]], ids=["and_a_controller", "alone"])
+def test_an_acknowledged_write_outlives_an_old_disk_while_the_gateways_were_down(away):
     mesh = Mesh(controllers=3).up()
-    mesh.kill("a1", "c-3")
-    require(until(lambda: mesh.ctl("rules add drop 198.51.100.128/25").code == 0, 60), "two controllers take no writes")
+    mesh.kill(*away)
+    require(until(lambda: mesh.leader() and mesh.ctl("rules lists").code == 0, 60), "nobody leads")
+    mesh.ctl("rules add drop 198.51.100.128/25")
     mesh.signal_all("c-2", signal.SIGSTOP)
     sh("cp -a state-c-2 old-disk")
     mesh.signal_all("c-2", signal.SIGCONT)
     acknowledged = mesh.ctl("rules add drop 192.0.2.0/24").code == 0
-    mesh.kill("c-1", "c-2", "s1")
+    assert acknowledged or "c-3" in away
+    mesh.kill(*set(mesh.nodes()) - set(away))
     sh("rm -r state-c-2; mv old-disk state-c-2")
     mesh.start("c-2", "c-3", "a1", "s1")
     is_serving = until(lambda: mesh.router.answers_syn(1, "100.64.0.7"), 30)
     assert not (acknowledged and is_serving and mesh.router.answers_syn(1, "192.0.2.1"))
+
+
+def test_without_most_gateways_and_the_leader_leases_go_on_and_writes_wait_for_one_of_them():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, controllers=3).up()
+    leader = mesh.leader()
+    mesh.kill("a1", "b1", leader)
+    require(until(lambda: mesh.leader() and mesh.ctl("rules lists").code == 0, 60), "nobody leads")
+    code, text = mesh.ctl("rules add drop 192.0.2.0/24")
+    assert code == 1 and "could be lost" in text
+    assert "could be lost" in mesh.ctl("drain s1").text
+    assert until(lambda: mesh.router.routes() and mesh.router.answers_syn(1, "192.0.2.1"), 20)
+    mesh.start(leader)
+    assert until(lambda: mesh.ctl("rules add drop 192.0.2.0/24").code == 0, 60)
+    assert not mesh.router.answers_syn(1, "192.0.2.1")
 
 
 @pytest.mark.open_bug("a site that has withdrawn serves by the rules that it has")
@@ -141,7 +178,6 @@ def test_a_site_that_is_cut_off_from_new_rules_does_not_serve_by_old_ones():
     assert not mesh.router.answers_syn(1, "192.0.2.1")
 
 
-@pytest.mark.open_bug("`undo` restores what its write replaced, whatever came since")
 def test_undo_leaves_a_later_change_alone():
     mesh = Mesh().up()
     version = mesh.json("rules add limit 10 192.0.2.0/24")["version"]

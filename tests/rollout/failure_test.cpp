@@ -199,6 +199,20 @@ TEST_F(RolloutTest, AHigherCapacityCountsOnceEverySiteHasIt) {
   EXPECT_EQ(mesh.leader()->capacity().rules, 9000);
 }
 
+TEST_F(RolloutTest, ARetryIsRecognisedAlthoughTooManyWritesWait) {
+  mesh.expect_convergence();
+  Submission write = automatic_write("test", "", {.list = "test"});
+  write.skip_if_idle = false;
+  write.receipt.set_id("once");
+  std::vector<Verdict::Kind> verdicts;
+  for (const size_t bytes : {size_t{1}, size_t{1} << 30}) {
+    write.bytes = bytes;
+    mesh.leader()->submit(write, [&](const Verdict& verdict) { verdicts.push_back(verdict.kind); });
+    mesh.run_for(1s);
+  }
+  EXPECT_EQ(verdicts, std::vector(2, Verdict::Kind::accepted));
+}
+
 TEST_F(RolloutTest, GatewaysLearnWhoIsProtected) {
   const auto protect = [&](std::string_view prefix, bool remove) {
     const rules::Record record{{{{*Prefix::parse(prefix)}, rules::Action::allow}, remove}};
@@ -227,10 +241,33 @@ TEST_F(RolloutTest, ASiteWhoseFilterRefusedAVersionBuildsNoOtherOnTopOfIt) {
   site.filter_is_stuck = true;
   mesh.run_for(200ms);
   site.filter_is_stuck = false;
-  const Version before = site.enforced;
-  mesh.run_for(1s);
-  EXPECT_EQ(site.enforced, before);
-  mesh.start("site-0");
+  const int snapshots = site.snapshots;
+  mesh.expect_convergence();
+  EXPECT_GT(site.snapshots, snapshots);
+}
+
+TEST_F(RolloutTest, ASiteRecoversFromARefusedVersionThoughNoOtherFollows) {
+  mesh.expect_convergence();
+  Simulation::Site& site = mesh.sites["site-0"];
+  site.filter_is_stuck = true;
+  mesh.write(10, 2000);
+  mesh.run_for(5s);
+  site.filter_is_stuck = false;
+  mesh.run_for(9s);
+  mesh.expect_convergence();
+}
+
+TEST_F(RolloutTest, ASiteRecoversFromARefusedVersionThroughAGateway) {
+  mesh.partition("site-0", "controller");
+  mesh.run_for(3s);
+  Simulation::Site& site = mesh.sites["site-0"];
+  site.filter_is_stuck = true;
+  mesh.run_for(200ms);
+  site.filter_is_stuck = false;
+  const Version head = mesh.leader()->head();
+  mesh.run_for(3s);
+  EXPECT_GT(site.enforced, head);
+  mesh.heal();
   mesh.expect_convergence();
 }
 

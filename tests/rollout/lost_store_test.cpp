@@ -39,6 +39,14 @@ class LostStoreTest : public testing::Test {
     }
   }
 
+  void expect_level_memory() {
+    for (int i = 0; i < 150; ++i) {
+      mesh.write(2000, 2000);
+      mesh.run_for(100ms);
+    }
+    EXPECT_LT(mesh.leader()->log_bytes(), 300'000);
+  }
+
   Simulation mesh;
   std::map<std::string, std::string> old_disk;
 };
@@ -78,6 +86,35 @@ TEST_F(LostStoreTest, RunningSitesClearAWholeStoreWithoutTheGateways) {
   mesh.kill("gateway");
   mesh.start("controller");
   mesh.run_for(6s);
+  EXPECT_EQ(mesh.announcing(), 4);
+}
+
+TEST_F(LostStoreTest, ALogOnHoldIsCompacted) {
+  write();
+  lose_store();
+  mesh.start("controller");
+  mesh.run_for(4s);
+  ASSERT_TRUE(mesh.leader()->is_on_hold());
+  expect_level_memory();
+}
+
+TEST_F(LostStoreTest, ALogThatWaitsForTheGatewaysWordIsCompacted) {
+  mesh.kill("");
+  lose_store();
+  mesh.start("controller");
+  mesh.run_for(4s);
+  ASSERT_FALSE(mesh.leader()->is_checked());
+  expect_level_memory();
+}
+
+TEST_F(LostStoreTest, ANewLeaderSendsNoVersionThatMayYetBeLost) {
+  const Version safe = mesh.leader()->head();
+  mesh.quorum.confirms = false;
+  block("192.0.2.1");
+  mesh.start("controller");
+  mesh.run_for(6s);
+  ASSERT_GT(mesh.leader()->head(), safe);
+  EXPECT_EQ(mesh.sites["site-0"].enforced, safe);
   EXPECT_EQ(mesh.announcing(), 4);
 }
 

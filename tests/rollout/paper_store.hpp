@@ -20,6 +20,7 @@ struct Quorum {
   store::Term term;
   store::Term first_term{1};
   bool is_up = true;
+  bool confirms = true;  ///< Otherwise a write takes effect, and its caller never hears.
   Duration round_trip = 60ms;
   Random random{1};
 
@@ -84,6 +85,7 @@ class PaperStore : public store::Store {
     quorum_.time.after(way_there, [&quorum = quorum_, term, write, finish] {
       const bool commits = quorum.is_up && term == quorum.term;
       if (commits) quorum.apply(write);
+      if (!quorum.confirms) return;
       quorum.time.after(quorum.round_trip / 2, [finish = finish, commits]() mutable { finish(commits); });
     });
   }

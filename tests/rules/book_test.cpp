@@ -88,7 +88,7 @@ TEST_F(BookTest, NothingBlocksAProtectedPrefix) {
       Optional(HasSubstr("inside 10.1.2.0/24")));
   EXPECT_THROW(change("protected", "drop 10.9.9.9"), InputError);
 
-  const Edited undone = write({Edit::Kind::restore, "", read_all(protecting.applied.undo.pages)});
+  const Edited undone = write({Edit::Kind::undo, "", read_all(protecting.applied.undo.pages)});
   EXPECT_THAT(lines(undone.applied.served), ElementsAre("remove 10.1.2.0/24", "drop 10.1.2.3/32"));
 }
 
@@ -123,6 +123,47 @@ TEST_F(BookTest, CuttingOffManyLiveClientsMustBeForced) {
       write({.list = "a", .records = parse_changes("remove 10.0.0.0/24"), .force = true}).cut_off_share, 0.92,
       1e-9);
   EXPECT_THAT(change("a", "0.0.0.0/0").refusal, Optional(HasSubstr("every source")));
+}
+
+TEST_F(BookTest, TheGuardKnowsWhatPortsTtlsAndLengthsClientsUse) {
+  std::vector<LiveClient> sample(100);
+  for (std::uint32_t i = 0; i < 100; ++i) sample[i] = {IpAddress::from_v4(0x0a000000 + i), 10};
+  world.clients = std::make_shared<LiveClients>(sample, std::vector<std::uint16_t>{443});
+  world.max_cut_off_share = 0.1;
+  for (const std::string conditions : {"sport 0-49151", "sport 50000-65535", "ttl 53-255", "ttl 63",
+                                       "length 61-599", "sport 0-40000 ttl 100-128"})
+    EXPECT_TRUE(change("a", "0.0.0.0/0 " + conditions).refusal) << conditions;
+  for (const std::string conditions :
+       {"sport 0-1023", "sport 49152", "ttl 0-20", "ttl 200-255", "flags syn length 40"})
+    EXPECT_FALSE(change("a", "0.0.0.0/0 " + conditions).refusal) << conditions;
+
+  write({.list = "a", .records = parse_changes("0.0.0.0/0 ttl 100-128"), .force = true});
+  EXPECT_TRUE(change("a", "10.0.0.0/8").refusal) << "a forced rule must not disarm the guard";
+}
+
+TEST_F(BookTest, AnUndoLeavesLaterChangesAlone) {
+  const auto undo_of = [&](const Edited& edited) {
+    return Edit{
+        .kind = Edit::Kind::undo, .records = read_all(edited.applied.undo.pages), .undone = world.version};
+  };
+  change("a", "allow 10.0.0.1\nallow 10.0.0.2\nallow 10.0.0.3\nallow 10.0.0.4");
+  const Edit first = undo_of(
+      change("a", "10.0.0.1\nremove 10.0.0.2\n10.0.0.3\n10.0.0.4 for 5s\nlimit 9 10.0.0.5\n10.0.0.6"));
+  const Edit second = undo_of(change("a", "remove 10.0.0.1\n10.0.0.2\nlimit 8 10.0.0.5"));
+  expire_at(10);
+  Edit trial = first;
+  trial.dry_run = true;
+  const Edited tried = write(trial);
+  EXPECT_EQ(tried.kept, 3);
+  EXPECT_THAT(lines(tried.applied.served),
+              ElementsAre("allow 10.0.0.3/32", "allow 10.0.0.4/32", "remove 10.0.0.6/32"));
+
+  EXPECT_EQ(write(second).kept, 0);
+  EXPECT_EQ(write(first).kept, 0) << "what an undo has put back is no later change";
+
+  const Edit overtaken = undo_of(change("a", "limit 9 10.0.0.7"));
+  change("a", "10.0.0.7");
+  EXPECT_THAT(write(overtaken).refusal, Optional(HasSubstr("later writes")));
 }
 
 TEST_F(BookTest, ABackupRestoresEveryList) {

@@ -97,12 +97,17 @@ void get_rules(const Call& call) {
 
 void get_backup(const Routes& routes, const Call& call) {
   if (auto refusal = routes.refuse_backup()) return call.respond(std::move(*refusal));
-  auto text = std::make_shared<std::string>();
+  auto response = std::make_shared<Response>(Response{.content_type = "text/plain"});
   inspect(
-      call, [text, now = call.leader.clock()](const Book& book) { *text = rules::write_backup(book, now); },
-      [text, respond = call.respond](Version) {
-        respond({.content_type = "text/plain", .body = std::move(*text)});
-      });
+      call,
+      [response, now = call.leader.clock()](const Book& book) {
+        response->body = rules::write_backup(book, now);
+        if (response->body.size() <= http::kMaxBodyBytes) return;
+        // So that it fits through the mesh. The controller that was called expands it.
+        *response = {.content_type = rules::kCompressedBackupType,
+                     .body = rules::compress_backup(response->body)};
+      },
+      [response, respond = call.respond](Version) { respond(std::move(*response)); });
 }
 
 void get_lists(const Call& call) {

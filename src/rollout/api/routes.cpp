@@ -52,12 +52,14 @@ void Routes::add(const std::string& method, const std::string& path, std::vector
   const auto handle = [this, known = std::move(parameters), handler = std::move(handler)](
                           const http::Request& request, const http::Respond& respond) {
     if (leader() == nullptr) return respond(http::Response::error(503, logic_.obstacle()));
+    const bool is_write = request.method != "GET";
+    if (is_write && !store_.takes_writes()) return respond(http::Response::error(503, store::kUnsafeToWrite));
     if (open_calls_.size() >= kMaxOpenCalls)
       return respond(http::Response::error(429, "too many calls are waiting"));
     const std::uint64_t number = next_call_++;
-    open_calls_[number] = respond;
+    open_calls_[number] = {respond, is_write};
     const http::Respond once = [this, number](http::Response response) {
-      if (auto call = open_calls_.extract(number)) call.mapped()(std::move(response));
+      if (auto call = open_calls_.extract(number)) call.mapped().respond(std::move(response));
     };
     try {
       handler({request, Parameters(request.query, known), *leader(), once});
@@ -69,8 +71,19 @@ void Routes::add(const std::string& method, const std::string& path, std::vector
 }
 
 void Routes::abandon_calls() {
-  for (const auto& [number, respond] : std::exchange(open_calls_, {})) {
-    respond(http::Response::error(503, "the leader changed; repeat the call, with the same id"));
+  for (const auto& [number, call] : std::exchange(open_calls_, {})) {
+    call.respond(http::Response::error(503, "the leader changed; repeat the call, with the same id"));
+  }
+}
+
+void Routes::abandon_stuck_writes() {
+  if (open_calls_.empty() || store_.takes_writes()) return;
+  for (auto& [number, call] : std::exchange(open_calls_, {})) {
+    if (call.is_write) {
+      call.respond(http::Response::error(503, store::kUnsafeToWrite));
+    } else {
+      open_calls_[number] = std::move(call);
+    }
   }
 }
 
@@ -96,9 +109,10 @@ http::Json summarise(const Leader& leader) {
 }
 
 http::Json describe_effect(const stored::Receipt& receipt) {
-  return {{"version", receipt.version()},     {"added", receipt.added()},
-          {"replaced", receipt.replaced()},   {"removed", receipt.removed()},
-          {"unchanged", receipt.unchanged()}, {"protected", receipt.left_out()}};
+  return {
+      {"version", receipt.version()}, {"added", receipt.added()},         {"replaced", receipt.replaced()},
+      {"removed", receipt.removed()}, {"unchanged", receipt.unchanged()}, {"protected", receipt.left_out()},
+      {"kept", receipt.kept()}};
 }
 
 }  // namespace seawall::rollout::api

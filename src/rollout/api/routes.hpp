@@ -40,6 +40,8 @@ class Routes {
            std::function<void(const Call&)> handler);
   /// Call when the leader has gone.
   void abandon_calls();
+  /// Call at every tick. Answers the writes that the store would keep waiting.
+  void abandon_stuck_writes();
 
   /// A backup of a store that has lost its rules would replace the good one.
   [[nodiscard]] std::optional<http::Response> refuse_backup() const;
@@ -48,10 +50,15 @@ class Routes {
   [[nodiscard]] Leader* leader() const { return logic_.leader(); }
 
  private:
+  struct OpenCall {
+    http::Respond respond;
+    bool is_write = false;
+  };
+
   node::Node& node_;
   store::Store& store_;
   ControllerLogic& logic_;
-  std::map<std::uint64_t, http::Respond> open_calls_;
+  std::map<std::uint64_t, OpenCall> open_calls_;
   std::uint64_t next_call_ = 0;
 };
 

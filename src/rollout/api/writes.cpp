@@ -170,6 +170,7 @@ std::function<Edit()> make_undo(Edit edit, Version version, std::optional<stored
     if (receipt->user() == "seawall/mesh") throw InputError("version {} follows mesh.toml", version.value);
     if (inverse.bytes() != receipt->undo_bytes())
       throw InputError("version {} is too old to undo", version.value);
+    edit.undone = version;
     edit.records = rules::read_all(inverse.pages);
     return std::move(edit);
   };
@@ -183,7 +184,7 @@ void undo(const Routes& routes, const Call& call) {
       found != nullptr && version <= call.leader.head() ? std::optional(*found) : std::nullopt;
   read_undo(
       routes.store(), version,
-      [&routes, version, receipt, reply = Reply(call), edit = make_edit(call, Edit::Kind::restore),
+      [&routes, version, receipt, reply = Reply(call), edit = make_edit(call, Edit::Kind::undo),
        submission = make_submission(call, fmt::format("undo {}", version.value))](auto inverse) mutable {
         if (routes.leader() == nullptr) return reply.respond(Response::error(503, "the leader changed"));
         if (!inverse) return reply.respond(Response::error(503, "the controllers have no quorum"));

@@ -1,0 +1,12 @@
+# `undo` overwrote later changes
+
+**Found by** the developers. After `limit`, then `drop` on one prefix, undoing the first removed the block.
+
+**Cause.** An undo applied the old records without a look at the present ones.
+
+**Fix.** Each undo record bears a fingerprint of what its write left. A rule that differs from that is kept and counted, unless it merely expired. If all are, the undo is refused.
+Comparing versions would have been simpler, but could not see a later removal, and would stop a user from undoing two writes in turn.
+
+Undo data from 0.2.0 has no fingerprints. It is judged by version, and so misses a later removal.
+
+**Tests.** `BookTest.AnUndoLeavesLaterChangesAlone`, `test_undo_leaves_a_later_change_alone`. **Cost.** A few bytes wherever neighbouring changes differ in kind.
