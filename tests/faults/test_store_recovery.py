@@ -5,8 +5,6 @@ import signal
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.mesh import Mesh
 from rig.network import drop, stop_dropping
 from rig.shell import background, require, sh, until
