@@ -1,0 +1,81 @@
+"""What each release stored opens whole. `released/` has the disks of a mesh that ran that release.
+
+To add one: SEAWALL_BIN=/its/bin tests/faults/run test_upgrades.py::record -o python_functions=record
+"""
+import json
+import time
+from pathlib import Path
+
+import pytest
+
+from rig.mesh import Mesh
+from rig.network import link
+from rig.shell import require, sh, until
+
+RELEASED = Path(__file__).parent / "released"
+PAID = [f"paid-{n}" for n in range(100)]
+LOST = [f"lost-{n}" for n in range(10)]
+BLOCKED = "100.80.0.77"
+
+
+def make_mesh():
+    return Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, controllers=3, sites={"s1": [link(1)], "s2": [link(2)]})
+
+
+def rules_in(backup):
+    return sorted(line for line in Path(backup).read_text().splitlines() if "100.8" in line)
+
+
+def record():
+    mesh = make_mesh().up()
+    answers = mesh.pay(PAID)
+    require(all(answer.status == 200 for answer in answers), "a payment failed")
+    Path("answers.json").write_text(json.dumps([answer.body.decode() for answer in answers]))
+    mesh.lose(LOST)
+    Path("feed.txt").write_text("".join(f"100.81.{n}.0/24\n" for n in range(0, 200, 2)))
+    for words in (f"rules add drop {BLOCKED}", "rules sync feed feed.txt drop", "rules add --list protected allow 100.82.0.0/24",
+                  "drain s2", "steering mode advise", "rules backup rules.txt", "steering export plan.json"):
+        mesh.must(words)
+    time.sleep(8)
+    for name in reversed(mesh.nodes()):
+        mesh.stop(name)
+    version = mesh.must("--version").split()[1]
+    sh(f"tar --sparse -cJf {RELEASED}/{version}.tar.xz profiles state-* answers.json rules.txt plan.json")
+
+
+def steering_of(mesh):
+    steering = mesh.json("steering")
+    return steering["mode"], [site["name"] for site in steering["sites"] if site["drained"]]
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_the_disks_of_a_release_open_whole(version):
+    mesh = make_mesh()
+    sh(f"tar -xf {RELEASED}/{version}.tar.xz")
+    mesh.up()
+
+    repeats = mesh.pay(PAID)
+    if version == "0.1.0":  # its answers do not record who asked
+        assert {answer.status for answer in repeats} == {409}
+    else:
+        assert [answer.body.decode() for answer in repeats] == json.loads(Path("answers.json").read_text())
+    assert {answer.label for answer in mesh.pay(LOST)} == {"409 key_outcome_lost"}
+    assert not any(mesh.runs(key) for key in PAID + LOST)
+    assert len(mesh.json("ledger lost")["lost"]) == len(LOST)
+    mesh.must(f"ledger resolve {LOST[0]} not-run")
+    assert [answer.label for answer in mesh.pay([LOST[0], "new"])] == ["200", "200"]
+
+    mesh.must("rules backup now.txt")
+    assert len(rules_in("now.txt")) == 102 and rules_in("now.txt") == rules_in("rules.txt")
+    assert mesh.client(BLOCKED).ask(timeout=2).status == 0
+    assert until(lambda: steering_of(mesh) == ("advise", ["s2"]), 10)
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_the_backups_of_a_release_restore_whole(version):
+    mesh = make_mesh().up()
+    sh(f"tar -xf {RELEASED}/{version}.tar.xz rules.txt plan.json")
+    for words in ("rules restore rules.txt", "steering import plan.json", "rules backup now.txt"):
+        mesh.must(words)
+    assert len(rules_in("now.txt")) == 102 and rules_in("now.txt") == rules_in("rules.txt")
+    assert until(lambda: steering_of(mesh) == ("advise", ["s2"]), 10)
