@@ -107,6 +107,11 @@ def test_check_passes_what_the_unit_can_open():
         assert mesh.shell("a1", "seawall check && systemctl start seawall-gateway").code == 0
 
 
+def test_the_unit_outlives_a_child_that_is_killed_for_memory():
+    with PackagedMesh(packaged=["a1"]) as mesh:
+        assert mesh.up().show("a1", "OOMPolicy") == "continue"
+
+
 def test_a_purge_leaves_no_key_and_no_enabled_unit():
     with PackagedMesh(packaged=["a1"]) as mesh:
         mesh.up()
