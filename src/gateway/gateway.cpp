@@ -11,6 +11,8 @@ namespace {
 
 /// After the last socket has closed, for its last bytes to reach the client and its answer the ledger.
 constexpr Duration kLastWords = 2s;
+/// For voters that are out of reach, while no other has some of those answers.
+constexpr Duration kLedgerPatience = 60s;
 
 class Gateway {
  public:
@@ -36,6 +38,7 @@ class Gateway {
       done_ = std::move(done);
       front_.drain([this] {
         ledger_.resign();
+        drained_ = Clock::now();
         farewell_.set(Clock::now() + kLastWords);
       });
     });
@@ -76,6 +79,8 @@ class Gateway {
   }
 
   void say_farewell() {
+    if (retired_ && ledger_.has_unstored_outcomes() && Clock::now() - drained_ < kLedgerPatience)
+      return farewell_.set(Clock::now() + 300ms);
     if (std::exchange(retired_, true)) return done_();
     tunnels_.retire();
     farewell_.set(Clock::now() + 300ms);
@@ -90,6 +95,7 @@ class Gateway {
   Front front_;
   Timer farewell_;
   std::function<void()> done_;
+  Instant drained_;
   bool retired_ = false;
 };
 

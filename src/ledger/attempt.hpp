@@ -32,6 +32,9 @@ enum class Request : std::uint8_t {
   look,
 };
 
+/// Added to an attempt's number for an outcome that an operator puts in its place. No run makes so many.
+constexpr std::uint64_t kSuccessorStep = std::uint64_t{1} << 48;
+
 /// One gateway's try at sending one keyed request. These very bytes are stored and sent. Its blob is the
 /// encrypted answer once it is answered, and while it is open, an encrypted note of which request it is.
 struct Attempt {
@@ -56,6 +59,8 @@ struct Attempt {
   [[nodiscard]] bool is_same(const Attempt& other) const {
     return number == other.number && owner_run == other.owner_run;
   }
+  /// By an operator, who may correct it.
+  [[nodiscard]] bool is_supplied() const { return number >= kSuccessorStep; }
   [[nodiscard]] bool is_open() const { return state <= State::lost; }
   [[nodiscard]] bool holds_key() const { return state != State::released && state != State::freed; }
 };

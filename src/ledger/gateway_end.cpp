@@ -8,8 +8,9 @@ namespace seawall::ledger {
 /// Under load, all of this long goes to each voter as one message.
 constexpr Duration kFlushPeriod = 1ms;
 
-GatewayEnd::GatewayEnd(node::Node& node)
+GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status)
     : node_(node),
+      read_status_(std::move(read_status)),
       keyring_(Keyring::load(node.directories().config / identity::files::kLedgerKey)),
       station_(node,
                {.on_message = [this](NodeId from, const Envelope& envelope) { receive(from, envelope); },
@@ -112,12 +113,13 @@ std::string_view GatewayEnd::Case::binding_beside(const Attempt* rival) const {
 void GatewayEnd::try_claim(Case claim) {
   const Attempt attempt = claim.attempt;
   std::string note = claim.note;
+  const Owner::Answers answers = claim.answers;
   owner_.claim(
       attempt, std::move(note),
       [this, claim = std::move(claim)](Finding finding) mutable {
         weigh(std::move(claim), std::move(finding));
       },
-      Clock::now());
+      Clock::now(), answers);
   flush_.request();
 }
 
@@ -134,6 +136,13 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
   const Verdict verdict = judge(finding, claim.attempt.key, claim.binding_beside(rival), keyring_, is_alive);
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
     return repeat(std::move(claim), std::move(finding));
+  // One voter's word is enough only for an answer that nobody can have set aside since.
+  if (verdict == Verdict::replay && !finding.majority_heard &&
+      (rival->is_supplied() || (read_status_ && is_failure(read_status_(finding.answer))))) {
+    if (claim.answers == Owner::Answers::of_a_majority) return conclude(claim, Verdict::unavailable, {});
+    claim.answers = Owner::Answers::of_a_majority;
+    return try_claim(std::move(claim));
+  }
   const bool may_be_stale =
       (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
@@ -207,7 +216,7 @@ void GatewayEnd::survey(const std::optional<Key>& after, size_t limit, Surveys::
 
 void GatewayEnd::receive(NodeId from, const Envelope& envelope) {
   if (envelope.kind == Kind::inquiry) inquiries_.receive(from, as_bytes(envelope.body));
-  if (envelope.kind == Kind::sightings) owners_.receive(envelope.body);
+  if (envelope.kind == Kind::sightings) owners_.receive(from, envelope.body);
   if (envelope.kind == Kind::survey_reply) surveys_.receive(from, envelope.body);
   if (envelope.kind != Kind::reply) return;
   owner_.handle_reply(from, envelope.body, Clock::now());

@@ -18,7 +18,7 @@ class GatewayEnd {
  public:
   using OnVerdict = std::function<void(Verdict, Finding)>;
 
-  explicit GatewayEnd(node::Node& node);
+  GatewayEnd(node::Node& node, ReadStatus read_status);
 
   /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
   void claim(const KeyedRequest& request, OnVerdict on_verdict);
@@ -59,6 +59,7 @@ class GatewayEnd {
     const KeyEditions::Edition* edition = nullptr;
     bool is_repeatable = false;
     bool asked_again = false;
+    Owner::Answers answers = Owner::Answers::of_any_voter;
     std::vector<std::string> earlier_bindings;
 
     /// The rival's binding if this request would once have had it, and otherwise its own.
@@ -78,6 +79,7 @@ class GatewayEnd {
   void collect(node::Metrics& metrics) const;
 
   node::Node& node_;
+  ReadStatus read_status_;
   Keyring keyring_;
   KeyEditions editions_{keyring_.fingerprint()};
   Station station_;

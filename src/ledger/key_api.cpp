@@ -81,7 +81,7 @@ class KeyView {
       return conflict(
           "an earlier release stored this key, so no repeat can be given an answer; resolve it without one");
     const bool frees = resolution.state == State::released;
-    if (is_answered() && !is_failure() && (frees || (has_answer() && !is_supplied())))
+    if (is_answered() && !is_failure(status_) && (frees || (has_answer() && !leading_->is_supplied())))
       return conflict("the application has answered this request, and no error is stored for it");
     if (const auto holder = is_answered() && !frees ? std::nullopt : gateway_.running_at(finding_.rivals))
       return conflict(fmt::format("the request is still running at {}", *holder));
@@ -94,7 +94,7 @@ class KeyView {
   void apply(const Resolution& resolution) const {
     if (resolution.state == State::released) {
       for (const Attempt& attempt : finding_.rivals) {
-        const bool is_meant = &attempt == leading_ || (is_supplied() && attempt.state == State::done);
+        const bool is_meant = &attempt == leading_ || (leading_->is_supplied() && attempt.state == State::done);
         if (is_meant && !attempt.is_open()) gateway_.settle({attempt}, State::freed);
       }
       return gateway_.resolve(finding_.rivals, State::released);
@@ -105,15 +105,8 @@ class KeyView {
   }
 
  private:
-  /// No gateway's run makes this many attempts.
-  static constexpr std::uint64_t kSuccessorStep = std::uint64_t{1} << 48;
-
   [[nodiscard]] bool is_answered() const { return leading_ != nullptr && leading_->state >= State::done; }
   [[nodiscard]] bool has_answer() const { return is_answered() && leading_->state > State::done; }
-  /// Such an answer may have come from a proxy before the application. Any other shows that the request ran.
-  [[nodiscard]] bool is_failure() const { return status_ >= 400 || status_ == 307 || status_ == 308; }
-  /// By an operator, who may correct it.
-  [[nodiscard]] bool is_supplied() const { return leading_->number >= kSuccessorStep; }
 
   [[nodiscard]] Attempt successor() const {
     Attempt next = *leading_;

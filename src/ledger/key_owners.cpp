@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kReportPeriod = 1s;
 constexpr Duration kLongestSilence = 10s;
+/// A run that has ended is told of for so long, to a gateway that was cut off at the time.
+constexpr Duration kRemembered = 1h;
 constexpr size_t kMaxLosses = 1024;  // of one run
 
 void add_loss(KeyOwners::Run& run, std::uint64_t number, Instant time) {
@@ -19,10 +21,13 @@ void add_loss(KeyOwners::Run& run, std::uint64_t number, Instant time) {
 
 void KeyOwners::handle_session() {
   next_report_ = {};
+  // Word of any of its losses may have gone with the last session.
+  if (!runs_[node_.mesh().run().value].losses.empty()) unreported_loss_ = 0;
   tick(Clock::now());
 }
 
-void KeyOwners::receive(std::string_view body) {
+void KeyOwners::receive(NodeId from, std::string_view body) {
+  if (const mesh::Peer* sender = node_.mesh().find_peer(from)) runs_[sender->run.value].reported = Clock::now();
   const Sightings sightings = parse<Sightings>(body).value_or(Sightings());
   for (const Sightings::Run& seen : sightings.runs()) {
     Run& run = runs_[seen.run()];
@@ -49,11 +54,8 @@ void KeyOwners::tick(Instant now) {
     by_name[member->name] = &peer;
     Run& run = runs_[peer.run.value];
     run.gateway = member->name;
-    run.heard = std::max(run.heard, peer.last_heard);
-    Sightings::Run& seen = *sightings.add_runs();
-    seen.set_run(peer.run.value);
-    seen.set_gateway(member->name);
-    seen.set_silent_ms(std::max(now - peer.last_heard, Duration()) / 1ms);
+    run.seen = peer.last_heard;
+    run.heard = std::max(run.heard, run.seen);
   }
   for (auto& [number, run] : runs_) {
     const auto peer = by_name.find(run.gateway);
@@ -62,6 +64,13 @@ void KeyOwners::tick(Instant now) {
   }
   if (now < next_report_ && !unreported_loss_) return;
   next_report_ = now + kReportPeriod;
+  for (const auto& [number, run] : runs_) {
+    if (run.seen == Instant() || now - run.seen > kRemembered) continue;
+    Sightings::Run& seen = *sightings.add_runs();
+    seen.set_run(number);
+    seen.set_gateway(run.gateway);
+    seen.set_silent_ms(std::max(now - run.seen, Duration()) / 1ms);
+  }
   if (const auto number = std::exchange(unreported_loss_, {})) {
     Sightings::Loss& loss = *sightings.mutable_loss();
     loss.set_run(node_.mesh().run().value);
@@ -71,7 +80,7 @@ void KeyOwners::tick(Instant now) {
   peers.pop_back();
   const std::string message = wrap(Kind::sightings, sightings);
   for (const mesh::Peer& peer : peers) {
-    if (peer.reachable) station_.send(peer.id, message);
+    if (peer.reachable || sightings.has_loss()) station_.send(peer.id, message);
   }
 }
 
@@ -100,7 +109,8 @@ const KeyOwners::Run* KeyOwners::find(std::uint64_t run) const {
 Instant KeyOwners::end_of(const Attempt& attempt) const {
   const Run* run = find(attempt.owner_run);
   if (run == nullptr) return started_;
-  if (attempt.state == State::claimed) return run->heard;
+  const bool has_all_losses = attempt.owner_run == node_.mesh().run().value || Clock::now() - run->reported < 2 * kReportPeriod;
+  if (attempt.state == State::claimed || !has_all_losses) return std::max(run->heard, started_);
   const auto later = run->losses.upper_bound(attempt.number);
   if (later != run->losses.begin()) return std::prev(later)->second;
   return run->losses.size() == kMaxLosses ? later->second : started_;

@@ -16,8 +16,10 @@ class KeyOwners {
  public:
   struct Run {
     std::string gateway;
-    Instant heard;
+    Instant seen;   ///< By this gateway itself. Only that is passed on, since each trip makes it later.
+    Instant heard;  ///< By anybody.
     Instant successor_heard;
+    Instant reported;  ///< When its own word last came, with all its losses until then.
     /// By attempt: it and later ones may have been running until then, and no longer.
     std::map<std::uint64_t, Instant> losses;
 
@@ -28,7 +30,7 @@ class KeyOwners {
   KeyOwners(node::Node& node, Station& station) : node_(node), station_(station) {}
 
   void handle_session();
-  void receive(std::string_view body);
+  void receive(NodeId from, std::string_view body);
   void tick(Instant now);
   /// Of an attempt of this run.
   void note_loss(std::uint64_t number);

@@ -81,7 +81,7 @@ void Claim::complete(std::optional<std::string_view> answer, int status) {
 }
 
 Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status)
-    : gateway_(std::make_shared<GatewayEnd>(node)) {
+    : gateway_(std::make_shared<GatewayEnd>(node, read_status)) {
   add_key_api(node, *gateway_, std::move(encode_answer), std::move(read_status));
   add_lost_api(node, *gateway_);
 }
@@ -125,6 +125,10 @@ void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)
 
 void Ledger::resign() {
   gateway_->resign();
+}
+
+bool Ledger::has_unstored_outcomes() const {
+  return gateway_->owner().has_unstored_updates();
 }
 
 Duration Ledger::lag() const {

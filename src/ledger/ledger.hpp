@@ -56,8 +56,6 @@ struct Decision {
 
 /// Makes the stored form of an answer that an operator supplies for a lost outcome. It may throw InputError.
 using EncodeAnswer = std::function<std::string(const http::Response&)>;
-/// The status of a stored answer, or nothing if it cannot be replayed.
-using ReadStatus = std::function<std::optional<int>(const std::string&)>;
 
 /// Use it from the loop's thread only. It adds its own status, metrics and API to the node.
 class Ledger {
@@ -70,6 +68,8 @@ class Ledger {
   /// Call it when a drain has ended, so that the other voters need not take the exit for a death.
   void resign();
 
+  /// Whether an exit now would lose what has become of some request.
+  [[nodiscard]] bool has_unstored_outcomes() const;
   /// How long claims are waiting for the voters to take more.
   [[nodiscard]] Duration lag() const;
   /// Whether enough origins are voting for claims to succeed.

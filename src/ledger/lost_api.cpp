@@ -65,7 +65,14 @@ std::string_view why_not_lost(const GatewayEnd& gateway, const Finding& finding)
   return gateway.running_at(finding.rivals) ? "the request is still running" : "";
 }
 
-Json describe(const GatewayEnd& gateway, const Attempts& attempts, std::string_view sealed_note) {
+/// Whether one service has that name, and another had it before.
+bool is_shared(const config::MeshConfig& mesh, const std::string& name) {
+  return std::ranges::count_if(mesh.services, [&](const config::Service& service) {
+           return service.name == name || config::key_scopes(mesh, service).back().service == name;
+         }) > 1;
+}
+
+Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const Attempts& attempts, std::string_view sealed_note) {
   const Attempt& attempt = *leading_attempt(attempts);
   Json lost{{"id", id_of(attempt.key, attempts)}, {"request", request_of(attempt)}};
   const auto ended = std::chrono::system_clock::now() - (Clock::now() - gateway.end_of(attempts));
@@ -77,28 +84,29 @@ Json describe(const GatewayEnd& gateway, const Attempts& attempts, std::string_v
                  {"service", note->service},
                  {"key", note->key},
                  {"account", note->account}});
+    if (is_shared(mesh, note->service)) lost["service_is_shared"] = true;
     if (!note->prior_key.empty()) lost["prior_key"] = note->prior_key;
   }
   return lost;
 }
 
 // One voter may be behind, so each key that they name is looked up as a repeat would be.
-void list(GatewayEnd& gateway, const http::Request& request, const http::Respond& respond) {
+void list(node::Node& node, GatewayEnd& gateway, const http::Request& request, const http::Respond& respond) {
   if (!request.may_write)
     return respond(Response::error(403, "this shows clients' keys, so it needs a writer"));
   if (!gateway.available()) return respond(Response::error(503, "the ledger has no majority for some keys"));
   const auto after = request.query.find("after");
   const auto from = after == request.query.end() ? std::nullopt : std::optional(key_in(after->second));
-  gateway.survey(from, kMaxKeys, [&gateway, respond](const Surveys::Result& survey) {
+  gateway.survey(from, kMaxKeys, [&node, &gateway, respond](const Surveys::Result& survey) {
     std::set<Key> keys;
     for (const auto& [key, note] : survey.notes) keys.insert(key);
-    gateway.look_up_all(keys, [&gateway, respond, survey](const Findings& findings) {
+    gateway.look_up_all(keys, [&node, &gateway, respond, survey](const Findings& findings) {
       Json page{{"lost", Json::array()}, {"unheard_voters", survey.unheard.size()}};
       for (const auto& [key, finding] : findings) {
         const std::string_view reason = why_not_lost(gateway, finding);
         if (reason == kNoMajority)
           return respond(Response::error(503, "the ledger has no majority for some keys"));
-        if (reason.empty()) page["lost"].push_back(describe(gateway, finding.rivals, survey.notes.at(key)));
+        if (reason.empty()) page["lost"].push_back(describe(node.config(), gateway, finding.rivals, survey.notes.at(key)));
       }
       if (findings.size() == kMaxKeys) page["next"] = hash_of(findings.rbegin()->first);
       respond(Response::json(page));
@@ -224,7 +232,7 @@ void resolve_all(GatewayEnd& gateway, const std::shared_ptr<KeyChecks>& checks, 
 
 void add_lost_api(node::Node& node, GatewayEnd& gateway) {
   const auto checks = std::make_shared<KeyChecks>();
-  node.api().add("GET", "/v1/ledger/lost", std::bind_front(list, std::ref(gateway)));
+  node.api().add("GET", "/v1/ledger/lost", std::bind_front(list, std::ref(node), std::ref(gateway)));
   node.api().add("POST", "/v1/ledger/identify", std::bind_front(identify, std::ref(node), std::ref(gateway)));
   node.api().add_json("POST", "/v1/ledger/checked",
                       [checks](const http::Request& request) { return record_check(*checks, request); });

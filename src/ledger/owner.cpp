@@ -20,6 +20,7 @@ void learn(Finding& finding, Item rival) {
   if (offered_bytes(rival) > 0) rival.attempt.state = State::answered_elsewhere;
   merge_attempt(finding.rivals, rival.attempt);
   const Attempt* leading = leading_attempt(finding.rivals);
+  if (leading == nullptr || leading->state != State::answered) finding.answer.clear();  // it has been set aside
   if (rival.attempt.state == State::answered && leading != nullptr && leading->is_same(rival.attempt))
     finding.answer = rival.blob;
 }
@@ -90,25 +91,26 @@ void Owner::redirect_updates(const Layout& earlier) {
   }
 }
 
-void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now) {
+void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now, Answers answers) {
   if (queue_.empty() && throttle_.allows_another(pending_.size())) {
-    start(attempt, std::move(note), std::move(on_finding), now);
+    start(attempt, std::move(note), std::move(on_finding), now, answers);
   } else {
-    queue_.push_back({attempt, std::move(note), std::move(on_finding), now});
+    queue_.push_back({attempt, std::move(note), std::move(on_finding), now, answers});
   }
 }
 
 void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
-  start({.key = key, .request = Request::look}, {}, std::move(on_finding), now);
+  start({.key = key, .request = Request::look}, {}, std::move(on_finding), now, Answers::of_any_voter);
 }
 
-void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now) {
+void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now, Answers answers) {
   Poll& poll = pending_.try_emplace(pending_.end(), ++attempts_)->second;
   poll.ticket.attempt = attempt;
   poll.ticket.attempt.owner_run = run_;
   poll.ticket.attempt.number = attempts_;
   poll.note = std::move(note);
   poll.began = now;
+  poll.answers = answers;
   poll.on_finding = std::move(on_finding);
   if (!poll.only_looks()) links_.on_attempt(poll.ticket.attempt);
   enter_open_term(poll);
@@ -220,7 +222,8 @@ void Owner::review(std::uint64_t number, Instant now) {
   const bool decided = !late && history.decides(poll.voters(true, false));
   const bool won = decided && !poll.only_looks() && (rival == nullptr || rival->is_open());
   const bool heard = won || history.decides(poll.voters(true, true));
-  const bool ends = won || late || (rival == nullptr ? decided : rival->state == State::answered);
+  const bool trusts_answer = heard || poll.answers == Answers::of_any_voter;
+  const bool ends = won || late || (rival == nullptr ? decided : rival->state == State::answered && trusts_answer);
   if (!ends && nearest_offer(poll) != nullptr) return fetches_.want(number);
   if (!ends && (awaits_votes(poll) || should_wait(poll, heard, now))) return;
 
@@ -268,7 +271,7 @@ void Owner::start_queued(Instant now) {
     if (overdue) {
       claim.on_finding({});
     } else {
-      start(claim.attempt, std::move(claim.note), std::move(claim.on_finding), now);
+      start(claim.attempt, std::move(claim.note), std::move(claim.on_finding), now, claim.answers);
     }
   }
 }
@@ -336,6 +339,20 @@ void Owner::tick(Instant now) {
 void Owner::flush() {
   for (auto& [voter, outbox] : outboxes_)
     outbox.flush(run_, [&](std::string_view message) { links_.send(voter, message); });
+}
+
+bool Owner::has_unstored_updates() const {
+  std::map<std::tuple<std::uint64_t, std::uint64_t, Range>, std::set<NodeId>> lacking;
+  for (const auto& [voter, outbox] : outboxes_) {
+    const std::string bytes = outbox.unstored();
+    for (std::string_view updates = bytes; const auto update = take_item(updates);)
+      lacking[{update->attempt.owner_run, update->attempt.number, range_of(update->attempt.key)}].insert(voter);
+  }
+  return std::ranges::any_of(lacking, [this](const auto& update) {
+    return std::ranges::all_of(layout_.voters(std::get<2>(update.first)), [&](NodeId voter) {
+      return update.second.contains(voter) || !links_.reachable(voter);
+    });
+  });
 }
 
 bool Owner::can_release(const Ticket& ticket) const {

@@ -42,6 +42,9 @@ class Owner {
  public:
   using OnFinding = std::function<void(Finding)>;
 
+  /// Which stored answer ends the asking.
+  enum class Answers : std::uint8_t { of_any_voter, of_a_majority };
+
   struct Links {
     std::function<bool(NodeId)> reachable;
     /// Takes a wrapped batch. In order, and without loss within a session.
@@ -55,7 +58,7 @@ class Owner {
   void set_layout(Layout layout);
 
   /// Both call back once, from a later call. `attempt` has its key, binding, origin and request.
-  void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now);
+  void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now, Answers answers = Answers::of_any_voter);
   void look_up(const Key& key, OnFinding on_finding, Instant now);
   /// Tells the voters what became of an attempt, which need not be ours.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
@@ -75,6 +78,8 @@ class Owner {
   [[nodiscard]] bool is_open(std::uint64_t number) const {
     return won_.contains(number) || pending_.contains(number);
   }
+  /// Whether some outcome or release is on the disk of no voter within reach.
+  [[nodiscard]] bool has_unstored_updates() const;
   /// Whether every quorum that could hold this attempt would hear of its release.
   [[nodiscard]] bool can_release(const Ticket& ticket) const;
 
@@ -96,6 +101,7 @@ class Owner {
     absl::InlinedVector<Ballot, 4> ballots;  ///< Of the term in the attempt's stamp.
     Finding finding;
     OnFinding on_finding;
+    Answers answers{};
 
     [[nodiscard]] Range range() const { return range_of(ticket.attempt.key); }
     [[nodiscard]] bool only_looks() const { return ticket.attempt.request == Request::look; }
@@ -110,9 +116,10 @@ class Owner {
     std::string note;
     OnFinding on_finding;
     Instant since;
+    Answers answers;
   };
 
-  void start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now);
+  void start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now, Answers answers);
   void enter_open_term(Poll& poll);
   void ask_voters(Poll& poll);
   void redirect_updates(const Layout& earlier);

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -53,5 +56,14 @@ enum class Verdict : std::uint8_t {
 constexpr size_t kVerdictCount = 10;
 
 std::string_view to_string(Verdict verdict);
+
+/// The status of a stored answer, or nothing if it cannot be replayed.
+using ReadStatus = std::function<std::optional<int>(const std::string&)>;
+
+/// Such an answer may have come from a proxy before the application, so an operator may set it aside. Any other
+/// shows that the request ran.
+inline bool is_failure(std::optional<int> status) {
+  return status >= 400 || status == 307 || status == 308;
+}
 
 }  // namespace seawall::ledger

@@ -1,12 +1,14 @@
 """Keys through voters and gateways that come and go."""
 import itertools
+import threading
 import time
 
 import pytest
 
+from rig.application import pay
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
-from rig.network import cut, heal
+from rig.network import cut, drop, heal, stop_dropping
 from rig.packaged import PackagedMesh
 from rig.shell import background, now, require, sh, together, until
 
@@ -58,6 +60,27 @@ def test_a_voter_that_returns_late_brings_no_old_claims_back():
     mesh.await_ready()
     time.sleep(16)
     assert not [key for key in clients if mesh.ctl(f"ledger show {key}").text.startswith(("lost", "running"))]
+
+
+def test_answers_outlive_a_stop_during_a_short_partition():
+    mesh, may_answer = Mesh(four_gateways()).up(), threading.Event()
+    clients = {f"pay-{n}": mesh.client_of("a1") for n in range(5)}
+    mesh.handle_with(lambda request: (request.key and may_answer.wait(), pay(request)))
+
+    def stop_and_lose_touch():
+        until(lambda: all(map(mesh.runs, clients)), 20)
+        mesh.processes["a1"].terminate()
+        until(lambda: mesh.local("a1").get("ledger", {}).get("ranges") == 0, 10)
+        time.sleep(1)
+        drop("a1", "ip daddr { %s }" % ", ".join(mesh.address[name] for name in ("a2", "b1", "c1", "c-1")), "output")
+        may_answer.set()
+        time.sleep(6)
+        stop_dropping("a1")
+    background(stop_and_lose_touch)
+    answers = together(lambda key: clients[key].ask_once("/pay", key, timeout=40), clients)
+    require(tally(answers) == {"200": 5}, tally(answers))
+    require(mesh.processes["a1"].wait(90) == 0, "a1 did not stop cleanly")
+    assert until(lambda: tally(mesh.pay(clients)) == {"200 replay": 5}, 20)
 
 
 def queue_behind_slow_requests(mesh, clients):

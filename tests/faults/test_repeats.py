@@ -1,4 +1,5 @@
 """Honest requests and repeats that do not get their due."""
+import signal
 import time
 
 import pytest
@@ -7,6 +8,8 @@ from rig.application import pay
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
 from rig.shell import require, together, until
+
+THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
 
 def test_a_payment_that_ran_before_a_declining_status_does_not_run_again():
@@ -64,12 +67,30 @@ def test_two_merchants_may_use_the_same_key():
     assert tally(answers) == {"200": 2}
 
 
-@pytest.mark.open_bug("a detour to a gateway that has just died counts as sent")
-def test_a_request_that_never_ran_gets_no_502():
-    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
-    clients = [mesh.client_of("a1") for _ in range(20)]
+def detour_past(mesh, fault, is_keyed=True):
+    """Twenty requests leave origin a just after the fault has struck b1. Returns their answers by key."""
+    clients = {f"pay-{n}": mesh.client_of("a1") for n in range(20)}
     mesh.application("a").stop()
-    require(until(lambda: clients[0].ask().status == 200, 10), "no request takes a detour")
-    mesh.kill("b1")
-    answers = together(lambda n: clients[n].ask(key=f"pay-{n}"), range(20))
-    assert not [n for n, answer in enumerate(answers) if answer.status == 502 and not mesh.runs(f"pay-{n}")]
+    require(until(lambda: clients["pay-0"].ask().status == 200, 10), "no request takes a detour")
+    fault("b1")
+    return dict(zip(clients, together(lambda key: clients[key].ask(key=key if is_keyed else None), clients)))
+
+
+def test_a_request_that_never_ran_gets_no_502():
+    mesh = Mesh(THREE).up()
+    assert not [key for key, answer in detour_past(mesh, mesh.kill).items() if answer.status == 502 and not mesh.runs(key)]
+
+
+def test_a_request_that_left_a_frozen_host_for_another_runs_once():
+    mesh = Mesh(THREE).up()
+    answers = detour_past(mesh, lambda name: mesh.signal_all(name, signal.SIGSTOP))
+    mesh.signal_all("b1", signal.SIGCONT)
+    time.sleep(3)
+    for key, answer in answers.items():
+        assert mesh.runs(key) in {200: [1], 502: [0, 1], 503: [0]}[answer.status]
+
+
+@pytest.mark.open_bug("without a key, a host that is dead cannot be told from one that will yet run the request")
+def test_a_request_without_a_key_that_never_ran_gets_no_502():
+    mesh = Mesh(THREE).up()
+    assert 502 not in [answer.status for answer in detour_past(mesh, mesh.kill, is_keyed=False).values()]

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from rig.mesh import Mesh, Service
+from rig.network import cut, drop, heal
 from rig.shell import background, require, until
 
 ACCOUNTS = '[gateway.service.payments]\naccount_header = "Account"\n'
@@ -250,3 +251,49 @@ def test_a_key_that_is_cut_short_or_respelled_stays_lost():
     export(*([key, 500] for key in ["charged", *saved.values()]))
     recipe(mesh)
     assert states(mesh, ["charged", "unpaid", *saved]) == ["done", "freed"] + ["lost"] * len(saved)
+
+
+def test_an_export_frees_nothing_whose_end_the_asked_gateway_has_missed():
+    mesh, exported = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up(), threading.Event()
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    client = mesh.client_of("c1")
+    mesh.handle_with(lambda request: (request.read_body(), (exported.wait(), request.hang_up()) if request.key else request.answer()))
+    background(lambda: client.ask("/pay", "slow", timeout=30))
+    require(until(lambda: mesh.runs("slow"), 10), "the request did not arrive")
+    time.sleep(1.1)
+    export(["paid", 500])
+    cut("a1")
+    time.sleep(3)
+    exported.set()
+    time.sleep(1)
+    heal("a1")
+    mesh.await_ready()
+    require(until(lambda: "slow" in mesh.ctl("ledger lost").text, 20), "the outcome is not lost")
+    recipe(mesh)
+    assert "slow" in mesh.ctl("ledger lost").text
+
+
+def test_an_export_frees_nothing_of_a_service_that_took_the_name_of_its_own():
+    mesh = Mesh(services=[Service("api")]).up()
+    mesh.services, mesh.extra = [Service("api-v1"), Service("api", 81)], '[gateway.service.api-v1]\nformer_name = "api"\n'
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    mesh.lose(["charged-at-v1"])
+    require(mesh.client(service=1).ask("/pay?hang_up=1", "charged-at-v2").status == 502, "the outcome was not lost")
+    time.sleep(1.1)
+    export(["charged-at-v1", 500])
+    for words in ("lost > lost.txt", "resolve-all done charged.csv --service api-v1", "resolve-all not-run lost.txt"):
+        mesh.ctl(f"ledger {words}")
+    assert [entry["key"] for entry in mesh.json("ledger lost")["lost"]] == ["charged-at-v2"]
+
+
+def test_a_gateway_that_is_cut_off_does_not_replay_an_error_that_was_set_aside():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    near, far = mesh.client_of("a1"), mesh.client_of("c1")
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(502 if request.key and mesh.runs("pay") == 1 else 200)))
+    require(far.ask(key="pay").status == 502 and near.ask(key="pay").label == "502 replay", "no error is stored")
+    drop("c1", "ip saddr { %s }" % ", ".join(mesh.address[name] for name in ("a1", "b1", "c-1")))
+    require(until(lambda: mesh.ctl("ledger resolve pay not-run").code == 0, 10), "the key was not freed")
+    require(until(lambda: near.ask(key="pay").status == 200, 10), "the retry did not run")
+    assert far.ask(key="pay").label in ("503 ledger_unavailable", "200 replay")
