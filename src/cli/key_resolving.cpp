@@ -163,7 +163,8 @@ class Bulk {
     if (const std::string service = entry["service"]; !picked_.services.contains(service))
       return fmt::format("the file has no key of the service {}", service);
     if (entry.contains("service_is_shared"))
-      return fmt::format("two services store their keys as {}, and the file may be the other's", entry.value("service", ""));
+      return fmt::format("two services store their keys as {}, and the file may be the other's",
+                         entry.value("service", ""));
     if (const std::string origin = entry.value("origin", "");
         picked_.origins.size() >= kTellingRows && !picked_.origins.contains(origin))
       return fmt::format("the file seems to lack the records of the origin {}", origin);

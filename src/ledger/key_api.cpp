@@ -94,7 +94,8 @@ class KeyView {
   void apply(const Resolution& resolution) const {
     if (resolution.state == State::released) {
       for (const Attempt& attempt : finding_.rivals) {
-        const bool is_meant = &attempt == leading_ || (leading_->is_supplied() && attempt.state == State::done);
+        const bool is_meant =
+            &attempt == leading_ || (leading_->is_supplied() && attempt.state == State::done);
         if (is_meant && !attempt.is_open()) gateway_.settle({attempt}, State::freed);
       }
       return gateway_.resolve(finding_.rivals, State::released);

@@ -27,7 +27,8 @@ void KeyOwners::handle_session() {
 }
 
 void KeyOwners::receive(NodeId from, std::string_view body) {
-  if (const mesh::Peer* sender = node_.mesh().find_peer(from)) runs_[sender->run.value].reported = Clock::now();
+  if (const mesh::Peer* sender = node_.mesh().find_peer(from))
+    runs_[sender->run.value].reported = Clock::now();
   const Sightings sightings = parse<Sightings>(body).value_or(Sightings());
   for (const Sightings::Run& seen : sightings.runs()) {
     Run& run = runs_[seen.run()];
@@ -109,7 +110,8 @@ const KeyOwners::Run* KeyOwners::find(std::uint64_t run) const {
 Instant KeyOwners::end_of(const Attempt& attempt) const {
   const Run* run = find(attempt.owner_run);
   if (run == nullptr) return started_;
-  const bool has_all_losses = attempt.owner_run == node_.mesh().run().value || Clock::now() - run->reported < 2 * kReportPeriod;
+  const bool has_all_losses =
+      attempt.owner_run == node_.mesh().run().value || Clock::now() - run->reported < 2 * kReportPeriod;
   if (attempt.state == State::claimed || !has_all_losses) return std::max(run->heard, started_);
   const auto later = run->losses.upper_bound(attempt.number);
   if (later != run->losses.begin()) return std::prev(later)->second;

@@ -72,7 +72,8 @@ bool is_shared(const config::MeshConfig& mesh, const std::string& name) {
          }) > 1;
 }
 
-Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const Attempts& attempts, std::string_view sealed_note) {
+Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const Attempts& attempts,
+              std::string_view sealed_note) {
   const Attempt& attempt = *leading_attempt(attempts);
   Json lost{{"id", id_of(attempt.key, attempts)}, {"request", request_of(attempt)}};
   const auto ended = std::chrono::system_clock::now() - (Clock::now() - gateway.end_of(attempts));
@@ -106,7 +107,8 @@ void list(node::Node& node, GatewayEnd& gateway, const http::Request& request, c
         const std::string_view reason = why_not_lost(gateway, finding);
         if (reason == kNoMajority)
           return respond(Response::error(503, "the ledger has no majority for some keys"));
-        if (reason.empty()) page["lost"].push_back(describe(node.config(), gateway, finding.rivals, survey.notes.at(key)));
+        if (reason.empty())
+          page["lost"].push_back(describe(node.config(), gateway, finding.rivals, survey.notes.at(key)));
       }
       if (findings.size() == kMaxKeys) page["next"] = hash_of(findings.rbegin()->first);
       respond(Response::json(page));

@@ -20,7 +20,8 @@ void learn(Finding& finding, Item rival) {
   if (offered_bytes(rival) > 0) rival.attempt.state = State::answered_elsewhere;
   merge_attempt(finding.rivals, rival.attempt);
   const Attempt* leading = leading_attempt(finding.rivals);
-  if (leading == nullptr || leading->state != State::answered) finding.answer.clear();  // it has been set aside
+  if (leading == nullptr || leading->state != State::answered)
+    finding.answer.clear();  // it has been set aside
   if (rival.attempt.state == State::answered && leading != nullptr && leading->is_same(rival.attempt))
     finding.answer = rival.blob;
 }
@@ -91,7 +92,8 @@ void Owner::redirect_updates(const Layout& earlier) {
   }
 }
 
-void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now, Answers answers) {
+void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
+                  Answers answers) {
   if (queue_.empty() && throttle_.allows_another(pending_.size())) {
     start(attempt, std::move(note), std::move(on_finding), now, answers);
   } else {
@@ -103,7 +105,8 @@ void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
   start({.key = key, .request = Request::look}, {}, std::move(on_finding), now, Answers::of_any_voter);
 }
 
-void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now, Answers answers) {
+void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
+                  Answers answers) {
   Poll& poll = pending_.try_emplace(pending_.end(), ++attempts_)->second;
   poll.ticket.attempt = attempt;
   poll.ticket.attempt.owner_run = run_;
@@ -223,7 +226,8 @@ void Owner::review(std::uint64_t number, Instant now) {
   const bool won = decided && !poll.only_looks() && (rival == nullptr || rival->is_open());
   const bool heard = won || history.decides(poll.voters(true, true));
   const bool trusts_answer = heard || poll.answers == Answers::of_any_voter;
-  const bool ends = won || late || (rival == nullptr ? decided : rival->state == State::answered && trusts_answer);
+  const bool ends =
+      won || late || (rival == nullptr ? decided : rival->state == State::answered && trusts_answer);
   if (!ends && nearest_offer(poll) != nullptr) return fetches_.want(number);
   if (!ends && (awaits_votes(poll) || should_wait(poll, heard, now))) return;
 
@@ -346,7 +350,8 @@ bool Owner::has_unstored_updates() const {
   for (const auto& [voter, outbox] : outboxes_) {
     const std::string bytes = outbox.unstored();
     for (std::string_view updates = bytes; const auto update = take_item(updates);)
-      lacking[{update->attempt.owner_run, update->attempt.number, range_of(update->attempt.key)}].insert(voter);
+      lacking[{update->attempt.owner_run, update->attempt.number, range_of(update->attempt.key)}].insert(
+          voter);
   }
   return std::ranges::any_of(lacking, [this](const auto& update) {
     return std::ranges::all_of(layout_.voters(std::get<2>(update.first)), [&](NodeId voter) {

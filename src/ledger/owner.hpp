@@ -58,7 +58,8 @@ class Owner {
   void set_layout(Layout layout);
 
   /// Both call back once, from a later call. `attempt` has its key, binding, origin and request.
-  void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now, Answers answers = Answers::of_any_voter);
+  void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
+             Answers answers = Answers::of_any_voter);
   void look_up(const Key& key, OnFinding on_finding, Instant now);
   /// Tells the voters what became of an attempt, which need not be ours.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});

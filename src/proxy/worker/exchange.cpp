@@ -207,11 +207,20 @@ Task<Next> Exchange::take_detour(const wire::Ruling::Detour& ruling) {
   if (client_.was_reset()) co_return Ending::broken;
   outcome_ = "detoured";
   std::optional<Trouble> trouble;
+  bool host_was_heard = true;
   {
     Detour detour(context_, *service_, fiber_, ruling, sender_, request_, reply_);
     trouble = co_await detour.run();
+    host_was_heard = detour.host_was_heard();
   }
   if (!trouble) co_return reply_.next();
+  // Most likely that host was dead already. If it was not, the key lets only one of the two run.
+  if (trouble->refusal == Refusal::outcome_unknown && !host_was_heard && keyed_ && !request_.is_long() &&
+      !is_guest() && !std::exchange(is_in_doubt_, true)) {
+    make_last();
+    asked_ = Clock::now();
+    co_return co_await ask_again(false);
+  }
   if (trouble->refusal == Refusal::no_application) reply_.move_on();  // so that the retry starts elsewhere
   co_return co_await refuse_after_wait(*trouble);
 }
@@ -253,6 +262,7 @@ Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
 Task<Next> Exchange::refuse(Trouble trouble) {
   ticket_.close();
   if (!trouble.refusal) co_return trouble.ending;
+  if (is_in_doubt_) trouble.refusal = Refusal::outcome_unknown;
   refusal_ = trouble.refusal;
   outcome_ = to_string(*trouble.refusal);
   if (is_guest()) {

@@ -84,7 +84,8 @@ class Exchange final : Relay::Policy {
   Instant asked_;
   bool held_back_ = false;
   bool has_bad_key_ = false;
-  bool keyed_ = false;  // until the application declines
+  bool is_in_doubt_ = false;  // a silent host may yet run it, so no refusal can say that it will not run
+  bool keyed_ = false;        // until the application declines
   std::string key_;
   Relay* relay_ = nullptr;  // while it runs
   int status_ = 0;          // of the application's answer
