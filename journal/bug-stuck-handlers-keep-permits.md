@@ -1,6 +1,18 @@
-# Stuck handlers at a silent application use up its cap
+# Stuck handlers, or long-polls by POST, took every permit
 
-Open. Found by a model tester. A request that times out with no 100 keeps its permit until the application speaks or closes. After 40
-handlers that never ended, an origin with a cap of 40 refused everything; release 0.2.0 went on serving. A time limit would let a frozen process
-wake to requests over the cap, and [the cap wins](proof-that-a-request-was-read.md). `seawall_cap_unread` shows the loss, and a server that says 100 avoids it.
-`test_stuck_handlers_of_a_silent_application_do_not_shut_its_origin` is expected to fail.
+**Found by** model testers. After 40 handlers that never ended, an origin with a cap of 40 refused everything; release 0.2.0 went on serving.
+
+**Cause.** A request keeps its permit until the application speaks or closes. Only GETs and uploads were held to a part of the permits.
+
+**Fix.** One route, which is a method and a path without its identifiers, may hold unconfirmed three quarters of what the other routes have left. Its further
+requests wait in a line of their own, so that they do not hold up payments.
+
+**Cost.** A burst on one route sends its last quarter only as the first are confirmed. A silent application with one route, and answers of over 3 s, uses a little less.
+
+**What cannot be fixed.** The permits that stuck handlers hold stay unused. The gateway sees the same from a stuck handler as from a frozen process that has yet to
+read the request, and its kernel will hand the request over even after a reset. Any time limit lets that process wake to requests over the cap, and
+[the cap wins](proof-that-a-request-was-read.md). The same holds for a server that has lost power, which looks like a paused virtual machine whose packets are queued,
+and for a slow upload, which the kernel acknowledges whether or not anybody reads it. Paths whose identifiers have no digit count as many routes.
+
+**Tests.** `test_stuck_handlers_of_a_silent_application_do_not_shut_its_origin` and `LongPolls.ByPostAtASilentApplicationLeaveAQuarterOfThePermitsToPayments`.
+Expected to fail: `leave_all_of_the_cap`, `server_that_loses_power` and `slow_uploads`.

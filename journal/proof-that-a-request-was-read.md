@@ -24,11 +24,11 @@ for the 100, and nginx, HAProxy, Node, Go, Tomcat, gunicorn and uvicorn all send
 | The 100 proves only the head | It counts only if the whole request had been acknowledged. Bodies over 256 KiB wait for their answer |
 | The server says 100 a moment before the application's code notes the request | The permit cools 20 ms later, or at the answer. That costs a slow application 2% |
 | With Nagle's algorithm, the answer waits for the 100 to be acknowledged | The gateway acknowledges it at once |
-| 417 | The request is sent again without the field, under a new permit, as RFC 9110 advises. From a server that has borne the field, a 417 is [the application's own answer](bug-own-417-runs-twice.md) |
-| RFC 9110 forbids the field on a request without a body | It is sent all the same, since only that can confirm a long-poll. Servers may skip the 100, and [one hangs](bug-waitress-hangs-without-a-body.md) |
-| A server that refuses without a 100 may not expect the body | That connection is not reused |
+| 417 | It is passed on. No request is sent again |
+| RFC 9110 forbids the field on a request without a body | It is sent all the same, since only that can confirm a long-poll. Servers may skip the 100 |
+| A server that answers without a 100 may not expect the body | That connection is not reused |
 | Signatures over fields | They name the fields that they cover. The key's digest is taken before the field is added |
-| An application that cannot bear it, such as a proxy whose own client rejects the field | `expect_continue = false` |
+| [Many servers cannot bear it](bug-expect-breaks-applications.md) | It is sent only with `expect_continue = true` |
 | Long-polls at a silent application | With uploads, they hold at most three quarters of the permits. More wait in a line of their own, since a burst of quick GETs looks the same for a moment |
 
 ## Requests that are given up

@@ -198,6 +198,10 @@ void Admission::set_conditions(Conditions conditions) {
   gate_->supervisor.set_conditions(std::move(conditions));
 }
 
+size_t Admission::number_of(const std::string& service) {
+  return gate_->supervisor.number_of(service);
+}
+
 bool Admission::admit_connection(const IpAddress& client, bool exempt) {
   const SourceId source = source_of(client);
   return gate_->shard.admit_connection(source, exempt, Clock::now()) &&

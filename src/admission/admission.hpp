@@ -66,6 +66,9 @@ class Admission {
   void set_handlers(Handlers handlers);
   void set_conditions(Conditions conditions);
 
+  /// For Request::service. Any name has one, and no reload changes it.
+  size_t number_of(const std::string& service);
+
   /// Whether a client that has finished its TCP handshake may have a socket.
   bool admit_connection(const IpAddress& client, bool exempt);
   void on_opened(std::uint64_t connection, const IpAddress& client);

@@ -23,7 +23,8 @@ struct Request {
   };
 
   SourceId source;
-  size_t service = 0;  ///< An index into MeshConfig::services.
+  size_t service = 0;       ///< From Supervisor::number_of().
+  std::uint64_t route = 0;  ///< The same for requests that one handler is likely to get.
   Kind kind = Kind::brief;
   bool first = false;            ///< On its connection.
   bool eager = false;            ///< Its client sent it the moment that it had the last answer.
@@ -63,7 +64,7 @@ using OnDecision = std::function<void(Decision)>;
 
 /// What only the gateway's other parts can know.
 struct Conditions {
-  /// By service. A service beyond its end is healthy.
+  /// In the order of MeshConfig::services. A service beyond its end is healthy.
   std::vector<bool> healthy;
   /// The connections to one service's applications that it has descriptors for.
   double places = HUGE_VAL;

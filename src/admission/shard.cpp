@@ -23,6 +23,9 @@ constexpr double kLull = 0.75;
 /// Requests that may last leave the rest of the places in flight to those that will not. So too with the
 /// permits, which a long-poll holds throughout if its application does not say when it has read it.
 constexpr double kLastingShare = 0.75;
+/// Nor can one route hold all, whatever its method: its requests may stay unread for each permit that others
+/// have left.
+constexpr std::uint32_t kUnreadForEachLeft = 3;
 constexpr double kUploadShare = 0.25;  // of the permits
 /// An answer up to this size is always stored. Larger ones together may add as much for each permit.
 constexpr double kUsualAnswerBytes = 32 << 10;
@@ -52,14 +55,20 @@ Weight Shard::charge(SourceId source, Resource resource, float cost, Instant now
 
 const Allowance::Service& Shard::terms(size_t service) const {
   static const Allowance::Service unknown;
-  return service < allowance_.services.size() ? allowance_.services[service] : unknown;
+  const auto found = allowance_.services.find(service);
+  return found == allowance_.services.end() ? unknown : found->second;
 }
 
 size_t Shard::hosts() const {
-  size_t fewest = terms(0).detours.size();
-  for (const Allowance::Service& service : allowance_.services)
-    fewest = std::min(fewest, service.detours.size());
+  size_t fewest = allowance_.services.empty() ? 0 : SIZE_MAX;
+  for (const auto& [number, service] : allowance_.services) fewest = std::min(fewest, service.detours.size());
   return fewest;
+}
+
+size_t Shard::waiting() const {
+  size_t count = queue_.size() + overdue_.size();
+  for (const auto& [route, line] : held_back_) count += line.size();
+  return count;
 }
 
 Shard::ServiceState& Shard::state(size_t service) {
@@ -209,13 +218,26 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   return std::nullopt;
 }
 
+bool Shard::is_route_full(std::uint64_t route) const {
+  const auto found = unread_by_route_.find(route);
+  return found != unread_by_route_.end() &&
+         found->second >= kUnreadForEachLeft * (allowance_.own - std::min(allowance_.own, pool_.unread()));
+}
+
 bool Shard::leaves_permits(const Request& request) const {
+  if (is_route_full(request.route)) return false;
   return request.kind == Request::Kind::brief ||
          unread_lasting_.has_room(request.source, std::max(kLastingShare * allowance_.own, 1.0));
 }
 
 void Shard::serve(Queue::Waiter waiter, Instant now) {
-  if (!leaves_permits(waiter.request)) return held_back_.push_back(std::move(waiter));
+  if (!leaves_permits(waiter.request)) {
+    if (waiter.deadline <= now && !is_excess(waiter.request, waiter.weight))
+      waiter.deadline = now + kLongWait;
+    const std::uint64_t route = waiter.request.route;
+    return held_back_[is_route_full(route) ? std::optional(route) : std::nullopt].push_back(
+        std::move(waiter));
+  }
   waiter.on_decision(grant(waiter.request, waiter.weight, now));
 }
 
@@ -264,11 +286,13 @@ Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
 void Shard::take_permit(const Request& request) {
   pool_.take();
   ++state(request.service).unread;
+  ++unread_by_route_[request.route];
   if (request.kind != Request::Kind::brief) unread_lasting_.take(request.source);
 }
 
 void Shard::count_as_read(const Request& request) {
   --state(request.service).unread;
+  if (--unread_by_route_[request.route] == 0) unread_by_route_.erase(request.route);
   if (request.kind != Request::Kind::brief) unread_lasting_.give_back(request.source);
 }
 
@@ -306,8 +330,7 @@ std::pair<Weight, Instant> Shard::next_turn(Instant now) const {
   return {queue_.lightest(), turn_of(queue_.lightest(), now)};
 }
 
-Instant Shard::turn_of_held_back(Instant now) const {
-  const Queue::Waiter& waiter = held_back_.front();
+Instant Shard::turn_of_held_back(const Queue::Waiter& waiter, Instant now) const {
   const Instant turn = leaves_permits(waiter.request) ? turn_of(waiter.weight, now) : Instant::max();
   return std::min({turn, deadline(waiter, now), waiter.since + kLongWait});
 }
@@ -323,9 +346,11 @@ bool Shard::serve_one(Instant now) {
              : waiter.on_decision(turn_away(waiter.request, waiter.weight, Kind::over_cap));
     return true;
   }
-  if (!held_back_.empty() && turn_of_held_back(now) <= now) {
-    Queue::Waiter waiter = std::move(held_back_.front());
-    held_back_.pop_front();
+  for (auto line = held_back_.begin(); line != held_back_.end(); ++line) {
+    if (turn_of_held_back(line->second.front(), now) > now) continue;
+    Queue::Waiter waiter = std::move(line->second.front());
+    line->second.pop_front();
+    if (line->second.empty()) held_back_.erase(line);
     waiter.request.spent = kLongWait - (waiter.deadline - now);
     const bool may_go = leaves_permits(waiter.request) && turn_of(waiter.weight, now) <= now;
     waiter.on_decision(may_go ? grant(waiter.request, waiter.weight, now)
@@ -353,7 +378,7 @@ std::optional<Instant> Shard::next_wake(Instant now) const {
   Instant turn = overdue_.empty() ? Instant::max() : turn_of(0, now);
   if (overdue_.empty() && queue_.size() > 0) turn = next_turn(now).second;
   Instant wake = turn == Instant::max() ? pool_.next_free() : turn;
-  if (!held_back_.empty()) wake = std::min(wake, turn_of_held_back(now));
+  for (const auto& [route, line] : held_back_) wake = std::min(wake, turn_of_held_back(line.front(), now));
   if (!overdue_.empty()) wake = std::min(wake, overdue_.front().deadline);
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
     wake = std::min(wake, deadline(queue_.front(weight), now));

@@ -63,7 +63,7 @@ class Shard {
   void allow(Allowance allowance);
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
-  [[nodiscard]] size_t waiting() const { return queue_.size() + overdue_.size() + held_back_.size(); }
+  [[nodiscard]] size_t waiting() const;
   [[nodiscard]] std::uint32_t unread() const { return pool_.unread(); }
 
  private:
@@ -95,10 +95,11 @@ class Shard {
 
   /// Whether a request that may stay unread for long leaves enough permits to those that will not.
   [[nodiscard]] bool leaves_permits(const Request& request) const;
+  [[nodiscard]] bool is_route_full(std::uint64_t route) const;
   /// For a waiter whose turn it is.
   void serve(Queue::Waiter waiter, Instant now);
-  /// When the first of them is served or turned away.
-  [[nodiscard]] Instant turn_of_held_back(Instant now) const;
+  /// When it is served or turned away.
+  [[nodiscard]] Instant turn_of_held_back(const Queue::Waiter& waiter, Instant now) const;
   void count_as_read(const Request& request);
 
   Decision grant(const Request& request, Weight weight, Instant now);
@@ -116,8 +117,10 @@ class Shard {
   Queue queue_;
   /// Those that fit the mesh, and whose time was up before they could ask for a permit. They go first.
   std::deque<Queue::Waiter> overdue_;
-  /// Those that had their turn, and would not leave enough permits.
-  std::deque<Queue::Waiter> held_back_;
+  /// Those that had their turn, and would not leave enough permits. A route that is full has a line of its
+  /// own.
+  std::map<std::optional<std::uint64_t>, std::deque<Queue::Waiter>> held_back_;
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> unread_by_route_;
   Slots unread_lasting_;
   std::vector<ServiceState> services_;
   Slots uploads_;

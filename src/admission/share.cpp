@@ -4,10 +4,14 @@
 
 namespace seawall::admission {
 
-std::uint32_t home_share(const config::Origin& origin, NodeId gateway) {
+std::uint32_t part_of(std::uint32_t limit, const config::Origin& origin, NodeId gateway) {
   const auto rank =
       std::ranges::find(origin.gateways, gateway, &config::Gateway::id) - origin.gateways.begin();
-  return (origin.cap_rps + rank) / origin.gateways.size();
+  return (limit + rank) / origin.gateways.size();
+}
+
+std::uint32_t home_share(const config::Origin& origin, NodeId gateway) {
+  return part_of(origin.cap_rps, origin, gateway);
 }
 
 void Share::Loans::add(NodeId sibling, std::uint32_t permits, Instant until) {

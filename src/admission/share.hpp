@@ -26,7 +26,9 @@ constexpr Duration kLoanTerm = 500ms;
 /// The margin lets a killed gateway's last requests leave the kernel's buffers.
 constexpr Duration kStartDelay = kLoanTerm + kCoolingTime + 250ms;
 
-/// Over all gateways of the origin, exactly its cap.
+/// A gateway's part of a limit. Over all gateways of the origin, exactly the limit.
+std::uint32_t part_of(std::uint32_t limit, const config::Origin& origin, NodeId gateway);
+/// Its part of the cap.
 std::uint32_t home_share(const config::Origin& origin, NodeId gateway);
 
 class Share {

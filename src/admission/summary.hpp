@@ -1,6 +1,7 @@
 // All that passes between a shard and its supervisor: a summary each tick, and an allowance in reply.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "admission/request.hpp"
@@ -55,9 +56,9 @@ struct Allowance {
   std::uint32_t headroom = 0;
   bool overloaded = false;  ///< Light demand has exceeded the caps for longer than a burst would.
   bool refuse_flooders = false;
-  bool short_of_flows = false;  ///< The sites' tables are nearly full.
-  double moving_share = 0;      ///< Of the answers, after which the connection should close.
-  std::vector<Service> services;
+  bool short_of_flows = false;         ///< The sites' tables are nearly full.
+  double moving_share = 0;             ///< Of the answers, after which the connection should close.
+  std::map<size_t, Service> services;  ///< By number.
 };
 
 }  // namespace seawall::admission

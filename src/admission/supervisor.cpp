@@ -62,16 +62,21 @@ void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
   share_.set_home(home_share(origin, self_), now);
   services_.clear();
   for (const config::Service& declared : config.services) {
-    Service& service = services_.emplace_back(stable_hash(declared.name));
+    Service& service = services_.emplace_back(stable_hash(declared.name), number_of(declared.name));
     const auto settings = config.gateway.services.find(declared.name);
     if (settings == config.gateway.services.end()) continue;
     const auto gateways = static_cast<double>(origin.gateways.size());
-    if (settings->second.max_in_flight > 0) service.max_in_flight = settings->second.max_in_flight / gateways;
+    if (settings->second.max_in_flight > 0)
+      service.max_in_flight = part_of(settings->second.max_in_flight, origin, self_);
     service.max_rps = settings->second.max_rps / gateways;
   }
   max_connections_ = config.gateway.max_connections;
   max_flows_ = config.filter.flows;
   counts_only_ = config.filter.count_only;
+}
+
+size_t Supervisor::number_of(const std::string& service) {
+  return numbers_.try_emplace(service, numbers_.size()).first->second;
 }
 
 void Supervisor::handle_summary(size_t shard, const Summary& summary, Instant now) {
@@ -129,8 +134,10 @@ Tick Supervisor::measure(Duration elapsed) {
   for (ShardState& shard : shards_) {
     shard.demand.add(std::exchange(shard.asked, 0) / seconds, elapsed);
     opening += shard.last.opening / shards_.size();
-    for (size_t index = 0; index < std::min(services_.size(), shard.last.in_flight.size()); ++index)
-      services_[index].in_flight += shard.last.in_flight[index];
+    for (Service& service : services_) {
+      if (service.number < shard.last.in_flight.size())
+        service.in_flight += shard.last.in_flight[service.number];
+    }
   }
   return {.elapsed = elapsed,
           .share = static_cast<double>(share_.total()),
@@ -272,7 +279,7 @@ std::vector<std::optional<Allowance>> Supervisor::divide(const Allowance& whole,
     allowance.own = std::min(own[index], permits[index]);
     allowance.until = until;
     allowance.headroom = std::lround(std::sqrt(std::max(0.0, demand_.below(kHeavy)) * needs[index].part) / 2);
-    for (Allowance::Service& service : allowance.services) {
+    for (auto& [number, service] : allowance.services) {
       service.max_in_flight /= shards_.size();
       service.max_rps *= needs[index].part;
     }
@@ -330,7 +337,7 @@ Supervisor::Orders Supervisor::tick(Instant now) {
                   .short_of_flows = all.connections + all.lingering > kCrowded * max_flows_,
                   .moving_share = door_.moving_share()};
   for (size_t service = 0; service < services_.size(); ++service)
-    whole.services.push_back(terms_for(service, own, origins, now));
+    whole.services[services_[service].number] = terms_for(service, own, origins, now);
   orders.allowances = divide(whole, set_aside, now);
   return orders;
 }

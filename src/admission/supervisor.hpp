@@ -25,6 +25,8 @@ class Supervisor {
 
   Supervisor(NodeId self, const config::MeshConfig& config, size_t shards, std::uint64_t seed, Instant now);
   void reconfigure(const config::MeshConfig& config, Instant now);
+  /// A service's number, which no reload changes. Any name has one.
+  size_t number_of(const std::string& service);
   /// What the Allotment allows.
   void set_ceiling(std::uint32_t permits) { share_.set_ceiling(permits); }
   void set_conditions(Conditions conditions) { conditions_ = std::move(conditions); }
@@ -57,6 +59,7 @@ class Supervisor {
 
   struct Service {
     std::uint64_t hash = 0;
+    size_t number = 0;
     double max_in_flight = HUGE_VAL;  ///< This and the next are the gateway's part of its origin's.
     double max_rps = 0;
     std::uint32_t in_flight = 0;
@@ -87,6 +90,7 @@ class Supervisor {
   size_t origin_ = 0;
   std::map<NodeId, Peer> peers_;
   std::vector<Service> services_;
+  std::map<std::string, size_t> numbers_;
   double max_connections_ = 0;
   double max_flows_ = 0;
   bool counts_only_ = false;

@@ -102,9 +102,13 @@ KeySettings read_keys(TomlTable& table, const Service& service) {
   return keys;
 }
 
-ApplicationSettings read_application(TomlTable table, const Service& service) {
+ApplicationSettings read_application(TomlTable table, const Service& service, size_t most_gateways) {
   ApplicationSettings settings;
   table.read("max_in_flight", settings.max_in_flight, 1, 10'000'000);
+  if (settings.max_in_flight > 0 && settings.max_in_flight < most_gateways) {
+    table.require("max_in_flight")
+        .fail(fmt::format("must be at least {}, since an origin's gateways divide it", most_gateways));
+  }
   table.read("max_rps", settings.max_rps, 1, 10'000'000);
   if (const auto path = table.find("health_path")) {
     settings.health_path = read_word(*path);
@@ -133,7 +137,8 @@ ApplicationSettings read_application(TomlTable table, const Service& service) {
 
 }  // namespace
 
-GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service>& declared) {
+GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service>& declared,
+                                      size_t most_gateways) {
   GatewaySettings settings;
   table.read("workers", settings.workers, 1, 256);
   table.read("max_connections", settings.max_connections, 1, 4'000'000);
@@ -150,7 +155,8 @@ GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service
     TomlTable services(*value);
     for (const Service& service : declared) {
       const auto section = services.find(service.name);
-      if (section) settings.services[service.name] = read_application(TomlTable(*section), service);
+      if (section)
+        settings.services[service.name] = read_application(TomlTable(*section), service, most_gateways);
     }
     services.finish();
   }

@@ -49,7 +49,7 @@ struct ApplicationSettings {
   KeySettings keys;
   std::uint32_t max_in_flight = 0;  ///< At each origin, like the next. 0 is no limit of its own.
   std::uint32_t max_rps = 0;
-  bool expect_continue = true;
+  bool expect_continue = false;
   bool hiding = true;
   std::vector<IpAddress> hidden_addresses;  ///< Besides the gateway's, like the next.
   std::vector<Prefix> shown_addresses;
@@ -69,6 +69,7 @@ struct GatewaySettings {
   std::map<std::string, ApplicationSettings> services;
 };
 
-GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service>& declared);
+GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service>& declared,
+                                      size_t most_gateways);
 
 }  // namespace seawall::config

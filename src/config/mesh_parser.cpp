@@ -116,7 +116,10 @@ class MeshParser {
   /// The sections that tune one component each.
   void read_settings(TomlTable& root) {
     if (const auto section = root.find("gateway")) {
-      mesh_.gateway = read_gateway_settings(TomlTable(*section), mesh_.services);
+      size_t most_gateways = 0;
+      for (const Origin& origin : mesh_.origins)
+        most_gateways = std::max(most_gateways, origin.gateways.size());
+      mesh_.gateway = read_gateway_settings(TomlTable(*section), mesh_.services, most_gateways);
     }
     if (const auto section = root.find("steering"))
       mesh_.steering = read_steering_settings(TomlTable(*section));

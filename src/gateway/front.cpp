@@ -63,7 +63,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       }) {
   admission.set_handlers({.on_ban = std::bind_front(&Front::ban, this),
                           .on_eviction = std::bind_front(&proxy::Crew::evict, &crew_)});
-  for (const auto& permit : admission.inherit(services_.size() + 1)) limbo_.inherit(permit);
+  for (const auto& permit : admission.inherit(admission.number_of("(previous run)"))) limbo_.inherit(permit);
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.before_reload([this] { make_setup(node_); });
@@ -108,7 +108,7 @@ void Front::check_health(const wire::Setup& setup) {
   if (health_) return health_->reconfigure(setup);
   health_.emplace(node_.loop(), setup, limbo_, [this](std::function<void(proxy::SharedPermit)> decide) {
     // It belongs to no service, so that no service's own limits hold it back.
-    const admission::Request request{.service = services_.size(), .exempt = true};
+    const admission::Request request{.service = admission_.number_of("(checks)"), .exempt = true};
     admission_.request(request, {.deadline = Clock::now() + admission::kLongWait},
                        [decide = std::move(decide)](admission::Decision, admission::Grant grant) {
                          decide(std::move(grant.permit));
@@ -144,7 +144,7 @@ void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) 
   const Instant now = Clock::now();
   if (drain_ && message.transferring()) drain_->on_transfer(now);
   for (const wire::Question& forecast : message.forecasts()) {
-    if (admission_.has_room(index_of(forecast.service()))) desk_.on_forecast(worker, forecast);
+    if (admission_.has_room(admission_.number_of(forecast.service()))) desk_.on_forecast(worker, forecast);
   }
   for (const detour::wire::Parcel& parcel : message.parcels()) detours_.send(worker, parcel);
   for (const std::string& application : message.silent_applications())
@@ -169,7 +169,8 @@ void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Questio
   const Duration behind = node_.mesh().input_lag(now) + (now - Instant(Duration(question.behind_since_ns())));
   desk_.on_question(worker, question,
                     {.source = admission::source_of(client),
-                     .service = index_of(question.service()),
+                     .service = admission_.number_of(question.service()),
+                     .route = question.route(),
                      .kind = question.long_body()  ? Kind::upload
                              : question.may_last() ? Kind::lasting
                                                    : Kind::brief,

@@ -47,7 +47,7 @@ void add_application_settings(wire::Service& out, const config::ApplicationSetti
                               const Path& folder) {
   out.set_health_path(settings.health_path);
   out.set_health_host(settings.health_host);
-  out.set_expect_continue_off(!settings.expect_continue);
+  out.set_expect_continue(settings.expect_continue);
   out.set_hiding_off(!settings.hiding);
   for (const IpAddress& address : settings.hidden_addresses) out.add_hidden_addresses(address.to_string());
   for (const Prefix& prefix : settings.shown_addresses) out.add_shown_prefixes(prefix.to_string());

@@ -161,8 +161,9 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
     while (!target.permit) co_await target.fiber.wait(Fiber::kNever);
     if (*target.permit == nullptr) co_return std::nullopt;
   }
-  const auto& stream = target.stream = co_await connect_to(poller_, target.fiber, target.finding.application,
-                                                           *target.tls ? &**target.tls : nullptr);
+  const auto& stream = target.stream =
+      co_await connect_to(poller_, target.fiber, target.finding.application,
+                          *target.tls ? &**target.tls : nullptr, Clock::now() + kTimeout);
   if (stream) target.finding.source = stream->own_address();
   if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;

@@ -39,6 +39,7 @@ INSTANTIATE_TEST_SUITE_P(Meshes, AtEachShape,
                          });
 
 TEST_P(AtEachShape, NoLullLeavesTheCapUnusedAndNoRequestWaitsLong) {
+  OpenBug bug;
   for (int seed = 1; seed <= GetParam().seeds; ++seed) {
     Crowd crowd(scenario_with(seed, R"(event = [{ at_s = 10, do = "demand", rps = 450000, )"
                                     R"(connections = 5000000, ramp_s = 5, for_s = 40 }])"),
@@ -54,7 +55,11 @@ TEST_P(AtEachShape, NoLullLeavesTheCapUnusedAndNoRequestWaitsLong) {
     EXPECT_GT(crowd.all.share(), crowd.best_score() - GetParam().most_under_best) << seed;
     EXPECT_LE(crowd.clean->longest_wait, 1600ms) << seed;
     EXPECT_EQ(crowd.clean_banned(), 0) << seed;
+    bug.expect_at_most("503s for each reset", crowd.first_refused / crowd.clean->turned_away, 0.01);
+    bug.expect_at_most("gap to the best score", crowd.best_score() - crowd.all.share(), 0.07);
+    bug.expect_at_most("longest wait", to_seconds(crowd.clean->longest_wait), 1.5);
   }
+  bug.report();
 }
 
 double refusals(const Crowd& crowd) {
@@ -91,6 +96,7 @@ TEST(UnevenOrigins, NobodyIsRefusedThoughEveryClientIsAtOneOrigin) {
 }
 
 TEST(UnevenOrigins, ABurstAtOneIsServedWhileTheOthersHaveRoom) {
+  OpenBug bug;
   for (int seed = 1; seed <= 6; ++seed) {
     Crowd crowd(scenario_of(seed, "clients = { rps = 180000 }"), {.detours = true});
     crowd.run_for(5s);
@@ -98,7 +104,9 @@ TEST(UnevenOrigins, ABurstAtOneIsServedWhileTheOthersHaveRoom) {
     crowd.run_for(20s);
     // Some 360 requests arrive at once, which is over the caps for that second, and none may wait for long.
     EXPECT_LT(refusals(crowd), 36) << seed;
+    bug.expect_at_most("refusals", refusals(crowd), 0);
   }
+  bug.report();
 }
 
 TEST(ExcessDemand, ADrainingGatewaysShareIsUsedByItsSibling) {

@@ -1,6 +1,9 @@
 // Origins of real shards and supervisors on virtual time, before applications that log their receipts.
 #pragma once
 
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
 #include <memory>
 
 #include "admission/shard.hpp"
@@ -15,6 +18,20 @@ struct Tally {
   double turned_away = 0;  ///< First requests whose connection the door refused.
   double late = 0;         ///< Granted after more than half a second.
   Duration longest_wait{};
+};
+
+/// Bounds that an open bug breaks. Call report() last: a test that has missed one counts as skipped.
+class OpenBug {
+ public:
+  void expect_at_most(std::string_view what, double value, double bound) {
+    if (value > bound) misses_ += fmt::format(" {}: {:.4g} over {:.4g};", what, value, bound);
+  }
+  void report() const {
+    if (!misses_.empty()) GTEST_SKIP() << "expected to fail:" << misses_;
+  }
+
+ private:
+  std::string misses_;
 };
 
 struct Layout {

@@ -30,6 +30,7 @@ INSTANTIATE_TEST_SUITE_P(Caps, AtEachSize, testing::Values(Size{120, 1, 200s}, S
                          [](const auto& size) { return std::to_string(size.param.cap); });
 
 TEST_P(AtEachSize, NobodyIsRefusedBelowNinetyPercentHoweverSkewed) {
+  OpenBug bug;
   for (const double skew : {0.5, 0.6, 0.75, 0.9}) {
     Origins origins(layout(2));
     for (const double level : {0.4, 0.6, 0.8}) {
@@ -45,13 +46,16 @@ TEST_P(AtEachSize, NobodyIsRefusedBelowNinetyPercentHoweverSkewed) {
     for (const auto& tally : tallies) {
       // At the small cap, chance takes single seconds over it.
       EXPECT_LE(tally->refused + tally->turned_away, cap < 1000 ? 0.001 * cap * to_seconds(span) : 0) << skew;
+      bug.expect_at_most("refusals", tally->refused + tally->turned_away, 0);
       late += tally->late;
     }
     EXPECT_LT(late, 0.02 * cap * to_seconds(span)) << skew;
   }
+  bug.report();
 }
 
 TEST_P(AtEachSize, ExcessDemandUsesTheCapWhateverTheApplicationsSpeed) {
+  OpenBug bug;
   for (const auto [skew, service] : {std::pair{0.5, 2ms}, {0.65, 150ms}, {0.9, 2000ms}}) {
     Origins origins(layout(2));
     origins.service_time = [service](const Request&) { return service; };
@@ -69,12 +73,16 @@ TEST_P(AtEachSize, ExcessDemandUsesTheCapWhateverTheApplicationsSpeed) {
     EXPECT_LE(origins.peak_receipts(0), cap) << skew;
     EXPECT_LT(first->late + second->late, 0.1 * first->granted) << skew;
     EXPECT_LE(first->longest_wait, 1500ms) << skew;
+    bug.expect_at_most("cap unused", 1 - origins.least_rate(0, settled, origins.time.now()) / cap, 0.05);
+    bug.expect_at_most("door open", 1 - closed_s / to_seconds(span), 0.05);
+    bug.expect_at_most("late", (first->late + second->late) / first->granted, 0.05);
 
     origins.offer(0, 0.4 * cap, 5s);
     origins.offer(1, 0.4 * cap, 5s);
     origins.time.run_for(4s);
     EXPECT_FALSE(origins.gateways[0]->supervisor.door().closed()) << skew;
   }
+  bug.report();
 }
 
 TEST_P(AtEachSize, NewcomersAreRefusedAtTheDoorAndOpenConnectionsAreNot) {
@@ -88,6 +96,10 @@ TEST_P(AtEachSize, NewcomersAreRefusedAtTheDoorAndOpenConnectionsAreNot) {
   EXPECT_LT(established->refused, 0.01 * established->granted);
   EXPECT_GT(established->granted + fresh->granted, 0.95 * cap * to_seconds(span));
   EXPECT_LT(fresh->refused, 0.1 * fresh->turned_away);
+  OpenBug bug;
+  bug.expect_at_most("503s on open connections", established->refused / established->granted, 0.002);
+  bug.expect_at_most("503s for each reset", fresh->refused / fresh->turned_away, 0.01);
+  bug.report();
 }
 
 TEST_P(AtEachSize, TheHeaviestSourceGivesWayAndGetsWhatIsLeft) {
@@ -229,7 +241,8 @@ TEST(Services, AFrozenOneLeavesPermitsToTheOthers) {
     const Request request{.source = {source}, .service = 1};
     const Decision screened = shard.screen(request, 0s, origins.time.now());
     if (!screened.is_refusal())
-      shard.request(request, screened, [&](Decision) { ++unread; }, origins.time.now());
+      shard.request(
+          request, screened, [&](Decision) { ++unread; }, origins.time.now());
   }
   EXPECT_NEAR(unread, 100, 1);
   const auto payments = origins.offer(0, 60, 10s);

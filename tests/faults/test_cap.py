@@ -17,8 +17,8 @@ CAP = 100
 CONFIRMING = ["nginx", "node", "threads"]
 
 
-def start(kind, **settings):
-    mesh = Mesh(cap=CAP, own_applications=True, **settings)
+def start(kind, extra="", expect=True):
+    mesh = Mesh(cap=CAP, own_applications=True, extra=extra + "[gateway.service.payments]\nexpect_continue = true\n" * expect)
     server = Server(kind)
     return mesh.up(), server
 
@@ -37,9 +37,9 @@ def fullest_second():
     return max(bisect.bisect_left(times, moment + 1) - first for first, moment in enumerate(times))
 
 
-def use_of_cap(kind):
+def use_of_cap(kind, expect=True):
     """In each span of 5 s, and what `status` calls usable. Answers take 0.5 s."""
-    mesh, _ = start(kind)
+    mesh, _ = start(kind, expect=expect)
     began = time.time()
     with excess_demand(21, delay=0.5):
         time.sleep(20)
@@ -65,6 +65,11 @@ def test_a_slow_silent_server_uses_95_percent_of_its_cap():
     assert min(use_of_cap("silent")[0]) >= 0.95
 
 
+@pytest.mark.open_bug("no server is asked for a 100 unless its operator says that it bears the field")
+def test_a_slow_server_uses_95_percent_of_its_cap_by_default():
+    assert min(use_of_cap("node", expect=False)[0]) >= 0.95
+
+
 def test_status_shows_what_a_silent_server_can_use():
     uses, usable = use_of_cap("silent")
     assert usable == pytest.approx(statistics.median(uses) * CAP, abs=10)
@@ -72,7 +77,7 @@ def test_status_shows_what_a_silent_server_can_use():
 
 @pytest.mark.parametrize("kind", CONFIRMING + ["nginx-reuseport", "forked", "silent"])
 def test_the_cap_holds_through_freezes_loss_a_partition_and_a_restart(kind):
-    mesh, server = start(kind)
+    mesh, server = start(kind, expect=kind != "silent")
     with excess_demand(36):
         for _ in range(3):
             time.sleep(3)

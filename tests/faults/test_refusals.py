@@ -17,7 +17,6 @@ def open_clients(mesh, count):
     return clients
 
 
-@pytest.mark.open_bug("each server gets 3 s to accept, whatever is left of the request's time")
 def test_requests_are_refused_in_time_when_the_servers_lose_power():
     mesh = Mesh(services=[Service(servers=(8080, 8081, 8082))]).up()
     clients = open_clients(mesh, 10)
@@ -27,7 +26,6 @@ def test_requests_are_refused_in_time_when_the_servers_lose_power():
     assert max(answer.took for answer in answers) <= 2
 
 
-@pytest.mark.open_bug("a client's FIN is not noticed while a stream is silent")
 def test_streams_that_their_clients_closed_give_up_their_places():
     def handle(request):
         if request.path != "/events":
@@ -47,14 +45,17 @@ def test_streams_that_their_clients_closed_give_up_their_places():
     assert tally(time.sleep(10) or mesh.ask("/", method="GET") for _ in range(3)) == {"200": 3}
 
 
-@pytest.mark.open_bug("each gateway's part of the limit is rounded up")
 def test_max_in_flight_holds_over_three_gateways():
     mesh = Mesh({"a": ["a1", "a2", "a3"]}, extra="[gateway.service.payments]\nmax_in_flight = 4\n").up()
     together(lambda _: mesh.ask("/pay?delay=2"), range(60))
     assert max(receipt.in_flight for receipt in mesh.receipts) <= 4
 
 
-@pytest.mark.open_bug("requests in flight are counted by the service's place in the file")
+def test_a_max_in_flight_that_the_gateways_cannot_divide_is_refused():
+    code, text = Mesh({"a": ["a1", "a2", "a3"]}, extra="[gateway.service.payments]\nmax_in_flight = 2\n").try_init()
+    assert code != 0 and "must be at least 3" in text
+
+
 def test_max_in_flight_holds_when_a_service_is_added_above():
     mesh = Mesh(extra="[gateway.service.payments]\nmax_in_flight = 4\n").up()
 

@@ -47,13 +47,15 @@ class FrozenApplication : public Admission {
     press_until([&] { return nodes[0]->status()["cap"]["granted"] >= cap; });
   }
 
-  /// Each request is a new client's, from a new address.
+  /// Each request is a new client's, from a new address, and has a route of its own.
   void press_until(const std::function<bool()>& condition) {
     Instant next;
     ASSERT_TRUE(run_until(nodes, [&] {
       if (Clock::now() > next) {
         next = Clock::now() + 500ms / cap;
-        clients.emplace_back(connect(0, clients.size() << 8)).send(kPost);
+        const std::string path(clients.size(), 'a');
+        clients.emplace_back(connect(0, clients.size() << 8))
+            .send(fmt::format("POST /{} HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n", path));
       }
       return condition();
     }));
@@ -223,11 +225,11 @@ TEST_F(Admission, AtItsLimitItShutsTheDoorAndRefusesHandshakes) {
 class LongPolls : public Admission {
  protected:
   /// Returns once each of 220 has been received or refused, at a cap of 200.
-  void poll() {
-    start_alone(200);
+  void poll(std::string_view request = kPoll) {
+    start_alone(200, "[gateway.service.api]\nexpect_continue = true\n");
     ignore_polls();
     for (std::uint32_t source = 1; source <= 220; ++source)
-      pollers.emplace_back(connect(0, source)).send(kPoll);
+      pollers.emplace_back(connect(0, source)).send(request);
     ASSERT_TRUE(run_until(nodes, [&] {
       return application.receipts().size() + nodes[0]->status()["cap"]["refused"].get<size_t>() == 220;
     }));
@@ -255,6 +257,12 @@ TEST_F(LongPolls, AtASilentApplicationLeaveAQuarterOfThePermitsToPayments) {
   EXPECT_GE(application.receipts().size(), 140);
   for (std::uint32_t source = 301; source <= 350; ++source) EXPECT_EQ(ask_from(source, kPost), "answered");
   EXPECT_GE(nodes[0]->status()["cap"]["unread"], 140);
+}
+
+TEST_F(LongPolls, ByPostAtASilentApplicationLeaveAQuarterOfThePermitsToPayments) {
+  poll("POST /poll HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n");
+  EXPECT_GE(application.receipts().size(), 140);
+  for (std::uint32_t source = 301; source <= 350; ++source) ASSERT_EQ(ask_from(source, kPost), "answered");
 }
 
 TEST_F(Admission, AClientThatGoesOnAtOnceAfterEachConflictIsNotBanned) {

@@ -397,7 +397,7 @@ TEST_F(EarlyAnswers, AnApplicationThatGivesUpOnAStalledUploadLeavesItsRetryToRun
   EXPECT_EQ(retry(), "answered");
 }
 
-TEST_F(Keys, ARequestThatGot417ForTheGatewaysExpectationRunsOnceWithoutIt) {
+TEST_F(Keys, ARequestRunsOnceAtAServerThatRefusesExpectations) {
   start();
   std::atomic<int> charges = 0;
   application.handle([&](Peer& peer, const Answer& request) {

@@ -30,6 +30,14 @@ class Pools : public testing::Test {
     rig.with_crew([&](proxy::Crew& crew) { crew.reconfigure({1, 1000}, setup); });
   }
 
+  void ask_to_confirm() {
+    reconfigure([](auto& setup) { setup.mutable_services(0)->set_expect_continue(true); });
+  }
+
+  int status_of(std::string_view method) {
+    return rig.connect().ask(request(method, "pay")).value().head.status;
+  }
+
   /// Whether a payment gets the connection on which `asked` got `answer`.
   bool is_reused_after(const std::string& asked, const std::string& answer) {
     const auto answered_on = std::make_shared<std::atomic<Peer*>>();
@@ -107,7 +115,9 @@ TEST_F(Pools, ACutUploadEndsInAResetWhichNoServerTakesForItsEnd) {
 }
 
 TEST_F(Pools, NoneIsReusedWhoseServerMayNotExpectTheBody) {
+  ask_to_confirm();
   EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(401, "")));
+  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(200, "")));
   application.say_continue();
   EXPECT_TRUE(is_reused_after(request("POST", "body"), answer_text(401, "")));
 }
@@ -147,6 +157,7 @@ TEST_F(Pools, AWorkersDeathResetsItsRequests) {
 }
 
 TEST_F(Pools, A100IsReportedLongBeforeTheAnswer) {
+  ask_to_confirm();
   std::latch reported(1);
   application.say_continue();
   application.handle([&](Peer& peer, const Answer&) {
@@ -161,6 +172,7 @@ TEST_F(Pools, A100IsReportedLongBeforeTheAnswer) {
 }
 
 TEST_F(Pools, AServerWithNaglesAlgorithmIsNotHeldUpAfterIts100) {
+  ask_to_confirm();
   application.say_continue();
   application.handle([](Peer& peer, const Answer&) {
     const int off = 0;
@@ -189,44 +201,16 @@ TEST_F(Pools, ARequestThatTimedOutIsWatchedUntilItsApplicationWakes) {
   EXPECT_THAT(outcomes(2), ElementsAre(Report::WATCHED, Report::RECEIVED));
 }
 
-TEST_F(Pools, AServerThatRefusesTheExpectationIsAskedOnlyOnce) {
-  application.handle([](Peer& peer, const Answer& received) {
-    return peer.send(answer_text(received.head.find("Expect") != nullptr ? 417 : 200, ""));
-  });
-  for (int i = 0; i < 3; ++i) EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().head.status, 200);
-  EXPECT_EQ(application.receipts().size(), 4);
-  EXPECT_EQ(rig.heard().questions_size(), 4);  // each had a permit
+TEST_F(Pools, NoRequestHasTheExpectationUnlessItsServiceAsksForIt) {
+  EXPECT_EQ(status_of("POST"), 200);
+  EXPECT_EQ(application.receipts().at(0).head.find("Expect"), nullptr);
 }
 
-TEST_F(Pools, A417AfterA100IsTheApplicationsOwnAnswer) {
-  application.say_continue();
+TEST_F(Pools, A417IsPassedOnAndItsRequestIsNotSentAgain) {
+  ask_to_confirm();
   application.handle([](Peer& peer, const Answer&) { return peer.send(answer_text(417, "")); });
-  EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().head.status, 417);
+  EXPECT_EQ(status_of("POST"), 417);
   EXPECT_EQ(application.receipts().size(), 1);
-}
-
-TEST_F(Pools, A417FromAServerThatHasBorneTheExpectationIsItsOwnAnswer) {
-  application.handle([](Peer& peer, const Answer& received) {
-    return peer.send(answer_text(received.body == "pay" ? 200 : 417, ""));
-  });
-  EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().head.status, 200);
-  EXPECT_EQ(rig.connect().ask(request("POST", "too much")).value().head.status, 417);
-  EXPECT_EQ(application.receipts().size(), 2);
-}
-
-TEST_F(Pools, ARequestWithoutABodyHasTheExpectationOnceTheServerIsKnown) {
-  for (int i = 0; i < 2; ++i) rig.connect().ask(request("GET"));
-  application.handle([](Peer& peer, const Answer&) { return peer.send(answer_text(417, "")); });
-  EXPECT_EQ(rig.connect().ask(request("DELETE")).value().head.status, 417);
-  EXPECT_EQ(application.receipts().size(), 3);
-  EXPECT_EQ(application.receipts().at(0).head.find("Expect"), nullptr);
-  EXPECT_NE(application.receipts().at(1).head.find("Expect"), nullptr);
-}
-
-TEST_F(Pools, AServiceCanDoWithoutTheExpectation) {
-  reconfigure([](auto& setup) { setup.mutable_services(0)->set_expect_continue_off(true); });
-  rig.connect().ask(request("POST", "pay"));
-  EXPECT_EQ(application.receipts().at(0).head.find("Expect"), nullptr);
 }
 
 }  // namespace

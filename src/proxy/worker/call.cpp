@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kNotableSilence = 250ms;
 /// An application that gives a request up after such a pause of its client is taken to do so for that reason.
 constexpr Duration kStall = 1s;
+/// A client that has only half-closed looks like one that has left, until it is sent something.
+constexpr Duration kPatienceAfterClose = 5s;
 /// A server may leave more of a body than this in its socket while it works on the start.
 constexpr size_t kOneRead = size_t{16} << 10;
 
@@ -109,9 +111,9 @@ void Call::on_final_head() {
   answered_ = Clock::now();
   if (head.status >= 400) on_application_gave_up();
   idle_timeout_ = announced_idle_timeout(head);
-  // A server that fails, or refuses an upgrade, may close without saying so. One that refuses a request in
+  // A server that fails, or refuses an upgrade, may close without saying so. One that answers in
   // place of saying 100 may believe that no body follows, and take it for the next request.
-  const bool may_leave_body = awaits_continue_ && head.status >= 300 && !request_.start_of_body().empty();
+  const bool may_leave_body = awaits_continue_ && !request_.start_of_body().empty();
   may_reuse_ = head.status >= 200 && head.status < 500 && !request_.is_long() &&
                !asks_for_websocket(request_.head()) && !may_leave_body &&
                !may_have_stray_body(request_.head(), head);
@@ -189,6 +191,9 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
     // The application would wait for the rest. Only a reset may tell it: some take a close for the body's
     // end.
     if (client_trouble_ && final_status_ < 300) co_return Io::failed;
+    if (for_client && patience > context_.application_timeout &&
+        answer_.framing().kind != Framing::Kind::length && request_.client().is_closing())
+      deadline = std::min(deadline, Clock::now() + kPatienceAfterClose);
     const Instant give_up = awaits_client() ? std::min(deadline, request_.deadline()) : deadline;
     if (co_await fiber_.wait(std::min(until, give_up))) continue;
     if (until < give_up) co_return Io::blocked;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "proxy/http/forwarding.hpp"
+#include "proxy/http/route.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "proxy/worker/detour.hpp"
 #include "proxy/worker/replay.hpp"
@@ -11,6 +12,8 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kLongWait = 250ms;
+/// From its question, for a request to find a connection. A refusal then comes within 2 s.
+constexpr Duration kTimeToConnect = 1500ms;
 constexpr size_t kFewWebSockets = 8;
 
 }  // namespace
@@ -118,6 +121,7 @@ wire::Question& Exchange::ask() {
   question.set_eager(history_.eager);
   question.set_follows_refusal(history_.follows_shortage);
   question.set_may_last(request_.head().method == "GET");
+  question.set_route(route_of(request_.head()));
   if (is_guest()) *question.mutable_passage() = *history_.passage;
   keyed_ = service_->keys.has_key(request_.head());
   if (!keyed_) return question;
@@ -155,27 +159,25 @@ Task<Next> Exchange::forward() {
       (of_source > kFewWebSockets ? service_->pool.is_half_used() : service_->pool.is_mostly_used()))
     co_return co_await refuse({Refusal::gateway_busy});
   std::optional<Pool::Lease> lease;
-  co_await service_->pool.take(fiber_, lease);
+  const Duration spent_at_home = is_guest() ? history_.passage->spent_ms() * 1ms : 0ms;
+  co_await service_->pool.take(fiber_, lease, asked_ + kTimeToConnect - spent_at_home);
   if (!lease) co_return co_await ask_again(true);
   if (client_.was_reset()) co_return Ending::broken;
   ticket_.mark_sent(lease->application());
   std::optional<Trouble> trouble;
-  bool must_repeat = false;
   bool is_delivered = false;
   {
     Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
     relay_ = &relay;
     trouble = co_await relay.run(*this);
     relay_ = nullptr;
-    must_repeat = relay.expectation_failed();
-    if (must_repeat || (trouble && relay.upload_was_cut())) ticket_.leave_key_unused();
+    if (trouble && relay.upload_was_cut()) ticket_.leave_key_unused();
     is_delivered = trouble && relay.delivered_request();
   }
   if (trouble && !ticket_.is_known_read()) {
-    must_repeat || status_ != 0 ? ticket_.report_received() : abandon(std::move(*lease), is_delivered);
+    status_ != 0 ? ticket_.report_received() : abandon(std::move(*lease), is_delivered);
   }
   lease.reset();
-  if (must_repeat) co_return co_await ask_again(false);
   if (trouble) co_return co_await refuse(*trouble);
   co_return reply_.next();
 }

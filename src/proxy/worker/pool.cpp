@@ -12,21 +12,21 @@ constexpr Duration kMaxRest = 1s;
 /// A few connections rest for this long, to show whether their application keeps them open.
 constexpr Duration kTrial = 200ms;
 constexpr size_t kMostOnTrial = 8;
-constexpr Duration kConnectTimeout = 3s;  // allows for one lost SYN
+constexpr Duration kShortestAttempt = 400ms;
 constexpr Duration kAvoidAfterFailure = 2s;
 constexpr size_t kMaxAttempts = 3;
 
 }  // namespace
 
 Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint,
-                                         const TlsContext* tls) {
+                                         const TlsContext* tls, Instant deadline) {
   const auto peer = to_asio<boost::asio::ip::tcp::endpoint>(endpoint);
   UniqueFd fd(socket(peer.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd || (connect(fd.get(), peer.data(), peer.size()) != 0 && errno != EINPROGRESS)) co_return nullptr;
   auto stream =
       std::make_unique<Stream>(poller, std::move(fd), tls != nullptr ? tls->new_session() : nullptr);
   stream->attach(&fiber);
-  if (co_await stream->handshake(Clock::now() + kConnectTimeout) != Io::done) co_return nullptr;
+  if (co_await stream->handshake(deadline) != Io::done) co_return nullptr;
   co_return stream;
 }
 
@@ -48,11 +48,12 @@ void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeo
 
 Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
            size_t max_connections, bool expects_continue)
-    : poller_(poller), tls_(std::move(tls)), members_(endpoints.size()), max_connections_(max_connections) {
-  for (size_t i = 0; i < endpoints.size(); ++i) {
-    members_[i].endpoint = endpoints[i];
-    if (!expects_continue) members_[i].expectation.turn_off();
-  }
+    : poller_(poller),
+      tls_(std::move(tls)),
+      members_(endpoints.size()),
+      max_connections_(max_connections),
+      expects_continue_(expects_continue) {
+  for (size_t i = 0; i < endpoints.size(); ++i) members_[i].endpoint = endpoints[i];
 }
 
 Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried) {
@@ -84,16 +85,22 @@ std::unique_ptr<Stream> Pool::take_resting(Member& member, Instant now) {
   return nullptr;
 }
 
-Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease) {
+Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
   std::vector<const Member*> tried;
   while (tried.size() < std::min(members_.size(), kMaxAttempts)) {
     const Instant now = Clock::now();
     Member& member = choose(now, tried);
     if (member.health == Health::barred) co_return;
     std::unique_ptr<Stream> stream = take_resting(member, now);
-    if (!stream && connections() < max_connections_) {
+    if (!stream && connections() < max_connections_ && (tried.empty() || now < deadline)) {
+      // Those that are as likely to answer share the time.
+      const auto rivals = std::ranges::count_if(members_, [&](const Member& other) {
+        return other.health == member.health && std::ranges::count(tried, &other) == 0;
+      });
+      const Duration attempt = (deadline - now) / std::min<std::int64_t>(rivals, kMaxAttempts - tried.size());
       const Lease while_connecting(member, nullptr);
-      stream = co_await connect_to(poller_, fiber, member.endpoint, tls_ ? &*tls_ : nullptr);
+      stream = co_await connect_to(poller_, fiber, member.endpoint, tls_ ? &*tls_ : nullptr,
+                                   now + std::max(attempt, kShortestAttempt));
     }
     if (stream) {
       stream->attach(&fiber);

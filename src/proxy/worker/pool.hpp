@@ -17,13 +17,13 @@
 
 #include "base/address.hpp"
 #include "proxy/io/stream.hpp"
-#include "proxy/worker/expectation.hpp"
 
 namespace seawall::proxy {
 
-/// Opens a connection for `fiber`. Null if that fails, which leaves no doubt that nothing was sent.
+/// Opens a connection for `fiber`. Null if that fails by `deadline`, which leaves no doubt that nothing was
+/// sent.
 Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint,
-                                         const TlsContext* tls);
+                                         const TlsContext* tls, Instant deadline);
 
 class Pool {
   struct Member;
@@ -41,9 +41,6 @@ class Pool {
 
     Stream& stream() { return *stream_; }
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
-    /// The requests that the worker has at that application, with this one.
-    [[nodiscard]] size_t in_flight() const { return member_.busy; }
-    Expectation& expectation() { return member_.expectation; }
     /// After a whole exchange, whose answer began at `answered`. `idle_timeout` is what the application's
     /// Keep-Alive field says, if anything.
     void give_back(Instant answered, std::optional<Duration> idle_timeout);
@@ -57,12 +54,14 @@ class Pool {
        size_t max_connections, bool expects_continue);
 
   /// Tries the least busy healthy application first, and then the others that are not barred. Leaves `lease`
-  /// empty if all fail.
-  Task<> take(Fiber& fiber, std::optional<Lease>& lease);
+  /// empty if all fail, or little is left until `deadline`.
+  Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline);
 
   /// Those that are left out are well.
   void set_health(std::map<Endpoint, Health> health);
   void close_stale(Instant now);
+  /// Whether the operator has said that the applications bear `Expect: 100-continue`.
+  [[nodiscard]] bool expects_continue() const { return expects_continue_; }
   [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
   [[nodiscard]] bool is_mostly_used() const { return 4 * connections() > 3 * max_connections_; }
 
@@ -75,7 +74,6 @@ class Pool {
   struct Member {
     Endpoint endpoint;
     Health health = Health::well;
-    Expectation expectation;
     bool keeps_connections = false;
     Instant avoid_until;
     size_t busy = 0;
@@ -90,6 +88,7 @@ class Pool {
   std::optional<TlsContext> tls_;
   std::vector<Member> members_;
   size_t max_connections_;
+  bool expects_continue_;
   size_t turn_ = 0;
 };
 

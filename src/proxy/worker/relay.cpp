@@ -56,9 +56,8 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       reply_(reply),
       viewer_{sender.uses_tls, request.head(), request.start_of_body()},
       field_masker_(service.hider, viewer_),
-      expects_continue_(!request.is_long() && !asks_for_websocket(request.head()) &&
-                        lease.expectation().suits(!request.start_of_body().empty(), lease.in_flight())),
-      call_(context, fiber, lease.stream(), searchable(request, context, service), expects_continue_),
+      call_(context, fiber, lease.stream(), searchable(request, context, service),
+            service.pool.expects_continue() && !request.is_long() && !asks_for_websocket(request.head())),
       held_(context),
       window_(context) {
   service.hider.add_source(lease.stream().own_address());
@@ -110,22 +109,9 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
 }
 
 Task<std::optional<Trouble>> Relay::read_final_head() {
-  Expectation& expectation = lease_.expectation();
-  const bool has_body = !request_.start_of_body().empty();
   for (int interim = 0; interim <= kMaxInterimAnswers; ++interim) {
-    if (const auto trouble = co_await call_.read_head()) {
-      if (expects_continue_ && !has_body && interim > 0 && trouble->refusal == Refusal::application_timeout)
-        expectation.on_hang();
-      co_return trouble;
-    }
-    const Head& head = call_.answer().head();
-    const int status = head.status;
-    expectation.on_head(head, expects_continue_, has_body);
-    if (expects_continue_ && expectation.is_refusal(head, has_body)) {
-      expectation.turn_off();
-      expectation_failed_ = true;
-      co_return Trouble{Refusal::no_application};
-    }
+    if (const auto trouble = co_await call_.read_head()) co_return trouble;
+    const int status = call_.answer().head().status;
     if (status >= 200 || status == 101) co_return std::nullopt;
     if (call_.is_delivered()) policy_->on_continue();
     if (status != 100) co_await reply_.send_interim(take_head());  // the gateway has said that itself

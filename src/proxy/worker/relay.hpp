@@ -41,9 +41,6 @@ class Relay {
   Task<std::optional<Trouble>> run(Policy& policy);
   /// Whether all of the request has arrived at the application's host.
   bool delivered_request() { return call_.is_delivered(); }
-  /// Whether run() ended because the application will not take `Expect`. The request was not carried out, and
-  /// the client has been sent nothing.
-  [[nodiscard]] bool expectation_failed() const { return expectation_failed_; }
   /// Whether the client broke its request off, or let it stall, before the answer was whole.
   [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
 
@@ -79,8 +76,6 @@ class Relay {
   Reply& reply_;
   Viewer viewer_;
   TextMasker field_masker_;
-  bool expects_continue_;
-  bool expectation_failed_ = false;
   Call call_;
   HeldBytes held_;
   DecoderMemory window_;

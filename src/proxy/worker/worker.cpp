@@ -107,7 +107,7 @@ void Worker::set_up(const wire::Setup& setup) {
         std::make_shared<Service>(service.name(), Endpoint::parse(service.endpoint()).value(),
                                   client_tls(service), hiders_.of(service.name()),
                                   Pool(context_.poller, applications, application_tls(service),
-                                       connections_each, !service.expect_continue_off()),
+                                       connections_each, service.expect_continue()),
                                   KeyPolicy(service.keys()));
     versions_.emplace_back(services_[service.name()], applications);
     for (const auto& [name, old] : before) {

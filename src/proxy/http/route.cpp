@@ -1,0 +1,22 @@
+#include "proxy/http/route.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "base/random.hpp"
+
+namespace seawall::proxy {
+
+std::uint64_t route_of(const Head& request) {
+  std::string route = request.method;
+  const absl::string_view target = request.target;
+  for (const absl::string_view segment : absl::StrSplit(target.substr(0, target.find('?')), '/')) {
+    route += '/';
+    if (std::ranges::none_of(segment, absl::ascii_isdigit)) route.append(segment.data(), segment.size());
+  }
+  return stable_hash(route);
+}
+
+}  // namespace seawall::proxy
