@@ -137,6 +137,13 @@ void EtcdClient::promote(MemberId member) const {
   post("cluster/member/promote", {{"ID", std::to_string(member.value)}}, kMembershipTimeout);
 }
 
+void EtcdClient::rename(MemberId member, const std::string& controller) const {
+  post(
+      "cluster/member/update",
+      {{"ID", std::to_string(member.value)}, {"peerURLs", Json::array({socket_url(controller, Door::peer)})}},
+      kMembershipTimeout);
+}
+
 void EtcdClient::remove(MemberId member) const {
   post("cluster/member/remove", {{"ID", std::to_string(member.value)}}, kMembershipTimeout);
 }

@@ -46,6 +46,7 @@ class EtcdClient {
   void add_voter(const std::string& controller) const;
   /// etcd refuses until the learner has caught up.
   void promote(MemberId member) const;
+  void rename(MemberId member, const std::string& controller) const;
   void remove(MemberId member) const;
 
  private:

@@ -346,12 +346,21 @@ void Member::join(const std::vector<EtcdMember>& members) {
 
 void Member::tend_members(Instant now) {
   const std::vector<Standing> all = standings(now);
-  const auto unwanted = next_to_remove(members_, all);
-  const auto unseated = next_to_seat(members_, all);
-  if (!unwanted && !unseated) return;
-  const auto change = [own = client(), unwanted,
-                       name = unseated ? node_.config().find_member(*unseated)->name : ""] {
-    unwanted ? own.remove(*unwanted) : own.add_voter(name);
+  const std::string& self = node_.self().name;
+  std::function<void()> action;
+  // The disk is from before this controller was renamed. Its member must not pass for a retired one.
+  if (const auto own = std::ranges::find(members_, status_->id, &EtcdMember::id);
+      own != members_.end() && own->controller != self) {
+    action = std::bind_front(&EtcdClient::rename, client(), own->id, self);
+  } else if (const auto unwanted = next_to_remove(members_, all)) {
+    action = std::bind_front(&EtcdClient::remove, client(), *unwanted);
+  } else if (const auto unseated = next_to_seat(members_, all)) {
+    action = std::bind_front(&EtcdClient::add_voter, client(), node_.config().find_member(*unseated)->name);
+  } else {
+    return;
+  }
+  const auto change = [action] {
+    action();
     return true;
   };
   run(change, [this](const Outcome<bool>& outcome) {
