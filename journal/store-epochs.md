@@ -27,6 +27,9 @@ removal it finds none. It also found a loss in the first draft of this design: a
 Epoch 2 later wins. A proposal now ends when any controller comes or goes. Writing the model showed a sibling, a lone member that waits for ever for a joiner who has forgotten a later promise.
 It now gives up when the majority has left. The first of these relies on clocks that differ by less than the 3 s before testimony, and matters only if a disk is lost in the second between a promise and a join.
 
+The search has three writes, and disk faults together with changes of members: 24 million states. Without pruning it had not ended at 113 million. A third write can be wrong only if it is made on
+a log that lacks a confirmed one, so no other is tried.
+
 ## Cost
 
 Every resumption copies the store to each other controller, one at a time, and a disk needs room for two copies. On one machine, a write was acknowledged 8 s after two of three

@@ -10,7 +10,7 @@
  * absent to the others while it runs, which covers pauses and partitions. One disk may go back to an earlier state,
  * once, and forget its promise: a controller's or a gateway's. Beside that, one gateway's may be emptied.
  *
- * Half of the gateways are taken to be within a leader's reach. Time is used thus:
+ * Time is used thus:
  *   - A write witnessed promptly is witnessed before a controller that restarted since it began asks for testimony.
  *   - A member that is still alone in its epoch gives up once the others are absent or have promised a later one.
  *   - A controller that restarts is seen to be absent, which ends any proposal, and a new one has a later epoch.
@@ -19,15 +19,19 @@
  * etcd's old members are the protocol of 0.2.0, each with one of its ways to lose a member.
  */
 #define FLAW_SEARCH_BITS 27
-#define LAST 2           /* writes are the bits 1 and 2 */
+#ifdef SOUND
+#define LAST 4  /* writes are the bits 1, 2 and 4 */
+#else
+#define LAST 2  /* enough to show each flaw */
+#endif
 #define FAULTY_EPOCHS 2
 #define EPOCHS 6
 #define NONE 3
 #define THIRD(a, b) (3 - (a) - (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define BIT(a) (1 << (a))
-#define TOP(log) (log >= 2 -> 2 : log)
-#define POSITION(a) (logs[a] | epochs[a] -> 4 * epochs[a] + TOP(logs[a]) : 0)
+#define TOP(log) (log >= 4 -> 4 : (log >= 2 -> 2 : log))
+#define POSITION(a) (logs[a] | epochs[a] -> 8 * epochs[a] + TOP(logs[a]) : 0)
 
 #ifdef FLAW_OLD_MEMBERS_AFTER_A_LATE_REMOVAL
 #define OLD_MEMBERS
@@ -55,7 +59,7 @@ bit disks_fail;  /* Runs with bad disks and runs that end in calm are searched a
 
 /* Known to the checker alone. */
 byte confirmed;
-byte written_in[LAST + 1];  /* each write's epoch */
+byte written_in[LAST + 1];  /* each write's epoch, until a disk has gone back */
 bit calm;
 byte away = NONE;
 
@@ -65,6 +69,8 @@ byte away = NONE;
 #define LEADS_WITH(a, b) (TALK(a, b) && logs[a] >= logs[b])
 #define LEADS(a) (LEADS_WITH(a, (a + 1) % 3) || LEADS_WITH(a, (a + 2) % 3))
 #define SERVES(a) (LEADS(a) || ALONE(a))
+/* The last write can break the promise only if it is made on a log that lacks a confirmed one. */
+#define MAY_WRITE (next < LAST || (next == LAST && (logs[me] & confirmed) != confirmed))
 #define MAY_PROPOSE (clock < (calm -> EPOCHS : FAULTY_EPOCHS) && !(calm && (SERVES(0) || SERVES(1) || SERVES(2))))
 
 #define HAS(g) (marks[g] == pending)
@@ -102,7 +108,7 @@ inline confirm() {
 }
 
 inline commit() {
-  written_in[next] = (disks_fail -> epochs[me] : 0); logs[me] = logs[me] | next; next = next * 2;
+  written_in[next] = (disks_fail && !went_back -> epochs[me] : 0); logs[me] = logs[me] | next; next = next * 2;
   pending = POSITION(me); pending_log = logs[me]; pending_of = me; is_late = 0
 }
 
@@ -125,8 +131,12 @@ inline give_up_if_alone(a) {
 #endif
 }
 
+inline use_up_old_disk() {
+  went_back = 1; written_in[1] = 0; written_in[2] = 0; written_in[LAST] = 0
+}
+
 inline go_back() {
-  went_back = 1;
+  use_up_old_disk();
 #ifdef FLAW_PROPOSAL_OUTLIVES_AN_ABSENCE
   skip
 #else
@@ -137,7 +147,7 @@ inline go_back() {
 
 inline pair(other) {
   if
-  :: d_step { !calm && LEADS_WITH(me, other) && next <= LAST -> commit(); logs[other] = logs[me] }
+  :: d_step { !calm && LEADS_WITH(me, other) && MAY_WRITE -> commit(); logs[other] = logs[me] }
   /* It hears of a later epoch. */
   :: d_step { me != away && other != away && promises[other] > promises[me] -> stop(me); promises[me] = promises[other] }
   :: d_step { me != away && MAY_PROPOSE && phases[me] != proposing && other != away && POSITION(me) >= POSITION(other) &&
@@ -160,14 +170,14 @@ inline pair(other) {
               phases[me] = running; epochs[me] = promises[me]; is_late = (pending != 0) }
   /* It joins afresh: its old member goes, and it keeps its old data until the new one has a vote. */
 #ifndef OLD_MEMBERS
-  :: d_step { !disks_fail && me != away && phases[me] == waiting && LEADS(other) && promises[me] == epochs[other] && (voters[epochs[other]] & BIT(me)) ->
+  :: d_step { me != away && phases[me] == waiting && LEADS(other) && promises[me] == epochs[other] && (voters[epochs[other]] & BIT(me)) ->
               voters[epochs[other]] = voters[epochs[other]] & ~BIT(me) }
-#define HAS_ROOM (disks_fail || !(voters[epochs[other]] & BIT(me)))
+#define HAS_ROOM (!(voters[epochs[other]] & BIT(me)))
 #else
 #define HAS_ROOM true
 #endif
   :: d_step { me != away && phases[me] == waiting && SERVES(other) && promises[me] == epochs[other] && HAS_ROOM ->
-              voters[epochs[other]] = (disks_fail -> 7 : voters[epochs[other]] | BIT(me));
+              voters[epochs[other]] = voters[epochs[other]] | BIT(me);
               phases[me] = running; epochs[me] = epochs[other]; logs[me] = logs[other] }
 #ifdef FLAW_OLD_MEMBERS_AFTER_A_LATE_REMOVAL
   /* A leader that has lost its quorum still says that it serves, and takes the removal into its log. That matters
@@ -185,18 +195,21 @@ end:
   :: pair((me + 2) % 3)
   :: d_step { !calm && phases[me] != waiting -> stop(me) }
   :: d_step { me == 1 && disks_fail && phases[me] == waiting && !went_back && logs[me] ->
-              go_back(); epochs[me] = written_in[TOP(logs[me])]; promises[me] = epochs[me];
+              epochs[me] = written_in[TOP(logs[me])]; go_back(); promises[me] = epochs[me];
               logs[me] = logs[me] - TOP(logs[me]) }
   :: d_step { me == 1 && disks_fail && phases[me] == waiting && !went_back ->
               go_back(); logs[me] = 0; epochs[me] = 0; promises[me] = 0 }
 #ifdef FLAW_WRITES_ALONE
-  :: d_step { !calm && ALONE(me) && next <= LAST -> commit() }
+  :: d_step { !calm && ALONE(me) && MAY_WRITE -> commit() }
 #endif
 #ifdef FLAW_LATE_WITNESSES_COUNT
   :: d_step { pending_of == me && WITNESSED -> confirm() }
 #else
   :: d_step { pending_of == me && WITNESSED && (!is_late || LEADS(me)) -> confirm() }
 #endif
+  /* Without witnesses. */
+  :: d_step { pending_of == me && LEADS_WITH(me, (me + 1) % 3) && LEADS_WITH(me, (me + 2) % 3) ->
+              logs[(me + 1) % 3] = logs[me]; logs[(me + 2) % 3] = logs[me]; confirm() }
 #ifdef FLAW_CONFIRMED_BEFORE_WITNESSED
   :: d_step { pending_of == me && !is_late -> confirm() }
 #endif
@@ -212,7 +225,7 @@ proctype gateway(byte me) {
 end:
   do
   :: d_step { pending > marks[me] && (me < 2 || was_emptied) -> marks[me] = pending; blank = (blank == me -> NONE : blank) }
-  :: d_step { me < 2 && disks_fail && !went_back && marks[me] -> went_back = 1; marks[me] = 0 }
+  :: d_step { me < 2 && disks_fail && !went_back && marks[me] -> use_up_old_disk(); marks[me] = 0 }
   :: d_step { me == 0 && disks_fail && !was_emptied -> was_emptied = 1; marks[me] = 0; blank = me }
   od
 }
