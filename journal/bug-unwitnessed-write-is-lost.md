@@ -18,4 +18,4 @@ Holding back only the acknowledgement was considered. Sites enforce a version be
 **Cost.** With most gateways *and* a controller down, rules, steering and the ledger's roster stand still, until one kind returns or leaves `mesh.toml`. If a version was in flight
 at that moment, a restarted site waits too. With only the gateways down, a write waits for the next beacons, which are 0.1 s apart.
 
-**Left.** A new leader acts on a plan or roster that was in flight at that moment. And etcd shows an index as committed just before its own disk has it.
+**Left.** A new leader acts on a ledger's roster that was in flight at that moment. And etcd shows an index as committed just before its own disk has it.

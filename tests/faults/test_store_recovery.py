@@ -5,9 +5,11 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
+
 from rig.mesh import Mesh
-from rig.network import drop, stop_dropping
-from rig.shell import background, require, sh, until
+from rig.network import drop, spread, stop_dropping
+from rig.shell import background, now, require, sh, until
 
 THREE_ORIGINS = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
@@ -54,6 +56,23 @@ def test_a_lone_controller_moves_to_another_machine():
     mesh.reload()
     assert until(lambda: writes(mesh, "drop 11.0.0.2"), 60)
     assert "11.0.0.1" in mesh.must("rules list")
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_controllers_keep_their_store_when_they_are_renamed(count):
+    mesh = Mesh(controllers=count).up()
+    mesh.must("rules add drop 192.0.2.0/24")
+    mesh.kill(*mesh.controllers)
+    for old in mesh.controllers:
+        sh(f"touch /run/netns/new-{old}; mount --bind /run/netns/{old} /run/netns/new-{old}; mv state-{old} state-new-{old}")
+        mesh.address[f"new-{old}"] = mesh.address[old]
+    mesh.controllers = [f"new-{old}" for old in mesh.controllers]
+    mesh.init()
+    mesh.reload("a1", "s1")
+    mesh.start(*mesh.controllers)
+    assert mesh.ctl("status --wait 40").code == 0
+    assert writes(mesh, "drop 11.0.0.1")
+    assert "192.0.2.0" in mesh.must("rules list")
 
 
 def test_an_abandoned_leader_that_returns_lifts_no_block():
@@ -129,6 +148,21 @@ def test_a_controller_joins_although_the_etcd_of_the_first_to_try_hangs():
     assert until(lambda: mesh.leader(), 30)
 
 
+@pytest.mark.open_bug("controllers copy the store one at a time, which can take too long on a slow machine")
+@pytest.mark.parametrize("back", [5, 3])
+def test_five_distant_controllers_resume_a_large_store_in_time(back):
+    mesh = Mesh(THREE_ORIGINS, controllers=5).up()
+    first = ipaddress.ip_address("11.0.0.0")
+    Path("feed.txt").write_text("".join(f"{first + 997 * n}\n" for n in range(900000)))
+    mesh.must("rules sync feed feed.txt")
+    mesh.kill(*mesh.controllers)
+    spread(mesh.nodes(), round_trip=0.14)
+    began = now()
+    mesh.start(*mesh.controllers[:back])
+    require(until(lambda: writes(mesh, "drop 192.0.2.1"), 90), "the store did not resume")
+    assert now() - began < 20
+
+
 def test_a_restore_after_a_loss_lifts_no_block_on_its_way():
     mesh = Mesh().up()
     first = ipaddress.ip_address("11.0.0.0")
@@ -169,6 +203,20 @@ def test_a_store_that_has_lost_its_rules_or_may_have_gives_no_backup():
     mesh.must("rules restore rules.txt")
     assert "192.0.2.1" in mesh.must("rules list")
     assert [mesh.ctl(words).code for words in backups] == [0, 0]
+
+
+@pytest.mark.parametrize("first", ["steering import plan.json", pytest.param(
+    "rules restore rules.txt", marks=pytest.mark.open_bug("restoring the rules ends the hold for the plan too"))], ids=["plan", "rules"])
+def test_an_export_half_way_through_a_restore_does_not_empty_the_saved_plan(first):
+    mesh = Mesh().up()
+    mesh.must("steering mode frozen")
+    mesh.must("rules backup rules.txt")
+    mesh.must("steering export plan.json")
+    require("frozen" in Path("plan.json").read_text(), "the export lacks the mode")
+    lose_the_store(mesh)
+    mesh.must(first)
+    mesh.ctl("steering export plan.json")
+    assert "frozen" in Path("plan.json").read_text()
 
 
 def test_a_refused_restore_changes_nothing():

@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-from .shell import background, inside, run, sh, spawn
+from .shell import background, inside, require, run, sh, spawn, until
 
 SERVICE = "203.0.113.1"
 PLAIN_WIRE = "tx off tso off gso off rxvlan off txvlan off"
@@ -30,6 +30,12 @@ def cut(host):
 
 def heal(host):
     sh(f"ip link set to-{host} master hub")
+
+
+def spread(hosts, round_trip):
+    """Puts those hosts so many seconds from each other on the backhaul. cut() no longer works on them."""
+    spawn("distance", f"{sys.executable} {Path(__file__).parent}/distance.py {round_trip / 2} {' '.join(hosts)}")
+    require(until(lambda: f"far-{hosts[-1]}:" in sh("ip link show master hub"), 20), "the hosts are still near")
 
 
 def drop(host, match, hook="input"):
