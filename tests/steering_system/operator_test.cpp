@@ -6,6 +6,7 @@
 
 #include "base/process.hpp"
 #include "rollout/gateway_end.hpp"
+#include "store/gateway_end.hpp"
 #include "tests/steering/stand_in_site.hpp"
 
 namespace seawall::steering {
@@ -57,6 +58,7 @@ class OperatorTest : public testing::Test {
   // The controllers export nothing until it has told them that their store has lost nothing.
   node::Node gateway{config::Role::gateway, files.directories("gateway-0")};
   rollout::GatewayEnd witness{gateway, [] { return rollout::ClientSample{}; }};
+  store::GatewayEnd store_witness{gateway};
   std::map<std::string, Process> controllers;
   std::array<std::optional<StandInSite>, 3> sites;
 };
