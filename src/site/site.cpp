@@ -8,6 +8,7 @@
 #include "admission/notary.hpp"
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
+#include "ledger/keeper.hpp"
 #include "site/carrier.hpp"
 #include "site/handover.hpp"
 #include "steering/site/site_end.hpp"
@@ -241,6 +242,7 @@ class Site {
   Carrier carrier_;
   announce::Announcer announcer_;
   steering::SiteEnd steering_;
+  ledger::SiteKeeper ledger_{node_};
   std::optional<Baton> baton_;
   Ticker ticker_;
   asio::signal_set restart_signal_;

@@ -119,6 +119,16 @@ def test_a_lone_gateway_on_a_snapshot_of_its_disk_runs_no_key_twice():
     assert until(lambda: mesh.ask(key="new").label == "200 replay" and mesh.ask(key="newer").status == 200, 30)
 
 
+def test_a_site_knows_of_a_snapshot_that_the_controller_has_missed():
+    mesh = Mesh().up()
+    snapshot(mesh, "a1")
+    mesh.kill("c-1")
+    require(mesh.ask(key="pay").status == 200, "the payment failed")
+    restore(mesh, "a1")
+    mesh.start("a1", "c-1")
+    assert_refused_until_forced(mesh, ["pay"])
+
+
 def test_a_snapshot_is_known_after_every_node_has_died():
     mesh = Mesh().up()
     snapshot(mesh, "a1")
@@ -127,6 +137,18 @@ def test_a_snapshot_is_known_after_every_node_has_died():
     mesh.kill("c-1", "s1")
     restore(mesh, "a1")
     mesh.start(*mesh.nodes())
+    assert_refused_until_forced(mesh, keys)
+
+
+def test_a_wholly_new_set_of_nodes_runs_no_key_twice():
+    mesh = Mesh().up()
+    keys = paid(mesh, 8)
+    mesh.kill("a1", "c-1")
+    mesh.origins, mesh.controllers = {"a": ["a2"]}, ["c-2"]
+    mesh.init()
+    mesh.start("a2", "c-2")
+    mesh.reload("s1")
+    require(until(lambda: mesh.ctl("rules resume").code == 0, 30), "the rules did not resume")
     assert_refused_until_forced(mesh, keys)
 
 
