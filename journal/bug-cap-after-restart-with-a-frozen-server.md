@@ -10,6 +10,13 @@
 
 **Cost.** A crash while one server is switched off holds those permits until that server is back or removed.
 
-**Still open.** A reboot loses the file. A frozen *process* of a server that otherwise runs cannot be found once its connections are gone: the test beside this one is expected to fail, with 108 and 121 of 100 in two runs.
+**After a reboot** that file is gone, so the number's recent peak is also written to the state directory, by a thread that no request waits for.
 
-**Test.** `test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen` in `tests/faults/test_cap.py`.
+**One frozen process** of a server that otherwise runs answers no probe of its own, and a cap of 100 saw 108 and 121. Only a request's connection can speak for it, and the gateway's death
+reset those. Now a request that has arrived whole, and has been unconfirmed for 250 ms, has its connection closed instead. The kernel keeps such an orphan until the application speaks or closes.
+The next run, or the main process after a worker's death, lists them with `sock_diag`, and keeps the permits while any is left. It keeps all of them, since younger requests leave no orphan.
+That costs up to a minute of those permits after a crash, if a handler was stuck.
+
+**Still open.** The kernel forgets an orphan after a minute, and a reboot forgets all. To hold the permits for ever would shrink the cap with every crash. The test of a freeze that outlasts the orphans is expected to fail.
+
+**Test.** `test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen` and its neighbour, in `tests/faults/test_cap.py`.

@@ -36,7 +36,7 @@ for the 100, and nginx, HAProxy, Node, Go, Tomcat, gunicorn and uvicorn all send
 A reset does not stop a frozen process from reading what its kernel holds. So a delivered request that times out keeps its connection, half
 closed, and its permit until the application speaks or closes. A handler that is stuck for ever then keeps a permit for ever, and `seawall_cap_unread` shows it.
 
-Where the connection is gone there can be no proof, and two probes half a second apart stand in for it. That is the one inference left. It
+Where the connection is gone, [even from the kernel](bug-cap-after-restart-with-a-frozen-server.md), there can be no proof, and two probes half a second apart stand in for it. That is the one inference left. It
 takes two faults at once to defeat it: a frozen process beside running ones, and the death of a worker or gateway or a long partition.
 
 ## What it costs

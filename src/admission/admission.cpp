@@ -14,7 +14,8 @@ class Gate : public Governor {
  public:
   explicit Gate(node::Node& node)
       : Governor(node.self().id, node.config(), secret_number(), Clock::now()),
-        unread_file(std::in_place, node.directories().runtime / "unread"),
+        unread_file(std::in_place, node.loop(), node.directories().runtime / "unread",
+                    node.directories().state / "unread"),
         node_(node),
         allotment_(node.self().id, node.config()),
         wake_(node.loop(), [this](Instant) { serve(); }),

@@ -1,21 +1,52 @@
 #include "admission/unread_file.hpp"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
+
+#include <fstream>
 
 #include "base/error.hpp"
 #include "base/unique_fd.hpp"
 
 namespace seawall::admission {
 
-UnreadFile::UnreadFile(const Path& file) {
-  const UniqueFd descriptor(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  check_errno(descriptor.get(), "open " + file.string());
+namespace {
+
+constexpr Duration kPeakLasts = 10s;
+
+}  // namespace
+
+UnreadFile::UnreadFile(Loop& loop, const Path& in_memory, Path on_disk)
+    : on_disk_(std::move(on_disk)), disk_(loop, 1), saving_(loop, 100ms, [this](Instant now) { save(now); }) {
+  if (!(std::ifstream(on_disk_) >> saved_)) saved_ = 0;
+  const bool has_rebooted = !std::filesystem::exists(in_memory);
+  const UniqueFd descriptor(open(in_memory.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  check_errno(descriptor.get(), "open " + in_memory.string());
   errno = posix_fallocate(descriptor.get(), 0, sizeof *count_);
-  check_errno(errno == 0 ? 0 : -1, "write " + file.string());
+  check_errno(errno == 0 ? 0 : -1, "write " + in_memory.string());
   void* memory = mmap(nullptr, sizeof *count_, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
-  check_errno(memory == MAP_FAILED ? -1 : 0, "map " + file.string());
+  check_errno(memory == MAP_FAILED ? -1 : 0, "map " + in_memory.string());
   count_ = static_cast<std::uint32_t*>(memory);
+  if (has_rebooted) *count_ = saved_;
+}
+
+void UnreadFile::save(Instant now) {
+  peak_ = std::max(peak_, *count_);
+  if (is_saving_ || (peak_ <= saved_ && now < next_lowering_)) return;
+  next_lowering_ = now + kPeakLasts;
+  const std::uint32_t peak = std::exchange(peak_, 0);
+  if (std::exchange(saved_, peak) == peak) return;
+  is_saving_ = true;
+  disk_.run(
+      [file = on_disk_, peak] {
+        write_file(file, fmt::format("{}\n", peak));
+        return true;
+      },
+      [this](const Outcome<bool>& outcome) {
+        is_saving_ = false;
+        if (!outcome.value) spdlog::warn("{}", outcome.error);
+      });
 }
 
 UnreadFile::~UnreadFile() {

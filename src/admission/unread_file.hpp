@@ -1,26 +1,38 @@
-// The number of a gateway's requests that are not known to have been read, kept where its next run finds it.
+// The number of a gateway's requests that are not known to have been read, kept where its next run finds it:
+// exactly in memory, and as its recent peak on disk, for a run after a reboot.
 #pragma once
 
 #include <cstdint>
 
 #include "base/files.hpp"
+#include "base/thread_pool.hpp"
 
 namespace seawall::admission {
 
 class UnreadFile {
  public:
-  explicit UnreadFile(const Path& file);
+  UnreadFile(Loop& loop, const Path& in_memory, Path on_disk);
   UnreadFile(const UnreadFile&) = delete;
   UnreadFile& operator=(const UnreadFile&) = delete;
   ~UnreadFile();
 
-  /// 0 in a new file.
+  /// 0 if there are no files.
   [[nodiscard]] std::uint32_t get() const { return *count_; }
   /// It costs no system call, and outlives a crash of this process.
   void set(std::uint32_t count) { *count_ = count; }
 
  private:
+  /// No request waits for this.
+  void save(Instant now);
+
   std::uint32_t* count_;
+  Path on_disk_;
+  std::uint32_t saved_ = 0;
+  std::uint32_t peak_ = 0;  // since the last saving
+  Instant next_lowering_;
+  bool is_saving_ = false;
+  ThreadPool disk_;
+  Ticker saving_;
 };
 
 }  // namespace seawall::admission

@@ -132,7 +132,8 @@ class Limbo::Prober {
   std::optional<Lifetime> attempt_;
 };
 
-Limbo::Limbo(Loop& loop, const wire::Setup& setup, Duration cooling) : loop_(loop) {
+Limbo::Limbo(Loop& loop, const wire::Setup& setup, Duration cooling)
+    : loop_(loop), orphans_(loop, [this](const Endpoint& peer) { return probers_.contains(peer); }) {
   reconfigure(setup);
   for (const auto& [application, prober] : probers_) prober->doubt_previous_run(cooling);
 }
@@ -161,12 +162,14 @@ void Limbo::hold(SharedPermit permit, const Endpoint& application) {
 }
 
 void Limbo::hold_for_all(const SharedPermit& permit) {
+  orphans_.hold(permit);
   for (const auto& [application, prober] : probers_) {
     if (!prober->doubts_previous_run()) prober->hold(permit);  // or it has been sent nothing
   }
 }
 
 void Limbo::inherit(const SharedPermit& permit) {
+  orphans_.hold(permit);
   for (const auto& [application, prober] : probers_) prober->hold(permit);
 }
 

@@ -4,7 +4,8 @@
 //
 // Both rest on a probe: the gateway connects, and closes its side without a byte. That is no request. A
 // server that is reading closes too, and one that refuses the connection has no sockets left. A probe reaches
-// only one of a server's processes, so it never speaks for a request that still has its own connection.
+// only one of a server's processes, so it never speaks for a request that still has its own connection,
+// even if only the kernel has kept it.
 #pragma once
 
 #include <map>
@@ -12,6 +13,7 @@
 
 #include "base/address.hpp"
 #include "base/loop.hpp"
+#include "proxy/orphans.hpp"
 #include "proxy/worker.pb.h"
 
 namespace seawall::proxy {
@@ -53,6 +55,7 @@ class Limbo {
 
   Loop& loop_;
   std::map<Endpoint, std::unique_ptr<Prober>> probers_;
+  Orphans orphans_;
 };
 
 }  // namespace seawall::proxy

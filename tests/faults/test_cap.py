@@ -11,7 +11,7 @@ from servers import Server, reads
 from rig.client import Pool, tally
 from rig.mesh import Mesh, Service
 from rig.network import cut, drop, heal
-from rig.shell import paced, require, together, until
+from rig.shell import paced, require, sh, together, until
 
 CAP = 100
 CONFIRMING = ["nginx", "node", "threads"]
@@ -105,7 +105,8 @@ def test_the_cap_holds_when_a_process_is_frozen_for_longer_than_the_timeout():
     assert fullest_second() <= CAP
 
 
-def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen():
+@pytest.mark.parametrize("reboots", [False, True])
+def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen(reboots):
     mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081))])
     server, _ = Server("threads"), Server("threads", 8081)
     mesh.up()
@@ -114,15 +115,19 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_froze
         server.freeze()
         time.sleep(2)
         mesh.kill("a1")
+        if reboots:
+            sh("rm /run/a1/unread")
         mesh.start("a1")
         time.sleep(12)
         server.thaw()
     assert fullest_second() <= CAP
 
 
-@pytest.mark.open_bug("once their connections are gone, nothing shows that one of several processes has requests unread")
-def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_is_frozen():
+@pytest.mark.parametrize("orphans_last_s", [60, pytest.param(3, marks=pytest.mark.open_bug(
+    "once their connections are gone, nothing shows that one of several processes has requests unread"))])
+def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_is_frozen(orphans_last_s):
     mesh, server = start("forked")
+    sh(f"sysctl net.ipv4.tcp_fin_timeout={orphans_last_s}", "a1")
     with excess_demand(20):
         time.sleep(3)
         server.freeze()

@@ -138,16 +138,16 @@ TEST_F(Pools, AnAcceptedUploadArrivesWholeAtASlowReader) {
   }
 }
 
-TEST_F(Pools, AWorkersDeathResetsItsRequests) {
+TEST_F(Pools, AWorkersDeathResetsARequestThatIsOnItsWay) {
   std::latch received(1);
   std::promise<Io> ended;
-  application.handle([&](Peer& peer, const Answer&) {
+  application.handle_raw([&](Peer& peer) {
+    peer.receive();
     received.count_down();
     ended.set_value(peer.read_to_end());
-    return false;
   });
   Peer client = rig.connect();
-  client.send(request("POST", "pay"));
+  client.send(request("PUT", std::string(600'000, 'x')).substr(0, 400'000));
   received.wait();
   rig.expected_deaths = 1;
   rig.with_crew([](proxy::Crew& crew) { return kill(crew.pids().at(0), SIGKILL); });

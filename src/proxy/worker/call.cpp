@@ -145,6 +145,7 @@ void Call::parse() {
 Io Call::try_read() {
   if (application_.must_give_way()) return Io::blocked;
   const Io result = application_.try_receive();
+  if (result == Io::done && std::exchange(would_be_orphaned_, false)) application_.reset_on_close(true);
   if (result == Io::done) parse();
   if (result == Io::closed) answer_.feed_end();
   if (answer_.failed()) return Io::failed;
@@ -170,7 +171,10 @@ Task<std::optional<Trouble>> Call::read_head() {
     if (result == Io::done) continue;
     if (client_trouble_) co_return client_trouble_;
     if (on_silence && silent_at < deadline) {
-      if (!co_await fiber_.wait(silent_at)) std::exchange(on_silence, nullptr)();
+      if (co_await fiber_.wait(silent_at)) continue;
+      std::exchange(on_silence, nullptr)();
+      would_be_orphaned_ = is_delivered();  // see proxy/orphans.hpp
+      if (would_be_orphaned_) application_.reset_on_close(false);
     } else if (!co_await fiber_.wait(awaits_client() ? request_.deadline() : deadline)) {
       upload_was_cut_ = awaits_client();
       co_return upload_was_cut_ ? Trouble{Refusal::too_slow, Ending::stalled}

@@ -1,0 +1,83 @@
+#include "proxy/orphans.hpp"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "base/error.hpp"
+#include "base/unique_fd.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kPeriod = 500ms;
+
+/// The TCP connections of this family that this host has closed, and their peers have not.
+std::vector<inet_diag_msg> half_closed(std::uint8_t family) {
+  constexpr const char* kWhat = "list this host's TCP connections";
+  const UniqueFd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  check_errno(kernel.get(), kWhat);
+  const struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{{.nlmsg_len = sizeof request,
+             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+             .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+            {.sdiag_family = family,
+             .sdiag_protocol = IPPROTO_TCP,
+             .idiag_states = 1U << TCP_FIN_WAIT1 | 1U << TCP_FIN_WAIT2}};
+  check_errno(send(kernel.get(), &request, sizeof request, 0), kWhat);
+  std::vector<inet_diag_msg> connections;
+  std::vector<nlmsghdr> buffer(2048);
+  while (true) {
+    ssize_t left = recv(kernel.get(), buffer.data(), buffer.size() * sizeof(nlmsghdr), 0);
+    check_errno(left, kWhat);
+    for (nlmsghdr* message = buffer.data(); NLMSG_OK(message, left); message = NLMSG_NEXT(message, left)) {
+      if (message->nlmsg_type == NLMSG_DONE) return connections;
+      if (message->nlmsg_type == NLMSG_ERROR) throw Error("cannot {}: the kernel lacks tcp_diag", kWhat);
+      connections.push_back(*static_cast<const inet_diag_msg*>(NLMSG_DATA(message)));
+    }
+  }
+}
+
+}  // namespace
+
+Orphans::Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application)
+    : is_application_(std::move(is_application)), next_look_(loop, [this](Instant now) { look(now); }) {}
+
+void Orphans::hold(std::shared_ptr<void> permit) {
+  held_.push_back(std::move(permit));
+  awaited_.reset();
+  next_look_.set(Clock::now() + kPeriod);  // by when a dying process has closed all its sockets
+}
+
+std::set<Orphans::Connection> Orphans::list() const {
+  std::set<Connection> orphans;
+  for (const std::uint8_t family : {AF_INET, AF_INET6}) {
+    for (const inet_diag_msg& one : half_closed(family)) {
+      const ByteView address(reinterpret_cast<const std::uint8_t*>(one.id.idiag_dst),
+                             family == AF_INET ? 4 : 16);
+      const Endpoint peer{IpAddress::from_bytes(address), ntohs(one.id.idiag_dport)};
+      if (one.idiag_inode == 0 && is_application_(peer)) orphans.emplace(ntohs(one.id.idiag_sport), peer);
+    }
+  }
+  return orphans;
+}
+
+void Orphans::look(Instant now) {
+  std::set<Connection> orphans;
+  try {
+    orphans = list();
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+  if (awaited_) std::erase_if(orphans, [&](const Connection& one) { return !awaited_->contains(one); });
+  awaited_ = std::move(orphans);
+  awaited_->empty() ? held_.clear() : next_look_.set(now + kPeriod);
+}
+
+}  // namespace seawall::proxy
