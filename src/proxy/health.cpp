@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "proxy/http/parser.hpp"
 #include "proxy/io/certificates.hpp"
 
@@ -30,20 +32,29 @@ class HostChoice {
 
   [[nodiscard]] const std::string& name() const { return names_.front(); }
 
+  /// After a reload, the search goes on where it was.
+  void resume(const HostChoice& before) {
+    for (const std::string& name : names_) {
+      if (before.failing_.contains(name)) failing_.insert(name);
+    }
+    if (!is_known_) std::ranges::rotate(names_, std::ranges::find(names_, before.name()));
+  }
+
   /// Whether a check with name() passed. `status` is 0 if there was no answer.
   bool judge(int status) {
     const bool passed = status >= 200 && status < 400;
     is_known_ |= passed;
     if (is_known_) return passed;
-    has_failed_ |= status >= 500;
+    if (status >= 500) failing_.insert(name());
+    if (status >= 400 && status < 500) failing_.erase(name());
     std::ranges::rotate(names_, names_.begin() + 1);
-    return !has_failed_ && (status == 400 || status == 403 || status == 421);  // it objects only to the name
+    return failing_.empty() && (status == 400 || status == 403 || status == 421);  // it objects only to the name
   }
 
  private:
   std::vector<std::string> names_;
   bool is_known_;
-  bool has_failed_ = false;
+  std::set<std::string> failing_;  // names whose last answer was a 5xx
 };
 
 std::string check_request(const std::string& path, const std::string& host) {
@@ -99,6 +110,7 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
     for (const std::string& application : service.applications()) {
       Target& target = *targets_.emplace_back(std::make_shared<Target>());
       target.finding = {service.name(), Endpoint::parse(application).value()};
+      target.host = host;
       for (const auto& old : before) {
         if (old->finding.service != service.name() || old->finding.application != target.finding.application)
           continue;
@@ -106,11 +118,11 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
         target.finding.has_passed = old->finding.has_passed && old->manner == manner;
         target.finding.source = old->finding.source;
         target.failures = old->failures;
+        target.host->resume(*old->host);
       }
       target.tls = tls;
       target.manner = manner;
       target.path = service.health_path();
-      target.host = host;
       target.task = watch(target);
       target.task.start();
     }

@@ -1,0 +1,30 @@
+"""Applications that serve only their own name, with a `health_path` and no `health_host`."""
+from rig.application import pay
+from rig.client import tally
+from rig.mesh import Mesh, Service
+from rig.shell import background, paced, require, sh, until
+
+CHECKED = '[gateway.service.payments]\nhealth_path = "/health"\n'
+
+
+def only_its_own_name(otherwise):
+    return lambda request: pay(request) if request.headers["Host"] == "pay.example" else request.answer(otherwise)
+
+
+def test_a_reload_refuses_nobody_when_the_right_name_is_last_in_the_certificate():
+    names = ",".join(f"DNS:{name}.example" for name in ["a", "b", "c", "d", "e", "pay"])
+    sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=shop -keyout tls.key -out tls.pem "
+       f"-addext subjectAltName={names}")
+    mesh = Mesh(services=[Service(port=443, tls="tls")], extra=CHECKED)
+    mesh.handle_with(only_its_own_name(404))
+    background(mesh.up().reload, "a1")
+    assert tally(paced(10, 8, lambda _: mesh.ask())) == {"200": 80}
+
+
+def test_an_application_that_objects_to_every_name_is_healthy_again_after_a_502():
+    mesh = Mesh(extra=CHECKED)
+    mesh.handle_with(only_its_own_name(400))
+    mesh.up().handle_with(lambda request: request.answer(502))
+    require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 20), "it stayed healthy")
+    mesh.handle_with(only_its_own_name(400))
+    assert until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 1 and mesh.ask().status == 200, 20, 0.5)
