@@ -5,7 +5,8 @@
 **Cause.** A request keeps its permit until the application speaks or closes. Only GETs and uploads were held to a part of the permits.
 
 **Fix.** One route, which is a method and a path without its identifiers, may hold unconfirmed three quarters of what the other routes have left. Its further
-requests wait in a line of their own, so that they do not hold up payments.
+requests wait in a line of their own, so that they do not hold up payments. Among several services one may have only half of the permits unread, so there a route,
+or all GETs, stop at seven eighths of that half.
 
 **Cost.** A burst on one route sends its last quarter only as the first are confirmed. A silent application with one route, and answers of over 3 s, uses a little less.
 

@@ -32,6 +32,7 @@ struct Request {
   bool exempt = false;           ///< The operator vouches for the source, so it always has weight 0.
   bool may_detour = false;
   bool found_no_application = false;  ///< It had a permit, but no connection could be made.
+  std::optional<NodeId> refused_by;   ///< The host of its first detour.
   Duration spent{};                   ///< Of its client's patience, before it was screened here.
   /// For a request of another gateway's client: the weight that it has there.
   std::optional<Weight> guest;

@@ -26,6 +26,8 @@ constexpr double kLastingShare = 0.75;
 /// Nor can one route hold all, whatever its method: its requests may stay unread for each permit that others
 /// have left.
 constexpr std::uint32_t kUnreadForEachLeft = 3;
+/// Of its service's part it may take more, since a quick request is unread only for a moment.
+constexpr double kUnreadForEachLeftToItsService = 7;
 constexpr double kUploadShare = 0.25;  // of the permits
 /// An answer up to this size is always stored. Larger ones together may add as much for each permit.
 constexpr double kUsualAnswerBytes = 32 << 10;
@@ -152,11 +154,14 @@ Instant Shard::turn_of(Weight weight, Instant now) const {
   return weight < kHeavy ? now : paced_until_ - kBunch;
 }
 
+// One service's frozen application must not come to hold the permits of all.
+double Shard::most_unread() const {
+  return allowance_.services.size() > 1 ? std::max(allowance_.own / 2.0, 8.0) : HUGE_VAL;
+}
+
 std::optional<Kind> Shard::obstacle(const Request& request) {
   const ServiceState& service = state(request.service);
-  // One service's frozen application must not come to hold the permits of all.
-  const bool hogs = allowance_.services.size() > 1 && service.unread > std::max(allowance_.own / 2.0, 8.0);
-  if (hogs || request.found_no_application ||
+  if (service.unread > most_unread() || request.found_no_application ||
       (!terms(request.service).healthy && request.may_detour && !terms(request.service).detours.empty()))
     return Kind::no_application;
   const double places = terms(request.service).max_in_flight;
@@ -206,6 +211,7 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   if (request.spent > kLongWait - kDetourTime && service.healthy && !request.found_no_application)
     return std::nullopt;
   const auto room = [&](const Detour& detour) {
+    if (detour.gateway == request.refused_by) return 0.0;
     return std::max(0.0, detour.capacity - detour.demand.below(weight + 1));
   };
   double all = 0;
@@ -218,25 +224,32 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   return std::nullopt;
 }
 
-bool Shard::is_route_full(std::uint64_t route) const {
-  const auto found = unread_by_route_.find(route);
-  return found != unread_by_route_.end() &&
-         found->second >= kUnreadForEachLeft * (allowance_.own - std::min(allowance_.own, pool_.unread()));
+bool Shard::crowd_out(std::uint32_t unread, size_t service) const {
+  return unread >= kUnreadForEachLeftToItsService * (most_unread() - services_.at(service).unread);
+}
+
+bool Shard::is_route_full(const Request& request) const {
+  const auto found = unread_by_route_.find(Line(request.service, request.route));
+  if (found == unread_by_route_.end()) return false;
+  const std::uint32_t left = allowance_.own - std::min(allowance_.own, pool_.unread());
+  return found->second >= kUnreadForEachLeft * left || crowd_out(found->second, request.service);
 }
 
 bool Shard::leaves_permits(const Request& request) const {
-  if (is_route_full(request.route)) return false;
+  if (is_route_full(request)) return false;
   return request.kind == Request::Kind::brief ||
-         unread_lasting_.has_room(request.source, std::max(kLastingShare * allowance_.own, 1.0));
+         (unread_lasting_.has_room(request.source, std::max(kLastingShare * allowance_.own, 1.0)) &&
+          !crowd_out(services_.at(request.service).unread_lasting, request.service));
 }
 
 void Shard::serve(Queue::Waiter waiter, Instant now) {
-  if (!leaves_permits(waiter.request)) {
-    if (waiter.deadline <= now && !is_excess(waiter.request, waiter.weight))
-      waiter.deadline = now + kLongWait;
-    const std::uint64_t route = waiter.request.route;
-    return held_back_[is_route_full(route) ? std::optional(route) : std::nullopt].push_back(
-        std::move(waiter));
+  const Request& request = waiter.request;
+  if (state(request.service).unread <= most_unread() && !leaves_permits(request)) {
+    if (waiter.deadline - now > kDetourTime && find_detour(request, waiter.weight, 0))
+      return waiter.on_decision(turn_away(request, waiter.weight, Kind::busy));
+    if (waiter.deadline <= now && !is_excess(request, waiter.weight)) waiter.deadline = now + kLongWait;
+    const Line line(request.service, is_route_full(request) ? std::optional(request.route) : std::nullopt);
+    return held_back_[line].push_back(std::move(waiter));
   }
   waiter.on_decision(grant(waiter.request, waiter.weight, now));
 }
@@ -286,14 +299,19 @@ Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
 void Shard::take_permit(const Request& request) {
   pool_.take();
   ++state(request.service).unread;
-  ++unread_by_route_[request.route];
-  if (request.kind != Request::Kind::brief) unread_lasting_.take(request.source);
+  ++unread_by_route_[Line(request.service, request.route)];
+  if (request.kind == Request::Kind::brief) return;
+  unread_lasting_.take(request.source);
+  ++state(request.service).unread_lasting;
 }
 
 void Shard::count_as_read(const Request& request) {
   --state(request.service).unread;
-  if (--unread_by_route_[request.route] == 0) unread_by_route_.erase(request.route);
-  if (request.kind != Request::Kind::brief) unread_lasting_.give_back(request.source);
+  if (const Line route(request.service, request.route); --unread_by_route_[route] == 0)
+    unread_by_route_.erase(route);
+  if (request.kind == Request::Kind::brief) return;
+  unread_lasting_.give_back(request.source);
+  --state(request.service).unread_lasting;
 }
 
 void Shard::mark_read(const Request& request, Instant now) {

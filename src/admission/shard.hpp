@@ -67,10 +67,14 @@ class Shard {
   [[nodiscard]] std::uint32_t unread() const { return pool_.unread(); }
 
  private:
+  /// A service, and one of its routes or none.
+  using Line = std::pair<size_t, std::optional<std::uint64_t>>;
+
   struct ServiceState {
     Slots in_flight;
     Bucket rate;
     std::uint32_t unread = 0;
+    std::uint32_t unread_lasting = 0;
   };
 
   Usage& usage_of(SourceId source);
@@ -95,7 +99,11 @@ class Shard {
 
   /// Whether a request that may stay unread for long leaves enough permits to those that will not.
   [[nodiscard]] bool leaves_permits(const Request& request) const;
-  [[nodiscard]] bool is_route_full(std::uint64_t route) const;
+  [[nodiscard]] bool is_route_full(const Request& request) const;
+  /// The most that one service may have unread.
+  [[nodiscard]] double most_unread() const;
+  /// Whether so many of a service's unread requests leave too little of that to its others.
+  [[nodiscard]] bool crowd_out(std::uint32_t unread, size_t service) const;
   /// For a waiter whose turn it is.
   void serve(Queue::Waiter waiter, Instant now);
   /// When it is served or turned away.
@@ -119,8 +127,8 @@ class Shard {
   std::deque<Queue::Waiter> overdue_;
   /// Those that had their turn, and would not leave enough permits. A route that is full has a line of its
   /// own.
-  std::map<std::optional<std::uint64_t>, std::deque<Queue::Waiter>> held_back_;
-  absl::flat_hash_map<std::uint64_t, std::uint32_t> unread_by_route_;
+  std::map<Line, std::deque<Queue::Waiter>> held_back_;
+  absl::flat_hash_map<Line, std::uint32_t> unread_by_route_;
   Slots unread_lasting_;
   std::vector<ServiceState> services_;
   Slots uploads_;

@@ -238,7 +238,7 @@ TEST(Services, AFrozenOneLeavesPermitsToTheOthers) {
   Shard& shard = origins.gateways[0]->shards[0].shard;
   size_t unread = 0;
   for (std::uint64_t source = 0; source < 200; ++source) {
-    const Request request{.source = {source}, .service = 1};
+    const Request request{.source = {source}, .service = 1, .route = source};
     const Decision screened = shard.screen(request, 0s, origins.time.now());
     if (!screened.is_refusal())
       shard.request(
@@ -248,6 +248,33 @@ TEST(Services, AFrozenOneLeavesPermitsToTheOthers) {
   const auto payments = origins.offer(0, 60, 10s);
   origins.time.run_for(11s);
   EXPECT_EQ(payments->refused, 0);
+}
+
+TEST(Services, StuckRequestsDoNotShutTheRestOfTheirService) {
+  for (const auto kind : {Request::Kind::brief, Request::Kind::lasting}) {
+    Origins origins({.cap = 200});
+    Shard& shard = origins.gateways[0]->shards[0].shard;
+    for (std::uint64_t source = 0; source < 200; ++source) {
+      const Request stuck{
+          .source = {source}, .route = kind == Request::Kind::brief ? 1 : source + 1, .kind = kind};
+      const Decision screened = shard.screen(stuck, 0s, origins.time.now());
+      if (!screened.is_refusal())
+        shard.request(
+            stuck, screened, [](Decision) {}, origins.time.now());
+    }
+    const auto payments = origins.offer(0, 60, 10s);
+    origins.time.run_for(11s);
+    EXPECT_GT(shard.unread(), 75);
+    EXPECT_EQ(payments->refused, 0);
+  }
+}
+
+TEST(Services, ABurstForOneIsNotTakenForAFrozenApplications) {
+  Origins origins({.cap = 200});
+  const auto burst = std::make_shared<Tally>();
+  for (std::uint64_t source = 0; source < 170; ++source) origins.request(0, 0, {.source = {source}}, burst);
+  origins.time.run_for(2s);
+  EXPECT_EQ(burst->granted, 170);
 }
 
 TEST(Ledger, OneSourceCannotFillItWithLongAnswers) {
