@@ -118,12 +118,9 @@ void Front::check_health(const wire::Setup& setup) {
 
 bool Front::admit(const IpAddress& client, size_t service) {
   const auto& services = node_.config().services;
-  const bool known = service < services.size() && std::ranges::any_of(
-                                                      services_,
-                                                      [&](const auto& one) {
-                                                        return one.first == services[service].name &&
-                                                               one.second == services[service].endpoint;
-                                                      });
+  const bool known = service < services.size() && std::ranges::any_of(services_, [&](const auto& one) {
+                       return one.first == services[service].name && one.second == services[service].endpoint;
+                     });
   const bool admitted =
       known && crew_.has_room() && !has_reached(Drain::Stage::closing) &&
       admission_.admit_connection(client, node_.config().filter.count_only || handlers_.is_protected(client));
@@ -167,22 +164,25 @@ void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Questio
   const IpAddress client = IpAddress::from_bytes(as_bytes(question.client_address()));
   // It has waited in the tunnels' socket and for its worker.
   const Duration behind = node_.mesh().input_lag(now) + (now - Instant(Duration(question.behind_since_ns())));
-  desk_.on_question(worker, question,
-                    {.source = admission::source_of(client),
-                     .service = admission_.number_of(question.service()),
-                     .route = question.route(),
-                     .kind = question.long_body()  ? Kind::upload
-                             : question.may_last() ? Kind::lasting
-                                                   : Kind::brief,
-                     .first = question.first_on_connection(),
-                     // A client with a certificate is never taken for a flooder.
-                     .eager = question.eager() && !question.certified(),
-                     .follows_refusal = question.follows_refusal(),
-                     .exempt = handlers_.is_protected(client),
-                     .may_detour = !is_guest,
-                     .found_no_application = question.found_no_application(),
-                     .spent = passage.spent_ms() * 1ms + std::max(behind, Duration()),
-                     .guest = is_guest ? std::optional<admission::Weight>(passage.weight()) : std::nullopt});
+  desk_.on_question(
+      worker, question,
+      {.source = admission::source_of(client),
+       .service = admission_.number_of(question.service()),
+       .route = question.route(),
+       .kind = question.long_body()  ? Kind::upload
+               : question.may_last() ? Kind::lasting
+                                     : Kind::brief,
+       .first = question.first_on_connection(),
+       // A client with a certificate is never taken for a flooder.
+       .eager = question.eager() && !question.certified(),
+       .follows_refusal = question.follows_refusal(),
+       .exempt = handlers_.is_protected(client),
+       .may_detour = !is_guest,
+       .found_no_application = question.found_no_application(),
+       .refused_by =
+           question.has_refused_by() ? std::optional(config::NodeId{question.refused_by()}) : std::nullopt,
+       .spent = passage.spent_ms() * 1ms + std::max(behind, Duration()),
+       .guest = is_guest ? std::optional<admission::Weight>(passage.weight()) : std::nullopt});
 }
 
 void Front::ban(const IpAddress& source, Duration lifetime) {

@@ -341,6 +341,16 @@ TEST(Deadline, ASlowClaimGetsNobodyRefusedLateWhileTheMeshHasRoom) {
   EXPECT_LE(origins.peak_receipts(0), 120);
 }
 
+TEST(Detours, NoneGoesBackToTheHostThatRefusedIt) {
+  Origins origins({.origins = 3});
+  Shard& shard = origins.gateways[0]->shards[0].shard;
+  for (std::uint64_t source = 0; source < 20; ++source) {
+    const Request request{
+        .source = {source}, .may_detour = true, .found_no_application = true, .refused_by = NodeId{1}};
+    EXPECT_EQ(shard.screen(request, 0s, origins.time.now()).gateway, NodeId{2});
+  }
+}
+
 TEST(Door, MovesClientsOnlyToWhereThereIsRoom) {
   const auto moving_share = [](double here_rps, double elsewhere_rps) {
     Origins origins({.origins = 2, .cap = 1200});

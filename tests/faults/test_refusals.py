@@ -6,7 +6,7 @@ import pytest
 from rig.client import Pool, request_bytes, tally
 from rig.mesh import Mesh, Service
 from rig.network import drop
-from rig.shell import background, now, paced, require, together
+from rig.shell import background, now, paced, require, together, until
 
 
 def open_clients(mesh, count):
@@ -104,6 +104,20 @@ def test_a_server_that_loses_power_leaves_the_cap_to_the_other():
     pools = [Pool() for _ in range(200)]
     answers = paced(80, 120, lambda n: pools[n % 200].ask("/pay?delay=0.8", timeout=90))
     assert tally(answers[80 * 100:]) == {"200": 80 * 20}
+
+
+def test_a_detour_that_its_host_refuses_is_tried_at_another():
+    """No report of room shows that origin b is at its `max_rps`."""
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    client = mesh.client_of("a1")
+    require(until(lambda: mesh.local("a1")["cap"]["hosts"] == 2, 20), "there are no hosts")
+    mesh.extra = "[gateway.service.payments]\nmax_rps = 1\n"
+    mesh.init()
+    mesh.reload("b1")
+    mesh.application("a").stop()
+    answers = [client.ask() for _ in range(40)]
+    require(mesh.local("b1")["cap"]["refused"] > 0, "b refused nothing")
+    assert tally(answers) == {"200": 40}
 
 
 def three_origins(cap):

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kLongWait = 250ms;
 /// From its question, for a request to find a connection. A refusal then comes within 2 s.
 constexpr Duration kTimeToConnect = 1500ms;
+/// A host's refusal that comes within this leaves time to try another.
+constexpr Duration kEarlyRefusal = 600ms;
 constexpr size_t kFewWebSockets = 8;
 
 }  // namespace
@@ -121,6 +123,7 @@ wire::Question& Exchange::ask() {
   question.set_eager(history_.eager);
   question.set_follows_refusal(history_.follows_shortage);
   question.set_may_last(request_.head().method == "GET");
+  if (refused_by_) question.set_refused_by(*refused_by_);
   question.set_route(route_of(request_.head()));
   if (is_guest()) *question.mutable_passage() = *history_.passage;
   keyed_ = service_->keys.has_key(request_.head());
@@ -221,6 +224,14 @@ Task<Next> Exchange::take_detour(const wire::Ruling::Detour& ruling) {
       !is_guest() && !std::exchange(is_in_doubt_, true)) {
     make_last();
     asked_ = Clock::now();
+    co_return co_await ask_again(false);
+  }
+  const bool lacked_room = trouble->refusal == Refusal::over_cap ||
+                           trouble->refusal == Refusal::gateway_busy ||
+                           trouble->refusal == Refusal::no_application;
+  if (lacked_room && !refused_by_ && !request_.is_long() && !is_guest() &&
+      Clock::now() - asked_ < kEarlyRefusal) {
+    refused_by_ = ruling.gateway();
     co_return co_await ask_again(false);
   }
   if (trouble->refusal == Refusal::no_application) reply_.move_on();  // so that the retry starts elsewhere

@@ -82,6 +82,7 @@ class Exchange final : Relay::Policy {
   Ticket ticket_;
   Reply reply_;
   Instant asked_;
+  std::optional<std::uint32_t> refused_by_;  // the host of its first detour
   bool held_back_ = false;
   bool has_bad_key_ = false;
   bool is_in_doubt_ = false;  // a silent host may yet run it, so no refusal can say that it will not run
