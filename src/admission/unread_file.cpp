@@ -15,10 +15,20 @@ namespace {
 
 constexpr Duration kPeakLasts = 10s;
 
+void store(const Path& file, std::uint32_t count) {
+  try {
+    write_file(file, fmt::format("{}\n", count));
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
 }  // namespace
 
 UnreadFile::UnreadFile(Loop& loop, const Path& in_memory, Path on_disk)
-    : on_disk_(std::move(on_disk)), disk_(loop, 1), saving_(loop, 100ms, [this](Instant now) { save(now); }) {
+    : on_disk_(std::move(on_disk)),
+      disk_(std::in_place, loop, 1),
+      saving_(loop, 100ms, [this](Instant now) { save(now); }) {
   if (!(std::ifstream(on_disk_) >> saved_)) saved_ = 0;
   const bool has_rebooted = !std::filesystem::exists(in_memory);
   const UniqueFd descriptor(open(in_memory.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
@@ -38,18 +48,17 @@ void UnreadFile::save(Instant now) {
   const std::uint32_t peak = std::exchange(peak_, 0);
   if (std::exchange(saved_, peak) == peak) return;
   is_saving_ = true;
-  disk_.run(
+  disk_->run(
       [file = on_disk_, peak] {
-        write_file(file, fmt::format("{}\n", peak));
+        store(file, peak);
         return true;
       },
-      [this](const Outcome<bool>& outcome) {
-        is_saving_ = false;
-        if (!outcome.value) spdlog::warn("{}", outcome.error);
-      });
+      [this](const Outcome<bool>&) { is_saving_ = false; });
 }
 
 UnreadFile::~UnreadFile() {
+  disk_.reset();
+  if (is_saving_ || *count_ != saved_) store(on_disk_, *count_);
   munmap(count_, sizeof *count_);
 }
 

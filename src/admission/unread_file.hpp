@@ -1,5 +1,6 @@
 // The number of a gateway's requests that are not known to have been read, kept where its next run finds it:
-// exactly in memory, and as its recent peak on disk, for a run after a reboot.
+// exactly in memory, and as its recent peak on disk, for a run after a reboot. An orderly end leaves it exact
+// there too.
 #pragma once
 
 #include <cstdint>
@@ -31,7 +32,7 @@ class UnreadFile {
   std::uint32_t peak_ = 0;  // since the last saving
   Instant next_lowering_;
   bool is_saving_ = false;
-  ThreadPool disk_;
+  std::optional<ThreadPool> disk_;
   Ticker saving_;
 };
 
