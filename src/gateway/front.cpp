@@ -118,9 +118,12 @@ void Front::check_health(const wire::Setup& setup) {
 
 bool Front::admit(const IpAddress& client, size_t service) {
   const auto& services = node_.config().services;
-  const bool known = service < services.size() && std::ranges::any_of(services_, [&](const auto& one) {
-                       return one.first == services[service].name && one.second == services[service].endpoint;
-                     });
+  const bool known = service < services.size() && std::ranges::any_of(
+                                                      services_,
+                                                      [&](const auto& one) {
+                                                        return one.first == services[service].name &&
+                                                               one.second == services[service].endpoint;
+                                                      });
   const bool admitted =
       known && crew_.has_room() && !has_reached(Drain::Stage::closing) &&
       admission_.admit_connection(client, node_.config().filter.count_only || handlers_.is_protected(client));

@@ -48,7 +48,8 @@ class HostChoice {
     if (status >= 500) failing_.insert(name());
     if (status >= 400 && status < 500) failing_.erase(name());
     std::ranges::rotate(names_, names_.begin() + 1);
-    return failing_.empty() && (status == 400 || status == 403 || status == 421);  // it objects only to the name
+    return failing_.empty() &&
+           (status == 400 || status == 403 || status == 421);  // it objects only to the name
   }
 
  private:

@@ -241,8 +241,7 @@ TEST(Services, AFrozenOneLeavesPermitsToTheOthers) {
     const Request request{.source = {source}, .service = 1, .route = source};
     const Decision screened = shard.screen(request, 0s, origins.time.now());
     if (!screened.is_refusal())
-      shard.request(
-          request, screened, [&](Decision) { ++unread; }, origins.time.now());
+      shard.request(request, screened, [&](Decision) { ++unread; }, origins.time.now());
   }
   EXPECT_NEAR(unread, 100, 1);
   const auto payments = origins.offer(0, 60, 10s);
@@ -258,9 +257,7 @@ TEST(Services, StuckRequestsDoNotShutTheRestOfTheirService) {
       const Request stuck{
           .source = {source}, .route = kind == Request::Kind::brief ? 1 : source + 1, .kind = kind};
       const Decision screened = shard.screen(stuck, 0s, origins.time.now());
-      if (!screened.is_refusal())
-        shard.request(
-            stuck, screened, [](Decision) {}, origins.time.now());
+      if (!screened.is_refusal()) shard.request(stuck, screened, [](Decision) {}, origins.time.now());
     }
     const auto payments = origins.offer(0, 60, 10s);
     origins.time.run_for(11s);
