@@ -19,7 +19,10 @@ AsioEndpoint to_asio(const Endpoint& endpoint) {
 
 template <class Protocol>
 Endpoint from_asio(const boost::asio::ip::basic_endpoint<Protocol>& endpoint) {
-  const auto address = endpoint.address();
+  namespace ip = boost::asio::ip;
+  ip::address address = endpoint.address();
+  if (address.is_v6() && address.to_v6().is_v4_mapped())
+    address = ip::make_address_v4(ip::v4_mapped, address.to_v6());
   return {address.is_v4() ? IpAddress::from_v4(address.to_v4().to_uint())
                           : IpAddress::from_bytes(address.to_v6().to_bytes()),
           endpoint.port()};

@@ -22,8 +22,11 @@ UdpMesh::UdpMesh(Loop& loop, const identity::Profile& profile)
                              .request_poll = [this] { poll_soon(); }}),
       timer_(loop, [this](Instant) { poll(); }),
       watch_(loop, socket_.fd(), [this] { receive(); }) {
-  if (profile.self.role == config::Role::site)
-    socket_.stay_off_other_interfaces(local_endpoint(profile).address);
+  if (const config::Site* site = profile.mesh.find_site(config::node_id(profile.self.name))) {
+    std::vector<std::string> uplinks(site->neighbours.size());
+    std::ranges::transform(site->neighbours, uplinks.begin(), &config::Neighbour::interface);
+    socket_.keep_to({local_endpoint(profile).address, std::move(uplinks)});
+  }
   poll_soon();
 }
 

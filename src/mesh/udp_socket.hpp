@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "base/address.hpp"
-#include "base/time.hpp"
 #include "base/unique_fd.hpp"
+#include "mesh/backhaul.hpp"
 
 namespace seawall::mesh {
 
@@ -19,9 +19,8 @@ class UdpSocket {
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 
-  /// From now on, packets are dropped while the interface that has our address is down. Its routes go with
-  /// it, so they would otherwise leave by a default route, to the outside.
-  void stay_off_other_interfaces(const IpAddress& ours);
+  /// From now on, packets leave only by the ways that it allows.
+  void keep_to(Backhaul backhaul) { backhaul_ = std::move(backhaul); }
 
   /// Copies the packet. It leaves at the next flush(), or sooner if many are waiting.
   void queue(const Endpoint& to, ByteView packet);
@@ -36,18 +35,16 @@ class UdpSocket {
     Endpoint to;
     size_t offset;
     size_t size;
+    std::optional<std::uint32_t> interface = 0;  // As Backhaul::way_to() gives it.
   };
 
   /// Returns whether more may be waiting.
   bool receive_batch(const Handler& handle);
-  void find_interface();
-  [[nodiscard]] bool is_interface_down() const;
   [[nodiscard]] size_t train_length(size_t first) const;
 
   UniqueFd fd_;
-  IpAddress ours_;
-  std::string interface_;
-  Instant found_at_;
+  std::uint32_t source_;
+  std::optional<Backhaul> backhaul_;
   std::vector<Queued> queued_;
   Bytes outgoing_;
   std::unique_ptr<std::uint8_t[]> incoming_;
