@@ -2,8 +2,6 @@
 import socket
 import time
 
-import pytest
-
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh, Service
 from rig.shell import background, require, sh, until
@@ -15,7 +13,6 @@ def test_a_download_outlives_the_overflow_of_a_slow_lines_queue():
     assert mesh.ask("/pay?size=150000", timeout=40).label == "200"
 
 
-@pytest.mark.open_bug("the others keep the queue full, so one gets no byte for 4.1 s")
 def test_downloads_that_share_a_slow_line_are_not_reset():
     mesh = Mesh().up()
     sh("tc qdisc add dev inside root tbf rate 128kbit burst 1600 limit 64000", "router")

@@ -1,4 +1,5 @@
 """Clients behind bad paths."""
+import contextlib
 import os
 import select
 import socket
@@ -8,14 +9,14 @@ import pytest
 
 from rig.client import request_bytes
 from rig.mesh import Mesh
-from rig.network import drop, stop_dropping
+from rig.network import drop, link, stop_dropping
 from rig.shell import background, inside, require, sh, until
 
 IP_RECVERR = 11
 LONG_SEGMENTS = "tcp dport 80 ip length 1001-1500"
 
 
-@pytest.mark.parametrize("mtu", [1300, pytest.param(576, marks=pytest.mark.open_bug("probing stops at segments of 1,024 bytes"))])
+@pytest.mark.parametrize("mtu", [1300, 576])
 def test_a_small_path_mtu_works_without_icmp(mtu):
     mesh = Mesh().up()
     drop("router", "icmp type destination-unreachable", "output")
@@ -23,7 +24,6 @@ def test_a_small_path_mtu_works_without_icmp(mtu):
     assert mesh.client("100.64.1.1").ask("/pay?size=5000", "pay", timeout=20).label == "200"
 
 
-@pytest.mark.open_bug("a request that stands still for 4.1 s is reset")
 def test_an_upload_outlives_a_pause_of_the_clients_own_network():
     mesh = Mesh().up()
     client = mesh.client()
@@ -41,15 +41,50 @@ def test_an_upload_outlives_a_pause_of_the_clients_own_network():
     assert client.ask(body=b"x" * 4200, timeout=30).label == "200"
 
 
-@pytest.mark.open_bug("a nudge is an ICMP error, which such a socket reports")
+@pytest.mark.open_bug("a stall gets 20 s, since survival comes first")
+def test_a_stalled_client_is_reset_within_five_seconds():
+    mesh = Mesh().up()
+    client = mesh.client()
+    require(client.ask().status == 200, "the client is not served")
+    drop("router", LONG_SEGMENTS, "forward")
+    assert client.ask(body=b"x" * 4200, timeout=5).label == "reset"
+
+
 def test_a_client_with_ip_recverr_outlives_two_seconds_of_loss():
+    assert_outlives_loss_with_ip_recverr(2)
+
+
+@pytest.mark.open_bug("a nudge is an ICMP error, which such a socket reports")
+def test_a_client_with_ip_recverr_outlives_six_seconds_of_loss():
+    assert_outlives_loss_with_ip_recverr(6)
+
+
+def assert_outlives_loss_with_ip_recverr(seconds):
     mesh = Mesh().up()
     client = mesh.client()
     require(client.ask().status == 200, "the client is not served")
     client.sock.setsockopt(socket.IPPROTO_IP, IP_RECVERR, 1)
     drop("router", LONG_SEGMENTS, "forward")
-    background(lambda: (time.sleep(2), stop_dropping("router")))
+    background(lambda: (time.sleep(seconds), stop_dropping("router")))
     assert client.ask(body=b"x" * 4200, timeout=30).label == "200"
+
+
+@pytest.mark.open_bug("probably: behind a shrunk window Linux waits only twice tcp_rto_max_ms, which is 4 s from 6.15")
+def test_a_paused_reader_that_shrank_its_buffer_survives_a_move():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    mesh.router.force_route(1)
+    reader = mesh.client().connect()
+    reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+    reader.sendall(request_bytes("/pay?size=2000000"))
+    time.sleep(5)
+    mesh.kill("s1")
+    time.sleep(7)  # the routes settle
+    mesh.router.force_route(2)
+    time.sleep(3)
+    received = b""
+    with contextlib.suppress(ConnectionResetError, TimeoutError):
+        received = reader.makefile("rb").read(200000)
+    assert len(received) == 200000
 
 
 @pytest.mark.open_bug("no node knows the connection, and sites drop what they do not know")

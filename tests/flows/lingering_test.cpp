@@ -123,6 +123,20 @@ TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndANewOneWhoseClientIsOffline) {
   EXPECT_EQ(sites[0]->logic.directory().size(), 1);
 }
 
+TEST_F(OldFlows, AreNotInferredFromAcknowledgementsThatWereLongOvertaken) {
+  const Call made = call();
+  ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
+  const Bytes early = from_clients.back();
+  ASSERT_TRUE(carries(made.server.socket, made.client, std::string(300'000, 'x')));
+  ASSERT_TRUE(converses(made));
+  const auto usual = std::exchange(route, [](const auto&) { return std::nullopt; });
+  inject(0, early);
+  inject(0, early);
+  advance(10s);
+  route = usual;
+  EXPECT_FALSE(was_reset(made.client));
+}
+
 TEST_F(OldFlows, KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem) {
   delays = [&](const auto& letter) {
     return letter.topic == mesh::Topic::directory && letter.to == gateways[0]->mesh.self();

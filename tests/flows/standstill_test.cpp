@@ -43,10 +43,10 @@ class Standstills : public Rig {
   void suspect_the_site() { gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self()); }
 };
 
-TEST_F(Standstills, EndWithinFiveSecondsForAClientThatSitsOnHalfARequest) {
+TEST_F(Standstills, EndAtTheDeadlineForAClientThatSitsOnHalfARequest) {
   const Call made = call();
   leave_gap(made.client);
-  advance(4s);
+  advance(kStallPatience - 100ms);
   EXPECT_FALSE(was_reset(made.client));
   advance(600ms);
   EXPECT_TRUE(was_reset(made.client));
@@ -62,7 +62,7 @@ TEST_F(Standstills, AreTimedFromThePacketThatShowsThem) {
   suspect_the_site();
   advance(30s);
   lose_data();
-  advance(4s);
+  advance(kStallPatience - 100ms);
   EXPECT_FALSE(was_reset(made.client));
   advance(1s);
   EXPECT_TRUE(was_reset(made.client));
@@ -73,12 +73,12 @@ TEST_F(Standstills, EndInTimeHoweverManyThereAre) {
   std::vector<Call> calls(40);
   std::ranges::generate(calls, [this] { return call(); });
   for (const Call& made : calls) leave_gap(made.client);
-  advance(4600ms);
+  advance(kStallPatience + 500ms);
   for (const Call& made : calls) EXPECT_TRUE(was_reset(made.client));
-  EXPECT_LT(gateways[0]->logic.connections().stalls().counts().nudges, 6 * 40);
+  EXPECT_LT(gateways[0]->logic.connections().stalls().counts().nudges, (kStallPatience / 1s + 2) * 40);
 }
 
-TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDeadAndGetLongerAtTheNext) {
+TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDead) {
   const Call made = call();
   leave_gap(made.client);
   kill_site(0);
@@ -87,7 +87,7 @@ TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDeadAndGetLongerAtTheNext) {
   route = [](const TcpPacket& segment) {
     return segment.payload.empty() ? std::optional<size_t>(1) : std::nullopt;
   };
-  advance(kPatienceAfterMove - 100ms);
+  advance(kStallPatience - 100ms);
   EXPECT_FALSE(was_reset(made.client));
   advance(1s);
   EXPECT_TRUE(was_reset(made.client));
@@ -96,11 +96,11 @@ TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDeadAndGetLongerAtTheNext) {
 TEST_F(Standstills, AreNotTimedWhileTheirGatewayIsPaused) {
   const Call made = call();
   leave_gap(made.client);
-  advance(3s);
+  advance(kStallPatience - 1100ms);
   pause_gateway(0, true);
   advance(1500ms);
   pause_gateway(0, false);
-  advance(3s);
+  advance(kStallPatience - 1100ms);
   EXPECT_FALSE(was_reset(made.client));
   advance(3s);
   EXPECT_TRUE(was_reset(made.client));
@@ -137,7 +137,7 @@ TEST_F(Standstills, EndIfNothingFollowsTheHandshake) {
   const UniqueFd client = dial();
   lose_all();
   say(client, "hello");
-  advance(kStallPatience - 1s);
+  advance(kShortPatience - 1s);
   EXPECT_FALSE(was_reset(client));
   delivers = [](ByteView) { return false; };
   advance(1500ms);
@@ -152,7 +152,7 @@ TEST_F(Standstills, AreTimedFromTheHandshakeThoughAProbeIsAnsweredLater) {
   say(client, "hello");
   advance(3s);
   lose_data();
-  advance(1s);
+  advance(kStallPatience - 3100ms);
   EXPECT_EQ(gateways[0]->accepted.size(), 1);
   EXPECT_FALSE(was_reset(client));
   advance(600ms);
@@ -195,7 +195,7 @@ TEST(Stall, IsNoneWhileTheReceiverHasNoRoom) {
       tracker.note_inbound({.sequence = inbound ? 2100U : 2000U, .acknowledgement = 1000, .window = window});
       Stall stall(tracker, now);
       Verdict verdict = Verdict::waiting;
-      while (verdict == Verdict::waiting) verdict = stall.look(tracker, {.heard = true}, now += 1s);
+      while (verdict == Verdict::waiting) verdict = stall.look(tracker, true, now += 1s);
       EXPECT_EQ(verdict, window > 0 ? Verdict::hopeless : Verdict::over);
     }
   }
@@ -207,8 +207,8 @@ TEST(Stall, IsNotShownByAPacketThatCrossedTheAnswer) {
   tracker.note_outbound({.sequence = 1000, .acknowledgement = 2000, .window = 100, .payload = data},
                         Instant());
   Stall stall(tracker, Instant());
-  EXPECT_EQ(stall.look(tracker, {.heard = true}, Instant(200ms)), Verdict::waiting);
-  EXPECT_EQ(stall.look(tracker, {}, Instant(5s)), Verdict::unheard);
+  EXPECT_EQ(stall.look(tracker, true, Instant(200ms)), Verdict::waiting);
+  EXPECT_EQ(stall.look(tracker, false, Instant(5s)), Verdict::unheard);
 }
 
 /// Each second, segment `next()` of 100 bytes arrives beyond a gap. Returns how long the stall is borne.
@@ -234,7 +234,7 @@ Duration time_borne(bool inbound, const std::function<std::uint32_t(std::uint32_
   for (std::uint32_t second = 1; second < 60; ++second) {
     arrive(next(second));
     now += 1s;
-    if (stall.look(tracker, {.heard = true}, now) != Verdict::waiting) return now - Instant();
+    if (stall.look(tracker, true, now) != Verdict::waiting) return now - Instant();
   }
   return 1min;
 }
@@ -243,49 +243,17 @@ TEST(Stall, IsNoneWhileNewBytesArriveBeyondAGap) {
   for (const bool inbound : {false, true}) {
     EXPECT_EQ(time_borne(inbound, [](std::uint32_t second) { return 1 + second; }), 1min);
     EXPECT_EQ(time_borne(inbound, [](std::uint32_t second) { return 200 - 2 * second; }), 1min);
-    EXPECT_LE(time_borne(inbound, [](std::uint32_t second) { return 1 + 2 * (second % 2); }), 7s)
+    EXPECT_LE(time_borne(inbound, [](std::uint32_t second) { return 1 + 2 * (second % 2); }),
+              kStallPatience + 2s)
         << "repeats";
   }
 }
 
-struct Upload {
-  size_t bytes_a_second = 1000;
-  std::uint8_t flags = packet::kAck;
-  bool after_heavy_loss = true;
-  bool loses_probes = false;
-
-  /// For a minute, or until the first other verdict than to wait.
-  [[nodiscard]] std::pair<Verdict, Duration> play() const {
-    Instant now;
-    Tracker tracker(999, 1999, now);
-    if (after_heavy_loss) tracker.note_heavy_loss();
-    const Bytes data(bytes_a_second);
-    const auto send = [&] {
-      const std::uint32_t next = tracker.received();
-      tracker.note_inbound({.sequence = next, .acknowledgement = 1000, .flags = flags, .payload = data});
-      const auto end = static_cast<std::uint32_t>(next + data.size());
-      tracker.note_outbound({.sequence = 1000, .acknowledgement = end, .window = 100}, now);
-    };
-    send();
-    Stall stall(tracker, now);
-    Verdict verdict = Verdict::waiting;
-    while (verdict == Verdict::waiting && now < Instant(1min)) {
-      send();
-      verdict = stall.look(tracker, {.heard = true, .lost = loses_probes}, now += 1s);
-    }
-    return {verdict, now - Instant()};
-  }
-};
-
-TEST(Stall, IsATrickleThatOutlastsTheLoss) {
-  EXPECT_THAT(Upload{}.play(), testing::Pair(Verdict::hopeless, 5s));
-}
-
-TEST(Stall, IsNoOtherSlowUpload) {
-  EXPECT_EQ(Upload{.bytes_a_second = 10'000}.play().first, Verdict::waiting);
-  EXPECT_EQ(Upload{.loses_probes = true}.play().first, Verdict::waiting);
-  EXPECT_EQ(Upload{.flags = packet::kAck | packet::kPsh}.play().first, Verdict::over);
-  EXPECT_EQ(Upload{.after_heavy_loss = false}.play().first, Verdict::over);
+TEST(Stall, IsNoSlowUpload) {
+  Tracker tracker(999, 1999, Instant());
+  const Bytes data(10);
+  tracker.note_inbound({.sequence = 2000, .acknowledgement = 1000, .flags = packet::kAck, .payload = data});
+  EXPECT_EQ(Stall(tracker, Instant()).look(tracker, true, Instant(1min)), Verdict::over);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ constexpr size_t kMostLookedAt = 2000;
 
 bool can_be_spared(const FlowState& state, Instant now) {
   if (state.tracker.has_ended()) return now - state.closed > kTimeToConfirm;
-  return now - std::max(state.closed, state.last_progress) > kStallPatience;
+  return now - std::max(state.closed, state.last_progress) > kShortPatience;
 }
 
 }  // namespace

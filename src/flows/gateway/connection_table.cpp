@@ -63,12 +63,15 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   const bool has_cookie = frame.kind == Frame::Kind::handshake || frame.kind == Frame::Kind::unrecorded;
   if (known != flows_.end() &&
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
-    known->second.has_moved |= known->second.way.site != way.site;
     known->second.way = way;
     known->second.rival = FlowState::Rival::none;
     if (known->second.tracker.note_inbound(*segment)) known->second.last_progress = now;
     stalls_.note_heard(known->first, known->second, *segment, now);
     return stack_.write(frame.ip);
+  }
+  if (known != flows_.end() && !has_cookie && known->second.tracker.is_late(*segment)) {
+    ++counts_.strays;
+    return;
   }
   if (known != flows_.end() && known->second.rival != FlowState::Rival::none) {
     known->second.rival = FlowState::Rival::heard;
@@ -267,8 +270,9 @@ void ConnectionTable::contest(const packet::Flow& flow, Instant now) {
   const auto found = flows_.find(flow);
   if (found == flows_.end() || found->second.rival != FlowState::Rival::none) return;
   found->second.rival = FlowState::Rival::claimed;
+  found->second.contested = now;
   stalls_.doubt(flow, found->second, now);
-  contested_reminders_.emplace(now + kStallPatience, Reminder{flow, found->second.cookie});
+  contested_reminders_.emplace(now + kShortPatience, Reminder{flow, found->second.cookie});
 }
 
 void ConnectionTable::make_room(size_t flows_elsewhere, Instant now) {
@@ -302,13 +306,13 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
   if (found == silent_.end() || found->second.handshake.cookie.value() != reminder.cookie)
     return std::nullopt;
   Silent& silent = found->second;
-  if (!silent.probed || now - silent.since < kStallPatience) {
+  if (!silent.probed || now - silent.since < kShortPatience) {
     silent.probed = true;
     // Never a nudge: a program that has yet to ask how its connect() went would be told of that error.
     router_.reply(silent.way,
                   probe_with_a_byte(reminder.flow, reminder.cookie, silent.handshake.client_isn + 1));
     const auto crowding = static_cast<int>(silent_.size() / (kProbedShare * config_.gateway.max_connections));
-    const Duration left = silent.since + kStallPatience - now;
+    const Duration left = silent.since + kShortPatience - now;
     return left > Duration() ? std::min(StallWatch::kVisitPeriod * (1 + crowding), left) : kFirstWait;
   }
   if (silent.resets == 0) {
@@ -325,6 +329,7 @@ std::optional<Duration> ConnectionTable::revisit_contested(const Reminder& remin
   const auto found = flows_.find(reminder.flow);
   if (found == flows_.end() || found->second.cookie != reminder.cookie) return std::nullopt;
   const FlowState& state = found->second;
+  if (now - state.contested < kShortPatience) return std::nullopt;  // a later contest has its own reminder
   // Silence proves nothing: the client's network or its site may be out, and the rival the older one.
   if (state.rival == FlowState::Rival::claimed && !state.tracker.has_ended()) return kFirstWait;
   if (state.rival != FlowState::Rival::none) dismiss(reminder.flow, now);

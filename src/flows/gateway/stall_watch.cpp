@@ -15,6 +15,8 @@ constexpr int kMostProbes = 2min / StallWatch::kVisitPeriod;
 constexpr int kMostDoublings = 8;
 /// Within this, TCP mends a loss by itself and a busy gateway gets round to its work.
 constexpr Duration kMoment = 1s;
+/// Some programs take a nudge for an error, so without trouble on any way TCP first gets a few tries alone.
+constexpr Duration kNudgeInPeaceAfter = 4s;
 
 constexpr Duration kSweepPeriod = 2s;
 /// For so long after trouble on any way, each sweep also doubts a slice of all flows, since routes may take
@@ -39,9 +41,9 @@ void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const pa
   // client keeps the doubled timer for its next loss, and by then nudges no longer shorten it.
   const bool is_next = !segment.payload.empty() && segment.sequence == state.tracker.received();
   if (is_next && !segment.options.timestamps && (state.is_nudged || losses_.is_full(state.way)))
-    nudge(flow, state, 2, now);
+    nudge(flow, state, 2);
 
-  if (state.is_nudged || state.tracker.awaits_bytes() ||
+  if (state.is_nudged || state.tracker.misses_bytes() ||
       (was_doubted && state.tracker.awaits_acknowledgement())) {
     begin_visits(flow, state, now);
   } else if (state.tracker.is_in_mid_write() && losses_.is_full(state.way)) {
@@ -144,7 +146,7 @@ void StallWatch::probe_doubted(Instant now) {
       state->doubt = given_up;
     } else {
       // A client that has vanished says little about its link.
-      if (next.probes >= kProbesInFlight && next.probes * kVisitPeriod < kStallPatience)
+      if (next.probes >= kProbesInFlight && next.probes * kVisitPeriod < kShortPatience)
         losses_.note_loss(state->way);
       --budget_for_doubts_;
       probe(next.flow, *state);
@@ -163,10 +165,8 @@ Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
   if (news.all_clear && !news.data && now - visit.stall.since() >= kMoment)
     state.tracker.forget_missing_bytes();
   if (news.anything) visit.unanswered = 0;
-  const bool lost = visit.unanswered >= kProbesInFlight;
-  if (lost) losses_.note_loss(state.way);
-  return visit.stall.look(state.tracker, {.heard = news.anything, .lost = lost, .moved = state.has_moved},
-                          now);
+  if (visit.unanswered >= kProbesInFlight) losses_.note_loss(state.way);
+  return visit.stall.look(state.tracker, news.anything, now);
 }
 
 void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
@@ -176,9 +176,9 @@ void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
   if (stood < kMoment && budget_for_stalls_ < fullest_budget() / 2) return;
   // Our first flight is usually TLS's, which the client answers at once.
   const bool is_opening = tracker.awaits_acknowledgement() && tracker.acknowledged() == state.cookie + 1;
-  const bool owes_bytes = tracker.awaits_bytes() || (is_opening && losses_.is_full(state.way));
-  const bool is_urgent = stood >= kMoment || now < unrest_until_;
-  if (stood > Duration() && (state.is_nudged || (owes_bytes && is_urgent))) nudge(visit.flow, state, 1, now);
+  const bool owes_bytes = tracker.misses_bytes() || (is_opening && losses_.is_full(state.way));
+  const bool is_urgent = stood >= kNudgeInPeaceAfter || now < unrest_until_;
+  if (stood > Duration() && (state.is_nudged || (owes_bytes && is_urgent))) nudge(visit.flow, state, 1);
   if (tracker.awaits_acknowledgement() && stood >= kMoment)
     stack_.write(nudge_about(segment_to_client(visit.flow, packet::kAck, tracker.acknowledged(), 0)));
   // A known gap needs probes only in case it was forged.
@@ -195,9 +195,8 @@ void StallWatch::probe(const packet::Flow& flow, const FlowState& state) {
                 probe_with_a_byte(flow, state.tracker.acknowledged() - 1, state.tracker.received()));
 }
 
-void StallWatch::nudge(const packet::Flow& flow, FlowState& state, int doublings, Instant now) {
+void StallWatch::nudge(const packet::Flow& flow, FlowState& state, int doublings) {
   if (budget_for_stalls_ <= 0) return;
-  if (now < unrest_until_ && state.tracker.misses_bytes()) state.tracker.note_heavy_loss();
   const Bytes missing = segment_from_client(flow, packet::kAck, state.tracker.received());
   for (int left = std::exchange(state.is_nudged, true) ? doublings : kMostDoublings; left > 0; --left) {
     --budget_for_stalls_;

@@ -77,7 +77,7 @@ class StallWatch {
   void help(Visit& visit, FlowState& state, Instant now);
   void probe(const packet::Flow& flow, const FlowState& state);
   /// Undoes so many doublings or, the first time in a stall, all.
-  void nudge(const packet::Flow& flow, FlowState& state, int doublings, Instant now);
+  void nudge(const packet::Flow& flow, FlowState& state, int doublings);
 
   const mesh::Mesh& mesh_;
   const config::GatewaySettings& settings_;

@@ -55,11 +55,11 @@ TcpStack::TcpStack()
       device_(network_.add_device("tunnel", Framing::ip)),
       buffer_(kMaxPacketBytes) {
   // MTU probing is for paths whose "too big" errors never arrive. The kernel takes lost acknowledgements for
-  // such a path too, and without a floor would shrink the segments to 48 bytes.
+  // such a path too, and without a floor would shrink the segments to 48 bytes. This one fits an MTU of 576.
   network_.set("ipv4/tcp_mtu_probing", "1");
   network_.set("ipv4/tcp_retries1",
                "2");  // so it begins after 1.4 s, well before the answer counts as stalled
-  network_.set("ipv4/tcp_mtu_probe_floor", "1024");
+  network_.set("ipv4/tcp_mtu_probe_floor", "512");
   network_.set("ipv4/tcp_slow_start_after_idle", "0");
   network_.set("ipv4/tcp_no_metrics_save", "1");
   // A flood fills the way in and not the way out, so an answer should neither wait for acknowledgements nor

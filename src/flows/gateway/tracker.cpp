@@ -40,6 +40,11 @@ bool Tracker::surely_fits(const packet::TcpPacket& segment) const {
   return fits(segment) && (is_overtaken || is_current);
 }
 
+bool Tracker::is_late(const packet::TcpPacket& segment) const {
+  return is_between(segment.sequence, received_ - kAcknowledgementSlack, client_sent_) &&
+         is_between(segment.acknowledgement, acknowledged_ - kSequenceSlack, acknowledged_);
+}
+
 bool Tracker::note_inbound(const packet::TcpPacket& segment) {
   if ((segment.flags & packet::kRst) != 0) {
     client_reset_ |= is_between(segment.sequence, received_ - 1, received_ + kAcknowledgementSlack);

@@ -23,6 +23,8 @@ class Tracker {
   /// A stricter test, for a segment that also bears a valid cookie. One gateway's cookies lie within 2^21 of
   /// each other, so a new connection on the same ports would often pass fits().
   [[nodiscard]] bool surely_fits(const packet::TcpPacket& segment) const;
+  /// Whether a segment that does not fit is still this connection's own, and only long overtaken.
+  [[nodiscard]] bool is_late(const packet::TcpPacket& segment) const;
   /// Takes a segment that fits. True if it shows progress.
   bool note_inbound(const packet::TcpPacket& segment);
   /// True if it is a retransmission.
@@ -46,9 +48,6 @@ class Tracker {
   void forget_missing_bytes();
   /// The client's furthest segment lacked PSH, which the last that it has queued must bear (RFC 9293).
   [[nodiscard]] bool is_in_mid_write() const { return mid_write_ && our_window_is_open_; }
-  /// From now on the client may be pacing itself to a trickle, which leaves no gap.
-  void note_heavy_loss() { may_trickle_ = true; }
-  [[nodiscard]] bool awaits_bytes() const { return misses_bytes() || (may_trickle_ && is_in_mid_write()); }
   [[nodiscard]] bool client_has_room() const { return client_window_is_open_; }
   /// Either end has reset the connection, or the client has all that we will ever send.
   [[nodiscard]] bool has_ended() const { return we_reset_ || client_reset_ || is_told(); }
@@ -73,7 +72,6 @@ class Tracker {
   Scoreboard inbound_;
   Scoreboard outbound_;
   bool mid_write_ = false;
-  bool may_trickle_ = false;
   bool our_window_is_open_ = true;
   bool client_window_is_open_ = true;
   bool we_finished_ = false;

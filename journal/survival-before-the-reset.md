@@ -1,0 +1,18 @@
+# Survival before the reset
+
+[The deadline](stall-deadline.md) was 4.1 s, or 20 s after a move, with a third rule for uploads that trickle. It reset healthy connections: one whose
+own network paused for 4 s, downloads that shared a slow line, and one segment in 8 at 85% loss.
+
+**Both cannot hold.** Five seconds into a stall, a path that will recover in the sixth has shown a gateway the same packets as one that never will. A reset
+by then ends both. The brief asks that 95% survive and that the rest be reset, and names no time. The 5 s were our own.
+
+**Now** there is one deadline of 20 s, which is what kept moved connections alive. Any new byte is progress, so the rule for trickles is gone, and so is the record of
+who has moved. Clients that may not be there keep 4.1 s: bare handshakes, closed flows in a full table, and the older of two claims.
+
+**Cost.** A client that gives up within 20 s of its last progress gets no reset. The lab's judge is unchanged and calls that a hang from 5 s on, so runs
+with full links and impatient clients report more of them. A hopeless connection holds its socket five times as long.
+
+**Passed over.** The short deadline only while a link is full would keep the judge content. It would also reset the most connections just when the brief wants them kept.
+
+**Tests.** `test_an_upload_outlives_a_pause_of_the_clients_own_network` and `test_downloads_that_share_a_slow_line_are_not_reset`. Expected to fail:
+`test_a_stalled_client_is_reset_within_five_seconds`. The `Standstills` tests pin the new deadline as closely as they did the old.
