@@ -1,8 +1,10 @@
 #include "asmap/as_map.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
@@ -27,6 +29,14 @@ bool has_numbers(const Fields& fields) {
   return is_number(fields[0]) || std::ranges::count_if(fields, is_number) > 1;
 }
 
+/// Whether the line's first cell failed to compute, and so only looks like a comment.
+bool has_spreadsheet_error(absl::string_view line) {
+  constexpr std::array kErrors = {"#N/A",  "#REF!",  "#VALUE!", "#DIV/0!", "#NAME?",
+                                  "#NUM!", "#NULL!", "#ERROR!", "#SPILL!"};
+  const absl::string_view cell = absl::StripPrefix(line, "\"");
+  return std::ranges::any_of(kErrors, [&](const char* error) { return absl::StartsWith(cell, error); });
+}
+
 /// Calls `take` with the fields of each line. It returns false for a line that it cannot read.
 template <class Take>
 void for_each_row(std::string_view text, const std::string& file_name, std::string_view expected, Take take) {
@@ -40,7 +50,7 @@ void for_each_row(std::string_view text, const std::string& file_name, std::stri
   int headings = 0;
   for (absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), line_end)) {
     ++number;
-    line = line.substr(0, line.find('#'));
+    if (!has_spreadsheet_error(line)) line = line.substr(0, line.find('#'));
     const Fields fields = absl::StrSplit(line, absl::ByAnyChar("|,; \t\r\""), absl::SkipEmpty());
     if (fields.empty()) continue;
     if (take(fields)) {
@@ -119,6 +129,12 @@ std::string read_map_file(const Path& path) {
   } else if (stored.starts_with("\x1f\x8b")) {
     input.push(io::gzip_decompressor());
   } else {
+    // A number that has lost its last digits still parses. UTF-16 ends in a zero byte, and has its own error.
+    if (!stored.empty() && absl::ascii_isgraph(stored.back())) {
+      throw InputError(
+          "{} ends in the middle of a line, as if cut short; if it is whole, end it with a line break",
+          path.string());
+    }
     return stored;
   }
   input.push(io::array_source(stored.data(), stored.size()));

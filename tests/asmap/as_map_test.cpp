@@ -47,6 +47,8 @@ TEST(Relationships, ABadLineIsNamed) {
               ThrowsMessage<InputError>(HasSubstr("map:2")));
   EXPECT_THROW(parse_relationships("<html>Not found</html>", "map"), InputError);
   EXPECT_THROW(parse_relationships("n/a|2|-1\n2|3|0\n", "map"), InputError);
+  for (const std::string cell : {"#N/A", "#REF!", "#DIV/0!", "\"#NAME?\""})
+    EXPECT_THROW(parse_relationships("1,2,-1\n" + cell + ",3,0\n", "map"), InputError) << cell;
   EXPECT_THROW(parse_relationships("", "map"), InputError);
 }
 
