@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/error.hpp"
@@ -73,6 +74,22 @@ wire::Report parse_protocols(std::string_view reply) {
     }
   }
   return report;
+}
+
+bool neighbours_have_all() {
+  constexpr std::string_view kBgpPort = ":00B3";
+  constexpr std::array kNotYetOpen = {"02", "03", "0A"};  // SYN_SENT, SYN_RECV and LISTEN
+  for (const char* file : {"/proc/thread-self/net/tcp", "/proc/thread-self/net/tcp6"}) {
+    std::ifstream table(file);
+    for (std::string row; std::getline(table, row);) {
+      std::string slot, local, remote, state, queues;
+      std::istringstream(row) >> slot >> local >> remote >> state >> queues;
+      const bool is_session = (local.ends_with(kBgpPort) || remote.ends_with(kBgpPort)) &&
+                              std::ranges::count(kNotYetOpen, state) == 0;
+      if (is_session && !queues.starts_with("00000000:")) return false;
+    }
+  }
+  return true;
 }
 
 Bird::Bird(const std::string& config) : config_(config), process_(start(config)) {

@@ -37,4 +37,7 @@ class Bird {
   Instant next_retry_;
 };
 
+/// Whether all that this host has sent on BGP sessions has been acknowledged.
+bool neighbours_have_all();
+
 }  // namespace seawall::announce

@@ -78,13 +78,15 @@ class Keeper {
       holding_ = holding;
       busy_until_ = now + kBusySpell;
       silent_polls_ = 0;
+      is_withdrawn_ = false;
     } else if (now < next_poll_) {
       return;
     }
     wire::Report report = drive_bird();
     const bool silent = std::ranges::none_of(report.protocols(), &wire::Report::Protocol::exporting);
     silent_polls_ = silent && !holding ? std::min(silent_polls_ + 1, 2) : 0;
-    if (silent_polls_ == 2) report.set_withdrawn_after_ns(deadline_.time_since_epoch().count());
+    is_withdrawn_ = silent_polls_ == 2 && (is_withdrawn_ || neighbours_have_all());
+    if (is_withdrawn_) report.set_withdrawn_after_ns(deadline_.time_since_epoch().count());
     if (auto text = report.SerializeAsString(); text != last_report_ && send_on(channel_, report)) {
       last_report_ = std::move(text);
       if (!report.error().empty()) spdlog::error("{}; trying again", report.error());
@@ -123,6 +125,7 @@ class Keeper {
   bool changed_ = false;
   bool holding_ = false;
   int silent_polls_ = 0;
+  bool is_withdrawn_ = false;
   Instant busy_until_;
   Instant next_poll_;
   std::string last_report_;

@@ -39,6 +39,14 @@ struct LinkCounters {
     for (const Tally& tally : by_verdict) sum += tally;
     return sum;
   }
+
+  /// What it passed to the daemon or the host.
+  [[nodiscard]] Tally passed() const {
+    Tally sum;
+    for (const Verdict verdict : {Verdict::host, Verdict::handshake, Verdict::established, Verdict::too_big})
+      sum += (*this)[verdict];
+    return sum;
+  }
 };
 
 }  // namespace seawall::filter

@@ -91,8 +91,9 @@ void Dataplane::reconfigure(const config::MeshConfig& mesh, const config::Site& 
   parts_->vouch(Clock::now());
 }
 
-void Dataplane::serve_until(Instant deadline) {
-  parts_->tables.serve_until(std::max(deadline, Instant{} + kClockLag) - kClockLag);
+void Dataplane::serve_until(Instant deadline, Instant for_syns) {
+  const auto by_its_clock = [](Instant time) { return std::max(time, Instant{} + kClockLag) - kClockLag; };
+  parts_->tables.serve_until(by_its_clock(deadline), by_its_clock(for_syns));
 }
 
 void Dataplane::stage(std::span<const rules::Change> changes) {

@@ -63,8 +63,9 @@ class Dataplane {
   void reconfigure(const config::MeshConfig& mesh, const config::Site& site);
 
   /// The lease gate: from `deadline` on, nothing addressed to a service is answered or forwarded.
-  /// Instant::max() leaves the gate open, as a withdrawn site needs.
-  void serve_until(Instant deadline);
+  /// Instant::max() leaves the gate open, as a withdrawn site needs. SYNs stop at `for_syns`, if that is
+  /// sooner.
+  void serve_until(Instant deadline, Instant for_syns = Instant::max());
 
   /// Staged changes are invisible to packets until commit() switches to all of them at once.
   void stage(std::span<const rules::Change> changes);

@@ -17,6 +17,8 @@ class SiteEnd {
   void handle_packet(const filter::CleanPacket& packet) { logic_.handle_packet(packet, Clock::now()); }
   /// Has the gateways reply through this process, and not through another of the same site.
   void ask_for_replies() { logic_.ask_for_replies(); }
+  /// See Roster::prefer().
+  void prefer_gateways(std::set<NodeId> gateways) { logic_.prefer_gateways(std::move(gateways)); }
   [[nodiscard]] bool caught_up() const { return logic_.caught_up(); }
   [[nodiscard]] bool is_cut_off() const { return logic_.roster().is_cut_off(); }
   [[nodiscard]] std::uint64_t forwarded_packets() const { return logic_.counts().forwarded; }

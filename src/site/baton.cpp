@@ -32,6 +32,7 @@ void Baton::take_cues() {
   while ((received = announce::receive_on(channel_, cue)) == announce::Received::message) {
     if (cue.has_serves_until_ns()) {
       other_serves_until_ = Instant(std::chrono::nanoseconds(cue.serves_until_ns()));
+      other_forwarded_ = cue.forwarded();
     } else if (state_ == State::carrying && cue.has_ready()) {
       cue.set_last_rule_version(hooks_.freeze().value);
       announce::send_on(channel_, cue);
@@ -68,6 +69,7 @@ void Baton::tell_lease() {
   if (state_ != State::carrying) return;
   wire::Cue cue;
   cue.set_serves_until_ns(hooks_.serves_until().time_since_epoch().count());
+  cue.set_forwarded(hooks_.forwarded());
   announce::send_on(channel_, cue);
 }
 

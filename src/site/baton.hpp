@@ -33,6 +33,8 @@ class Baton {
     std::function<void()> on_alone;
     /// Until when this process can serve.
     std::function<Instant()> serves_until = [] { return Instant(); };
+    /// How many packets of clients it has carried.
+    std::function<std::uint64_t()> forwarded = [] { return 0; };
   };
 
   /// `channel` is a SOCK_SEQPACKET socket, which must outlive this.
@@ -40,6 +42,7 @@ class Baton {
 
   /// Until when the other process can serve, as it last said while it carried the traffic.
   [[nodiscard]] std::optional<Instant> other_serves_until() const { return other_serves_until_; }
+  [[nodiscard]] std::uint64_t other_forwarded() const { return other_forwarded_; }
 
  private:
   enum class State : std::uint8_t { preparing, asked, catching_up, carrying, frozen, passed, alone };
@@ -56,6 +59,7 @@ class Baton {
   rules::Version goal_;
   std::optional<ReadWatch> watch_;
   std::optional<Instant> other_serves_until_;
+  std::uint64_t other_forwarded_ = 0;
   Ticker ticker_;
   Ticker teller_;
   Timer patience_;

@@ -1,5 +1,7 @@
 #include "site/carrier.hpp"
 
+#include "filter/preflight.hpp"
+
 namespace seawall::site {
 
 Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::function<void()> on_lease)
@@ -8,6 +10,7 @@ Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::functi
       uplinks_(dataplane_, self()),
       tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
       rules_(node, rule_hooks(std::move(on_lease))) {
+  for (const config::Neighbour& neighbour : self().neighbours) filter::check_interface_of(neighbour);
   dataplane_.on_packet([this](const filter::CleanPacket& packet) {
     uplinks_.note(packet);
     tunnels_.handle_packet(packet);
@@ -35,7 +38,8 @@ Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function
               },
           .on_passed = std::move(on_passed),
           .on_alone = std::move(on_alone),
-          .serves_until = [this] { return gate_.announce_until(Clock::now()); }};
+          .serves_until = [this] { return gate_.announce_until(Clock::now()); },
+          .forwarded = [this] { return tunnels_.forwarded_packets(); }};
 }
 
 rollout::SiteHooks Carrier::rule_hooks(std::function<void()> on_lease) {

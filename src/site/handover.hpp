@@ -34,6 +34,9 @@ struct Legacy {
   std::unique_ptr<UnderstudyProcess> understudy;
 };
 
+/// While they are held, the signals that a site handles wait, also across an exec. Threads inherit this.
+void hold_signals(bool held);
+
 /// What a predecessor left, or nothing.
 Legacy take_legacy();
 

@@ -1,8 +1,8 @@
 // When a site may announce, and when it may pass packets.
 //
 // It announces only under a lease, which proves that its rules are fresh, and not while it is cut off from
-// gateways that other sites may reach. When the lease lapses it passes
-// nothing until its withdrawal has been sent, and then serves whatever still arrives.
+// gateways that other sites may reach. When the lease lapses it passes nothing until its neighbours have the
+// withdrawal, and then only open connections, which are promised to survive.
 #pragma once
 
 #include <algorithm>
@@ -39,11 +39,13 @@ class LeaseGate {
   [[nodiscard]] bool is_ready() const { return lease_ && caught_up_; }
   [[nodiscard]] bool has_lease(Instant now) const { return lease_ && *lease_ > now; }
 
+  [[nodiscard]] Instant lease() const { return lease_.value_or(Instant()); }
+
   [[nodiscard]] Instant announce_until(Instant now) const {
     return is_ready() && !is_stranded(now) ? std::min(*lease_, now + kLongestHold) : Instant();
   }
 
-  /// `withdrawn`: the announcer has sent the withdrawal that follows announce_until().
+  /// `withdrawn`: the neighbours have the withdrawal that follows announce_until().
   [[nodiscard]] Instant serve_until(Instant now, bool withdrawn) const {
     if (!is_ready()) return {};
     return withdrawn && announce_until(now) <= now ? Instant::max() : *lease_;

@@ -52,7 +52,9 @@ class Site {
   /// Returns what a successor should inherit, if one was asked for.
   std::optional<Legacy> run() {
     node_.notify_ready();
+    hold_signals(false);
     node_.run();
+    hold_signals(true);
     if (!is_making_way_) {
       carrier_.dataplane().detach();
       return std::nullopt;
@@ -76,11 +78,16 @@ class Site {
                 [this] {
                   std::vector<steering::Received> totals;
                   for (const filter::LinkCounters& link : carrier_.dataplane().counters())
-                    totals.push_back({link.offered().packets, link.offered().bytes});
+                    totals.push_back({link.offered().packets, link.offered().bytes, link.passed().packets,
+                                      link.passed().bytes});
                   return totals;
                 },
             .usable = [this] { return holding_ ? announcer_.usable() : std::vector<bool>(); },
-            .is_on_duty = [this] { return carrier_.is_on_duty() && announcer_.knows_sessions(); }};
+            .is_on_duty = [this] { return carrier_.is_on_duty() && announcer_.knows_sessions(); },
+            .prefer_gateways =
+                [this](std::set<config::NodeId> gateways) {
+                  carrier_.tunnels().prefer_gateways(std::move(gateways));
+                }};
   }
 
   /// Until when the process that has the traffic can serve. A successor does not know that at first.
@@ -96,7 +103,8 @@ class Site {
       if (carrier_.tunnels().caught_up() && steering_.has_orders(now)) carrier_.gate().set_caught_up();
       carrier_.gate().set_cut_off(carrier_.tunnels().is_cut_off(), now);
       // In this order, an open gate has its deadline back before anything is announced again.
-      carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, announcer_.withdrawn()));
+      carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, announcer_.withdrawn()),
+                                       carrier_.gate().lease());
     }
     announcer_.bar(carrier_.dataplane().unfiltered());
     const std::optional<Instant> until = announce_until(now);
@@ -109,8 +117,9 @@ class Site {
 
   void tick(Instant now) {
     apply_gate(now);
-    const bool had_clients = std::exchange(forwarded_, carrier_.tunnels().forwarded_packets()) !=
-                             carrier_.tunnels().forwarded_packets();
+    if (baton_) forwarded_by_understudy_ = baton_->other_forwarded();
+    const std::uint64_t forwarded = carrier_.tunnels().forwarded_packets() + forwarded_by_understudy_;
+    const bool had_clients = std::exchange(forwarded_, forwarded) != forwarded;
     if (!farewell_) return;
     const bool announcing = std::ranges::any_of(announcer_.sessions(), &announce::Session::exporting);
     if (announcing) farewell_->limit = now + kLongestFarewell;
@@ -134,6 +143,8 @@ class Site {
     });
     node_.on_shutdown([this](std::function<void()> done) {
       const Instant now = Clock::now();
+      is_making_way_ = false;
+      stop_.cancel();
       announcer_.leave();
       steering_.send_reports();  // so that no drain counts on us
       farewell_ = {std::move(done), now + kLongestFarewell, now};
@@ -186,9 +197,9 @@ class Site {
   }
 
   void make_way() {
+    dismissal_.cancel();
     if (farewell_) return;
     is_making_way_ = true;
-    dismissal_.cancel();
     stop_.set(Clock::now() + 100ms);  // once the caller has its answer
   }
 
@@ -253,6 +264,7 @@ class Site {
   bool is_making_way_ = false;
   std::string handover_error_;
   std::uint64_t forwarded_ = 0;
+  std::uint64_t forwarded_by_understudy_ = 0;
   std::optional<Farewell> farewell_;
 };
 
@@ -261,6 +273,7 @@ class Site {
 void run(const node::Directories& directories) {
   // Read now: once an upgrade has replaced the file, the link names a deleted one.
   const Path program = std::filesystem::read_symlink("/proc/self/exe");
+  hold_signals(true);
   const auto legacy = Site(directories, program, take_legacy()).run();
   if (legacy) become_successor(program, *legacy);
 }

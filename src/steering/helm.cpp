@@ -77,12 +77,22 @@ void Helm::on_report(SiteIndex site, SiteReport report, Instant now) {
   arrivals_.insert(arrivals_.end(), report.arrivals.begin(), report.arrivals.end());
   const bool could_wait = !report.lacking_gateway.empty() && report.is_silent;
   heard_[site] = {std::move(report), now, now};
-  if (!could_wait) return;
-  Levers better = state_.orders(*layout_);
-  for (size_t link = 0; link < better.size(); ++link) {
-    if (!lacking_gateway(layout_->links[link].site).empty()) better[link] = Lever::withdraw;
+  // Until all sites have had time to report, none is known to be the last resort.
+  const bool is_early = now - started_ < kSilenceMeansDown;
+  const std::string& name = layout_->sites[site].name;
+  if (could_wait && (is_early || has_up_to_date_transit(now))) {
+    if (std::exchange(state_.held_back[name], lacking_gateway(site)) != lacking_gateway(site)) ++revision_;
+  } else if (!is_early) {
+    revision_ += state_.held_back.erase(name);
   }
-  heard_[site].is_held_back = sure_transits(std::move(better), now) > 0;
+}
+
+bool Helm::has_up_to_date_transit(Instant now) const {
+  Levers orders = state_.orders(*layout_);
+  for (size_t link = 0; link < orders.size(); ++link) {
+    if (!lacking_gateway(layout_->links[link].site).empty()) orders[link] = Lever::withdraw;
+  }
+  return sure_transits(std::move(orders), now) > 0;
 }
 
 void Helm::presume_alive(SiteIndex site, Instant at) {
@@ -93,6 +103,7 @@ std::optional<Situation> Helm::tick(Instant now) {
   const bool all_heard = std::ranges::all_of(heard_, [](const Heard& heard) { return heard.at.has_value(); });
   if (!all_heard && now - started_ < kSilenceMeansDown) return std::nullopt;
   gather_evidence(now);
+  find_common_gateways(now);
   if (planning_ || mode() == Mode::frozen) return std::nullopt;
   // Silence is not calm, and a posture is for all sites.
   const bool in_touch = std::ranges::none_of(std::views::iota(size_t{0}, heard_.size()),
@@ -138,21 +149,38 @@ void Helm::gather_evidence(Instant now) {
   }
 }
 
+void Helm::find_common_gateways(Instant now) {
+  std::optional<std::set<std::uint32_t>> common;
+  for (size_t site = 0; site < heard_.size(); ++site) {
+    if (state_.drained[site] || is_held_back(site) || !is_alive(site, now)) continue;
+    const std::set<std::uint32_t>& known =
+        heard_[site].at ? heard_[site].report.gateways : state_.common_gateways;
+    if (known.empty()) continue;
+    if (!common) common = known;
+    std::erase_if(*common, [&](std::uint32_t gateway) { return !known.contains(gateway); });
+  }
+  if (common && std::exchange(state_.common_gateways, *common) != *common) ++revision_;
+}
+
 /// A flood that the plan has moved overloads nothing, but that is no calm: a link that came back into it
-/// could not afford to withdraw again.
+/// could not afford to withdraw again. Only junk counts, since clients' own load comes and goes.
 void Helm::watch_moved_flood(Instant now) {
   constexpr double kOverAt = 0.1;                   // Of the most that the flood has added to the load.
-  constexpr double kTicksToBecomeUsual = 6 * 3600;  // Clients' own load may have grown meanwhile.
+  constexpr double kTicksToBecomeUsual = 6 * 3600;  // The usual junk may have grown meanwhile.
+  constexpr double kHarmless = 0.05;                // Of the narrowest link.
   if (state_.plan == state_.posture) state_.flood.reset();
   if (!state_.flood) return;
-  const double bps = loads_.newest().total_bits_per_s();
+  const double bps = loads_.newest().junk_bits_per_s();
   auto& [before_bps, peak_bps] = *state_.flood;
   before_bps = std::lerp(before_bps, bps, 1 / kTicksToBecomeUsual);
   peak_bps = std::max(peak_bps, bps);
-  if (bps > std::lerp(before_bps, peak_bps, kOverAt)) state_.overloaded_at = now;
+  const double narrowest_bps =
+      std::ranges::min(layout_->links | std::views::transform(&Layout::Link::capacity_bps));
+  if (bps - before_bps > std::max(kOverAt * (peak_bps - before_bps), kHarmless * narrowest_bps))
+    state_.overloaded_at = now;
 }
 
-/// Called when links return. An overload that added nothing to the mesh's load came of their absence, and
+/// Called when links return. An overload that added nothing to the mesh's junk came of their absence, and
 /// there is no flood whose end to wait for.
 void Helm::forget_shifted_load() {
   constexpr double kUsualSwing = 1.1;
@@ -249,7 +277,7 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
     return;
   }
   if (!state_.flood && overloaded_for_ > 0)
-    state_.flood = FloodSize{loads_.quiet_bits_per_s(), loads_.newest().total_bits_per_s()};
+    state_.flood = FloodSize{loads_.quiet_junk_bits_per_s(), loads_.newest().junk_bits_per_s()};
   state_.reluctance *= 1 + kReluctancePerChange * static_cast<double>(proposal.changes.size());
   state_.overloaded_at = now;
   if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
@@ -265,7 +293,7 @@ void Helm::restore_posture(Instant now) {
   if (state_.plan == state_.posture) return;
   for (size_t link = 0; link < state_.plan.size(); ++link) {
     const FlapPenalty& penalty = state_.history.penalties[link];
-    const double added = FlapPenalty::of_change(state_.plan[link], state_.posture[link]).cisco;
+    const double added = penalty.of_change(state_.plan[link], state_.posture[link]).cisco;
     const bool leaves_half =
         added == 0 || 2 * penalty.at(now).cisco + added <= FlapPenalty::kSuppressAbove.cisco;
     if (!leaves_half || !penalty.affords(state_.plan[link], state_.posture[link], now)) return;
@@ -330,6 +358,26 @@ void Helm::reshape() {
   ++revision_;
 }
 
+bool Helm::recall(SiteIndex site, const SiteOverrides& overrides, Instant now) {
+  if (overrides.commands <= commands(site)) return false;
+  State recalled(*layout_, now);
+  recalled.drained[site] = overrides.drained;
+  for (const LinkIndex link : layout_->sites[site].links) {
+    if (const auto pin = overrides.pins.find(layout_->links[link].name); pin != overrides.pins.end())
+      recalled.pins[link] = pin->second;
+  }
+  State next = state_;
+  take_overrides(next, recalled);
+  next.commands[layout_->sites[site].name] = overrides.commands;
+  obey(std::move(next), "import", true, now);
+  return true;
+}
+
+std::uint32_t Helm::commands(SiteIndex site) const {
+  const auto found = state_.commands.find(layout_->sites[site].name);
+  return found == state_.commands.end() ? 0 : found->second;
+}
+
 void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
   const Levers before = state_.orders(*layout_);
   const Levers after = next.orders(*layout_);
@@ -341,9 +389,16 @@ void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
       decision.changes.push_back(
           by_name({static_cast<LinkIndex>(link), before[link], after[link], cause}, *layout_));
   }
-  if (!force && sure_transits(after, now) == 0 && sure_transits(before, now) > 0) {
+  // While none is sure, any may be the last. An import must still work, since sites may start after it.
+  const bool takes_one =
+      sure_transits(before, now) > 0 ||
+      (cause != "import" && layout_->sites_with_transit(after) < layout_->sites_with_transit(before));
+  if (!force && sure_transits(after, now) == 0 && takes_one) {
     throw InputError(
         "no transit would be left with an announcement, so most of the internet would have no route");
+  }
+  for (size_t site = 0; site < layout_->sites.size(); ++site) {
+    if (!next.has_same_overrides(state_, *layout_, site)) ++next.commands[layout_->sites[site].name];
   }
   state_ = std::move(next);
   if (is_informed()) state_.history.record(heard, now);

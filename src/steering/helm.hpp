@@ -16,8 +16,16 @@ struct SiteReport {
   std::vector<LinkLoad> loads;
   std::vector<bool> usable;  ///< The session is up, and the site may announce.
   std::vector<Arrivals> arrivals;
-  std::string lacking_gateway;  ///< One that runs, if the site's config lacks it.
-  bool is_silent = false;       ///< It cannot announce yet, or has been told not to.
+  std::string lacking_gateway;       ///< One that runs, if the site's config lacks it.
+  bool is_silent = false;            ///< It cannot announce yet, or has been told not to.
+  std::set<std::uint32_t> gateways;  ///< The ids of those in its config. Empty if it does not tell.
+};
+
+/// The drain and pins that a site has last been told of.
+struct SiteOverrides {
+  std::uint32_t commands = 0;  ///< As in State.
+  bool drained = false;
+  std::map<std::string, Lever> pins;  ///< By neighbour.
 };
 
 class Helm {
@@ -45,6 +53,8 @@ class Helm {
   /// Adds the mode, pins and drains that come with the plan, and lifts none that were set here.
   void import(State imported, Instant now);
   void reshape();
+  /// If the site has heard of more commands than the state holds, adds its drain and pins, and returns true.
+  bool recall(SiteIndex site, const SiteOverrides& overrides, Instant now);
 
   [[nodiscard]] Situation situation(Goal goal, Instant now) const;
   [[nodiscard]] const Layout& layout() const { return *layout_; }
@@ -61,7 +71,10 @@ class Helm {
   }
   /// Such a site does not begin to announce while one that lacks none has a transit. One that announces
   /// already goes on, since all are such sites while a new config is being handed out.
-  [[nodiscard]] bool is_held_back(SiteIndex site) const { return heard_[site].is_held_back; }
+  [[nodiscard]] bool is_held_back(SiteIndex site) const {
+    return state_.held_back.contains(layout_->sites[site].name);
+  }
+  [[nodiscard]] std::uint32_t commands(SiteIndex site) const;
   /// Names each undrained site whose config lacks a running gateway. Such a site cannot carry that
   /// gateway's connections.
   [[nodiscard]] std::vector<std::string> stale_sites(const std::vector<bool>& drained, Instant now) const;
@@ -73,7 +86,6 @@ class Helm {
     SiteReport report;
     std::optional<Instant> at;
     Instant alive_at;
-    bool is_held_back = false;
   };
 
   [[nodiscard]] bool is_alive(SiteIndex site, Instant now) const;
@@ -84,7 +96,9 @@ class Helm {
 
   /// What neighbours hold: the orders, but for links that are down.
   [[nodiscard]] Levers announced(Instant now) const;
+  [[nodiscard]] bool has_up_to_date_transit(Instant now) const;
   void gather_evidence(Instant now);
+  void find_common_gateways(Instant now);
   void watch_moved_flood(Instant now);
   void forget_shifted_load();
   void wear_on(Instant now);

@@ -75,7 +75,8 @@ Layout::Layout(const std::vector<config::Site>& configured) {
     for (const config::Neighbour& neighbour : from.neighbours) {
       site.links.push_back(links.size());
       links.push_back({neighbour.name, index, neighbour.asn, neighbour.relation == config::Relation::transit,
-                       neighbour.capacity_gbps > 0 ? neighbour.capacity_gbps * 1e9 : site.capacity_bps});
+                       neighbour.capacity_gbps > 0 ? neighbour.capacity_gbps * 1e9 : site.capacity_bps,
+                       neighbour.bgp.graceful_shutdown_s > 0});
     }
   }
   if (links.size() > kMaxLinks)

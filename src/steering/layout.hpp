@@ -33,6 +33,7 @@ struct Layout {
     config::Asn asn = 0;
     bool transit = true;
     double capacity_bps = 0;
+    bool shuts_down_gracefully = false;
 
     bool operator==(const Link&) const = default;
   };

@@ -206,7 +206,16 @@ State::State(const Layout& layout, Instant now)
       posture(plan),
       pins(layout.links.size()),
       drained(layout.sites.size()),
-      history(Levers(layout.links.size(), Lever::withdraw), now) {}
+      history(Levers(layout.links.size(), Lever::withdraw), now) {
+  for (size_t link = 0; link < layout.links.size(); ++link)
+    history.penalties[link] = FlapPenalty(layout.links[link].shuts_down_gracefully);
+}
+
+bool State::has_same_overrides(const State& other, const Layout& layout, SiteIndex site) const {
+  return drained[site] == other.drained[site] &&
+         std::ranges::all_of(layout.sites[site].links,
+                             [&](LinkIndex link) { return pins[link] == other.pins[link]; });
+}
 
 Levers State::orders(const Layout& layout) const {
   Levers levers = plan;
@@ -240,6 +249,9 @@ json save_state(const State& state, const Layout& layout, Instant now) {
   json saved = export_plan(state, layout, now);
   for (const auto& [name, lever] : state.other_pins) saved["pins"][name] = to_string(lever);
   for (const std::string& name : state.other_drains) saved["drained"].push_back(name);
+  saved["commands"] = state.commands;
+  saved["held_back"] = state.held_back;
+  saved["common_gateways"] = state.common_gateways;
   saved["reluctance"] = state.reluctance;
   if (state.overloaded_at) saved["overload_age_s"] = age_of(*state.overloaded_at, now);
   if (state.flood) saved["flood"] = *state.flood;
@@ -261,6 +273,14 @@ std::string dump_within(json saved, size_t max_bytes) {
 
 State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
+  state.commands = saved.value("commands", state.commands);
+  const State plain(layout, now);
+  for (size_t site = 0; site < layout.sites.size(); ++site) {  // 0.2.0 kept no count
+    if (!state.has_same_overrides(plain, layout, site))
+      state.commands.try_emplace(layout.sites[site].name, 1);
+  }
+  state.held_back = saved.value("held_back", state.held_back);
+  state.common_gateways = saved.value("common_gateways", state.common_gateways);
   state.reluctance = saved.at("reluctance");
   if (saved.contains("overload_age_s")) state.overloaded_at = read_age(saved.at("overload_age_s"), now);
   if (saved.contains("flood")) state.flood = saved.at("flood").get<FloodSize>();

@@ -42,7 +42,7 @@ struct Decision {
   std::optional<Figures> outcome;  ///< Measured once routes had settled.
 };
 
-/// The load of the whole mesh.
+/// The junk that the whole mesh is offered.
 struct FloodSize {
   double before_bps = 0;
   double peak_bps = 0;
@@ -53,6 +53,7 @@ struct State {
 
   /// The plan with pins and drains laid over it: what sites are told.
   [[nodiscard]] Levers orders(const Layout& layout) const;
+  [[nodiscard]] bool has_same_overrides(const State& other, const Layout& layout, SiteIndex site) const;
 
   std::optional<Mode> mode;  ///< If an operator has set one.
   Levers plan;
@@ -63,6 +64,10 @@ struct State {
   /// kept, and apply once their names are back.
   std::map<std::string, Lever> other_pins;
   std::set<std::string> other_drains;
+  std::map<std::string, std::uint32_t> commands;  ///< By site: how often its drain and pins have changed.
+
+  std::map<std::string, std::string> held_back;  ///< By site: the gateway that it must first learn of.
+  std::set<std::uint32_t> common_gateways;       ///< The ids of those that every announcing site knows.
 
   int shaping_tries_left = kShapingTries;
   double reluctance = 1;  ///< Multiplies the price of a change. It grows for as long as one flood lasts.

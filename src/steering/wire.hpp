@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/address.hpp"
 #include "steering/steering.pb.h"
 
@@ -17,8 +19,9 @@ inline IpAddress unpack_client(std::string packed) {
   return IpAddress::from_bytes(as_bytes(packed));
 }
 
-inline bool same_levers(const wire::Orders& a, const wire::Orders& b) {
+inline bool same_orders(const wire::Orders& a, const wire::Orders& b) {
   return a.drained() == b.drained() && a.awaited_gateway() == b.awaited_gateway() &&
+         a.commands() == b.commands() && std::ranges::equal(a.common_gateways(), b.common_gateways()) &&
          a.levers().size() == b.levers().size() &&
          std::all_of(a.levers().begin(), a.levers().end(), [&](const auto& entry) {
            const auto other = b.levers().find(entry.first);

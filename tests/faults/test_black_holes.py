@@ -9,7 +9,7 @@ import pytest
 
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.network import cut, link
+from rig.network import cut, drop, link, stop_dropping
 from rig.packaged import PackagedMesh
 from rig.shell import background, paced, require, run, sh, together, until
 
@@ -55,6 +55,20 @@ def test_a_reload_that_names_another_links_interface_changes_nothing():
     code, text = mesh.try_reload("s1")
     assert code != 0 and "is on up1" in text
     assert is_served(mesh)
+
+
+def test_a_site_whose_file_names_another_links_interface_neither_restarts_nor_starts():
+    mesh = Mesh()
+    mesh.router.add_link("s1", link(3))
+    announced(mesh)
+    mesh.sites["s1"][0]["interface"] = "up3"
+    mesh.init()
+    mesh.install("s1")
+    assert mesh.ctl("restart s1").code != 0 and is_served(mesh)
+    mesh.kill("s1")
+    mesh.start("s1")
+    assert until(lambda: mesh.processes["s1"].poll() == 2, 15)
+    assert "is on up1" in mesh.log("s1")
 
 
 def test_a_drain_straight_after_the_other_sites_sigterm_is_refused():
@@ -152,6 +166,21 @@ def test_a_site_that_is_cut_off_with_the_controller_withdraws_and_resets_nobody(
     assert tally(together(lambda client: client.ask(), clients)) == {"200": 10}
 
 
+def test_a_site_whose_withdrawal_is_lost_passes_nothing_by_old_rules():
+    mesh = announced(two_sites(origins={"a": ["a1"], "b": ["b1"], "c": ["c1"]}))
+    mesh.router.force_route(1)
+    blocked, other = mesh.client_of("a1"), mesh.client_of("a1")
+    drop("router", "ip saddr 198.18.1.2")
+    sh("ip link add island up type bridge; ip link set to-s1 master island; ip link set to-a1 master island")
+    mesh.must(f"rules add drop {blocked.source}/32 --force")
+    time.sleep(2.5)
+    require(1 in mesh.router.routes(), "the router got the withdrawal")
+    assert blocked.ask(timeout=1).label == "timeout"
+    stop_dropping("router")
+    require(until(lambda: 1 not in mesh.router.routes(), 20), "the route stayed")
+    assert other.ask().label != "timeout"
+
+
 def test_sites_stay_announced_to_refuse_clients_when_every_gateway_is_dead():
     mesh = announced(two_sites())
     mesh.kill("a1")
@@ -186,22 +215,23 @@ def with_a_site_that_missed_a_gateway(**settings):
     mesh = announced(two_sites(**settings))
     add_a_gateway(mesh, "s1")
     require(until(lambda: mesh.local("s1")["flows"]["gateways"].get("a2") == "alive", 30), "the gateway did not join")
-    return mesh, mesh.client_of("a2")
+    return mesh
 
 
 def test_no_drain_moves_connections_to_a_site_that_missed_a_gateway():
-    mesh, client = with_a_site_that_missed_a_gateway()
+    mesh = with_a_site_that_missed_a_gateway()
     assert until(lambda: "s2, which does not know the gateway a2" in mesh.ctl("status").text, 5)
     code, text = mesh.ctl("drain s1")
     assert code != 0 and "a2" in text
     mesh.reload("s2")
+    client = mesh.client_of("a2")
     assert until(lambda: mesh.ctl("drain s1").code == 0, 10)
     require(until(lambda: list(mesh.router.routes()) == [2], 10), "the site did not withdraw")
     assert client.ask().status == 200
 
 
 def test_a_site_that_returns_without_a_new_gateway_announces_only_as_the_last_resort_or_once_reloaded():
-    mesh, _ = with_a_site_that_missed_a_gateway()
+    mesh = with_a_site_that_missed_a_gateway()
     mesh.kill("s2")
     require(until(lambda: 2 not in mesh.router.routes(), 15), "the route stayed")
     mesh.start("s2")
@@ -215,7 +245,7 @@ def test_a_site_that_returns_without_a_new_gateway_announces_only_as_the_last_re
 
 
 def with_a_site_held_back(**settings):
-    mesh, _ = with_a_site_that_missed_a_gateway(**settings)
+    mesh = with_a_site_that_missed_a_gateway(**settings)
     await_stale(mesh, "s2")
     mesh.kill("s2")
     require(until(lambda: 2 not in mesh.router.routes(), 15), "the route stayed")
@@ -241,10 +271,17 @@ def test_a_reload_lifts_no_drain_of_a_site_that_was_held_back():
     assert not until(lambda: 2 in mesh.router.routes(), 5)
 
 
-@pytest.mark.open_bug("a leader that starts or reloads does not know which sites were held back")
 def test_a_site_stays_held_back_when_the_leader_reloads():
     mesh = with_a_site_held_back()
     mesh.reload("c-1")
+    assert not until(lambda: 2 in mesh.router.routes(), 6)
+
+
+def test_a_site_stays_held_back_when_the_leader_restarts():
+    mesh = with_a_site_held_back(origins={"a": ["a1"], "b": ["b1"], "c": ["c1"]})
+    mesh.kill("c-1")
+    mesh.start("c-1")
+    require(until(lambda: mesh.ctl("steering").code == 0, 60), "nobody leads")
     assert not until(lambda: 2 in mesh.router.routes(), 6)
 
 
@@ -266,9 +303,23 @@ def test_a_site_announces_on_when_one_edit_renames_its_neighbour_and_adds_a_gate
     assert not until(lambda: 2 not in mesh.router.routes(), 5)
 
 
-@pytest.mark.open_bug("a site that was announcing goes on, although its config lacks a gateway")
 def test_a_failure_hangs_no_connection_at_a_site_that_missed_a_gateway():
-    mesh, client = with_a_site_that_missed_a_gateway()
+    mesh = with_a_site_that_missed_a_gateway()
+    clients = [mesh.client() for _ in range(40)]
+    require(tally(paced(10, 4, lambda n: clients[n].ask())) == {"200": 40}, "no service")
+    mesh.kill("s1")
+    require(until(lambda: 1 not in mesh.router.routes(), 15), "the route stayed")
+    assert tally(together(lambda client: client.ask(timeout=15), clients)) == {"200": 40}
+
+
+@pytest.mark.open_bug("a gateway that some site does not know still takes the clients that no other wants")
+def test_a_failure_hangs_no_connection_at_a_site_that_missed_the_only_gateway_with_room():
+    mesh = with_a_site_that_missed_a_gateway(extra="[gateway]\ndrain_s = 1\n")
+    require(until(lambda: not mesh.local("a2")["lacks"], 20), "the new gateway is not ready")
+    mesh.processes["a1"].terminate()
+    require(until(lambda: mesh.processes["a1"].poll() is not None, 30), "the old gateway did not stop")
+    require(until(lambda: is_served(mesh), 15), "the new gateway does not serve")
+    client = mesh.client_of("a2")
     mesh.kill("s1")
     require(until(lambda: 1 not in mesh.router.routes(), 15), "the route stayed")
     assert client.ask(timeout=15).label != "timeout"
@@ -292,13 +343,28 @@ def test_a_site_whose_disk_hangs_obeys_orders_and_serves():
 
 
 def test_a_site_whose_backhaul_is_down_sends_nothing_for_the_mesh_to_its_transit():
+    assert_nothing_reaches_the_transit("ip link set back down", "ip link set back up")
+
+
+def test_a_site_that_loses_its_route_to_the_backhaul_sends_nothing_for_the_mesh_to_its_transit():
+    assert_nothing_reaches_the_transit("ip route del 10.0.0.0/24", "ip route add 10.0.0.0/24 dev back")
+
+
+def test_a_site_reaches_the_mesh_by_a_default_route_over_its_backhaul_and_by_no_other():
+    assert_nothing_reaches_the_transit("ip route del default dev back", "ip route add default dev back",
+                                       before="ip route add default dev back; ip route del 10.0.0.0/24")
+
+
+def assert_nothing_reaches_the_transit(fault, repair, before="true"):
     mesh = announced(Mesh())
-    sh("ip route add default via 198.18.1.1", "s1")
+    sh(f"ip route add default via 198.18.1.1 metric 100; {before}", "s1")
+    time.sleep(1)
+    assert is_served(mesh)
     sh("echo 'table ip seen { chain c { type filter hook prerouting priority 0; ip daddr 10.0.0.0/24 counter; }; }' | nft -f -", "router")
-    sh("ip link set back down", "s1")
+    sh(fault, "s1")
     time.sleep(3)
     assert "packets 0 " in sh("nft list table ip seen", "router")
-    sh("ip link set back up", "s1")
+    sh(repair, "s1")
     assert until(lambda: is_served(mesh), 20)
 
 

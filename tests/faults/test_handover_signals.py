@@ -18,7 +18,6 @@ def two_sites():
     return mesh, mesh.processes["s1"]
 
 
-@pytest.mark.open_bug("the daemon counts only the packets that it carries itself")
 def test_a_site_that_is_stopped_in_a_handover_serves_its_last_clients():
     mesh, daemon = two_sites()
     mesh.router.force_route(1)
@@ -32,7 +31,6 @@ def test_a_site_that_is_stopped_in_a_handover_serves_its_last_clients():
     assert tally(paced(10, 20, ask)) == {"200": 200}
 
 
-@pytest.mark.open_bug("the process has no handlers between its two lives")
 @pytest.mark.parametrize("number", [signal.SIGHUP, signal.SIGUSR2], ids=["hup", "usr2"])
 def test_a_signal_in_a_handover_does_not_kill_the_site(number):
     _, daemon = two_sites()

@@ -3,8 +3,6 @@ import os
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.mesh import Mesh
 from rig.network import link
 from rig.shell import background, paced, require, run, sh, spawn, until
@@ -18,7 +16,6 @@ def keep_asking(mesh, seconds):
     background(paced, 10, seconds, lambda n: mesh.client(f"100.{64 + n % 8}.0.7").ask_once(timeout=1))
 
 
-@pytest.mark.open_bug("the planner books one update for a graceful withdrawal, which is two")
 def test_a_graceful_withdrawal_does_not_get_the_route_damped():
     beside_frr = {"router": "strict bind;"}
     mesh = Mesh(sites={"s1": [link(1, capacity_gbps=0.01, graceful_shutdown_s=3, router="disabled;"), link(4, relation="peer", **beside_frr)],
@@ -68,7 +65,6 @@ def test_a_new_leader_knows_the_penalties_of_failures():
     assert first_link(mesh)["flap_penalty"] > 0.9 * before
 
 
-@pytest.mark.open_bug("a site listens for sFlow on IPv4 alone")
 def test_sflow_from_an_ipv6_neighbour_is_heard():
     neighbour = link(1, address="2001:db8:1::1", local_address="2001:db8:1::2")
     mesh = Mesh(sites={"s1": [neighbour]})
@@ -79,7 +75,6 @@ def test_sflow_from_an_ipv6_neighbour_is_heard():
     assert until(lambda: mesh.local("s1")["steering"]["links"][0]["sflow"], 12)
 
 
-@pytest.mark.open_bug("a last line without its end is taken as whole")
 def test_a_map_that_is_cut_in_a_line_is_refused():
     whole = "".join(f"11.{n // 256}.{n % 256}.0\t24\t{13335 + n}\n" for n in range(50000))
     Path("pfx2as").write_text(whole)
@@ -91,7 +86,6 @@ def test_a_map_that_is_cut_in_a_line_is_refused():
     assert mesh.local("c-1")["steering"]["map_prefixes"] == 50000
 
 
-@pytest.mark.open_bug("only the controllers remember a drain")
 def test_a_drained_site_stays_drained_when_the_controllers_disks_are_lost():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
     require(until(lambda: mesh.ctl("drain s1").code == 0, 20), "the drain was refused")
@@ -99,3 +93,19 @@ def test_a_drained_site_stays_drained_when_the_controllers_disks_are_lost():
     mesh.kill("c-1", wipe=True)
     mesh.start("c-1")
     assert not until(lambda: 1 in mesh.router.routes(), 20)
+    assert mesh.json("steering")["sites"][0]["drained"]
+    mesh.must("undrain s1")
+    assert until(lambda: 1 in mesh.router.routes(), 10)
+
+
+def test_a_site_that_was_down_when_the_controllers_disks_were_lost_keeps_its_pin():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    require(until(lambda: mesh.ctl("steering pin prepend-2 s1").code == 0, 20), "the pin was refused")
+    require(until(lambda: mesh.router.routes().get(1) == 2, 20), "the pin did not apply")
+    time.sleep(1)
+    mesh.kill("s1")
+    mesh.kill("c-1", wipe=True)
+    mesh.start("c-1")
+    require(until(lambda: mesh.ctl("steering").code == 0, 60), "nobody leads")
+    mesh.start("s1")
+    assert until(lambda: first_link(mesh)["lever"] == "prepend-2", 20)

@@ -127,6 +127,11 @@ TEST_P(Verdicts, TheHostKeepsItsOwnTrafficEvenWithNoDaemonAndEveryoneBlocked) {
   });
 }
 
+TEST_P(Verdicts, AWithdrawnSiteWithoutALeaseTakesNoNewClient) {
+  rig.tables().serve_until(Instant::max(), rig.now - 1s);
+  expect({{"SYN", framed(syn()), Verdict::no_lease}, {"final ACK", framed(final_ack()), Verdict::handshake}});
+}
+
 TEST_P(Verdicts, NothingIsServedWithoutALeaseOrADaemon) {
   rig.tables().serve_until(rig.now - 1s);
   expect({{"SYN", framed(syn()), Verdict::no_lease},

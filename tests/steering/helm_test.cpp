@@ -149,6 +149,51 @@ TEST_F(HelmTest, RestoresThePostureOnceASiteIsBackWhoseLoadHadOverloadedAnother)
   EXPECT_TRUE(is_plain());
 }
 
+TEST_F(HelmTest, RestoresThePostureAlthoughCleanLoadHasGrownDuringTheFlood) {
+  flood_for(5s);
+  ASSERT_FALSE(is_plain());
+  adjust = [](SiteIndex, SiteReport& report) {
+    for (LinkLoad& load : report.loads) {
+      load.bits_per_s += 1e9;
+      load.clean_bits_per_s = 1e9;
+    }
+  };
+  run_for(310s);
+  EXPECT_TRUE(is_plain());
+}
+
+TEST_F(HelmTest, AGracefulWithdrawalCostsAnUpdateMore) {
+  FlapPenalty plain;
+  FlapPenalty graceful(true);
+  for (FlapPenalty* penalty : {&plain, &graceful}) penalty->add({900, 900}, now);
+  EXPECT_TRUE(plain.affords(Lever::announce, Lever::withdraw, now));
+  EXPECT_FALSE(graceful.affords(Lever::announce, Lever::withdraw, now));
+}
+
+TEST_F(HelmTest, ADrainThatWasStoredWithoutACountCanBeRecalledAndThenLifted) {
+  helm->drain({1}, true, false, now);
+  nlohmann::json saved = save_state(helm->state(), *layout, now);
+  saved.erase("commands");
+  take_over(load_state(saved, *layout, now));
+  const SiteOverrides told = {helm->commands(1), true};
+
+  take_over(State(*layout, now));
+  EXPECT_TRUE(helm->recall(1, told, now));
+  EXPECT_TRUE(helm->state().drained[1]);
+  helm->drain({1}, false, false, now);
+  EXPECT_FALSE(helm->recall(1, told, now));
+  EXPECT_FALSE(helm->state().drained[1]);
+}
+
+TEST_F(HelmTest, RefusesADrainWhileNoTransitIsSure) {
+  adjust = [](SiteIndex, SiteReport& report) { report.usable.assign(2, false); };
+  run_for(1s);
+  EXPECT_THROW(helm->drain({0}, true, false, now), InputError);
+  helm->drain({0}, true, true, now);
+  helm->drain({0}, false, false, now);
+  EXPECT_TRUE(is_plain());
+}
+
 TEST_F(HelmTest, PlansForASecondFloodThatNoCountersMeasure) {
   bool is_second_flood = false;
   adjust = [&](SiteIndex site, SiteReport& report) {

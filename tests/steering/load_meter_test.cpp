@@ -130,6 +130,10 @@ TEST(Sflow, FindsInterfaceCountersAmongOtherSamplesAndRefusesEveryCutDatagram) {
   EXPECT_EQ(ports[0].discards, 25);
   for (size_t size = 0; size < datagram.size(); ++size)
     EXPECT_TRUE(parse_sflow({datagram.data(), size}).empty());
+
+  Bytes nameless = to_xdr({5, 0});  // an agent without an address
+  nameless.insert(nameless.end(), datagram.begin() + 12, datagram.end());
+  EXPECT_EQ(parse_sflow(nameless).size(), 1);
 }
 
 }  // namespace

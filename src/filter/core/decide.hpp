@@ -56,6 +56,8 @@ class Judge {
     decision_.time_ns = memory_.now_ns();
     if (now_ns() >= load(state().alive_until_ns)) return Verdict::daemon_silent;
     if (now_ns() >= load(state().serve_until_ns)) return Verdict::no_lease;
+    if (verdict == Verdict::syn_answered && now_ns() >= load(state().answer_until_ns))
+      return Verdict::no_lease;
 
     const Ruling ruling = ruling_of(decider);
     if (ruling == Ruling::overtaken) return Verdict::rules_busy;

@@ -217,6 +217,7 @@ using FormerKeys = CookieKey[kMaxFormerKeys];
 struct State {
   uint64_t alive_until_ns;
   uint64_t serve_until_ns;
+  uint64_t answer_until_ns;  ///< For SYNs, which must meet both.
   uint64_t rules;
   uint64_t source_halvings;  ///< Of Policy::source_rate. See filter/strain.hpp.
   Geometry geometry;

@@ -22,7 +22,10 @@ class Tables {
   void configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes);
 
   void alive_until(Instant deadline) { store(state().alive_until_ns, to_nanoseconds(deadline)); }
-  void serve_until(Instant deadline) { store(state().serve_until_ns, to_nanoseconds(deadline)); }
+  void serve_until(Instant deadline, Instant for_syns = Instant::max()) {
+    store(state().answer_until_ns, to_nanoseconds(for_syns));
+    store(state().serve_until_ns, to_nanoseconds(deadline));
+  }
   [[nodiscard]] bool is_serving(Instant now) const { return to_nanoseconds(now) < state().serve_until_ns; }
 
   void halve_source_limit(uint32_t times) { store(state().source_halvings, times); }

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kTestimonyLife = 2s;
 /// A gateway that wakes needs this long to find out which of its clients were reset meanwhile.
 constexpr Duration kWakingTime = 1min;
+/// Added to the round trip of a gateway that is not preferred.
+constexpr Duration kFurtherThanAny = 10s;
 
 bool can_sign(const filter::CookieKeys& keys) {
   return keys.keys[keys.signing].is_set();
@@ -104,18 +106,21 @@ std::optional<Doors> Roster::doors_for(const config::Service& service) const {
   bool all_gone = true;
   for (const config::Origin& origin : config_.origins) {
     if (!origin.applications.contains(service.name)) continue;
-    std::vector<OpenGateway> open;
-    Duration round_trip = Duration::max();
+    std::map<bool, std::vector<OpenGateway>> by_preference;
     for (const config::Gateway& gateway : origin.gateways) {
       all_gone &= is_gone(fate_of_gateway(gateway.id));
       const auto slot = std::ranges::find(slots_, gateway.id);
       if (slot == slots_.end() || !is_usable(gateway.id)) continue;
-      open.push_back({static_cast<filter::GatewaySlot>(slot - slots_.begin()),
-                      entries_.at(gateway.id).room->for_service(service.name),
-                      mesh_.find_peer(gateway.id)->round_trip});
-      round_trip = std::min(round_trip, open.back().round_trip);
+      const bool is_preferred = preferred_.empty() || preferred_.contains(gateway.id);
+      by_preference[is_preferred].push_back(
+          {static_cast<filter::GatewaySlot>(slot - slots_.begin()),
+           entries_.at(gateway.id).room->for_service(service.name),
+           mesh_.find_peer(gateway.id)->round_trip + (is_preferred ? 0s : kFurtherThanAny)});
     }
-    if (!open.empty()) by_round_trip.emplace(round_trip, std::move(open));
+    for (auto& [is_preferred, open] : by_preference) {
+      const Duration round_trip = std::ranges::min(open, {}, &OpenGateway::round_trip).round_trip;
+      by_round_trip.emplace(round_trip, std::move(open));
+    }
   }
   // A site that is cut off refuses nobody: the client's next SYN may reach a better one.
   if (by_round_trip.empty() && !all_gone) return std::nullopt;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "flows/directory/directory.hpp"
 #include "flows/site/edge.hpp"
@@ -29,6 +30,10 @@ class Roster {
   void handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now);
   /// Brings the filter's keys and doors up to date. Call it a few times a second.
   void refresh(Instant now);
+
+  /// New connections go to other gateways only when these want none, since a site that does not know a
+  /// gateway cannot take over its connections. Empty means all.
+  void prefer(std::set<NodeId> gateways) { preferred_ = std::move(gateways); }
 
   /// The run that signed a cookie.
   [[nodiscard]] std::optional<RunId> issuer(filter::Cookie cookie, const packet::Flow& flow,
@@ -63,6 +68,7 @@ class Roster {
   const Directory& directory_;
   Edge& edge_;
   std::map<NodeId, Entry> entries_;
+  std::set<NodeId> preferred_;
   std::map<RunId, Instant> last_gone_;
   size_t excess_gone_flows_ = 0;
   std::vector<NodeId> slots_;  // the gateways by their number in cookies, and zero for a free one

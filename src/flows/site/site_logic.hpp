@@ -36,6 +36,7 @@ class SiteLogic {
   void handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now);
   void tick(Instant now);
   void ask_for_replies();
+  void prefer_gateways(std::set<NodeId> gateways) { roster_.prefer(std::move(gateways)); }
 
   /// The site has had the flows of every gateway that answers. Until then it would drop moved connections.
   [[nodiscard]] bool caught_up() const { return caught_up_; }

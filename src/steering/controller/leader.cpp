@@ -26,14 +26,24 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
     const auto named = std::ranges::find(limits.links, reported.neighbour(),
                                          [&](LinkIndex link) { return layout.links[link].name; });
     if (named == limits.links.end()) continue;
+    const double bits_per_s = plausible(reported.bits_per_s(), kMaxOverload * limits.capacity_bps);
     read.loads[named - limits.links.begin()] = {
-        plausible(reported.bits_per_s(), kMaxOverload * limits.capacity_bps),
-        plausible(reported.packets_per_s(), kMaxOverload * limits.capacity_pps), reported.clipped()};
+        bits_per_s, plausible(reported.packets_per_s(), kMaxOverload * limits.capacity_pps),
+        reported.clipped(), plausible(reported.clean_bits_per_s(), bits_per_s)};
     read.usable[named - limits.links.begin()] = reported.usable();
     for (const std::string& client : reported.clients()) {
       if (read.arrivals.size() < kMaxClients)
         read.arrivals.push_back({atlas.source_of(unpack_client(client)), *named, count});
     }
+  }
+  read.gateways.insert(report.gateways().begin(), report.gateways().end());
+  return read;
+}
+
+SiteOverrides read_overrides(const wire::Orders& orders) {
+  SiteOverrides read{orders.commands(), orders.drained() && orders.awaited_gateway().empty()};
+  for (const auto& [neighbour, lever] : orders.pins()) {
+    if (lever < kLeverCount) read.pins[neighbour] = static_cast<Lever>(lever);
   }
   return read;
 }
@@ -54,12 +64,16 @@ bool is_told_to_drain(const Helm& helm, SiteIndex site) {
 }
 
 std::string awaited_gateway(const Helm& helm, SiteIndex site) {
-  return helm.is_held_back(site) && !helm.state().drained[site] ? helm.lacking_gateway(site) : "";
+  return helm.is_held_back(site) && !helm.state().drained[site]
+             ? helm.state().held_back.at(helm.layout().sites[site].name)
+             : "";
 }
 
 bool is_outdated(const wire::Orders& orders, const Helm& helm, SiteIndex site) {
   return orders.drained() != is_told_to_drain(helm, site) ||
-         orders.awaited_gateway() != awaited_gateway(helm, site);
+         orders.awaited_gateway() != awaited_gateway(helm, site) ||
+         orders.commands() != helm.commands(site) ||
+         !std::ranges::equal(orders.common_gateways(), helm.state().common_gateways);
 }
 
 }  // namespace
@@ -90,13 +104,19 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   read.is_silent =
       report.orders().drained() || std::ranges::none_of(report.links(), &wire::Report::Link::usable);
   helm_->on_report(*site, std::move(read), now);
+  if (helm_->recall(*site, read_overrides(report.orders()), now)) {
+    spdlog::warn("steering: the store had lost commands for {}; keeping its drain and pins",
+                 configured->name);
+    needs_generation_ = true;
+    return commit();
+  }
 
   const auto committed = committed_.find(from);
   if (committed == committed_.end()) return;
   const wire::Orders& orders = committed->second;
   if (is_outdated(orders, *helm_, *site)) return commit();
   const std::uint64_t theirs = report.orders().generation();
-  const bool agrees = theirs == orders.generation() && same_levers(report.orders(), orders);
+  const bool agrees = theirs == orders.generation() && same_orders(report.orders(), orders);
   if (!agrees || !report.confirmed()) send_orders(*site);
   // If the site is ahead, either we have been deposed and the write will fail, or the store has gone back.
   if (!agrees && theirs >= generation_ && theirs - generation_ < kMaxGenerationLead && !writing_) {
@@ -202,8 +222,14 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   orders.set_names_every_link(true);
   orders.set_drained(is_told_to_drain(*helm_, site));
   orders.set_awaited_gateway(awaited_gateway(*helm_, site));
-  for (const LinkIndex link : layout_->sites[site].links)
-    (*orders.mutable_levers())[layout_->links[link].name] = static_cast<std::uint32_t>(numbered_[link]);
+  orders.set_commands(helm_->commands(site));
+  for (const std::uint32_t gateway : helm_->state().common_gateways) orders.add_common_gateways(gateway);
+  for (const LinkIndex link : layout_->sites[site].links) {
+    const std::string& neighbour = layout_->links[link].name;
+    (*orders.mutable_levers())[neighbour] = static_cast<std::uint32_t>(numbered_[link]);
+    if (const auto pin = helm_->state().pins[link])
+      (*orders.mutable_pins())[neighbour] = static_cast<std::uint32_t>(*pin);
+  }
   return orders;
 }
 

@@ -4,10 +4,10 @@
 
 namespace seawall::steering {
 
-FlapPenalty::Points FlapPenalty::of_change(Lever from, Lever to) {
+FlapPenalty::Points FlapPenalty::of_change(Lever from, Lever to) const {
   if (from == to) return {};
   if (from == Lever::withdraw) return {0, 1000};
-  return to == Lever::withdraw ? Points{1000, 1000} : Points{500, 500};
+  return to == Lever::withdraw ? Points{withdrawal_, withdrawal_} : Points{500, 500};
 }
 
 FlapPenalty::Points FlapPenalty::at(Instant now) const {
@@ -43,7 +43,7 @@ void History::record(const Levers& levers, Instant now) {
   for (size_t link = 0; link < levers.size(); ++link) {
     // An announcement is a flap only to a neighbour that remembers a withdrawal.
     if (newest().levers[link] == Lever::withdraw && penalties[link].at(now).cisco < 1) continue;
-    penalties[link].add(FlapPenalty::of_change(newest().levers[link], levers[link]), now);
+    penalties[link].add(penalties[link].of_change(newest().levers[link], levers[link]), now);
   }
   if (now - newest().began < kSameEpoch) {
     epochs.back().levers = levers;

@@ -28,14 +28,19 @@ class FlapPenalty {
     double junos = 0;
   };
   static constexpr Points kSuppressAbove = {2000, 3000};
-  static Points of_change(Lever from, Lever to);
 
+  /// A graceful withdrawal is two updates: the route is first tagged.
+  explicit FlapPenalty(bool shuts_down_gracefully = false)
+      : withdrawal_(shuts_down_gracefully ? 1500 : 1000) {}
+
+  [[nodiscard]] Points of_change(Lever from, Lever to) const;
   [[nodiscard]] Points at(Instant now) const;
   void add(Points points, Instant now);
   /// Whether neither would suppress the route for this change, nor for its return after a withdrawal.
   [[nodiscard]] bool affords(Lever from, Lever to, Instant now) const;
 
  private:
+  double withdrawal_;
   Points points_;
   Instant as_of_;
 };

@@ -11,6 +11,12 @@ double LoadSample::total_bits_per_s() const {
   return total;
 }
 
+double LoadSample::junk_bits_per_s() const {
+  double junk = 0;
+  for (const LinkLoad& link : links) junk += link.bits_per_s - link.clean_bits_per_s;
+  return junk;
+}
+
 double LoadSample::utilisation(const Layout& layout, SiteIndex site) const {
   const Layout::Site& limits = layout.sites[site];
   LinkLoad sum;
@@ -51,9 +57,9 @@ void LoadLog::record(LoadSample sample) {
   while (newest().at - samples_.front().at > kMemory) samples_.pop_front();
 }
 
-double LoadLog::quiet_bits_per_s() const {
+double LoadLog::quiet_junk_bits_per_s() const {
   std::vector<double> totals(samples_.size());
-  std::ranges::transform(samples_, totals.begin(), &LoadSample::total_bits_per_s);
+  std::ranges::transform(samples_, totals.begin(), &LoadSample::junk_bits_per_s);
   std::ranges::sort(totals);
   return totals[totals.size() / 4];
 }

@@ -12,7 +12,8 @@ namespace seawall::steering {
 struct LinkLoad {
   double bits_per_s = 0;
   double packets_per_s = 0;
-  bool clipped = false;  ///< Counted behind a full link or filter, so more was offered.
+  bool clipped = false;         ///< Counted behind a full link or filter, so more was offered.
+  double clean_bits_per_s = 0;  ///< The part that the filter passes on. The rest is junk.
 };
 
 struct LoadSample {
@@ -20,6 +21,7 @@ struct LoadSample {
   std::vector<LinkLoad> links;
 
   [[nodiscard]] double total_bits_per_s() const;
+  [[nodiscard]] double junk_bits_per_s() const;
   /// Offered load over capacity, at whichever is tightest: the site's bits, its packets or one of its links.
   [[nodiscard]] double utilisation(const Layout& layout, SiteIndex site) const;
   /// Packets are dropped first at a full link, and then at a full site.
@@ -33,8 +35,8 @@ class LoadLog {
 
   [[nodiscard]] bool empty() const { return samples_.empty(); }
   [[nodiscard]] const LoadSample& newest() const { return samples_.back(); }
-  /// The lower quartile of the last minute's totals: neither a flood's onset nor a gap in reports.
-  [[nodiscard]] double quiet_bits_per_s() const;
+  /// The lower quartile of the last minute's junk: neither a flood's onset nor a gap in reports.
+  [[nodiscard]] double quiet_junk_bits_per_s() const;
   /// Whether load is still climbing steeply.
   [[nodiscard]] bool ramping() const;
   /// The samples with the flood near its recent peak, the newest first. The gaps between pulses are left out.

@@ -91,6 +91,10 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
     const std::uint64_t bytes = totals[link].bytes - before.bytes + kWireBytesPerFrame * packets;
     sum.bits_per_s += loads[link].bits_per_s = 8 * static_cast<double>(bytes) / seconds;
     sum.packets_per_s += loads[link].packets_per_s = static_cast<double>(packets) / seconds;
+    const std::uint64_t clean_bytes =
+        totals[link].clean_bytes - before.clean_bytes +
+        kWireBytesPerFrame * (totals[link].clean_packets - before.clean_packets);
+    loads[link].clean_bits_per_s = 8 * static_cast<double>(clean_bytes) / seconds;
   }
 
   const double site_fullness = std::max(sum.bits_per_s / capacity_bps_, sum.packets_per_s / capacity_pps_);
@@ -105,6 +109,7 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
     load.clipped = !is_counted && fullness > kNearlyFull && load.packets_per_s > 0;
     if (port != nullptr && fullness > 0.5) {  // Otherwise the discards are from a flood that has since ended.
       load.bits_per_s *= port->offered_per_sent;
+      load.clean_bits_per_s *= port->offered_per_sent;
       load.packets_per_s *= port->offered_per_sent;
     }
   }

@@ -17,6 +17,8 @@ constexpr std::uint64_t kWireBytesPerFrame = 24;
 struct Received {
   std::uint64_t packets = 0;
   std::uint64_t bytes = 0;
+  std::uint64_t clean_packets = 0;  ///< The part that it passed on, as is the next.
+  std::uint64_t clean_bytes = 0;
 };
 
 /// Totals at one of the neighbour's ports. They wrap, and all ones means "unknown".

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint32_t kVersion = 5;
 constexpr std::uint32_t kIpv4Agent = 1;
+constexpr std::uint32_t kIpv6Agent = 2;
 constexpr std::uint32_t kCounterSample = 2;
 constexpr std::uint32_t kExpandedCounterSample = 4;
 constexpr std::uint32_t kGenericInterface = 1;
@@ -58,7 +59,8 @@ std::vector<Sent> parse_sflow(ByteView datagram) {
   Reader reader(datagram, cut_short);
   std::vector<Sent> ports;
   if (reader.word() != kVersion) return ports;
-  reader.take(reader.word() == kIpv4Agent ? 4 : 16);
+  const std::uint32_t agent = reader.word();
+  reader.take(agent == kIpv4Agent ? 4 : agent == kIpv6Agent ? 16 : 0);  // It may have no address.
   reader.take(12);  // Sub-agent, sequence number and uptime.
   reader.for_each_item([&](std::uint32_t sample_type, Reader sample) {
     if (sample_type != kCounterSample && sample_type != kExpandedCounterSample) return;

@@ -96,8 +96,9 @@ void SiteEnd::load_orders() {
 void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
   auto orders = decode_orders(payload);
   if (from.role != config::Role::controller || !orders) return;
-  const bool changed = !same_levers(*orders, orders_);
+  const bool changed = !same_orders(*orders, orders_);
   if (orders->generation() < orders_.generation() + changed) return;
+  if (orders->names_every_link() && orders->commands() < orders_.commands()) return;  // 0.2.0 counts none
   const bool is_news = orders->generation() > orders_.generation();
   for (const config::Neighbour& neighbour : self().neighbours) {
     if (orders->names_every_link() && !orders->levers().contains(neighbour.name))
@@ -134,13 +135,19 @@ void SiteEnd::obey() {
                                   : announce::Announcement{.prepends = static_cast<std::uint8_t>(lever)});
   }
   hooks_.announce(std::move(announcements));
+  std::set<config::NodeId> common;
+  for (const std::uint32_t gateway : orders_.common_gateways()) common.insert({gateway});
+  hooks_.prefer_gateways(std::move(common));
 }
 
 void SiteEnd::listen_for_sflow() {
   sflow_watch_.reset();
   sflow_socket_.reset();
   try {
-    sflow_socket_.emplace(Endpoint{IpAddress(), node_.config().steering.sflow_port});
+    const bool is_all_v4 =
+        std::ranges::all_of(self().neighbours, &IpAddress::is_v4, &config::Neighbour::address);
+    sflow_socket_.emplace(
+        Endpoint{*IpAddress::parse(is_all_v4 ? "0.0.0.0" : "::"), node_.config().steering.sflow_port});
     sflow_watch_.emplace(node_.loop(), sflow_socket_->fd(),
                          [this] { sflow_socket_->receive(std::bind_front(&SiteEnd::take_sflow, this)); });
   } catch (const Error& error) {
@@ -183,6 +190,7 @@ wire::Report SiteEnd::report() const {
     link.set_neighbour(self().neighbours[index].name);
     link.set_bits_per_s(static_cast<float>(loads_[index].bits_per_s));
     link.set_packets_per_s(static_cast<float>(loads_[index].packets_per_s));
+    link.set_clean_bits_per_s(static_cast<float>(loads_[index].clean_bits_per_s));
     link.set_clipped(loads_[index].clipped);
     link.set_usable(index < usable.size() && usable[index]);
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/asio/thread_pool.hpp>
+#include <set>
 
 #include "announce/announcement.hpp"
 #include "mesh/udp_socket.hpp"
@@ -23,6 +24,8 @@ class SiteEnd {
     /// False in a handover, until this process has the filter and knows its sessions. Nothing is reported
     /// then, and the last report stands.
     std::function<bool()> is_on_duty = [] { return true; };
+    /// Takes the gateways that every announcing site knows, or none if that is not known.
+    std::function<void(std::set<config::NodeId>)> prefer_gateways = [](const auto&) {};
   };
 
   /// `inherited` is what a predecessor announced. It stands until the leader has spoken.

@@ -1,0 +1,12 @@
+# A drain was forgotten with the controllers' disks
+
+**Found by** the developers, by reading. The new leader told a site under repair to announce.
+
+**Cause.** Only the store knew that a withdrawal was a drain or a pin.
+
+**Fix.** Orders carry the site's pins, and a count of the changes to its drain and pins. A site refuses orders with a lower count. The leader then adds the
+site's drain and pins to its own, and lifts none. That also covers a store that is forced from an old disk.
+
+**Cost.** The mode and the plan still need an import. A site that is down while the new store gives it as many commands as it had heard takes the new ones.
+
+**Test.** `test_a_drained_site_stays_drained_when_the_controllers_disks_are_lost`, `test_a_site_that_was_down_when_the_controllers_disks_were_lost_keeps_its_pin`.

@@ -1,0 +1,11 @@
+# A graceful withdrawal got the route damped
+
+**Found by** a model tester. The planner booked 1,964 points, and FRR 2,477, so the route was suppressed for 26 minutes.
+
+**Cause.** Tagging the route first is an update of its own, worth 500 points.
+
+**Fix.** A withdrawal on such a link costs 1,500.
+
+**Cost.** Failures on such a link are charged that too, although they are not graceful.
+
+**Test.** `test_a_graceful_withdrawal_does_not_get_the_route_damped`, `HelmTest.AGracefulWithdrawalCostsAnUpdateMore`.
