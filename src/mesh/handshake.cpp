@@ -26,6 +26,7 @@ Handshake::Handshake(const identity::Profile& profile, Side side, const Terms& t
     SSL_set_accept_state(tls_.get());
   } else {
     SSL_set_connect_state(tls_.get());
+    SSL_set_tlsext_host_name(tls_.get(), terms.listener.to_string().c_str());
     advance();
   }
 }
@@ -38,6 +39,11 @@ bool Handshake::receive(const Flight& flight) {
   BIO_write(SSL_get_rbio(tls_.get()), flight.tls.data(), static_cast<int>(flight.tls.size()));
   advance();
   return true;
+}
+
+bool Handshake::is_misdirected() const {
+  const char* dialled = SSL_get_servername(tls_.get(), TLSEXT_NAMETYPE_host_name);
+  return dialled != nullptr && terms_.listener.to_string() != dialled;
 }
 
 void Handshake::advance() {

@@ -45,6 +45,7 @@ class Handshake {
     SessionId held_session;
     NodeId peer;
     RunId own_run;
+    IpAddress listener;  ///< Its address.
   };
 
   Handshake(const identity::Profile& profile, Side side, const Terms& terms);
@@ -54,6 +55,8 @@ class Handshake {
 
   /// Our newest flight, ready to send. Empty once TLS has failed.
   [[nodiscard]] ByteView packet() const { return packet_; }
+  /// Whether the dialler meant to reach the listener at another address.
+  [[nodiscard]] bool is_misdirected() const;
   [[nodiscard]] const Terms& terms() const { return terms_; }
   /// Set once the peer has proved that it holds a certificate from the authority, in the name that we expect.
   [[nodiscard]] const std::optional<Agreement>& agreement() const { return agreement_; }

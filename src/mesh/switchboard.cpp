@@ -21,7 +21,8 @@ Switchboard::Switchboard(identity::Profile profile, Shell shell)
     : profile_(std::move(profile)),
       shell_(std::move(shell)),
       self_(own_id(profile_)),
-      run_{secret_number()} {}
+      run_{secret_number()},
+      own_address_(listening_endpoint(self_).address) {}
 
 Session* Switchboard::find_session(NodeId id) const {
   const auto found = sessions_.find(id);

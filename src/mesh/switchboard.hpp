@@ -7,6 +7,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
+
 #include "mesh/session.hpp"
 
 namespace seawall::mesh {
@@ -67,6 +69,7 @@ class Switchboard final : public Mesh {
   void dial_missing_peers(Instant now);
   void repeat_flight(Attempt& attempt);
   bool receive_flight(const Route& route, ByteView packet, Instant now);
+  bool is_replayed(const Flight& hello, const Route& route);
   Attempt* accept(const Flight& hello, Instant now);
   void install(std::unique_ptr<Session> session, Instant now);
   void end_sessions_if(const std::function<bool(const Session&)>& is_over);
@@ -90,10 +93,13 @@ class Switchboard final : public Mesh {
   Shell shell_;
   NodeId self_;
   RunId run_;
+  IpAddress own_address_;
   absl::flat_hash_map<NodeId, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<SessionId, Session*> sessions_by_id_;
   absl::flat_hash_set<NodeId> busy_;  // peers with something to flush
   std::map<SessionId, Attempt> attempts_;
+  absl::flat_hash_map<SessionId, IpAddress> hello_sources_;
+  std::deque<SessionId> hellos_;  // its keys, oldest first
   absl::flat_hash_map<NodeId, RunId> replaced_runs_;
   std::array<Handler, 256> handlers_;
   std::vector<SessionHandler> session_handlers_;

@@ -13,6 +13,7 @@ constexpr Duration kSilenceBeforeDialling = 4 * kPingInterval;
 constexpr Duration kAttemptTimeout = 3s;
 constexpr Duration kHelloGapWhenBehind = 50ms;
 constexpr size_t kMaxAttempts = 4096;
+constexpr size_t kRememberedHellos = 65536;
 /// The first few flights go the direct way alone.
 constexpr size_t kFlightsBeforeRelaying = 4;
 
@@ -41,7 +42,8 @@ void Switchboard::dial_missing_peers(Instant now) {
       const Handshake::Terms terms{.session = {static_cast<std::uint32_t>(secret_number()) | 1U},
                                    .held_session = held == nullptr ? SessionId{} : held->id(),
                                    .peer = member->id,
-                                   .own_run = run_};
+                                   .own_run = run_,
+                                   .listener = member->address};
       attempt =
           attempts_.emplace(terms.session, Attempt{{profile_, Handshake::Side::dialler, terms}, now}).first;
     }
@@ -77,14 +79,28 @@ Switchboard::Attempt* Switchboard::accept(const Flight& hello, Instant now) {
   // none in time, lose its sessions, and be dialled by everyone again.
   if (input_lag(now) > kPingInterval && now - last_accepted_ < kHelloGapWhenBehind) return nullptr;
   last_accepted_ = now;
-  const Handshake::Terms terms{.session = {hello.header.session}, .peer = from, .own_run = run_};
+  const Handshake::Terms terms{
+      .session = {hello.header.session}, .peer = from, .own_run = run_, .listener = own_address_};
   return &attempts_.emplace(terms.session, Attempt{{profile_, Handshake::Side::listener, terms}, now})
               .first->second;
+}
+
+// A site behind a NAT does not speak from its own address, so any address may be the first to bring a hello.
+bool Switchboard::is_replayed(const Flight& hello, const Route& route) {
+  const config::Member* member = profile_.mesh.find_member(principal_of({hello.header.from}));
+  if (member == nullptr) return false;
+  const IpAddress source = route.via == kDirect ? route.endpoint.address : member->address;
+  const auto [first, is_new] = hello_sources_.try_emplace({hello.header.session}, source);
+  const bool is_replay = source != first->second && source != member->address;
+  if (is_new) hellos_.push_back({hello.header.session});
+  for (; hellos_.size() > kRememberedHellos; hellos_.pop_front()) hello_sources_.erase(hellos_.front());
+  return is_replay;
 }
 
 bool Switchboard::receive_flight(const Route& route, ByteView packet, Instant now) {
   const auto flight = Flight::verify(packet, profile_.knock_key);
   if (!flight || flight->header.to != self_.value) return false;
+  if (flight->header.flight == 1 && is_replayed(*flight, route)) return false;
   const auto known = attempts_.find({flight->header.session});
   Attempt* attempt = known != attempts_.end() ? &known->second : nullptr;
   if (attempt == nullptr && flight->header.flight == 1) attempt = accept(*flight, now);
@@ -93,6 +109,8 @@ bool Switchboard::receive_flight(const Route& route, ByteView packet, Instant no
   Handshake& handshake = attempt->handshake;
   const NodeId peer = handshake.terms().peer;
   const bool advanced = handshake.receive(*flight);
+  // A recorded hello must not find a node that has moved.
+  if (route.via == kDirect && handshake.is_misdirected()) return false;
   const auto& agreement = handshake.agreement();
   if (agreement && !profile_.admits(agreement->peer)) {
     if (advanced)

@@ -186,6 +186,35 @@ TEST_F(SwitchboardTest, APeerThatCannotHearUsIsNotReachable) {
   EXPECT_FALSE(network["site-0"].find_peer(kGateway)->reachable);
 }
 
+TEST_F(SwitchboardTest, AStrangerWhoReplaysAHelloGetsNoAnswer) {
+  Bytes hello;
+  network.tap = [&](const auto& packet) {
+    if (packet.from == "site-0" && packet.to == "gateway-0" && hello.empty()) hello = packet.bytes;
+  };
+  ASSERT_TRUE(connects_within(1s));
+  auto profile = identity::Profile::load(network.files.directories("gateway-0").config);
+  const Endpoint site{profile.mesh.find_member(config::node_id("site-0"))->address, 4000};
+  const Endpoint stranger = Endpoint::parse("192.0.2.66:4000").value();
+  std::vector<Endpoint> answered;
+  const Switchboard::Shell shell{.transmit =
+                                     [&](const Endpoint& to, ByteView) {
+                                       if (to.port == 4000) answered.push_back(to);
+                                     },
+                                 .request_poll = [] {}};
+
+  Switchboard gateway(profile, shell);
+  gateway.receive(site, hello, network.now);
+  for (const Duration later : {0s, 60s}) {
+    gateway.poll(network.now + later);
+    gateway.receive(stranger, hello, network.now + later);
+  }
+  EXPECT_EQ(answered, std::vector{site});
+
+  const_cast<config::Member*>(profile.mesh.find_member(kGateway))->address = IpAddress::from_v4(0xc0000201);
+  Switchboard(profile, shell).receive(stranger, hello, network.now);
+  EXPECT_EQ(answered, std::vector{site});
+}
+
 TEST_F(SwitchboardTest, EitherEndMayRestart) {
   ASSERT_TRUE(connects_within(1s));
   int sessions = 0;
