@@ -4,8 +4,9 @@
 
 **Cause.** The [fix for a hoarder](bug-one-source-takes-all-sockets.md) gave every evicted connection 2 s. When nobody hoards, the heaviest source is an ordinary one.
 
-**Fix.** Only a source with over 32 connections has to hurry, and others get 75 s. Many small sources could fill the gateway in that time, so all hurry while 3.5% of the connections are leaving.
+**Fix.** An evicted connection gets 75 s. The gateway could fill in that time, so further ones hurry while 3.5% of the connections are leaving. At first every source with over 32
+connections had to hurry too. That cut a larger merchant's uploads, and the limit of 3.5% stops a hoarder without it.
 
-**Cost.** A crowded gateway can stay at 97.5% in place of 94%. A merchant with a larger pool still loses the slow transfers on its evicted connections.
+**Cost.** A crowded gateway can stay at 97.5% in place of 94%. Past that, slow transfers are still cut.
 
-**Test.** tests/faults/test_held_by_clients.py: `a_small_pool_finishes` and `many_small_sources`.
+**Test.** tests/faults/test_held_by_clients.py: `a_small_pool_finishes`, `a_large_pool_finishes` and `many_small_sources`.

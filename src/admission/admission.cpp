@@ -114,7 +114,7 @@ class Gate : public Governor {
       node_.mesh().send_datagram(to, mesh::Topic::cap, as_bytes(report.SerializeAsString()));
     for (const SourceId source : orders.bans) handlers.on_ban(address_of(source), Sources::kBan);
     for (const auto connection : orders.evictions)
-      handlers.on_eviction(connection, supervisor.sockets().must_hurry(connection));
+      handlers.on_eviction(connection, supervisor.sockets().must_hurry());
     schedule();
   }
 

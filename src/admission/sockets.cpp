@@ -37,10 +37,9 @@ bool Sockets::has_enough(SourceId source, double free) const {
   return found != holdings_.end() && (found->second.leaving >= kMany || found->second.count > free);
 }
 
-bool Sockets::must_hurry(ConnectionId connection) const {
-  constexpr std::uint32_t kUsualPool = 32;
+bool Sockets::must_hurry() const {
   constexpr double kMostLeaving = 0.035;  // less than lies between crowded and full
-  return holdings_.at(leaving_.at(connection)).count > kUsualPool || leaving() > kMostLeaving * count();
+  return leaving() > kMostLeaving * count();
 }
 
 std::uint32_t Sockets::pool_of(SourceId source) const {

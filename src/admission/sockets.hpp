@@ -26,9 +26,8 @@ class Sockets {
   [[nodiscard]] size_t leaving() const { return leaving_.size(); }
   /// Whether it should have no more while room is short: it is losing many, or holds more than are `free`.
   [[nodiscard]] bool has_enough(SourceId source, double free) const;
-  /// Whether one that has just been evicted cannot be left to finish: its source holds many, or too many are
-  /// leaving.
-  [[nodiscard]] bool must_hurry(ConnectionId connection) const;
+  /// Whether one that has just been evicted cannot be left to finish: too many are leaving.
+  [[nodiscard]] bool must_hurry() const;
   /// How many have closed since the last call.
   size_t take_closed() { return std::exchange(closed_, 0); }
   /// The most that it has had open at once, since it last had none.

@@ -91,6 +91,24 @@ def test_a_small_pool_finishes_its_uploads_when_it_is_evicted():
     require(any(answer.headers["Connection"] == "close" for answer in answers), "nobody was evicted")
 
 
+def test_a_large_pool_finishes_its_uploads_when_it_is_evicted():
+    mesh, answers = Mesh(extra="[gateway]\nmax_connections = 200\n").up(), []
+    others = [mesh.client() for _ in range(152)]
+    require(tally(client.ask() for client in others[4:]) == {"200": 148}, "the gateway did not fill")
+
+    def upload(key):
+        parts = (time.sleep(0.5) or b"x" * 500 for _ in range(16))
+        answers.append(mesh.client(HOG).ask(key=key, body=parts, headers={"Content-Length": "8000"}))
+    for n in range(40):
+        background(upload, f"pay-{n}")
+    require(until(lambda: mesh.metrics("a1")["proxy_connections"] >= 188, 5), "the uploads did not begin")
+    for client in others[:4]:
+        client.ask()
+    require(until(lambda: len(answers) == 40, 30), "the uploads did not end")
+    assert tally(answers) == {"200": 40}
+    require(any(answer.headers["Connection"] == "close" for answer in answers), "nobody was evicted")
+
+
 def test_many_small_sources_cannot_take_every_socket():
     mesh = Mesh(extra="[gateway]\nmax_connections = 200\n").up()
     clients = [client for n in range(13) for client in hold(mesh, 20, b"POST /pay HTTP/1.1\r\n", f"100.64.{n}.1")]
