@@ -1,9 +1,27 @@
-# A compressed download cannot be resumed (open)
+# Ranges leaked addresses, and did not fit their bodies
 
-**Found by** a model tester. A range from the middle of a stored gzip file gets 502, although the file is clean. Release 0.2.0 passed it unsearched.
+**Found by** model testers. Three faults had one cause:
 
-**Cause.** Such a range cannot be decoded, and what cannot be searched is withheld. To pass it would let anyone read a coded body unsearched.
+- an address could be read in ranges that were each too short to hold it;
+- a range from the middle of a clean gzip file got 502, where 0.2.0 passed it unsearched;
+- a small body whose URL was pointed at the service did not fit a later range, which kept the application's offsets.
 
-**A way out.** Ask the application for the whole body, search it, and cut the range at the gateway. Until then, serve such files uncoded.
+**Cause.** Each range was searched alone.
 
-**Test.** Expected to fail, in tests/faults/test_hidden_addresses.py: `a_clean_compressed_download_can_be_resumed`.
+| Cure | Cost |
+| --- | --- |
+| Drop `Range` | No download can be resumed, and a client that does not look at the status joins the wrong bytes |
+| Always fetch from the start | A download in pieces takes quadratic time, and one request for a last byte draws a whole file from the application |
+| Ask again once the answer turns out to be coded | A request reaches the application twice |
+| Ask for a margin, and from the start if the client accepts a coding and that is within 32 MiB. **Kept** | Below |
+
+**Fix.** `Range` in src/proxy/hiding widens the request and cuts the searched answer. A piece that is the whole body is masked as its 200 would be, so
+small bodies fit.
+
+**Cost.** The application sees another `Range`, so a signature over that field fails. It sends up to 32 MiB that nobody wanted. Several ranges get the
+whole body. A server that shortens ranges gives 502 to a client that accepts a coding, if its piece ends before the client's range; media players accept none.
+
+**Still open.** A coded body cannot be resumed past 32 MiB, or by a client that says it accepts no coding. To pass it unsearched would break the promise on addresses.
+
+**Tests.** `Ranges.*`, and in tests/faults/test_hiding_gaps.py `read_in_ranges`, `fits_a_later_range` and `can_be_resumed`, whose far case is expected to fail.
+The application in that last test used to send one fixed piece whatever it was asked for, which no cure could search. It now honours `Range`.

@@ -8,8 +8,10 @@ an address, the address was not masked.
 
 **Fix.** Such edges still divide the search, but are no longer sure, so they cannot save an address from its mask.
 
-**Still open.** A false edge can cut the hidden address out of a longer one, which is then masked: `10.0.0.147` where `10.0.0.14` is hidden. It
-changed 4 of 3,000 bodies that each held such a neighbour. Without the edge, an address before a real tag would leak, and hiding comes first.
+A false edge could still cut the hidden address out of a longer one, which was then masked: `10.0.0.147` where `10.0.0.14` is hidden, in 4 of 3,000
+bodies. A letter behind a null byte now counts as a length only if the text ends there: not if a null byte comes sooner, or if text runs on that is no tag of Java.
 
-**Tests.** Bodies.ASentenceWhoseStartCouldBeALengthHidesTheAddressAnywhere. Expected to fail, in tests/faults/test_hidden_addresses.py:
-`a_longer_address_in_a_string_of_c_is_left_alone`.
+**Cost.** The same bytes can be a real length with a printable byte behind the string. If such a string begins with the address and its length is a digit's code, the address passes.
+
+**Tests.** `Bodies.ASentenceWhoseStartCouldBeALengthHidesTheAddressAnywhere`, `Hiding.AStringOfCIsNotReadAsALengthAndAShorterAddress`, and
+`string_of_c` in tests/faults/test_hidden_addresses.py.

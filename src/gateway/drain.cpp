@@ -7,19 +7,24 @@ namespace {
 
 constexpr int kMostQuietSpells = 20;
 constexpr Duration kStragglers = 2s;
-/// From the drain's beginning.
 constexpr Duration kLongestForTransfers = 11min;
+/// What they can add to the last stage, in which a lone gateway serves nobody else.
+constexpr Duration kLastForTransfers = 30s;
 
 }  // namespace
 
 bool Drain::stage_is_done(Instant now, size_t connections) const {
   switch (stage_) {
     case Stage::waiting:
-      return connections == 0 || now - last_request_ >= quiet_ || now - entered_ >= kMostQuietSpells * quiet_;
+      return connections == 0 ||
+             ((now - last_request_ >= quiet_ || now - entered_ >= kMostQuietSpells * quiet_) &&
+              now >= std::min(transferring_until_, entered_ + kLongestForTransfers));
     case Stage::shutting:
       return now - entered_ >= kStragglers;
     case Stage::closing:
-      return connections == 0 || (now - entered_ >= patience_ && now >= transferring_until_);
+      return connections == 0 ||
+             (now - entered_ >= patience_ &&
+              now >= std::min(transferring_until_, entered_ + patience_ + kLastForTransfers));
     case Stage::over:
       break;
   }
@@ -27,7 +32,7 @@ bool Drain::stage_is_done(Instant now, size_t connections) const {
 }
 
 void Drain::on_transfer(Instant now) {
-  transferring_until_ = std::min(now + kStragglers, began_ + kLongestForTransfers);
+  transferring_until_ = now + kStragglers;
 }
 
 void Drain::tick(Instant now, size_t connections) {

@@ -22,22 +22,29 @@ class Drain {
 
   /// `quiet` is the silence that ends the wait, and `patience` the longest that a request may then take.
   Drain(Duration quiet, Duration patience, Instant now)
-      : quiet_(quiet), patience_(patience), began_(now), entered_(now), last_request_(now) {}
+      : quiet_(quiet),
+        patience_(patience),
+        entered_(now),
+        last_request_(now),
+        transferring_until_(now + kFirstReport) {}
 
   /// Call for each request on a connection that has been used before.
   void on_request(Instant now) { last_request_ = now; }
-  /// Call while requests or answers are on their way from or to clients, whose lines may be slow.
+  /// Call while requests or answers are on their way from or to clients, whose lines may be slow. They
+  /// are waited for in the first stage, while the gateway still serves.
   void on_transfer(Instant now);
   void tick(Instant now, size_t connections);
   [[nodiscard]] Stage stage() const { return stage_; }
 
  private:
+  /// Workers tell of transfers only once they know of the drain.
+  static constexpr Duration kFirstReport = 1s;
+
   [[nodiscard]] bool stage_is_done(Instant now, size_t connections) const;
 
   Duration quiet_;
   Duration patience_;
   Stage stage_ = Stage::waiting;
-  Instant began_;
   Instant entered_;
   Instant last_request_;
   Instant transferring_until_;

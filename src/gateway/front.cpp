@@ -208,8 +208,12 @@ void Front::drain(std::function<void()> on_drained) {
 }
 
 void Front::tick(Instant now) {
+  const bool has_site = !node_.mesh().peers(config::Role::site).empty();
+  has_had_site_ |= has_site;
   if (drain_) {
-    drain_->tick(now, crew_.connections() + desk_.in_flight() + desk_.at_applications());  // guests too
+    // Once the last session with a site has ended, no client can be heard or answered.
+    const size_t clients = has_had_site_ && !has_site ? 0 : crew_.connections();
+    drain_->tick(now, clients + desk_.in_flight() + desk_.at_applications());  // guests too
     sd_notify(0,
               "EXTEND_TIMEOUT_USEC=60000000");  // the settings bound a drain, and the unit cannot know them
   }

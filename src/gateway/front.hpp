@@ -63,6 +63,7 @@ class Front {
   Desk desk_;
   std::optional<Drain> drain_;
   std::function<void()> on_drained_;
+  bool has_had_site_ = false;
   std::uint64_t refused_connections_ = 0;
   std::optional<Instant> last_refusal_;
   std::uint64_t bans_ = 0;

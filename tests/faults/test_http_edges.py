@@ -37,37 +37,38 @@ def first_bytes(mesh, request=b"GET / HTTP/1.1\r\nHost: a\r\n\r\n"):
     return "nothing", 5
 
 
-@pytest.mark.open_bug("the parser judges a framing trailer before it can be dropped")
 def test_an_answers_framing_trailer_is_removed():
     assert first_bytes(mesh_that_answers(CHUNKED + b"2\r\nok\r\n0\r\nContent-Length: 2\r\n\r\n"))[0] == "200"
 
 
-@pytest.mark.open_bug("the parser judges a framing trailer before it can be dropped")
 def test_a_requests_framing_trailer_is_removed():
     assert first_bytes(Mesh().up(), CHUNKED_UPLOAD + b"2\r\nok\r\n0\r\nContent-Length: 2\r\n\r\n")[0] == "200"
 
 
-@pytest.mark.open_bug("the parser waits for a carriage return")
 def test_bare_line_feeds_in_chunks_get_400():
     assert first_bytes(Mesh().up(), CHUNKED_UPLOAD + b"2\nok\n0\n\n")[0] == "400"
 
 
-@pytest.mark.open_bug("a length given twice in one field is refused")
 def test_a_repeated_length_is_tidied():
     assert first_bytes(mesh_that_answers(b"HTTP/1.1 200 OK\r\nContent-Length: 2, 2\r\n\r\nok"))[0] == "200"
 
 
-@pytest.mark.open_bug("deadlines are looked at only every 250 ms")
 def test_an_answer_that_pauses_is_held_for_a_tenth_of_a_second():
     mesh = mesh_that_answers(CHUNKED + b"3\r\nab \r\n", 0.6, b"0\r\n\r\n")
     waits = [time.sleep(n * 0.02) or first_bytes(mesh)[1] for n in range(12)]
     assert max(waits) < 0.2
 
 
-@pytest.mark.open_bug("an answer with a length is held for a second, whatever its type")
 def test_an_event_stream_with_a_length_passes_at_once():
     head = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Accel-Buffering: no\r\nContent-Length: 20\r\n\r\n"
     assert first_bytes(mesh_that_answers(head + b"data: ab\n\n", 3))[1] < 0.5
+
+
+def test_no_forged_address_reaches_the_application():
+    mesh = Mesh().up()
+    mesh.handle_with(lambda request: request.answer(200, " ".join(name for name, value in request.headers.items() if value == "192.0.2.9").encode()))
+    names = "X.Real.IP", "Remote_Addr", "X-Original-For", "X-Forward-For", "X-True-IP", "X-RealIP", "X-Client-Address", "PSU-IP-Address"
+    assert mesh.ask(method="GET", body=b"", headers=dict.fromkeys(names, "192.0.2.9")).body == b"PSU-IP-Address"
 
 
 def test_an_answer_with_200_fields_is_replayed():
@@ -83,7 +84,6 @@ def test_a_replay_is_never_in_a_coding_that_the_client_refuses():
     assert mesh.ask(key="pay").headers["Content-Encoding"] is None
 
 
-@pytest.mark.open_bug("a closing alert without a FIN is swallowed")
 def test_a_connection_that_tls_has_half_closed_ends_after_its_answer():
     Mesh(services=[Service(port=443, tls="tls")]).up()
     client, incoming, outgoing = Client(port=443), ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -131,7 +131,6 @@ def test_an_upload_that_stalls_beside_a_stream_is_ended():
     assert until(client.was_closed, 120)
 
 
-@pytest.mark.open_bug("only a root is trusted")
 def test_an_issuing_authority_is_trusted_without_its_root():
     certificate("root")
     issuer = certificate("issuer", "root", authority=True)

@@ -191,6 +191,45 @@ def test_an_expired_certificate_neither_resumes_nor_keeps_its_connection():
     assert until(shop.was_closed, 3)
 
 
+def test_a_connection_ends_when_its_authority_expires():
+    service, ca = authority()
+    certificate("good", "ca")
+    mesh = Mesh(services=[service])
+    mesh.ask = lambda *words, **settings: mesh.client(identity="good").ask_once(*words, **settings)
+    mesh.up()
+    end = int(time.time()) + 8
+    sh("openssl req -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=old -keyout old.key -out old.csr; "
+       "echo basicConstraints=critical,CA:TRUE > old.ext; "
+       f"{ca} -selfsign -keyfile old.key -extfile old.ext -in old.csr -notext -out old.pem "
+       f"-enddate {time.strftime('%Y%m%d%H%M%SZ', time.gmtime(end))}; cat old.pem >> clients.pem")
+    certificate("shop", "old")
+    mesh.reload("a1")
+    shop, good = used(mesh.client(identity="shop")), used(mesh.client(identity="good"))
+    assert until(shop.was_closed, end + 5 - time.time())
+    assert time.time() >= end - 1 and not good.was_closed()
+
+
+@pytest.mark.open_bug("the home does not send it yet")
+def test_the_host_of_a_detour_refuses_a_certificate_that_it_knows_to_be_revoked():
+    service, ca = authority()
+    for name in "good", "stolen":
+        certificate(name, "ca")
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=[service])
+    mesh.ask = lambda *words, **settings: mesh.client(identity="good").ask_once(*words, **settings)
+    mesh.up()
+
+    def at_home(name):
+        return require(until(lambda: (client := mesh.client(identity=name)).ask().status == 200 and mesh.receipts[-1].origin == "a" and client, 20),
+                       "no connection came to a1")
+    good, stolen = at_home("good"), at_home("stolen")
+    sh(f"{ca} -revoke stolen.pem; {ca} -gencrl -crldays 1 >> clients.pem")
+    mesh.reload("b1")
+    mesh.application("a").stop()
+    require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 10), "a1 did not notice")
+    require(good.ask(key="good").status == 200, "there was no detour")
+    assert (stolen.ask(key="stolen").status, mesh.runs("stolen")) == (503, 0)
+
+
 def test_hundreds_of_authorities_leave_handshakes_working():
     service, _ = authority()
     certificate("good", "ca")

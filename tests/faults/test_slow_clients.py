@@ -99,6 +99,31 @@ def test_a_drain_that_waited_for_a_slow_upload_waits_for_its_answer():
     assert client.ask("/pay?delay=4", "pay", parts(), headers={"Content-Length": "24000"}).label == "200"
 
 
+def test_a_lone_gateway_serves_others_while_its_drain_waits_for_a_slow_reader():
+    mesh = Mesh(extra=SHORT_DRAIN).up()
+    client = with_buffer(mesh, 16384)
+    client.sock.sendall(request_bytes("/export?size=2000000", method="GET", body=b""))
+    require(b" 200 " in client.sock.recv(100), "the download did not begin")
+    mesh.processes["a1"].terminate()
+    require(read_steadily(client, 16_000, 8) > 100_000, "the download was cut")
+    assert mesh.ask().status == 200
+
+
+def test_a_dropped_gateway_that_reaches_no_site_does_not_wait_for_its_clients():
+    mesh = Mesh({"a": ["a1", "a2"]}, extra="[gateway]\ndrain_s = 1\n").up()
+
+    def keep_asking(client):
+        while client.ask("/pay?delay=0.05").status == 200:
+            continue
+    for client in [mesh.client_of("a2") for _ in range(8)]:
+        background(keep_asking, client)
+    mesh.origins["a"].remove("a2")
+    mesh.init()
+    mesh.reload()
+    mesh.processes["a2"].terminate()
+    assert until(lambda: mesh.processes["a2"].poll() == 0, 30)
+
+
 def test_a_drain_asks_systemd_for_more_time(monkeypatch):
     mesh = Mesh().up()
     mesh.kill("a1")

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 namespace seawall::gateway {
 namespace {
 
@@ -26,6 +28,17 @@ TEST(Drain, ClosesNothingWhileOpenConnectionsStillBringRequests) {
 TEST(Drain, IsBoundedWhateverClientsDo) {
   EXPECT_EQ(time_to_reach(Stage::closing, 0s), 32s);
   EXPECT_EQ(time_to_reach(Stage::over, 1h), 600s + 2s + 75s);
+}
+
+TEST(Drain, WaitsForASlowClientWhileItStillServesOthers) {
+  Drain drain(30s, 75s, Instant());
+  std::map<Stage, Duration> spent;
+  for (Instant now; drain.stage() != Stage::over; drain.tick(now += 1s, 1)) {
+    drain.on_transfer(now);
+    spent[drain.stage()] += 1s;
+  }
+  EXPECT_EQ(spent[Stage::waiting], 11min);
+  EXPECT_EQ(spent[Stage::closing], 75s + 30s);
 }
 
 TEST(Drain, WithoutConnectionsItWaitsOnlyForHandshakesOnTheirWay) {

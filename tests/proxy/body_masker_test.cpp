@@ -108,6 +108,24 @@ TEST_F(Bodies, NorAreTheLengthsOfOtherFormats) {
     EXPECT_EQ(of_type("application/msgpack", innocent), innocent);
 }
 
+TEST_F(Bodies, BytesThatOnlyResembleAFormatHideNoAddressAndSpoilNoOther) {
+  for (const auto& around : std::vector<std::pair<std::string, std::string>>{
+           {"86280\r\n", ":8080"},
+           {"0\t2027-01-07T10:11:30Z\tcus_6077a93782\tcannot reach ", "\n"},
+           {"\x18\0242027-01-07T10:11:34Z\x15\xa4\x01\x15\x8c\xc5\x02\x18\026cannot reach ", "\0"s},
+           {"\x12", "\0"s}}) {
+    const auto body = [&](const char* address) {
+      return fmt::format("{}{}{}", around.first, address, around.second);
+    };
+    EXPECT_EQ(of_type("application/octet-stream", body("10.0.0.40")), body("000.0.0.0"));
+  }
+  const std::string bson = "\x1c\0\0\0\002client\0\x0b\0\0\000110.0.0.40\0\0"s;
+  EXPECT_EQ(of_type("application/bson", bson), bson);
+  EXPECT_EQ(of_type("application/octet-stream", "0\r\n110.0.0.40:8080"), "0\r\n110.0.0.40:8080");
+  EXPECT_EQ(of_type("avro/binary", "\03610.0.0.405:8080"), "\03610.0.0.405:8080");
+  EXPECT_EQ(of_type("avro/binary", "\02410.0.0.405\\"), "\02410.0.0.405\\");
+}
+
 TEST_F(Bodies, ASentenceWhoseStartCouldBeALengthHidesTheAddressAnywhere) {
   for (size_t place = 0; place < 90; ++place) {
     const auto sentence = [&](const std::string& address) {

@@ -1,3 +1,5 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -95,6 +97,91 @@ TEST_F(Hiding, MasksEveryFormInWhichServersNameThemselves) {
        std::string(700, '/') + "0.0.0.0" + std::string(700, '/')},
   };
   for (const auto& [text, expected] : cases) EXPECT_EQ(masked(text), expected);
+}
+
+TEST_F(Hiding, MasksTheRarerSpellingsOfIpv6) {
+  const std::string zeros(28, '0');
+  const auto reverse = [](const std::string& nibbles) {
+    return fmt::format("{}.ip6.arpa", fmt::join(nibbles, "."));
+  };
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"fd00--17.default.pod web-fd00--17-1", "0--0.default.pod web-0--0-1"},
+      {"http://fd00-0-0-0-0-0-0-17.ipv6-literal.net/", "https://pay.example/"},
+      {reverse("71" + zeros.substr(0, 28) + "df"), reverse(zeros + "0000")},
+      {"fd00::0.0.0.23. fd00::17.8080", "::. ::.8080"},
+      {"nodefd00::17", "node::"},
+      {"%5B%3A%3Affff%3Aa14%3A117%5D", "%5B%3A%3Affff%3A0:0%5D"},
+      {"pool=vifd" + zeros + "17.20480", "pool=vi" + zeros + "0000.20480"},
+      {"rd5o00000000000000000000ffff0a140117o80", "rd5o" + zeros + "0000o80"}};
+  for (const auto& [text, expected] : cases) EXPECT_EQ(masked(text), expected);
+  for (const std::string text : {"fd00--170", "2001-fd00--17", "fd00-17", "fd00::0.0.0.24", "1:ffff:a14:117"})
+    EXPECT_EQ(masked(text), text);
+}
+
+TEST_F(Hiding, ReadsBase64AtAnyPlaceInItsGroupsAndLines) {
+  using Encode = std::function<std::string(const std::string&)>;
+  const auto in_lines = [](const char* end) -> Encode {
+    return [end](const std::string& text) {
+      std::string lines;
+      const std::string letters = absl::Base64Escape(text);
+      for (size_t at = 0; at < letters.size(); at += 60) lines += letters.substr(at, 60) + end;
+      return lines;
+    };
+  };
+  const std::vector<Encode> encodings = {
+      [](const std::string& text) { return absl::Base64Escape(text); },
+      [](const std::string& text) {
+        return "eyJhbGciOiJub25lIn0." + absl::WebSafeBase64Escape(text) + ".c2ln";
+      },
+      [](const std::string& text) { return "/files/id_" + absl::WebSafeBase64Escape(text) + "?a"; },
+      [](const std::string& text) {
+        return "%22" +
+               absl::StrReplaceAll(absl::Base64Escape(text), {{"/", "%2F"}, {"+", "%2B"}, {"=", "%3D"}});
+      },
+      in_lines("\r\n"),
+      in_lines("\\n"),
+      in_lines("%0A")};
+  const auto in_parts = [&](const std::string& text, size_t cut) {
+    TextMasker masker(hider, viewer);
+    std::string first = text.substr(0, cut);
+    std::string rest = text.substr(cut);
+    masker.mask(first, false);
+    masker.mask(rest, true);
+    return first + rest;
+  };
+  for (const Encode& encode : encodings) {
+    for (size_t lead = 0; lead < 50; ++lead) {
+      const auto text = [&](const char* address) {
+        return encode(std::string(lead, '?') + address + std::string(lead % 4, '>'));
+      };
+      EXPECT_EQ(in_parts(text("10.20.1.23"), 0), text("0000.0.0.0"));
+      EXPECT_EQ(in_parts(text("fd00::17"), 0), text("000000::"));
+      // Only its first character can have left.
+      for (size_t cut = 1; cut < text("10.20.1.23").size(); ++cut) {
+        const std::string out = in_parts(text("10.20.1.23"), cut);
+        EXPECT_TRUE(out == text("0000.0.0.0") || out == text("1000.0.0.0")) << out << " " << cut;
+      }
+      for (const char* innocent : {"110.20.1.23", "10.20.1.230", "10.20.1.24", "127.0.0.1"})
+        EXPECT_EQ(masked(text(innocent)), text(innocent));
+    }
+  }
+}
+
+TEST_F(Hiding, AGuessInBase64LearnsNothing) {
+  request.target = "/?guess=" + absl::Base64Escape("198.51.100.9");
+  EXPECT_EQ(masked(request.target), request.target);
+}
+
+TEST_F(Hiding, AStringOfCIsNotReadAsALengthAndAShorterAddress) {
+  using namespace std::string_literals;
+  for (const std::string& text :
+       {"\0C"s + std::string(56, 'x') + " 10.20.1.237 has paid\0"s, "\0"s + "110.20.1.23 has paid\0"s}) {
+    std::string whole = text;
+    TextMasker masker(hider, viewer);
+    masker.options.format = Format::unknown;
+    masker.mask(whole, true);
+    EXPECT_EQ(whole, text);
+  }
 }
 
 TEST_F(Hiding, PointsUrlsAtTheService) {

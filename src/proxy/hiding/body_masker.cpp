@@ -46,7 +46,7 @@ BodyMasker::BodyMasker(const Hider& hider, const Viewer& viewer, const Head& hea
       head_(head),
       content_(hider, viewer, head),
       is_part_(head.status == 206),
-      may_splice_(!is_part_ && head.find("Content-Length") == nullptr) {
+      may_splice_(!is_part_) {
   if (head.find("Content-Encoding") == nullptr) return;
   const std::vector<std::string_view> codings = codings_of(head);
   is_unread_ = !hider.is_on() && !codings.empty();

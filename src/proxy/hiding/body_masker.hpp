@@ -37,6 +37,12 @@ class BodyMasker {
 
   [[nodiscard]] bool has_changed() const { return content_.has_changed() || has_found_address_; }
   [[nodiscard]] bool is_decoded() const { return mode_ == Mode::decoding; }
+  /// Whether every byte so far is at its own place.
+  [[nodiscard]] bool keeps_places() const {
+    return !is_decoded() && (!has_changed() || content_.has_fixed_length());
+  }
+  /// Whether the head may state the body's original length. No address could be taken out of a coding then.
+  [[nodiscard]] bool can_keep_length() const { return !has_changed() && (!decoder_ || is_part_); }
   [[nodiscard]] size_t held_bytes() const {
     return input_.size() + text_.size() + output_.size() + content_.held_bytes();
   }

@@ -41,16 +41,14 @@ Format format_of(std::string_view type) {
   return is_plain_grpc || contains_ignoring_case(type, "proto") ? Format::protobuf : Format::unknown;
 }
 
-/// Whether a client may join it to a range of the same body, and so relies on every byte's place. What fits
-/// one TLS record arrives whole or not at all, and keeps its links working instead.
+/// Whether a client may join it to a range of the same body, and so relies on every byte's place.
 bool may_meet_range(const Head& request, const Head& answer) {
-  constexpr std::uint64_t kRecordBytes = 16384;
   if (answer.status == 206) return true;
   if (answer.status != 200 || request.method != "GET" || !answer.has_item("Accept-Ranges", "bytes"))
     return false;
   const std::string* field = answer.find("Content-Length");
   std::uint64_t length = 0;
-  return field == nullptr || !absl::SimpleAtoi(*field, &length) || length > kRecordBytes;
+  return field == nullptr || !absl::SimpleAtoi(*field, &length) || length > kSmallBodyBytes;
 }
 
 }  // namespace

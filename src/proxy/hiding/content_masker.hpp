@@ -6,6 +6,9 @@
 
 namespace seawall::proxy {
 
+/// Up to this size a download keeps its links working, and not its length. Its ranges are cut from the whole.
+constexpr std::uint64_t kSmallBodyBytes = 16384;
+
 class ContentMasker {
  public:
   ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head);
@@ -16,6 +19,7 @@ class ContentMasker {
   void fix_length();
 
   [[nodiscard]] bool has_changed() const { return text_.has_changed(); }
+  [[nodiscard]] bool has_fixed_length() const { return has_fixed_length_; }
   [[nodiscard]] size_t held_bytes() const { return held_.size(); }
 
  private:

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "proxy/hiding/base64.hpp"
+
 namespace seawall::proxy {
 namespace {
 
@@ -53,21 +55,45 @@ void Hider::add(const IpAddress& address, Rule if_public) {
   with_ipv6_ = with_ipv6_ || !address.is_v4();
 }
 
+bool Hider::with_ipv6(const Viewer& viewer) const {
+  return with_ipv6_ || !std::ranges::all_of(viewer.also_hidden, &IpAddress::is_v4);
+}
+
+bool Hider::hides(const IpAddress& address) const {
+  const auto secret = secrets_.find(address);
+  return secret != secrets_.end() && secret->second != Rule::warn;
+}
+
+std::vector<IpAddress> Hider::hidden() const {
+  std::vector<IpAddress> addresses;
+  for (const auto& [address, rule] : secrets_) {
+    if (rule != Rule::warn) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+std::optional<Hider::Rule> Hider::rule_for(const IpAddress& address, const Viewer& viewer) const {
+  if (std::ranges::count(viewer.also_hidden, address) > 0)
+    return is_private(address) ? Rule::mask : Rule::mask_unless_guessed;
+  const auto secret = secrets_.find(address);
+  return secret != secrets_.end() ? std::optional(secret->second) : std::nullopt;
+}
+
 std::vector<Mention> Hider::find(std::string_view text, const Viewer& viewer, Guesses& guesses) const {
-  return find_mentions(text, with_ipv6_, [&](const Mention& mention) {
-    const auto secret = secrets_.find(mention.address);
-    if (secret == secrets_.end()) return false;
-    if (secret->second == Rule::mask)
+  return find_mentions(text, with_ipv6(viewer), [&](const Mention& mention) {
+    const std::optional<Rule> rule = rule_for(mention.address, viewer);
+    if (!rule) return false;
+    if (rule == Rule::mask)
       return !is_viewers_loopback(mention.address, text.substr(mention.offset + mention.length));
     if (!guesses) guesses = find_guesses(viewer);
     if (std::ranges::count(*guesses, mention.address) > 0) return false;
-    if (secret->second == Rule::warn && !std::exchange(has_warned_, true)) {
+    if (rule == Rule::warn && !std::exchange(has_warned_, true)) {
       spdlog::warn(
           "an answer named {}, a gateway's outside address: either an outsider has guessed it, or the "
           "application knows it and it belongs in hidden_addresses",
           mention.address.to_string());
     }
-    return secret->second == Rule::mask_unless_guessed;
+    return rule == Rule::mask_unless_guessed;
   });
 }
 
@@ -75,10 +101,12 @@ std::vector<IpAddress> Hider::find_guesses(const Viewer& viewer) const {
   std::string request;
   write_head(request, viewer.request, {});
   request.append(viewer.request_body).append("\n");
+  const std::vector<Base64Text> readings = read_base64(request, with_ipv6(viewer));
   request += unescaped(request);
+  for (const Base64Text& reading : readings) request.append(reading.decoded).append("\n");
   std::vector<IpAddress> guesses;
-  find_mentions(request, with_ipv6_, [&](const Mention& mention) {
-    if (secrets_.contains(mention.address) && std::ranges::count(guesses, mention.address) == 0)
+  find_mentions(request, with_ipv6(viewer), [&](const Mention& mention) {
+    if (rule_for(mention.address, viewer) && std::ranges::count(guesses, mention.address) == 0)
       guesses.push_back(mention.address);
     return false;
   });

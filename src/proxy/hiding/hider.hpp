@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct Viewer {
   bool uses_tls = false;
   const Head& request;  ///< It has a Host.
   std::string_view request_body;
+  /// For a guest: what its home hides, and this gateway does not yet.
+  std::span<const IpAddress> also_hidden;
 };
 
 class Hider {
@@ -44,7 +47,9 @@ class Hider {
   void add_source(const IpAddress& address);
 
   [[nodiscard]] bool is_on() const { return is_on_; }
-  [[nodiscard]] bool with_ipv6() const { return with_ipv6_; }
+  [[nodiscard]] bool with_ipv6(const Viewer& viewer) const;
+  [[nodiscard]] bool hides(const IpAddress& address) const;
+  [[nodiscard]] std::vector<IpAddress> hidden() const;
 
   /// The public addresses of the origins that a request held. It is searched only when that matters, and
   /// once.
@@ -57,6 +62,7 @@ class Hider {
   enum class Rule : std::uint8_t { mask, mask_unless_guessed, warn };
 
   void add(const IpAddress& address, Rule if_public);
+  [[nodiscard]] std::optional<Rule> rule_for(const IpAddress& address, const Viewer& viewer) const;
   [[nodiscard]] std::vector<IpAddress> find_guesses(const Viewer& viewer) const;
   [[nodiscard]] bool is_viewers_loopback(const IpAddress& address, std::string_view after) const;
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/bytes.hpp"
 #include "proxy/hiding/spelling.hpp"
 
 namespace seawall::proxy {
@@ -16,7 +17,7 @@ struct Prefix {
 };
 
 Prefix read_prefix(std::uint8_t before, std::uint8_t byte, Format format) {
-  if (before == 0) return {byte, byte < ' '};  // a letter may as well begin a string of C
+  if (before == 0) return {byte, byte < ' '};
   if (format == Format::message_pack && before == 0xd9) return {byte, true};
   if (format == Format::message_pack && byte >> 5 == 5) return {byte & 0x1fU, before < 0x80};  // unless UTF-8
   if (format == Format::cbor && before == 0x78) return {byte};
@@ -29,20 +30,44 @@ Prefix read_prefix(std::uint8_t before, std::uint8_t byte, Format format) {
              : Prefix();
 }
 
+/// A letter behind a null byte may as well begin a string of C, which seldom ends where that length says.
+bool is_string_of_c(std::string_view text, size_t length) {
+  constexpr char kFirstTagOfJava = 'p';
+  const size_t size = run_length(text.substr(0, length + 1), absl::ascii_isprint);
+  return size > length ? text[length] < kFirstTagOfJava
+                       : size < length && text.substr(size).starts_with('\0');
+}
+
 }  // namespace
 
 void find_prefixed_strings(std::string_view bytes, std::uint64_t offset, Format format,
                            std::vector<Edge>& edges) {
   for (size_t start = 1; start < bytes.size(); ++start) {
     if (!absl::ascii_isalnum(bytes[start])) continue;
+    // In Avro every even digit could be a length. One of an address's groups is not.
+    const size_t digits = final_run_length(last_bytes(bytes.substr(0, start), 3), absl::ascii_isdigit);
+    if (digits > 0 && bytes.substr(0, start - digits).ends_with('.')) continue;
     const Prefix prefix = read_prefix(start > 1 ? bytes[start - 2] : '\n', bytes[start - 1], format);
     if (prefix.length < kShortest || prefix.length > kLongest) continue;
     const std::string_view string = bytes.substr(start, prefix.length);
     if (!std::ranges::all_of(string.substr(0, kShortest), absl::ascii_isprint)) continue;
+    const bool follows_null = start > 1 && bytes[start - 2] == 0;
+    if (follows_null && !prefix.is_sure && is_string_of_c(bytes.substr(start), prefix.length)) continue;
     edges.push_back({offset + start});
     if (string.size() == prefix.length && std::ranges::all_of(string, absl::ascii_isprint))
       edges.push_back({offset + start + prefix.length, prefix.is_sure});
   }
+}
+
+bool is_first_digit(std::string_view before, std::string_view from, bool is_all) {
+  if (before.empty() || !absl::ascii_isdigit(before.back()) || ends_in_escape(before)) return false;
+  const size_t length = as_bytes(before).back();
+  return (is_all && from.size() < length) || from.substr(0, length).find('\0') != std::string_view::npos;
+}
+
+bool ends_short_string(std::string_view bytes) {
+  const size_t length = final_run_length(last_bytes(bytes, ' '), absl::ascii_isprint);
+  return length >= kShortest && length < bytes.size() && as_bytes(bytes)[bytes.size() - length - 1] == length;
 }
 
 }  // namespace seawall::proxy

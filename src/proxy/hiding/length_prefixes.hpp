@@ -10,4 +10,10 @@ namespace seawall::proxy {
 void find_prefixed_strings(std::string_view bytes, std::uint64_t offset, Format format,
                            std::vector<Edge>& edges);
 
+/// Whether `before` ends in a digit that cannot be the length of a text in `from`. `is_all` if nothing
+/// follows.
+bool is_first_digit(std::string_view before, std::string_view from, bool is_all);
+/// Whether they end in a string behind its length, where that is a byte that no letter has.
+bool ends_short_string(std::string_view bytes);
+
 }  // namespace seawall::proxy

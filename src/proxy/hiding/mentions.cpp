@@ -1,6 +1,7 @@
 #include "proxy/hiding/mentions.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <arpa/inet.h>
 
 #include <array>
@@ -71,21 +72,52 @@ std::optional<Mention> read_big_ip_cookie(Text before, Text from) {
 
 /// The two groups of hex that follow "::ffff:" where a URL parser has written an IPv4 address.
 std::optional<Mention> read_mapped(Text before, Text from) {
-  if (!ends_ignoring_case(before, "::ffff:") && !ends_ignoring_case(before, "0:0:ffff:") &&
-      !ends_ignoring_case(before, "0000:ffff:"))
-    return std::nullopt;
+  Text lead = before;
+  if (!same_ignoring_case(drop_word(lead, ':'), "ffff")) return std::nullopt;
+  const Text zero = drop_word(lead, ':');
+  if (zero.find_first_not_of('0') != Text::npos || !drop_mark(lead, ':'))
+    return std::nullopt;  // "::" or ":0:"
   std::uint16_t high = 0;
   std::uint16_t low = 0;
   const auto first = std::from_chars(from.begin(), from.end(), high, 16);
-  if (first.ec != std::errc() || !Text(first.ptr, from.end()).starts_with(':')) return std::nullopt;
-  const auto second = std::from_chars(first.ptr + 1, from.end(), low, 16);
+  Text rest(first.ptr, from.end());
+  if (first.ec != std::errc() || take_mark(rest) != ':') return std::nullopt;
+  const auto second = std::from_chars(rest.begin(), rest.end(), low, 16);
   if (second.ec != std::errc()) return std::nullopt;
   return Mention{before.size(), static_cast<size_t>(second.ptr - from.begin()),
                  IpAddress::from_v4(std::uint32_t{high} << 16 | low), "0:0"};
 }
 
-std::optional<Mention> read_ipv6(Text before, Text from, Wanted is_wanted) {
-  constexpr size_t kLongest = 46;
+constexpr size_t kNibbles = 32;
+
+std::optional<IpAddress> from_nibbles(Text nibbles) {
+  if (nibbles.size() != kNibbles || !std::ranges::all_of(nibbles, absl::ascii_isxdigit)) return std::nullopt;
+  constexpr Text kMapped = "00000000000000000000ffff";
+  if (starts_ignoring_case(nibbles, kMapped)) nibbles.remove_prefix(kMapped.size());
+  return IpAddress::from_bytes(as_bytes(absl::HexStringToBytes(std::string(nibbles))));
+}
+
+/// BIG-IP writes "vi" before an IPv6 address, or "rd5o" before any in a route domain.
+std::optional<Mention> read_long_big_ip_cookie(Text before, Text from) {
+  const auto address = from_nibbles(from.substr(0, kNibbles));
+  static constexpr Text kMask = "00000000000000000000000000000000";
+  return address ? std::optional(Mention{before.size(), kNibbles, *address, kMask}) : std::nullopt;
+}
+
+/// `from` begins at ".ip6.arpa".
+std::optional<Mention> read_reverse_ipv6(Text before, Text /*from*/) {
+  static constexpr Text kMask = "0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0";
+  const Text name = last_bytes(before, kMask.size());
+  std::string nibbles(name.rbegin(), name.rend());
+  std::erase(nibbles, '.');
+  const auto address = from_nibbles(nibbles);
+  return address ? std::optional(Mention{before.size() - name.size(), name.size(), *address, kMask})
+                 : std::nullopt;
+}
+
+/// `mark` is a colon, or the dash that stands for it in a host's name.
+std::optional<Mention> read_ipv6(Text before, Text from, char mark, Wanted is_wanted) {
+  constexpr size_t kLongest = 52;
   std::string plain;
   std::array<size_t, kLongest + 1> ends{};  // in `from`, of each start of `plain`
   for (Text rest = from; !rest.empty() && plain.size() < kLongest;
@@ -93,50 +125,68 @@ std::optional<Mention> read_ipv6(Text before, Text from, Wanted is_wanted) {
     if (absl::ascii_isxdigit(rest[0])) {
       plain += rest[0];
       rest.remove_prefix(1);
-    } else if (take_mark(rest) == ':') {
-      plain += ':';
+    } else if (const char next = take_mark(rest); next == mark || next == '.') {
+      plain += next == mark ? ':' : '.';
     } else {
       break;
     }
   }
-  Text word = plain;
-  // The last group may be a port, or the colon that ends a phrase, and both may be there.
-  for (int attempt = 0; attempt < (plain.ends_with(':') ? 3 : 2);
-       ++attempt, word = word.substr(0, word.rfind(':'))) {
-    if (word.find("::") == Text::npos && std::ranges::count(word, ':') < 7) break;
+  const auto read = [&](Text word) -> std::optional<Mention> {
+    if (word.find("::") == Text::npos && std::ranges::count(word, ':') < 6) return std::nullopt;
     const auto address = IpAddress::parse(word);
-    if (!address || continues_ipv6(before)) continue;
-    if (const Mention mention{before.size(), ends[word.size()], *address, "::"}; is_wanted(mention))
-      return mention;
+    if (!address || continues_ipv6(before, mark)) return std::nullopt;
+    const Mention mention{before.size(), ends[word.size()], *address, mark == ':' ? "::" : "0--0"};
+    return mention.length >= mention.mask.size() && is_wanted(mention) ? std::optional(mention)
+                                                                       : std::nullopt;
+  };
+  const size_t dot = plain.find('.');
+  if (dot != Text::npos) {  // the last two groups may be written as IPv4 is
+    const Text word = Text(plain).substr(0, plain.find_first_not_of("0123456789.", dot));
+    if (const auto mention = read(word.substr(0, word.find_last_not_of('.') + 1))) return mention;
+  }
+  // The last group may be a port, or the colon that ends a phrase, and both may be there.
+  Text word = Text(plain).substr(0, dot);
+  for (int attempts = word.ends_with(':') ? 3 : 2; attempts > 0;
+       --attempts, word = word.substr(0, word.rfind(':'))) {
+    if (const auto mention = read(word)) return mention;
   }
   return std::nullopt;
 }
 
-/// `anchor` is the last byte of what may be an address's first group, or a slash before a host.
-std::optional<Mention> read_at(Text text, size_t anchor, Wanted is_wanted) {
+/// `anchor` is the last byte of what may be an address's first group, or stands just before or at its end.
+std::optional<Mention> read_at(Text text, size_t anchor, bool with_ipv6, Wanted is_wanted) {
   const auto read = [&](auto reader, size_t start) {
     const std::optional<Mention> mention = reader(text.substr(0, start), text.substr(start));
     return mention && is_wanted(*mention) ? mention : std::nullopt;
   };
   if (text[anchor] == '/') return read(read_numeric_host, anchor + 2);
-  if (starts_ignoring_case(text.substr(anchor), "f:")) {
-    if (const auto mention = read(read_mapped, anchor + 2)) return mention;
-  }
   Text behind = text.substr(anchor + 1);
+  if (behind.starts_with('i') || behind.starts_with('o')) return read(read_long_big_ip_cookie, anchor + 2);
+  if (with_ipv6 && starts_ignoring_case(behind, ".ip6")) return read(read_reverse_ipv6, anchor + 1);
   const char mark = take_mark(behind);
   if (mark == 0) return std::nullopt;
-  const bool is_ipv6 = mark == ':';
-  const auto in_group = is_ipv6 ? absl::ascii_isxdigit : absl::ascii_isdigit;
-  if (!in_group(text[anchor])) return std::nullopt;
-  for (size_t start = anchor; anchor - start < (is_ipv6 ? 4U : 3U); --start) {
-    const bool is_first = start == 0 || !in_group(text[start - 1]);
-    if (is_first || ends_in_escape(text.substr(0, start))) {
-      const auto mention =
-          is_ipv6 ? read_ipv6(text.substr(0, start), text.substr(start), is_wanted) : read(read_quad, start);
+  if (mark == ':') {
+    if (const auto mention = read(read_mapped, text.size() - behind.size())) return mention;
+  }
+  const auto read_group = [&](bool is_ipv6) -> std::optional<Mention> {
+    const auto in_group = is_ipv6 ? absl::ascii_isxdigit : absl::ascii_isdigit;
+    const size_t longest = is_ipv6 ? 4 : 3;
+    const size_t size = final_run_length(last_bytes(text.substr(0, anchor + 1), longest + 1), in_group);
+    for (size_t taken = 1; taken <= std::min(size, longest); ++taken) {
+      const size_t start = anchor + 1 - taken;
+      // An IPv6 group is full at four digits, so a word such as "node" may run into it.
+      if (taken < size && taken < 4 && !ends_in_escape(text.substr(0, start))) continue;
+      const auto mention = is_ipv6 ? read_ipv6(text.substr(0, start), text.substr(start), mark, is_wanted)
+                                   : read(read_quad, start);
       if (mention) return mention;
     }
-    if (is_first) break;
+    return std::nullopt;
+  };
+  if (with_ipv6 && mark != '.') {
+    if (const auto mention = read_group(true)) return mention;
   }
+  if (mark == ':' || !absl::ascii_isdigit(text[anchor])) return std::nullopt;
+  if (const auto mention = read_group(false)) return mention;
   return read(read_big_ip_cookie, anchor + 1);
 }
 
@@ -164,8 +214,13 @@ std::array<std::uint64_t, 2> find_anchors(const char* text, bool with_ipv6) {
   const auto goes_on = separator(3) | separator(4) | separator(5) | ((at(2) == '0') & (at(5) == '0'));
   auto found = digit(0) & ((separator(1) & digit(2) & goes_on) | escape(1));
   found |= (at(0) == '/') & (at(1) == '/') & digit(2);
-  found |= ((at(0) | 0x20) == 'f') & (at(1) == ':');
-  if (with_ipv6) found |= hex(0) & (((at(1) == ':') & (hex(2) | (at(2) == ':'))) | escape(1));
+  found |= ((at(0) | 0x20) == 'f') & ((at(1) == ':') | escape(1));
+  found |= digit(0) & (at(1) == 'o') & digit(2);
+  if (with_ipv6) {
+    const auto colon = [&](size_t offset) { return (at(offset) == ':') | (at(offset) == '-'); };
+    found |= hex(0) & ((colon(1) & (hex(2) | colon(2))) | escape(1) | ((at(1) == '.') & (at(4) == '6')));
+    found |= (((at(0) == 'v') & (at(1) == 'i')) | (digit(0) & (at(1) == 'o'))) & hex(2) & hex(3);
+  }
   return std::bit_cast<std::array<std::uint64_t, 2>>(found & 1);
 }
 
@@ -181,7 +236,7 @@ std::vector<Mention> find_mentions(std::string_view text, bool with_ipv6, Wanted
     for (size_t half = 0; half < 2; ++half) {
       for (std::uint64_t bits = anchors[half]; bits != 0; bits &= bits - 1) {
         const size_t anchor = offset + 8 * half + std::countr_zero(bits) / 8;
-        const auto mention = anchor < taken ? std::nullopt : read_at(text, anchor, is_wanted);
+        const auto mention = anchor < taken ? std::nullopt : read_at(text, anchor, with_ipv6, is_wanted);
         if (!mention || mention->offset < taken) continue;
         mentions.push_back(*mention);
         taken = mention->offset + mention->length;

@@ -1,7 +1,7 @@
 // Finds addresses in text, in the forms in which servers give them away: 10.1.2.3, also padded or in a
-// reverse name; ip-10-1-2-3; http://167838211/; a BIG-IP cookie; ::ffff:a01:203; and IPv6, each with escapes
-// or without. A number or an identifier that only reads as an address, such as 167838211, 0a010203
-// or 10.001.002.003, is no mention.
+// reverse name; ip-10-1-2-3; http://167838211/; a BIG-IP cookie; ::ffff:a01:203; and IPv6, also with dashes
+// or in a reverse name; each with escapes or without. A number or an identifier that only reads as an
+// address, such as 167838211, 0a010203 or 10.001.002.003, is no mention.
 #pragma once
 
 #include <absl/functional/function_ref.h>

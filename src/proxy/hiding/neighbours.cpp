@@ -94,10 +94,10 @@ Reading read_neighbours(const Quad& quad) {
 }
 
 // A label such as "db:", a time or a line number may look like a group, but no address begins with it.
-bool continues_ipv6(Text before) {
+bool continues_ipv6(Text before, char mark) {
   constexpr int kMostGroups = 7;
   for (int i = 0; i < kMostGroups; ++i) {
-    const Text group = drop_word(before, ':');
+    const Text group = drop_word(before, mark);
     if (group.size() > 4 || !std::ranges::all_of(group, absl::ascii_isxdigit)) return false;
     if (group.size() == 4 && (group[0] == '2' || starts_ignoring_case(group, "fc") ||
                               starts_ignoring_case(group, "fd") || starts_ignoring_case(group, "fe8")))

@@ -18,6 +18,6 @@ enum class Reading : std::uint8_t { address, address_or_identifier, something_el
 
 Reading read_neighbours(const Quad& quad);
 /// Whether IPv6 groups that follow this text are only the end of an address.
-bool continues_ipv6(std::string_view before);
+bool continues_ipv6(std::string_view before, char mark);
 
 }  // namespace seawall::proxy

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "proxy/hiding/base64.hpp"
 #include "proxy/hiding/length_prefixes.hpp"
 #include "proxy/hiding/spelling.hpp"
 #include "proxy/hiding/wide_text.hpp"
@@ -23,11 +24,13 @@ void TextMasker::mask(std::string& part, bool is_last) {
   survey(part);
   part.insert(0, carried_);
   const size_t from = context_bytes_;
-  size_t cut =
-      is_last ? part.size() : std::max(from, part.size() - undecided_tail(part, hider_->with_ipv6()));
+  const bool with_ipv6 = hider_->with_ipv6(*viewer_);
+  const size_t waiting =
+      is_last ? 0 : std::max(undecided_tail(part, with_ipv6), undecided_base64(part, with_ipv6));
+  size_t cut = std::max(from, part.size() - waiting);
   std::string masked;
   size_t copied = from;
-  for (const Edit& edit : find_edits(part, from)) {
+  for (const Edit& edit : find_edits(part, from, is_last)) {
     if (edit.offset >= cut) break;
     if (edit.offset < copied) continue;
     masked.append(part, copied, edit.offset - copied).append(edit.text);
@@ -63,7 +66,7 @@ void TextMasker::survey(std::string_view part) {
   protobuf_->read(part, edges_);
 }
 
-std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
+std::vector<Mention> TextMasker::find_narrow(std::string_view text, bool is_last) {
   std::vector<Edge> edges = edges_;
   // In a protocol buffer, the last byte of a number would often pass for a length.
   const std::uint64_t protobuf_end = std::max(start_, protobuf_ ? protobuf_->plausible_bytes() : 0);
@@ -79,6 +82,7 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
   size_t from = 0;
   const auto search_up_to = [&](size_t to) {
     for (Mention mention : hider_->find(text.substr(from, to - from), *viewer_, guesses_)) {
+      if (mention.offset == 0 && is_first_digit(text.substr(0, from), text.substr(from), is_last)) continue;
       mention.offset += from;
       mentions.push_back(mention);
     }
@@ -97,6 +101,8 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
     const std::uint64_t begin = start_ + mention.offset;
     const std::uint64_t end = begin + mention.length;
     const auto is_doubtful = [&](const Edge& edge) {
+      if (options.format == Format::unknown && !ends_short_string(text.substr(0, edge.offset - start_)))
+        return true;
       return !edge.is_sure || (edge.offset > begin + 1 && edge.offset + 2 < end);
     };
     if (std::any_of(std::ranges::upper_bound(edges, begin, {}, &Edge::offset),
@@ -106,9 +112,9 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text) {
   return mentions;
 }
 
-std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size_t from) {
+std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size_t from, bool is_last) {
   std::vector<Edit> edits;
-  for (const Mention& mention : find_narrow(text)) {
+  for (const Mention& mention : find_narrow(text, is_last)) {
     if (mention.offset < from || (mention.may_be_identifier && !options.is_field)) continue;
     if (options.keeps_length || first_binary_ <= start_ + mention.offset + mention.length) {
       edits.push_back({mention.offset, mention.length, padded_mask(mention)});
@@ -118,6 +124,7 @@ std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size
     }
   }
   add_wide_edits(text, from, edits);
+  add_base64_edits(text, from, edits);
   std::ranges::sort(edits, {}, [](const Edit& edit) { return std::pair(edit.offset, edit.length); });
   return edits;
 }
@@ -131,6 +138,19 @@ void TextMasker::add_wide_edits(std::string_view text, size_t from, std::vector<
       const std::string mask = padded_mask(mention);
       for (size_t i = 0; i < mask.size(); ++i) edit.text[i * wide.width] = mask[i];
       edits.push_back(std::move(edit));
+    }
+  }
+}
+
+// A mask spoils a token's signature. The loopback address tells nobody anything, and is not worth that.
+void TextMasker::add_base64_edits(std::string_view text, size_t from, std::vector<Edit>& edits) {
+  constexpr size_t kShortest = 7;  // random bytes would hold a shorter one
+  for (const Base64Text& reading : read_base64(text, hider_->with_ipv6(*viewer_))) {
+    for (const Mention& mention : hider_->find(reading.decoded, *viewer_, guesses_)) {
+      if (mention.length < kShortest || mention.may_be_identifier || is_loopback(mention.address)) continue;
+      for (const auto& [offset, letter] : reading.overwrite(mention.offset, padded_mask(mention))) {
+        if (offset >= from) edits.push_back({offset, 1, {letter}});
+      }
     }
   }
 }

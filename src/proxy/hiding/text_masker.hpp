@@ -41,10 +41,11 @@ class TextMasker {
   /// Notes what the next bytes of the text show of its format.
   void survey(std::string_view part);
   /// Within strings, where the format has any. They may overlap, and are in no order.
-  std::vector<Mention> find_narrow(std::string_view text);
+  std::vector<Mention> find_narrow(std::string_view text, bool is_last);
   /// For mentions that begin at `from` or later, in order.
-  std::vector<Edit> find_edits(std::string_view text, size_t from);
+  std::vector<Edit> find_edits(std::string_view text, size_t from, bool is_last);
   void add_wide_edits(std::string_view text, size_t from, std::vector<Edit>& edits);
+  void add_base64_edits(std::string_view text, size_t from, std::vector<Edit>& edits);
   [[nodiscard]] std::optional<Edit> point_url(std::string_view text, size_t from,
                                               const Mention& mention) const;
 

@@ -9,7 +9,7 @@ bool describes_client(const Field& field) {
   using Text = std::string_view;
   static constexpr auto kParts =
       std::to_array<Text>({"forwarded", "client-ip", "clientip", "connecting-ip", "connection-ip", "real-ip",
-                           "client-cert", "clientcert"});
+                           "realip", "remote-addr", "client-addr", "client-cert", "clientcert"});
   static constexpr auto kStarts = std::to_array<Text>({"cf-ip",
                                                        "cf-pseudo-ip",
                                                        "cf-visitor",
@@ -27,23 +27,26 @@ bool describes_client(const Field& field) {
                                                        "x-envoy-external-address",
                                                        "x-envoy-internal",
                                                        "x-envoy-original-",
+                                                       "x-forward-for",
+                                                       "x-original-for",
                                                        "x-original-host",
+                                                       "x-original-proto",
                                                        "x-original-ur",
                                                        "x-originating-ip",
                                                        "x-proxyuser-ip",
-                                                       "x-remote-addr",
                                                        "x-remote-ip",
                                                        "x-rewrite-url",
                                                        "x-ssl-",
+                                                       "x-true-ip",
                                                        "x-url-scheme",
                                                        "x-vercel-ip-"});
-  // CGI and its heirs read '_' in a name as '-', and make of Proxy the variable that redirects their own
-  // calls.
+  // CGI and its heirs read any punctuation in a name as '-', and make of Proxy the variable that redirects
+  // their own calls.
   std::array<char, 64> letters;
   const Text name(
       letters.begin(),
       std::ranges::transform(Text(field.name).substr(0, letters.size()), letters.begin(), [](char c) {
-        return c == '_' ? '-' : absl::ascii_tolower(c);
+        return absl::ascii_isalnum(c) ? absl::ascii_tolower(c) : '-';
       }).out);
   return name == "proxy" || name == "x-scheme" ||
          std::ranges::any_of(kStarts, [&](Text start) { return name.starts_with(start); }) ||

@@ -48,12 +48,39 @@ std::string tidied_answer_head(std::string_view head) {
   std::string tidy;
   std::string_view length;
   for (const std::string& line : lines) {
-    if (starts_ignoring_case(line, "Content-Length:") &&
-        (is_chunked || same_ignoring_case(std::exchange(length, line), line)))
-      continue;
-    tidy.append(line).append("\r\n");
+    constexpr std::string_view kName = "Content-Length:";
+    if (!starts_ignoring_case(line, kName)) {
+      tidy.append(line).append("\r\n");
+    } else if (!is_chunked) {
+      std::vector<std::string_view> items = list_items(std::string_view(line).substr(kName.size()));
+      if (items.empty()) items.emplace_back("none");
+      for (const std::string_view item : items) {
+        if (std::exchange(length, item) != item)
+          tidy.append(line, 0, kName.size()).append(item).append("\r\n");
+      }
+    }
   }
   return tidy;
+}
+
+/// The last chunk's line and the trailers that may pass. Beast would take the others for the head's.
+std::string without_head_fields(std::string_view end) {
+  std::string kept;
+  bool keeps = true;
+  while (!end.empty()) {
+    const std::string_view line = end.substr(0, end.find('\n') + 1);
+    end.remove_prefix(line.size());
+    if (line[0] != ' ' && line[0] != '\t') keeps = may_be_trailer(line.substr(0, line.find(':')));
+    if (keeps) kept += line;
+  }
+  return kept;
+}
+
+bool has_bare_line_feed(std::string_view bytes) {
+  for (size_t feed = bytes.find('\n'); feed != std::string_view::npos; feed = bytes.find('\n', feed + 1)) {
+    if (feed == 0 || bytes[feed - 1] != '\r') return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -115,9 +142,9 @@ class Parser::Core {
         return 0;
       }
       if (!is_request_) {
-        framing_lines_ +=
-            starts_ignoring_case(line, "Content-Length:") || starts_ignoring_case(line, "Transfer-Encoding:");
-        is_untidy_ |= is_odd || framing_lines_ > 1 || (is_first && line.size() < sizeof "HTTP/1.1 200 ");
+        if (starts_ignoring_case(line, "Content-Length:") || starts_ignoring_case(line, "Transfer-Encoding:"))
+          framings_ += 1 + std::ranges::count(line, ',');
+        is_untidy_ |= is_odd || framings_ > 1 || (is_first && line.size() < sizeof "HTTP/1.1 200 ");
       }
       if (!is_empty) continue;
       if (is_first) {  // some clients send an empty line after a body
@@ -136,14 +163,17 @@ class Parser::Core {
   size_t feed_body(std::string_view bytes) {
     size_t used = 0;
     while (state == State::in_body && used < bytes.size()) {
-      std::string_view next = bytes.substr(used);
-      if (framing.kind == Framing::Kind::chunked && chunk_left == 0) {
-        const size_t size = chunk_header_size(next.substr(0, kMaxHeadBytes));
-        if (size == 0 && next.size() >= kMaxHeadBytes) state = State::malformed;
-        if (size == 0) break;
-        next = next.substr(0, size);
+      const std::string_view next = bytes.substr(used);
+      if (framing.kind != Framing::Kind::chunked || chunk_left > 0) {
+        used += put(next);
+        continue;
       }
-      used += put(next);
+      const size_t size = chunk_header_size(next.substr(0, kMaxHeadBytes));
+      const std::string_view header = next.substr(0, size > 0 ? size : kMaxHeadBytes);
+      if ((size == 0 && next.size() >= kMaxHeadBytes) || has_bare_line_feed(header)) state = State::malformed;
+      if (size == 0 || state == State::malformed) break;
+      header.ends_with("\r\n\r\n") ? put(without_head_fields(header)) : put(header);
+      used += size;
     }
     return used;
   }
@@ -163,7 +193,7 @@ class Parser::Core {
 
   bool is_request_;
   bool is_untidy_ = false;
-  int framing_lines_ = 0;
+  std::ptrdiff_t framings_ = 0;
   size_t scanned_ = 0;
   size_t head_start_ = 0;
 };
@@ -207,7 +237,6 @@ class Parser::BeastCore final : public Parser::Core, beast::http::basic_parser<I
 
   void on_field_impl(beast::http::field, Text name, Text value, ErrorCode& error) override {
     const bool is_trailer = state != State::in_head;
-    if (is_trailer && !may_be_trailer({name.data(), name.size()})) return;
     std::vector<Field>& fields = is_trailer ? trailers : head.fields;
     if (fields.empty()) fields.reserve(16);
     fields.push_back({std::string(name), std::string(value)});

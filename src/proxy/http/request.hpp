@@ -17,6 +17,7 @@ struct Sender {
   Endpoint service;
   bool uses_tls = false;
   std::optional<ClientCertificate> certificate;
+  std::vector<IpAddress> hidden_at_home;  ///< Of a guest: the addresses that only its home hides.
 };
 
 /// Checks the target and Host, removes what only the gateway may say about a client, and says it.

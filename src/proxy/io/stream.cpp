@@ -182,7 +182,7 @@ Io Stream::try_receive() {
     result = read_pipe(bytes.data(), bytes.size(), count);
   } else if (!tls_) {
     result = read_socket(bytes.data(), bytes.size(), count);
-  } else if (!readable_ && !failed_ && SSL_has_pending(tls_.get()) == 0) {
+  } else if (!readable_ && !failed_ && SSL_has_pending(tls_.get()) == 0 && !has_closing_alert()) {
     result = Io::blocked;
   } else if (SSL_read_ex(tls_for_io(), bytes.data(), bytes.size(), &count) != 1) {
     result = tls_failure(0);
@@ -272,7 +272,12 @@ const IpAddress& Stream::own_address() {
   return own_address_.emplace(from_asio(own).address);
 }
 
+bool Stream::has_closing_alert() const {
+  return tls_ && (SSL_get_shutdown(tls_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+}
+
 bool Stream::is_closing() const {
+  if (has_closing_alert()) return true;
   pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
   return ::poll(&state, 1, 0) > 0;
 }

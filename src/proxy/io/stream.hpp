@@ -112,6 +112,7 @@ class Stream final : Poller::Listener {
   Io read_pipe(char* into, size_t room, size_t& count);
   Io write_pipe(std::string_view bytes, size_t& count);
   SSL* tls_for_io();
+  [[nodiscard]] bool has_closing_alert() const;
   Io tls_failure(int result);
 
   Poller& poller_;

@@ -40,7 +40,13 @@ int check_revocation(int is_good, X509_STORE_CTX* verification) {
 void trust_authorities(SSL_CTX* context, std::string_view ca) {
   X509_STORE* store = SSL_CTX_get_cert_store(context);
   size_t name_bytes = 0;
-  for (const Certificate& authority : read_certificates(ca, "the CA file")) {
+  const std::vector<Certificate> authorities = read_certificates(ca, "the CA file");
+  for (const Certificate& authority : authorities) {
+    // Only for an authority without its root, since chains then end at the first one that is in the file.
+    const auto is_issuer = [&](const Certificate& other) {
+      return X509_NAME_cmp(X509_get_subject_name(other.get()), X509_get_issuer_name(authority.get())) == 0;
+    };
+    if (std::ranges::none_of(authorities, is_issuer)) X509_STORE_set_flags(store, X509_V_FLAG_PARTIAL_CHAIN);
     X509_STORE_add_cert(store, authority.get());
     SSL_CTX_add_client_CA(context, authority.get());
     name_bytes += 2 + i2d_X509_NAME(X509_get_subject_name(authority.get()), nullptr);
@@ -54,7 +60,8 @@ void trust_authorities(SSL_CTX* context, std::string_view ca) {
   X509_STORE_set_verify_cb(store, check_revocation);
 }
 
-/// A ticket holds the client's certificate but not its issuers, which trusts() needs after a resumption too.
+/// A ticket holds the client's certificate but not its issuers, which trust_left() needs after a resumption
+/// too.
 int verify_and_keep_issuers(X509_STORE_CTX* verification, void*) {
   if (X509_verify_cert(verification) != 1) return 0;
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verification);
@@ -67,45 +74,53 @@ int verify_and_keep_issuers(X509_STORE_CTX* verification, void*) {
   return SSL_SESSION_set1_ticket_appdata(SSL_get_session(session), issuers.data(), issuers.size());
 }
 
-std::vector<Certificate> kept_issuers(SSL_SESSION* session) {
+std::string_view kept_issuers(SSL_SESSION* session) {
   void* pem = nullptr;
   size_t size = 0;
   SSL_SESSION_get0_ticket_appdata(session, &pem, &size);
-  return size == 0 ? std::vector<Certificate>()
-                   : read_certificates({static_cast<char*>(pem), size}, "a ticket");
+  return {static_cast<char*>(pem), size};
 }
 
-bool verifies_client(SSL_CTX* context, SSL_SESSION* session) {
-  X509* certificate = SSL_SESSION_get0_peer(session);
+Duration life_of(const STACK_OF(X509) * chain) {
+  constexpr int kMostDays = 3650;  // a Duration would overflow before some certificates expire
+  Duration life = Duration::max();
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    int days = 0;
+    int seconds = 0;
+    ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(sk_X509_value(chain, i)));
+    life = std::min<Duration>(life, std::min(days, kMostDays) * 24h + seconds * 1s);
+  }
+  return life;
+}
+
+/// The life of its chain, if it is good. `issuers` is PEM.
+std::optional<Duration> verify_client(SSL_CTX* context, X509* certificate, std::string_view issuers) {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(X509_STORE_CTX_new(),
                                                                                      X509_STORE_CTX_free);
-  const std::vector<Certificate> issuers = kept_issuers(session);
+  const auto owned =
+      issuers.empty() ? std::vector<Certificate>() : read_certificates(issuers, "a client's chain");
   STACK_OF(X509)* untrusted = sk_X509_new_null();
-  for (const Certificate& issuer : issuers) sk_X509_push(untrusted, issuer.get());
+  for (const Certificate& issuer : owned) sk_X509_push(untrusted, issuer.get());
   const bool is_good =
       certificate != nullptr &&
       X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context), certificate, untrusted) == 1 &&
       X509_verify_cert(verification.get()) == 1;
   sk_X509_free(untrusted);
   ERR_clear_error();
-  return is_good;
+  return is_good ? std::optional(life_of(X509_STORE_CTX_get0_chain(verification.get()))) : std::nullopt;
+}
+
+std::optional<Duration> verify_client(SSL_CTX* context, SSL_SESSION* session) {
+  return verify_client(context, SSL_SESSION_get0_peer(session), kept_issuers(session));
 }
 
 /// A client whose certificate is no longer good gets a full handshake, in which it can show a new one.
 SSL_TICKET_RETURN judge_ticket(SSL* handshake, SSL_SESSION* session, const unsigned char*, size_t,
                                SSL_TICKET_STATUS status, void*) {
   const bool is_readable = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
-  if (!is_readable || !verifies_client(SSL_get_SSL_CTX(handshake), session))
+  if (!is_readable || !verify_client(SSL_get_SSL_CTX(handshake), session))
     return SSL_TICKET_RETURN_IGNORE_RENEW;
   return status == SSL_TICKET_SUCCESS ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_USE_RENEW;
-}
-
-Duration life_of(const X509* certificate) {
-  constexpr int kMostDays = 3650;  // a Duration would overflow before some certificates expire
-  int days = 0;
-  int seconds = 0;
-  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate));
-  return std::min(days, kMostDays) * 24h + seconds * 1s;
 }
 
 void show_certificates(SSL_CTX* context, std::string_view certificates, std::string_view keys) {
@@ -199,22 +214,19 @@ TlsSession TlsContext::new_session() const {
   return session;
 }
 
-bool TlsContext::trusts(const SSL* session) const {
-  return SSL_get_SSL_CTX(session) == context_.get() || !asks_for_certificate() ||
-         verifies_client(context_.get(), SSL_get_session(session));
+std::optional<Duration> TlsContext::trust_left(const SSL* session) const {
+  if (SSL_get_SSL_CTX(session) == context_.get() && SSL_session_reused(session) == 0)
+    return life_of(SSL_get0_verified_chain(session));
+  return verify_client(context_.get(), SSL_get_session(session));
+}
+
+bool TlsContext::trusts(std::string_view chain) const {
+  return verify_client(context_.get(), read_certificates(chain, "a client's chain").at(0).get(), chain)
+      .has_value();
 }
 
 bool TlsContext::asks_for_certificate() const {
   return SSL_CTX_get_verify_mode(context_.get()) != SSL_VERIFY_NONE;
-}
-
-std::optional<Duration> client_certificate_life(const SSL* session) {
-  const X509* certificate = session != nullptr ? SSL_get0_peer_certificate(session) : nullptr;
-  if (certificate == nullptr) return std::nullopt;
-  Duration life = life_of(certificate);
-  for (const Certificate& issuer : kept_issuers(SSL_get_session(session)))
-    life = std::min(life, life_of(issuer.get()));
-  return life;
 }
 
 std::optional<ClientCertificate> client_certificate(const SSL* session) {
@@ -223,7 +235,10 @@ std::optional<ClientCertificate> client_certificate(const SSL* session) {
   return ClientCertificate{.subject = written_by([&](BIO* out) {
                              X509_NAME_print_ex(out, X509_get_subject_name(certificate), 0, XN_FLAG_RFC2253);
                            }),
-                           .der = written_by([&](BIO* out) { i2d_X509_bio(out, certificate); })};
+                           .der = written_by([&](BIO* out) { i2d_X509_bio(out, certificate); }),
+                           .chain = written_by([&](BIO* out) {
+                                      PEM_write_bio_X509(out, certificate);
+                                    }).append(kept_issuers(SSL_get_session(session)))};
 }
 
 }  // namespace seawall::proxy

@@ -33,8 +33,11 @@ class TlsContext {
   static TlsContext for_application(const std::string& name, std::string_view ca);
 
   [[nodiscard]] TlsSession new_session() const;
-  /// Whether the client of an established session would still be let in, though an earlier context let it in.
-  [[nodiscard]] bool trusts(const SSL* session) const;
+  /// How long the client of an established session would still be let in, which an earlier context may have
+  /// done: until the first certificate from its own to its authority's expires. Nothing if it would not now.
+  [[nodiscard]] std::optional<Duration> trust_left(const SSL* session) const;
+  /// Whether it would let in a client that has shown that chain to another gateway.
+  [[nodiscard]] bool trusts(std::string_view chain) const;
   [[nodiscard]] bool asks_for_certificate() const;
 
  private:
@@ -47,11 +50,10 @@ class TlsContext {
 struct ClientCertificate {
   std::string subject;  ///< As RFC 2253 writes it.
   std::string der;
+  std::string chain;  ///< PEM: itself, and the issuers that came with it.
 };
 
 /// The verified certificate of a session's client, if it was asked for one. `session` may be null.
 std::optional<ClientCertificate> client_certificate(const SSL* session);
-/// The time until that certificate expires, or an issuer that came with it.
-std::optional<Duration> client_certificate_life(const SSL* session);
 
 }  // namespace seawall::proxy

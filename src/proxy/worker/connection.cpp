@@ -24,6 +24,7 @@ Connection::Connection(Context& context, std::shared_ptr<Service> service, const
       service_(std::move(service)),
       client_address_(IpAddress::from_bytes(as_bytes(adoption.client_address()))),
       is_exempt_(adoption.is_exempt()),
+      predates_drain_(!context.conditions.draining()),
       fiber_(seat.deadline),
       client_(context.poller, std::move(socket), service_->tls ? service_->tls->new_session() : nullptr),
       task_(run(ended)) {
@@ -54,11 +55,14 @@ void Connection::check_credentials() {
   if (!is_established_ || std::exchange(is_checked_, true)) return;
   SSL* session = client_.tls();
   const bool needs_certificate = service_->tls && service_->tls->asks_for_certificate();
-  if (needs_certificate && (session == nullptr || !service_->tls->trusts(session)))
-    return cut(Ending::tls_failed);
-  const std::optional<Duration> life = client_certificate_life(session);
-  if (life) seat_.review_at = std::min(seat_.review_at, certified_until_ = Clock::now() + *life);
-  has_lapsed_ |= (session != nullptr) != service_->tls.has_value() || life.has_value() != needs_certificate;
+  if (needs_certificate) {
+    const std::optional<Duration> life =
+        session != nullptr ? service_->tls->trust_left(session) : std::nullopt;
+    if (!life) return cut(Ending::tls_failed);
+    seat_.review_at = std::min(seat_.review_at, certified_until_ = Clock::now() + *life);
+  }
+  has_lapsed_ |= (session != nullptr) != service_->tls.has_value() ||
+                 (!needs_certificate && client_certificate(session).has_value());
 }
 
 void Connection::review(Instant now) {
@@ -83,9 +87,11 @@ void Connection::cut(Ending ending) {
   fiber_.wake();
 }
 
-bool Connection::is_transferring() const {
+bool Connection::holds_drain() {
   using Phase = Exchange::Phase;
-  if (exchange_ == nullptr || exchange_->phase() == Phase::answering) return !client_.is_acknowledged();
+  if (!predates_drain_ && !context_.conditions.closing()) return false;
+  if (exchange_ == nullptr) return owes_bytes_ = owes_bytes_ && !client_.is_acknowledged();
+  if (exchange_->phase() == Phase::answering) return !client_.is_acknowledged();
   // An event stream always has bytes on their way, and never ends.
   return exchange_->phase() != Phase::streaming || exchange_->waits_for_reader();
 }
@@ -182,7 +188,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   exchange_ = &exchange;
   const Next next = co_await exchange.run();
   exchange_ = nullptr;
-  used_ = true;
+  used_ = owes_bytes_ = true;
   last_was_refused_ = exchange.was_refused();
   last_found_no_room_ = exchange.was_refused_for_room();
   owes_move_ = exchange.owes_move();

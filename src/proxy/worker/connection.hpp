@@ -41,8 +41,9 @@ class Connection {
   /// seat's `review_at`.
   void review(Instant now);
   [[nodiscard]] bool is_idle() const { return exchange_ == nullptr; }
-  /// Whether a request has yet to arrive or be answered, or its client has yet to take the answer.
-  [[nodiscard]] bool is_transferring() const;
+  /// Whether a request has yet to arrive or be answered, or its client has yet to take the answer. One that
+  /// came during the drain counts only in the last stage, or a lone gateway would never get there.
+  [[nodiscard]] bool holds_drain();
 
  private:
   Task<> run(std::vector<Seat*>& ended);
@@ -67,6 +68,8 @@ class Connection {
   std::shared_ptr<Service> service_;
   IpAddress client_address_;
   bool is_exempt_;
+  bool predates_drain_;
+  bool owes_bytes_ = false;  // which its client may not have acknowledged
   bool is_established_ = false;
   bool is_checked_ = false;  // against this version of its service
   bool has_lapsed_ = false;  // so it takes no further request

@@ -8,6 +8,7 @@
 #include "base/random.hpp"
 #include "detour/pipes.hpp"
 #include "proxy/hiding/hider.hpp"
+#include "proxy/io/alarm.hpp"
 #include "proxy/keys/policy.hpp"
 #include "proxy/outcomes.hpp"
 #include "proxy/worker/abandoned.hpp"
@@ -37,6 +38,7 @@ IpAddress source_of(const IpAddress& client);
 
 struct Context {
   Poller poller;
+  Alarms alarms;
   Uplink uplink;
   Abandoned abandoned;
   detour::Pipes pipes{secret_number()};

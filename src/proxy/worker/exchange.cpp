@@ -143,8 +143,8 @@ void Exchange::look_ahead() {
 }
 
 Task<Next> Exchange::answer_repeat(const std::string& stored_bytes) {
-  if (const auto trouble = co_await replay(context_, service_->hider, sender_.uses_tls, fiber_, request_,
-                                           reply_, stored_bytes))
+  if (const auto trouble =
+          co_await replay(context_, service_->hider, sender_, fiber_, request_, reply_, stored_bytes))
     co_return co_await refuse(*trouble);
   outcome_ = "replayed";
   co_return reply_.next();

@@ -17,6 +17,10 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
   Sender sender{IpAddress::from_bytes(as_bytes(opening.client_address())), service->endpoint,
                 opening.uses_tls()};
   if (opening.has_certificate_subject()) sender.certificate = {.subject = opening.certificate_subject()};
+  for (const std::string& bytes : opening.hidden_addresses()) {
+    const IpAddress address = IpAddress::from_bytes(as_bytes(bytes));
+    if (!service->hider.hides(address)) sender.hidden_at_home.push_back(address);
+  }
   std::unique_ptr<Lookahead> no_lookahead;
   Exchange exchange(context, service, fiber_, home_, std::move(sender), {.passage = &opening.passage()},
                     no_lookahead);

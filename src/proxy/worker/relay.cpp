@@ -15,6 +15,9 @@ constexpr Duration kPatienceWhenShort = 5s;
 
 // An answer is held so that its head can still say what became of it: another length, the mark, or a 502.
 constexpr size_t kMaxHeldBytes = size_t{8} << 20;
+/// While they come quickly, a coded body of stated length may take more, so as to keep that length.
+constexpr size_t kMaxHeldCodedBytes = size_t{64} << 20;
+constexpr Duration kCodedHold = 5s;
 constexpr Duration kLongHold = 1s;
 constexpr Duration kBriefHold = 100ms;
 
@@ -54,8 +57,9 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       lease_(lease),
       request_(request),
       reply_(reply),
-      viewer_{sender.uses_tls, request.head(), request.start_of_body()},
+      viewer_{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home},
       field_masker_(service.hider, viewer_),
+      range_(request.head(), service.hider.is_on()),
       call_(context, fiber, lease.stream(), searchable(request, context, service),
             service.pool.expects_continue() && !request.is_long() && !asks_for_websocket(request.head())),
       held_(context),
@@ -86,20 +90,24 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   add_date(head_);
   if (switches) co_return co_await relay_websocket();
 
+  const bool is_searchable = range_.on_head(head_);
   body_.emplace(service_.hider, viewer_, head_);
   // To grow it step by step would cost as much as the search.
   if (!parser.done())
     body_->output().reserve(std::min<std::uint64_t>(parser.framing().length, kMaxHeldBytes));
   body_->add(std::exchange(parser.body(), {}), parser.done());
-  is_live_ = parser.framing().kind != Framing::Kind::length && is_live(head_);
-  if (is_live_ && !keeps_copy_ && service_.hider.is_on() && !window_.admits(head_)) {
+  is_live_ = is_live(head_);
+  const bool is_held = !is_live_ || range_.cuts() || parser.framing().kind == Framing::Kind::length;
+  if (!is_searchable || (!is_held && !keeps_copy_ && service_.hider.is_on() && !window_.admits(head_))) {
     warn_of_withholding(service_);
     co_return Trouble{Refusal::outcome_unknown};
   }
+  const Instant began = Clock::now();
   const Instant until = hold_until();
+  const Alarm alarm(context_.alarms, fiber_, parser.done() || !is_held ? Fiber::kNever : until);
   Flow flow = Flow::goes_on;
   do flow = co_await advance(until);
-  while (flow == Flow::goes_on && (step_ == BodyMasker::Step::went_on || !is_live_) && may_hold_more());
+  while (flow == Flow::goes_on && (step_ == BodyMasker::Step::went_on || is_held) && may_hold_more(began));
   if (flow == Flow::cut) co_return Trouble{Refusal::outcome_unknown};
   if (flow == Flow::whole) {
     co_await relay_whole();
@@ -136,16 +144,22 @@ void Relay::mask_fields(std::vector<Field>& fields) {
 
 Instant Relay::hold_until() {
   if (call_.is_uploading()) return Clock::now() + kBriefHold;
-  // Once its head has left, a coded body of stated length cannot be changed, nor br that is not flushed.
-  if (call_.answer().framing().kind == Framing::Kind::length)
-    return codings_of(head_).empty() ? Clock::now() + kLongHold : Fiber::kNever;
+  // Once its head has left, a coded body loses its stated length, and br that is not flushed cannot be
+  // changed.
+  if (call_.answer().framing().kind == Framing::Kind::length || range_.cuts())
+    return codings_of(head_).empty() ? Clock::now() + (is_live_ ? kBriefHold : kLongHold) : Fiber::kNever;
   return Clock::now() + (head_.has_item("Content-Encoding", "br") ? kLongHold : kBriefHold);
 }
 
 // Slow readers must not use up the worker's memory, which the requests' bodies need.
-bool Relay::may_hold_more() {
+bool Relay::may_hold_more(Instant began) {
   const size_t bytes = body_->held_bytes();
-  return held_.grow_to(bytes, HeldBytes::Need::can_do_without) && bytes <= kMaxHeldBytes;
+  const Framing framing = call_.answer().framing();
+  const bool saves_length = framing.kind == Framing::Kind::length && !body_->can_keep_length() &&
+                            !body_->has_changed() && !range_.cuts() &&
+                            framing.length <= kMaxHeldCodedBytes / 2 && Clock::now() - began < kCodedHold;
+  return held_.grow_to(bytes, HeldBytes::Need::can_do_without) &&
+         bytes <= (saves_length ? kMaxHeldCodedBytes : kMaxHeldBytes);
 }
 
 Task<Relay::Flow> Relay::advance(Instant until) {
@@ -161,11 +175,14 @@ Task<Relay::Flow> Relay::advance(Instant until) {
   if (!window_.follow(*body_)) step_ = BodyMasker::Step::failed;
   if (step_ == BodyMasker::Step::went_on && request_.client().must_give_way())
     co_await fiber_.wait(Fiber::kNever);
-  if (step_ == BodyMasker::Step::failed) {
+  if (step_ != BodyMasker::Step::done && step_ != BodyMasker::Step::failed) co_return Flow::goes_on;
+  // What was asked for beyond the client's range may well end within a coded block.
+  const bool is_enough = range_.cuts() && body_->keeps_places() ? range_.ends_within(body_->output().size())
+                                                                : step_ == BodyMasker::Step::done;
+  if (!is_enough) {
     warn_of_withholding(service_);
     co_return Flow::cut;
   }
-  if (step_ != BodyMasker::Step::done) co_return Flow::goes_on;
   mask_fields(parser.trailers());
   if (body_->has_changed()) forget_exact_body(parser.trailers());
   co_return Flow::whole;
@@ -179,6 +196,7 @@ void Relay::describe_changes(Head& head) const {
 Task<> Relay::relay_whole() {
   Answer answer{std::move(head_), std::move(body_->output()), std::move(call_.answer().trailers())};
   describe_changes(answer.head);
+  if (range_.cuts() && !body_->is_decoded()) range_.cut(answer, step_ == BodyMasker::Step::done);
   keeps_copy_ = keeps_copy_ && answer.body.size() <= ledger::kMaxAnswerBytes;
   if (reads_on(answer.head.status)) {
     co_await reply_.send_whole(answer);
@@ -193,15 +211,22 @@ Task<> Relay::relay_whole() {
 
 Task<std::optional<Trouble>> Relay::relay_in_parts() {
   Parser& parser = call_.answer();
-  const bool keeps_length = parser.framing().kind == Framing::Kind::length && !body_->has_changed();
-  body_->commit(keeps_length);
   Answer copy{head_};
   describe_changes(copy.head);
-  reply_.begin(copy.head, keeps_length ? std::optional(parser.framing().length) : std::nullopt);
+  if (!body_->keeps_places()) range_.give_up();
+  std::optional<std::uint64_t> length;
+  if (range_.cuts()) {
+    length = range_.describe(copy.head);
+  } else if (parser.framing().kind == Framing::Kind::length && body_->can_keep_length()) {
+    length = parser.framing().length;
+  }
+  body_->commit(length.has_value());
+  reply_.begin(copy.head, length);
   Instant give_up_at = Fiber::kNever;
   for (Flow flow = Flow::goes_on; flow == Flow::goes_on || flow == Flow::whole;
        flow = co_await advance(give_up_at)) {
-    const std::string part = std::exchange(body_->output(), {});
+    std::string part = std::exchange(body_->output(), {});
+    if (range_.cuts()) range_.cut(part);
     const bool is_last = flow == Flow::whole;
     keeps_copy_ = keeps_copy_ && copy.body.size() + part.size() <= ledger::kMaxAnswerBytes;
     copy.body = keeps_copy_ ? std::move(copy.body) + part : std::string();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "proxy/hiding/body_masker.hpp"
+#include "proxy/hiding/range.hpp"
 #include "proxy/http/request.hpp"
 #include "proxy/worker/call.hpp"
 #include "proxy/worker/decoder_memory.hpp"
@@ -52,7 +53,7 @@ class Relay {
   Head take_head();
   void mask_fields(std::vector<Field>& fields);
   Instant hold_until();
-  bool may_hold_more();
+  bool may_hold_more(Instant began);
   /// One step of the body through the masker, after a read if it needs one. `paused` once it is past `until`.
   Task<Flow> advance(Instant until);
   void describe_changes(Head& head) const;
@@ -76,6 +77,7 @@ class Relay {
   Reply& reply_;
   Viewer viewer_;
   TextMasker field_masker_;
+  Range range_;
   Call call_;
   HeldBytes held_;
   DecoderMemory window_;

@@ -121,7 +121,7 @@ class Replay {
 
 }  // namespace
 
-Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, bool uses_tls, Fiber& fiber,
+Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const Sender& sender, Fiber& fiber,
                                     IncomingRequest& request, Reply& reply, const std::string& stored_bytes) {
   auto [answer, tail] = decode_stored(stored_bytes);
   {
@@ -133,7 +133,7 @@ Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, bool u
   if (tail && !tail->fits(request.tail_digest().value_or(TailDigest())))
     co_return Trouble{Refusal::key_mismatch};
   if (!answer) co_return Trouble{Refusal::key_answer_withheld};
-  const Viewer viewer{uses_tls, request.head(), request.start_of_body()};
+  const Viewer viewer{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home};
   Replay sending(context, hider, viewer, fiber, request, reply, std::move(*answer), stored_bytes.size());
   co_return co_await sending.run();
 }

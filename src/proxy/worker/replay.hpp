@@ -2,12 +2,13 @@
 // present addresses, and decoded if the repeat does not accept its coding.
 #pragma once
 
+#include "proxy/http/request.hpp"
 #include "proxy/worker/reply.hpp"
 
 namespace seawall::proxy {
 
 /// Reads the rest of the request first. A trouble has a refusal only if nothing has been sent.
-Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, bool uses_tls, Fiber& fiber,
+Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const Sender& sender, Fiber& fiber,
                                     IncomingRequest& request, Reply& reply, const std::string& stored_bytes);
 
 }  // namespace seawall::proxy

@@ -35,10 +35,16 @@ bool succeeds(const wire::Service& next, const Service& old) {
 
 /// While nodes differ in their description, its home may have let in a client that this gateway would not.
 bool takes_guest(const Service& service, const detour::wire::Opening& opening) {
-  const size_t address_bytes = opening.client_address().size();
-  return (address_bytes == 4 || address_bytes == 16) &&
+  const auto is_address = [](const std::string& bytes) { return bytes.size() == 4 || bytes.size() == 16; };
+  const bool is_trusted =
+      !service.tls || !service.tls->asks_for_certificate() ||
+      (opening.certificate_chain().empty() ? opening.has_certificate_subject()
+                                           : service.tls->trusts(opening.certificate_chain()));
+  return is_address(opening.client_address()) &&
+         std::ranges::all_of(opening.hidden_addresses(), is_address) &&
+         (opening.hidden_addresses().empty() || service.hider.is_on()) &&
          (opening.endpoint().empty() || Endpoint::parse(opening.endpoint()) == service.endpoint) &&
-         (opening.has_certificate_subject() || !service.tls || !service.tls->asks_for_certificate());
+         is_trusted;
 }
 
 }  // namespace
@@ -52,7 +58,9 @@ void Worker::run() {
   while (channel_.is_open()) {
     const bool is_behind = !rulings_.empty() || !unreviewed_.empty() || context_.poller.has_queue();
     if (!is_behind) std::this_thread::sleep_until(turns.next());
-    turns.beat(context_.poller.poll(is_behind ? 0s : next_sweep - Clock::now()));
+    const Instant next = std::min(next_sweep, context_.alarms.next());
+    turns.beat(context_.poller.poll(is_behind ? 0s : next - Clock::now()));
+    context_.alarms.ring(Clock::now());
     review_connections();
     obey_rulings();
     if (const Instant now = Clock::now(); now >= next_sweep) {
@@ -182,8 +190,8 @@ void Worker::sweep(Instant now) {
     if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number))
       seat.connection->evict(newly_evicted_[seat.number]);
     if (now >= seat.review_at) seat.connection->review(now);
-    if (context_.conditions.closing() && !context_.uplink.outbox().transferring())
-      context_.uplink.outbox().set_transferring(seat.connection->is_transferring());
+    if (context_.conditions.draining() && !context_.uplink.outbox().transferring())
+      context_.uplink.outbox().set_transferring(seat.connection->holds_drain());
     if (now >= seat.deadline) seat.connection->fiber().wake_if_due(now);
   }
   newly_banned_.clear();

@@ -1,0 +1,17 @@
+# An address passed in base64
+
+**Found by** a model tester. Cookies, cursors and JWTs hold URLs and hosts' addresses in base64.
+
+**Cause.** It was not searched.
+
+**Fix.** Every address fills at least one group of four letters, and about one other group in 8,000 decodes to three characters of an address. A word with
+such a group is decoded from each of its first four letters and searched like any text. The padded mask is written back in place. Requests are
+read the same way, or an echo would test guesses.
+
+**Cost.** A mask spoils a token's signature. The promise on addresses comes first, and `shown_addresses` gives it up for one address. Loopback addresses
+are spared, since they reveal nothing. Forms under 7 bytes are too, since random data would hold them.
+
+A first idea was to hold back every word that could begin an address. That is a fifth of plain words, which would stall streams of text. So a word waits only once two
+characters of an address show, and a stream that is cut just there lets the first one through.
+
+**Tests.** `Hiding.ReadsBase64AtAnyPlaceInItsGroupsAndLines`, `AGuessInBase64LearnsNothing`, and `in_base64` in tests/faults/test_hiding_gaps.py.

@@ -1,0 +1,164 @@
+#include "proxy/hiding/base64.hpp"
+
+#include <absl/functional/function_ref.h>
+#include <absl/strings/ascii.h>
+
+#include <array>
+#include <charconv>
+#include <span>
+#include <utility>
+
+#include "base/bytes.hpp"
+#include "proxy/hiding/spelling.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+using Text = std::string_view;
+using Letter = Base64Text::Letter;
+
+constexpr Text kAlphanumerics = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789";
+constexpr std::uint8_t kNoLetter = 0xff;
+constexpr size_t kGroup = 4;
+/// Encoders break their lines after 60, 64 or 76 letters.
+constexpr size_t kShortestLine = 60;
+
+constexpr std::array<std::uint8_t, 256> kValues = [] {
+  std::array<std::uint8_t, 256> values{};
+  values.fill(kNoLetter);
+  for (size_t i = 0; i < kAlphanumerics.size(); ++i) values[kAlphanumerics[i]] = i;
+  values['+'] = values['-'] = 62;
+  values['/'] = values['_'] = 63;
+  return values;
+}();
+
+std::uint8_t value_of(char c) {
+  return kValues[static_cast<std::uint8_t>(c)];
+}
+
+bool in_address(char c, bool with_ipv6) {
+  return absl::ascii_isdigit(c) || c == '.' || c == '-' || c == ':' || (with_ipv6 && absl::ascii_isxdigit(c));
+}
+
+/// Every address fills a group of letters, and so few other groups look like that.
+bool has_group_of_address(Text text, bool with_ipv6) {
+  for (size_t at = 0; at + kGroup <= text.size(); ++at) {
+    if (static_cast<std::uint8_t>(text[at] - 'L') > (with_ipv6 ? 'Z' : 'O') - 'L') continue;
+    const Text group = text.substr(at, kGroup);
+    if (!std::ranges::all_of(group, absl::ascii_isalnum)) continue;
+    std::uint32_t bits = 0;
+    for (const char c : group) bits = bits << 6 | value_of(c);
+    const auto fits = [&](int shift) { return in_address(static_cast<char>(bits >> shift), with_ipv6); };
+    if (fits(16) && fits(8) && fits(0)) return true;
+  }
+  return false;
+}
+
+/// Takes one character, or its escape. An escape that the text's end has cut reads as a line's end.
+char take_character(Text& text) {
+  const size_t lead = text[0] == '%' ? 1 : text.starts_with("\\u00") ? 4 : 0;
+  char c = text[0];
+  size_t size = 1;
+  if (const Text code = text.substr(lead, 2); lead > 0 && std::ranges::all_of(code, absl::ascii_isxdigit)) {
+    std::uint8_t byte = '\n';
+    if (code.size() == 2) std::from_chars(code.begin(), code.end(), byte, 16);
+    c = static_cast<char>(byte);
+    size = lead + code.size();
+  } else if (text == "\\" || text.starts_with("\\n") || text.starts_with("\\r")) {
+    c = '\n';
+    size = std::min<size_t>(text.size(), 2);
+  } else if (text.starts_with("\\/")) {
+    c = '/';
+    size = 2;
+  }
+  text.remove_prefix(size);
+  return c;
+}
+
+/// Calls `on_word` for all but the word that reaches the text's end, which it returns.
+std::vector<Letter> split_words(Text text, absl::FunctionRef<void(std::span<const Letter>)> on_word) {
+  std::vector<Letter> word;
+  size_t line_letters = 0;
+  char previous = 0;
+  for (Text rest = text; !rest.empty();) {
+    const size_t offset = text.size() - rest.size();
+    const bool is_second_half = previous == '\r' || text.substr(0, offset).ends_with("\\r");
+    const char c = previous = take_character(rest);
+    if (value_of(c) != kNoLetter) {
+      word.push_back({offset, value_of(c)});
+      ++line_letters;
+      continue;
+    }
+    const bool is_full_line = std::exchange(line_letters, 0) >= kShortestLine;
+    if ((c == '\n' || c == '\r') && (is_full_line || is_second_half)) continue;
+    on_word(word);
+    word.clear();
+  }
+  return word;
+}
+
+std::string decode(std::span<const Letter> letters) {
+  std::string bytes;
+  std::uint32_t bits = 0;
+  for (size_t i = 0; i < letters.size(); ++i) {
+    bits = bits << 6 | letters[i].value;
+    if (i % kGroup > 0) bytes += static_cast<char>(bits >> (6 - 2 * (i % kGroup)));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+// No part of an address or of its mask makes one of the two letters that may be escaped. One that it shares
+// with a neighbour stays.
+std::vector<std::pair<size_t, char>> Base64Text::overwrite(size_t at, Text bytes) const {
+  std::vector<std::pair<size_t, char>> changes;
+  const size_t first_bit = 8 * at;
+  const size_t end_bit = first_bit + 8 * bytes.size();
+  for (size_t index = first_bit / 6; 6 * index < end_bit; ++index) {
+    unsigned value = letters[index].value;
+    for (size_t bit = std::max(6 * index, first_bit); bit < std::min(6 * index + 6, end_bit); ++bit) {
+      const unsigned place = 0x20U >> bit % 6;
+      value = (as_bytes(bytes)[bit / 8 - at] & 0x80U >> bit % 8) != 0 ? value | place : value & ~place;
+    }
+    if (value != letters[index].value &&
+        std::max<size_t>(value, letters[index].value) < kAlphanumerics.size())
+      changes.emplace_back(letters[index].offset, kAlphanumerics[value]);
+  }
+  return changes;
+}
+
+std::vector<Base64Text> read_base64(Text text, bool with_ipv6) {
+  constexpr size_t kShortestWord = 10;
+  std::vector<Base64Text> readings;
+  if (!has_group_of_address(text, with_ipv6)) return readings;
+  const auto read = [&](std::span<const Letter> word) {
+    if (word.size() < kShortestWord ||
+        !has_group_of_address(text.substr(word[0].offset, word.back().offset + 1 - word[0].offset),
+                              with_ipv6))
+      return;
+    for (size_t skipped = 0; skipped < kGroup; ++skipped) {
+      const auto letters = word.subspan(skipped);
+      readings.push_back({decode(letters), {letters.begin(), letters.end()}});
+    }
+  };
+  read(split_words(text, read));
+  return readings;
+}
+
+// Many plain words end in what could be an address's first character, so that one does not wait.
+size_t undecided_base64(Text text, bool with_ipv6) {
+  constexpr size_t kReach = 4 * kShortestLine;
+  text = last_bytes(text, kReach);
+  const std::vector<Letter> word = split_words(text, [](std::span<const Letter>) {});
+  size_t undecided = 0;
+  for (size_t skipped = 0; skipped < std::min(kGroup, word.size()); ++skipped) {
+    const std::string bytes = decode(std::span(word).subspan(skipped));
+    const size_t count = final_run_length(bytes, [&](char c) { return in_address(c, with_ipv6); });
+    if (count > 1)
+      undecided = std::max(undecided, text.size() - word[skipped + (bytes.size() - count) * 8 / 6].offset);
+  }
+  return undecided;
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,146 @@
+#include "proxy/hiding/range.hpp"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+
+#include <array>
+
+#include "proxy/hiding/content_masker.hpp"
+#include "proxy/http/codings.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+/// A small body is then always asked for whole, since its masks may change its length.
+constexpr std::uint64_t kLeadBytes = kSmallBodyBytes;
+/// A coded block leaves only once all of it has been read.
+constexpr std::uint64_t kTailBytes = std::uint64_t{256} << 10;
+/// No client can have the application send more than this for nothing.
+constexpr std::uint64_t kCodedLeadBytes = std::uint64_t{32} << 20;
+constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 62;
+
+std::optional<std::uint64_t> read_offset(std::string_view digits) {
+  std::uint64_t offset = 0;
+  if (digits.empty() || !std::ranges::all_of(digits, absl::ascii_isdigit)) return std::nullopt;
+  return absl::SimpleAtoi(std::string(digits), &offset) ? std::min(offset, kMaxOffset) : kMaxOffset;
+}
+
+bool may_get_coding(const Head& request) {
+  return request.find("Accept-Encoding") == nullptr ||
+         std::ranges::any_of(std::array{"gzip", "x-gzip", "deflate", "br", "zstd"},
+                             [&](const char* coding) { return accepts_coding(request, coding); });
+}
+
+bool asks_for_bytes(const Field& field) {
+  return (field.is("Range") || field.is("Request-Range")) && contains_ignoring_case(field.value, "bytes");
+}
+
+void forget_digests(std::vector<Field>& fields) {
+  std::erase_if(fields,
+                [](const Field& field) { return field.is("Content-MD5") || field.is("Content-Digest"); });
+}
+
+}  // namespace
+
+std::optional<Range::Asked> Range::parse(std::string_view bounds) {
+  const size_t dash = bounds.find('-');
+  if (dash == std::string_view::npos) return std::nullopt;
+  const Asked asked{read_offset(bounds.substr(0, dash)), read_offset(bounds.substr(dash + 1))};
+  const bool is_valid = asked.first ? (asked.last ? *asked.first <= *asked.last : dash + 1 == bounds.size())
+                                    : dash == 0 && asked.last;
+  return is_valid ? std::optional(asked) : std::nullopt;
+}
+
+Range::Range(Head& request, bool is_searched) : request_(request) {
+  const auto count = std::ranges::count_if(request.fields, asks_for_bytes);
+  if (!is_searched || count == 0 || request.method == "HEAD") return;
+  allows_range_ = false;
+  if (request.method != "GET" && request.method != "POST") return;  // the field may say where to write
+  own_fields_ = request.fields;
+  constexpr std::string_view kUnit = "bytes=";
+  std::string& value = std::ranges::find_if(request.fields, asks_for_bytes)->value;
+  if (count == 1 && starts_ignoring_case(value, kUnit)) asked_ = parse(value.substr(kUnit.size()));
+  if (!asked_) {  // several ranges, or what each server reads in its own way
+    std::erase_if(request.fields, asks_for_bytes);
+    return;
+  }
+  const auto [first, last] = *asked_;
+  const std::uint64_t longest_lead = may_get_coding(request) ? kCodedLeadBytes : kLeadBytes;
+  if (first) {
+    value = absl::StrCat("bytes=", *first <= longest_lead ? 0 : *first - kLeadBytes, "-");
+    if (last) absl::StrAppend(&value, *last + kTailBytes);
+  } else {
+    value = absl::StrCat("bytes=-", *last + longest_lead);
+  }
+}
+
+Range::~Range() {
+  if (own_fields_) request_.fields = std::move(*own_fields_);
+}
+
+bool Range::on_head(Head& answer) {
+  constexpr std::string_view kUnit = "bytes ";
+  const std::string* field = answer.find("Content-Range");
+  if (answer.status != 206 || field == nullptr || !starts_ignoring_case(*field, kUnit)) return true;
+  if (!asked_) return allows_range_;
+  const std::string_view value = std::string_view(*field).substr(kUnit.size());
+  const size_t slash = value.find('/');
+  const std::optional<Asked> sent = parse(value.substr(0, slash));
+  if (!sent || !sent->first || !sent->last) return false;
+  piece_ = {*sent->first, *sent->last + 1};
+  total_ = read_offset(value.substr(slash + 1));
+  at_ = piece_->begin;
+  if (piece_->begin == 0 && piece_->end == total_) {
+    answer.status = 200;
+    answer.reason = "OK";
+    answer.remove("Content-Range");
+    answer.set("Accept-Ranges", "bytes");
+    answer.set("Content-Length", std::to_string(*total_));
+    return true;
+  }
+  // A server may send less than it was asked for. Its piece may then end within an address.
+  if (const Span span = wanted(); piece_->end < total_ && span.begin + kLeadBytes < piece_->end)
+    piece_->end -= kLeadBytes;
+  return wanted().begin < wanted().end || piece_->end == total_;
+}
+
+Range::Span Range::wanted() const {
+  const auto [first, last] = *asked_;
+  const std::uint64_t size = total_.value_or(piece_->end);
+  const Span span =
+      first ? Span{*first, last.value_or(kMaxOffset) + 1} : Span{size - std::min(size, *last), size};
+  const std::uint64_t end = std::min(span.end, piece_->end);
+  return {std::min(std::max(span.begin, piece_->begin), end), end};
+}
+
+std::uint64_t Range::describe(Head& answer) const {
+  const auto [begin, end] = wanted();
+  const std::string total = total_ ? std::to_string(*total_) : "*";
+  if (begin != piece_->begin || end != total_) forget_digests(answer.fields);
+  if (begin == end) {
+    answer = {.status = 416, .reason = "Range Not Satisfiable"};
+    add_date(answer);
+    answer.set("Content-Range", "bytes */" + total);
+  } else {
+    answer.status = 206;
+    answer.reason = "Partial Content";
+    answer.set("Content-Range", absl::StrCat("bytes ", begin, "-", end - 1, "/", total));
+  }
+  return end - begin;
+}
+
+void Range::cut(std::string& part) {
+  const auto [begin, end] = wanted();
+  const std::uint64_t start = std::exchange(at_, at_ + part.size());
+  part.resize(std::clamp(end, start, at_) - start);
+  part.erase(0, std::clamp(begin, start, at_) - start);
+}
+
+void Range::cut(Answer& answer, bool is_all) {
+  if (is_all && answer.head.status == 200) total_ = piece_->end = answer.body.size();
+  describe(answer.head);
+  cut(answer.body);
+  forget_digests(answer.trailers);
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,59 @@
+// A range of a body cannot be searched alone: an address may lie across either end, and a coding can be
+// undone only from the start. So the application is asked for more, and the client's range is cut out after
+// the search.
+#pragma once
+
+#include "proxy/http/message.hpp"
+
+namespace seawall::proxy {
+
+class Range {
+ public:
+  /// If `is_searched`, the request asks for the wider range for as long as this lives.
+  Range(Head& request, bool is_searched);
+  Range(const Range&) = delete;
+  Range& operator=(const Range&) = delete;
+  ~Range();
+
+  /// Before the search. A range that holds all of its body becomes that body's 200, so that both are masked
+  /// alike. False if the answer must be withheld.
+  [[nodiscard]] bool on_head(Head& answer);
+  /// Whether the client gets only a part of what the application sends.
+  [[nodiscard]] bool cuts() const { return piece_.has_value(); }
+  /// Whether that many more bytes of the searched body would include the end of that part.
+  [[nodiscard]] bool ends_within(size_t bytes) const { return cuts() && at_ + bytes >= wanted().end; }
+  /// The client gets the whole body after all, as it may.
+  void give_up() { piece_.reset(); }
+
+  /// Makes the head fit the client's range, and returns the length of that.
+  std::uint64_t describe(Head& answer) const;
+  /// For each part of the searched body in turn.
+  void cut(std::string& part);
+  /// For an answer that leaves in one piece. `is_all` unless the search ended early, behind the client's
+  /// range.
+  void cut(Answer& answer, bool is_all);
+
+ private:
+  struct Span {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+  };
+  /// As in "bytes=first-last", where one may be missing.
+  struct Asked {
+    std::optional<std::uint64_t> first;
+    std::optional<std::uint64_t> last;
+  };
+
+  static std::optional<Asked> parse(std::string_view bounds);
+  [[nodiscard]] Span wanted() const;
+
+  Head& request_;
+  std::optional<std::vector<Field>> own_fields_;  // the request's, if they were changed
+  std::optional<Asked> asked_;
+  bool allows_range_ = true;
+  std::optional<Span> piece_;  // what the application sends
+  std::optional<std::uint64_t> total_;
+  std::uint64_t at_ = 0;
+};
+
+}  // namespace seawall::proxy

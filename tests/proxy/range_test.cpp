@@ -1,0 +1,120 @@
+// Ranges through a real worker: the pieces of a body are those of the whole, as a client gets that.
+#include <fmt/format.h>
+
+#include <regex>
+
+#include "base/random.hpp"
+#include "tests/proxy/worker_fixture.hpp"
+#include "tests/proxy_support/coder.hpp"
+
+namespace seawall::test {
+namespace {
+
+using proxy::Answer;
+
+std::string noise(size_t bytes) {
+  Random random(bytes);
+  std::string text;
+  while (text.size() < bytes) text += fmt::format("{:x}\n", random());
+  return text;
+}
+
+class Ranges : public WorkerFixture {
+ protected:
+  /// Like a server of files, which sends at most `most` bytes of a range.
+  void serve(std::string body, const std::string& fields = "", size_t most = SIZE_MAX) {
+    application.handle([=, body = std::move(body)](Peer& peer, const Answer& asked) {
+      const std::string head = "Content-Type: text/plain\r\nAccept-Ranges: bytes\r\n" + fields;
+      const std::string* range = asked.head.find("Range");
+      std::smatch bounds;
+      if (range == nullptr || !std::regex_search(*range, bounds, std::regex(R"((\d*)-(\d*))")))
+        return peer.send(answer_text(200, body, head));
+      const bool is_suffix = bounds[1].length() == 0;
+      const size_t second = bounds[2].length() > 0 ? std::stoull(bounds[2]) : body.size();
+      const size_t first = is_suffix ? body.size() - std::min(second, body.size()) : std::stoull(bounds[1]);
+      if (first >= body.size()) return peer.send(answer_text(416, ""));
+      const std::string piece = body.substr(first, std::min(most, is_suffix ? second : second + 1 - first));
+      return peer.send(answer_text(206, piece,
+                                   fmt::format("{}Content-Range: bytes {}-{}/{}\r\n", head, first,
+                                               first + piece.size() - 1, body.size())));
+    });
+  }
+
+  Answer get(const std::string& range, std::string_view accepts = "identity",
+             std::string_view method = "GET") {
+    return connect()
+        .ask(fmt::format("{} / HTTP/1.1\r\nHost: pay.example\r\nAccept-Encoding: {}\r\n{}\r\n", method,
+                         accepts, range.empty() ? "" : "Range: " + range + "\r\n"))
+        .value();
+  }
+
+  void expect_piece(const std::string& whole, size_t first, size_t last,
+                    std::string_view accepts = "identity") {
+    const Answer answer = get(fmt::format("bytes={}-{}", first, last), accepts);
+    ASSERT_EQ(answer.head.status, 206) << first << " " << accepts;
+    last = std::min(last, whole.size() - 1);
+    EXPECT_EQ(*answer.head.find("Content-Range"), fmt::format("bytes {}-{}/{}", first, last, whole.size()));
+    EXPECT_TRUE(answer.body == whole.substr(first, last + 1 - first)) << first << " " << accepts;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, Ranges, testing::Values(false));
+
+TEST_P(Ranges, NoPieceShowsAPartOfAnAddress) {
+  for (const size_t bytes : {0, 20'000, 400'000}) {
+    const std::string around = noise(bytes);
+    serve(fmt::format("{0}see http://10.20.1.23/ for more\n{0}", around));
+    const std::string whole = get("").body;
+    ASSERT_EQ(whole.find("10.20"), std::string::npos);
+    for (size_t at = around.size(); at < around.size() + 30; at += 3) expect_piece(whole, at, at + 2);
+    expect_piece(whole, around.size() + 15, whole.size() + 5);
+    EXPECT_EQ(get(fmt::format("bytes=-{}", around.size() + 15)).body,
+              whole.substr(whole.size() - around.size() - 15));
+    EXPECT_EQ(get(fmt::format("bytes={}-", whole.size())).head.status, 416);
+    EXPECT_TRUE(get("bytes=0-3,11-14").body == whole);
+  }
+}
+
+TEST_P(Ranges, AMethodThatWritesGetsNoPiece) {
+  serve("10.20.1.23");
+  EXPECT_EQ(get("bytes=0-4", "identity", "POST").body, "0.0.0");
+  EXPECT_EQ(get("bytes=0-4", "identity", "PUT").head.status, 502);
+}
+
+TEST_P(Ranges, ACleanCodedBodyComesInAnyPiece) {
+  for (const std::string_view coding : kCodings) {
+    const std::string bytes = coded(coding, noise(3'000'000));
+    serve(bytes, fmt::format("Content-Encoding: {}\r\n", coding));
+    for (const size_t first : {size_t{0}, size_t{1}, size_t{700'000}, bytes.size() - 3}) {
+      for (const size_t size : {1, 100'000, 9'000'000}) expect_piece(bytes, first, first + size - 1, coding);
+    }
+  }
+}
+
+TEST_P(Ranges, ACodedBodyThatNamesAnAddressComesWholeOrNotAtAll) {
+  serve(coded("gzip", "at 10.20.1.23"), "Content-Encoding: gzip\r\n");
+  const Answer answer = get("bytes=10-", "gzip");
+  EXPECT_EQ(answer.head.status, 200);
+  EXPECT_EQ(answer.body, "at 0.0.0.0");
+  serve(coded("gzip", "at 10.20.1.23\n" + noise(1'000'000)), "Content-Encoding: gzip\r\n");
+  EXPECT_EQ(get("bytes=10-99", "gzip").head.status, 502);
+}
+
+TEST_P(Ranges, ALongRangeStreams) {
+  const std::string start = noise(12'000'000);
+  serve(start + "10.20.1.23\n" + start);
+  const std::string masked = start + "0000.0.0.0\n" + start;
+  for (const size_t first : {5, 100'000}) expect_piece(masked, first, start.size() + 5);
+}
+
+TEST_P(Ranges, AServerMaySendLessThanItIsAskedFor) {
+  const std::string body = noise(2'000'000);
+  serve(body, "", 500'000);
+  std::string joined;
+  for (int i = 0; i < 9 && joined.size() < body.size(); ++i)
+    joined += get(fmt::format("bytes={}-", joined.size())).body;
+  EXPECT_TRUE(joined == body);
+}
+
+}  // namespace
+}  // namespace seawall::test
