@@ -53,6 +53,13 @@ TEST_F(SlowGateway, KeepsAnsweringUnderThreeTimesItsCapacityAndRecovers) {
   EXPECT_FALSE(supervisor.door().closed());
 }
 
+TEST_F(SlowGateway, RefusesInTimeFromTheStartOfAnOverload) {
+  run(3000, 20s);
+  OpenBug bug;
+  bug.expect_at_most("longest wait", to_seconds(longest_lag), 2);
+  bug.report();
+}
+
 TEST_F(SlowGateway, RefusesTheHandshakesOfHeavySourcesAndNothingElse) {
   handshakes_for_each = 1;
   run(500, 120s);
