@@ -8,6 +8,7 @@ Each of these has a test that is expected to fail. Each pair of cases looks the 
 | A client that is known only by its address reads another's answer, if key, body and headers are all equal | A retry that leaves by another NAT address, which must get the answer | `Keys.ARepeatMayDifferInTracingFramingOrderAndAddress` shows that side |
 | A request runs behind a refusal that its client never read | One that is sent after reading the refusal. TCP acknowledges both alike. Only closing after every refusal ends it, and that answers overload with handshakes | `never_read` |
 | A key that was claimed and not sent stays lost after a power cut | One that was sent just before the cut. A durable mark of "sent" would double each request's wait, and the same gap would follow that mark | `after_a_power_cut` |
+| Two voters stop together, one reboots, and their range waits for the other | [One that is back on an old disk](bug-two-voters-stop-together.md) | `majority_of_origins` |
 | A payment runs again after a 429 that followed it | [A 429 that came instead](bug-declining-statuses.md) | `before_a_429` |
 | A detour without a key gets 502 and never ran | [A host that is only frozen](bug-502-for-a-detour-that-never-ran.md) | `without_a_key` |
 
@@ -17,10 +18,6 @@ stay, and a higher one only lets one client push out others' answers sooner.
 `init` passes a new service on a port that another has just left. It works offline, and only the ledger knows whether those keys have expired or were given up. The gateways' refusal changes nothing and names the cause.
 
 ## Open, with a fix to try
-
-**Two voters of a range stop together** (`majority_of_origins`). One that returns cannot count, since its disk may be old. It could note its run, its log's end and the roster's version in the
-runtime directory before each reply, and take that run up again if the disk still agrees. That would cover crashes and not power cuts. It must then ignore older rosters, and draw
-its pulls' numbers afresh.
 
 **A gateway is removed before it is stopped** (`reloads_first`). A reload revokes its certificate at once, so what it has in flight can no longer be settled. Keeping its session for the ledger alone
 would leave it sending detours to peers that ignore them, and would leave a revoked node able to write. Better would be for a reload to tell it first, and wait a few seconds while it sheds its clients.

@@ -24,7 +24,7 @@ std::uint64_t in_ms(Duration span) {
 
 }  // namespace
 
-Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now)
+Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier)
     : store_(store), run_(run), retention_(retention) {
   head_.set_format(kFormat);
   if (const auto stored = store.open(); stored && !head_.ParseFromString(*stored))
@@ -38,8 +38,12 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
   committed_end_ = end_at_head_ = store.end();
 
   auto& starts = *head_.mutable_run_starts();
-  if (starts.size() >= kMaxRunStarts) starts.erase(starts.begin());
-  *starts.Add() = end();
+  if (!starts.empty() && starts.rbegin()->run() == earlier.run() && store.end() >= earlier.position()) {
+    run_ = earlier.run();
+  } else {
+    if (starts.size() >= kMaxRunStarts) starts.erase(starts.begin());
+    *starts.Add() = end();
+  }
   find_open_keys();
 }
 

@@ -34,7 +34,8 @@ class Book {
     storage::BlobId note = storage::kNoBlob;
   };
 
-  Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now);
+  /// It goes on with the run of `earlier` instead, if that wrote the log last and the log has got so far.
+  Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier = {});
 
   /// Call it before each round of work.
   void set_time(Instant now);

@@ -17,8 +17,8 @@ void write_mark(const auto& position, Mark& mark) {
 
 }  // namespace
 
-Follower::Follower(Member self, const Head::Progress& saved)
-    : self_(self), ledger_(saved.ledger()), pulls_(self.run / 2) {
+Follower::Follower(Member self, const Head::Progress& saved, std::uint64_t seed)
+    : self_(self), ledger_(saved.ledger()), pulls_(seed / 2) {
   if (saved.complete_size() != kRangeCount) return;
   for (Range range = 0; range < kRangeCount; ++range) {
     complete_[range] = {saved.complete(range)};

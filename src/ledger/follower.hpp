@@ -22,7 +22,8 @@ class Follower {
   /// The range and stamp of each answer that a page mentions, and that the book lacks.
   using Wants = std::vector<std::pair<Range, TermNumber>>;
 
-  Follower(Member self, const Head::Progress& saved);
+  /// `seed` is random, and new for each Follower.
+  Follower(Member self, const Head::Progress& saved, std::uint64_t seed);
 
   /// It must outlive the next call of this.
   void set_layout(const Layout& layout);

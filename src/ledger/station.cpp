@@ -154,7 +154,11 @@ void Station::seat_voter() {
       post(loop, std::bind_front(send_all, std::move(letters)));
     };
     const bool has_copies = Seats(roster_).count() > 1;
-    voter_.emplace(self, node_.directories().state / "ledger", has_copies, settings, send_from_loop);
+    BookmarkFile bookmark(node_.directories().runtime / "ledger-bookmark");
+    // With an older roster, that run could vote in a term that it has been seen to leave.
+    if (bookmark.last().roster_version > roster_.version()) bookmark.write({});
+    voter_.emplace(self, node_.directories().state / "ledger", has_copies, settings, send_from_loop,
+                   std::move(bookmark));
   }
   if (!voter_) return;
   voter_->configure(settings);

@@ -1,30 +1,19 @@
 #include "ledger/unsent.hpp"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include <atomic>
 #include <span>
+
+#include "ledger/memory_file.hpp"
 
 namespace seawall::ledger {
 namespace {
 
 constexpr std::uint64_t kFormat = 1;
 constexpr size_t kSlots = 65'536;
-
-/// Locks the file, and gives its inode. Nothing if it is in use, or not in memory.
-std::optional<std::uint64_t> seize(const UniqueFd& file) {
-  struct statfs system{};
-  struct stat status{};
-  const bool seized = fstatfs(file.get(), &system) == 0 && system.f_type == TMPFS_MAGIC &&
-                      fstat(file.get(), &status) == 0 && flock(file.get(), LOCK_EX | LOCK_NB) == 0;
-  return seized ? std::optional(status.st_ino) : std::nullopt;
-}
 
 }  // namespace
 

@@ -16,16 +16,27 @@ std::string begin_reply(const BatchHead& batch, std::uint64_t run) {
   return reply;
 }
 
+Mark mark_of(const Bookmark& bookmark) {
+  Mark mark;
+  mark.set_run(bookmark.run);
+  mark.set_position(bookmark.end);
+  return mark;
+}
+
 }  // namespace
 
-Voter::Run::Run(Member self, storage::Store& store, const Settings& settings, Instant now)
-    : self(self),
-      book(store, self.run, settings.retention, now),
-      follower(self, book.progress()),
+Voter::Run::Run(Member fresh, storage::Store& store, const Settings& settings, Instant now)
+    : book(store, fresh.run, settings.retention, now, mark_of(settings.earlier)),
+      self{fresh.node, book.end().run()},
+      follower(self, book.progress(), fresh.run),
       server(book, follower, settings.page_bytes) {}
 
 Voter::Voter(NodeId self, std::uint64_t seed, storage::Store& store, Settings settings)
-    : self_(self), runs_(seed), store_(store), settings_(std::move(settings)) {}
+    : self_(self),
+      runs_(seed),
+      store_(store),
+      settings_(std::move(settings)),
+      aged_until_(settings_.earlier.roster_version) {}
 
 Letters Voter::step(const Letters& inputs, Instant now) {
   next_step_ = now + kTick;
@@ -34,6 +45,7 @@ Letters Voter::step(const Letters& inputs, Instant now) {
     if (!run_ && now >= next_open_) {
       if (failing_since_ && now - *failing_since_ > settings_.retention) store_.note_all_expired();
       run_.emplace(Member{self_, runs_()}, store_, settings_, now);
+      settings_.earlier = {};
       settings_.on_open(run_->book);
       run_->follower.set_layout(layout_);
     }
@@ -75,7 +87,7 @@ void Voter::check_reaches() {
 // Pages are made after the commit, and name the term that we are in by then. So a vote is either in the log
 // that a reader is given, or it is cast in that term or a later one.
 Letters Voter::work(const Letters& inputs, Instant now) {
-  auto& [self, book, follower, server] = *run_;
+  auto& [book, self, follower, server] = *run_;
   book.set_time(now);
   book.set_retention(settings_.retention);
   book.set_answer_retention(settings_.answer_retention);
@@ -158,8 +170,14 @@ void Voter::take_roster(std::string_view body) {
   run_->follower.set_layout(layout_);
   // Its clock stood while it was away, and the outcomes of its open claims aged at the others.
   const auto own = std::ranges::find(roster->returns(), run_->self.run, &Roster::Return::run);
-  if (own != roster->returns().end() && std::exchange(aged_run_, own->run()) != own->run())
+  if (own != roster->returns().end() && own->left_in() > aged_until_) {
+    aged_until_ = own->left_in();
     run_->book.age_open_keys({own->left_in()}, own->away_s() * 1s);
+  }
+}
+
+Bookmark Voter::bookmark() const {
+  return run_ ? Bookmark{run_->self.run, run_->book.end().position(), roster_version_} : Bookmark();
 }
 
 std::optional<Reach> Voter::reach() const {

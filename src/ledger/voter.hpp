@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "base/random.hpp"
+#include "ledger/bookmark.hpp"
 #include "ledger/log_server.hpp"
 #include "ledger/wire.hpp"
 
@@ -27,6 +28,8 @@ class Voter {
     size_t page_bytes = 64 << 10;
     /// Called when the book has been opened, to bring in what an earlier release stored.
     std::function<void(Book&)> on_open = [](Book&) {};
+    /// The last process's. The first roster that this one is given must be no older.
+    Bookmark earlier;
   };
 
   struct Status {
@@ -60,16 +63,17 @@ class Voter {
   [[nodiscard]] Status status() const;
   /// How far its log had got at the last step, if its disk is open.
   [[nodiscard]] std::optional<Reach> reach() const;
+  [[nodiscard]] Bookmark bookmark() const;
   /// Whether some range has no other voter.
   [[nodiscard]] bool is_only_copy() const { return is_only_copy_; }
 
  private:
   /// What lasts while the disk works. One that failed may come back with less, so each opening is a new run.
   struct Run {
-    Run(Member self, storage::Store& store, const Settings& settings, Instant now);
+    Run(Member fresh, storage::Store& store, const Settings& settings, Instant now);
 
-    Member self;
     Book book;
+    Member self;
     Follower follower;
     LogServer server;
   };
@@ -93,7 +97,7 @@ class Voter {
   std::uint64_t roster_version_ = 0;
   Layout layout_;
   bool is_only_copy_ = false;
-  std::uint64_t aged_run_ = 0;         ///< The last that has heard how long it was away.
+  std::uint64_t aged_until_;           ///< It has heard of its absences that began by this version.
   std::map<NodeId, Reach> unchecked_;  ///< What keepers have said of this node's log.
 
   std::optional<Run> run_;

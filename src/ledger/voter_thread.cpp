@@ -17,13 +17,15 @@ constexpr Duration kLoneReachPeriod = 20ms;
 constexpr Duration kReachPeriod = 10s;
 
 VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
-                         std::function<void(Letters)> send)
+                         std::function<void(Letters)> send, BookmarkFile bookmark)
     : self_(self),
       store_(std::make_unique<storage::LogStore>(directory / "store")),
+      bookmark_(std::move(bookmark)),
       voter_(self, secret_number(), *store_,
              {.retention = settings.retention,
               .answer_retention = settings.answer_retention,
-              .on_open = std::bind_front(import_old_store, directory, has_copies)}),
+              .on_open = std::bind_front(import_old_store, directory, has_copies),
+              .earlier = bookmark_.last()}),
       send_(std::move(send)),
       settings_(settings),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -58,6 +60,7 @@ void VoterThread::run(const std::stop_token& stop) {
   Cadence commits(kCommitPeriod);
   while (!stop.stop_requested() || !arrivals.empty()) {
     Letters letters = voter_.step(std::exchange(arrivals, {}), Clock::now());
+    bookmark_.write(voter_.bookmark());
     tell_reach(letters, Clock::now());
     if (!letters.empty()) send_(std::move(letters));
     if (Clock::now() >= published_ + kStatusPeriod) publish_status();

@@ -22,7 +22,7 @@ class VoterThread {
   /// `send` is called on the thread. A letter to itself may be a Kind::reach, which is for the keepers.
   /// `has_copies` says that other voters share the keys of a store in format 1 or 2.
   VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
-              std::function<void(Letters)> send);
+              std::function<void(Letters)> send, BookmarkFile bookmark = {});
 
   void deliver(NodeId from, std::string_view message);
   void configure(config::LedgerSettings settings);
@@ -35,6 +35,7 @@ class VoterThread {
 
   NodeId self_;
   std::unique_ptr<storage::Store> store_;
+  BookmarkFile bookmark_;
   Voter voter_;
   std::function<void(Letters)> send_;
   std::uint64_t told_end_ = 0;

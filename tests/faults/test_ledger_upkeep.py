@@ -1,5 +1,6 @@
 """Keys through voters and gateways that come and go."""
 import itertools
+import signal
 import threading
 import time
 
@@ -125,15 +126,38 @@ def test_unsent_keys_are_freed_after_systemctl_stop():
         assert_freed(mesh, waiting)
 
 
-@pytest.mark.open_bug("a range of which two voters stop together waits for both")
-def test_keys_are_served_once_a_majority_of_origins_is_back():
+@pytest.mark.parametrize("reboots", [False, pytest.param(True, marks=pytest.mark.open_bug("after a reboot, nothing shows that a disk is not old"))])
+def test_keys_are_served_once_a_majority_of_origins_is_back(reboots):
     mesh = Mesh({"a": ["a1", "a2"], "b": ["b1", "b2"], "c": ["c1", "c2"]}).up()
     client = mesh.client_of("c1")
     mesh.kill("a1", "b1")
     time.sleep(5)
+    if reboots:
+        sh("rm -r /run/b1")
     mesh.start("b1")
     time.sleep(15)
     assert tally(client.ask(key=f"pay-{n}") for n in range(12)) == {"200": 12}
+
+
+def test_a_voter_on_a_snapshot_does_not_stand_in_for_one_that_stopped_with_it():
+    mesh = Mesh(three_origins()).up()
+    client = mesh.client_of("a1")
+    mesh.signal_all("b1", signal.SIGSTOP)
+    sh("cp -a state-b1 snapshot")
+    mesh.signal_all("b1", signal.SIGCONT)
+    mesh.await_ready()
+    mesh.kill("c-1")  # so that the voters stay as they are
+    cut("c1")
+    require(until(lambda: client.ask(key="pay").status == 200, 20), "the payment failed")
+    mesh.kill("a1", "b1")
+    require(until(lambda: not mesh.pids("b1"), 10), "b1 lives on")
+    sh("rm -r state-b1; mv snapshot state-b1")
+    heal("c1")
+    mesh.start("b1", "c-1")
+    assert until(lambda: "known only to a1" in mesh.ctl("ledger status").text, 40)
+    mesh.start("a1")
+    assert until(lambda: mesh.ask(key="pay").label in ("200 replay", "409 key_outcome_lost"), 40)
+    assert mesh.runs("pay") == 1
 
 
 @pytest.mark.open_bug("without the runtime directory, a gateway cannot tell which claims it never sent")

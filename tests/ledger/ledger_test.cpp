@@ -198,6 +198,7 @@ TEST(Ledger, StatusSaysWhenAVoterCannotVote) {
   EXPECT_EQ(state(), "ready");
   mesh.stop(2);
   mesh.stop(0);
+  fs::remove_all(mesh.directories(0).runtime);  // as a reboot does
   mesh.start(0);
   mesh.await([&] {
     return state() == "no majority" && mesh.gateway(1).status()["ledger"]["state"] == "no majority";
@@ -451,6 +452,7 @@ TEST(Ledger, RetiringADeadOriginLetsARestartedVoterResume) {
   carry_out(mesh, 0, "k", "receipt");
   mesh.stop(2);
   mesh.stop(1);
+  fs::remove_all(mesh.directories(1).runtime);  // as a reboot does
   mesh.start(1);
   EXPECT_EQ(mesh.claim_once(0, mesh.payment("new")).verdict, Verdict::unavailable);
 

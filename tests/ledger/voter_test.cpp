@@ -22,7 +22,9 @@ class LoneVoter {
  public:
   explicit LoneVoter(storage::Store& disk) : disk_(disk) { restart(); }
 
-  void restart() { voter_.emplace(kSelf, ++attempts_, disk_, Voter::Settings()); }
+  void restart(Bookmark earlier = {}) {
+    voter_.emplace(kSelf, ++attempts_, disk_, Voter::Settings{.earlier = earlier});
+  }
 
   Vote::Kind claim(char key, Request request = Request::claim, OriginId origin = {}) {
     voter_->step({}, now);
@@ -62,11 +64,12 @@ class LoneVoter {
     Roster roster = roster_with({{}, {{{++terms_}, 1, {{kSelf, status().run}}}}});
     Roster::Return& back = *roster.add_returns();
     back.set_run(status().run);
-    back.set_left_in(terms_);
+    back.set_left_in(2);
     back.set_away_s(span / 1s);
     voter_->step({{kSelf, wrap(Kind::roster, roster)}}, now);
   }
 
+  [[nodiscard]] Bookmark bookmark() const { return voter_->bookmark(); }
   [[nodiscard]] Reach reach() const { return voter_->reach().value(); }
   [[nodiscard]] Voter::Status status() const { return voter_->status(); }
 
@@ -137,6 +140,21 @@ TEST(Voter, DisownsItsPastOnlyIfItsLogOnceReachedFurther) {
   voter.hear(reach);
   EXPECT_EQ(voter.status().run, run);
   EXPECT_EQ(voter.claim('b'), Vote::Kind::no);
+}
+
+TEST(Voter, KeepsItsRunOnlyIfItsDiskHasAllThatItSaid) {
+  FakeStore disk;
+  LoneVoter voter(disk);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  const Bookmark first = voter.bookmark();
+  const auto keeps_run = [&](const Bookmark& bookmark) {
+    voter.restart(bookmark);
+    EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
+    return voter.status().run == bookmark.run;
+  };
+  EXPECT_TRUE(keeps_run(first));
+  EXPECT_FALSE(keeps_run({first.run, first.end + 1}));
+  EXPECT_FALSE(keeps_run(first));  // another has written since
 }
 
 TEST(Voter, AFullDiskRefusesNewKeysAndForgetsNone) {
