@@ -1,7 +1,9 @@
 """A link is announced only while it has its filter and a daemon that can serve, and nobody is told otherwise."""
 import contextlib
+import fcntl
 import os
 import signal
+import termios
 import time
 from pathlib import Path
 
@@ -166,6 +168,11 @@ def test_a_site_that_is_cut_off_with_the_controller_withdraws_and_resets_nobody(
     assert tally(together(lambda client: client.ask(), clients)) == {"200": 10}
 
 
+def gets_a_byte_through(client, seconds):
+    client.sock.sendall(b"G")
+    return until(lambda: not any(fcntl.ioctl(client.sock, termios.TIOCOUTQ, bytes(4))), seconds)
+
+
 def test_a_site_whose_withdrawal_is_lost_passes_nothing_by_old_rules():
     mesh = announced(two_sites(origins={"a": ["a1"], "b": ["b1"], "c": ["c1"]}))
     mesh.router.force_route(1)
@@ -175,10 +182,10 @@ def test_a_site_whose_withdrawal_is_lost_passes_nothing_by_old_rules():
     mesh.must(f"rules add drop {blocked.source}/32 --force")
     time.sleep(2.5)
     require(1 in mesh.router.routes(), "the router got the withdrawal")
-    assert blocked.ask(timeout=1).label == "timeout"
+    assert not gets_a_byte_through(blocked, 1)
     stop_dropping("router")
     require(until(lambda: 1 not in mesh.router.routes(), 20), "the route stayed")
-    assert other.ask().label != "timeout"
+    assert gets_a_byte_through(other, 10)
 
 
 def test_sites_stay_announced_to_refuse_clients_when_every_gateway_is_dead():
