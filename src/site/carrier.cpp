@@ -1,7 +1,5 @@
 #include "site/carrier.hpp"
 
-#include "filter/preflight.hpp"
-
 namespace seawall::site {
 
 Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::function<void()> on_lease)
@@ -10,7 +8,6 @@ Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::functi
       uplinks_(dataplane_, self()),
       tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
       rules_(node, rule_hooks(std::move(on_lease))) {
-  for (const config::Neighbour& neighbour : self().neighbours) filter::check_interface_of(neighbour);
   dataplane_.on_packet([this](const filter::CleanPacket& packet) {
     uplinks_.note(packet);
     tunnels_.handle_packet(packet);

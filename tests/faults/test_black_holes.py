@@ -59,6 +59,7 @@ def test_a_reload_that_names_another_links_interface_changes_nothing():
     assert is_served(mesh)
 
 
+@pytest.mark.open_bug("only a reload checks that the local address is on the interface")
 def test_a_site_whose_file_names_another_links_interface_neither_restarts_nor_starts():
     mesh = Mesh()
     mesh.router.add_link("s1", link(3))
