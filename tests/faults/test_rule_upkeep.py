@@ -168,7 +168,6 @@ def test_without_most_gateways_and_the_leader_leases_go_on_and_writes_wait_for_o
     assert not mesh.router.answers_syn(1, "192.0.2.1")
 
 
-@pytest.mark.open_bug("a site that has withdrawn serves by the rules that it has")
 def test_a_site_that_is_cut_off_from_new_rules_does_not_serve_by_old_ones():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, sites={"s1": [link(1)], "s2": [link(2)]}).up()
     require(until(lambda: mesh.router.answers_syn(1, "192.0.2.1"), 10), "s1 does not serve")

@@ -9,7 +9,7 @@ import pytest
 
 from rig.mesh import Mesh
 from rig.network import drop, spread, stop_dropping
-from rig.shell import background, now, require, sh, until
+from rig.shell import background, now, require, run, sh, until
 
 THREE_ORIGINS = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
@@ -238,3 +238,15 @@ def test_a_mesh_without_rules_restores_its_own_backup():
     lose_the_store(mesh)
     assert mesh.ctl("rules restore rules.txt").code == 0
     assert not is_on_hold(mesh)
+
+
+def test_a_write_is_answered_although_the_gateway_cannot_witness_it_and_a_controller_is_down():
+    mesh = Mesh(controllers=3).up()
+    mesh.kill(next(name for name in mesh.controllers if name != mesh.leader()))
+    require(until(lambda: run("mkdir state-a1/store-mark.new").code == 0, 10), "the gateway can still write")
+    began = now()
+    code, text = mesh.ctl("rules add drop 192.0.2.0/24")
+    assert code == 1 and "could be lost" in text and now() - began < 30
+    assert until(lambda: mesh.router.answers_syn(1, "192.0.2.1"), 10)
+    sh("rmdir state-a1/store-mark.new")
+    assert until(lambda: writes(mesh, "drop 192.0.2.0/24"), 30)
