@@ -16,7 +16,7 @@
 | Ask for a margin, and from the start if the client accepts a coding and that is within 32 MiB. **Kept** | Below |
 
 **Fix.** `Range` in src/proxy/hiding widens the request and cuts the searched answer. A piece that is the whole body is masked as its 200 would be, so
-small bodies fit.
+small bodies fit. Some middleware compresses a range after it has been cut. Its length then differs from its `Content-Range`, and it is decoded and cut as text.
 
 **Cost.** The application sees another `Range`, so a signature over that field fails. It sends up to 32 MiB that nobody wanted. Several ranges get the
 whole body. A server that shortens ranges gives 502 to a client that accepts a coding, if its piece ends before the client's range; media players accept none.

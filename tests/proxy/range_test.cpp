@@ -22,7 +22,8 @@ std::string noise(size_t bytes) {
 class Ranges : public WorkerFixture {
  protected:
   /// Like a server of files, which sends at most `most` bytes of a range.
-  void serve(std::string body, const std::string& fields = "", size_t most = SIZE_MAX) {
+  void serve(std::string body, const std::string& fields = "", size_t most = SIZE_MAX,
+             std::string_view then_coding = "identity") {
     application.handle([=, body = std::move(body)](Peer& peer, const Answer& asked) {
       const std::string head = "Content-Type: text/plain\r\nAccept-Ranges: bytes\r\n" + fields;
       const std::string* range = asked.head.find("Range");
@@ -34,7 +35,7 @@ class Ranges : public WorkerFixture {
       const size_t first = is_suffix ? body.size() - std::min(second, body.size()) : std::stoull(bounds[1]);
       if (first >= body.size()) return peer.send(answer_text(416, ""));
       const std::string piece = body.substr(first, std::min(most, is_suffix ? second : second + 1 - first));
-      return peer.send(answer_text(206, piece,
+      return peer.send(answer_text(206, coded(then_coding, piece),
                                    fmt::format("{}Content-Range: bytes {}-{}/{}\r\n", head, first,
                                                first + piece.size() - 1, body.size())));
     });
@@ -98,6 +99,17 @@ TEST_P(Ranges, ACodedBodyThatNamesAnAddressComesWholeOrNotAtAll) {
   EXPECT_EQ(answer.body, "at 0.0.0.0");
   serve(coded("gzip", "at 10.20.1.23\n" + noise(1'000'000)), "Content-Encoding: gzip\r\n");
   EXPECT_EQ(get("bytes=10-99", "gzip").head.status, 502);
+}
+
+TEST_P(Ranges, APieceThatWasCompressedAfterItWasCutComesDecoded) {
+  for (const size_t bytes : {100, 1'000'000}) {
+    const std::string body = noise(bytes);
+    serve(body, "Content-Encoding: gzip\r\n", SIZE_MAX, "gzip");
+    for (const char* accepts : {"gzip", "identity"}) {
+      for (const size_t first : {size_t{0}, bytes / 2}) expect_piece(body, first, first + 9, accepts);
+    }
+    EXPECT_EQ(get("bytes=5-9", "gzip").head.find("Content-Encoding"), nullptr);
+  }
 }
 
 TEST_P(Ranges, ALongRangeStreams) {

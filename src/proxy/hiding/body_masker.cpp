@@ -68,6 +68,7 @@ BodyMasker::BodyMasker(const Hider& hider, const Viewer& viewer, const Head& hea
 }
 
 void BodyMasker::undo_coding() {
+  must_decode_ = true;
   if (mode_ != Mode::refusing && !is_part_) begin_decoder(Mode::decoding);
 }
 

@@ -37,9 +37,9 @@ class BodyMasker {
 
   [[nodiscard]] bool has_changed() const { return content_.has_changed() || has_found_address_; }
   [[nodiscard]] bool is_decoded() const { return mode_ == Mode::decoding; }
-  /// Whether every byte so far is at its own place.
+  /// Whether every byte so far is at its own place: in the text, after undo_coding().
   [[nodiscard]] bool keeps_places() const {
-    return !is_decoded() && (!has_changed() || content_.has_fixed_length());
+    return is_decoded() == must_decode_ && (!has_changed() || content_.has_fixed_length());
   }
   /// Whether the head may state the body's original length. No address could be taken out of a coding then.
   [[nodiscard]] bool can_keep_length() const { return !has_changed() && (!decoder_ || is_part_); }
@@ -83,6 +83,7 @@ class BodyMasker {
   bool is_unread_ = false;          // it is coded, and hiding was off when it began
   bool must_be_text_ = false;       // it may be in a coding that is unknown here
   bool has_found_address_ = false;  // in an aside, or before the search began again
+  bool must_decode_ = false;
   bool is_committed_ = false;
   bool has_all_input_ = false;
 

@@ -90,13 +90,16 @@ bool Range::on_head(Head& answer) {
   piece_ = {*sent->first, *sent->last + 1};
   total_ = read_offset(value.substr(slash + 1));
   at_ = piece_->begin;
-  if (piece_->begin == 0 && piece_->end == total_) {
+  const std::string* length = answer.find("Content-Length");
+  must_decode_ = !codings_of(answer).empty() &&
+                 (length == nullptr || read_offset(*length) != piece_->end - piece_->begin);
+  is_whole_ = piece_->begin == 0 && piece_->end == total_;
+  if (is_whole_ || must_decode_) {
     answer.status = 200;
     answer.reason = "OK";
     answer.remove("Content-Range");
     answer.set("Accept-Ranges", "bytes");
-    answer.set("Content-Length", std::to_string(*total_));
-    return true;
+    is_whole_ ? answer.set("Content-Length", std::to_string(*total_)) : answer.remove("Content-Length");
   }
   // A server may send less than it was asked for. Its piece may then end within an address.
   if (const Span span = wanted(); piece_->end < total_ && span.begin + kLeadBytes < piece_->end)
@@ -118,8 +121,9 @@ std::uint64_t Range::describe(Head& answer) const {
   const std::string total = total_ ? std::to_string(*total_) : "*";
   if (begin != piece_->begin || end != total_) forget_digests(answer.fields);
   if (begin == end) {
-    answer = {.status = 416, .reason = "Range Not Satisfiable"};
-    add_date(answer);
+    answer.status = 416;
+    answer.reason = "Range Not Satisfiable";
+    for (const char* name : {"Content-Encoding", "Cache-Control", "Expires"}) answer.remove(name);
     answer.set("Content-Range", "bytes */" + total);
   } else {
     answer.status = 206;
@@ -137,7 +141,7 @@ void Range::cut(std::string& part) {
 }
 
 void Range::cut(Answer& answer, bool is_all) {
-  if (is_all && answer.head.status == 200) total_ = piece_->end = answer.body.size();
+  if (is_all && is_whole_) total_ = piece_->end = answer.body.size();
   describe(answer.head);
   cut(answer.body);
   forget_digests(answer.trailers);

@@ -18,6 +18,8 @@ class Range {
   /// Before the search. A range that holds all of its body becomes that body's 200, so that both are masked
   /// alike. False if the answer must be withheld.
   [[nodiscard]] bool on_head(Head& answer);
+  /// Whether the application has compressed the range after cutting it, so that its offsets are the text's.
+  [[nodiscard]] bool must_decode() const { return must_decode_; }
   /// Whether the client gets only a part of what the application sends.
   [[nodiscard]] bool cuts() const { return piece_.has_value(); }
   /// Whether that many more bytes of the searched body would include the end of that part.
@@ -51,6 +53,8 @@ class Range {
   std::optional<std::vector<Field>> own_fields_;  // the request's, if they were changed
   std::optional<Asked> asked_;
   bool allows_range_ = true;
+  bool must_decode_ = false;
+  bool is_whole_ = false;
   std::optional<Span> piece_;  // what the application sends
   std::optional<std::uint64_t> total_;
   std::uint64_t at_ = 0;

@@ -1,4 +1,5 @@
-// Masks the origins' addresses in a text that may come in parts. How it is cut does not change the result.
+// Masks the origins' addresses in a text that may come in parts. How it is cut does not change the result,
+// except that base64 may keep an address's first character, and a doubtful length may count.
 #pragma once
 
 #include "proxy/hiding/hider.hpp"

@@ -92,13 +92,15 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
 
   const bool is_searchable = range_.on_head(head_);
   body_.emplace(service_.hider, viewer_, head_);
+  if (range_.must_decode()) body_->undo_coding();
   // To grow it step by step would cost as much as the search.
   if (!parser.done())
     body_->output().reserve(std::min<std::uint64_t>(parser.framing().length, kMaxHeldBytes));
   body_->add(std::exchange(parser.body(), {}), parser.done());
   is_live_ = is_live(head_);
   const bool is_held = !is_live_ || range_.cuts() || parser.framing().kind == Framing::Kind::length;
-  if (!is_searchable || (!is_held && !keeps_copy_ && service_.hider.is_on() && !window_.admits(head_))) {
+  if (!is_searchable || body_->is_decoded() != range_.must_decode() ||
+      (!is_held && !keeps_copy_ && service_.hider.is_on() && !window_.admits(head_))) {
     warn_of_withholding(service_);
     co_return Trouble{Refusal::outcome_unknown};
   }
@@ -196,7 +198,8 @@ void Relay::describe_changes(Head& head) const {
 Task<> Relay::relay_whole() {
   Answer answer{std::move(head_), std::move(body_->output()), std::move(call_.answer().trailers())};
   describe_changes(answer.head);
-  if (range_.cuts() && !body_->is_decoded()) range_.cut(answer, step_ == BodyMasker::Step::done);
+  if (range_.cuts() && body_->is_decoded() == range_.must_decode())
+    range_.cut(answer, step_ == BodyMasker::Step::done);
   keeps_copy_ = keeps_copy_ && answer.body.size() <= ledger::kMaxAnswerBytes;
   if (reads_on(answer.head.status)) {
     co_await reply_.send_whole(answer);
