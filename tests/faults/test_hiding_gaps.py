@@ -77,7 +77,6 @@ def test_a_long_coded_answer_with_a_late_address_arrives_masked(megabytes):
     assert address not in (gzip.decompress(answer.body) if answer.headers["Content-Encoding"] else answer.body)
 
 
-@pytest.mark.open_bug("the home does not send it yet")
 def test_a_detoured_answer_hides_what_only_its_home_knows_yet():
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
     client = mesh.client_of("a1")

@@ -209,7 +209,6 @@ def test_a_connection_ends_when_its_authority_expires():
     assert time.time() >= end - 1 and not good.was_closed()
 
 
-@pytest.mark.open_bug("the home does not send it yet")
 def test_the_host_of_a_detour_refuses_a_certificate_that_it_knows_to_be_revoked():
     service, ca = authority()
     for name in "good", "stolen":

@@ -12,7 +12,13 @@ detour::wire::Opening opening_for(const Service& service, const wire::Ruling::De
   opening.set_endpoint(service.endpoint.to_string());
   opening.set_client_address(sender.address.bytes().data(), sender.address.bytes().size());
   opening.set_uses_tls(sender.uses_tls);
-  if (sender.certificate) opening.set_certificate_subject(sender.certificate->subject);
+  if (sender.certificate) {
+    opening.set_certificate_subject(sender.certificate->subject);
+    opening.set_certificate_chain(sender.certificate->chain);
+  }
+  for (const IpAddress& address : service.hider.hidden()) {
+    if (!is_loopback(address)) opening.add_hidden_addresses(std::string(as_text(address.bytes())));
+  }
   *opening.mutable_passage() = ruling.passage();
   return opening;
 }
