@@ -11,4 +11,7 @@ In Avro, every even digit could be a length.
 **Cost.** In an undeclared protocol buffer, a look-alike is masked if it begins a string whose length is a digit, or ends a long one before a tag that is a digit.
 The bytes allow both readings, and hiding comes first.
 
+**Still open.** Where a format is not declared, or protocol buffers are delimited by lengths, a digit's byte behind the address can make it read as another. The tester's
+fuzzer shows that in up to 1.5% of such messages, and look-alikes masked in up to 0.5%. `avro_without_its_type` in tests/faults/test_hiding_gaps.py is expected to fail.
+
 **Test.** `Bodies.BytesThatOnlyResembleAFormatHideNoAddressAndSpoilNoOther`.

@@ -54,6 +54,12 @@ def test_an_address_does_not_pass_in_an_archive():
     assert answer.status != 200 or address not in gzip.decompress(answer.body)
 
 
+@pytest.mark.open_bug("in a format that is not declared, the next byte reads as a further digit")
+def test_an_address_does_not_pass_before_a_number_in_avro_without_its_type():
+    mesh, address = mesh_that_serves(lambda address: bytes([2 * len(address)]) + address + b"0", **{"Content-Type": "application/octet-stream"})
+    assert address not in mesh.ask("/", method="GET").body
+
+
 def test_an_address_does_not_pass_in_base64():
     mesh, address = mesh_that_serves(base64.b64encode)
     assert base64.b64encode(address) not in mesh.ask("/", method="GET").body
