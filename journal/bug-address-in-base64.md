@@ -9,7 +9,8 @@ such a group is decoded from each of its first four letters and searched like an
 read the same way, or an echo would test guesses.
 
 **Cost.** A mask spoils a token's signature. The promise on addresses comes first, and `shown_addresses` gives it up for one address. Loopback addresses
-are spared, since they reveal nothing. Forms under 7 bytes are too, since random data would hold them.
+are spared, since they reveal nothing. Forms under 7 bytes are too, since random data would hold them. In one run of `bench-hiding` on a busy machine,
+plain JSON passed at 390 MB/s against 625 before this and the wider search for IPv6, and a 600 B answer took 5.1 µs against 3.0.
 
 A first idea was to hold back every word that could begin an address. That is a fifth of plain words, which would stall streams of text. So a word waits only once two
 characters of an address show, and a stream that is cut just there lets the first one through.
