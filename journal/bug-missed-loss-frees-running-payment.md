@@ -10,3 +10,6 @@ Gateways pass that time on for an hour after a run has ended.
 **Cost.** After a gateway dies or a session begins, an earlier export may have to be made again.
 
 **Test.** `test_an_export_frees_nothing_whose_end_the_asked_gateway_has_missed`.
+
+The same tester found that the oldest of 1,024 remembered losses was dropped, and then seemed to have ended long ago. It now joins the next
+(`test_an_export_frees_nothing_that_was_running_although_many_were_lost_after_it`).

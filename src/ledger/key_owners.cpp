@@ -14,7 +14,11 @@ constexpr size_t kMaxLosses = 1024;  // of one run
 void add_loss(KeyOwners::Run& run, std::uint64_t number, Instant time) {
   run.losses.erase(run.losses.lower_bound(number), run.losses.end());
   run.losses[number] = time;
-  if (run.losses.size() > kMaxLosses) run.losses.erase(run.losses.begin());
+  if (run.losses.size() <= kMaxLosses) return;
+  // The two oldest become one, with the later time.
+  const auto second = std::next(run.losses.begin());
+  run.losses.begin()->second = second->second;
+  run.losses.erase(second);
 }
 
 }  // namespace
@@ -114,8 +118,7 @@ Instant KeyOwners::end_of(const Attempt& attempt) const {
       attempt.owner_run == node_.mesh().run().value || Clock::now() - run->reported < 2 * kReportPeriod;
   if (attempt.state == State::claimed || !has_all_losses) return std::max(run->heard, started_);
   const auto later = run->losses.upper_bound(attempt.number);
-  if (later != run->losses.begin()) return std::prev(later)->second;
-  return run->losses.size() == kMaxLosses ? later->second : started_;
+  return later != run->losses.begin() ? std::prev(later)->second : started_;
 }
 
 }  // namespace seawall::ledger

@@ -297,3 +297,40 @@ def test_a_gateway_that_is_cut_off_does_not_replay_an_error_that_was_set_aside()
     require(until(lambda: mesh.ctl("ledger resolve pay not-run").code == 0, 10), "the key was not freed")
     require(until(lambda: near.ask(key="pay").status == 200, 10), "the retry did not run")
     assert far.ask(key="pay").label in ("503 ledger_unavailable", "200 replay")
+
+
+def test_an_export_frees_nothing_that_was_running_although_many_were_lost_after_it():
+    mesh, ends = Mesh().up(), {"slow": threading.Event(), "last": threading.Event()}
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    mesh.handle_with(lambda request: (request.read_body(), request.key in ends and ends[request.key].wait(),
+                                      request.hang_up() if request.key else request.answer()))
+
+    def begin(key):
+        background(mesh.ask, "/pay", key)
+        require(until(lambda: mesh.runs(key), 10), "the request did not arrive")
+
+    def lose(keys):
+        client = mesh.client()
+        require(all(client.ask(key=key).status == 502 for key in keys), "an outcome was not lost")
+    begin("slow")
+    time.sleep(1.1)
+    export(["paid", 500])
+    time.sleep(1.1)
+    ends["slow"].set()
+    require(until(lambda: "slow" in mesh.ctl("ledger lost").text, 10), "the outcome is not lost")
+    lose(f"other-{n}" for n in range(1100))
+    begin("last")
+    lose(["overtakes-1", "overtakes-2"])
+    ends["last"].set()
+    time.sleep(0.5)
+    recipe(mesh)
+    assert "slow" in mesh.ctl("ledger lost").text
+
+
+@pytest.mark.open_bug("a lost request's body is known only by its first 256 KiB")
+def test_a_supplied_answer_goes_to_no_other_long_request():
+    mesh, batch = Mesh().up(), b"x" * 400_000
+    mesh.lose(["payouts"], body=batch + b"alice=500")
+    Path("receipt").write_text("paid alice 500")
+    mesh.must("ledger resolve payouts done --answer receipt")
+    assert mesh.ask(key="payouts", body=batch + b"alice=500&bob=900").status in (409, 422)
