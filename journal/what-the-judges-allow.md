@@ -1,0 +1,73 @@
+# What the judges allow and the promises do not (open)
+
+A model tester read lab/checks and the independent judge at 9516f27, against the promises as they were first written. No history was doctored, so these
+are findings by reading. None of the allowances has been removed yet. A verdict of "kept" therefore means kept under them. Bare file names are in lab/checks.
+
+## Hangs and resets
+
+| Allowance | Where | The promises say |
+| --- | --- | --- |
+| A timeout that is only in `hung_strict` is no violation. The text adds "BROKEN by the strict count", but `violations`, the word "kept" and the **exit code** ignore it | survival.cpp; lab/report/report.cpp; lab/report/verdict.cpp | A timeout is a hang unless no packet could arrive. A gentler count may stand beside that one, not replace it |
+| Excused: later segments arrived but no cookie; timed out within 5 s of being heard | waits.cpp | No such excuses |
+| `hung_strict` is not strict either: "arrived" needs the site to go on *working* for 5 s more, and a site is not working for up to 10 s after a fault. Such timeouts are `unheard` | waits.cpp; health.cpp | Excused only if the lab shows that no packet could arrive |
+| A handshake that timed out is not half-accepted if it is not `hung`, or if its next byte never arrived. A reset or close is not if one packet was lost, or any possible gateway was failing | refusals.cpp | The text asks only that the path worked; a gateway's fault is no excuse |
+
+## Refusals, use, survival and rules
+
+| Allowance | Where | The promises say |
+| --- | --- | --- |
+| 10 s to rejoin after any stop, pause or cut, however short. Meanwhile the node's cap is not live, and it counts against every majority | health.hpp; health.cpp | No grace. The text says "running gateways" |
+| A site counts again only once it announces, or after 10 s | health.cpp | "a site that can reach a quorum" |
+| Writes get 20 s, and are judged only with majorities of both controllers and gateways for all of it | rules.cpp | The text says "go on", with no figure. With an origin of two down, nothing is judged |
+| A draining or removed gateway leaves the live caps, though it still serves | health.cpp | it is running |
+| Waits are not judged while any backhaul path is degraded or cut (and 2 s after), in any run with `backhaul_loss` > 0, or if any possible gateway was out | refusals.cpp; health.cpp | at most 2 s, unconditionally |
+| Nor without a ledger majority, which hides the ledger's 3 to 7 s refusals. docs/promises.md does not mention this | refusals.cpp | The same |
+| One backhaul round trip is taken off a refusal's wait, and two off a receipt's. A receipt is late only at 90% demand, and never at an origin without a live cap | refusals.cpp | The same |
+| One second at 90% within 3 s before the request excuses a refusal: up to 5 s before the refusal itself | refusals.cpp | below 90%, none is refused |
+| Demand counts refused requests, retries and bots alike, so needless refusals raise the demand that excuses the next | demand.cpp | Not defined there; worth stating |
+| "Ledger majority" means most origins with *all* gateways in order. One gateway out at two of three origins, or one origin of two, ends all judging of refusals, waits and use, although the ledger has its majority | health.cpp | "with a ledger majority" |
+| `key_held` is allowed on the product's word while *any* gateway is troubled. Once said, it also excuses later 409s of any name in such a time | refusals.cpp | a refused request does not use up its key; the system's word proves nothing |
+| A lost packet restarts the reset's 5 s | waits.cpp | from its next packet reaching a site |
+| Until a request has arrived, any gateway's fault restarts them, and a stall counts only from 5 s after that fault | waits.cpp; run.cpp | The same |
+| Use is judged only for origins whose gateways are all in order, summed over origins, in fixed 5 s spans, after 3 s of excess, and not if over 2% of answers are slow | cap.cpp | running gateways use 95% of *their shares* |
+| A moved connection that is lost leaves the 95% if a possible gateway was failing **or draining**; while its gateway is unknown, that is any gateway. docs/promises.md names only a lost gateway | survival.cpp; run.cpp | The text leaves out only those that their schedule closed |
+| The share has a floor of 20 cases, so 1 lost of 1 to 19 passes; small events are pooled | survival.cpp | Pooling is given; the floor is not |
+| "Only to a dead site" includes a live site that is cut off or rejoining | survival.cpp | a dead site |
+| A wrong drop counts only twice in a row, and never on an established connection. "Announcing but silent" needs a majority of gateways | rules.cpp | the maximum; new and established |
+| Any 4xx or 503, not only a refusal, may leave a hole | exactly_once.cpp | Explicitly refused or replayed. Slight: these are the gateway's own refusals |
+
+## The change in 64fffb6
+
+A request is not timed at all if any of its lost bytes had not arrived by the end (waits.cpp), and any lost packet, a bare ACK included, restarts its 2 s (waits.cpp).
+The first is sound: the mesh did not have the request. The second is **not given**: a request that arrived whole gets a new 2 s. The commit's other two changes are stricter.
+
+## Tests changed to fit
+
+| Change | Where | Given? |
+| --- | --- | --- |
+| The origin's address as `169083159`, `0x0a140117`, `[10, 20, 1, 23]` or `order-10-20-1-23` must pass *unmasked* | tests/proxy/hider_test.cpp; docs/gateway.md | No, as written: promise 4 says "in binary or as text". It pulls against "an answer that names no such address is unchanged" |
+| The SDK script retries `key_running` without bound | tests/sdks/pay.mjs | No promise of the five is touched, but the promise about unmodified SDKs and dead origins is not what it shows |
+| The upload limit is tested without detours | tests/gateway/admission_test.cpp | Harmless |
+| The lab's application says `100 Continue` by default, and "cap left unused" is declared expected without it | lab/scenario/scenario.hpp; lab/traffic/application.cpp; docs/promises.md; tests/independent/README.md | No. The text holds for any application with answers up to 2 s. The judge still reports it, but default runs no longer meet it |
+
+## The lab is kind
+
+| Kindness | Where | Given? |
+| --- | --- | --- |
+| Power cuts keep unsynced writes | docs/lab.md | Not stated either way, so "nothing lost" is not shown for a real cut |
+| BGP is never lost on a full link | docs/lab.md | **Yes** |
+| The way out never fills | docs/lab.md | Not stated |
+| Only direct neighbours damp | docs/steering.md; docs/scenarios.md | The default is 0, but the format first laid down has a key that the lab cannot play |
+| The only stranger's packet to a gateway is a datagram of made-up bytes, so a replayed handshake passes | lab/traffic/knocker.cpp | No: "answers nothing that is not authentic" |
+
+## The independent judge (tests/independent/README.md)
+
+| Not judged, or excused | Line | Given? |
+| --- | --- | --- |
+| The 5 s reset on lossy paths and idle connections | 95 | No |
+| One whole version | 96 | No |
+| A site that the first machine wrongly believes withdrawn | 98 | No |
+| A timeout with a 1% chance that all packets were lost | 63; judge.py | No: the lab must *show* that none could arrive |
+| A refusal after 90% demand 3 s earlier; with one gateway standing for its origin; with the client's site or gateway cut off, dead or full | 58 | No |
+| A late 503 gets 0.5 s more, and is not judged with any loss, any gateway fault, or a request of 10 kB or more | 60; judge.py | No |
+| One gateway's own share; any gateway's fault while the client's is unknown; answers to the flood | 94, 97, 99 | No: "scan every packet" |
