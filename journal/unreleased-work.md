@@ -11,13 +11,13 @@ Its notes name these bugs and plain fixes that may concern the released code.
 | Closed flows fill the table behind a full link | [Fixed](bug-one-source-takes-all-flows.md), by the same idea |
 | A frozen worker's clients and guests wait | Fixed: it is replaced |
 | The prober's average overflows | Gone with the inference |
-| Places in flight are counted by a service's position in the file | Open, with a test |
+| Places in flight are counted by a service's position in the file | Fixed |
 | A draining origin is sent too few guests; newcomers get 503 after the handshake | Open, with tests. Its remedies are in who-is-refused-under-excess.md there |
 | A draining gateway that has lent its share still gets guests; one late tick halves handshakes | Not ported, and not yet shown here |
 | 89 to 94% survive under extreme loss | Open. Its single deadline gave up survival for the 5 s reset, which is the wrong way round for the brief |
 | A repeat was told "running" after its owner had told one voter and died | Not ported. By reading it cannot arise, now that owners tell every voter |
 | A repeat whose answer has expired waits 750 ms | Not ported: only a wait |
 | The SYN's hash leaves a /24 only 2^32 values; cores that share a meter lose charges | Not ported, and not yet shown here |
-| sFlow's unknown counters and many-port agents are misread | Not ported, and not yet shown here |
+| sFlow's unknown counters and many-port agents are misread | Already mended in 68f4c9e, with tests |
 | Three errors in the lab's checks of waits and hangs | Not ported. Each loosens a judge, so each needs a second reader |
 | Rule writes waited 24 s on full cores; throughput collapses past the peak | Open, without a test |

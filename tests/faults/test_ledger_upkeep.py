@@ -22,6 +22,17 @@ def three_origins():
     return {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
 
+@pytest.mark.open_bug("a claim waits 3 s for voters that have fallen silent")
+def test_a_keyed_request_is_refused_within_two_seconds_without_a_majority():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    client = mesh.client_of("a1")
+    cut("b1")
+    cut("c1")
+    answer = client.ask(key="pay")
+    require(answer.status in (409, 503), answer.label)
+    assert answer.took < 2
+
+
 @pytest.mark.open_bug("a reload cuts the removed gateway off from the ledger while it still has clients")
 def test_removing_a_gateway_with_reloads_first_refuses_nothing():
     mesh = Mesh(four_gateways(), extra="[gateway]\ndrain_s = 1\n").up()
