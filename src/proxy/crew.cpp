@@ -164,10 +164,9 @@ void Crew::reconfigure(Size size, wire::Setup setup) {
   for (const auto& [id, member] : members_) *outbox(*member).mutable_setup() = setup_;
 }
 
-void Crew::set_conditions(wire::Conditions conditions) {
-  conditions.set_workers(members_.size());
+void Crew::set_conditions(const wire::Conditions& conditions) {
   if (conditions.SerializeAsString() == conditions_.SerializeAsString()) return;
-  conditions_ = std::move(conditions);
+  conditions_ = conditions;
   for (const auto& [id, member] : members_) *outbox(*member).mutable_conditions() = conditions_;
 }
 

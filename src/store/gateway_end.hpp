@@ -24,7 +24,6 @@ class GatewayEnd {
 
   mesh::Mesh& mesh_;
   Path file_;
-  std::uint64_t authority_;
   Mark saved_;
   Mark newest_;
   Question brought_newest_;

@@ -28,6 +28,7 @@ bool describes_client(const Field& field) {
                                                        "x-envoy-internal",
                                                        "x-envoy-original-",
                                                        "x-forward-for",
+                                                       "x-original-for",
                                                        "x-original-host",
                                                        "x-original-proto",
                                                        "x-original-ur",
@@ -47,7 +48,7 @@ bool describes_client(const Field& field) {
       std::ranges::transform(Text(field.name).substr(0, letters.size()), letters.begin(), [](char c) {
         return absl::ascii_isalnum(c) ? absl::ascii_tolower(c) : '-';
       }).out);
-  return name == "proxy" || name == "x-scheme" || name == "x-original-for" ||
+  return name == "proxy" || name == "x-scheme" ||
          std::ranges::any_of(kStarts, [&](Text start) { return name.starts_with(start); }) ||
          std::ranges::any_of(kParts, [&](Text part) { return name.find(part) != Text::npos; });
 }

@@ -15,7 +15,6 @@
 #include "proxy/worker/access_log.hpp"
 #include "proxy/worker/held_bytes.hpp"
 #include "proxy/worker/pool.hpp"
-#include "proxy/worker/spent_ports.hpp"
 #include "proxy/worker/uplink.hpp"
 
 namespace seawall::proxy {
@@ -42,7 +41,6 @@ struct Context {
   Alarms alarms;
   Uplink uplink;
   Abandoned abandoned;
-  SpentPorts spent_ports;
   detour::Pipes pipes{secret_number()};
   AccessLog access_log;
   Counters counters;
