@@ -12,4 +12,4 @@ run. Should that be refused, the client gets 502 as before, since the first host
 
 **Cost.** One more small message for each detour. Such a request waits up to 1.5 s longer.
 
-**Tests.** The last three of `tests/faults/test_repeats.py`. That without a key is expected to fail.
+**Tests.** The last four of `tests/faults/test_repeats.py`. That without a key is expected to fail.

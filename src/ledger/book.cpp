@@ -297,7 +297,6 @@ Mark Book::end() const {
 
 Reach Book::reach() const {
   Reach reach;
-  reach.set_ledger(head_.progress().ledger());
   for (const Mark& start : head_.run_starts()) reach.add_runs(start.run());
   reach.set_end(store_.end());
   return reach;

@@ -13,6 +13,21 @@ constexpr int kAgeSteps = 32;
 /// After a longer pause another controller may have led.
 constexpr Duration kLongestPause = 2s;
 
+/// A service that enters with former_ lines has a past that the record lacks: it had another name and
+/// address, or ran under a release without a record. So its former scope is entered alone too, and ages from
+/// now.
+void add_unrecorded_pasts(KeyRecord& record, int first_newcomer) {
+  for (int i = first_newcomer, end = record.entries_size(); i < end; ++i) {
+    KeyUse past = record.entries(i).use();
+    const auto is_related = [&](const KeyRecord::Entry& entry) {
+      return has_same_clients(entry.use(), past);
+    };
+    if (past.scopes_size() < 2 || std::ranges::count_if(record.entries(), is_related) > 1) continue;
+    past.mutable_scopes()->DeleteSubrange(0, 1);
+    *record.add_entries()->mutable_use() = std::move(past);
+  }
+}
+
 }  // namespace
 
 KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& reported, Duration retention,
@@ -43,11 +58,13 @@ KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& 
   // Of new ones that conflict, the one that most gateways have gets in.
   std::vector<std::pair<std::string, int>> newcomers(reporters.begin(), reporters.end());
   std::ranges::sort(newcomers, std::greater(), [](const auto& newcomer) { return newcomer.second; });
+  const int first_newcomer = next.entries_size();
   for (const auto& [name, count] : newcomers) {
     KeyUse use;
     if (use.ParseFromString(name) && find_conflict(next, use) == nullptr)
       *next.add_entries()->mutable_use() = std::move(use);
   }
+  add_unrecorded_pasts(next, first_newcomer);
   return next;
 }
 
@@ -61,6 +78,9 @@ KeyRecord Registrar::force(const KeyRecord& record, const std::vector<KeyUse>& r
   if (std::ranges::all_of(record.entries(), is_kept))
     throw InputError(
         "force would not help: gateways still make keys in each way that the ledger has recorded");
+  // Not even a newcomer's past stays.
+  const auto pasts = std::ranges::find_if_not(*next.mutable_entries(), is_kept);
+  next.mutable_entries()->erase(pasts, next.entries().end());
   return next;
 }
 

@@ -6,12 +6,15 @@
 
 namespace seawall::ledger {
 
+bool has_same_clients(const KeyUse& one, const KeyUse& other) {
+  return one.service() == other.service() || one.endpoint() == other.endpoint();
+}
+
 const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use) {
   const auto found = std::ranges::find_if(record.entries(), [&](const KeyRecord::Entry& entry) {
     const KeyUse& other = entry.use();
-    const bool has_same_clients = other.service() == use.service() || other.endpoint() == use.endpoint();
     return other.secret() != use.secret() ||
-           (has_same_clients &&
+           (has_same_clients(other, use) &&
             std::ranges::find_first_of(other.scopes(), use.scopes()) == other.scopes().end());
   });
   return found == record.entries().end() ? nullptr : &*found;

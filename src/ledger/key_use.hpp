@@ -7,6 +7,8 @@
 
 namespace seawall::ledger {
 
+bool has_same_clients(const KeyUse& one, const KeyUse& other);
+
 /// The entry whose keys `use` would take for new, or null.
 const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use);
 

@@ -180,8 +180,13 @@ Bookmark Voter::bookmark() const {
   return run_ ? Bookmark{run_->self.run, run_->book.end().position(), roster_version_} : Bookmark();
 }
 
+// The ledger is the roster's. The disk may name another mesh's, which keepers would take for one that was
+// lost.
 std::optional<Reach> Voter::reach() const {
-  return run_ ? std::optional(run_->book.reach()) : std::nullopt;
+  if (!run_ || layout_.ledger() == 0) return std::nullopt;
+  Reach reach = run_->book.reach();
+  reach.set_ledger(layout_.ledger());
+  return reach;
 }
 
 // The index is far larger than any cache, so it is asked for each key a little ahead of the need.

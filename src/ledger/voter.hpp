@@ -61,7 +61,7 @@ class Voter {
     settings_.answer_retention = answers;
   }
   [[nodiscard]] Status status() const;
-  /// How far its log had got at the last step, if its disk is open.
+  /// How far its log had got at the last step, if its disk is open and it has a roster.
   [[nodiscard]] std::optional<Reach> reach() const;
   [[nodiscard]] Bookmark bookmark() const;
   /// Whether some range has no other voter.

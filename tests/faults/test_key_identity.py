@@ -161,7 +161,6 @@ def test_a_retry_gets_its_answer_after_a_header_is_added_to_varying_headers():
     assert mesh.ask(key="later", headers={"X-Try": "2", "X-Span": "a", "Authorization": "other"}).status == 409
 
 
-@pytest.mark.open_bug("the record relates a service's keys only by its name or its address")
 def test_a_former_name_cannot_go_too_soon_after_a_service_has_moved_too():
     mesh = Mesh(services=[Service("api")]).up()
     require(mesh.ask(key="pay", headers={"Host": "pay.example"}).status == 200, "the payment failed")

@@ -242,6 +242,22 @@ def test_the_controller_may_restart_as_soon_as_one_of_two_gateways_has_stopped()
     assert until(lambda: mesh.ask(key=f"{time.time()}", timeout=4).status == 200, 40)
 
 
+def test_a_new_mesh_takes_keys_on_a_disk_that_a_trial_has_left():
+    mesh = Mesh().up()
+    paid(mesh, 8)
+    mesh.stop("s1")
+    mesh.kill("a1", "c-1")
+    sh("mv state-a1/ledger used; rm -r profiles etc-* state-*/*; mv used state-a1/ledger")
+    mesh.init()
+    mesh.start(*mesh.nodes())
+    require(until(lambda: mesh.local("a1").get("ledger", {}).get("voter") == "voting", 40), "the ledger did not begin")
+    time.sleep(2)  # for the keepers to write down what they have heard
+    mesh.restart("c-1")
+    mesh.ctl("status --wait 15")
+    assert not until(lambda: mesh.json("ledger status")["stuck_ranges"], 3)
+    assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
 def test_a_disk_from_another_mesh_does_not_stop_the_ledger():
     mesh = Mesh(dict(THREE)).up()
     for name in ("b1", "c1", "b1"):  # so that its roster has the higher version

@@ -7,7 +7,8 @@ import pytest
 from rig.application import pay
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
-from rig.shell import require, together, until
+from rig.network import cut, heal
+from rig.shell import background, require, together, until
 
 THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
@@ -40,6 +41,14 @@ def test_a_large_error_to_a_repeat_leaves_its_key_lost(status):
     require(mesh.ask(key="pay").status == status, "the repeat did not reach the application")
     mesh.handle_with(pay)
     assert until(lambda: mesh.ask(key="pay").status == 200, 10)
+
+
+@pytest.mark.parametrize("status", [200, 402])
+def test_an_answer_that_left_a_held_body_unread_is_replayed(status):
+    mesh = Mesh().up()
+    mesh.handle_with(lambda request: request.answer(status, b"done", {"Connection": "close"}))
+    assert [mesh.ask(key="pay", body=bytes(200_000)).label for _ in range(2)] == [f"{status}", f"{status} replay"]
+    assert mesh.runs("pay") == 1
 
 
 @pytest.mark.open_bug("nothing shows whether a client has read what its kernel has acknowledged")
@@ -88,6 +97,28 @@ def test_a_request_that_left_a_frozen_host_for_another_runs_once():
     time.sleep(3)
     for key, answer in answers.items():
         assert mesh.runs(key) in {200: [1], 502: [0, 1], 503: [0]}[answer.status]
+
+
+@pytest.mark.parametrize("is_home_well", [False, True])
+def test_no_request_is_declined_that_a_frozen_host_may_yet_run(is_home_well):
+    mesh = Mesh(THREE).up()
+
+    def decline(request):
+        request.read_body()
+        request.answer(503 if request.key else 200, b"", {"Retry-After": "1"})
+
+    def freeze(host):
+        mesh.application("c").handle = decline
+        mesh.signal_all(host, signal.SIGSTOP)
+        background(lambda: (time.sleep(0.5), cut(host)))  # so that it never hears that the home gave up
+        if is_home_well:
+            background(lambda: (time.sleep(0.2), mesh.start_application("a"), setattr(mesh.application("a"), "handle", decline)))
+    answers = detour_past(mesh, freeze)
+    mesh.kill("a1")
+    heal("b1")
+    mesh.signal_all("b1", signal.SIGCONT)
+    time.sleep(5)
+    assert {answers[receipt.key].status for receipt in mesh.receipts if receipt.key and receipt.origin == "b"} <= {502}
 
 
 @pytest.mark.open_bug("without a key, a host that is dead cannot be told from one that will yet run the request")

@@ -327,10 +327,40 @@ def test_an_export_frees_nothing_that_was_running_although_many_were_lost_after_
     assert "slow" in mesh.ctl("ledger lost").text
 
 
-@pytest.mark.open_bug("a lost request's body is known only by its first 256 KiB")
 def test_a_supplied_answer_goes_to_no_other_long_request():
     mesh, batch = Mesh().up(), b"x" * 400_000
     mesh.lose(["payouts"], body=batch + b"alice=500")
     Path("receipt").write_text("paid alice 500")
     mesh.must("ledger resolve payouts done --answer receipt")
     assert mesh.ask(key="payouts", body=batch + b"alice=500&bob=900").status in (409, 422)
+
+
+@pytest.mark.open_bug("a key from before there were accounts does not say whose it is")
+def test_resolve_frees_no_other_accounts_key_from_before_a_change():
+    mesh, account = Mesh().up(), {"headers": {"Account": "A"}}
+    mesh.lose(["order-1"], **account)
+    mesh.extra = ACCOUNTS + "former_account_header = []\n"
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    mesh.ctl("ledger resolve order-1 not-run --account B")
+    mesh.ask(key="order-1", **account)
+    assert mesh.runs("order-1") == 1
+
+
+@pytest.mark.open_bug("a claim names its gateway only by a run, which gateways forget when they restart")
+def test_a_frozen_gateway_must_be_declared_stopped_even_after_it_is_removed():
+    mesh = Mesh({"a": ["a1", "a2"]}).up()
+    client = mesh.client_of("a2")
+    background(client.ask, "/pay?delay=60", "pay")
+    require(until(lambda: mesh.runs("pay"), 20), "the payment did not begin")
+    mesh.signal_all("a2", signal.SIGSTOP)
+    mesh.origins["a"] = ["a1"]
+    mesh.init()
+    mesh.reload()
+    mesh.await_ready()
+    mesh.kill("a1")
+    mesh.start("a1")
+    mesh.await_ready()
+    require(until(lambda: mesh.ctl("ledger show pay").text.startswith("lost"), 30), "the key is not lost")
+    assert "--stopped" in mesh.ctl("ledger resolve pay not-run").text

@@ -45,6 +45,27 @@ TEST_F(KeyRegistrar, AScopeMayGoARetentionAfterItsLastUseAlone) {
   EXPECT_FALSE(admits(old_way));
 }
 
+TEST_F(KeyRegistrar, AFormerScopeFromBeforeTheRecordStaysForARetention) {
+  run(kRetention - 1s, {both_ways});
+  EXPECT_FALSE(admits(new_way));
+  EXPECT_TRUE(admits(both_ways));
+  EXPECT_TRUE(admits(old_way));
+  run(2s, {both_ways});
+  EXPECT_TRUE(admits(new_way));
+}
+
+TEST_F(KeyRegistrar, AServiceThatHasMovedKeepsItsFormerNameNoLongerForAnotherThatTakesIt) {
+  KeyUse moved = both_ways;
+  moved.set_endpoint("203.0.113.2:443");
+  KeyUse finished = new_way;
+  finished.set_endpoint(moved.endpoint());
+  run(1s, {old_way});
+  run(kRetention - 1s, {moved, old_way});
+  EXPECT_FALSE(admits(finished));
+  run(2s, {moved, old_way});
+  EXPECT_TRUE(admits(finished));
+}
+
 TEST_F(KeyRegistrar, AnOutageDoesNotCountAndANewLeaderLosesLittle) {
   run(1s, {old_way});
   run(2 * kRetention, {both_ways}, false);

@@ -11,7 +11,7 @@ namespace seawall::proxy {
 
 struct StoredAnswer {
   std::optional<Answer> answer;    ///< Nothing if it was too long to keep.
-  std::optional<TailDigest> tail;  ///< Of the request. Nothing if it had none, or any is to match.
+  std::optional<TailDigest> tail;  ///< Of the request. Nothing if it had none, or it is not known.
 };
 
 /// Leaves out an answer that is too long for the ledger. Nothing if there is then nothing to store.

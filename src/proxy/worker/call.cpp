@@ -73,6 +73,7 @@ bool Call::upload() {
     const size_t before = unsent_.size();
     const Io result = application_.try_send(unsent_);
     moved |= unsent_.size() < before;
+    sent_bytes_ += before - unsent_.size();
     if (result == Io::blocked) {
       was_held_up_ = true;
       break;

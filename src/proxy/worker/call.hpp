@@ -27,6 +27,8 @@ class Call {
   Task<> finish_upload();
   /// Whether the application's host has acknowledged the request's last byte.
   bool is_delivered();
+  /// Whether that host has acknowledged any of it.
+  [[nodiscard]] bool has_begun_to_arrive() const { return application_.unacknowledged_bytes() < sent_bytes_; }
   /// Whether some of the request has yet to arrive, and still may.
   bool is_delivering() { return is_uploading_ || (sent_whole_ && !is_delivered()); }
   /// Whether the client had broken the request off, or let it stall, when the application gave up on it.
@@ -57,6 +59,7 @@ class Call {
   Framing framing_;
   std::string outgoing_;
   std::string_view unsent_;  // the end of outgoing_
+  std::uint64_t sent_bytes_ = 0;
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
   Instant last_sent_;

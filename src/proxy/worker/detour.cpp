@@ -37,9 +37,10 @@ Detour::Detour(Context& context, const Service& service, Fiber& fiber, const wir
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
 }
 
-Task<std::optional<Trouble>> Detour::run() {
+Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withholds) {
   if (const auto trouble = co_await read_final_head()) co_return trouble;
   Parser& parser = call_.answer();
+  if (withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
   const int status = parser.head().status;
   if (status == 101) {
     const Hider done_by_host;

@@ -17,7 +17,7 @@ class Detour {
   ~Detour() { reply_.while_blocked = nullptr; }
 
   /// As Relay::run(). A refusal says that the request did not run only if the host has said so.
-  Task<std::optional<Trouble>> run();
+  Task<std::optional<Trouble>> run(std::function<bool(const Head&)> withholds);
   [[nodiscard]] bool host_was_heard() { return host_.pipe()->was_heard(); }
 
  private:

@@ -215,7 +215,7 @@ Task<Next> Exchange::take_detour(const wire::Ruling::Detour& ruling) {
   bool host_was_heard = true;
   {
     Detour detour(context_, *service_, fiber_, ruling, sender_, request_, reply_);
-    trouble = co_await detour.run();
+    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this));
     host_was_heard = detour.host_was_heard();
   }
   if (!trouble) co_return reply_.next();
@@ -249,11 +249,16 @@ bool Exchange::on_head(const Head& head, bool ends_at_once) {
   return keyed_;
 }
 
+// To decline leaves the key unused, and so free for the silent host.
+bool Exchange::withholds(const Head& head) const {
+  return is_in_doubt_ && service_->keys.declines(head);
+}
+
 // Only the answer to a whole request is the answer to its retry. That is free to run if the client broke the
 // request off, or the application rejected it. Otherwise nobody knows what it did with the part that it had.
 void Exchange::on_answer(const Answer* copy) {
   if (!keyed_) return ticket_.report_answered(status_, std::nullopt);
-  if (relay_->delivered_request())
+  if (relay_->answers_whole_request())
     return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest()));
   if (status_ / 100 != 4 && !relay_->upload_was_cut()) return ticket_.close();
   ticket_.leave_key_unused();

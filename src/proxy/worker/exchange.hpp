@@ -64,6 +64,7 @@ class Exchange final : Relay::Policy {
   void on_silence() override { ticket_.report_silence(); }
   void on_continue() override { ticket_.report_continued(); }
   bool on_head(const Head& head, bool ends_at_once) override;
+  [[nodiscard]] bool withholds(const Head& head) const override;
   void on_answer(const Answer* copy) override;
   /// For a refusal that came after the question.
   Task<Next> refuse_after_wait(Trouble trouble);

@@ -86,6 +86,7 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
     co_return Trouble{Refusal::outcome_unknown};
   keeps_copy_ = policy.on_head(parser.head(), parser.done() && !switches && !call_.is_delivering());
   ++context_.counters.answers(std::max(parser.head().status / 100, 2));
+  if (policy.withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
   head_ = take_head();
   add_date(head_);
   if (switches) co_return co_await relay_websocket();

@@ -22,9 +22,11 @@ class Relay {
     /// The application's final head has come. Returns whether to keep a copy of the answer.
     /// With `ends_at_once`, on_answer() follows without a wait.
     virtual bool on_head(const Head& head, bool ends_at_once) = 0;
+    /// Whether the client must get outcome_unknown in place of the answer with that head.
+    [[nodiscard]] virtual bool withholds(const Head& head) const = 0;
     /// The answer is whole, or has outgrown the copy, and the client has yet to get its end. `copy` is what
     /// the client gets, if one was wanted and it fits the ledger. Not called for an answer that is cut.
-    /// After an early acceptance this waits for the upload. See delivered_request().
+    /// After an early acceptance this waits for the upload. See answers_whole_request().
     virtual void on_answer(const Answer* copy) = 0;
 
    protected:
@@ -42,6 +44,11 @@ class Relay {
   Task<std::optional<Trouble>> run(Policy& policy);
   /// Whether all of the request has arrived at the application's host.
   bool delivered_request() { return call_.is_delivered(); }
+  /// Whether the answer is what the whole request got, though the application may have left a body unread
+  /// that was all here. One that came before any of the request had arrived was about the idle connection.
+  bool answers_whole_request() {
+    return call_.is_delivered() || (!request_.is_long() && call_.has_begun_to_arrive());
+  }
   /// Whether the client broke its request off, or let it stall, before the answer was whole.
   [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
 

@@ -132,7 +132,8 @@ Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const 
   }
   if (tail && !tail->fits(request.tail_digest().value_or(TailDigest())))
     co_return Trouble{Refusal::key_mismatch};
-  if (!answer) co_return Trouble{Refusal::key_answer_withheld};
+  // An answer that an operator supplied has no digest of the tail, and this may be another request.
+  if (!answer || (request.is_long() && !tail)) co_return Trouble{Refusal::key_answer_withheld};
   const Viewer viewer{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home};
   Replay sending(context, hider, viewer, fiber, request, reply, std::move(*answer), stored_bytes.size());
   co_return co_await sending.run();
