@@ -1,6 +1,8 @@
 #include "http/client.hpp"
 
 #include <curl/curl.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 
 #include "identity/profile.hpp"
 
@@ -15,6 +17,7 @@ constexpr int kMaxFailedProbes = 2;
 struct Vigil {
   CURL* call;
   CURL* probe;
+  const int* socket;
   curl_off_t moved = 0;
   Instant last_sign = Clock::now();
   int failed_probes = 0;
@@ -25,7 +28,12 @@ struct Vigil {
     Vigil& vigil = *static_cast<Vigil*>(self);
     curl_off_t connected_after = 0;
     curl_easy_getinfo(vigil.call, CURLINFO_PRETRANSFER_TIME_T, &connected_after);
-    if (std::exchange(vigil.moved, read + sent) == read + sent && connected_after != 0) {
+    // On a narrow link an upload leaves the socket long after curl has sent it, and holds up a probe.
+    tcp_info tcp{};
+    socklen_t size = sizeof tcp;
+    ::getsockopt(*vigil.socket, IPPROTO_TCP, TCP_INFO, &tcp, &size);
+    const curl_off_t moved = read + sent + tcp.tcpi_delivered;
+    if (std::exchange(vigil.moved, moved) == moved && connected_after != 0) {
       if (Clock::now() < vigil.last_sign + kQuietBeforeProbe) return 0;
       const identity::Owned<CURL, curl_easy_cleanup> probe(curl_easy_duphandle(vigil.probe));
       if (curl_easy_perform(probe.get()) != CURLE_OK)
@@ -36,6 +44,11 @@ struct Vigil {
     return 0;
   }
 };
+
+int note_socket(void* noted, curl_socket_t socket, curlsocktype /*purpose*/) {
+  *static_cast<int*>(noted) = socket;
+  return CURL_SOCKOPT_OK;
+}
 
 size_t append_to_string(const char* data, size_t /*one*/, size_t size, void* body) {
   static_cast<std::string*>(body)->append(data, size);
@@ -82,6 +95,9 @@ Client::Client(const Endpoint& controller, const Path& profile_folder)
   probe_.reset(curl_easy_duphandle(curl_.get()));
   curl_easy_setopt(probe_.get(), CURLOPT_URL, base_url_.c_str());
   curl_easy_setopt(probe_.get(), CURLOPT_CONNECT_ONLY, 1L);
+  socket_ = std::make_unique<int>(-1);
+  curl_easy_setopt(curl_.get(), CURLOPT_SOCKOPTFUNCTION, note_socket);
+  curl_easy_setopt(curl_.get(), CURLOPT_SOCKOPTDATA, socket_.get());
   curl_easy_setopt(curl_.get(), CURLOPT_XFERINFOFUNCTION, Vigil::look);
   curl_easy_setopt(curl_.get(), CURLOPT_NOPROGRESS, 0L);
 }
@@ -97,7 +113,7 @@ Response Client::send(const Request& request, Duration timeout) {
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout / 1ms));
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &response.body);
-  Vigil vigil{curl, probe_.get()};
+  Vigil vigil{curl, probe_.get(), socket_.get()};
   curl_easy_setopt(curl, CURLOPT_XFERINFODATA, &vigil);
   if (const CURLcode code = curl_easy_perform(curl); code != CURLE_OK) {
     return {.status = 0,

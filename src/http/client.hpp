@@ -25,6 +25,7 @@ class Client {
 
   std::string base_url_;
   std::unique_ptr<void, void (*)(void*)> curl_;
+  std::unique_ptr<int> socket_;                   // of the latest connection to a controller
   std::unique_ptr<void, void (*)(void*)> probe_;  // the settings for a bare handshake
 };
 

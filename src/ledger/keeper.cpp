@@ -26,7 +26,7 @@ void write_or_warn(const Path& file, const Reaches& reaches) {
 Keeper::Keeper(node::Node& node)
     : node_(node),
       file_(node.directories().state / "ledger-reach"),
-      authority_(authority_of(node)),
+      authority_(node.authority()),
       saver_(std::in_place, node.loop(), 1),
       ticker_(node.loop(), kSavePeriod, [this](Instant) { save(); }) {
   const auto stored = parse<Reaches>(std::filesystem::exists(file_) ? read_file(file_) : "");
@@ -83,10 +83,6 @@ SiteKeeper::SiteKeeper(node::Node& site) : keeper_(site) {
     if (peer.role != Role::site)
       site.mesh().send_message(peer.id, mesh::Topic::ledger, as_bytes(keeper_.message()));
   });
-}
-
-std::uint64_t authority_of(const node::Node& node) {
-  return stable_hash(read_file(node.directories().config / identity::files::kAuthority));
 }
 
 bool is_recent(const Reach& reach, Duration retention) {

@@ -44,9 +44,6 @@ class SiteKeeper {
   Keeper keeper_;
 };
 
-/// A hash of the node's certificate authority, which tells this mesh's files from another's.
-std::uint64_t authority_of(const node::Node& node);
-
 /// Whether a key that was stored by then may still be within its retention.
 bool is_recent(const Reach& reach, Duration retention);
 

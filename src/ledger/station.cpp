@@ -43,7 +43,7 @@ std::string_view state_of(const VoterThread::Status& voter) {
 Station::Station(node::Node& node, Handlers handlers)
     : node_(node),
       handlers_(std::move(handlers)),
-      authority_(authority_of(node)),
+      authority_(node.authority()),
       roster_(load_roster(node, authority_)),
       reporter_(node.loop(), 100ms, [this](Instant now) { report(now); }) {
   if (node.self().role == Role::controller) keeper_.emplace(node);

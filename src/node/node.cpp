@@ -277,6 +277,10 @@ const config::Member& Node::self() const {
   return parts_->self();
 }
 
+std::uint64_t Node::authority() const {
+  return stable_hash(parts_->profile.authority);
+}
+
 http::Json Node::status() const {
   return parts_->status();
 }

@@ -49,6 +49,8 @@ class Node {
   /// A reload replaces the content, so keep no pointers into it.
   [[nodiscard]] const config::MeshConfig& config() const;
   [[nodiscard]] const config::Member& self() const;
+  /// A hash of the certificate authority, which tells this mesh's files from another's.
+  [[nodiscard]] std::uint64_t authority() const;
 
   /// {"version", "config", "knock_key_tag", "uptime_s", "lacks", and each section}
   [[nodiscard]] http::Json status() const;

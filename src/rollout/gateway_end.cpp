@@ -23,6 +23,7 @@ class GatewayEnd::Shell {
       : mesh_(node.mesh()),
         partners_file_(node.directories().state / "partners"),
         version_file_(node.directories().state / "rules-version"),
+        authority_(node.authority()),
         thread_(node.loop(), 1),
         logic_(mesh_, on_thread(thread_)),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) { tick(now); }),
@@ -77,17 +78,21 @@ class GatewayEnd::Shell {
                  partners_file_.string());
   }
 
-  /// The file has the version, and then its term unless 0.2.0 wrote it.
+  /// The file has the version, and then its term and the mesh's authority unless 0.2.0 wrote it.
   void load_version() {
     if (!exists(version_file_)) return;
-    std::istringstream(read_file(version_file_)) >> saved_.version.value >> saved_.term.value;
+    Stamp stamp;
+    std::uint64_t authority = 0;
+    std::istringstream(read_file(version_file_)) >> stamp.version.value >> stamp.term.value >> authority;
+    if (authority != 0 && authority != authority_) return;
+    saved_ = stamp;
     logic_.remember(saved_);
   }
 
   void save_version() {
     if (logic_.received().version <= saved_.version) return;
     saved_ = logic_.received();
-    save(version_file_, fmt::format("{} {}\n", saved_.version.value, saved_.term.value));
+    save(version_file_, fmt::format("{} {} {}\n", saved_.version.value, saved_.term.value, authority_));
   }
 
   void save(Path file, std::string content) {
@@ -128,6 +133,7 @@ class GatewayEnd::Shell {
   mesh::Mesh& mesh_;
   Path partners_file_;
   Path version_file_;
+  std::uint64_t authority_;
   Stamp saved_;
   ThreadPool thread_;
   GatewayLogic logic_;

@@ -1,5 +1,7 @@
 #include "store/disk.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "mesh/mesh.hpp"
 #include "store/marks.hpp"
 #include "store/write_ahead_log.hpp"
@@ -12,26 +14,27 @@ namespace fs = std::filesystem;
 constexpr std::uint32_t kFileFormat = 1;
 constexpr const char* kEpochFile = "epoch";
 
-/// Zero, as on the oldest of disks, if the file is missing or damaged.
-Epoch load(const Path& file) {
+/// Zero, as on the oldest of disks, if the file is missing, damaged or another mesh's.
+Epoch load(const Path& file, std::uint64_t authority) {
   if (!exists(file)) return {};
   const auto stored = mesh::decode<wire::StoredEpoch>(as_bytes(read_file(file)));
   const bool is_whole =
       stored && stored->format() == kFileFormat && from_wire(stored->epoch()) == from_wire(stored->copy());
-  return is_whole ? from_wire(stored->epoch()) : Epoch{};
+  return is_whole && stored->authority() == authority ? from_wire(stored->epoch()) : Epoch{};
 }
 
-void save(const Path& file, Epoch epoch) {
+void save(const Path& file, Epoch epoch, std::uint64_t authority) {
   wire::StoredEpoch stored;
   stored.set_format(kFileFormat);
+  stored.set_authority(authority);
   *stored.mutable_epoch() = *stored.mutable_copy() = to_wire(epoch);
   write_file(file, stored.SerializeAsString());
 }
 
-void label(const Path& data, Epoch epoch) {
+void label(const Path& data, Epoch epoch, std::uint64_t authority) {
   create_directories(data);
   permissions(data, fs::perms::owner_all);
-  save(data / kEpochFile, epoch);
+  save(data / kEpochFile, epoch, authority);
 }
 
 std::uintmax_t size_of(const Path& folder) {
@@ -43,14 +46,16 @@ std::uintmax_t size_of(const Path& folder) {
 
 }  // namespace
 
-Disk::Disk(const Path& state)
-    : promise_(state / "store-promise"),
+Disk::Disk(const Path& state, std::uint64_t authority)
+    : authority_(authority),
+      promise_(state / "store-promise"),
       data_(state / "etcd"),
       former_(state / "etcd.former"),
+      replaced_(state / "etcd.replaced"),
       discarded_(state / "etcd.discarded") {}
 
 Epoch Disk::promised() const {
-  return std::max(load(promise_), load(data_ / kEpochFile));
+  return std::max(load(promise_, authority_), load(data_ / kEpochFile, authority_));
 }
 
 bool Disk::former_counts() const {
@@ -60,27 +65,35 @@ bool Disk::former_counts() const {
 Extent Disk::extent() const {
   const Path& folder = former_counts() ? former_ : data_;
   const LogPosition log = read_log_position(folder);
-  return log == LogPosition{} ? Extent{} : Extent{load(folder / kEpochFile), log};
+  return log == LogPosition{} ? Extent{} : Extent{load(folder / kEpochFile, authority_), log};
 }
 
 void Disk::promise(Epoch epoch) const {
-  save(promise_, epoch);
+  save(promise_, epoch, authority_);
 }
 
 void Disk::prepare_to_resume(Epoch epoch) const {
   recover();
   if (read_log_position(data_) == LogPosition{}) discard(data_);
   commit_whole_log(data_);
-  label(data_, epoch);
+  label(data_, epoch, authority_);
 }
 
 void Disk::prepare_to_join(Epoch epoch) const {
   recover();
   // Without room for both, the copy would never end.
-  if (exists(data_) && fs::space(data_).available < 2 * size_of(data_)) discard(data_);
+  for (const Path& folder : {replaced_, data_}) {
+    if (exists(data_) && fs::space(data_).available < 2 * size_of(data_)) discard(folder);
+  }
   create_directories(data_);
   rename(data_, former_);
-  label(data_, epoch);
+  label(data_, epoch, authority_);
+}
+
+void Disk::clear() const {
+  recover();
+  set_aside(data_);
+  promise({});
 }
 
 void Disk::recover() const {
@@ -90,7 +103,15 @@ void Disk::recover() const {
 }
 
 void Disk::finish_join() const {
-  discard(former_);
+  const auto founding = [&](const Path& folder) { return load(folder / kEpochFile, authority_).founded_ms; };
+  founding(former_) == founding(data_) ? discard(former_) : set_aside(former_);
+}
+
+void Disk::set_aside(const Path& folder) const {
+  if (read_log_position(folder) == LogPosition{}) return discard(folder);
+  discard(replaced_);
+  rename(folder, replaced_);
+  spdlog::warn("this disk held another store, which is now in {}", replaced_.string());
 }
 
 /// A crash must not leave half of it under its name.

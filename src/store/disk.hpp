@@ -3,6 +3,7 @@
 //   STATE/store-promise  the latest epoch that it has heard of
 //   STATE/etcd           etcd's data, with the file "epoch"
 //   STATE/etcd.former    the data that it had before, until the member that is joining has a vote
+//   STATE/etcd.replaced  the last data that gave way to a store of another founding, for an operator to force
 //
 // So a controller that is stopped while it joins still has every write that it ever voted for.
 #pragma once
@@ -15,7 +16,8 @@ namespace seawall::store {
 /// Each call may throw if the disk fails.
 class Disk {
  public:
-  explicit Disk(const Path& state);
+  /// What was written under another `authority` counts as the oldest of disks.
+  Disk(const Path& state, std::uint64_t authority);
 
   [[nodiscard]] const Path& data() const { return data_; }
   [[nodiscard]] Epoch promised() const;
@@ -27,6 +29,8 @@ class Disk {
   /// Makes all that the log holds the start of `epoch`.
   void prepare_to_resume(Epoch epoch) const;
   void prepare_to_join(Epoch epoch) const;
+  /// Sets the data aside, and drops the promise.
+  void clear() const;
   /// If a join was cut short, keeps the data that counts.
   void recover() const;
 
@@ -35,11 +39,14 @@ class Disk {
 
  private:
   [[nodiscard]] bool former_counts() const;
+  void set_aside(const Path& folder) const;
   void discard(const Path& folder) const;
 
+  std::uint64_t authority_;
   Path promise_;
   Path data_;
   Path former_;
+  Path replaced_;
   Path discarded_;
 };
 

@@ -8,6 +8,8 @@ namespace {
 
 /// A majority that is running gets this long to elect a leader by itself.
 constexpr Duration kElectionGrace = 8s;
+/// After that, each has this long to propose before the next longest log may.
+constexpr Duration kTurn = 3s;
 
 }  // namespace
 
@@ -31,15 +33,32 @@ Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Dur
   if (present.size() < majority ||
       !std::ranges::all_of(present, [](const Standing& one) { return one.disk.has_value(); }))
     return Entrance::wait;
-  const Standing longest =
-      std::ranges::max(present, {}, [](const Standing& one) { return std::pair(*one.disk, one.controller); });
+  const auto rank = [](const Standing& one) { return std::pair(one.disk, one.controller); };
+  const auto lacks_writes = [&](const Standing& one) {
+    return one.disk->epoch.founded_ms < own.promised.founded_ms || one.disk < witnessed;
+  };
+  const Standing longest = std::ranges::max(present, {}, rank);
   if (present.size() < all.size()) {
     if (!witnessed) return Entrance::wait;
-    const bool is_abandoned = longest.disk->epoch.founded_ms < own.promised.founded_ms;
-    if (is_abandoned || longest.disk < witnessed) return Entrance::outdated;
+    if (lacks_writes(longest)) return Entrance::outdated;
   }
-  if (longest.controller != own.controller) return Entrance::wait;
-  return proposes ? Entrance::resume : Entrance::propose;
+  if (longest.controller == own.controller) return proposes ? Entrance::resume : Entrance::propose;
+
+  // Those with longer logs may never propose. If they do not promise either, they count as absent.
+  const size_t ahead =
+      std::ranges::count_if(present, [&](const Standing& one) { return rank(one) > rank(own); });
+  const bool has_turn =
+      count(Phase::proposing) == 0 && stalled >= kElectionGrace + static_cast<int>(ahead) * kTurn;
+  return has_turn && present.size() - ahead >= majority && witnessed && !lacks_writes(own) ? Entrance::propose
+                                                                                           : Entrance::wait;
+}
+
+bool is_stray(Epoch epoch, std::span<const Standing> all, Epoch witnessed) {
+  return !epoch.is_forced && epoch.founded_ms > witnessed.founded_ms &&
+         std::ranges::any_of(all, [&](const Standing& one) {
+           return one.phase != Phase::absent && one.promised.founded_ms == witnessed.founded_ms &&
+                  one.disk != Extent{};
+         });
 }
 
 }  // namespace seawall::store

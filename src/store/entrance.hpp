@@ -51,4 +51,9 @@ enum class Entrance : std::uint8_t {
 Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Duration stalled,
                          std::optional<Extent> witnessed);
 
+/// Whether `epoch` is of a store that was founded beside the real one: later than the `witnessed` one, which
+/// a present controller still holds. A founding that is not forced takes every disk to be empty, so this one
+/// was made under another list of controllers, and outranks nothing.
+bool is_stray(Epoch epoch, std::span<const Standing> all, Epoch witnessed);
+
 }  // namespace seawall::store

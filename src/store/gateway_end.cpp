@@ -9,13 +9,15 @@ namespace {
 
 constexpr std::uint32_t kFileFormat = 1;
 
-/// Zero, which proves nothing, if the file is missing or damaged.
-Mark load(const Path& file) {
+/// Zero, which proves nothing, if the file is missing, damaged or another mesh's.
+Mark load(const Path& file, std::uint64_t authority) {
   if (!exists(file)) return {};
   const auto stored = mesh::decode<wire::StoredMark>(as_bytes(read_file(file)));
   const bool is_whole =
       stored && stored->format() == kFileFormat && from_wire(stored->mark()) == from_wire(stored->copy());
-  return is_whole ? from_wire(stored->mark()) : Mark{};
+  return is_whole && (stored->authority() == 0 || stored->authority() == authority)
+             ? from_wire(stored->mark())
+             : Mark{};
 }
 
 }  // namespace
@@ -23,7 +25,8 @@ Mark load(const Path& file) {
 GatewayEnd::GatewayEnd(node::Node& node)
     : mesh_(node.mesh()),
       file_(node.directories().state / "store-mark"),
-      saved_(load(file_)),
+      authority_(node.authority()),
+      saved_(load(file_, authority_)),
       newest_(saved_),
       thread_(node.loop(), 1) {
   mesh_.on_receive(mesh::Topic::store, std::bind_front(&GatewayEnd::receive, this));
@@ -47,6 +50,7 @@ void GatewayEnd::save() {
   if (saved_ == newest_ || std::exchange(is_saving_, true)) return;
   wire::StoredMark stored;
   stored.set_format(kFileFormat);
+  stored.set_authority(authority_);
   *stored.mutable_mark() = *stored.mutable_copy() = to_wire(newest_);
   const auto write = [file = file_, bytes = stored.SerializeAsString(), mark = newest_] {
     write_file(file, bytes);

@@ -24,6 +24,7 @@ class GatewayEnd {
 
   mesh::Mesh& mesh_;
   Path file_;
+  std::uint64_t authority_;
   Mark saved_;
   Mark newest_;
   Question brought_newest_;

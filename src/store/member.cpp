@@ -19,6 +19,9 @@ constexpr Duration kForcingTime = 10s;
 constexpr Duration kLongestStart = 120s;
 /// A controller whose etcd does not start from its disk seems absent for this long, so that another may try.
 constexpr Duration kSilence = 15s;
+constexpr Duration kProbeInterval = 1s;
+/// Longer than etcd takes to give up on one read.
+constexpr Duration kProbePatience = 10s;
 
 Path make_folder(const Path& folder) {
   create_directories(folder);
@@ -39,9 +42,10 @@ auto try_call(Call call) -> std::optional<decltype(call())> {
 
 Member::Member(node::Node& node, Force force)
     : node_(node),
-      disk_(node.directories().state),
+      disk_(node.directories().state, node.authority()),
       sockets_(make_folder(node.directories().runtime / "etcd")),
       thread_(node.loop(), 1),
+      prober_(node.loop(), 1),
       bridge_(node, sockets_),
       own_{node.self().id, Phase::waiting, disk_.extent(), disk_.promised()},
       last_unstalled_(Clock::now()),
@@ -153,6 +157,20 @@ void Member::ask_gateways(Instant now) {
 }
 
 std::vector<Standing> Member::standings(Instant now) const {
+  const std::vector<Standing> heard = heard_standings(now);
+  std::optional<Epoch> witnessed = witnesses_.newest_epoch();
+  // The gateways get time to answer.
+  if (!witnessed && now < started_ + Witnesses::kSettling && own_.disk != Extent{}) witnessed = epoch();
+  std::vector<Standing> all = heard;
+  for (Standing& one : all) {
+    if (witnessed && one.promised.founded_ms != epoch().founded_ms &&
+        is_stray(one.promised, heard, *witnessed))
+      one = {one.controller};
+  }
+  return all;
+}
+
+std::vector<Standing> Member::heard_standings(Instant now) const {
   std::vector<Standing> all;
   for (const config::Controller& controller : node_.config().controllers) {
     const auto heard = heard_.find(controller.id);
@@ -225,6 +243,7 @@ void Member::advance(Instant now) {
   }
   if (now < next_step_) return;
   if (latest > epoch()) promise(latest);
+  probe(now);
   if (is_busy_) return;
   if (!etcd_ && !own_.disk) own_.disk = disk_.extent();
   if (now < force_until_ && !etcd_) {
@@ -234,6 +253,7 @@ void Member::advance(Instant now) {
     promise(forced);
     return resume(now);
   }
+  give_way_if_stray(now);
   enter(now);
   if (etcd_ && leads_etcd() && now >= next_tending_) tend_members(now);
   if (etcd_ && !is_busy_) inspect(now);
@@ -256,8 +276,17 @@ void Member::watch_etcd(Instant now) {
   stop_etcd();
 }
 
+void Member::give_way_if_stray(Instant now) {
+  const auto witnessed = witnesses_.testimony(last_unstalled_);
+  if (!witnessed || !is_stray(epoch(), standings(now), witnessed->epoch)) return;
+  spdlog::warn("this disk's store was founded beside the one that the gateways know, and gives way");
+  stop_etcd();
+  disk_.clear();
+  promise({});
+}
+
 Epoch Member::latest_epoch() const {
-  Epoch latest = std::max(epoch(), witnesses_.latest_epoch());
+  Epoch latest = std::max(epoch(), witnesses_.newest_epoch().value_or(Epoch{}));
   for (const Standing& one : standings(Clock::now())) latest = std::max(latest, one.promised);
   return latest;
 }
@@ -369,11 +398,24 @@ void Member::tend_members(Instant now) {
   });
 }
 
+/// An etcd that is stuck in a write to its disk still names its last leader, but answers no quorum read.
+void Member::probe(Instant now) {
+  if (now < next_probe_ || (own_.phase != Phase::serving && own_.phase != Phase::running)) return;
+  next_probe_ = Instant::max();
+  hung_from_ = std::min(hung_from_, now + kProbePatience);
+  prober_.run([own = client()] { return own.read("/probe"); },
+              [this](const auto& outcome) {
+                if (outcome.value) hung_from_ = Instant::max();
+                next_probe_ = Clock::now() + (outcome.value ? kProbeInterval : Duration{});
+              });
+}
+
 void Member::inspect(Instant now) {
   const auto look = [own = client(), peer = serving_peer(now), disk = disk_, joined_as = joined_as_,
-                     is_joining = own_.phase == Phase::joining] {
+                     is_joining = own_.phase == Phase::joining, is_hung = now > hung_from_] {
     Inspection found{.status = try_call([&] { return own.status(); })};
-    found.has_vote = found.status && !found.status->is_learner && found.status->leader != MemberId{};
+    found.has_vote =
+        !is_hung && found.status && !found.status->is_learner && found.status->leader != MemberId{};
     if (found.has_vote) {
       found.members = own.members();
       return found;
@@ -432,6 +474,7 @@ void Member::stop_etcd() {
   etcd_.reset();
   status_.reset();
   joined_as_.reset();
+  hung_from_ = Instant::max();
   awaits_joiners_ = false;
   ++stops_;
   own_.phase = Phase::waiting;

@@ -35,7 +35,7 @@ class Member {
   /// The highest term that a gateway is known to have witnessed. Zero if this store has been replaced, as it
   /// must not outbid its successor.
   [[nodiscard]] Term witnessed_term() const {
-    return witnesses_.latest_epoch() > epoch() ? Term{} : witnesses_.highest_term();
+    return witnesses_.newest_epoch() > epoch() ? Term{} : witnesses_.highest_term();
   }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
   void witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done);
@@ -62,7 +62,9 @@ class Member {
   };
 
   [[nodiscard]] EtcdClient client_of(const std::string& controller) const;
+  /// Those of a stray store count as absent.
   [[nodiscard]] std::vector<Standing> standings(Instant now) const;
+  [[nodiscard]] std::vector<Standing> heard_standings(Instant now) const;
   [[nodiscard]] std::optional<EtcdClient> serving_peer(Instant now) const;
   void receive(const mesh::Peer& from, ByteView payload);
   void send_beacons();
@@ -71,6 +73,7 @@ class Member {
   void step(Instant now);
   void advance(Instant now);
   void watch_etcd(Instant now);
+  void give_way_if_stray(Instant now);
   [[nodiscard]] Epoch latest_epoch() const;
   [[nodiscard]] Epoch next_epoch(bool founds) const;
   void promise(Epoch epoch);
@@ -83,6 +86,7 @@ class Member {
   template <class Work, class Done>
   void run(Work work, Done done);
   void attempt(const std::function<void()>& action);
+  void probe(Instant now);
   void inspect(Instant now);
   void adopt(Inspection inspection);
   void start_etcd(const std::vector<std::string>& cluster, Start start);
@@ -92,6 +96,7 @@ class Member {
   Disk disk_;
   Path sockets_;
   ThreadPool thread_;  // declared first, so that a call in progress fails fast once what follows is gone
+  ThreadPool prober_;
   Bridge bridge_;
   std::optional<Process> etcd_;
   Pulse pulse_;
@@ -104,7 +109,10 @@ class Member {
   std::set<config::NodeId> absent_;
   bool awaits_joiners_ = false;  // to the epoch that it started
   bool is_outdated_ = false;
+  Instant started_ = Clock::now();
   Instant last_unstalled_;
+  Instant next_probe_;
+  Instant hung_from_ = Instant::max();  // unless a probe is answered by then
   Instant next_step_;
   Instant next_tending_;
   Instant force_until_;

@@ -84,10 +84,10 @@ Term Witnesses::highest_term() const {
   return highest;
 }
 
-Epoch Witnesses::latest_epoch() const {
-  Epoch latest;
-  for (const Answer& answer : answers()) latest = std::max(latest, answer.mark.epoch);
-  return latest;
+std::optional<Epoch> Witnesses::newest_epoch() const {
+  Mark newest;
+  for (const Answer& answer : answers()) newest = std::max(newest, answer.mark);
+  return newest == Mark{} ? std::nullopt : std::optional(newest.epoch);
 }
 
 std::optional<Extent> Witnesses::testimony(Instant stalled_since) const {

@@ -62,7 +62,8 @@ class Witnesses {
   /// What a leader asks the gateways to keep.
   [[nodiscard]] Mark committed() const { return committed_; }
   [[nodiscard]] Term highest_term() const;
-  [[nodiscard]] Epoch latest_epoch() const;
+  /// Nothing until a gateway has shown a mark.
+  [[nodiscard]] std::optional<Epoch> newest_epoch() const;
   /// How far a log must go for the store to resume from it, once a majority of gateways have said.
   [[nodiscard]] std::optional<Extent> testimony(Instant stalled_since) const;
 

@@ -111,6 +111,15 @@ def test_a_write_outlives_a_controller_that_freezes_during_the_call():
     began = now()
     mesh.ctl("rules sync feed feed.txt")
     assert now() - began < 30
+    assert "feed" in mesh.json("rules lists")["lists"]
+
+
+def test_a_write_that_queues_on_a_narrow_link_is_not_taken_for_silence():
+    mesh = Mesh().up()
+    write_feed(64000, step=997)
+    sh("ethtool -K hub tso off gso off; tc qdisc add dev hub root tbf rate 256kbit burst 4000 latency 20s")
+    code, text = mesh.ctl("rules sync feed feed.txt --no-wait")
+    assert code == 0, text
 
 
 def test_a_backup_of_over_60_mib_comes_through_every_controller():

@@ -62,6 +62,24 @@ TEST(Entrance, ARunningMajorityGetsTimeForAnElection) {
   EXPECT_EQ(choose(all, {}, 10s), Entrance::propose);
 }
 
+TEST(Entrance, ALongerLogThatNeverProposesIsPassedOverOnTheGatewaysWord) {
+  const std::vector all = {waiting(1, 50), waiting(2, 40), promising({}, waiting(3, 51), Phase::running)};
+  EXPECT_EQ(choose(all, up_to(50), 9s), Entrance::wait);
+  EXPECT_EQ(choose(all, up_to(50), 12s), Entrance::propose);
+  EXPECT_EQ(choose(all, up_to(51), 60s), Entrance::wait);
+  EXPECT_EQ(choose(all, {}, 60s), Entrance::wait);
+  EXPECT_EQ(choose({all[1], all[0], all[2]}, up_to(40), 60s), Entrance::wait);
+}
+
+TEST(Entrance, ALaterFoundingIsStrayOnlyBesideTheWitnessedStore) {
+  const Epoch real{1, 9, {1}};
+  const Epoch later{5, 5, {2}};
+  EXPECT_TRUE(is_stray(later, std::vector{waiting(1, 99, real)}, real));
+  EXPECT_FALSE(is_stray(later, std::vector{promising(real, waiting(1, 0))}, real));
+  EXPECT_FALSE(is_stray(later, std::vector{waiting(1, 99, real)}, later));
+  EXPECT_FALSE(is_stray({5, 5, {2}, true}, std::vector{waiting(1, 99, real)}, real));
+}
+
 TEST(Entrance, AnAbandonedStoreNeverWins) {
   const Epoch abandoned{1, 9, {2}};
   const Epoch forced{5, 5, {1}, true};

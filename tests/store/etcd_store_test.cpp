@@ -45,6 +45,10 @@ class EtcdStoreTest : public testing::Test {
   Path socket_of(int index) {
     return folders(index).runtime / "etcd" / socket_name(name_of(index), Door::client);
   }
+  Extent extent_of(int index) {
+    const node::Node node(config::Role::controller, folders(index));
+    return Disk(folders(index).state, node.authority()).extent();
+  }
   void start(int index, Force force = Force::no) {
     running[index] = std::make_unique<Controller>(folders(index), force);
   }
@@ -384,16 +388,15 @@ TEST_F(WitnessedStoreTest, AControllerThatIsCopyingTheStoreKeepsTheWritesThatItH
   start(holder);
   ASSERT_TRUE(run_until([&] { return exists(folders(holder).state / "etcd.former"); }));
   running.clear();
-  EXPECT_NE(Disk(folders(holder).state).extent(), Extent{});
+  EXPECT_NE(extent_of(holder), Extent{});
 }
 
 TEST_F(WitnessedStoreTest, IfTheLongestLogDoesNotStartAnotherDoes) {
   put("/k", "kept");
   for (const int index : {0, 1, 2}) ASSERT_EQ(get(index, "/k"), "kept");
   running.clear();
-  const int longest = std::ranges::max({0, 1, 2}, {}, [&](int index) {
-    return std::pair(Disk(folders(index).state).extent(), config::node_id(name_of(index)));
-  });
+  const int longest = std::ranges::max(
+      {0, 1, 2}, {}, [&](int index) { return std::pair(extent_of(index), config::node_id(name_of(index))); });
   write_file(folders(longest).state / "etcd/member/snap/db", std::string(1 << 16, 'x'));
   for (const int index : {0, 1, 2}) start(index);
   ASSERT_TRUE(all_serve());

@@ -1,0 +1,17 @@
+# A controller that had run alone emptied the store
+
+**Found by** a model tester. To move a lone controller, the operator first wrote the new one in place of the old, started it, and then put both in `mesh.toml`. The old one dropped the only copy of the rules.
+
+**Cause.** The new one had founded an empty store, and a later founding outranked all.
+
+**Fix.** The gateways decide. A founding that is not forced, and is later than any that they have witnessed, is stray while a present controller holds the witnessed store. The others
+treat its controllers as absent, and those give way once they have the gateways' testimony. A controller that has just started gives the gateways 3 s to answer.
+
+If the gateways have witnessed the empty store, it cannot be told from one that was founded after a real loss, and it wins. So a controller no longer deletes the data of another founding.
+It keeps the last in `etcd.replaced`, from which the operator can force it.
+
+**Not built.** Founding only once a gateway answers would stop a mesh that is started controllers first. Ranking an unwitnessed founding lowest after a restart would make every disk forget its promise at once.
+
+**Cost.** One more copy of the store after a forcing or a new founding, until it is deleted or a join needs the room. `models/resume.pml` has one founding, and so does not check this.
+
+**Tests.** tests/faults/test_store_disks.py: `first_ran_by_themselves` and `replaced_by_mistake`.

@@ -1,0 +1,137 @@
+"""The controllers' store beside a disk that comes from elsewhere, hangs or is damaged."""
+from pathlib import Path
+
+import pytest
+
+from rig.mesh import Mesh
+from rig.shell import require, sh, until
+from test_store_recovery import THREE_ORIGINS, is_on_hold, writes, writes_at
+
+
+def has_noted(gateway, version):
+    file = Path(f"state-{gateway}/rules-version")
+    return file.exists() and int(file.read_text().split()[0]) >= version
+
+
+def listed(mesh):
+    require(until(lambda: mesh.ctl("rules list").code == 0, 40), "no controller leads")
+    return mesh.must("rules list")
+
+
+@pytest.mark.parametrize("reused", ["c-3", "c1"], ids=["controller", "gateway"])
+def test_a_machine_from_another_mesh_costs_no_rule(reused):
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    mesh.must("rules add drop 192.0.2.1")
+    mesh.kill(*mesh.nodes())
+    sh("mkdir live; mv state-* etc-* profiles live")
+
+    mesh.init()
+    mesh.start(*mesh.nodes())
+    mesh.await_ready()
+    for n in range(5):
+        version = mesh.json(f"rules add drop 198.51.100.{n}")["version"]
+    require(until(lambda: has_noted("c1", version), 20), "the gateway notes no version")
+    mesh.kill(*mesh.nodes())
+    sh(f"mkdir other; mv state-* etc-* profiles other; mv live/* .; rm -r state-{reused}; mv other/state-{reused} .")
+    mesh.start(*mesh.nodes())
+    assert mesh.ctl("status --wait 60").code == 0
+    assert "192.0.2.1" in listed(mesh) and "198.51.100.1" not in listed(mesh)
+    assert writes(mesh, "drop 192.0.2.2") and not is_on_hold(mesh)
+
+
+def test_a_mesh_keeps_its_rules_when_its_authority_is_made_anew():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    mesh.must("rules add drop 192.0.2.1")
+    mesh.kill(*mesh.nodes())
+    sh("mv profiles/.authority/ledger.key .; rm -r etc-* profiles")
+    mesh.init()
+    sh("mv ledger.key profiles/.authority")
+    mesh.init()
+    mesh.start(*mesh.nodes())
+    assert mesh.ctl("status --wait 60").code == 0
+    assert "192.0.2.1" in listed(mesh)
+    assert writes(mesh, "drop 192.0.2.2")
+
+
+def run_in_place_of_the_controller(mesh, newcomers):
+    mesh.controllers = newcomers
+    mesh.init()
+    mesh.start(*newcomers)
+    require(until(mesh.leader, 30), "they found no store")
+
+
+@pytest.mark.parametrize("newcomers, restarts", [(["c-2"], False), (["c-2"], True), (["c-2", "c-3"], False)],
+                         ids=["one", "one_and_a_restart", "two"])
+def test_new_controllers_that_first_ran_by_themselves_do_not_empty_the_store(newcomers, restarts):
+    mesh = Mesh().up()
+    mesh.must("rules add drop 192.0.2.1")
+    run_in_place_of_the_controller(mesh, newcomers)
+    mesh.kill(*newcomers, *["c-1"] * restarts)
+
+    mesh.controllers = ["c-1", *newcomers]
+    mesh.init()
+    for name in mesh.controllers:
+        mesh.install(name)
+    mesh.reload("a1", "s1", *["c-1"] * (not restarts))
+    mesh.start(*newcomers, *["c-1"] * restarts)
+    assert until(lambda: all(mesh.local(name).get("store", {}).get("state") == "serving" for name in mesh.controllers), 60)
+    assert "192.0.2.1" in listed(mesh)
+    assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
+
+
+def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 192.0.2.1")
+    mesh.stop("c-1")
+    run_in_place_of_the_controller(mesh, ["c-2"])
+    mesh.reload("a1", "s1")
+    require(until(lambda: is_on_hold(mesh), 30), "the log was not put on hold")
+
+    mesh.controllers = ["c-1", "c-2"]
+    mesh.init()
+    mesh.reload("a1", "s1", "c-2")
+    mesh.install("c-1")
+    mesh.start("c-1")
+    require(until(lambda: mesh.local("c-1").get("store", {}).get("state") == "serving", 60), "it does not serve")
+    assert Path("state-c-1/etcd.replaced").exists()
+
+    mesh.stop("c-1")
+    sh("rm -r state-c-1/etcd; mv state-c-1/etcd.replaced state-c-1/etcd")
+    mesh.start("c-1", words="--force-store")
+    assert until(lambda: "192.0.2.1" in mesh.ctl("rules list").text, 40)
+    assert until(lambda: writes(mesh, "drop 192.0.2.2"), 40)
+
+
+@pytest.mark.parametrize("leads", [False, True], ids=["follower", "leader"])
+def test_two_controllers_resume_beside_one_whose_disk_hangs(leads):
+    mesh = Mesh(THREE_ORIGINS, controllers=3)
+    for name in mesh.controllers:
+        sh(f"truncate -s 1G {name}.disk; mkfs.ext4 -q {name}.disk; mount -o loop {name}.disk state-{name}")
+    mesh.up()
+    leader = until(mesh.leader, 20)
+    sick = next(name for name in mesh.controllers if (name == leader) == leads)
+    healthy = [name for name in mesh.controllers if name != sick]
+    sh(f"fsfreeze -f state-{sick}")
+    try:
+        require(until(lambda: writes_at(healthy[0], "drop 192.0.2.1"), 60), "two controllers take no write")
+        assert until(lambda: mesh.local(sick).get("store", {}).get("state") != "serving", 30)
+        mesh.restart(healthy[0])
+        assert until(lambda: writes_at(healthy[1], "drop 192.0.2.2"), 60)
+    finally:
+        sh(f"fsfreeze -u state-{sick}")
+    assert mesh.ctl("status --wait 60").code == 0
+
+
+@pytest.mark.open_bug("etcd's database has no checksums, and the others copy the disk that resumes")
+def test_a_bad_bit_at_one_of_three_controllers_lifts_no_block():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    version = mesh.json("rules add drop 192.0.2.1")["version"]
+    mesh.must("rules add drop 192.0.2.2")
+    database, name = Path(f"state-{until(mesh.leader, 20)}/etcd/member/snap/db"), b"rules/log/%020d" % version
+    require(until(lambda: b"rules/log/%020d" % (version + 1) in database.read_bytes(), 20), "the versions are not in the database")
+    mesh.kill(*mesh.nodes())
+
+    database.write_bytes(database.read_bytes().replace(name, name.replace(b"log", b"lof")))
+    mesh.start(*mesh.nodes())
+    mesh.await_service()
+    assert "192.0.2.1" in mesh.must("rules list")
