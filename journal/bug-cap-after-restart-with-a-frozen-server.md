@@ -8,13 +8,13 @@
 
 **Fix.** That number is kept in a mapped file in the runtime directory, at the price of one store for each change. The next run holds as many permits until every application has answered its probes.
 
-**Cost.** A crash while one server is switched off holds those permits until that server is back or removed.
+**Cost.** A crash while one server is switched off holds those permits [until that server is back or removed](bug-crash-beside-a-server-that-is-off.md).
 
 **After a reboot** that file is gone, so the number's recent peak is also written to the state directory, by a thread that no request waits for.
 
 **One frozen process** of a server that otherwise runs answers no probe of its own, and a cap of 100 saw 108 and 121. Only a request's connection can speak for it, and the gateway's death
 reset those. Now a request that has arrived whole, and has been unconfirmed for 250 ms, has its connection closed instead. The kernel keeps such an orphan until the application speaks or closes.
-The next run, or the main process after a worker's death, lists them with `sock_diag`, and keeps the permits while any is left. It keeps all of them, since younger requests leave no orphan.
+The next run, or the main process after a worker's death, lists them with `sock_diag`, and keeps [up to four permits](bug-one-orphan-keeps-every-permit.md) for each that is left, since younger requests leave no orphan.
 That costs up to a minute of those permits after a crash, if a handler was stuck.
 
 **Still open.** The kernel forgets an orphan after a minute, and a reboot forgets all. To hold the permits for ever would shrink the cap with every crash. The test of a freeze that outlasts the orphans is expected to fail.

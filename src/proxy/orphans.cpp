@@ -15,6 +15,9 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kPeriod = 500ms;
+/// The requests of a worker's last 0.25 to 0.5 s leave no orphan. At a process that has been frozen for
+/// longer, those that do stand for them.
+constexpr size_t kPermitsForEachOrphan = 4;
 
 /// The TCP connections of this family that this host has closed, and their peers have not.
 std::vector<inet_diag_msg> half_closed(std::uint8_t family) {
@@ -77,7 +80,8 @@ void Orphans::look(Instant now) {
   }
   if (awaited_) std::erase_if(orphans, [&](const Connection& one) { return !awaited_->contains(one); });
   awaited_ = std::move(orphans);
-  awaited_->empty() ? held_.clear() : next_look_.set(now + kPeriod);
+  held_.resize(std::min(held_.size(), kPermitsForEachOrphan * awaited_->size()));
+  if (!held_.empty()) next_look_.set(now + kPeriod);
 }
 
 }  // namespace seawall::proxy

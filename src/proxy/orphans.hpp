@@ -20,7 +20,7 @@ class Orphans {
  public:
   Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application);
 
-  /// Keeps a permit until the connections to applications that are orphans now have all ended.
+  /// Keeps a permit while the connections to applications that are orphans now may need it.
   void hold(std::shared_ptr<void> permit);
 
  private:

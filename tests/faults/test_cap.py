@@ -1,6 +1,7 @@
 """The cap behind real servers: never exceeded in any second, and used where the server confirms what it reads."""
 import bisect
 import statistics
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -8,10 +9,11 @@ from contextlib import contextmanager
 import pytest
 from servers import Server, reads
 
+from rig.application import pay
 from rig.client import Pool, tally
 from rig.mesh import Mesh, Service
 from rig.network import cut, drop, heal
-from rig.shell import paced, require, sh, together, until
+from rig.shell import background, paced, require, sh, together, until
 
 CAP = 100
 CONFIRMING = ["nginx", "node", "threads"]
@@ -137,6 +139,41 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_
         time.sleep(12)
         server.thaw()
     assert fullest_second() <= CAP
+
+
+def permits_held_after_a_crash(mesh):
+    """Of some 40 requests that are unanswered when the gateway dies, once all have been answered."""
+    answers_may_go = threading.Event()
+
+    def handle(request):
+        if request.path == "/slow":
+            answers_may_go.wait()
+        pay(request)
+    mesh.handle_with(handle)
+    require(until(lambda: background(mesh.ask, "/slow") or sum(receipt.path == "/slow" for receipt in mesh.receipts) >= 40, 30, 0.03),
+            "they did not arrive")
+    mesh.kill("a1")
+    answers_may_go.set()
+    mesh.start("a1")
+    require(until(lambda: mesh.local("a1"), 20), "the gateway did not start")
+    until(lambda: mesh.local("a1")["cap"]["unread"] <= 4, 10)
+    return mesh.local("a1")["cap"]["unread"]
+
+
+def test_one_long_poll_does_not_keep_the_permits_of_all_that_a_crash_cut_off():
+    mesh = Mesh(cap=CAP, extra="[gateway]\napplication_timeout_s = 120\n").up()
+    background(lambda: mesh.ask("/poll?delay=120", method="GET", timeout=120))
+    require(until(lambda: any(receipt.path == "/poll" for receipt in mesh.receipts), 10), "the poll did not arrive")
+    time.sleep(1)
+    assert permits_held_after_a_crash(mesh) <= 4
+
+
+@pytest.mark.open_bug("the next run does not know which servers the unread requests went to")
+def test_a_crash_costs_no_permits_for_a_server_that_was_already_off():
+    mesh = Mesh(cap=CAP, services=[Service(servers=(8080, 8081))]).up()
+    drop("app-a", "tcp dport 8081")
+    require(until(lambda: "failing its health check" in mesh.log("a1"), 20), "the server was not missed")
+    assert permits_held_after_a_crash(mesh) <= 4
 
 
 @pytest.mark.parametrize("ending", ["timeout", "restart"])

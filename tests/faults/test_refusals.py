@@ -106,6 +106,30 @@ def test_a_server_that_loses_power_leaves_the_cap_to_the_other():
     assert tally(answers[80 * 100:]) == {"200": 80 * 20}
 
 
+@pytest.mark.open_bug("one route may have only seven eighths of its service's half unread")
+def test_one_route_that_answers_in_a_second_can_use_half_of_the_cap_beside_an_idle_service():
+    """At 93% of that, from clients that are connected already."""
+    mesh = Mesh(cap=100, services=[Service(), Service("other", port=81)]).up()
+    clients = open_clients(mesh, 150)
+    time.sleep(2)
+    answers = paced(46.5, 30, lambda n: clients[n % 150].ask("/pay?delay=1"))
+    assert tally(answers) == {"200": len(answers)}
+
+
+@pytest.mark.open_bug("a gateway may have no more unread than its own share, whatever it borrows")
+def test_a_slow_route_is_served_though_all_its_clients_are_at_one_of_three_gateways():
+    """At 80% of what the cap allows for answers that take a second."""
+    mesh = Mesh({"a": ["a1", "a2", "a3"]}, cap=100).up()
+    at = {client: time.sleep(0.02) or client.ask() for client in (mesh.client() for _ in range(360))}
+    clients = [client for client, answer in at.items() if answer.status == 200 and mesh.address["a1"].endswith("." + answer.receipt["peer"])]
+    require(len(clients) >= 60, "too few clients reached it")
+    time.sleep(2)
+    pool = Pool()
+    pool.free = clients
+    answers = paced(40, 10, lambda _: pool.ask("/pay?delay=1"))
+    assert tally(answers) == {"200": len(answers)}
+
+
 def test_a_detour_that_its_host_refuses_is_tried_at_another():
     """No report of room shows that origin b is at its `max_rps`."""
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
