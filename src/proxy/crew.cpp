@@ -164,9 +164,10 @@ void Crew::reconfigure(Size size, wire::Setup setup) {
   for (const auto& [id, member] : members_) *outbox(*member).mutable_setup() = setup_;
 }
 
-void Crew::set_conditions(const wire::Conditions& conditions) {
+void Crew::set_conditions(wire::Conditions conditions) {
+  conditions.set_workers(members_.size());
   if (conditions.SerializeAsString() == conditions_.SerializeAsString()) return;
-  conditions_ = conditions;
+  conditions_ = std::move(conditions);
   for (const auto& [id, member] : members_) *outbox(*member).mutable_conditions() = conditions_;
 }
 

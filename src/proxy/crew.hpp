@@ -44,7 +44,7 @@ class Crew {
 
   /// Both reach every worker, present and future.
   void reconfigure(Size size, wire::Setup setup);
-  void set_conditions(const wire::Conditions& conditions);
+  void set_conditions(wire::Conditions conditions);
   /// Has the workers drop that source's connections.
   void ban(const IpAddress& source);
   /// Has its worker close it, once a request that has arrived has its answer.

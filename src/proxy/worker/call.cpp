@@ -122,11 +122,16 @@ void Call::on_final_head() {
 }
 
 // An application that has accepted a request may still be reading it, which a reset would spoil. Otherwise
-// the reset stays, unless the application closes anyway: TIME_WAIT would hold the port for a minute.
+// the reset stays, unless the application closes anyway: TIME_WAIT would hold the port for a minute. Once
+// ports run short, it also stays for any request that has arrived, which Linux lets be read after a reset.
 void Call::choose_ending() {
-  const bool may_read_on = final_status_ == 101 || final_status_ == 202 || !is_delivered() ||
-                           request_.start_of_body().size() > kOneRead;
-  if ((final_status_ < 300 && may_read_on) || (is_delivered() && !answer_.keeps_alive()))
+  if (final_status_ < 300 && (final_status_ == 101 || !is_delivered()))
+    return application_.reset_on_close(false);
+  const bool may_read_on =
+      final_status_ == 202 || (final_status_ < 300 && request_.start_of_body().size() > kOneRead);
+  if (!may_read_on && (!is_delivered() || answer_.keeps_alive())) return;
+  const bool is_free = application_.pipe() != nullptr || (may_reuse_ && answer_.keeps_alive());
+  if (is_free || context_.spent_ports.spend(context_.conditions.workers(), Clock::now()))
     application_.reset_on_close(false);
 }
 

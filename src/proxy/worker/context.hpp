@@ -15,6 +15,7 @@
 #include "proxy/worker/access_log.hpp"
 #include "proxy/worker/held_bytes.hpp"
 #include "proxy/worker/pool.hpp"
+#include "proxy/worker/spent_ports.hpp"
 #include "proxy/worker/uplink.hpp"
 
 namespace seawall::proxy {
@@ -41,6 +42,7 @@ struct Context {
   Alarms alarms;
   Uplink uplink;
   Abandoned abandoned;
+  SpentPorts spent_ports;
   detour::Pipes pipes{secret_number()};
   AccessLog access_log;
   Counters counters;
