@@ -7,10 +7,10 @@ import time
 
 import pytest
 
-from rig.client import request_bytes
+from rig.client import request_bytes, tally
 from rig.mesh import Mesh
 from rig.network import drop, link, stop_dropping
-from rig.shell import background, inside, require, sh, until
+from rig.shell import background, inside, require, sh, together, until
 
 IP_RECVERR = 11
 LONG_SEGMENTS = "tcp dport 80 ip length 1001-1500"
@@ -67,6 +67,21 @@ def assert_outlives_loss_with_ip_recverr(seconds):
     drop("router", LONG_SEGMENTS, "forward")
     background(lambda: (time.sleep(seconds), stop_dropping("router")))
     assert client.ask(body=b"x" * 4200, timeout=30).label == "200"
+
+
+def test_connections_outlive_a_move_in_mid_upload_away_from_a_site_with_a_full_queue():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    mesh.router.force_route(1)
+    clients = [mesh.client() for _ in range(20)]
+    require(tally(client.ask() for client in clients) == {"200": 20}, "the clients are not served")
+    sh("tc qdisc add dev r1 root tbf rate 1mbit burst 2000 latency 2s", "router")
+
+    def exchange_and_pay(client):
+        require(client.ask("/pay?size=200000", body=bytes(200000), timeout=30).status == 200, "the upload failed")
+        time.sleep(8)  # the queue empties, and any contest of the ports ends
+        return client.ask()
+    background(lambda: (time.sleep(0.2), mesh.router.force_route(2)))
+    assert tally(together(exchange_and_pay, clients)) == {"200": 20}
 
 
 @pytest.mark.open_bug("probably: behind a shrunk window Linux waits only twice tcp_rto_max_ms, which is 4 s from 6.15")

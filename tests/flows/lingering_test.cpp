@@ -137,6 +137,44 @@ TEST_F(OldFlows, AreNotInferredFromAcknowledgementsThatWereLongOvertaken) {
   EXPECT_FALSE(was_reset(made.client));
 }
 
+TEST_F(OldFlows, AreNotInferredFromAnUploadsSegmentsThatWereLongOvertaken) {
+  const Call made = call();
+  ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
+  const Bytes early = from_clients.back();
+  ASSERT_TRUE(carries(made.client, made.server.socket, std::string(300'000, 'x')));
+  ASSERT_TRUE(carries(made.server.socket, made.client, std::string(300'000, 'x')));
+  ASSERT_TRUE(converses(made));
+  const auto usual = std::exchange(route, [](const auto&) { return std::nullopt; });
+  inject(0, early);
+  inject(0, early);
+  advance(10s);
+  route = usual;
+  EXPECT_FALSE(was_reset(made.client));
+}
+
+TEST_F(OldFlows, AreNotEndedByStraysThatCameDuringAStall) {
+  const Call made = call();
+  ASSERT_TRUE(converses(made));
+  ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
+  const Bytes last = from_clients.back();
+  TcpPacket stray = *packet::parse_tcp(last);
+  stray.sequence += 1U << 30;
+  // A gap begins a stall, which lasts until the next look at it.
+  const auto usual = std::exchange(route, [](const auto&) { return std::nullopt; });
+  say(made.client, "first");
+  settle();
+  const Bytes overtaken = from_clients.back();
+  route = usual;
+  say(made.client, "second");
+  settle();
+  inject(0, overtaken);
+  settle();
+  inject(0, packet::build_tcp(stray));
+  inject(0, packet::build_tcp(stray));
+  advance(10s);
+  EXPECT_FALSE(was_reset(made.client));
+}
+
 TEST_F(OldFlows, KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem) {
   delays = [&](const auto& letter) {
     return letter.topic == mesh::Topic::directory && letter.to == gateways[0]->mesh.self();

@@ -110,7 +110,9 @@ std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
       continue;
     }
     state->is_stalled = state->is_nudged = false;
-    if (verdict == Stall::Verdict::unheard) doubt(visit.flow, *state, now);
+    // A rival that came during the stall must not win unless the client has been asked.
+    if (verdict == Stall::Verdict::unheard || state->rival != FlowState::Rival::none)
+      doubt(visit.flow, *state, now);
     if (verdict == Stall::Verdict::hopeless) hopeless.push_back(visit.flow);
   }
   counts_.hopeless += hopeless.size();

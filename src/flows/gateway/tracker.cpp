@@ -41,7 +41,7 @@ bool Tracker::surely_fits(const packet::TcpPacket& segment) const {
 }
 
 bool Tracker::is_late(const packet::TcpPacket& segment) const {
-  return is_between(segment.sequence, received_ - kAcknowledgementSlack, client_sent_) &&
+  return is_between(segment.sequence, received_ - kSequenceSlack, client_sent_) &&
          is_between(segment.acknowledgement, acknowledged_ - kSequenceSlack, acknowledged_);
 }
 
