@@ -11,7 +11,8 @@ IPv4 packets name the interface that was found, so none can slip out between two
 Binding the socket to one interface was passed over: it breaks a site whose address is on a loopback, or whose tunnel device is made anew.
 
 **Cost.** Two or three look-ups for each peer every 200 ms. A site whose address is on a loopback needs explicit routes to the mesh, and logs that.
+Letting it take any default route but an uplink's was passed over: until its tunnel is up, that route may be a management port's, which leads outside too.
 
 **Open.** What the kernel itself sends, such as "port unreachable" for a dead daemon, still follows the routing table.
 
-**Test.** `test_a_site_whose_backhaul_is_down_sends_nothing_for_the_mesh_to_its_transit` and the two after it.
+**Test.** `test_a_site_whose_backhaul_is_down_sends_nothing_for_the_mesh_to_its_transit` and the four after it.

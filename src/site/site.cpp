@@ -60,7 +60,10 @@ class Site {
       return std::nullopt;
     }
     carrier_.dataplane().serve_until({});
-    return Legacy{announcer_.hand_over(kHandoverGrace), std::move(understudy_)};
+    Legacy legacy{announcer_.hand_over(kHandoverGrace), std::move(understudy_)};
+    // The understudy has replaced our filter, except on links that the new profile lacks.
+    if (legacy.understudy) carrier_.dataplane().detach();
+    return legacy;
   }
 
  private:

@@ -74,6 +74,16 @@ def test_a_site_whose_file_names_another_links_interface_neither_restarts_nor_st
     assert "is on up1" in mesh.log("s1")
 
 
+def test_a_restart_takes_the_filter_off_a_link_that_the_new_profile_lacks():
+    mesh = Mesh(sites={"s1": [link(1), link(2)]}).up()
+    mesh.sites["s1"].pop(0)
+    mesh.init()
+    mesh.install("s1")
+    mesh.must("restart s1")
+    assert "xdp" not in sh("ip link show up1", "s1")
+    assert until(lambda: is_served(mesh), 20)
+
+
 def test_a_drain_straight_after_the_other_sites_sigterm_is_refused():
     mesh = announced(two_sites())
     time.sleep(2)
@@ -374,6 +384,37 @@ def assert_nothing_reaches_the_transit(fault, repair, before="true"):
     assert "packets 0 " in sh("nft list table ip seen", "router")
     sh(repair, "s1")
     assert until(lambda: is_served(mesh), 20)
+
+
+def test_a_site_keeps_to_an_ipv6_backhaul():
+    mesh = Mesh()
+    sh("ip address add fd00::1/64 dev hub nodad")
+    for name in mesh.nodes():
+        mesh.address[name] = mesh.address[name].replace("10.0.0.", "fd00::")
+        sh(f"ip address add {mesh.address[name]}/64 dev back nodad", name)
+    sh("ip -6 route add default via 2001:db8:1::1 metric 2000; ip -6 route add default dev back; ip route del fd00::/64", "s1")
+    announced(mesh)
+    sh("ip -6 route del default dev back", "s1")
+    time.sleep(0.5)  # one batch may slip
+    sh("echo 'table ip6 seen { chain c { type filter hook prerouting priority 0; ip6 daddr fd00::/64 counter; }; }' | nft -f -", "router")
+    time.sleep(3)
+    assert "packets 0 " in sh("nft list table ip6 seen", "router")
+    sh("ip route add fd00::/64 dev back", "s1")
+    assert until(lambda: is_served(mesh), 20)
+
+
+def test_a_site_whose_address_is_on_a_loopback_says_that_it_needs_a_route_and_then_takes_it():
+    mesh = Mesh()
+    sh("ip address add 10.9.0.9/32 dev lo; ip route add default dev back; ip route del 10.0.0.0/24", "s1")
+    for host in ("a1", "c-1"):
+        sh(f"ip route add 10.9.0.9 via {mesh.address['s1']}", host)
+    mesh.address["s1"] = "10.9.0.9"
+    mesh.init()
+    mesh.router.start()
+    mesh.start(*mesh.nodes())
+    assert until(lambda: "add a route over the backhaul" in mesh.log("s1"), 20)
+    sh("ip route add 10.0.0.0/24 dev back", "s1")
+    assert until(lambda: is_served(mesh), 30)
 
 
 def test_a_site_serves_again_once_its_address_is_on_a_spare_interface():
