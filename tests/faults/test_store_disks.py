@@ -135,3 +135,18 @@ def test_a_bad_bit_at_one_of_three_controllers_lifts_no_block():
     mesh.start(*mesh.nodes())
     mesh.await_service()
     assert "192.0.2.1" in mesh.must("rules list")
+
+
+@pytest.mark.open_bug("a version that 0.2.0 wrote has no term, so another of the same number passes for it")
+def test_a_lost_store_is_noticed_although_it_has_reached_the_last_version_of_0_2_0():
+    mesh = Mesh().up()
+    version = mesh.json("rules add drop 192.0.2.1")["version"]
+    mesh.kill("a1", "s1")
+    mesh.kill("c-1", wipe=True)
+    Path("state-a1/rules-version").write_text(f"{version}\n")  # as 0.2.0 wrote it
+    mesh.start("c-1")
+    require(until(lambda: mesh.ctl("rules list").code == 0, 30), "no controller leads")
+    while mesh.json("rules add drop 192.0.2.2 --no-wait")["version"] < version:
+        pass
+    mesh.start("a1", "s1")
+    assert until(lambda: is_on_hold(mesh), 12)
