@@ -7,7 +7,7 @@ import time
 import pytest
 
 from rig.mesh import Mesh
-from rig.shell import require, until
+from rig.shell import megabytes, require, until
 
 
 def mesh_that_serves(make_body, **fields):
@@ -33,6 +33,69 @@ def test_a_clean_compressed_download_can_be_resumed(first):
     mesh, _ = mesh_that_serves(lambda _: data, **{"Content-Encoding": "gzip"})
     answer = mesh.ask(method="GET", headers={"Range": f"bytes={first}-", "Accept-Encoding": "gzip"})
     assert (answer.status, answer.body == data[first:]) == (206, True)
+
+
+@pytest.mark.parametrize("size", [500, 100_000, 10 << 20])
+@pytest.mark.parametrize("compresses_first", [True, False], ids=["file", "middleware"])
+def test_a_chunked_range_of_a_coded_body_has_the_right_bytes(compresses_first, size):
+    mesh, text = Mesh().up(), os.urandom(size).hex().encode()
+    packed = gzip.compress(text, 1)
+    stored = packed if compresses_first else text
+
+    def handle(request):
+        require(request.headers["Range"].startswith("bytes=0-"), request.headers["Range"])
+        piece = stored[:int(request.headers["Range"].removeprefix("bytes=0-") or len(stored)) + 1]
+        request.answer(206, None, {"Content-Encoding": "gzip", "Content-Range": f"bytes 0-{len(piece) - 1}/{len(stored)}"})
+        request.chunk(piece if compresses_first else gzip.compress(piece, 1))
+        request.chunk(b"")
+    mesh.handle_with(handle)
+    answer = mesh.ask(method="GET", headers={"Range": "bytes=100-199", "Accept-Encoding": "gzip"}, timeout=30)
+    if size > 8 << 20:  # too long to be measured, so it comes whole
+        assert answer.status == 200 and gzip.decompress(answer.body) == text
+    else:
+        assert (answer.status, answer.headers["Content-Encoding"], answer.body) == (206, "gzip" if compresses_first else None, stored[100:200])
+
+
+def test_a_short_range_does_not_draw_a_long_body():
+    mesh, sent = Mesh().up(), []
+
+    def handle(request):
+        request.answer(206, b"", {"Content-Length": 1 << 30, "Content-Range": f"bytes 0-{(1 << 30) - 1}/{1 << 30}"})
+        while len(sent) < 1024:
+            request.wfile.write(b" " * (1 << 20))
+            sent.append(1)
+    mesh.handle_with(handle)
+    client = mesh.client()
+    answers = [client.ask(method="GET", headers={"Range": "bytes=5-9"}) for _ in range(2)]
+    assert [(answer.status, answer.body) for answer in answers] == [(206, b" " * 5)] * 2
+    assert len(sent) < 100
+
+
+@pytest.mark.open_bug("a client that accepts a coding makes the gateway ask from the start, and the piece ends too soon")
+def test_a_download_can_be_resumed_from_a_server_that_shortens_ranges():
+    mesh, body = Mesh().up(), os.urandom(1 << 20).hex().encode()
+
+    def handle(request):
+        first = int(request.headers["Range"].removeprefix("bytes=").partition("-")[0])
+        piece = body[first:first + 1_000_000]
+        request.answer(206, piece, {"Content-Range": f"bytes {first}-{first + len(piece) - 1}/{len(body)}"})
+    mesh.handle_with(handle)
+    answer = mesh.ask(method="GET", headers={"Range": "bytes=1500000-", "Accept-Encoding": "gzip"})
+    assert (answer.status, answer.body == body[1_500_000:]) == (206, True)
+
+
+@pytest.mark.open_bug("a suffix is cut from the whole body, and one that lies too far in gets that body")
+def test_the_end_of_a_long_file_comes_alone():
+    mesh, body = Mesh().up(), os.urandom(17 << 20).hex().encode()
+
+    def handle(request):
+        first, last = request.headers["Range"].removeprefix("bytes=").split("-")
+        piece = body[int(first):] if first else body[-int(last):]
+        request.answer(206, piece, {"Content-Range": f"bytes {len(body) - len(piece)}-{len(body) - 1}/{len(body)}"})
+    mesh.handle_with(handle)
+    answer = mesh.ask(method="GET", headers={"Range": "bytes=-100"}, timeout=30)
+    require(answer.body.endswith(body[-100:]), answer.label)
+    assert (answer.status, len(answer.body)) == (206, 100)
 
 
 def test_a_small_masked_body_fits_a_later_range():
@@ -65,11 +128,11 @@ def test_an_address_does_not_pass_in_base64():
     assert base64.b64encode(address) not in mesh.ask("/", method="GET").body
 
 
-@pytest.mark.parametrize("megabytes", [10, 32], ids=["held", "spliced"])
-def test_a_long_coded_answer_with_a_late_address_arrives_masked(megabytes):
+@pytest.mark.parametrize("size", [10, 32], ids=["held", "spliced"])
+def test_a_long_coded_answer_with_a_late_address_arrives_masked(size):
     mesh = Mesh().up()
     address = mesh.address["app-a"].encode()
-    packed = gzip.compress(os.urandom(megabytes << 20).hex().encode() + b" db at " + address + b" failed", 1)
+    packed = gzip.compress(os.urandom(size << 20).hex().encode() + b" db at " + address + b" failed", 1)
 
     def handle(request):
         request.answer(200, b"", {"Content-Type": "text/plain", "Content-Encoding": "gzip", "Content-Length": len(packed)})
@@ -81,6 +144,14 @@ def test_a_long_coded_answer_with_a_late_address_arrives_masked(megabytes):
     require(answer.failure != "timeout", "nothing came")
     assert answer.status == 200
     assert address not in (gzip.decompress(answer.body) if answer.headers["Content-Encoding"] else answer.body)
+
+
+def test_a_compressed_message_of_base64_takes_little_memory():
+    mesh, message = Mesh().up(), gzip.compress(base64.b64encode(b"123" * (15 << 18)))
+    body = b"\1" + len(message).to_bytes(4, "big") + message
+    mesh.handle_with(lambda request: request.answer(200, body, {"Content-Type": "application/grpc-web", "grpc-encoding": "gzip"}))
+    assert mesh.ask(method="GET", timeout=30).body == body
+    assert max(megabytes(pid, "VmHWM") for pid in mesh.workers("a1")) < 300
 
 
 def test_a_detoured_answer_hides_what_only_its_home_knows_yet():

@@ -67,8 +67,8 @@ def test_an_event_stream_with_a_length_passes_at_once():
 def test_no_forged_address_reaches_the_application():
     mesh = Mesh().up()
     mesh.handle_with(lambda request: request.answer(200, " ".join(name for name, value in request.headers.items() if value == "192.0.2.9").encode()))
-    names = "X.Real.IP", "Remote_Addr", "X-Original-For", "X-Forward-For", "X-True-IP", "X-RealIP", "X-Client-Address", "PSU-IP-Address"
-    assert mesh.ask(method="GET", body=b"", headers=dict.fromkeys(names, "192.0.2.9")).body == b"PSU-IP-Address"
+    names = "X.Real.IP", "Remote_Addr", "X-Original-For", "X-Forward-For", "X-True-IP", "X-RealIP", "X-Client-Address", "PSU-IP-Address", "X-Original-Format"
+    assert mesh.ask(method="GET", body=b"", headers=dict.fromkeys(names, "192.0.2.9")).body == b"PSU-IP-Address X-Original-Format"
 
 
 def test_an_answer_with_200_fields_is_replayed():

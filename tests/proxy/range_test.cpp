@@ -97,7 +97,10 @@ TEST_P(Ranges, ACodedBodyThatNamesAnAddressComesWholeOrNotAtAll) {
   const Answer answer = get("bytes=10-", "gzip");
   EXPECT_EQ(answer.head.status, 200);
   EXPECT_EQ(answer.body, "at 0.0.0.0");
-  serve(coded("gzip", "at 10.20.1.23\n" + noise(1'000'000)), "Content-Encoding: gzip\r\n");
+  const std::string bytes = coded("gzip", "at 10.20.1.23\n" + noise(1'000'000));
+  serve(bytes, "Content-Encoding: gzip\r\n");
+  EXPECT_TRUE(get("bytes=10-99", "gzip").body == "at 0000.0.0.0\n" + noise(1'000'000));
+  serve(bytes, "Content-Encoding: gzip\r\n", 300'000);
   EXPECT_EQ(get("bytes=10-99", "gzip").head.status, 502);
 }
 
@@ -109,6 +112,31 @@ TEST_P(Ranges, APieceThatWasCompressedAfterItWasCutComesDecoded) {
       for (const size_t first : {size_t{0}, bytes / 2}) expect_piece(body, first, first + 9, accepts);
     }
     EXPECT_EQ(get("bytes=5-9", "gzip").head.find("Content-Encoding"), nullptr);
+  }
+}
+
+TEST_P(Ranges, AServerIsAskedForNothingPastTheEnd) {
+  const std::string body = noise(900);
+  application.handle([&](Peer& peer, const Answer& asked) {
+    if (*asked.head.find("Range") != "bytes=0-") return peer.send(answer_text(416, ""));
+    return peer.send(answer_text(
+        206, body, fmt::format("Content-Range: bytes 0-{}/{}\r\n", body.size() - 1, body.size())));
+  });
+  expect_piece(body, 5, 9);
+  EXPECT_EQ(get("bytes=-100").body, body.substr(body.size() - 100));
+}
+
+TEST_P(Ranges, AServerMayAnswer200ToARangeThatCoversItsBody) {
+  const std::string body = noise(900);
+  application.handle([&](Peer& peer, const Answer&) {
+    return peer.send(answer_text(200, body, "Accept-Ranges: bytes\r\nETag: \"new\"\r\n"));
+  });
+  expect_piece(body, 5, 9);
+  EXPECT_EQ(get("bytes=5-9\r\nIf-Range: \"new\"").body, body.substr(5, 5));
+  for (const char* range : {"bytes=0-", "bytes=5-9\r\nIf-Range: \"old\""}) {
+    const Answer answer = get(range);
+    EXPECT_EQ(answer.head.status, 200);
+    EXPECT_EQ(answer.body, body);
   }
 }
 

@@ -51,6 +51,19 @@ bool may_meet_range(const Head& request, const Head& answer) {
   return field == nullptr || !absl::SimpleAtoi(*field, &length) || length > kSmallBodyBytes;
 }
 
+/// The search of base64 takes many times the memory of its part.
+std::string masked_in_parts(TextMasker& masker, std::string_view text) {
+  constexpr size_t kPartBytes = size_t{64} << 10;
+  std::string masked;
+  do {
+    std::string part(text.substr(0, kPartBytes));
+    text.remove_prefix(part.size());
+    masker.mask(part, text.empty());
+    masked += part;
+  } while (!text.empty());
+  return masked;
+}
+
 }  // namespace
 
 ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head)
@@ -135,9 +148,8 @@ bool ContentMasker::finish_compressed(std::string& out) {
   }
   if (!decoder->is_complete() || !input.empty()) return false;
   const size_t edits_before = text_.edits();
-  std::string aside = decoder->take_aside();
-  text_.mask(aside, true);
-  text_.mask(text, true);
+  masked_in_parts(text_, decoder->take_aside());
+  text = masked_in_parts(text_, text);
   if (text_.edits() == edits_before) {
     out += message;
     return true;

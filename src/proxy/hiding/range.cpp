@@ -13,7 +13,7 @@ namespace {
 
 /// A small body is then always asked for whole, since its masks may change its length.
 constexpr std::uint64_t kLeadBytes = kSmallBodyBytes;
-/// A coded block leaves only once all of it has been read.
+/// So much is read behind the client's range, if that lets the connection be used again.
 constexpr std::uint64_t kTailBytes = std::uint64_t{256} << 10;
 /// No client can have the application send more than this for nothing.
 constexpr std::uint64_t kCodedLeadBytes = std::uint64_t{32} << 20;
@@ -33,6 +33,13 @@ bool may_get_coding(const Head& request) {
 
 bool asks_for_bytes(const Field& field) {
   return (field.is("Range") || field.is("Request-Range")) && contains_ignoring_case(field.value, "bytes");
+}
+
+bool meets_if_range(const Head& request, const Head& answer) {
+  const std::string* validator = request.find("If-Range");
+  if (validator == nullptr) return true;
+  const std::string* present = answer.find(validator->starts_with('"') ? "ETag" : "Last-Modified");
+  return present != nullptr && *present == *validator;
 }
 
 void forget_digests(std::vector<Field>& fields) {
@@ -64,21 +71,24 @@ Range::Range(Head& request, bool is_searched) : request_(request) {
     std::erase_if(request.fields, asks_for_bytes);
     return;
   }
-  const auto [first, last] = *asked_;
-  const std::uint64_t longest_lead = may_get_coding(request) ? kCodedLeadBytes : kLeadBytes;
-  if (first) {
-    value = absl::StrCat("bytes=", *first <= longest_lead ? 0 : *first - kLeadBytes, "-");
-    if (last) absl::StrAppend(&value, *last + kTailBytes);
-  } else {
-    value = absl::StrCat("bytes=-", *last + longest_lead);
-  }
+  // Only this form suits every server. Some refuse an end or a suffix that reaches past the body.
+  const std::uint64_t first = asked_->first.value_or(0);
+  asks_for_all_ = first <= (may_get_coding(request) ? kCodedLeadBytes : kLeadBytes);
+  value = absl::StrCat("bytes=", asks_for_all_ ? 0 : first - kLeadBytes, "-");
 }
 
 Range::~Range() {
   if (own_fields_) request_.fields = std::move(*own_fields_);
 }
 
-bool Range::on_head(Head& answer) {
+bool Range::needs_length(const Head& answer) const {
+  const std::string* field = answer.find("Content-Range");
+  return asked_ && answer.status == 206 && field != nullptr && starts_ignoring_case(*field, "bytes 0-") &&
+         !codings_of(answer).empty();
+}
+
+bool Range::on_head(Head& answer, std::optional<std::uint64_t> length) {
+  if (answer.status == 200) on_whole_body(answer, length.value_or(0));
   constexpr std::string_view kUnit = "bytes ";
   const std::string* field = answer.find("Content-Range");
   if (answer.status != 206 || field == nullptr || !starts_ignoring_case(*field, kUnit)) return true;
@@ -90,10 +100,9 @@ bool Range::on_head(Head& answer) {
   piece_ = {*sent->first, *sent->last + 1};
   total_ = read_offset(value.substr(slash + 1));
   at_ = piece_->begin;
-  const std::string* length = answer.find("Content-Length");
-  must_decode_ = !codings_of(answer).empty() &&
-                 (length == nullptr || read_offset(*length) != piece_->end - piece_->begin);
   is_whole_ = piece_->begin == 0 && piece_->end == total_;
+  const bool has_doubtful_offsets = !length && needs_length(answer);
+  must_decode_ = !codings_of(answer).empty() && length != piece_->end - piece_->begin;
   if (is_whole_ || must_decode_) {
     answer.status = 200;
     answer.reason = "OK";
@@ -101,10 +110,34 @@ bool Range::on_head(Head& answer) {
     answer.set("Accept-Ranges", "bytes");
     is_whole_ ? answer.set("Content-Length", std::to_string(*total_)) : answer.remove("Content-Length");
   }
+  if (has_doubtful_offsets || (is_whole_ && is_too_far())) {
+    give_up();
+    must_decode_ = false;
+    return is_whole_;
+  }
   // A server may send less than it was asked for. Its piece may then end within an address.
   if (const Span span = wanted(); piece_->end < total_ && span.begin + kLeadBytes < piece_->end)
     piece_->end -= kLeadBytes;
   return wanted().begin < wanted().end || piece_->end == total_;
+}
+
+// Some servers answer so to a range that covers the body, and would have sent the client's own.
+void Range::on_whole_body(const Head& answer, std::uint64_t length) {
+  if (!asks_for_all_ || length == 0 || request_.method != "GET" ||
+      !answer.has_item("Accept-Ranges", "bytes") || !meets_if_range(request_, answer))
+    return;
+  piece_ = {0, length};
+  total_ = length;
+  is_whole_ = true;
+  if (const auto [begin, end] = wanted(); end - begin == length || is_too_far()) give_up();
+}
+
+bool Range::is_too_far() const {
+  return wanted().begin > kCodedLeadBytes;
+}
+
+bool Range::can_stop_after(size_t bytes) const {
+  return ends_within(bytes) && at_ + bytes + kTailBytes < piece_->end;
 }
 
 Range::Span Range::wanted() const {

@@ -1,6 +1,6 @@
 // A range of a body cannot be searched alone: an address may lie across either end, and a coding can be
-// undone only from the start. So the application is asked for more, and the client's range is cut out after
-// the search.
+// undone only from the start. So the application is asked for all from an earlier place on, and the client's
+// range is cut out after the search.
 #pragma once
 
 #include "proxy/http/message.hpp"
@@ -15,15 +15,19 @@ class Range {
   Range& operator=(const Range&) = delete;
   ~Range();
 
+  /// Whether only the body's length can tell if it was compressed before it was cut, or after.
+  [[nodiscard]] bool needs_length(const Head& answer) const;
   /// Before the search. A range that holds all of its body becomes that body's 200, so that both are masked
   /// alike. False if the answer must be withheld.
-  [[nodiscard]] bool on_head(Head& answer);
+  [[nodiscard]] bool on_head(Head& answer, std::optional<std::uint64_t> length);
   /// Whether the application has compressed the range after cutting it, so that its offsets are the text's.
   [[nodiscard]] bool must_decode() const { return must_decode_; }
   /// Whether the client gets only a part of what the application sends.
   [[nodiscard]] bool cuts() const { return piece_.has_value(); }
   /// Whether that many more bytes of the searched body would include the end of that part.
   [[nodiscard]] bool ends_within(size_t bytes) const { return cuts() && at_ + bytes >= wanted().end; }
+  /// Whether they would, and the rest is too long to be read for the connection's sake.
+  [[nodiscard]] bool can_stop_after(size_t bytes) const;
   /// The client gets the whole body after all, as it may.
   void give_up() { piece_.reset(); }
 
@@ -47,11 +51,14 @@ class Range {
   };
 
   static std::optional<Asked> parse(std::string_view bounds);
+  void on_whole_body(const Head& answer, std::uint64_t length);
   [[nodiscard]] Span wanted() const;
+  [[nodiscard]] bool is_too_far() const;
 
   Head& request_;
   std::optional<std::vector<Field>> own_fields_;  // the request's, if they were changed
   std::optional<Asked> asked_;
+  bool asks_for_all_ = false;
   bool allows_range_ = true;
   bool must_decode_ = false;
   bool is_whole_ = false;

@@ -28,7 +28,6 @@ bool describes_client(const Field& field) {
                                                        "x-envoy-internal",
                                                        "x-envoy-original-",
                                                        "x-forward-for",
-                                                       "x-original-for",
                                                        "x-original-host",
                                                        "x-original-proto",
                                                        "x-original-ur",
@@ -48,7 +47,7 @@ bool describes_client(const Field& field) {
       std::ranges::transform(Text(field.name).substr(0, letters.size()), letters.begin(), [](char c) {
         return absl::ascii_isalnum(c) ? absl::ascii_tolower(c) : '-';
       }).out);
-  return name == "proxy" || name == "x-scheme" ||
+  return name == "proxy" || name == "x-scheme" || name == "x-original-for" ||
          std::ranges::any_of(kStarts, [&](Text start) { return name.starts_with(start); }) ||
          std::ranges::any_of(kParts, [&](Text part) { return name.find(part) != Text::npos; });
 }

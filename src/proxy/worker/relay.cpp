@@ -40,6 +40,11 @@ IncomingRequest& searchable(IncomingRequest& request, Context& context, const Se
   return request;
 }
 
+std::optional<std::uint64_t> length_of_body(Parser& answer) {
+  if (answer.framing().kind == Framing::Kind::length) return answer.framing().length;
+  return answer.done() ? std::optional(answer.body().size()) : std::nullopt;
+}
+
 void warn_of_withholding(const Service& service) {
   spdlog::warn(
       "an answer of {} was withheld: it cannot be searched for addresses, at least in the memory that is "
@@ -91,7 +96,8 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   add_date(head_);
   if (switches) co_return co_await relay_websocket();
 
-  const bool is_searchable = range_.on_head(head_);
+  if (range_.needs_length(head_) && !co_await read_for_length()) co_return Trouble{Refusal::outcome_unknown};
+  const bool is_searchable = range_.on_head(head_, length_of_body(parser));
   body_.emplace(service_.hider, viewer_, head_);
   if (range_.must_decode()) body_->undo_coding();
   // To grow it step by step would cost as much as the search.
@@ -128,6 +134,16 @@ Task<std::optional<Trouble>> Relay::read_final_head() {
     if (status != 100) co_await reply_.send_interim(take_head());  // the gateway has said that itself
   }
   co_return Trouble{Refusal::outcome_unknown};
+}
+
+Task<bool> Relay::read_for_length() {
+  Parser& parser = call_.answer();
+  while (!length_of_body(parser) && parser.body().size() <= kMaxHeldBytes &&
+         held_.grow_to(parser.body().size(), HeldBytes::Need::can_do_without)) {
+    if (co_await call_.read_more(Fiber::kNever, context_.application_timeout, false) != Io::done)
+      co_return false;
+  }
+  co_return true;
 }
 
 Head Relay::take_head() {
@@ -178,8 +194,10 @@ Task<Relay::Flow> Relay::advance(Instant until) {
   if (!window_.follow(*body_)) step_ = BodyMasker::Step::failed;
   if (step_ == BodyMasker::Step::went_on && request_.client().must_give_way())
     co_await fiber_.wait(Fiber::kNever);
-  if (step_ != BodyMasker::Step::done && step_ != BodyMasker::Step::failed) co_return Flow::goes_on;
-  // What was asked for beyond the client's range may well end within a coded block.
+  if (step_ != BodyMasker::Step::done && step_ != BodyMasker::Step::failed &&
+      !(body_->keeps_places() && range_.can_stop_after(body_->output().size())))
+    co_return Flow::goes_on;
+  // What the application sends beyond the client's range may well end within a coded block.
   const bool is_enough = range_.cuts() && body_->keeps_places() ? range_.ends_within(body_->output().size())
                                                                 : step_ == BodyMasker::Step::done;
   if (!is_enough) {

@@ -57,6 +57,8 @@ class Relay {
 
   /// Passes interim answers on.
   Task<std::optional<Trouble>> read_final_head();
+  /// Reads on until the body's length is known, or no more may be held. False if the body was cut.
+  Task<bool> read_for_length();
   Head take_head();
   void mask_fields(std::vector<Field>& fields);
   Instant hold_until();
