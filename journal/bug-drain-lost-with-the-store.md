@@ -4,8 +4,8 @@
 
 **Cause.** Only the store knew that a withdrawal was a drain or a pin.
 
-**Fix.** Orders carry the site's pins, and a count of the changes to its drain and pins. A site refuses orders with a lower count. The leader then adds the
-site's drain and pins to its own, and lifts none. That also covers a store that is forced from an old disk.
+**Fix.** Orders carry the site's pins, and a count of the changes to its drain and pins. A site refuses orders with a lower count. The leader then takes the
+site's drain and pins. That also covers a store that is [forced from an old disk](bug-old-disk-drains-every-site.md).
 
 **Cost.** The mode and the plan still need an import. A site that is down while the new store gives it as many commands as it had heard takes the new ones.
 

@@ -359,16 +359,19 @@ void Helm::reshape() {
 }
 
 bool Helm::recall(SiteIndex site, const SiteOverrides& overrides, Instant now) {
+  const std::string& name = layout_->sites[site].name;
+  if (overrides.commands == commands(site)) revision_ += state_.unheard.erase(name);
   if (overrides.commands <= commands(site)) return false;
-  State recalled(*layout_, now);
-  recalled.drained[site] = overrides.drained;
-  for (const LinkIndex link : layout_->sites[site].links) {
-    if (const auto pin = overrides.pins.find(layout_->links[link].name); pin != overrides.pins.end())
-      recalled.pins[link] = pin->second;
-  }
+  // What the site has heard, its later commands have replaced. Anything else may be newer than those.
+  const bool keeps_ours = state_.unheard.contains(name);
   State next = state_;
-  take_overrides(next, recalled);
-  next.commands[layout_->sites[site].name] = overrides.commands;
+  next.drained[site] = overrides.drained || (keeps_ours && state_.drained[site]);
+  for (const LinkIndex link : layout_->sites[site].links) {
+    if (keeps_ours && state_.pins[link]) continue;
+    const auto pin = overrides.pins.find(layout_->links[link].name);
+    next.pins[link] = pin == overrides.pins.end() ? std::nullopt : std::optional(pin->second);
+  }
+  next.commands[name] = overrides.commands;
   obey(std::move(next), "import", true, now);
   return true;
 }
@@ -398,7 +401,9 @@ void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
         "no transit would be left with an announcement, so most of the internet would have no route");
   }
   for (size_t site = 0; site < layout_->sites.size(); ++site) {
-    if (!next.has_same_overrides(state_, *layout_, site)) ++next.commands[layout_->sites[site].name];
+    if (next.has_same_overrides(state_, *layout_, site)) continue;
+    ++next.commands[layout_->sites[site].name];
+    next.unheard.insert(layout_->sites[site].name);
   }
   state_ = std::move(next);
   if (is_informed()) state_.history.record(heard, now);

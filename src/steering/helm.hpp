@@ -53,7 +53,7 @@ class Helm {
   /// Adds the mode, pins and drains that come with the plan, and lifts none that were set here.
   void import(State imported, Instant now);
   void reshape();
-  /// If the site has heard of more commands than the state holds, adds its drain and pins, and returns true.
+  /// If the site has heard of more commands than the state holds, takes its drain and pins, and returns true.
   bool recall(SiteIndex site, const SiteOverrides& overrides, Instant now);
 
   [[nodiscard]] Situation situation(Goal goal, Instant now) const;

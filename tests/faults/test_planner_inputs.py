@@ -109,3 +109,25 @@ def test_a_site_that_was_down_when_the_controllers_disks_were_lost_keeps_its_pin
     require(until(lambda: mesh.ctl("steering").code == 0, 60), "nobody leads")
     mesh.start("s1")
     assert until(lambda: first_link(mesh)["lever"] == "prepend-2", 20)
+
+
+def test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+
+    def command(words, routes):
+        require(until(lambda: mesh.ctl(words).code == 0, 60), f"{words} was refused")
+        require(until(lambda: sorted(mesh.router.routes()) == routes, 20), f"{words} did not apply")
+    command("drain s1", [2])
+    time.sleep(3)  # the site reports each second
+    mesh.must("steering freeze")  # a write, so the disk has that report
+    mesh.kill("c-1")
+    sh("cp -a state-c-1 snapshot")
+    mesh.start("c-1")
+    command("undrain s1", [1, 2])
+    command("drain s2", [1])
+    mesh.kill("c-1", wipe=True)
+    sh("mv snapshot state-c-1")
+    mesh.start("c-1", words="--force-store")
+    require(until(lambda: mesh.ctl("steering").code == 0, 60), "nobody leads")
+    assert until(lambda: [site["drained"] for site in mesh.json("steering")["sites"]] == [False, True], 15)
+    assert until(lambda: list(mesh.router.routes()) == [1], 20)
