@@ -1,5 +1,7 @@
 #include "steering/state.hpp"
 
+#include <fmt/ranges.h>
+
 #include "base/error.hpp"
 
 namespace seawall::steering {
@@ -163,6 +165,15 @@ std::set<std::string> former_names(const json& exported, const Layout& layout) {
   return is_ours ? names : std::set<std::string>{};
 }
 
+void check_keys(const json& exported) {
+  constexpr std::array kKeys = {"format", "plan",    "posture", "mode",
+                                "pins",   "drained", "learnt",  "shaping_tries_left"};
+  for (const auto& [key, value] : exported.items()) {
+    if (std::ranges::count(kKeys, key) == 0)
+      throw InputError("a plan has no key \"{}\"; its keys are {}", key, fmt::join(kKeys, ", "));
+  }
+}
+
 void check_names(const json& exported, const Layout& layout) {
   const std::set<std::string> former = former_names(exported, layout);
   for (const char* part : {"plan", "posture", "pins"}) {
@@ -238,6 +249,7 @@ json export_plan(const State& state, const Layout& layout, Instant now) {
 State read_exported_plan(const json& exported, const Layout& layout, Instant now) {
   try {
     State state = read_plan(exported, layout, now);
+    check_keys(exported);
     check_names(exported, layout);
     return state;
   } catch (const json::exception& error) {

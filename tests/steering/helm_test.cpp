@@ -409,7 +409,8 @@ TEST_F(HelmTest, RefusesPlansThatAreNotForThisMesh) {
         R"({"format": 1, "plan": {"s0/a": "louder"}})", R"({"format": 1, "plan": 3})",
         R"({"format": 1, "plan": {}, "pins": {"s9/a": "withdraw"}})",
         R"({"format": 1, "plan": {}, "drained": ["s9"]})", R"({"format": 1, "plan": {}, "drained": "s0"})",
-        R"({"format": 1, "plan": {}, "mode": "asleep"})",
+        R"({"format": 1, "plan": {}, "mode": "asleep"})", R"({"format": 1, "plan": {}, "drain": ["s0"]})",
+        R"({"format": 1, "plan": {}, "Mode": "frozen"})",
         R"({"format": 1, "plan": {}, "learnt": {"epochs": [], "networks": []}})"}) {
     EXPECT_THROW(read_exported_plan(nlohmann::json::parse(text), *layout, now), InputError) << text;
   }
