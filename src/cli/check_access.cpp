@@ -13,6 +13,8 @@ namespace {
 using filter::Finding;
 using Words = std::vector<std::string>;
 
+constexpr const char* kTun = "/dev/net/tun";
+
 /// The settings that decide which files a unit can open, with the operator's drop-ins. None if it is absent.
 Words sandbox_of(const std::string& unit) {
   const auto show = [&](const char* properties) {
@@ -26,10 +28,11 @@ Words sandbox_of(const std::string& unit) {
       '\n', [](absl::string_view line) { return !line.empty() && line.back() != '='; });
 }
 
-bool passes_test(const Words& sandbox, const char* test, const Path& file) {
-  Words command{"systemd-run", "--quiet", "--wait", "--collect"};
+bool succeeds_in(const Words& sandbox, const Words& trial) {
+  // The start of a oneshot unit is awaited. --wait would need D-Bus, which a server may lack.
+  Words command{"systemd-run", "--quiet", "--service-type=oneshot", "--collect"};
   for (const std::string& setting : sandbox) command.push_back("--property=" + setting);
-  command.insert(command.end(), {"test", test, absl::StrReplaceAll(file.string(), {{"$", "$$"}})});
+  for (const std::string& word : trial) command.push_back(absl::StrReplaceAll(word, {{"$", "$$"}}));
   return run({command}).exit_code == 0;
 }
 
@@ -58,13 +61,20 @@ std::vector<Path> files_read_by(const identity::Profile& profile, const config::
   return files;
 }
 
-/// For a file that is yet to be made, its folder.
+/// Writes nothing. Permission is not enough: a folder, or the socket behind /dev/stdout, cannot be opened.
+bool can_write(const Words& sandbox, const Path& file) {
+  if (!exists(file) && file != kTun) return succeeds_in(sandbox, {"test", "-w", file.parent_path()});
+  return succeeds_in(sandbox, {"dd", "count=0", "conv=notrunc,nocreat", "oflag=append,nonblock",
+                               "status=none", "of=" + file.string()});
+}
+
 std::vector<Path> files_written_by(const identity::Profile& profile, const config::Member& self) {
   if (self.role != config::Role::gateway) return {};
-  std::vector<Path> files{"/dev/net/tun"};
+  std::vector<Path> files{kTun};
   if (const auto& name = profile.mesh.gateway.access_log) {
     const Path log = node::Directories().state / *name;
-    files.push_back(exists(log) ? log : log.parent_path());
+    // The unit makes its runtime folder. A trial that did so would delete it under a running daemon.
+    if (log.parent_path() != node::Directories().runtime) files.push_back(log);
   }
   return files;
 }
@@ -79,17 +89,17 @@ std::vector<Finding> check_access(const identity::Profile& profile, const config
 
   std::vector<Finding> findings;
   for (const Path& file : files_read_by(profile, self)) {
-    if (passes_test(sandbox, "-r", file)) continue;
+    if (succeeds_in(sandbox, {"test", "-r", file})) continue;
     findings.push_back({Finding::Level::error, "files",
                         fmt::format("the user seawall cannot read {} in the unit {}", file.string(), unit),
                         "give it and its folders to the group seawall, outside /home, /root and /tmp"});
   }
   for (const Path& file : files_written_by(profile, self)) {
-    if (passes_test(sandbox, "-w", file)) continue;
+    if (can_write(sandbox, file)) continue;
     findings.push_back(
         {Finding::Level::error, "files",
          fmt::format("the user seawall cannot write to {} in the unit {}", file.string(), unit),
-         "let it write there; a log outside /var/log/seawall also needs ReadWritePaths="});
+         "name a file that it may write; a log outside /var/log/seawall also needs ReadWritePaths="});
   }
   return findings;
 }

@@ -107,6 +107,27 @@ def test_check_passes_what_the_unit_can_open():
         assert mesh.shell("a1", "seawall check && systemctl start seawall-gateway").code == 0
 
 
+def test_check_knows_which_logs_the_unit_can_open():
+    expected = {"/dev/stdout": 1, "/var/log/seawall": 1, "logs/access.log": 1, "/dev/null": 0, "/run/seawall/access.log": 0, "old.log": 0}
+    with PackagedMesh(packaged=["a1"]) as mesh:
+        mesh.up().must_shell("a1", "cd /var/lib/seawall; echo kept > old.log; chown seawall old.log")
+        codes = {}
+        for log in expected:
+            mesh.extra = f'[gateway]\naccess_log = "{log}"\n'
+            mesh.init()
+            mesh.install("a1")
+            codes[log] = mesh.shell("a1", "seawall check").code
+        assert codes == expected
+        assert mesh.must_shell("a1", "cat /var/lib/seawall/old.log") == "kept"
+
+
+def test_check_needs_no_message_bus():
+    with PackagedMesh(packaged=["a1"]) as mesh:
+        mesh.up().must_shell("a1", "systemctl mask --now dbus.socket dbus.service; rm -f /run/dbus/system_bus_socket")
+        assert mesh.shell("a1", "seawall check").code == 0
+        assert mesh.shell("a1", "chmod 600 /etc/seawall/node.key; seawall check").text.count("cannot read") == 1
+
+
 def test_the_unit_outlives_a_child_that_is_killed_for_memory():
     with PackagedMesh(packaged=["a1"]) as mesh:
         assert mesh.up().show("a1", "OOMPolicy") == "continue"
@@ -119,6 +140,16 @@ def test_a_purge_leaves_no_key_and_no_enabled_unit():
         assert mesh.shell("a1", "dpkg --purge seawall").code == 0
         assert not mesh.must_shell("a1", "ls /var/lib/seawall")
         assert not mesh.must_shell("a1", "find /etc -path '/etc/seawall/*.key' -o -name 'seawall-*.service'")
+
+
+def test_a_purge_spares_what_is_mounted_or_linked_in_its_folders():
+    with PackagedMesh(packaged=["a1"]) as mesh:
+        mesh.up().must_shell("a1", """systemctl stop seawall-gateway; mkdir /srv/certs /srv/disk /etc/seawall/tls
+            mount --bind /srv/certs /etc/seawall/tls; mount -t tmpfs tmpfs /srv/disk; touch /srv/certs/theirs /srv/disk/theirs
+            rm -r /var/log/seawall; ln -s /srv/disk /var/log/seawall""")
+        assert mesh.shell("a1", "dpkg --purge seawall").code == 0
+        assert mesh.shell("a1", "ls /srv/certs/theirs /srv/disk/theirs").code == 0
+        assert mesh.must_shell("a1", "ls -A /etc/seawall; find /var/lib /var/log /run -maxdepth 1 -name seawall") == "tls"
 
 
 def test_init_refuses_more_than_a_sites_filter_holds():
