@@ -1,6 +1,8 @@
 """Applications that serve only their own name, with a `health_path` and no `health_host`."""
+import pytest
+
 from rig.application import pay
-from rig.client import tally
+from rig.client import Client, tally, tls_context
 from rig.mesh import Mesh, Service
 from rig.shell import background, paced, require, sh, until
 
@@ -28,3 +30,17 @@ def test_an_application_that_objects_to_every_name_is_healthy_again_after_a_502(
     require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 20), "it stayed healthy")
     mesh.handle_with(only_its_own_name(400))
     assert until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 1 and mesh.ask().status == 200, 20, 0.5)
+
+
+@pytest.mark.open_bug("a wildcard gives the check no name to try, and an objection to the address counts as health")
+def test_a_sick_application_behind_a_wildcard_certificate_is_taken_out():
+    sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=shop -keyout tls.key -out tls.pem "
+       "-addext 'subjectAltName=DNS:*.shop.example'")
+    mesh = Mesh(services=[Service(port=443, tls="tls")], extra=CHECKED)
+    any_name = tls_context()
+    any_name.check_hostname = False
+    mesh.client = lambda: Client(port=443, tls=any_name)
+    mesh.handle_with(only_its_own_name(400))
+    mesh.up().handle_with(lambda request: request.answer(503 if request.headers["Host"] == "pay.example" else 400))
+    require(mesh.ask().status == 503, "the application is not sick")
+    assert until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 12)
