@@ -7,6 +7,6 @@ voter answers the look-ups by which the ledger is judged. Refusals for want of s
 
 **Fix.** Dark sites are a share of the configured ones. The two alerts on refusals also read the counters of refusals, at sites and gateways.
 
-**Cost.** An address that is refused for two minutes because it holds too many connections also raises `SeawallOriginsRefusing`.
+**Cost.** At first, [two false alarms](bug-alarms-without-an-outage.md).
 
 **Tests.** The three `test_an_alert_fires_*` in `tests/faults/test_monitoring.py`.

@@ -21,7 +21,7 @@ groups:
         expr: >-
           sum(rate(seawall_cap_requests_total{outcome="refused"}[1m])) > 0 or max(seawall_cap_door_open) == 0
           or sum(rate(seawall_filter_packets_total{verdict="syn_refused"}[1m])) > 0
-          or sum(rate(seawall_proxy_refused_connections_total[1m])) > 0
+          or sum(rate(seawall_proxy_no_room_total[1m])) > 0
           or sum(rate(seawall_proxy_refusals_total{reason=~"gateway_busy|no_application"}[1m])) > 0
         for: 2m
         labels: { severity: critical }
@@ -36,8 +36,9 @@ groups:
         annotations:
           summary: "Over a fifth of the sites announce nothing. See `seawall status`."
       - alert: SeawallKeyedRequestsRefused
+        # The window is shorter than `for`, or a moment's refusals would outlast it.
         expr: >-
-          min(seawall_ledger_available) == 0 or sum(rate(seawall_proxy_refusals_total{reason="ledger_unavailable"}[1m])) > 0
+          min(seawall_ledger_available) == 0 or sum(rate(seawall_proxy_refusals_total{reason="ledger_unavailable"}[40s])) > 0
         for: 1m
         labels: { severity: critical }
         annotations:

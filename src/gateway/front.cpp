@@ -124,11 +124,13 @@ bool Front::admit(const IpAddress& client, size_t service) {
                                                         return one.first == services[service].name &&
                                                                one.second == services[service].endpoint;
                                                       });
+  const bool has_room = crew_.has_room();
   const bool admitted =
-      known && crew_.has_room() && !has_reached(Drain::Stage::closing) &&
+      known && has_room && !has_reached(Drain::Stage::closing) &&
       admission_.admit_connection(client, node_.config().filter.count_only || handlers_.is_protected(client));
-  if (!admitted) {
-    ++refused_connections_;
+  if (!admitted) ++refused_connections_;
+  if (!has_room) {
+    ++refused_for_room_;
     last_refusal_ = Clock::now();
   }
   return admitted;
@@ -292,6 +294,8 @@ void Front::collect(node::Metrics& metrics) const {
   metrics.counter("proxy_bans_total", "Sources that this gateway has banned.", bans_);
   metrics.counter("proxy_refused_connections_total",
                   "Handshakes that were reset for lack of room, or for a ban.", refused_connections_);
+  metrics.counter("proxy_no_room_total", "Handshakes that were reset because no worker could take them.",
+                  refused_for_room_);
   for (const wire::Service& service : crew_.setup().services()) {
     if (const auto expiry = expiry_of(service)) {
       metrics.gauge("proxy_certificate_expiry_timestamp_seconds", "When the certificate in use expires.",

@@ -65,7 +65,8 @@ class Front {
   std::function<void()> on_drained_;
   bool has_had_site_ = false;
   std::uint64_t refused_connections_ = 0;
-  std::optional<Instant> last_refusal_;
+  std::uint64_t refused_for_room_ = 0;   // whatever their source
+  std::optional<Instant> last_refusal_;  // of those
   std::uint64_t bans_ = 0;
   Instant next_ban_told_;
   Ticker ticker_;

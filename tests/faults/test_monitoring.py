@@ -6,7 +6,7 @@ import pytest
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.monitors import Dashboard, Prometheus
-from rig.shell import background, paced, require, sh, until
+from rig.shell import background, paced, require, sh, together, until
 
 
 @pytest.mark.slow
@@ -53,6 +53,20 @@ def test_status_says_that_a_full_gateway_has_no_room():
         return any(not answer.status for answer in paced(3000, 0.01, lambda _: mesh.ask(timeout=4)))
     require(until(some_are_reset, 40, 0.5), "nobody was refused")
     assert until(lambda: "no room" in mesh.must("status"), 4)
+
+
+def test_status_says_that_a_gateway_is_open_while_it_refuses_only_a_greedy_address():
+    mesh = Mesh(extra="[gateway]\nmax_connections = 400\n").up()
+    held = []
+
+    def is_refused():
+        held.extend(mesh.client("100.80.0.7") for _ in range(16))  # at once, to outrun the evictions
+        together(lambda client: client.ask(timeout=2), held[-16:])
+        return mesh.local("a1")["proxy"]["refused_connections"]
+    require(until(is_refused, 60, 0.3), "the greedy address was never refused")
+    assert not mesh.local("a1")["proxy"]["refused_lately"]
+    assert mesh.metrics("a1")["proxy_no_room_total"] == 0
+    assert until(lambda: "no room" not in mesh.must("status") and mesh.ask().status == 200, 20)
 
 
 @pytest.mark.slow

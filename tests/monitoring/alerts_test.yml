@@ -57,6 +57,33 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations: { summary: Over a fifth of the sites announce nothing. See `seawall status`. }
 
+  - name: A moment's refusals of keys, or one greedy address, are no alarm
+    interval: 15s
+    input_series:
+      - { series: 'seawall_proxy_refusals_total{reason="ledger_unavailable"}', values: 0+0x8 3 7+0x10 }
+      - { series: seawall_proxy_refused_connections_total, values: 0+50x20 }
+      - { series: seawall_proxy_no_room_total, values: 0+0x20 }
+    alert_rule_test:
+      - { eval_time: 195s, alertname: SeawallKeyedRequestsRefused, exp_alerts: [] }
+      - { eval_time: 4m, alertname: SeawallOriginsRefusing, exp_alerts: [] }
+
+  - name: Refusals that last are an alarm, even at two a minute
+    interval: 15s
+    input_series:
+      - { series: 'seawall_proxy_refusals_total{reason="ledger_unavailable"}', values: 0 1 1 2 2 3 3 4 4 5 5 6 6 }
+      - { series: seawall_proxy_no_room_total, values: 0 1 1 2 2 3 3 4 4 5 5 6 6 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: SeawallKeyedRequestsRefused
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: The retry ledger cannot record keys. See `seawall ledger`. }
+      - eval_time: 3m
+        alertname: SeawallOriginsRefusing
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: Clients are refused for want of room at the origins. See `seawall status`. }
+
   - name: A reload may take a while to reach everyone, and a certificate gives two weeks' notice
     interval: 1m
     input_series:
