@@ -7,6 +7,6 @@ Later it was undrained, and the other drained. Once the copy was forced, neither
 
 **Fix.** The state notes which sites have yet to report their last command. Only for those are both kept. Any other site that is ahead has heard all that the store knows, so its word stands.
 
-**Left.** That note is not stored. A drain that a new store gives to a site that is down is lost if the leader changes or reloads before the site returns with a higher count.
+**Left.** If the disk was copied before a site had heard of its drain, that drain comes back. `undrain` lifts it.
 
-**Test.** `test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted`.
+**Tests.** `test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted` and `HelmTest.ASitesLaterCommandsReplaceThoseItHadHeardAndNoOthers`.

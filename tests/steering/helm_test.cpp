@@ -185,6 +185,19 @@ TEST_F(HelmTest, ADrainThatWasStoredWithoutACountCanBeRecalledAndThenLifted) {
   EXPECT_FALSE(helm->state().drained[1]);
 }
 
+TEST_F(HelmTest, ASitesLaterCommandsReplaceThoseItHadHeardAndNoOthers) {
+  helm->drain({1}, true, false, now);
+  const nlohmann::json unheard = save_state(helm->state(), *layout, now);
+  EXPECT_FALSE(helm->recall(1, {1, true}, now));
+  const nlohmann::json heard = save_state(helm->state(), *layout, now);
+
+  for (const auto& [saved, stays_drained] : {std::pair(heard, false), std::pair(unheard, true)}) {
+    take_over(load_state(saved, *layout, now));
+    EXPECT_TRUE(helm->recall(1, {2, false}, now));
+    EXPECT_EQ(helm->state().drained[1], stays_drained);
+  }
+}
+
 TEST_F(HelmTest, RefusesADrainWhileNoTransitIsSure) {
   adjust = [](SiteIndex, SiteReport& report) { report.usable.assign(2, false); };
   run_for(1s);
