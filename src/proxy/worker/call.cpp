@@ -14,6 +14,8 @@ constexpr Duration kStall = 1s;
 constexpr Duration kPatienceAfterClose = 5s;
 /// A server may leave more of a body than this in its socket while it works on the start.
 constexpr size_t kOneRead = size_t{16} << 10;
+/// Some servers stop reading a connection for good if their handler leaves more of a body than this unread.
+constexpr size_t kMostBodyForReuse = size_t{64} << 10;
 
 /// Some servers write a body behind such a head all the same, and the next request would take it for its
 /// answer.
@@ -116,8 +118,8 @@ void Call::on_final_head() {
   // place of saying 100 may believe that no body follows, and take it for the next request.
   const bool may_leave_body = awaits_continue_ && !request_.start_of_body().empty();
   may_reuse_ = head.status >= 200 && head.status < 500 && !request_.is_long() &&
-               !asks_for_websocket(request_.head()) && !may_leave_body &&
-               !may_have_stray_body(request_.head(), head);
+               request_.start_of_body().size() <= kMostBodyForReuse && !asks_for_websocket(request_.head()) &&
+               !may_leave_body && !may_have_stray_body(request_.head(), head);
   if (sent_whole_) choose_ending();
 }
 
