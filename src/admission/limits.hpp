@@ -25,11 +25,13 @@ class Bucket {
 /// Places that are held for a time. The more a source holds, the more it must leave free for the others.
 class Slots {
  public:
+  [[nodiscard]] std::uint32_t held_by(SourceId source) const {
+    const auto found = held_.find(source);
+    return found == held_.end() ? 0 : found->second;
+  }
   [[nodiscard]] bool has_room(SourceId source, double limit) const {
     constexpr double kHeldForEachFree = 8;
-    const auto found = held_.find(source);
-    return count_ + 1 + (found == held_.end() ? 0 : std::floor(found->second / kHeldForEachFree)) <=
-           std::ceil(limit);
+    return count_ + 1 + std::floor(held_by(source) / kHeldForEachFree) <= std::ceil(limit);
   }
   void take(SourceId source) {
     ++held_[source];

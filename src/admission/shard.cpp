@@ -1,5 +1,7 @@
 #include "admission/shard.hpp"
 
+#include "admission/load.hpp"
+
 namespace seawall::admission {
 namespace {
 
@@ -29,6 +31,7 @@ constexpr std::uint32_t kUnreadForEachLeft = 3;
 /// Of its service's part it may take more, since a quick request is unread only for a moment.
 constexpr double kUnreadForEachLeftToItsService = 7;
 constexpr double kUploadShare = 0.25;  // of the permits
+constexpr double kFewUploads = 4;
 /// An answer up to this size is always stored. Larger ones together may add as much for each permit.
 constexpr double kUsualAnswerBytes = 32 << 10;
 /// In one summary. Heavy sources come early in each tick, so they are among them.
@@ -235,8 +238,13 @@ bool Shard::is_route_full(const Request& request) const {
   return found->second >= kUnreadForEachLeft * left || crowd_out(found->second, request.service);
 }
 
+bool Shard::is_one_upload_too_many(const Request& request) const {
+  return request.kind == Request::Kind::upload && !request.exempt &&
+         uploads_.held_by(request.source) >= std::max((1 - kBusyLoad) * allowance_.own, kFewUploads);
+}
+
 bool Shard::leaves_permits(const Request& request) const {
-  if (is_route_full(request)) return false;
+  if (is_route_full(request) || is_one_upload_too_many(request)) return false;
   return request.kind == Request::Kind::brief ||
          (unread_lasting_.has_room(request.source, std::max(kLastingShare * allowance_.own, 1.0)) &&
           !crowd_out(services_.at(request.service).unread_lasting, request.service));
@@ -248,7 +256,9 @@ void Shard::serve(Queue::Waiter waiter, Instant now) {
     if (waiter.deadline - now > kDetourTime && find_detour(request, waiter.weight, 0))
       return waiter.on_decision(turn_away(request, waiter.weight, Kind::busy));
     if (waiter.deadline <= now && !is_excess(request, waiter.weight)) waiter.deadline = now + kLongWait;
-    const Line line(request.service, is_route_full(request) ? std::optional(request.route) : std::nullopt);
+    Line line(request.service, std::nullopt);
+    if (is_route_full(request)) line.second = request.route;
+    if (is_one_upload_too_many(request)) line.second = request.source.value;
     return held_back_[line].push_back(std::move(waiter));
   }
   waiter.on_decision(grant(waiter.request, waiter.weight, now));

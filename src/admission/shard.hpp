@@ -67,7 +67,7 @@ class Shard {
   [[nodiscard]] std::uint32_t unread() const { return pool_.unread(); }
 
  private:
-  /// A service, and one of its routes or none.
+  /// A service, and one of its routes or sources or none.
   using Line = std::pair<size_t, std::optional<std::uint64_t>>;
 
   struct ServiceState {
@@ -100,6 +100,8 @@ class Shard {
   /// Whether a request that may stay unread for long leaves enough permits to those that will not.
   [[nodiscard]] bool leaves_permits(const Request& request) const;
   [[nodiscard]] bool is_route_full(const Request& request) const;
+  /// Whether its source's uploads hold all the permits that others can do without.
+  [[nodiscard]] bool is_one_upload_too_many(const Request& request) const;
   /// The most that one service may have unread.
   [[nodiscard]] double most_unread() const;
   /// Whether so many of a service's unread requests leave too little of that to its others.
@@ -126,7 +128,7 @@ class Shard {
   /// Those that fit the mesh, and whose time was up before they could ask for a permit. They go first.
   std::deque<Queue::Waiter> overdue_;
   /// Those that had their turn, and would not leave enough permits. A route that is full has a line of its
-  /// own.
+  /// own, and so has a source with too many uploads.
   std::map<Line, std::deque<Queue::Waiter>> held_back_;
   absl::flat_hash_map<Line, std::uint32_t> unread_by_route_;
   Slots unread_lasting_;

@@ -127,6 +127,23 @@ TEST_P(AtEachSize, ASourceKeepsWhatItsHistoryHasEarnedAgainstLighterNewcomers) {
   EXPECT_LT(merchant->refused, 0.01 * merchant->granted);
 }
 
+TEST(Uploads, ABurstFromOneSourceWaitsAndHoldsUpNobodyElse) {
+  Origins origins({});
+  origins.service_time = [](const Request& request) { return request.source == kHog ? 10s : 200ms; };
+  const auto burst = [&](SourceId source, int count) {
+    auto tally = std::make_shared<Tally>();
+    while (count-- > 0) origins.request(0, 0, {.source = source, .kind = Request::Kind::upload}, tally, {});
+    return tally;
+  };
+  const auto slow = burst(kHog, 20);
+  const auto quick = burst(kMerchant, 20);
+  origins.time.run_for(500ms);
+  EXPECT_EQ(quick->granted, 20);
+  origins.time.run_for(1500ms);
+  EXPECT_EQ(slow->granted, 12);
+  EXPECT_EQ(slow->refused, 8);
+}
+
 // The row "one address opens a connection for each request, to a minor service".
 TEST_P(AtEachSize, ASourceThatConnectsForEachRequestComesLastAndLeavesTheDoorOpen) {
   Origins origins(layout(1));
