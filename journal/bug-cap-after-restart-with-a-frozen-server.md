@@ -15,8 +15,11 @@
 **One frozen process** of a server that otherwise runs answers no probe of its own, and a cap of 100 saw 108 and 121. Only a request's connection can speak for it, and the gateway's death
 reset those. Now a request that has arrived whole, and has been unconfirmed for 250 ms, has its connection closed instead. The kernel keeps such an orphan until the application speaks or closes.
 The next run, or the main process after a worker's death, lists them with `sock_diag`, and keeps [up to four permits](bug-one-orphan-keeps-every-permit.md) for each that is left, since younger requests leave no orphan.
-That costs up to a minute of those permits after a crash, if a handler was stuck.
 
-**Still open.** The kernel forgets an orphan after a minute, and a reboot forgets all. To hold the permits for ever would shrink the cap with every crash. The test of a freeze that outlasts the orphans is expected to fail.
+**The kernel forgets an orphan after a minute.** We thought that the choice was then between the cap and holding permits for ever. But the application's kernel still has its end, and says so to a SYN between the same ports:
+it sends a bare ACK, where a free pair of ports gives a handshake. Our kernel would answer that ACK with a reset and destroy the evidence, so a socket filter drops it. The permits are kept until that SYN succeeds or is refused.
+So a handler that is stuck at a crash now keeps up to four until its server restarts, and not for a minute. A NAT that gives the SYN another port, or a firewall that rejects it, frees them as before.
 
-**Test.** `test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen` and its neighbour, in `tests/faults/test_cap.py`.
+**Still open.** A run learns of orphans only from the kernel. It misses them after a reboot, or if it starts over a minute after the death that left them. To know them, the port of every unconfirmed request would have to be stored.
+
+**Test.** `test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen` and its neighbour, in `tests/faults/test_cap.py`. The neighbour's case with a late start is expected to fail.

@@ -267,6 +267,13 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
   }
 }
 
+proxy::WeakPermits Desk::permits() const {
+  proxy::WeakPermits permits;
+  for (const auto& [id, open_case] : cases_) permits.insert(open_case.permit);
+  for (const auto& [id, permit] : watched_) permits.insert(permit);
+  return permits;
+}
+
 void Desk::on_death(proxy::WorkerId worker) {
   absl::erase_if(watched_, [&](const auto& entry) {
     if (entry.first.first == worker) limbo_.hold_for_all(entry.second);

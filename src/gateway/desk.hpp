@@ -36,6 +36,8 @@ class Desk {
   /// Any of its requests may have arrived, or may yet.
   void on_death(proxy::WorkerId worker);
 
+  /// Of the requests that are not known to have been read.
+  [[nodiscard]] proxy::WeakPermits permits() const;
   /// False while keyed requests would fare better at another gateway.
   [[nodiscard]] bool can_claim() const { return ledger_.available(); }
   /// Requests that have been asked about and have not ended.

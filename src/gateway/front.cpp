@@ -49,7 +49,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
                    admission_.on_closed(connection);
                    handlers_.on_closed(connection);
                  }}),
-      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime),
+      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime, node.directories().runtime / "barred"),
       detours_(node, crew_),
       desk_(node.loop(), admission, ledger, limbo_, detours_,
             [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
@@ -63,7 +63,8 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       }) {
   admission.set_handlers({.on_ban = std::bind_front(&Front::ban, this),
                           .on_eviction = std::bind_front(&proxy::Crew::evict, &crew_)});
-  for (const auto& permit : admission.inherit(admission.number_of("(previous run)"))) limbo_.inherit(permit);
+  const auto inherited = admission.inherit(admission.number_of("(previous run)"));
+  limbo_.inherit({inherited.begin(), inherited.end()});
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.before_reload([this] { make_setup(node_); });
@@ -227,6 +228,7 @@ void Front::tick(Instant now) {
   known_addresses_.learn(health_->findings());
   for (const IpAddress& address : known_addresses_.all()) conditions.add_known_addresses(address.to_string());
   std::vector<bool> healthy(node_.config().services.size());
+  std::set<Endpoint> barred;
   for (const auto& finding : health_->findings()) {
     if (const size_t index = index_of(finding.service); finding.healthy && index < healthy.size())
       healthy[index] = true;
@@ -235,7 +237,13 @@ void Front::tick(Instant now) {
     sick.set_service(finding.service);
     sick.set_endpoint(finding.application.to_string());
     sick.set_barred(finding.barred);
+    if (finding.barred) barred.insert(finding.application);
   }
+  limbo_.on_barring(barred, [this] {
+    proxy::WeakPermits permits = desk_.permits();
+    permits.insert(health_->permits().begin(), health_->permits().end());
+    return permits;
+  });
   crew_.set_conditions(conditions);
   desk_.tick(now, reaches_most_gateways(node_));
   detours_.tick(now);

@@ -15,10 +15,12 @@ constexpr Duration kTimeout = 3s;
 constexpr int kFailuresThatSicken = 2;
 
 /// The Host of a check. Many applications serve only their own names, so unless the operator has set one,
-/// those that clients can use are tried in turn.
+/// those that clients can use are tried in turn. A redirect may come from a server in front of the
+/// application, so beside a name that gives one, the others are still tried for a 2xx.
 class HostChoice {
  public:
-  explicit HostChoice(const wire::Service& service) : is_known_(!service.health_host().empty()) {
+  explicit HostChoice(const wire::Service& service)
+      : address_(service.endpoint()), is_known_(!service.health_host().empty()), is_settled_(is_known_) {
     const Endpoint endpoint = Endpoint::parse(service.endpoint()).value();
     const std::string port = endpoint.port == 443 ? "" : fmt::format(":{}", endpoint.port);
     if (is_known_) names_.push_back(service.health_host());
@@ -27,22 +29,28 @@ class HostChoice {
         names_.push_back(name + port);
     }
     if (!service.application_name().empty()) names_.push_back(service.application_name());
-    names_.push_back(service.endpoint());
+    names_.push_back(address_);
   }
 
-  [[nodiscard]] const std::string& name() const { return names_.front(); }
+  [[nodiscard]] const std::string& name() const { return is_on_trial_ ? names_[tried_] : names_.front(); }
 
   /// After a reload, the search goes on where it was.
   void resume(const HostChoice& before) {
     for (const std::string& name : names_) {
       if (before.failing_.contains(name)) failing_.insert(name);
     }
-    if (!is_known_) std::ranges::rotate(names_, std::ranges::find(names_, before.name()));
+    if (!is_known_) std::ranges::rotate(names_, std::ranges::find(names_, before.names_.front()));
   }
 
-  /// Whether a check with name() passed. `status` is 0 if there was no answer.
-  bool judge(int status) {
+  /// Whether a check with name() passed, unless it tells nothing. `status` is 0 if there was no answer.
+  std::optional<bool> judge(int status) {
     const bool passed = status >= 200 && status < 400;
+    if (std::exchange(is_on_trial_, false)) {
+      if (status / 100 != 2) return std::nullopt;
+      std::swap(names_.front(), names_[tried_]);
+    }
+    is_settled_ |= status / 100 == 2;
+    if (passed && !is_settled_) begin_trial();
     is_known_ |= passed;
     if (is_known_) return passed;
     if (status >= 500) failing_.insert(name());
@@ -53,8 +61,20 @@ class HostChoice {
   }
 
  private:
+  // The bare address is left out, since a server's default site may pass whatever ails the application.
+  void begin_trial() {
+    do {
+      tried_ = (tried_ + 1) % names_.size();
+    } while (tried_ != 0 && names_[tried_] == address_);
+    is_on_trial_ = tried_ != 0;
+  }
+
   std::vector<std::string> names_;
+  std::string address_;
   bool is_known_;
+  bool is_settled_;
+  bool is_on_trial_ = false;
+  size_t tried_ = 0;
   std::set<std::string> failing_;  // names whose last answer was a 5xx
 };
 
@@ -79,6 +99,7 @@ struct HealthChecks::Target : std::enable_shared_from_this<Target> {
   std::string manner;                                    // all that decides how it is checked
   std::optional<SharedPermit> permit;                    // once the cap has ruled
   SharedPermit unanswered;                               // from the sending of a GET until its answer
+  std::optional<Instant> connecting_since;
   Fiber fiber;
   std::shared_ptr<Stream> stream;
   Task<> task;
@@ -90,7 +111,12 @@ HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, A
       watch_(loop, poller_.fd(), [this] { poller_.poll({}); }),
       ticker_(loop, 100ms, [this](Instant now) {
         poller_.poll({});  // first, so that a pause of this process is not blamed on an application
-        for (const auto& target : targets_) target->fiber.wake_if_due(now);
+        for (const auto& target : targets_) {
+          if (target->connecting_since && now - *target->connecting_since > kPeriod)
+            limbo_.on_silence(target->finding.application);
+          target->fiber.wake_if_due(now);
+        }
+        std::erase_if(permits_, [](const auto& permit) { return permit.expired(); });
         abandoned_.sweep();
       }) {
   reconfigure(setup);
@@ -172,11 +198,14 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
       asker->fiber.wake();
     });
     while (!target.permit) co_await target.fiber.wait(Fiber::kNever);
-    if (*target.permit == nullptr) co_return std::nullopt;
+    if (*target.permit == nullptr || limbo_.bars(target.finding.application)) co_return std::nullopt;
+    permits_.insert(*target.permit);
   }
+  target.connecting_since = Clock::now();
   const auto& stream = target.stream =
       co_await connect_to(poller_, target.fiber, target.finding.application,
                           *target.tls ? &**target.tls : nullptr, Clock::now() + kTimeout);
+  target.connecting_since.reset();
   if (stream) target.finding.source = stream->own_address();
   if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;

@@ -32,6 +32,8 @@ class HealthChecks {
   void reconfigure(const wire::Setup& setup);
 
   [[nodiscard]] std::vector<Finding> findings() const;
+  /// Of the checks that are not known to have been read.
+  [[nodiscard]] const WeakPermits& permits() const { return permits_; }
 
  private:
   struct Target;
@@ -43,6 +45,7 @@ class HealthChecks {
 
   Limbo& limbo_;
   AskPermit ask_permit_;
+  WeakPermits permits_;
   Poller poller_;
   Abandoned abandoned_;
   std::vector<std::shared_ptr<Target>> targets_;

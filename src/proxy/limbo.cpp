@@ -4,6 +4,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
+#include <fstream>
 
 #include "base/asio_address.hpp"
 #include "proxy/io/keepalive.hpp"
@@ -53,6 +54,10 @@ class Limbo::Prober {
   }
 
   void on_read() { request_read_ = Clock::now(); }
+
+  void list_held(WeakPermits& permits) const {
+    for (const Held& held : held_) permits.insert(held.permit);
+  }
 
   [[nodiscard]] bool doubts_previous_run() const { return Clock::now() < previous_run_lapses_; }
   [[nodiscard]] bool is_deaf() const { return is_deaf_; }
@@ -132,8 +137,14 @@ class Limbo::Prober {
   std::optional<Lifetime> attempt_;
 };
 
-Limbo::Limbo(Loop& loop, const wire::Setup& setup, Duration cooling)
-    : loop_(loop), orphans_(loop, [this](const Endpoint& peer) { return probers_.contains(peer); }) {
+Limbo::Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record)
+    : loop_(loop),
+      record_(std::move(record)),
+      orphans_(loop, [this](const Endpoint& peer) { return probers_.contains(peer); }) {
+  std::ifstream lines(record_.value_or(Path()));
+  size_t count = 0;
+  for (std::string application; lines >> application >> count;)
+    left_unread_[Endpoint::parse(application).value_or(Endpoint())] = count;
   reconfigure(setup);
   for (const auto& [application, prober] : probers_) prober->doubt_previous_run(cooling);
 }
@@ -164,13 +175,48 @@ void Limbo::hold(SharedPermit permit, const Endpoint& application) {
 void Limbo::hold_for_all(const SharedPermit& permit) {
   orphans_.hold(permit);
   for (const auto& [application, prober] : probers_) {
+    const auto suspects = suspects_.find(application);
+    if (suspects != suspects_.end() && !suspects->second.contains(permit)) continue;
     if (!prober->doubts_previous_run()) prober->hold(permit);  // or it has been sent nothing
   }
 }
 
-void Limbo::inherit(const SharedPermit& permit) {
-  orphans_.hold(permit);
-  for (const auto& [application, prober] : probers_) prober->hold(permit);
+void Limbo::inherit(const std::vector<SharedPermit>& permits) {
+  for (size_t index = 0; index < permits.size(); ++index) {
+    orphans_.hold(permits[index]);
+    for (const auto& [application, prober] : probers_) {
+      const auto most = left_unread_.find(application);
+      if (most == left_unread_.end() || index < most->second) prober->hold(permits[index]);
+    }
+  }
+}
+
+void Limbo::on_barring(const std::set<Endpoint>& barred, const std::function<WeakPermits()>& in_use) {
+  std::erase_if(suspects_, [&](const auto& entry) { return !barred.contains(entry.first); });
+  for (const Endpoint& application : barred) {
+    const auto [entry, is_new] = suspects_.try_emplace(application);
+    WeakPermits& suspects = entry->second;
+    if (is_new) {
+      suspects = in_use();
+      suspects.insert(orphans_.held().begin(), orphans_.held().end());
+      if (const Prober* prober = find(application)) prober->list_held(suspects);
+    }
+    std::erase_if(suspects, [](const auto& permit) { return permit.expired(); });
+  }
+  if (record_) write_record();
+}
+
+void Limbo::write_record() {
+  std::string lines;
+  for (const auto& [application, suspects] : suspects_)
+    lines += fmt::format("{} {}\n", application.to_string(), suspects.size());
+  if (std::exchange(recorded_, lines) == lines) return;
+  try {
+    write_file(*record_, lines);
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());
+    unlink(record_->c_str());  // the next run then suspects every application
+  }
 }
 
 void Limbo::on_silence(const Endpoint& application) {
@@ -187,7 +233,9 @@ bool Limbo::bars(const Endpoint& application) const {
 }
 
 bool Limbo::doubts_previous_run() const {
-  return std::ranges::any_of(probers_, [](const auto& entry) { return entry.second->doubts_previous_run(); });
+  return std::ranges::any_of(probers_, [&](const auto& entry) {
+    return entry.second->doubts_previous_run() && !left_unread_.contains(entry.first);
+  });
 }
 
 }  // namespace seawall::proxy

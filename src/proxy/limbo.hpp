@@ -8,10 +8,13 @@
 // even if only the kernel has kept it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/address.hpp"
+#include "base/files.hpp"
 #include "base/loop.hpp"
 #include "proxy/orphans.hpp"
 #include "proxy/worker.pb.h"
@@ -20,12 +23,13 @@ namespace seawall::proxy {
 
 /// One of the cap's permits, which is given up with its last copy.
 using SharedPermit = std::shared_ptr<void>;
+using WeakPermits = std::set<std::weak_ptr<void>, std::owner_less<>>;
 
 class Limbo {
  public:
   /// Each application is barred until it has caught up with what it was sent before, and `cooling` has
-  /// passed.
-  Limbo(Loop& loop, const wire::Setup& setup, Duration cooling);
+  /// passed. `record` is a file that a reboot removes, where each run tells the next of barred applications.
+  Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record = {});
   ~Limbo();
 
   /// Lets go of what is held for applications that have been removed.
@@ -35,8 +39,12 @@ class Limbo {
   void hold(SharedPermit permit, const Endpoint& application);
   /// For a request that may have gone to any of them.
   void hold_for_all(const SharedPermit& permit);
-  /// For a request of the previous run. Call it right after the start.
-  void inherit(const SharedPermit& permit);
+  /// For the requests of the previous run. Call it right after the start.
+  void inherit(const std::vector<SharedPermit>& permits);
+
+  /// Call it before the workers are told that these are barred. Of the permits that `in_use` lists and those
+  /// held here, only the present ones can then belong to such an application.
+  void on_barring(const std::set<Endpoint>& barred, const std::function<WeakPermits()>& in_use);
 
   /// A request has waited a while with no sign that it was read.
   void on_silence(const Endpoint& application);
@@ -45,7 +53,7 @@ class Limbo {
 
   /// Whether nothing may be sent to it: after the start, and while it leaves a probe unanswered for long.
   [[nodiscard]] bool bars(const Endpoint& application) const;
-  /// Whether the previous run's requests may still take up this gateway's share.
+  /// Whether the previous run's requests may still take up more of this gateway's share than is held.
   [[nodiscard]] bool doubts_previous_run() const;
 
  private:
@@ -53,7 +61,15 @@ class Limbo {
 
   [[nodiscard]] Prober* find(const Endpoint& application) const;
 
+  void write_record();
+
   Loop& loop_;
+  std::optional<Path> record_;
+  std::optional<std::string> recorded_;
+  /// The most that the previous run left unread at each application that it had barred.
+  std::map<Endpoint, size_t> left_unread_;
+  /// For each that the workers pass over, the permits of the requests that it may have.
+  std::map<Endpoint, WeakPermits> suspects_;
   std::map<Endpoint, std::unique_ptr<Prober>> probers_;
   Orphans orphans_;
 };

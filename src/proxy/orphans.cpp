@@ -15,6 +15,7 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kPeriod = 500ms;
+constexpr Duration kTimerSlack = 50ms;
 /// The requests of a worker's last 0.25 to 0.5 s leave no orphan. At a process that has been frozen for
 /// longer, those that do stand for them.
 constexpr size_t kPermitsForEachOrphan = 4;
@@ -54,34 +55,50 @@ Orphans::Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application
 
 void Orphans::hold(std::shared_ptr<void> permit) {
   held_.push_back(std::move(permit));
-  awaited_.reset();
+  awaits_all_ = true;
   next_look_.set(Clock::now() + kPeriod);  // by when a dying process has closed all its sockets
 }
 
-std::set<Orphans::Connection> Orphans::list() const {
-  std::set<Connection> orphans;
+Orphans::Connections Orphans::list(Instant now) const {
+  Connections orphans;
   for (const std::uint8_t family : {AF_INET, AF_INET6}) {
+    const auto endpoint = [family](const void* address, std::uint16_t port) {
+      return Endpoint{
+          IpAddress::from_bytes({static_cast<const std::uint8_t*>(address), family == AF_INET ? 4U : 16U}),
+          ntohs(port)};
+    };
     for (const inet_diag_msg& one : half_closed(family)) {
-      const ByteView address(reinterpret_cast<const std::uint8_t*>(one.id.idiag_dst),
-                             family == AF_INET ? 4 : 16);
-      const Endpoint peer{IpAddress::from_bytes(address), ntohs(one.id.idiag_dport)};
-      if (one.idiag_inode == 0 && is_application_(peer)) orphans.emplace(ntohs(one.id.idiag_sport), peer);
+      const Endpoint peer = endpoint(one.id.idiag_dst, one.id.idiag_dport);
+      if (one.idiag_inode == 0 && is_application_(peer))
+        orphans[{endpoint(one.id.idiag_src, one.id.idiag_sport), peer}] =
+            now + one.idiag_expires * 1ms - kTimerSlack;
     }
   }
   return orphans;
 }
 
 void Orphans::look(Instant now) {
-  std::set<Connection> orphans;
+  Connections orphans;
   try {
-    orphans = list();
+    orphans = list(now);
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());
   }
-  if (awaited_) std::erase_if(orphans, [&](const Connection& one) { return !awaited_->contains(one); });
+  for (const auto& [connection, expiry] : awaited_) {
+    if (!orphans.contains(connection) && Clock::now() >= expiry)
+      forgotten_.try_emplace(connection, connection.first, connection.second);
+  }
+  if (!std::exchange(awaits_all_, false))
+    std::erase_if(orphans, [&](const auto& one) { return !awaited_.contains(one.first); });
   awaited_ = std::move(orphans);
-  held_.resize(std::min(held_.size(), kPermitsForEachOrphan * awaited_->size()));
-  if (!held_.empty()) next_look_.set(now + kPeriod);
+  for (auto one = forgotten_.begin(); one != forgotten_.end();)
+    one =
+        !is_application_(one->first.second) || one->second.is_gone() ? forgotten_.erase(one) : std::next(one);
+
+  held_.resize(std::min(held_.size(), kPermitsForEachOrphan * (awaited_.size() + forgotten_.size())));
+  if (!held_.empty()) return next_look_.set(now + kPeriod);
+  awaited_.clear();
+  forgotten_.clear();
 }
 
 }  // namespace seawall::proxy

@@ -3,16 +3,18 @@
 // A worker that has waited long for a confirmation sees to it that its death closes the connection, and does
 // not reset it. The kernel then keeps that connection until the application speaks or closes, or for
 // net.ipv4.tcp_fin_timeout. So it shows a request that lies unread at one frozen process of a running server.
+// Once the kernel has given one up, the application's end is watched instead.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/address.hpp"
 #include "base/loop.hpp"
+#include "proxy/far_end.hpp"
 
 namespace seawall::proxy {
 
@@ -22,17 +24,22 @@ class Orphans {
 
   /// Keeps a permit while the connections to applications that are orphans now may need it.
   void hold(std::shared_ptr<void> permit);
+  [[nodiscard]] const std::vector<std::shared_ptr<void>>& held() const { return held_; }
 
  private:
-  /// This end's port, and the other end.
-  using Connection = std::pair<std::uint16_t, Endpoint>;
+  /// This end, and the other.
+  using Connection = std::pair<Endpoint, Endpoint>;
+  /// With the earliest time at which the kernel may give each up.
+  using Connections = std::map<Connection, Instant>;
 
-  [[nodiscard]] std::set<Connection> list() const;
+  [[nodiscard]] Connections list(Instant now) const;
   void look(Instant now);
 
   std::function<bool(const Endpoint&)> is_application_;
   std::vector<std::shared_ptr<void>> held_;
-  std::optional<std::set<Connection>> awaited_;  // from the first look
+  Connections awaited_;
+  bool awaits_all_ = false;  // that the next look finds
+  std::map<Connection, FarEnd> forgotten_;
   Timer next_look_;
 };
 

@@ -107,27 +107,29 @@ def test_the_cap_holds_when_a_process_is_frozen_for_longer_than_the_timeout():
     assert fullest_second() <= CAP
 
 
-@pytest.mark.parametrize("reboots", [False, True])
-def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen(reboots):
+@pytest.mark.parametrize("reboots, is_barred", [(False, False), (True, False), (False, True)])
+def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen(reboots, is_barred):
     mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081))])
     server, _ = Server("threads"), Server("threads", 8081)
     mesh.up()
-    with excess_demand(20):
+    with excess_demand(20 + 3 * is_barred):
         time.sleep(3)
         server.freeze()
         time.sleep(2)
+        if is_barred:
+            require(until(lambda: ":8080" in sh("cat /run/a1/barred"), 10), "the server was not barred")
         mesh.kill("a1")
         if reboots:
-            sh("rm /run/a1/unread")
+            sh("rm /run/a1/unread /run/a1/barred")
         mesh.start("a1")
         time.sleep(12)
         server.thaw()
     assert fullest_second() <= CAP
 
 
-@pytest.mark.parametrize("orphans_last_s", [60, pytest.param(3, marks=pytest.mark.open_bug(
-    "once their connections are gone, nothing shows that one of several processes has requests unread"))])
-def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_is_frozen(orphans_last_s):
+@pytest.mark.parametrize("orphans_last_s, down_s", [(60, 0), (3, 0), pytest.param(1, 2, marks=pytest.mark.open_bug(
+    "the next run cannot ask after connections that the kernel forgot before it began"))])
+def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_is_frozen(orphans_last_s, down_s):
     mesh, server = start("forked")
     sh(f"sysctl net.ipv4.tcp_fin_timeout={orphans_last_s}", "a1")
     with excess_demand(20):
@@ -135,10 +137,12 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_
         server.freeze()
         time.sleep(2)
         mesh.kill("a1")
+        time.sleep(down_s)
         mesh.start("a1")
-        time.sleep(12)
+        time.sleep(12 - down_s)
         server.thaw()
     assert fullest_second() <= CAP
+    require(until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20), "permits stayed held")
 
 
 def permits_held_after_a_crash(mesh):
@@ -168,7 +172,6 @@ def test_one_long_poll_does_not_keep_the_permits_of_all_that_a_crash_cut_off():
     assert permits_held_after_a_crash(mesh) <= 4
 
 
-@pytest.mark.open_bug("the next run does not know which servers the unread requests went to")
 def test_a_crash_costs_no_permits_for_a_server_that_was_already_off():
     mesh = Mesh(cap=CAP, services=[Service(servers=(8080, 8081))]).up()
     drop("app-a", "tcp dport 8081")

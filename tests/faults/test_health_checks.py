@@ -32,6 +32,33 @@ def test_an_application_that_objects_to_every_name_is_healthy_again_after_a_502(
     assert until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 1 and mesh.ask().status == 200, 20, 0.5)
 
 
+def test_a_name_that_only_redirects_does_not_hide_a_sick_application():
+    sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=shop -keyout tls.key -out tls.pem "
+       "-addext subjectAltName=DNS:old.example,DNS:pay.example")
+    mesh = Mesh(services=[Service(port=443, tls="tls")], extra=CHECKED)
+    checked = []
+    mesh.handle_with(lambda request: (only_its_own_name(301)(request), checked.append(request.path)))
+    mesh.up()
+    require(until(lambda: len(checked) >= 4, 20), "it was not checked")
+    mesh.handle_with(lambda request: request.answer(502 if request.headers["Host"] == "pay.example" else 301))
+    assert until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 12)
+
+
+def test_an_application_that_redirects_its_check_is_judged_by_that_name_alone():
+    sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=shop -keyout tls.key -out tls.pem "
+       "-addext subjectAltName=DNS:pay.example,DNS:a.example,DNS:b.example")
+    mesh = Mesh(services=[Service(port=443, tls="tls")], extra=CHECKED)
+
+    def serve(status):
+        statuses = {"pay.example": status, "a.example": 503, "b.example": 404}
+        mesh.handle_with(lambda request: request.answer(statuses.get(request.headers["Host"], 200)))
+    serve(302)
+    mesh.up()
+    assert not until(lambda: "failing its health check" in mesh.log("a1"), 7)
+    serve(502)
+    assert until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 12)
+
+
 @pytest.mark.open_bug("a wildcard gives the check no name to try, and an objection to the address counts as health")
 def test_a_sick_application_behind_a_wildcard_certificate_is_taken_out():
     sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=shop -keyout tls.key -out tls.pem "
