@@ -226,6 +226,10 @@ Rig::Call Rig::call(size_t gateway, std::uint16_t port) {
   char first = 0;
   EXPECT_EQ(::read(made.server.socket.get(), &first, 1), 1);
   EXPECT_TRUE(carries(made.server.socket, made.client, "!"));
+  // A delayed acknowledgement would come on the kernel's time, at any step of the test.
+  const int on = 1;
+  ::setsockopt(made.client.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+  settle();
   return made;
 }
 
