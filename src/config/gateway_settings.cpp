@@ -29,7 +29,7 @@ std::string read_field_name(const TomlValue& value) {
   const auto fits = [&](char c) { return absl::ascii_isalnum(c) || absl::StrContains(kPunctuation, c); };
   std::string name = value.text();
   if (name.empty() || !std::ranges::all_of(name, fits)) {
-    value.fail(R"(must hold a header's name alone, such as "X-Merchant")");
+    value.fail_unless_record(R"(must hold a header's name alone, such as "X-Merchant")");
   }
   return name;
 }
@@ -107,7 +107,8 @@ ApplicationSettings read_application(TomlTable table, const Service& service, si
   table.read("max_in_flight", settings.max_in_flight, 1, 10'000'000);
   if (settings.max_in_flight > 0 && settings.max_in_flight < most_gateways) {
     table.require("max_in_flight")
-        .fail(fmt::format("must be at least {}, since an origin's gateways divide it", most_gateways));
+        .fail_unless_record(
+            fmt::format("must be at least {}, since an origin's gateways divide it", most_gateways));
   }
   table.read("max_rps", settings.max_rps, 1, 10'000'000);
   if (const auto path = table.find("health_path")) {

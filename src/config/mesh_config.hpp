@@ -142,5 +142,7 @@ struct MeshConfig {
 
 /// Throws InputError, naming `file_name` and the line.
 MeshConfig parse_mesh_config(std::string_view text, const std::string& file_name);
+/// For one that is only compared with its successor. It may break limits that came after it was written.
+MeshConfig parse_recorded_mesh(std::string_view text, const std::string& file_name);
 
 }  // namespace seawall::config

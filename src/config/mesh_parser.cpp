@@ -100,7 +100,7 @@ class MeshParser {
  private:
   void check_filter_limits(TomlTable& root) const {
     const auto limit = [&](const char* key, size_t count, size_t most, std::string_view what = "") {
-      if (count > most) root.require(key).fail(fmt::format("is limited to {}{}", most, what));
+      if (count > most) root.require(key).fail_unless_record(fmt::format("is limited to {}{}", most, what));
     };
     limit("prefixes", mesh_.prefixes.size(), filter::kMaxPrefixes);
     limit("service", mesh_.services.size(), filter::kMaxServices);
@@ -265,6 +265,11 @@ class MeshParser {
 MeshConfig parse_mesh_config(std::string_view text, const std::string& file_name) {
   const toml::table document = parse_toml(text, file_name);
   return read_mesh_config(TomlTable(document), Path(file_name).parent_path());
+}
+
+MeshConfig parse_recorded_mesh(std::string_view text, const std::string& file_name) {
+  const toml::table document = parse_toml(text, file_name);
+  return read_mesh_config(TomlTable(TomlValue(document, "", true)), Path(file_name).parent_path());
 }
 
 MeshConfig read_mesh_config(TomlTable root, const Path& folder) {

@@ -120,7 +120,7 @@ Endpoint TomlValue::endpoint() const {
 std::vector<TomlValue> TomlValue::list() const {
   if (!node_->is_array()) return {*this};
   std::vector<TomlValue> elements;
-  for (const toml::node& element : *node_->as_array()) elements.emplace_back(element, key_);
+  for (const toml::node& element : *node_->as_array()) elements.emplace_back(element, key_, is_record_);
   return elements;
 }
 
@@ -136,7 +136,8 @@ std::optional<TomlValue> TomlTable::find(std::string_view key) {
   known_.emplace(key);
   const toml::node* node = table_->get(key);
   if (node == nullptr) return std::nullopt;
-  return TomlValue(*node, fmt::format("{}{}{}", self_.key_, self_.key_.empty() ? "" : ".", key));
+  return TomlValue(*node, fmt::format("{}{}{}", self_.key_, self_.key_.empty() ? "" : ".", key),
+                   self_.is_record_);
 }
 
 TomlValue TomlTable::require(std::string_view key) {

@@ -20,7 +20,9 @@ toml::table parse_toml(std::string_view text, const std::string& file_name);
 /// One value, read as the type that the caller expects.
 class TomlValue {
  public:
-  TomlValue(const toml::node& node, std::string key) : node_(&node), key_(std::move(key)) {}
+  /// A record is a file that a release, perhaps an earlier one, has accepted.
+  TomlValue(const toml::node& node, std::string key, bool is_record = false)
+      : node_(&node), key_(std::move(key)), is_record_(is_record) {}
 
   [[nodiscard]] bool is_text() const { return node_->is_string(); }
   [[nodiscard]] std::string text() const;
@@ -38,11 +40,16 @@ class TomlValue {
 
   /// Throws InputError: "FILE:LINE: KEY PROBLEM".
   [[noreturn]] void fail(std::string_view problem) const;
+  /// For a rule that some release did not have.
+  void fail_unless_record(std::string_view problem) const {
+    if (!is_record_) fail(problem);
+  }
 
  private:
   friend class TomlTable;
   const toml::node* node_;
   std::string key_;
+  bool is_record_;
 };
 
 class TomlTable {

@@ -82,7 +82,7 @@ class Authority {
     for (const std::string& holder : holders()) folders.push_back(folder_.parent_path() / holder);
     for (const Path& folder : folders) {
       const Path file = folder / files::kMesh;
-      if (exists(file)) return config::parse_mesh_config(read_file(file), file);
+      if (exists(file)) return config::parse_recorded_mesh(read_file(file), file);
     }
     return std::nullopt;
   }

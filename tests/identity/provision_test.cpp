@@ -101,6 +101,16 @@ TEST_F(ProvisionTest, ARenameIsNoticedWhoeverTakesTheNameAndWhereverItMoves) {
               asks_for_name);
 }
 
+TEST_F(ProvisionTest, WhatAnEarlierReleaseAcceptedCanBeMended) {
+  const std::string mended = read_file(mesh.description());
+  const char* mistake = "[filter]\nhost_ports = [1, 2, 3, 4, 5, 6, 7, 8, 9]\n";
+  write_file(mesh.description(), mended + mistake);
+  EXPECT_THROW(provision(mesh.description(), mesh.profiles()), InputError);
+  write_file(mesh.profiles() / ".authority/mesh.toml", mended + mistake);
+  write_file(mesh.description(), mended);
+  EXPECT_NO_THROW(provision(mesh.description(), mesh.profiles()));
+}
+
 TEST_F(ProvisionTest, ALostFileOfTheAuthorityIsNotMadeAnew) {
   const std::string key = read_file(mesh.profiles() / "gateway-0" / files::kLedgerKey);
   const Path aside = mesh.description().parent_path() / "aside";
