@@ -1,8 +1,10 @@
 """Addresses in ranges, encodings and detoured answers, and the good answers beside them."""
 import base64
 import gzip
+import io
 import os
 import time
+import zipfile
 
 import pytest
 
@@ -110,11 +112,30 @@ def test_an_address_cannot_be_read_in_ranges():
     assert address not in b"".join(pieces)
 
 
-@pytest.mark.open_bug("only codings that HTTP declares are undone")
+def zipped(*texts):
+    file = io.BytesIO()
+    with zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED) as archive:
+        for number, text in enumerate(texts):
+            archive.writestr(f"part-{number}", text)
+    return file.getvalue()
+
+
 def test_an_address_does_not_pass_in_an_archive():
-    mesh, address = mesh_that_serves(lambda address: gzip.compress(b"db at " + address + b" failed" * 9), **{"Content-Type": "application/gzip"})
-    answer = mesh.ask("/", method="GET")
-    assert answer.status != 200 or address not in gzip.decompress(answer.body)
+    mesh = Mesh().up()
+    clean = os.urandom(2 << 20).hex().encode()
+    named = b" db at " + mesh.address["app-a"].encode() + b" failed" * 9
+    for pack in (gzip.compress, lambda text: zipped(b"first", zipped(text))):
+        bodies = {"/clean": pack(clean), "/named": pack(named)}
+        mesh.handle_with(lambda request: request.answer(200, bodies[request.path], {"Content-Type": "application/octet-stream"}))
+        assert mesh.ask("/named", method="GET").status == 502
+        assert mesh.ask("/clean", method="GET", timeout=30).body == bodies["/clean"]
+
+
+@pytest.mark.open_bug("a range that begins within an archive does not show that it is one")
+def test_an_address_in_an_archive_cannot_be_read_in_ranges():
+    mesh, address = mesh_that_serves(lambda address: gzip.compress(os.urandom(2 << 20).hex().encode() + b" db at " + address + b" failed" * 9))
+    pieces = [mesh.ask("/", method="GET", headers={"Range": f"bytes={span}", "Accept-Encoding": "identity"}) for span in ("0-99999", "100000-")]
+    assert any(piece.status != 206 for piece in pieces) or address not in gzip.decompress(b"".join(piece.body for piece in pieces))
 
 
 @pytest.mark.open_bug("in a format that is not declared, the next byte reads as a further digit")

@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.hpp"
+
 namespace seawall::proxy {
 
 /// Carries a coded stream on from a seam to a valid end, in blocks that are not compressed.
@@ -51,6 +53,11 @@ class Decoder {
   /// Whether the input taken so far is a whole stream.
   [[nodiscard]] virtual bool is_complete() const = 0;
 };
+
+/// Whether these two bytes can begin deflate in its zlib wrapper.
+inline bool has_zlib_header(ByteView start) {
+  return (start[0] & 0x8f) == 8 && (start[0] << 8 | start[1]) % 31 == 0;
+}
 
 // One file each.
 std::unique_ptr<Decoder> make_zlib_decoder(bool is_gzip);

@@ -123,10 +123,9 @@ class ZlibDecoder final : public Decoder {
     within_stream_ = true;
     if (start[0] == 0x1f && start[1] == 0x8b) header_.emplace();
     if (std::exchange(has_begun_, true)) return wrapper_ == Wrapper::gzip && inflateReset(&stream_) == Z_OK;
-    const bool has_zlib_header = (start[0] & 0x8f) == Z_DEFLATED && (start[0] << 8 | start[1]) % 31 == 0;
     if (start[0] == 0x1f && start[1] == 0x8b) {
       wrapper_ = Wrapper::gzip;
-    } else if (has_zlib_header) {
+    } else if (has_zlib_header(start)) {
       wrapper_ = Wrapper::zlib;
     } else if (wrapper_ == Wrapper::zlib) {
       wrapper_ = Wrapper::none;

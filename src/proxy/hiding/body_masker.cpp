@@ -79,6 +79,7 @@ void BodyMasker::begin_decoder(Mode mode) {
   is_unread_ = false;
   decoded_input_ = decoded_text_ = clean_text_ = 0;
   stream_end_.reset();
+  last_step_.reset();
   passed_ = {0, 0, may_splice_ ? decoder_->seam(false).value_or(Seam()).splice : nullptr};
   restart_search();
 }
@@ -97,6 +98,7 @@ void BodyMasker::drop_used_input() {
 }
 
 void BodyMasker::add(std::string part, bool is_last) {
+  input_bytes_ += part.size();
   append(input_, std::move(part));
   has_all_input_ = is_last;
 }
@@ -122,35 +124,40 @@ BodyMasker::Step BodyMasker::step() {
   if (decoder_) return step_coded();
   if (!search(input_, has_all_input_)) return Step::failed;
   append(output_, std::exchange(input_, {}));
+  if (content_.is_busy()) return Step::went_on;
   return has_all_input_ ? Step::done : Step::needs_input;
 }
 
 bool BodyMasker::search(std::string& text, bool is_last) {
-  return (!must_be_text_ || looks_like_text(text)) && content_.mask(text, is_last);
+  return (!must_be_text_ || looks_like_text(text)) && content_.mask(text, is_last) &&
+         content_.archives().decoded_bytes() <= kFreeTextBytes + kMaxRatio * input_bytes_ &&
+         content_.archives().waiting_bytes() <= kMaxBlockBytes;
 }
 
 BodyMasker::Step BodyMasker::step_coded() {
-  std::string_view unread = input_from(decoded_input_);
   std::string text;
-  const Decoder::Step step = decoder_->step(unread, text);
-  decoded_input_ = input_start_ + input_.size() - unread.size();
-  decoded_text_ += text.size();
-  if (!text.empty()) stream_end_.reset();
-  if (step == Decoder::Step::went_on && decoder_->is_complete()) stream_end_ = decoded_input_;
-  if (decoded_text_ > kFreeTextBytes + kMaxRatio * decoded_input_) return Step::failed;
-  if (step == Decoder::Step::needs_input && !has_all_input_) {
-    drop_used_input();
-    release_room(input_);
-    release_room(text_);
-    const size_t waiting = input_from(mode_ == Mode::passing ? passed_.input : decoded_input_).size();
-    return waiting > kMaxBlockBytes ? Step::failed : Step::needs_input;
+  if (!last_step_ && !content_.is_busy()) {
+    std::string_view unread = input_from(decoded_input_);
+    const Decoder::Step step = decoder_->step(unread, text);
+    decoded_input_ = input_start_ + input_.size() - unread.size();
+    decoded_text_ += text.size();
+    if (!text.empty()) stream_end_.reset();
+    if (step == Decoder::Step::went_on && decoder_->is_complete()) stream_end_ = decoded_input_;
+    if (decoded_text_ > kFreeTextBytes + kMaxRatio * decoded_input_) return Step::failed;
+    if (step == Decoder::Step::needs_input && !has_all_input_) {
+      drop_used_input();
+      release_room(input_);
+      release_room(text_);
+      const size_t waiting = input_from(mode_ == Mode::passing ? passed_.input : decoded_input_).size();
+      return waiting > kMaxBlockBytes ? Step::failed : Step::needs_input;
+    }
+    if (step != Decoder::Step::went_on) last_step_ = step;
   }
 
-  const bool text_ends = step != Decoder::Step::went_on;
   if (is_committed_ && mode_ != Mode::decoding && passed_.splice && passed_.splice->fixes_length())
     content_.fix_length();
   search_aside();
-  if (!search(text, text_ends)) return Step::failed;
+  if (!search(text, last_step_.has_value())) return Step::failed;
   clean_text_ += text.size();
   append(mode_ == Mode::decoding ? output_ : text_, std::move(text));
   if (mode_ == Mode::passing && has_changed()) {
@@ -162,8 +169,8 @@ BodyMasker::Step BodyMasker::step_coded() {
     if (!begin_splice()) return Step::failed;
   }
   if (mode_ == Mode::splicing) passed_.splice->write(output_, std::exchange(text_, {}));
-  if (text_ends) return end_text(step == Decoder::Step::broken);
-  if (mode_ == Mode::passing) pass_clean_blocks();
+  if (last_step_ && !content_.is_busy()) return end_text(last_step_ == Decoder::Step::broken);
+  if (mode_ == Mode::passing && !last_step_) pass_clean_blocks();
   return Step::went_on;
 }
 

@@ -46,8 +46,10 @@ class BodyMasker {
   [[nodiscard]] size_t held_bytes() const {
     return input_.size() + text_.size() + output_.size() + content_.held_bytes();
   }
-  /// What its decoder takes besides.
-  [[nodiscard]] size_t decoder_bytes() const { return decoder_ ? decoder_->memory_bytes() : 0; }
+  /// What its decoders take besides.
+  [[nodiscard]] size_t decoder_bytes() const {
+    return (decoder_ ? decoder_->memory_bytes() : 0) + content_.archives().decoder_bytes();
+  }
 
  private:
   enum class Mode : std::uint8_t { plain, passing, decoding, splicing, refusing };
@@ -88,14 +90,16 @@ class BodyMasker {
   bool has_all_input_ = false;
 
   std::string input_;
+  size_t input_bytes_ = 0;  // of the body so far
   size_t input_start_ = 0;  // of input_ within the body
   size_t decoded_input_ = 0;
   size_t decoded_text_ = 0;
   size_t clean_text_ = 0;
-  std::optional<size_t> stream_end_;  // in the input, until more text comes
-  Place passed_;                      // the output has reached this seam
-  std::deque<Place> seams_;           // later ones
-  std::string text_;                  // masked, from passed_ on, if that has a splice
+  std::optional<size_t> stream_end_;        // in the input, until more text comes
+  std::optional<Decoder::Step> last_step_;  // once the text has ended
+  Place passed_;                            // the output has reached this seam
+  std::deque<Place> seams_;                 // later ones
+  std::string text_;                        // masked, from passed_ on, if that has a splice
   std::string output_;
 };
 

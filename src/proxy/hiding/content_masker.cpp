@@ -67,7 +67,7 @@ std::string masked_in_parts(TextMasker& masker, std::string_view text) {
 }  // namespace
 
 ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head)
-    : hider_(&hider), text_(hider, viewer), was_on_(hider.is_on()) {
+    : hider_(&hider), archives_(hider, viewer), text_(hider, viewer), was_on_(hider.is_on()) {
   if (may_meet_range(viewer.request, head)) fix_length();
   const std::string* field = head.find("Content-Type");
   if (field == nullptr) {
@@ -99,7 +99,8 @@ bool ContentMasker::mask(std::string& part, bool is_last) {
     part += rest;
     return true;
   }
-  text_.mask(part, is_last);
+  if (!archives_.step(part, is_last)) return false;
+  text_.mask(part, is_last && !is_busy());
   return true;
 }
 

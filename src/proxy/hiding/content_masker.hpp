@@ -2,7 +2,7 @@
 // text may change its length. The messages of gRPC and Connect are searched one by one.
 #pragma once
 
-#include "proxy/hiding/text_masker.hpp"
+#include "proxy/hiding/archive_search.hpp"
 
 namespace seawall::proxy {
 
@@ -15,18 +15,22 @@ class ContentMasker {
 
   /// As TextMasker::mask. False if the part cannot be searched, or an address cannot be taken out of it.
   bool mask(std::string& part, bool is_last);
+  /// Whether it has more to do before it needs another part. Give it empty ones until then.
+  [[nodiscard]] bool is_busy() const { return archives_.is_busy(); }
   /// From now on, every byte keeps its place.
   void fix_length();
 
   [[nodiscard]] bool has_changed() const { return text_.has_changed(); }
   [[nodiscard]] bool has_fixed_length() const { return has_fixed_length_; }
-  [[nodiscard]] size_t held_bytes() const { return held_.size(); }
+  [[nodiscard]] size_t held_bytes() const { return held_.size() + archives_.held_bytes(); }
+  [[nodiscard]] const ArchiveSearch& archives() const { return archives_; }
 
  private:
   bool mask_messages(std::string_view input, std::string& out);
   bool finish_compressed(std::string& out);
 
   const Hider* hider_;
+  ArchiveSearch archives_;
   TextMasker text_;
   bool was_on_;
   bool has_fixed_length_ = false;

@@ -17,6 +17,12 @@ std::string padded_mask(const Mention& mention) {
   return std::string(mention.length - mention.mask.size(), '0').append(mention.mask);
 }
 
+/// The loopback address is every host's, and random bytes would hold a shorter one than this.
+bool is_harmless(const Mention& mention) {
+  constexpr size_t kShortest = 7;
+  return mention.length < kShortest || is_loopback(mention.address);
+}
+
 }  // namespace
 
 void TextMasker::mask(std::string& part, bool is_last) {
@@ -112,10 +118,15 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text, bool is_last
   return mentions;
 }
 
+bool TextMasker::spares(const Mention& mention) const {
+  return (mention.may_be_identifier && !options.is_field) ||
+         (options.spares_harmless && is_harmless(mention));
+}
+
 std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size_t from, bool is_last) {
   std::vector<Edit> edits;
   for (const Mention& mention : find_narrow(text, is_last)) {
-    if (mention.offset < from || (mention.may_be_identifier && !options.is_field)) continue;
+    if (mention.offset < from || spares(mention)) continue;
     if (options.keeps_length || first_binary_ <= start_ + mention.offset + mention.length) {
       edits.push_back({mention.offset, mention.length, padded_mask(mention)});
     } else {
@@ -133,7 +144,7 @@ void TextMasker::add_wide_edits(std::string_view text, size_t from, std::vector<
   for (const WideText& wide : read_wide(text, start_, options.format != Format::text)) {
     for (const Mention& mention : hider_->find(wide.narrow, *viewer_, guesses_)) {
       Edit edit{wide.first + mention.offset * wide.width, (mention.length - 1) * wide.width + 1};
-      if (edit.offset < from || mention.may_be_identifier) continue;
+      if (edit.offset < from || spares(mention)) continue;
       edit.text = text.substr(edit.offset, edit.length);
       const std::string mask = padded_mask(mention);
       for (size_t i = 0; i < mask.size(); ++i) edit.text[i * wide.width] = mask[i];
@@ -142,12 +153,11 @@ void TextMasker::add_wide_edits(std::string_view text, size_t from, std::vector<
   }
 }
 
-// A mask spoils a token's signature. The loopback address tells nobody anything, and is not worth that.
+// A mask spoils a token's signature. A harmless address is not worth that.
 void TextMasker::add_base64_edits(std::string_view text, size_t from, std::vector<Edit>& edits) {
-  constexpr size_t kShortest = 7;  // random bytes would hold a shorter one
   for (const Base64Text& reading : read_base64(text, hider_->with_ipv6(*viewer_))) {
     for (const Mention& mention : hider_->find(reading.decoded, *viewer_, guesses_)) {
-      if (mention.length < kShortest || mention.may_be_identifier || is_loopback(mention.address)) continue;
+      if (mention.may_be_identifier || is_harmless(mention)) continue;
       for (const auto& [offset, letter] : reading.overwrite(mention.offset, padded_mask(mention))) {
         if (offset >= from) edits.push_back({offset, 1, {letter}});
       }

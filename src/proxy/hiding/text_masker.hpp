@@ -19,6 +19,8 @@ class TextMasker {
     Format format = Format::text;  ///< Change it only between texts.
     /// Servers name themselves in fields, so there a name such as web-10-1-2-3 is taken for a host's.
     bool is_field = false;
+    /// Where an edit would cost the whole answer, an address that tells nobody anything is left.
+    bool spares_harmless = false;
   };
 
   TextMasker(const Hider& hider, const Viewer& viewer) : hider_(&hider), viewer_(&viewer) {}
@@ -43,6 +45,7 @@ class TextMasker {
   void survey(std::string_view part);
   /// Within strings, where the format has any. They may overlap, and are in no order.
   std::vector<Mention> find_narrow(std::string_view text, bool is_last);
+  [[nodiscard]] bool spares(const Mention& mention) const;
   /// For mentions that begin at `from` or later, in order.
   std::vector<Edit> find_edits(std::string_view text, size_t from, bool is_last);
   void add_wide_edits(std::string_view text, size_t from, std::vector<Edit>& edits);

@@ -1,0 +1,151 @@
+#include "proxy/hiding/archive_search.hpp"
+
+#include <cstring>
+
+namespace seawall::proxy {
+namespace {
+
+constexpr std::string_view kGzip = "\x1f\x8b\x08";
+constexpr std::string_view kZstd = "\x28\xb5\x2f\xfd";
+constexpr std::string_view kZipEntry = "PK\3\4";
+constexpr std::string_view kPdf = "%PDF-";
+constexpr std::string_view kPdfStream = "stream";
+constexpr size_t kLongestMagic = kPdfStream.size();
+
+struct Magic {
+  size_t offset = 0;
+  std::string_view bytes;  // empty if there is none
+};
+
+/// In windows, so that an archive of many small entries is not read to its end for each.
+Magic first_magic(std::string_view bytes, bool is_pdf) {
+  constexpr size_t kWindowBytes = 4096;
+  for (size_t start = 0; start < bytes.size(); start += kWindowBytes) {
+    std::string_view window = bytes.substr(start, kWindowBytes + kLongestMagic);
+    Magic first;
+    for (const std::string_view magic : {kGzip, kZstd, kZipEntry, is_pdf ? kPdfStream : kPdf}) {
+      const void* at = ::memmem(window.data(), window.size(), magic.data(), magic.size());
+      if (at == nullptr) continue;
+      first = {static_cast<size_t>(static_cast<const char*>(at) - bytes.data()), magic};
+      window = window.substr(0, first.offset - start);
+    }
+    if (!first.bytes.empty()) return first;
+  }
+  return {bytes.size()};
+}
+
+struct Header {
+  size_t length = 0;
+  std::string_view coding;  // of what follows; empty if that is not compressed in a known way
+};
+
+/// Of the bytes that begin with this magic. Nothing if too few have come.
+std::optional<Header> read_header(std::string_view magic, std::string_view bytes) {
+  const ByteView at = as_bytes(bytes);
+  if (magic == kGzip) return Header{0, "gzip"};
+  if (magic == kZstd) return Header{0, "zstd"};
+  if (magic == kZipEntry) {
+    constexpr size_t kFixedBytes = 30;
+    if (at.size() < kFixedBytes) return std::nullopt;
+    const auto number = [&](size_t offset) { return size_t{at[offset]} | size_t{at[offset + 1]} << 8; };
+    const bool is_deflated = number(8) == 8 && (number(6) & 1) == 0;  // and not encrypted
+    if (!is_deflated) return Header{magic.size()};
+    const size_t length = kFixedBytes + number(26) + number(28);
+    return length <= at.size() ? std::optional(Header{length, "deflate"}) : std::nullopt;
+  }
+  if (magic == kPdfStream) {
+    if (at.size() < magic.size() + 4) return std::nullopt;
+    const size_t length = magic.size() + (at[magic.size()] == '\r' ? 2 : 1);
+    if (at[length - 1] == '\n' && has_zlib_header(at.subspan(length))) return Header{length, "deflate"};
+  }
+  return Header{magic.size()};
+}
+
+}  // namespace
+
+bool ArchiveSearch::step(std::string& part, bool is_last) {
+  if (depth_ == 0 || (!hider_->is_on() && input_.empty() && !entry_ && !is_busy_)) return true;
+  input_ += part;
+  if (!entry_) {
+    find_entry();
+  } else if (!search_entry(is_last)) {
+    return false;
+  }
+  if (is_last && !is_busy_) {
+    clean_ = read_ = input_.size();
+    is_pdf_ = false;
+  }
+  part.assign(input_, passed_, clean_ - passed_);
+  passed_ = clean_;
+  drop_used_input();
+  return true;
+}
+
+// A header that has not come whole may leave, since it holds no compressed text.
+void ArchiveSearch::find_entry() {
+  const std::string_view unread = std::string_view(input_).substr(read_);
+  const Magic magic = first_magic(unread, is_pdf_);
+  if (magic.bytes.empty()) {
+    is_busy_ = false;
+    read_ += magic.offset - std::min(magic.offset, kLongestMagic - 1);
+  } else {
+    const std::optional<Header> header = read_header(magic.bytes, unread.substr(magic.offset));
+    is_busy_ = header.has_value();
+    is_pdf_ |= magic.bytes == kPdf;
+    read_ += magic.offset + (header ? header->length : 0);
+    if (header && !header->coding.empty()) begin_entry(header->coding);
+  }
+  clean_ = std::max(clean_, is_busy_ ? read_ : input_.size());
+}
+
+void ArchiveSearch::begin_entry(std::string_view coding) {
+  entry_ = {.decoder = Decoder::of(coding), .masker = {*hider_, *viewer_}, .clean_text = decoded_};
+  entry_->masker.options = {.keeps_length = true, .spares_harmless = true};
+  if (!inner_) inner_ = std::make_unique<ArchiveSearch>(*hider_, *viewer_, depth_ - 1);
+}
+
+// An entry that cannot be decoded ends there: its magic may have been chance.
+bool ArchiveSearch::search_entry(bool is_last) {
+  Entry& entry = *entry_;
+  std::string text;
+  if (!entry.has_ended && !inner_->is_busy()) {
+    std::string_view unread = std::string_view(input_).substr(read_);
+    const Decoder::Step step = entry.decoder->step(unread, text);
+    const bool is_cut = is_last && step == Decoder::Step::needs_input;
+    read_ = input_.size() - (is_cut ? 0 : unread.size());
+    decoded_ += text.size();
+    is_busy_ = is_last || step != Decoder::Step::needs_input;
+    entry.has_ended = step == Decoder::Step::went_on ? entry.decoder->is_complete() : is_busy_;
+    if (entry.decoder->seam(false)) entry.waiting.push_back({read_, decoded_});
+  }
+  if (!inner_->step(text, entry.has_ended)) return false;
+  const bool is_done = entry.has_ended && !inner_->is_busy();
+  entry.masker.mask(text, is_done);
+  if (entry.masker.has_changed()) return false;
+  entry.clean_text += text.size();
+  for (; !entry.waiting.empty() && entry.waiting.front().text <= entry.clean_text; entry.waiting.pop_front())
+    clean_ = std::max(clean_, entry.waiting.front().input);
+  is_busy_ |= inner_->is_busy();
+  if (is_done) entry_.reset();
+  return true;
+}
+
+void ArchiveSearch::drop_used_input() {
+  const size_t used = std::min(passed_, read_);
+  if (is_busy_ && used < input_.size() / 2) return;
+  input_.erase(0, used);
+  if (input_.capacity() > 4 * input_.size()) input_.shrink_to_fit();
+  for (size_t* offset : {&read_, &clean_, &passed_}) *offset -= used;
+  if (!entry_) return;
+  for (Place& place : entry_->waiting) place.input -= used;
+}
+
+size_t ArchiveSearch::decoder_bytes() const {
+  return entry_ ? entry_->decoder->memory_bytes() + inner_->held_bytes() + inner_->decoder_bytes() : 0;
+}
+
+std::uint64_t ArchiveSearch::decoded_bytes() const {
+  return decoded_ + (inner_ ? inner_->decoded_bytes() : 0);
+}
+
+}  // namespace seawall::proxy

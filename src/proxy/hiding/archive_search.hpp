@@ -1,0 +1,63 @@
+// Searches what is compressed within a body: the entries of a ZIP, gzip and zstd files, and a PDF's streams.
+// An address cannot be taken out of these, so their bytes wait until their text is known to be clean.
+#pragma once
+
+#include <deque>
+
+#include "proxy/coding/decoder.hpp"
+#include "proxy/hiding/text_masker.hpp"
+
+namespace seawall::proxy {
+
+class ArchiveSearch {
+ public:
+  /// `depth` archives may lie within one another.
+  ArchiveSearch(const Hider& hider, const Viewer& viewer, int depth = 3)
+      : hider_(&hider), viewer_(&viewer), depth_(depth) {}
+
+  /// Replaces `part` by the bytes that can leave now. False if they hold an address.
+  /// After the last part, and once it is no longer busy, another body may follow.
+  [[nodiscard]] bool step(std::string& part, bool is_last);
+  /// Whether a step without further input would get on.
+  [[nodiscard]] bool is_busy() const { return is_busy_; }
+  [[nodiscard]] size_t held_bytes() const { return input_.size() - passed_; }
+  /// Those of them that have been read.
+  [[nodiscard]] size_t waiting_bytes() const { return read_ - std::min(read_, clean_); }
+  [[nodiscard]] size_t decoder_bytes() const;
+  [[nodiscard]] std::uint64_t decoded_bytes() const;
+
+ private:
+  struct Place {
+    size_t input = 0;
+    std::uint64_t text = 0;
+  };
+  /// One compressed stream.
+  struct Entry {
+    std::unique_ptr<Decoder> decoder;
+    TextMasker masker;
+    bool has_ended = false;
+    std::uint64_t clean_text = 0;  // counted like decoded_
+    std::deque<Place> waiting;
+  };
+
+  void find_entry();
+  void begin_entry(std::string_view coding);
+  bool search_entry(bool is_last);
+  void drop_used_input();
+
+  const Hider* hider_;
+  const Viewer* viewer_;
+  int depth_;
+  std::optional<Entry> entry_;
+  std::unique_ptr<ArchiveSearch> inner_;
+  bool is_pdf_ = false;
+  bool is_busy_ = false;
+  std::uint64_t decoded_ = 0;
+
+  std::string input_;
+  size_t read_ = 0;  // these three are offsets in input_
+  size_t clean_ = 0;
+  size_t passed_ = 0;
+};
+
+}  // namespace seawall::proxy

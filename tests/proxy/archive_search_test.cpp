@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "proxy/hiding/body_masker.hpp"
+#include "tests/proxy_support/coder.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+using Step = BodyMasker::Step;
+using test::coded;
+
+std::string zip_entry(const std::string& text) {
+  const std::string wrapped = coded("deflate", text);
+  std::string entry("PK\3\4\x14\0\x08\0\x08\0", 10);
+  entry.resize(26);
+  append_little_endian(entry, 5, 4);
+  return entry + "a.csv" + wrapped.substr(2, wrapped.size() - 6) + "PK\7\x08";
+}
+
+std::string packed(size_t kind, const std::string& text) {
+  if (kind == 0) return coded("gzip", text);
+  if (kind == 1) return coded("zstd", text);
+  if (kind == 2) return zip_entry("first") + zip_entry(text) + zip_entry("");
+  return "%PDF-1.4\n<</Filter/FlateDecode>>stream\r\n" + coded("deflate", text) + "\nendstream\n";
+}
+
+class Archives : public testing::Test {
+ protected:
+  struct Outcome {
+    Step step = Step::needs_input;
+    std::string output;
+  };
+
+  Outcome relayed(std::string_view body, size_t part_bytes, std::vector<Field> fields = {}) {
+    const Head answer{.status = 200, .fields = std::move(fields)};
+    BodyMasker masker(hider, viewer, answer);
+    masker.commit(false);
+    Step step = Step::needs_input;
+    while (step == Step::needs_input || step == Step::went_on) {
+      if (step == Step::needs_input) {
+        const std::string_view part = body.substr(0, part_bytes);
+        body.remove_prefix(part.size());
+        masker.add(std::string(part), body.empty());
+      }
+      step = masker.step();
+    }
+    return {step, masker.output()};
+  }
+
+  static std::string rows(std::mt19937_64& random, size_t count) {
+    std::string text;
+    for (size_t i = 0; i < count; ++i) text += std::to_string(random() % 100000) + ",10.0.0.41,paid\n";
+    return text;
+  }
+
+  Hider hider{{.known = {*IpAddress::parse("10.0.0.40"), *IpAddress::parse("127.0.0.1")}}};
+  Head request{.method = "GET", .fields = {{"Host", "a"}, {"Accept-Encoding", "gzip, zstd"}}};
+  Viewer viewer{true, request, ""};
+};
+
+TEST_F(Archives, AreWithheldIfTheyNameAnAddressAndOtherwisePassUnchanged) {
+  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const bool is_planted = seed % 2 == 1;
+    std::string body = rows(random, size_t{1} << random() % 14);
+    if (is_planted) body += "db at 10.0.0.40\n";
+    body += rows(random, random() % 2 * 500);
+    for (size_t depth = random() % 3 + 1; depth > 0; --depth) body = packed(random() % 4, body);
+    std::vector<Field> fields;
+    if (const size_t coding = random() % 8; coding < test::kCodings.size()) {
+      fields.push_back({"Content-Encoding", std::string(test::kCodings[coding])});
+      body = coded(test::kCodings[coding], body);
+    }
+    const Outcome outcome = relayed(body, size_t{1} << random() % 17, fields);
+    EXPECT_EQ(outcome.step, is_planted ? Step::failed : Step::done);
+    EXPECT_TRUE(is_planted ? body.starts_with(outcome.output) : outcome.output == body);
+  }
+}
+
+TEST_F(Archives, LetOutNoPartOfAnAddress) {
+  const std::string body = coded("gzip", std::string(300, 'x') + " db at 10.0.0.40 failed");
+  for (size_t part_bytes = 1; part_bytes < body.size(); ++part_bytes) {
+    const Outcome outcome = relayed(body, part_bytes);
+    EXPECT_EQ(outcome.step, Step::failed);
+    EXPECT_EQ(test::decoded("gzip", outcome.output).text.find("10."), std::string::npos);
+  }
+}
+
+TEST_F(Archives, PassIfTheyAreCutOrOnlySeemToBeOrNameTheLoopback) {
+  const std::string whole = packed(2, packed(0, "listen 127.0.0.1;")) + packed(1, "a") + packed(3, "b") +
+                            "\x1f\x8b\x08\xff not gzip \x28\xb5\x2f\xfd\xff\xff nor zstd stream\nx^ nor zlib";
+  for (size_t length = 1; length <= whole.size(); ++length) {
+    const std::string body = whole.substr(0, length);
+    for (const size_t part_bytes : {size_t{1}, length}) {
+      const Outcome outcome = relayed(body, part_bytes);
+      EXPECT_EQ(outcome.step, Step::done) << length;
+      EXPECT_EQ(outcome.output, body);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace seawall::proxy
