@@ -8,6 +8,6 @@ Also, the old flow's probes displaced the site's note of the new connection's nu
 **Fix.** A stray segment contests a flow just as a publication does. A segment that acknowledges the site's latest handshake goes to that claim alone, and so draws its reset at once.
 A reply from another run no longer displaces the note. The second of these alone left 3 to 13 hangs in a run; with all three, five runs had none.
 
-**Cost.** Two forged segments on a connection's exact ports end it if its client then ignores probes for 4.1 s.
+**Cost.** At first [forged segments could end a connection](bug-forged-segments-end-a-connection.md), so a stray now counts only where the site knows a second claim.
 
 **Tests.** `OldFlows.KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem`, `OldFlows.KeepNoResetFromAHandshakeWhoseGatewayDied` and `OldFlows.HideNoRecentClientOfADeadGatewayBehindTheirProbes`.

@@ -52,7 +52,7 @@ lost power. Its history was not kept, so every silent drop on the way from a coo
 | Its first segment is lost, so that later ones and its answers to probes bear no valid cookie | The gateway matches them to the silent handshake |
 | A gateway that wakes from a pause drops its packet | It is probed |
 | The tunnel loses its packet, or it has backed off too far | See [stalled-connections.md](stalled-connections.md) |
-| Its gateway dies before hearing of it, and only its later segments arrive | Still so, until the first does. The filter would have to guess the first sequence number for every forged ACK |
+| Its gateway dies before hearing of it, and only its later segments arrive | The daemon [guesses the first sequence number](bug-lost-flows-hang.md) for a few of them |
 
 `scenarios/faults-handshakes.toml` was written to crowd these together. The old program left five connections half-accepted in it, as
 the soak had, and the new one none. The soak's gateways restarted once, which points to the first row, but that is inferred.

@@ -16,3 +16,18 @@ with full links and impatient clients report more of them. A hopeless connection
 
 **Tests.** `test_an_upload_outlives_a_pause_of_the_clients_own_network` and `test_downloads_that_share_a_slow_line_are_not_reset`. Expected to fail:
 `test_a_stalled_client_is_reset_within_five_seconds`. The `Standstills` tests pin the new deadline as closely as they did the old.
+
+## What is left in the lab
+
+`moves` with `--policy static --seed 43 --scale 4000` and 15 sites kept all 765 moved connections, with no hang by either count. With requests of 30 KB, on three cores that were
+short of CPU, 709 of 759 survived. That run had one late reset, which was this deadline, and 63 timeouts. Of those:
+
+| Timeouts | What the packets show |
+| --- | --- |
+| 52 | A new segment had arrived in the last 5 s. Many came evenly, one in a second or two, on a path that had stopped losing any |
+| 2 | The same, with retransmissions 5.6 and 8.5 s apart, each of which filled a gap |
+| 8 | The last new segment was 5 to 16 s old, so the deadline had not passed |
+| 1 | Nothing had been acknowledged, and the client sent nothing in its last 20 s |
+
+So none stood still for 20 s within a gateway's sight. The even spacing, with short timers and no loss, fits [the client's BBR](ending-connections.md), which keeps the rate
+of the flood's worst moment. Only a reset of uploads that are making progress would end these, and that loses the slow ones that finish.

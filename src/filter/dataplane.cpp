@@ -55,6 +55,7 @@ Dataplane::Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::S
                      size_t max_packet_bytes)
     : parts_(std::make_unique<Parts>(loop, table_sizes(mesh), max_packet_bytes)) {
   parts_->flow_limit = mesh.filter.flows;
+  for (const config::Neighbour& neighbour : site.neighbours) check_interface_of(neighbour);
   reconfigure(mesh, site);
 }
 

@@ -35,6 +35,7 @@ struct CleanPacket {
   LinkIndex link = 0;
   /// `handshake`: it bears a valid cookie, Cookie(acknowledgement - 1), whether or not its flow is known.
   /// `established`: its flow was added, or it closely follows a handshake that this filter let through.
+  /// `unknown_flow`: it was dropped, and this is one of a few copies a second. It proves nothing.
   Verdict verdict = Verdict::established;
   /// Its Ethernet header and VLAN tags, and the interface's index, if a router other than the link's BGP
   /// speaker brought it. Otherwise empty.

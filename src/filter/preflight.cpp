@@ -25,8 +25,9 @@ struct Device {
   int mtu = 0;
   bool is_up = false;
   bool has_carrier = false;
-  std::string parent;  ///< Of a VLAN.
-  std::string master;  ///< Of a bridge's or a bond's port.
+  std::string parent;    ///< Of a VLAN.
+  std::string master;    ///< Of a bridge's or a bond's port.
+  bool is_wire = false;  ///< A card, or a veth that leaves this host: nothing here lies beneath it.
   std::set<IpAddress> addresses;
   std::set<IpAddress> vlan_addresses;  ///< Those of the devices that are built on this one.
 };
@@ -37,10 +38,13 @@ std::vector<Device> list_devices() {
   for (const auto& entry :
        nlohmann::json::parse(run_checked({{"ip", "-json", "-details", "address", "show"}}))) {
     const auto flags = entry.at("flags").get<std::set<std::string>>();
-    const bool links_to_peer = entry.value("/linkinfo/info_kind"_json_pointer, "") == "veth";
-    Device& device = devices.emplace_back(
-        Device{entry.at("ifname"), entry.at("mtu"), flags.contains("UP"), flags.contains("LOWER_UP"),
-               links_to_peer ? "" : entry.value("link", ""), entry.value("master", "")});
+    const std::string kind = entry.value("/linkinfo/info_kind"_json_pointer, "");
+    const auto link = entry.value("link", nlohmann::json());  // null for a tunnel that is bound to no device
+    const bool is_wire =
+        kind.empty() ? entry.value("link_type", "") == "ether" : kind == "veth" && link.is_null();
+    Device& device = devices.emplace_back(Device{
+        entry.at("ifname"), entry.at("mtu"), flags.contains("UP"), flags.contains("LOWER_UP"),
+        kind == "veth" || link.is_null() ? "" : link.get<std::string>(), entry.value("master", ""), is_wire});
     for (const auto& address : entry.at("addr_info")) {
       if (const auto parsed = IpAddress::parse(address.value("local", ""))) device.addresses.insert(*parsed);
     }
@@ -189,6 +193,19 @@ bool has_local_address(const config::Neighbour& neighbour, const Device& device,
          (neighbour.bgp.multihop > 1 && std::ranges::any_of(devices, has_it));
 }
 
+/// Whether all that `device` receives comes by wires, and passes no interface called `name`. A program may
+/// feed a tap or a switch's port from anywhere.
+bool bypasses(const Device& device, const std::string& name, const std::vector<Device>& devices) {
+  if (device.name == name) return false;
+  bool is_known = device.is_wire;
+  for (const Device& lower : devices) {
+    if (lower.name != device.parent && lower.master != device.name) continue;
+    if (!bypasses(lower, name, devices)) return false;
+    is_known = true;
+  }
+  return is_known;
+}
+
 void check_route(const config::Neighbour& neighbour, Findings& out) {
   const std::string address = neighbour.address.to_string();
   const Finished route = run({{"ip", "route", "get", address}});
@@ -278,11 +295,15 @@ void check_interface_of(const config::Neighbour& neighbour) {
   const std::vector<Device> devices = list_devices();
   const auto named = std::ranges::find(devices, neighbour.interface, &Device::name);
   if (named == devices.end() || has_local_address(neighbour, *named, devices)) return;
+  std::string elsewhere;
   for (const Device& device : devices) {
     if (!device.addresses.contains(neighbour.local_address)) continue;
-    throw InputError("the interface of {} is given as {}, but its local address {} is on {}", neighbour.name,
-                     neighbour.interface, neighbour.local_address.to_string(), device.name);
+    if (!bypasses(device, neighbour.interface, devices)) return;
+    elsewhere = device.name;
   }
+  if (elsewhere.empty()) return;
+  throw InputError("the interface of {} is given as {}, but its local address {} is on {}", neighbour.name,
+                   neighbour.interface, neighbour.local_address.to_string(), elsewhere);
 }
 
 Findings check_site(const config::MeshConfig& mesh, const config::Site& site, bool daemon_is_running) {

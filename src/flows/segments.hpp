@@ -48,6 +48,17 @@ inline Bytes segment_from_client(const packet::Flow& flow, std::uint8_t flags, s
                             .flags = flags});
 }
 
+inline Bytes closed_window_from_client(const packet::Flow& flow, std::uint32_t sequence,
+                                       std::uint32_t acknowledgement) {
+  return packet::build_tcp({.ip = {.source = flow.client, .destination = flow.service},
+                            .source_port = flow.client_port,
+                            .destination_port = flow.service_port,
+                            .sequence = sequence,
+                            .acknowledgement = acknowledgement,
+                            .flags = packet::kAck,
+                            .window = 0});
+}
+
 /// Ends the gateway's own socket, as if the client had.
 inline Bytes reset_from_client(const packet::Flow& flow, std::uint32_t sequence) {
   return segment_from_client(flow, packet::kRst, sequence);

@@ -9,7 +9,7 @@ Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::functi
       tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
       rules_(node, rule_hooks(std::move(on_lease))) {
   dataplane_.on_packet([this](const filter::CleanPacket& packet) {
-    uplinks_.note(packet);
+    if (is_forwarded(packet.verdict)) uplinks_.note(packet);
     tunnels_.handle_packet(packet);
   });
 }

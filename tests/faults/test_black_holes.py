@@ -59,7 +59,6 @@ def test_a_reload_that_names_another_links_interface_changes_nothing():
     assert is_served(mesh)
 
 
-@pytest.mark.open_bug("only a reload checks that the local address is on the interface")
 def test_a_site_whose_file_names_another_links_interface_neither_restarts_nor_starts():
     mesh = Mesh()
     mesh.router.add_link("s1", link(3))
@@ -81,6 +80,18 @@ def test_a_restart_takes_the_filter_off_a_link_that_the_new_profile_lacks():
     mesh.install("s1")
     mesh.must("restart s1")
     assert "xdp" not in sh("ip link show up1", "s1")
+    assert until(lambda: is_served(mesh), 20)
+
+
+def test_a_start_after_a_crash_takes_the_filter_off_a_link_that_the_new_profile_lacks():
+    mesh = Mesh(sites={"s1": [link(1), link(2)]}).up()
+    mesh.kill("s1")
+    require("xdp" in sh("ip link show up1", "s1"), "the crash left no filter")
+    mesh.sites["s1"].pop(0)
+    mesh.init()
+    mesh.install("s1")
+    mesh.start("s1")
+    assert until(lambda: "xdp" not in sh("ip link show up1", "s1"), 20)
     assert until(lambda: is_served(mesh), 20)
 
 
@@ -330,7 +341,6 @@ def test_a_failure_hangs_no_connection_at_a_site_that_missed_a_gateway():
     assert tally(together(lambda client: client.ask(timeout=15), clients)) == {"200": 40}
 
 
-@pytest.mark.open_bug("a gateway that some site does not know still takes the clients that no other wants")
 def test_a_failure_hangs_no_connection_at_a_site_that_missed_the_only_gateway_with_room():
     mesh = with_a_site_that_missed_a_gateway(extra="[gateway]\ndrain_s = 1\n")
     require(until(lambda: not mesh.local("a2")["lacks"], 20), "the new gateway is not ready")

@@ -84,7 +84,6 @@ def test_connections_outlive_a_move_in_mid_upload_away_from_a_site_with_a_full_q
     assert tally(together(exchange_and_pay, clients)) == {"200": 20}
 
 
-@pytest.mark.open_bug("probably: behind a shrunk window Linux waits only twice tcp_rto_max_ms, which is 4 s from 6.15")
 def test_a_paused_reader_that_shrank_its_buffer_survives_a_move():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
     mesh.router.force_route(1)
@@ -102,7 +101,6 @@ def test_a_paused_reader_that_shrank_its_buffer_survives_a_move():
     assert len(received) == 200000
 
 
-@pytest.mark.open_bug("no node knows the connection, and sites drop what they do not know")
 def test_a_client_is_reset_after_a_power_cut_that_lost_the_log_of_flows():
     mesh = Mesh().up()
     client = mesh.client()
@@ -114,7 +112,6 @@ def test_a_client_is_reset_after_a_power_cut_that_lost_the_log_of_flows():
     assert client.ask(timeout=6).label == "reset"
 
 
-@pytest.mark.open_bug("a segment without the cookie cannot be told from an ACK flood")
 def test_a_client_is_reset_if_its_gateway_died_and_only_later_segments_arrive():
     mesh = Mesh().up()
     client = mesh.client()
@@ -127,7 +124,6 @@ def test_a_client_is_reset_if_its_gateway_died_and_only_later_segments_arrive():
     assert until(client.was_closed, 6)
 
 
-@pytest.mark.open_bug("the filter passes the host's own UDP only from trusted sources")
 def test_a_site_hears_the_answer_to_its_own_query():
     Mesh().up()
     sh("ip route add default via 198.18.1.1", "s1")

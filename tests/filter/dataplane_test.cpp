@@ -4,6 +4,7 @@
 #include "filter/dataplane.hpp"
 
 #include <bpf/bpf.h>
+#include <netinet/in.h>
 #include <poll.h>
 
 #include <boost/asio/io_context.hpp>
@@ -89,6 +90,64 @@ TEST_F(OnInterfaces, AnswersForwardsAndLetsTheHostSpeakBgp) {
   turn_loop();
   EXPECT_THAT(links_of_clean, testing::ElementsAre(0));
   EXPECT_EQ(dataplane->counters()[0].offered().packets, 3U);
+}
+
+TEST_F(OnInterfaces, PassesAStrangersPacketToTheHostOnlyIfASocketAwaitsIt) {
+  host.configure({"route add default via 192.0.2.2"});
+  const auto dataplane = start();
+  const auto open_socket = [](int type, uint16_t port, uint16_t peers_port) {
+    UniqueFd socket(::socket(AF_INET, type | SOCK_NONBLOCK, 0));
+    const sockaddr_in own = {.sin_family = AF_INET, .sin_port = htons(port)};
+    const sockaddr_in peer = {
+        .sin_family = AF_INET, .sin_port = htons(peers_port), .sin_addr = {htonl(kClient)}};
+    check_errno(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&own), sizeof own), "bind");
+    std::ignore = peers_port == 0
+                      ? ::listen(socket.get(), 1)
+                      : ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer);
+    return socket;
+  };
+  const auto passes = [&](uint8_t protocol, uint16_t from, uint16_t to) {
+    const auto passed = [&] {
+      return dataplane->counters()[0].by_verdict[static_cast<size_t>(Verdict::host)].packets;
+    };
+    const uint64_t before = passed();
+    Bytes header(sizeof(TcpHeader));
+    auto& ports = *reinterpret_cast<Ports*>(header.data());
+    ports.source = from;
+    ports.destination = to;
+    send(wire, framed(build_ip({.source = kClient, .destination = kHost}, protocol, header)));
+    return passed() > before;
+  };
+  const std::array sockets = {open_socket(SOCK_DGRAM, 40001, 0), open_socket(SOCK_DGRAM, 7000, 0),
+                              open_socket(SOCK_DGRAM, 40002, 514), open_socket(SOCK_STREAM, 40003, 80),
+                              open_socket(SOCK_STREAM, 40004, 0)};
+  EXPECT_TRUE(passes(kUdp, 53, 40001));
+  EXPECT_TRUE(passes(kUdp, 123, 40001));
+  EXPECT_TRUE(passes(kUdp, 514, 40002));
+  EXPECT_TRUE(passes(kTcp, 80, 40003));
+  EXPECT_FALSE(passes(kUdp, 53, 40000)) << "no socket";
+  EXPECT_FALSE(passes(kUdp, 53, 7000)) << "a server's";
+  EXPECT_FALSE(passes(kUdp, 1900, 40001));
+  EXPECT_FALSE(passes(kUdp, 53, 40002));
+  EXPECT_FALSE(passes(kTcp, 81, 40003));
+  EXPECT_FALSE(passes(kTcp, 53, 40004)) << "a listener";
+}
+
+TEST_F(OnInterfaces, ClearsALeftoverFilterFromAnotherLinkAndSparesALivingOne) {
+  const UniqueFd other = host.add_device("other", Framing::ethernet);
+  Rig abandoned(Engine::xdp);
+  Rig living(Engine::xdp);
+  abandoned.tables().alive_until(Clock::now());
+  Interface("other").attach(living.xdp().program());
+  // The later one in the kernel's list, so that it goes only once the other has been looked at.
+  const UniqueFd last = host.add_device("last", Framing::ethernet);
+  Interface("last").attach(abandoned.xdp().program());
+  const auto dataplane = start();
+  for (const Instant limit = Clock::now() + 60s; Interface("last").attached() && Clock::now() < limit;)
+    turn_loop();
+  EXPECT_FALSE(Interface("last").attached());
+  EXPECT_TRUE(Interface("other").attached());
+  EXPECT_TRUE(Interface("up0").attached());
 }
 
 TEST_F(OnInterfaces, TellsLinksApartByInterfaceAndByMac) {

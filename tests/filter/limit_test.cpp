@@ -49,6 +49,43 @@ TEST_F(Limits, AVictimsNetworkGetsBoundedReflection) {
   EXPECT_THAT(answers, AllOf(Ge(500), Le(605)));
 }
 
+TEST_F(Limits, NoSequenceNumberMakesASynPassForAnotherFlowsRepeat) {
+  passed_in(2s, [&] { return forged_syn(kClient); });
+  int answered = 0;
+  for (uint16_t port = 2000; port < 2040; port += 2) {
+    TcpPacket first = syn({kClient, kService, port, 443});
+    TcpPacket other = first;
+    other.source_port = port + 1;
+    other.sequence ^= 1 << 8;
+    passed_in(20ms, [&] { return forged_syn(kClient); });
+    rig.verdict(first);
+    passed_in(400ms, [&] { return forged_syn(kClient); });
+    while (!is_dropped(rig.verdict(forged_syn(kClient)))) continue;
+    answered += is_dropped(rig.verdict(other)) ? 0 : 1;
+  }
+  EXPECT_EQ(answered, 0);
+}
+
+TEST(Strays, AreShownToTheDaemonOnlyWithDataAndWithinTheRulesAndALimit) {
+  Rig rig(Engine::xdp);
+  rig.apply({rule_on("198.51.100.8/32", rules::Action::drop)});
+  const Bytes data(100);
+  const auto is_shown = [&](uint32_t source, uint8_t flags, ByteView payload) {
+    TcpPacket tcp = segment({source, kService, 40000, 443}, flags);
+    tcp.payload = payload;
+    EXPECT_EQ(rig.verdict(tcp), Verdict::unknown_flow);
+    return !std::exchange(rig.shown, {}).empty();
+  };
+  EXPECT_TRUE(is_shown(kClient, kAck, data));
+  EXPECT_FALSE(is_shown(kClient, kAck, {}));
+  EXPECT_FALSE(is_shown(kClient, kAck | kRst, data));
+  EXPECT_FALSE(is_shown(kClient + 1, kAck, data));
+  const Instant start = Clock::now();
+  int shown = 0;
+  for (int sent = 0; sent < 1000; ++sent) shown += is_shown(kClient, kAck, data) ? 1 : 0;
+  EXPECT_LE(shown, 100 * (1.1 + to_seconds(Clock::now() - start)));
+}
+
 TEST_F(Limits, RefusalsAreBoundedToo) {
   rig.tables().set_doors(service(), {}, 0);
   EXPECT_LE(passed_in(5s, [&] { return forged_syn(kClient); }), 605);

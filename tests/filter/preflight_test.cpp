@@ -3,6 +3,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/error.hpp"
 #include "base/network_namespace.hpp"
 #include "base/process.hpp"
 #include "filter/kernel/interface.hpp"
@@ -72,6 +73,35 @@ TEST_F(Preflight, TakesAnAddressOnAVlanAndFindsTheOffloadThatStripsItsTags) {
   host.configure({"address flush dev v0", "link add v0.7 link v0 type macvlan"});
   host.configure(bring_up("v0.7", "192.0.2.1/32"));
   expect_remedied("rx-vlan-offload");
+}
+
+TEST_F(Preflight, RefusesAnInterfaceOnlyIfTheAddressIsSurelyOnAnotherWire) {
+  const TempDirectory tools;
+  write_file(tools.path() / "ip", R"sh(#!/bin/sh
+device() { echo "{\"ifname\":\"$1\",\"mtu\":1500,\"flags\":[],\"link_type\":\"ether\",$3\"addr_info\":[{\"local\":\"10.0.0.$2\"}]}"; }
+kind() { echo "\"linkinfo\":{\"info_kind\":\"$1\"},"; }
+echo "[$(device eth0 1), $(device eth1 2 '"master":"br0",'), $(device br0 3 "$(kind bridge)"),
+  $(device outer 4 "$(kind vlan)"'"link":"eth0",'), $(device inner 5 "$(kind vlan)"'"link":"outer",'),
+  $(device tap0 6 "$(kind tun)"), $(device tunl0 7 "$(kind ipip)"'"link":null,')]"
+)sh");
+  permissions(tools.path() / "ip", std::filesystem::perms::owner_all);
+  const std::string path = std::getenv("PATH");
+  ::setenv("PATH", (tools.path().string() + ":" + path).c_str(), 1);
+  const auto refused_with = [](const std::string& interface) {
+    std::vector<int> hosts;
+    for (int host = 1; host <= 8; ++host) {
+      try {
+        check_interface_of({.local_address = IpAddress::from_v4(0x0a000000 + host), .interface = interface});
+      } catch (const InputError&) {
+        hosts.push_back(host);
+      }
+    }
+    return hosts;
+  };
+  EXPECT_THAT(refused_with("eth0"), ElementsAre(2, 3));
+  EXPECT_THAT(refused_with("eth1"), ElementsAre(1, 4, 5));
+  EXPECT_THAT(refused_with("outer"), ElementsAre(1, 2, 3));
+  ::setenv("PATH", path.c_str(), 1);
 }
 
 TEST_F(Preflight, TellsALeftoverFilterFromARunningOne) {

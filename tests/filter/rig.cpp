@@ -25,7 +25,8 @@ Rig::Rig(Engine engine, rules::Capacity capacity) {
   } else {
     xdp_ = std::make_unique<XdpFilter>(sizes);
     ring_ = std::make_unique<Ring>(xdp_->clean_ring(), [this](const Record& record, ByteView frame) {
-      forwarded_.assign(frame.begin() + record.ip_offset, frame.end());
+      (is_forwarded(record.verdict) ? forwarded_ : shown)
+          .assign(frame.begin() + record.ip_offset, frame.end());
     });
   }
   configure(example::mesh());

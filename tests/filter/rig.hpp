@@ -40,6 +40,8 @@ class Rig {
 
   /// The native filter's clock. The kernel has its own.
   Instant now = Clock::now();
+  /// The last dropped packet of which the kernel's filter gave the daemon a copy.
+  Bytes shown;
 
  private:
   Fate send_natively(Bytes frame);

@@ -175,6 +175,34 @@ TEST_F(OldFlows, AreNotEndedByStraysThatCameDuringAStall) {
   EXPECT_FALSE(was_reset(made.client));
 }
 
+TEST_F(OldFlows, AreNotInferredFromForgedSegmentsWhileTheClientIsOffline) {
+  const Call made = call();
+  ASSERT_TRUE(converses(made));
+  TcpPacket forged = *packet::parse_tcp(from_clients.back());
+  forged.sequence += 1U << 30;
+  forged.acknowledgement += 1U << 30;
+  const Bytes ip = packet::build_tcp(forged);
+  const auto usual = std::exchange(route, [](const auto&) { return std::nullopt; });
+  for (int second = 0; second < 10; ++second) {
+    inject(0, ip);
+    advance(1s);
+  }
+  route = usual;
+  ASSERT_FALSE(was_reset(made.client));
+  EXPECT_TRUE(converses(made));
+}
+
+TEST(Tracker, ForgetsAResetOnceTheClientGoesOn) {
+  Tracker tracker(500, 7000, {});
+  tracker.note_inbound({.sequence = 30'000, .flags = packet::kRst});
+  ASSERT_TRUE(tracker.client_has_left());
+  tracker.note_inbound({.sequence = 7001, .acknowledgement = 501, .flags = packet::kAck});
+  EXPECT_TRUE(tracker.client_has_left()) << "the reset may have overtaken that one";
+  const Bytes request(10);
+  tracker.note_inbound({.sequence = 7001, .acknowledgement = 501, .flags = packet::kAck, .payload = request});
+  EXPECT_FALSE(tracker.client_has_left());
+}
+
 TEST_F(OldFlows, KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem) {
   delays = [&](const auto& letter) {
     return letter.topic == mesh::Topic::directory && letter.to == gateways[0]->mesh.self();

@@ -67,6 +67,8 @@ inline std::optional<filter::CleanPacket> PaperEdge::filter(ByteView ip) {
     return filter::CleanPacket{ip, flow, 0, filter::Verdict::handshake};
   }
   if (flows.contains(flow)) return filter::CleanPacket{ip, flow, 0, filter::Verdict::established};
+  if (!segment->payload.empty() && (segment->flags & packet::kRst) == 0)
+    return filter::CleanPacket{ip, flow, 0, filter::Verdict::unknown_flow};
   return std::nullopt;
 }
 

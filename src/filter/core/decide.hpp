@@ -14,11 +14,17 @@ struct Decision {
   Verdict waived = Verdict::host;  ///< If this is a drop, it is what count-only mode spared the packet.
   GatewaySlot gateway = 0;         ///< For Verdict::syn_answered.
   uint64_t time_ns = 0;            ///< For a packet that is forwarded.
+  bool is_shown = false;           ///< It has no flow and is dropped, but the daemon gets a copy.
 };
 
 /// Names a flow together with the cookie that a segment of it bears.
 inline uint64_t handshake_tag(const State& state, const Inspection& seen) {
   return scatter(state.geometry.secret, flow_entry(seen.flow, seen.service_index)) ^ seen.acknowledgement;
+}
+
+/// The flow is mixed first, or a forger could choose a sequence number that gives his SYN another's hash.
+inline uint64_t syn_hash(const State& state, uint64_t flow_key, uint32_t sequence) {
+  return scatter(state.geometry.secret, scatter(state.geometry.secret, flow_key) + sequence);
 }
 
 inline uint64_t& recent_handshake(State& state, uint64_t tag) {
@@ -48,9 +54,13 @@ class Judge {
 
     // A frame that is dropped anyway is spared the lookup, unless some rule wants to count it.
     const bool is_wanted = !is_dropped(verdict);
-    if (!is_wanted && !(seen_.is_protected && rules_in_force(state()).has(RulesWord::kAnyCountRule)))
+    const bool is_stray = verdict == Verdict::unknown_flow && may_show();
+    if (!is_wanted && !is_stray &&
+        !(seen_.is_protected && rules_in_force(state()).has(RulesWord::kAnyCountRule)))
       return verdict;
     const Decider decider = find_decider(memory_, seen_.source, [this] { return facts_of(frame_, seen_); });
+    decision_.is_shown =
+        is_stray && (ruling_of(decider) == Ruling::none || ruling_of(decider) == Ruling::allow);
     if (!is_wanted) return verdict;
 
     decision_.time_ns = memory_.now_ns();
@@ -67,6 +77,17 @@ class Judge {
       return Verdict::rule_limit;
     }
     return verdict == Verdict::syn_answered ? for_syn() : for_segment(verdict, ruling == Ruling::allow);
+  }
+
+  /// A client whose flow is lost keeps sending its data, and is owed a reset.
+  bool may_show() {
+    const uint32_t header_end = seen_.transport_offset + sizeof(packet::TcpHeader) + seen_.option_bytes;
+    if ((seen_.tcp_flags & (packet::kAck | packet::kRst)) != packet::kAck ||
+        uint32_t{seen_.ip_offset} + seen_.ip_bytes <= header_end) {
+      return false;
+    }
+    decision_.time_ns = memory_.now_ns();
+    return charge(state().scratch.strays, state().policy.stray_rate, now_ns());
   }
 
   Verdict for_host() {
@@ -103,7 +124,7 @@ class Judge {
   }
 
   Verdict for_syn() {
-    const uint64_t hash = scatter(state().geometry.secret, flow_key() ^ uint64_t{seen_.sequence} << 8);
+    const uint64_t hash = syn_hash(state(), flow_key(), seen_.sequence);
     const uint8_t door =
         load(state().doors[seen_.service_index % kMaxServices][hash >> 40 & (kDoorCells - 1)]);
     decision_.gateway = (door - 1U) % kGatewaySlots;

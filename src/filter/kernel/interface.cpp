@@ -11,6 +11,7 @@
 #include <bit>
 #include <cstring>
 #include <fstream>
+#include <memory>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -24,6 +25,16 @@ const char* name_of(XdpMode mode) {
 
 Interface::Interface(std::string name) : name_(std::move(name)), index_(::if_nametoindex(name_.c_str())) {
   if (index_ == 0) throw Error("this host has no interface {}: `ip link` lists those that it has", name_);
+}
+
+std::vector<Interface> Interface::all() {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> names(::if_nameindex(),
+                                                                                if_freenameindex);
+  check_errno(names ? 0 : -1, "list the interfaces");
+  std::vector<Interface> interfaces;
+  for (const auto* entry = names.get(); entry->if_index != 0; ++entry)
+    interfaces.emplace_back(entry->if_name);
+  return interfaces;
 }
 
 std::optional<AttachedProgram> Interface::attached() const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/address.hpp"
 #include "base/unique_fd.hpp"
@@ -26,6 +27,8 @@ class Interface {
  public:
   /// Throws Error if there is none of that name.
   explicit Interface(std::string name);
+
+  static std::vector<Interface> all();
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] uint32_t index() const { return index_; }

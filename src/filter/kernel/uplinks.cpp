@@ -4,11 +4,16 @@
 #include <spdlog/spdlog.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "base/error.hpp"
+#include "filter/kernel/xdp_filter.hpp"
 
 namespace seawall::filter {
 namespace {
+
+/// By then the process that had the traffic before has left, and its filter shows it.
+constexpr Duration kPredecessorsLapse = 2s;
 
 uint64_t as_number(const packet::Mac& mac) {
   uint64_t number = 0;
@@ -19,6 +24,18 @@ uint64_t as_number(const packet::Mac& mac) {
 void check_count(const std::vector<config::Neighbour>& neighbours) {
   if (neighbours.size() > kMaxNeighbours)
     throw InputError("a site has at most {} neighbours", kMaxNeighbours);
+}
+
+/// An earlier run may have had other links. A living site of another mesh keeps its filter.
+bool clear_leftovers(const std::set<std::string>& spared) {
+  for (const Interface& interface : Interface::all()) {
+    if (spared.contains(interface.name())) continue;
+    const std::optional<AttachedProgram> program = interface.attached();
+    if (!program || program->name != kProgramName || !is_abandoned(program->fd.get())) continue;
+    interface.detach(program->fd.get(), program->mode);
+    spdlog::info("took the filter of an earlier run off {}", interface.name());
+  }
+  return true;
 }
 
 }  // namespace
@@ -52,6 +69,7 @@ void Uplinks::configure(const std::vector<config::Neighbour>& neighbours) {
 
 void Uplinks::attach() {
   is_attached_ = true;
+  sweep_at_ = Clock::now() + kPredecessorsLapse;
   for (auto& [name, uplink] : uplinks_) {
     if (!uplink.mode) attach(uplink);
   }
@@ -94,6 +112,17 @@ void Uplinks::refresh() {
   for (const auto& [name, uplink] : uplinks_) {
     if (::if_nametoindex(name.c_str()) == uplink.interface.index()) inspect(uplink.interface);
   }
+  if (Clock::now() >= sweep_at_) sweep();
+}
+
+void Uplinks::sweep() {
+  sweep_at_ = Instant::max();
+  const auto names = std::views::keys(uplinks_);
+  inspector_.run([spared = std::set(names.begin(), names.end())] { return clear_leftovers(spared); },
+                 [](const Outcome<bool>& done) {
+                   if (!done.value)
+                     spdlog::warn("while looking for an earlier run's filters: {}", done.error);
+                 });
 }
 
 void Uplinks::inspect(const Interface& interface) {

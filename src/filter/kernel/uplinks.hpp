@@ -50,6 +50,7 @@ class Uplinks {
 
   void attach(Uplink& uplink) const;
   void detach(Uplink& uplink) const;
+  void sweep();
   void inspect(const Interface& interface);
   /// `found` is whether the interface has a filter, or else the error.
   void mend(Uplink& uplink, const Outcome<bool>& found) const;
@@ -63,6 +64,7 @@ class Uplinks {
   std::map<std::string, Uplink> uplinks_;
   std::vector<Ends> ends_;  // By link.
   bool is_attached_ = false;
+  Instant sweep_at_ = Instant::max();
   size_t inspections_ = 0;  // Under way.
   ThreadPool inspector_;    // Asking for a program may wait long for the kernel's routing lock.
 };

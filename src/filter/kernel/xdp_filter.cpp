@@ -4,12 +4,31 @@
 #include <bpf/libbpf.h>
 
 #include "base/error.hpp"
+#include "base/unique_fd.hpp"
 
 namespace seawall::embedded {
 std::string_view xdp_filter();
 }
 
 namespace seawall::filter {
+
+bool is_abandoned(int program) {
+  static_assert(offsetof(State, alive_until_ns) == 0, "every release keeps it there");
+  std::array<uint32_t, 16> ids{};
+  bpf_prog_info info{.nr_map_ids = ids.size(), .map_ids = reinterpret_cast<uintptr_t>(ids.data())};
+  uint32_t size = sizeof(info);
+  check_errno(bpf_obj_get_info_by_fd(program, &info, &size), "list a filter's maps");
+  for (const uint32_t id : std::span(ids).first(std::min<size_t>(info.nr_map_ids, ids.size()))) {
+    const UniqueFd map(check_errno(bpf_map_get_fd_by_id(id), "open a filter's map"));
+    bpf_map_info about{};
+    size = sizeof(about);
+    check_errno(bpf_obj_get_info_by_fd(map.get(), &about, &size), "read a filter's map");
+    if (!std::string_view(about.name).ends_with(".bss")) continue;
+    const Mapping state(map.get(), sizeof(uint64_t));
+    return load(state.as<uint64_t>()[0]) < to_nanoseconds(Clock::now());
+  }
+  return false;
+}
 
 XdpFilter::XdpFilter(const TableSizes& sizes) : XdpFilter(sizes, plan_geometry(sizes)) {}
 

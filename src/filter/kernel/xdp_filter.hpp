@@ -12,6 +12,9 @@ namespace seawall::filter {
 /// As the kernel lists it, which is how a leftover filter is told from someone else's program.
 constexpr const char* kProgramName = "seawall_filter";
 
+/// Whether the daemon of a loaded filter, of this release or an earlier one, has stopped vouching for it.
+bool is_abandoned(int program);
+
 class XdpFilter {
  public:
   explicit XdpFilter(const TableSizes& sizes);

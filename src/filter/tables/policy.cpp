@@ -9,6 +9,9 @@ namespace {
 
 /// The host takes this many packets a second from each /24 that is not trusted.
 constexpr uint32_t kHostPacketsPerSecond = 20'000;
+/// The daemon is shown one segment of an unknown flow a second for so many of `filter.flows`.
+constexpr uint32_t kFlowsForAStray = 1000;
+constexpr uint32_t kLeastStrays = 100;
 
 template <class Entry, uint32_t kCapacity>
 void append(List<Entry, kCapacity>& list, Entry entry, std::string_view what) {
@@ -49,13 +52,15 @@ std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config
 Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
                    std::span<const Endpoint> numbering, size_t max_packet_bytes) {
   const config::FilterSettings& settings = mesh.filter;
-  Policy policy = {.max_packet_bytes = std::min<uint32_t>(max_packet_bytes, kMaxForwardedBytes),
-                   .count_only = settings.count_only,
-                   .syn_rate = per_second(settings.syns_per_network_per_s),
-                   .handshake_rate = per_second(settings.handshakes_per_source_per_s),
-                   .flow_rate = per_second(settings.packets_per_flow_per_s),
-                   .source_rate = per_second(settings.packets_per_source_per_s),
-                   .host_rate = per_second(kHostPacketsPerSecond)};
+  Policy policy = {
+      .max_packet_bytes = std::min<uint32_t>(max_packet_bytes, kMaxForwardedBytes),
+      .count_only = settings.count_only,
+      .syn_rate = per_second(settings.syns_per_network_per_s),
+      .handshake_rate = per_second(settings.handshakes_per_source_per_s),
+      .flow_rate = per_second(settings.packets_per_flow_per_s),
+      .source_rate = per_second(settings.packets_per_source_per_s),
+      .host_rate = per_second(kHostPacketsPerSecond),
+      .stray_rate = per_second(std::max<uint32_t>(settings.flows / kFlowsForAStray, kLeastStrays))};
   for (const Prefix& prefix : mesh.prefixes) {
     if (!prefix.address().is_v4()) continue;
     const Masked<uint64_t> network = network_of(prefix);

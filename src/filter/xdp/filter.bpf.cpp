@@ -1,5 +1,6 @@
 // The XDP program: runs the three stages of core/ on a frame, and carries out the verdict.
 #include "filter/core/decide.hpp"
+#include "filter/xdp/host_sockets.hpp"
 #include "filter/xdp/memory.hpp"
 
 extern "C" {
@@ -99,6 +100,11 @@ extern "C" {
   return 0;
 }
 
+[[gnu::noinline]] int seawall_is_awaited(xdp_md* context, uint64_t ip_offset, uint64_t transport_offset) {
+  using namespace seawall::filter;
+  return is_awaited(context, header_offset(ip_offset), header_offset(transport_offset)) ? 1 : 0;
+}
+
 // Inline, its loop would take Linux 6.1's verifier past its limit.
 [[gnu::noinline]] uint32_t seawall_link_by_receiver(xdp_md* context) {
   using namespace seawall::filter;
@@ -117,8 +123,13 @@ extern "C" {
 
   Inspection seen;
   inspect(memory, frame, seen);
+  if (seen.verdict == Verdict::not_for_us && seen.stranger != 0 &&
+      seawall_is_awaited(context, seen.ip_offset, seen.transport_offset) != 0) {
+    seen.verdict = Verdict::host;
+  }
   Decision decision = Judge(memory, frame, seen).decide();
-  if (is_forwarded(decision.verdict) && !forward(context, seen, decision, link)) {
+  if ((is_forwarded(decision.verdict) || decision.is_shown) && !forward(context, seen, decision, link) &&
+      !decision.is_shown) {
     decision.verdict = Verdict::daemon_busy;
   }
   // Multiples of the golden ratio spread evenly, also over traffic that repeats in a pattern.

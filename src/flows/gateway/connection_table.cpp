@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kFirstWait = 1s;
 constexpr Duration kLongestWait = 32s;
+/// What Linux gives a silent client behind a closed window by default.
+constexpr Duration kReadersPatience = 4min;
 /// A client that never speaks cannot confirm its reset.
 constexpr int kResetsForTheSilent = 3;
 /// Of `max_connections`, as is the next.
@@ -49,6 +51,7 @@ ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& con
 void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant now) {
   const NodeId site = router_.note_sender(sender);
   if (frame.kind == Frame::Kind::summons) return;
+  if (frame.kind == Frame::Kind::rivalled) return handle_rivalled(frame.ip, now);
   ++counts_.packets_in;
   if (frame.kind == Frame::Kind::too_big) {
     // The kernel checks the quoted sequence number, and puts a floor under the MTU.
@@ -64,6 +67,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   if (known != flows_.end() &&
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     known->second.way = way;
+    known->second.last_heard = now;
     known->second.rival = FlowState::Rival::none;
     if (known->second.tracker.note_inbound(*segment)) known->second.last_progress = now;
     stalls_.note_heard(known->first, known->second, *segment, now);
@@ -73,18 +77,23 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
     ++counts_.strays;
     return;
   }
-  if (known != flows_.end() && known->second.rival != FlowState::Rival::none) {
+  if (known != flows_.end() && known->second.rival != FlowState::Rival::none)
     known->second.rival = FlowState::Rival::heard;
-  } else if (known != flows_.end() && !has_cookie) {
-    // The rival's gateway may have died before it told us, and this flow keeps sites from resetting its
-    // client.
-    contest(known->first, now);
-  }
   if (has_cookie && (segment->flags & packet::kRst) == 0) {
     handle_handshake(way, frame, *segment, now);
   } else {
     handle_stray(way, frame.ip, *segment, now);
   }
+}
+
+// The rival's gateway may have died before it told us, and our flow keeps sites from resetting its client.
+// Anyone can forge a stray segment, so that alone shows no rival.
+void ConnectionTable::handle_rivalled(ByteView ip, Instant now) {
+  const auto segment = packet::parse_tcp(ip);
+  const auto known = segment ? flows_.find(segment->inbound_flow()) : flows_.end();
+  if (known != flows_.end() && !known->second.tracker.fits(*segment) &&
+      !known->second.tracker.is_late(*segment))
+    contest(known->first, now);
 }
 
 void ConnectionTable::handle_stale_frame(NodeId sender, const Frame& frame, Instant now) {
@@ -175,6 +184,7 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   Tracker tracker(cookie, handshake.client_isn, now);
   tracker.note_inbound(first);
   FlowState& state = flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second;
+  state.last_heard = now;
   const bool still_waits = silent && first.sequence != handshake.client_isn + 1;
   stalls_.note_heard(flow, state, first, still_waits ? silent->since : now);
   open_.emplace(id, flow);
@@ -240,13 +250,24 @@ void ConnectionTable::pump(Instant now) {
     if (known == flows_.end()) continue;
     ++counts_.packets_out;
     auto& [flow, state] = *known;
-    if (state.tracker.note_outbound(*segment, now)) stalls_.note_retransmission(flow, state, now);
+    if (state.tracker.note_outbound(*segment, now)) {
+      stalls_.note_retransmission(flow, state, now);
+      if (!state.tracker.client_has_room()) vouch_for_reader(flow, state, now);
+    }
     if (state.id > last_published_) {
       held_.emplace_back(state.way, Bytes(ip.begin(), ip.end()));
     } else {
       router_.reply(state.way, ip);
     }
   }
+}
+
+// When a window has closed on bytes in flight, Linux bears silence for only twice its longest gap between
+// retransmissions, which we have cut to 2 s. So it is shown the client's last word again.
+void ConnectionTable::vouch_for_reader(const packet::Flow& flow, const FlowState& state, Instant now) {
+  const Duration silence = now - state.last_heard;
+  if (silence < kFirstWait || silence > kReadersPatience || state.tracker.has_ended()) return;
+  stack_.write(closed_window_from_client(flow, state.tracker.received(), state.tracker.acknowledged()));
 }
 
 void ConnectionTable::publish() {

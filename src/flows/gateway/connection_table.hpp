@@ -75,6 +75,8 @@ class ConnectionTable {
   };
 
   void handle_handshake(WayIn way, const Frame& frame, const packet::TcpPacket& segment, Instant now);
+  void handle_rivalled(ByteView ip, Instant now);
+  void vouch_for_reader(const packet::Flow& flow, const FlowState& state, Instant now);
   void handle_stray(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now);
   bool keep_waiting(const Handshake& handshake, WayIn way, Instant now);
   std::optional<Silent> take_silent(const packet::Flow& flow);

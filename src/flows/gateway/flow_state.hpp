@@ -28,9 +28,10 @@ struct FlowState {
   bool is_nudged = false;
   News news;
   /// Since the client was last heard on this connection, another has claimed these ports, by the directory or
-  /// a stray segment, and has then been heard on them.
+  /// a site's word, and has then been heard on them.
   enum class Rival : std::uint8_t { none, claimed, heard } rival = Rival::none;
   Instant contested;  ///< When `rival` last became `claimed`.
+  Instant last_heard;
   Instant last_progress;
   Instant closed;  ///< When its owner released it.
 };

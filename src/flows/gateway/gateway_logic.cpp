@@ -102,6 +102,7 @@ std::string GatewayLogic::beacon() {
   v1::GatewayMessage message;
   auto& beacon = *message.mutable_beacon();
   beacon.set_number(++beacon_number_);
+  beacon.set_position(publisher_.run().position);
   beacon.set_wanted(static_cast<float>(room_.wanted));
   beacon.set_bearable(static_cast<float>(room_.bearable));
   beacon.mutable_closed_services()->Assign(room_.closed_services.begin(), room_.closed_services.end());

@@ -60,6 +60,7 @@ bool Tracker::note_inbound(const packet::TcpPacket& segment) {
                   ? inbound_.add({segment.sequence, end_of(segment)}, arrived_)
                   : is_after(end_of(segment), arrived_);
   progress_ += has_news ? 1 : 0;
+  client_reset_ &= !has_news;  // it was forged, and too inexact for the kernel
   advance(client_sent_, end_of(segment));
   if (!is_after(segment.sequence, arrived_)) advance(arrived_, end_of(segment));
   if (!is_bare(segment) && end_of(segment) == client_sent_)

@@ -34,16 +34,18 @@ void Roster::handle_session(const mesh::Peer& peer) {
 
 void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now) {
   if (from.role == config::Role::site) return;
-  if (message.has_beacon() && from.role == config::Role::gateway) take_beacon(from, message.beacon());
+  if (message.has_beacon() && from.role == config::Role::gateway) take_beacon(from, message.beacon(), now);
   for (const std::uint32_t id : message.testimony().silent_gateways()) {
     if (config_.find_gateway(NodeId{id}) != nullptr) entries_[NodeId{id}].accusers[from.id] = now;
   }
 }
 
-void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon) {
+void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon, Instant now) {
   Entry& entry = entries_[from.id];
   if (entry.run != from.run || beacon.number() <= entry.beacon_number) return;
   entry.beacon_number = beacon.number();
+  entry.beacon_position = beacon.position();
+  entry.last_beacon = now;
   entry.room = Room{as_share(beacon.wanted()),
                     as_share(beacon.bearable()),
                     {beacon.closed_services().begin(), beacon.closed_services().end()}};
@@ -154,6 +156,16 @@ Fate Roster::fate_of_gateway(NodeId gateway) const {
   if (entry == entries_.end()) return Fate::unknown;
   if (entry->second.run != RunId{}) return fate(entry->second.run);
   return entry->second.declared_dead ? Fate::dead : Fate::unknown;
+}
+
+bool Roster::knows_all_flows_of(Instant then) const {
+  return std::ranges::all_of(config_.gateways(), [&](const config::Gateway* gateway) {
+    if (!is_usable(gateway->id)) return is_gone(fate_of_gateway(gateway->id));
+    const Entry& entry = entries_.at(gateway->id);
+    // Beacons of 0.2.0 have no position.
+    return entry.last_beacon > then && entry.beacon_position != 0 &&
+           directory_.find_run(entry.run)->position >= entry.beacon_position;
+  });
 }
 
 bool Roster::is_cut_off() const {

@@ -43,6 +43,8 @@ class Roster {
   [[nodiscard]] Fate fate_of_gateway(NodeId gateway) const;
   /// It is alive, and we have its keys and all its flows.
   [[nodiscard]] bool is_usable(NodeId gateway) const;
+  /// Every gateway is gone, or has shown since then that we have all the flows that it has published.
+  [[nodiscard]] bool knows_all_flows_of(Instant then) const;
   /// We reach no gateway, and some may well be alive: no quorum says otherwise.
   [[nodiscard]] bool is_cut_off() const;
   /// How many flows of runs that are gone took the room of living ones at the last refresh.
@@ -52,12 +54,14 @@ class Roster {
   struct Entry {
     RunId run;  // of the latest session
     std::uint64_t beacon_number = 0;
+    std::uint64_t beacon_position = 0;
+    Instant last_beacon;
     std::optional<Room> room;
     std::map<NodeId, Instant> accusers;
     bool declared_dead = false;
   };
 
-  void take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon);
+  void take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon, Instant now);
   void count_gone_flows(Instant now);
   void give_keys(filter::GatewaySlot slot, NodeId gateway);
   [[nodiscard]] bool quorum_accuses(Entry& entry, Instant now) const;

@@ -54,6 +54,7 @@ void SiteLogic::handle_packet(const filter::CleanPacket& packet, Instant now) {
   }
   const auto segment = packet::parse_tcp(packet.ip);
   if (!segment) return;
+  if (packet.verdict == filter::Verdict::unknown_flow) return handle_stray(packet.link, *segment, now);
   const bool has_cookie = packet.verdict == filter::Verdict::handshake;
   const Frame frame{has_cookie ? Frame::Kind::handshake : Frame::Kind::segment, packet.link, packet.ip};
   Claims claims = find(packet.flow);
@@ -68,6 +69,13 @@ void SiteLogic::handle_packet(const filter::CleanPacket& packet, Instant now) {
   } else {
     deliver_to_rivals(claims, frame, *segment, now);
   }
+}
+
+void SiteLogic::handle_stray(Link link, const packet::TcpPacket& segment, Instant now) {
+  const packet::Flow flow = segment.inbound_flow();
+  if (!caught_up_ || !find(flow).empty() || !orphans_.recognise(segment, now)) return;
+  ++counts_.reset;
+  edge_.send(reset_to_client(flow, segment.acknowledgement), link);
 }
 
 Claims SiteLogic::find(const packet::Flow& flow) const {
@@ -86,13 +94,18 @@ bool SiteLogic::is_opening(const packet::Flow& flow, std::uint32_t acknowledgeme
 // Only a gateway can tell whether a segment is its own, so each that may still hold the connection gets it.
 void SiteLogic::deliver_to_rivals(const Claims& nearest_first, const Frame& frame,
                                   const packet::TcpPacket& segment, Instant now) {
+  packet::TcpPacket headers = segment;
+  headers.payload = {};
+  const Bytes notice = packet::build_tcp(headers);
   absl::InlinedVector<RunId, 2> served;
   for (const Claim& claim : nearest_first) {
     if (is_gone(roster_.fate(claim.run)) || std::ranges::count(served, claim.run) > 0) continue;
+    const NodeId gateway = directory_.find_run(claim.run)->gateway;
+    send_frame(mesh_, gateway, {Frame::Kind::rivalled, frame.link, notice});
     if (served.empty()) {
       deliver(claim, frame, segment, now);
     } else {
-      send_segment(mesh_, directory_.find_run(claim.run)->gateway, frame, segment);
+      send_segment(mesh_, gateway, frame, segment);
     }
     served.push_back(claim.run);
   }
@@ -257,6 +270,7 @@ void SiteLogic::tick(Instant now) {
   refresh(now);
   undertaker_.tick(now);
   recent_.tick(now);
+  orphans_.tick(now);
 }
 
 void SiteLogic::offer_copies(Instant now) {

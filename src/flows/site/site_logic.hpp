@@ -8,6 +8,7 @@
 
 #include "flows/arrival.hpp"
 #include "flows/directory/subscriber.hpp"
+#include "flows/site/orphans.hpp"
 #include "flows/site/recent_flows.hpp"
 #include "flows/site/roster.hpp"
 #include "flows/site/undertaker.hpp"
@@ -53,6 +54,7 @@ class SiteLogic {
     int renewals = 0;
   };
 
+  void handle_stray(Link link, const packet::TcpPacket& segment, Instant now);
   [[nodiscard]] Claims find(const packet::Flow& flow) const;
   [[nodiscard]] bool is_opening(const packet::Flow& flow, std::uint32_t acknowledgement) const;
   [[nodiscard]] bool may_own(const Claim& claim, std::uint32_t acknowledgement) const;
@@ -84,6 +86,7 @@ class SiteLogic {
   Roster roster_;
   RecentFlows recent_;
   Undertaker undertaker_;
+  Orphans orphans_{roster_};
   // Flows whose cookie this site checked, until their gateway's word arrives.
   absl::flat_hash_map<packet::Flow, Claim> provisional_;
   std::deque<Expiry> expiries_;
