@@ -1,10 +1,10 @@
 # What hiding and filtering cannot do
 
-These were looked at again in search of a fix. Only the first has one in sight.
+These were looked at again in search of a fix.
 
 | Limit | Why it stays |
 | --- | --- |
-| An address in an archive | A ZIP or `.gz` file could be unpacked, but not masked without packing it anew, and PDF, images and encrypted archives nest without end. Withholding all of them would damage clean downloads. Searching the first two, and withholding on a find, is possible and not done. `in_an_archive` in tests/faults/test_hiding_gaps.py is expected to fail |
+| An address in an encrypted archive, an image or a format without a library here | Withholding all of them would damage clean downloads. [The usual archives](bug-address-in-an-archive.md) are searched |
 | A host's name | It holds no address. Only a look-up of every word in every answer could tell, which an outsider could steer |
 | A bare number, hex or a list of octets | The same bytes are an id or an amount in an answer that must not change |
 | Forged SYNs lock out a /24 | A forger who repeats his SYNs sends exactly what the client does. Answering all makes the mesh a reflector aimed at that network, and any limit drops both alike |

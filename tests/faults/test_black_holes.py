@@ -7,8 +7,6 @@ import termios
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.network import cut, drop, link, stop_dropping
