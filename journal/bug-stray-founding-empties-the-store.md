@@ -12,6 +12,9 @@ It keeps the last in `etcd.replaced`, from which the operator can force it.
 
 **Not built.** Founding only once a gateway answers would stop a mesh that is started controllers first. Ranking an unwitnessed founding lowest after a restart would make every disk forget its promise at once.
 
+**Still open** is that witnessed case. Letting the older store win whenever the later one is on hold was worked through, and not built. The later one has by then confirmed
+drains, imports and changes of the ledger's voters, which do not wait for the hold, so the choice would only move the loss. No site lifts a rule meanwhile.
+
 **Cost.** One more copy of the store after a forcing or a new founding, until it is deleted or a join needs the room. `models/resume.pml` has one founding, and so does not check this.
 
-**Tests.** tests/faults/test_store_disks.py: `first_ran_by_themselves` and `replaced_by_mistake`.
+**Tests.** tests/faults/test_store_disks.py: `first_ran_by_themselves` and `replaced_by_mistake`, of which `brings_its_rules_back` is expected to fail.

@@ -22,7 +22,8 @@ void run(const node::Directories& directories, store::Force force) {
   ledger::ControllerEnd ledger(node, store);
   admission::add_notary(node);
   const rollout::ControllerEnd rules(node, store);
-  steering::ControllerEnd steering(node, store, [&rules] { return rules.refuse_backup(); });
+  steering::ControllerEnd steering(node, store,
+                                   std::bind_front(&rollout::ControllerEnd::refuse_export, &rules));
   serve_dashboard(node.api());
   route_calls(node, store);
   node.notify_ready();

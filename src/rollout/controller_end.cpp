@@ -102,8 +102,14 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
 
 ControllerEnd::~ControllerEnd() = default;
 
-std::optional<http::Response> ControllerEnd::refuse_backup() const {
-  return shell_->routes().refuse_backup();
+std::optional<http::Response> ControllerEnd::refuse_export(store::Term imported) const {
+  const api::Routes& routes = shell_->routes();
+  if (auto refusal = routes.refuse_backup()) return refusal;
+  if (routes.leader()->state().lost_in_term() <= imported.value) return std::nullopt;
+  return http::Response::error(
+      409,
+      "the store has lost its plan, and gives no export until `seawall steering import`; "
+      "`seawall rules resume` accepts the plan as it is");
 }
 
 }  // namespace seawall::rollout

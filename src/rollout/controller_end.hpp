@@ -14,8 +14,9 @@ class ControllerEnd {
   ControllerEnd(node::Node& node, store::Store& store);
   ~ControllerEnd();
 
-  /// The answer to a call for any backup, unless the store is known to have lost nothing.
-  [[nodiscard]] std::optional<http::Response> refuse_backup() const;
+  /// The answer to a call for the plan's backup, unless the store is known to have lost nothing since the
+  /// plan was `imported`.
+  [[nodiscard]] std::optional<http::Response> refuse_export(store::Term imported) const;
 
  private:
   class Shell;

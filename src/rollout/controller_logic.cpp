@@ -92,7 +92,10 @@ void ControllerLogic::lead(Recovered recovered) {
   const bool is_lost = claims_.show_loss(state);
   if (is_lost || skip_past_) {
     const Version seen = std::max(claims_.seen(), std::exchange(skip_past_, {}).value_or(Version{}));
-    if (is_lost) state.set_on_hold(true);
+    if (is_lost) {
+      state.set_on_hold(true);
+      state.set_lost_in_term(term_->value);
+    }
     // A deposed leader sees the same, but its write fails.
     const auto on_skipped = [this, term = term_, is_lost, head = state.head(), seen] {
       if (is_lost) {

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/files.hpp"
+#include "base/random.hpp"
 #include "node/node.hpp"
 #include "rollout/gateway_logic.hpp"
 #include "rollout/thread.hpp"
@@ -78,21 +79,29 @@ class GatewayEnd::Shell {
                  partners_file_.string());
   }
 
-  /// The file has the version, and then its term and the mesh's authority unless 0.2.0 wrote it.
+  /// The version, its term, and a checksum that also shows whose mesh wrote them.
+  [[nodiscard]] std::string to_line(Stamp stamp) const {
+    const std::string numbers = fmt::format("{} {}", stamp.version.value, stamp.term.value);
+    return fmt::format("{} {}\n", numbers, stable_hash(numbers) ^ authority_);
+  }
+
   void load_version() {
     if (!exists(version_file_)) return;
     Stamp stamp;
-    std::uint64_t authority = 0;
-    std::istringstream(read_file(version_file_)) >> stamp.version.value >> stamp.term.value >> authority;
-    if (authority != 0 && authority != authority_) return;
+    const std::string line = read_file(version_file_);
+    std::istringstream(line) >> stamp.version.value >> stamp.term.value;
+    is_from_0_2_0_ = line == fmt::format("{}\n", stamp.version.value);
+    if (!is_from_0_2_0_ && line != to_line(stamp))
+      return spdlog::warn("ignoring {}, which is damaged or another mesh's", version_file_.string());
     saved_ = stamp;
-    logic_.remember(saved_);
+    logic_.remember(stamp);
   }
 
   void save_version() {
-    if (logic_.received().version <= saved_.version) return;
+    if (logic_.received().version < (is_from_0_2_0_ ? saved_.version : saved_.version.next())) return;
+    is_from_0_2_0_ = false;
     saved_ = logic_.received();
-    save(version_file_, fmt::format("{} {} {}\n", saved_.version.value, saved_.term.value, authority_));
+    save(version_file_, to_line(saved_));
   }
 
   void save(Path file, std::string content) {
@@ -135,6 +144,7 @@ class GatewayEnd::Shell {
   Path version_file_;
   std::uint64_t authority_;
   Stamp saved_;
+  bool is_from_0_2_0_ = false;  // The file, which then has only the version.
   ThreadPool thread_;
   GatewayLogic logic_;
   wire::Abusers abusers_;

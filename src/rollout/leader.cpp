@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "rollout/lineage.hpp"
 #include "rollout/subscriber.hpp"
 
 namespace seawall::rollout {

@@ -5,6 +5,7 @@
 #include "config/rules_settings.hpp"
 #include "rollout/editor.hpp"
 #include "rollout/feed.hpp"
+#include "rollout/lineage.hpp"
 #include "rollout/progress.hpp"
 #include "rollout/recovery.hpp"
 
@@ -47,11 +48,13 @@ class Leader {
 
   /// Ends the hold that follows a loss of the store, and lets the sites have the log as it now is.
   void resume() { writer_.resume(); }
+  /// The same, and gives up what else the store has lost.
+  void accept_loss() { writer_.accept_loss(); }
   /// Call once enough nodes have been heard, and have nothing that the log lacks.
   void note_checked() { writer_.note_checked(); }
 
   /// Whether that has happened since the store last started from a disk. Until then nothing is sent.
-  [[nodiscard]] bool is_checked() const { return state().checked_in_term() >= first_term_.value; }
+  [[nodiscard]] bool is_checked() const { return rollout::is_checked(state(), first_term_); }
   [[nodiscard]] const stored::State& state() const { return writer_.stored(); }
   [[nodiscard]] bool is_on_hold() const { return writer_.stored().on_hold(); }
   [[nodiscard]] bool is_idle() const { return writer_.is_idle(); }

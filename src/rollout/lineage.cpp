@@ -24,6 +24,11 @@ void note_term(stored::State& state, store::Term term) {
   spell.set_term(term.value);
 }
 
+bool is_checked(const stored::State& state, store::Term first_term) {
+  // After a clock has gone back, terms may be far above the next first term.
+  return first_term.value == 0 || state.checked_in_term() == first_term.value;
+}
+
 void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
   sites_ = std::move(sites);
   gateways_ = std::move(gateways);
@@ -44,7 +49,10 @@ bool Claims::are_enough() const {
 
 bool Claims::is_foreign(Stamp stamp, const stored::State& state) const {
   if (stamp.version.value > state.head()) return true;
-  if (stamp.version.value >= state.skipped_to()) return conflict(stamp.term, term_of(state, stamp.version));
+  if (stamp.version.value >= state.skipped_to()) {
+    const bool was_withheld = state.withheld_from() != 0 && stamp.version.value >= state.withheld_from();
+    return was_withheld || conflict(stamp.term, term_of(state, stamp.version));
+  }
   // The snapshot at the skip replaces whatever came before it.
   const store::Term skipper = term_of(state, {state.skipped_to()});
   return precedes(skipper, stamp.term) && stamp.term < leader_;

@@ -18,6 +18,9 @@ store::Term term_of(const stored::State& state, Version version);
 /// Records that `term` writes the head.
 void note_term(stored::State& state, store::Term term);
 
+/// Whether the log has been compared with the nodes' since the store last started from a disk.
+bool is_checked(const stored::State& state, store::Term first_term);
+
 /// What each site and gateway has told the leader of one term that it has.
 class Claims {
  public:

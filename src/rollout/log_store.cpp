@@ -157,9 +157,12 @@ LogWriter::LogWriter(store::Store& store, store::Term term, stored::State state,
                      std::function<void()> on_stored)
     : store_(store),
       term_(term),
+      first_term_(store.first_term()),
       on_stored_(std::move(on_stored)),
       stored_(std::move(state)),
       next_(stored_) {
+  if (!is_checked(next_, first_term_) && next_.withheld_from() == 0)
+    next_.set_withheld_from(next_.head() + 1);
   send(erase_leftovers(stored_));
 }
 
@@ -207,8 +210,14 @@ void LogWriter::resume() {
   note_checked();
 }
 
+void LogWriter::accept_loss() {
+  next_.set_lost_in_term(0);
+  resume();
+}
+
 void LogWriter::note_checked() {
-  next_.set_checked_in_term(term_.value);
+  next_.set_checked_in_term(first_term_.value);
+  next_.set_withheld_from(0);
   write_next();
 }
 
@@ -221,6 +230,7 @@ void LogWriter::write_next() {
     const bool state_is_due =
         next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
         next_.checked_in_term() != stored_.checked_in_term() || next_.snapshot() != stored_.snapshot() ||
+        next_.lost_in_term() != stored_.lost_in_term() ||
         next_.clock_s() >= stored_.clock_s() + (clock_times_rules_ ? 1 : kIdleStep);
     if (operations(write) == 0 && !(state_is_due && flights_.empty())) return;
     send(std::move(write));

@@ -66,6 +66,8 @@ class LogWriter {
 
   /// Ends a hold, with a skip to the head, so that no node passes through the versions before it.
   void resume();
+  /// The same, and forgets that anything was lost.
+  void accept_loss();
   /// Records that the log has been checked against the other nodes.
   void note_checked();
 
@@ -95,6 +97,7 @@ class LogWriter {
 
   store::Store& store_;
   store::Term term_;
+  store::Term first_term_;
   std::function<void()> on_stored_;
   stored::State stored_;
   stored::State next_;

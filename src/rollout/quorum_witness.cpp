@@ -16,8 +16,8 @@ void QuorumWitness::tick(store::Term term, const Claims& claims, Instant now) {
                                       answers = std::exchange(waiting_, {})](const auto& state) mutable {
     --reads_in_flight_;
     if (!state) return;
-    const bool is_checked = state->checked_in_term() >= store_.first_term().value || claims.are_enough();
-    const bool vouches = is_checked && !state->on_hold() && !claims.show_loss(*state);
+    const bool is_known = is_checked(*state, store_.first_term()) || claims.are_enough();
+    const bool vouches = is_known && !state->on_hold() && !claims.show_loss(*state);
     for (auto& [to, answer] : answers) {
       answer.set_released(state->released());
       answer.set_released_term(term_of(*state, {state->released()}).value);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "rules/text.hpp"
@@ -185,7 +186,19 @@ std::vector<std::pair<ListId, std::string>> Book::assign_lists(Edit& edit) const
 }
 
 void Book::keep_later_changes(Edit& edit, LogTime now, Edited& result) const {
-  result.kept = std::erase_if(
+  // 0.2.0 did not note what a write left, so only their number tells its own removals from later ones.
+  const auto seems_removed = [&](const Record& undo) {
+    return undo.since == Version{} && !undo.remove && !table_.find(undo);
+  };
+  if (edit.undone_removals == 0) {
+    result.kept = std::erase_if(edit.records, seems_removed);
+  } else if (std::cmp_greater(std::ranges::count_if(edit.records, seems_removed), edit.undone_removals)) {
+    result.refusal = fmt::format(
+        "some rules of version {} were removed later, and the release that wrote it "
+        "left no way to tell which",
+        edit.undone.value);
+  }
+  result.kept += std::erase_if(
       edit.records, [&](const Record& undo) { return table_.has_changed_since(edit.undone, undo, now); });
   if (result.kept > 0 && edit.records.empty())
     result.refusal =

@@ -42,6 +42,7 @@ struct Edit {
   bool refuse_protected = false;  ///< Rather than leave out the rules that would block a protected address.
   std::vector<std::string> lists;
   Version undone;
+  size_t undone_removals = SIZE_MAX;  ///< That version removed no more rules.
 };
 
 /// What an edit is judged against.

@@ -87,15 +87,19 @@ void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
       {rule.match.conditions, rule.action, change.list, rule.rate_pps, change.expires, change.since});
 }
 
+std::optional<Record> Table::find(const Record& key) const {
+  const auto entry = by_source_.find(key.rule.match.source);
+  if (entry == by_source_.end()) return std::nullopt;
+  for (const Slot& slot : entry->second) {
+    if (const Record held = slot.to_record(entry->first); compare_keys(held, key) == 0) return held;
+  }
+  return std::nullopt;
+}
+
 bool Table::has_changed_since(Version version, const Record& undo, LogTime now) const {
   const std::uint64_t left = undo.since.value;
-  if (const auto entry = by_source_.find(undo.rule.match.source); entry != by_source_.end()) {
-    for (const Slot& slot : entry->second) {
-      const Record held = slot.to_record(entry->first);
-      if (compare_keys(held, undo) != 0) continue;
-      return held.since != version && fingerprint(held) != left && fingerprint(held) != fingerprint(undo);
-    }
-  }
+  if (const auto held = find(undo))
+    return held->since != version && fingerprint(*held) != left && fingerprint(*held) != fingerprint(undo);
   const LogTime expires = left >> 32;
   return left != 0 && !undo.remove && (expires == 0 || expires > now);
 }

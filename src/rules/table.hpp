@@ -37,6 +37,8 @@ class Table {
   /// Whether a later write has changed what `undo`, a record of that version's Applied::undo, would put back.
   [[nodiscard]] bool has_changed_since(Version version, const Record& undo, LogTime now) const;
 
+  /// The one with the same key.
+  [[nodiscard]] std::optional<Record> find(const Record& key) const;
   /// In no order.
   void for_each(const std::function<void(const Record&)>& visit) const;
   /// Those whose source holds the address.

@@ -93,7 +93,6 @@ void Disk::prepare_to_join(Epoch epoch) const {
 void Disk::clear() const {
   recover();
   set_aside(data_);
-  promise({});
 }
 
 void Disk::recover() const {
@@ -111,7 +110,7 @@ void Disk::set_aside(const Path& folder) const {
   if (read_log_position(folder) == LogPosition{}) return discard(folder);
   discard(replaced_);
   rename(folder, replaced_);
-  spdlog::warn("this disk held another store, which is now in {}", replaced_.string());
+  spdlog::warn("the store that this disk held is now in {}", replaced_.string());
 }
 
 /// A crash must not leave half of it under its name.

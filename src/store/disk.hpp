@@ -3,7 +3,7 @@
 //   STATE/store-promise  the latest epoch that it has heard of
 //   STATE/etcd           etcd's data, with the file "epoch"
 //   STATE/etcd.former    the data that it had before, until the member that is joining has a vote
-//   STATE/etcd.replaced  the last data that gave way to a store of another founding, for an operator to force
+//   STATE/etcd.replaced  the last data that was damaged or of another founding, for an operator to force
 //
 // So a controller that is stopped while it joins still has every write that it ever voted for.
 #pragma once
@@ -29,7 +29,7 @@ class Disk {
   /// Makes all that the log holds the start of `epoch`.
   void prepare_to_resume(Epoch epoch) const;
   void prepare_to_join(Epoch epoch) const;
-  /// Sets the data aside, and drops the promise.
+  /// Sets the data aside.
   void clear() const;
   /// If a join was cut short, keeps the data that counts.
   void recover() const;

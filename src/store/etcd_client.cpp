@@ -16,6 +16,7 @@ constexpr Duration kQuorumTimeout = 10s;
 /// Raft silently drops a change of members that meets another or an election, so these are soon tried again.
 constexpr Duration kMembershipTimeout = 3s;
 constexpr Duration kRewriteTimeout = 300s;
+constexpr Duration kWholeStoreTimeout = 100s;
 
 /// The JSON mapping writes 64-bit numbers as text, and leaves out zeros.
 std::uint64_t number(const Json& object, const char* key) {
@@ -33,14 +34,6 @@ std::string bytes(const Json& object, const char* key) {
   return decoded;
 }
 
-/// The first key after all that start with `prefix`. etcd takes "\0" for the end of all keys.
-std::string end_of(std::string prefix) {
-  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
-  if (prefix.empty()) return {'\0'};
-  ++prefix.back();
-  return prefix;
-}
-
 /// A member that has never run has no name yet, so its URL is what identifies it.
 std::vector<EtcdMember> to_members(const Json& answer) {
   std::vector<EtcdMember> members;
@@ -55,6 +48,13 @@ std::vector<EtcdMember> to_members(const Json& answer) {
 }
 
 }  // namespace
+
+std::string end_of(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  ++prefix.back();
+  return prefix;
+}
 
 Json EtcdClient::post(const std::string& path, const Json& body, Duration timeout) const {
   // A fresh connection each time: on a kept one that had closed, curl would send the request again.
@@ -76,12 +76,25 @@ MemberStatus EtcdClient::status() const {
 }
 
 std::vector<Entry> EtcdClient::read(const std::string& prefix) const {
-  const Json range{{"key", base64(prefix.empty() ? std::string{'\0'} : prefix)},
-                   {"range_end", base64(end_of(prefix))}};
-  Json answer = post("kv/range", range, kQuorumTimeout);
-  std::vector<Entry> entries;
-  for (const Json& entry : answer["kvs"]) entries.push_back({bytes(entry, "key"), bytes(entry, "value")});
-  return entries;
+  return std::move(read_together({prefix}).at(0));
+}
+
+std::vector<std::vector<Entry>> EtcdClient::read_together(const std::vector<std::string>& prefixes) const {
+  Json operations = Json::array();
+  for (const std::string& prefix : prefixes) {
+    const Json range{{"key", base64(prefix.empty() ? std::string{'\0'} : prefix)},
+                     {"range_end", base64(end_of(prefix))}};
+    operations.push_back({{"request_range", range}});
+  }
+  Json answer = post("kv/txn", {{"success", std::move(operations)}},
+                     std::ranges::count(prefixes, "") > 0 ? kWholeStoreTimeout : kQuorumTimeout);
+  std::vector<std::vector<Entry>> ranges;
+  for (Json& response : answer.at("responses")) {
+    std::vector<Entry>& entries = ranges.emplace_back();
+    for (const Json& entry : response.at("response_range")["kvs"])
+      entries.push_back({bytes(entry, "key"), bytes(entry, "value")});
+  }
+  return ranges;
 }
 
 bool EtcdClient::write_if(const Entry& guard, const Write& write) const {

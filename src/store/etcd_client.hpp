@@ -27,6 +27,9 @@ struct EtcdMember {
   bool is_learner = false;
 };
 
+/// The first key after all that start with `prefix`. etcd takes "\0" for the end of all keys.
+std::string end_of(std::string prefix);
+
 /// Every call throws Error if etcd refuses it or does not answer.
 class EtcdClient {
  public:
@@ -34,6 +37,8 @@ class EtcdClient {
 
   [[nodiscard]] MemberStatus status() const;
   [[nodiscard]] std::vector<Entry> read(const std::string& prefix) const;
+  /// The entries under each prefix, as of one moment.
+  [[nodiscard]] std::vector<std::vector<Entry>> read_together(const std::vector<std::string>& prefixes) const;
   /// Applies `write` if `guard` holds its value, or does not exist and that value is empty.
   [[nodiscard]] bool write_if(const Entry& guard, const Write& write) const;
   void compact(std::uint64_t revision) const;

@@ -43,7 +43,7 @@ nlohmann::json settings_for(const EtcdLaunch& launch) {
       // One setting, as 3.4 and as later versions name it. Each ignores the other name.
       {"SnapshotCatchUpEntries", kWritesKept},
       {"experimental-snapshot-catch-up-entries", kWritesKept},
-      {"max-txn-ops", 1024},
+      {"max-txn-ops", 2048},  // A Write, and its checksums.
       {"max-request-bytes", kMaxWriteBytes + (1 << 20)},
       {"quota-backend-bytes", std::uint64_t{8} << 30},
       {"logger", "zap"},

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "store/checksums.hpp"
 
 namespace seawall::store {
 namespace {
 
-constexpr const char* kTermKey = "/term";
 constexpr Duration kHousekeepingInterval = 10s;
 
 Entry guard_for(Term term) {
@@ -23,11 +23,14 @@ Mark commit(const EtcdClient& etcd, Epoch epoch, const Entry& guard, Term term, 
 /// Terms start from the epoch's time and then rise by one, so those of an abandoned store stay below those of
 /// the store that replaced it.
 Mark take_next_term(const EtcdClient& etcd, Epoch epoch, Term witnessed) {
-  const auto held = etcd.read(kTermKey);
-  const Entry before = held.empty() ? Entry{kTermKey, ""} : held.front();
+  const Reading held = read_checked(etcd, kTermKey);
+  const Entry before = held.entries.empty() ? Entry{kTermKey, ""} : held.entries.front();
   const Term next =
       std::max({Term{std::stoull("0" + before.value)}.next(), witnessed.next(), Term{epoch.resumed_ms}});
-  return commit(etcd, epoch, before, next, {.puts = {guard_for(next)}});
+  const Write write{.puts = {guard_for(next)}};
+  const Mark mark = commit(etcd, epoch, before, next, held.has_checksums ? with_checksums(write) : write);
+  if (!held.has_checksums) renew_checksums(etcd, guard_for(next));
+  return mark;
 }
 
 }  // namespace
@@ -43,8 +46,9 @@ EtcdStore::EtcdStore(node::Node& node, Force force)
                 [this] { return !member_.is_outdated(); });
   node.add_need("half of the gateways, or the other controllers, to keep a write safe",
                 [this] { return !term_ || takes_writes(); });
-  node.add_status("store",
-                  [this] { return http::Json{{"state", member_.describe()}, {"leads", term_.has_value()}}; });
+  node.add_status("store", [this] {
+    return http::Json{{"state", member_.describe()}, {"leads", term_.has_value()}};
+  });
   node.add_metrics([this](node::Metrics& metrics) {
     metrics.gauge("store_serving", "Whether this controller is part of a quorum.",
                   member_.has_quorum() ? 1 : 0);
@@ -65,6 +69,9 @@ void EtcdStore::follow_member(Instant now) {
   if (term_ && member_.witnessed_term() > *term_) set_term(std::nullopt);
   if (!term_ && member_.has_quorum() && !status->is_full) claim_term();
   if (!term_) return;
+  // A read finds damage, which a rolling restart would otherwise copy to every controller.
+  const bool had_joiner = std::exchange(has_joiner_, member_.has_joiner());
+  if (has_joiner_ && !had_joiner) read("", [](const auto&) {});
   if (now >= next_housekeeping_) {
     next_housekeeping_ = now + kHousekeepingInterval;
     keep_house(status->revision);
@@ -133,9 +140,14 @@ void EtcdStore::free_space() {
 
 void EtcdStore::read(const std::string& prefix, std::function<void(std::optional<std::vector<Entry>>)> done) {
   if (!member_.serving_status()) return post(node_.loop(), [done] { done(std::nullopt); });
-  readers_.run(
-      [etcd = member_.client(), prefix] { return etcd.read(prefix); },
-      [done = std::move(done)](Outcome<std::vector<Entry>> entries) { done(std::move(entries.value)); });
+  readers_.run([etcd = member_.client(), prefix] { return read_checked(etcd, prefix); },
+               [this, id = member_.serving_status()->id, done = std::move(done)](Outcome<Reading> reading) {
+                 if (!reading.value) return done(std::nullopt);
+                 if (!reading.value->damaged_key) return done(std::move(reading.value->entries));
+                 if (member_.serving_status() && member_.serving_status()->id == id)
+                   member_.give_up_damaged_data(*reading.value->damaged_key);
+                 done(std::nullopt);
+               });
 }
 
 void EtcdStore::write(Term term, Write write, std::function<void(bool)> done) {
@@ -157,13 +169,15 @@ void EtcdStore::send_writes() {
       if (!counts && term_ == term) set_term(std::nullopt);
       done(counts);
     };
-    writers_.run([etcd = member_.client(), epoch = member_.epoch(), term,
-                  write = std::move(write)] { return commit(etcd, epoch, guard_for(term), term, write); },
-                 [this, term, finish, began = Clock::now()](const Outcome<Mark>& mark) {
-                   if (mark.value && term_ == term) return confirm(*mark.value, Stake::data, began, finish);
-                   if (!mark.value) spdlog::warn("{}", mark.error);
-                   finish(false);
-                 });
+    writers_.run(
+        [etcd = member_.client(), epoch = member_.epoch(), term, write = std::move(write)]() mutable {
+          return commit(etcd, epoch, guard_for(term), term, with_checksums(std::move(write)));
+        },
+        [this, term, finish, began = Clock::now()](const Outcome<Mark>& mark) {
+          if (mark.value && term_ == term) return confirm(*mark.value, Stake::data, began, finish);
+          if (!mark.value) spdlog::warn("{}", mark.error);
+          finish(false);
+        });
   }
 }
 

@@ -43,6 +43,7 @@ class EtcdStore final : public Store {
   Member member_;
   std::optional<Term> term_;
   bool is_claiming_ = false;
+  bool has_joiner_ = false;
   std::vector<Unsent> unsent_;  // The next leader would act on what is in etcd, safe or not.
   std::vector<std::function<void(std::optional<Term>)>> handlers_;
   Instant next_housekeeping_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "store/checksums.hpp"
 #include "store/marks.hpp"
 #include "store/seats.hpp"
 #include "store/sockets.hpp"
@@ -69,10 +70,23 @@ bool Member::has_quorum() const {
   return status_ && (epoch().is_forced || has_enough_voters(members_, node_.config().controllers.size()));
 }
 
+bool Member::has_joiner() const {
+  return std::ranges::count(standings(Clock::now()), Phase::joining, &Standing::phase) > 0;
+}
+
 void Member::witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done) {
   const Instant now = Clock::now();
   witnesses_.await(mark, began, now, std::move(done), stake);
   ask_gateways(now);
+}
+
+void Member::give_up_damaged_data(const std::string& key) {
+  spdlog::error("this controller's copy of the store is damaged at {:?}, and is no longer used", key);
+  attempt([&] {
+    stop_etcd();
+    disk_.clear();
+    own_.disk.reset();
+  });
 }
 
 bool Member::can_confirm() const {
@@ -412,12 +426,22 @@ void Member::probe(Instant now) {
 
 void Member::inspect(Instant now) {
   const auto look = [own = client(), peer = serving_peer(now), disk = disk_, joined_as = joined_as_,
-                     is_joining = own_.phase == Phase::joining, is_hung = now > hung_from_] {
+                     is_joining = own_.phase == Phase::joining, is_resuming = own_.phase == Phase::resuming,
+                     is_forced = epoch().is_forced, is_hung = now > hung_from_] {
     Inspection found{.status = try_call([&] { return own.status(); })};
     found.has_vote =
         !is_hung && found.status && !found.status->is_learner && found.status->leader != MemberId{};
     if (found.has_vote) {
       found.members = own.members();
+      if (is_resuming && found.status->is_full)
+        own.free_space();  // Past its quota it answers no transaction.
+      // The others are about to give up their copies for this one.
+      if (is_resuming) found.damaged_key = read_checked(own, "").damaged_key;
+      if (found.damaged_key && is_forced) {
+        spdlog::error("the forced store is damaged at {:?}, and is taken as it is; restore your backups",
+                      *std::exchange(found.damaged_key, std::nullopt));
+        void_checksums(own);
+      }
       return found;
     }
     if (!peer) {
@@ -443,6 +467,7 @@ void Member::inspect(Instant now) {
 
 void Member::adopt(Inspection inspection) {
   if (inspection.was_removed) return stop_etcd();
+  if (inspection.damaged_key) return give_up_damaged_data(*inspection.damaged_key);
   if (own_.phase == Phase::joining && inspection.has_vote) {
     disk_.finish_join();
     own_.phase = Phase::running;

@@ -31,6 +31,8 @@ class Member {
   /// Whether it serves, and enough controllers have joined for a write to be safe.
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] bool leads_etcd() const { return status_ && status_->leader == status_->id; }
+  /// Whether another controller has begun to copy the store.
+  [[nodiscard]] bool has_joiner() const;
   [[nodiscard]] Epoch epoch() const { return own_.promised; }
   /// The highest term that a gateway is known to have witnessed. Zero if this store has been replaced, as it
   /// must not outbid its successor.
@@ -39,6 +41,8 @@ class Member {
   }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
   void witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done);
+  /// Goes on as a controller that has lost its disk.
+  void give_up_damaged_data(const std::string& key);
   void abandon_writes() { witnesses_.abandon(); }
   /// Whether enough gateways or controllers are there for a write to count.
   [[nodiscard]] bool can_confirm() const;
@@ -57,6 +61,7 @@ class Member {
     std::optional<MemberStatus> status;
     std::vector<EtcdMember> members;
     std::optional<Extent> disk;
+    std::optional<std::string> damaged_key;
     bool has_vote = false;
     bool was_removed = false;
   };

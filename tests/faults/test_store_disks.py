@@ -1,4 +1,5 @@
 """The controllers' store beside a disk that comes from elsewhere, hangs or is damaged."""
+import signal
 from pathlib import Path
 
 import pytest
@@ -79,7 +80,7 @@ def test_new_controllers_that_first_ran_by_themselves_do_not_empty_the_store(new
     assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
 
 
-def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
+def replace_the_controller_and_bring_it_back():
     mesh = Mesh().up()
     mesh.must("rules add drop 192.0.2.1")
     mesh.stop("c-1")
@@ -93,6 +94,16 @@ def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_for
     mesh.install("c-1")
     mesh.start("c-1")
     require(until(lambda: mesh.local("c-1").get("store", {}).get("state") == "serving", 60), "it does not serve")
+    return mesh
+
+
+@pytest.mark.open_bug("a store that was founded later wins once the gateways have witnessed it")
+def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back():
+    assert "192.0.2.1" in listed(replace_the_controller_and_bring_it_back())
+
+
+def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
+    mesh = replace_the_controller_and_bring_it_back()
     assert Path("state-c-1/etcd.replaced").exists()
 
     mesh.stop("c-1")
@@ -122,7 +133,6 @@ def test_two_controllers_resume_beside_one_whose_disk_hangs(leads):
     assert mesh.ctl("status --wait 60").code == 0
 
 
-@pytest.mark.open_bug("etcd's database has no checksums, and the others copy the disk that resumes")
 def test_a_bad_bit_at_one_of_three_controllers_lifts_no_block():
     mesh = Mesh(THREE_ORIGINS, controllers=3).up()
     version = mesh.json("rules add drop 192.0.2.1")["version"]
@@ -137,7 +147,56 @@ def test_a_bad_bit_at_one_of_three_controllers_lifts_no_block():
     assert "192.0.2.1" in mesh.must("rules list")
 
 
-@pytest.mark.open_bug("a version that 0.2.0 wrote has no term, so another of the same number passes for it")
+def test_a_bad_bit_at_a_running_leader_is_not_handed_on_by_a_rolling_restart():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    mesh.must("rules add --list partners-old drop 192.0.2.1")
+    leader = until(mesh.leader, 20)
+    database = Path(f"state-{leader}/etcd/member/snap/db")
+    require(until(lambda: b"partners-old" in database.read_bytes(), 20), "the list is not in the database")
+    mesh.signal_all(leader, signal.SIGSTOP)
+    with database.open("r+b") as file:
+        file.write(database.read_bytes().replace(b"partners-old", b"partners-olf"))
+    mesh.signal_all(leader, signal.SIGCONT)
+    mesh.restart(next(name for name in mesh.controllers if name != leader))
+    assert until(Path(f"state-{leader}/etcd.replaced").exists, 30)
+    assert mesh.ctl("status --wait 60").code == 0
+    assert "partners-old" in listed(mesh)
+
+
+def test_a_lone_controller_with_a_bad_bit_goes_on_hold_and_can_be_restored_or_forced():
+    mesh = Mesh().up()
+    mesh.must("rules add --list partners-old drop 192.0.2.1")
+    version = mesh.json("rules add drop 192.0.2.2")["version"]
+    mesh.must("rules backup rules.txt")
+    database = Path("state-c-1/etcd/member/snap/db")
+    require(until(lambda: b"rules/log/%020d" % version in database.read_bytes(), 20), "the versions are not in the database")
+    mesh.kill("c-1")
+    database.write_bytes(database.read_bytes().replace(b"partners-old", b"partners-olf"))
+    mesh.start("c-1")
+    assert until(lambda: is_on_hold(mesh), 60)
+    assert not mesh.router.answers_syn(1, "192.0.2.1")
+    mesh.must("rules restore rules.txt")
+    assert "partners-old" in mesh.must("rules lists")
+
+    mesh.stop("c-1")
+    sh("rm -r state-c-1/etcd; mv state-c-1/etcd.replaced state-c-1/etcd")
+    mesh.start("c-1", words="--force-store")
+    assert until(lambda: "partners-olf" in mesh.ctl("rules lists").text, 40)
+
+
+def test_a_bad_bit_in_a_gateways_note_of_the_version_stops_no_write():
+    mesh = Mesh().up()
+    version = mesh.json("rules add drop 192.0.2.1")["version"]
+    require(until(lambda: has_noted("a1", version), 20), "the gateway notes no version")
+    mesh.kill("a1")
+    file = Path("state-a1/rules-version")
+    number, term, rest = file.read_bytes().split(b" ")
+    file.write_bytes(b" ".join([number, term[:-1] + bytes([term[-1] ^ 1]), rest]))
+    mesh.start("a1")
+    assert until(lambda: mesh.local("a1").get("rules", {}).get("vouches") or is_on_hold(mesh), 30)
+    assert writes(mesh, "drop 192.0.2.2") and not is_on_hold(mesh)
+
+
 def test_a_lost_store_is_noticed_although_it_has_reached_the_last_version_of_0_2_0():
     mesh = Mesh().up()
     version = mesh.json("rules add drop 192.0.2.1")["version"]

@@ -205,8 +205,7 @@ def test_a_store_that_has_lost_its_rules_or_may_have_gives_no_backup():
     assert [mesh.ctl(words).code for words in backups] == [0, 0]
 
 
-@pytest.mark.parametrize("first", ["steering import plan.json", pytest.param(
-    "rules restore rules.txt", marks=pytest.mark.open_bug("restoring the rules ends the hold for the plan too"))], ids=["plan", "rules"])
+@pytest.mark.parametrize("first", ["steering import plan.json", "rules restore rules.txt"], ids=["plan", "rules"])
 def test_an_export_half_way_through_a_restore_does_not_empty_the_saved_plan(first):
     mesh = Mesh().up()
     mesh.must("steering mode frozen")
@@ -217,6 +216,21 @@ def test_an_export_half_way_through_a_restore_does_not_empty_the_saved_plan(firs
     mesh.must(first)
     mesh.ctl("steering export plan.json")
     assert "frozen" in Path("plan.json").read_text()
+
+
+@pytest.mark.parametrize("steps", [["rules restore rules.txt", "steering import plan.json"], ["steering import plan.json", "rules restore rules.txt"],
+                                   ["rules restore rules.txt", "rules resume"], ["rules resume"]], ids=["rules", "plan", "no_plan", "nothing"])
+def test_the_plan_can_be_exported_again_only_once_a_restore_is_complete(steps):
+    mesh = Mesh().up()
+    mesh.must("rules backup rules.txt")
+    mesh.must("steering export plan.json")
+    lose_the_store(mesh)
+    for words in steps:
+        assert until(lambda: mesh.ctl("steering export new.json").code == 2, 20)
+        mesh.must(words)
+        mesh.restart("c-1")
+        require(until(lambda: mesh.local("c-1").get("rules"), 30), "no controller leads")
+    assert until(lambda: mesh.ctl("steering export new.json").code == 0, 20)
 
 
 def test_a_refused_restore_changes_nothing():

@@ -67,6 +67,26 @@ TEST_F(LostStoreTest, ALossIsNoticedAlthoughTheNumbersHaveCaughtUp) {
   expect_same_rules_everywhere();
 }
 
+TEST_F(LostStoreTest, AnOldDiskWaitsForTheGatewaysWordAlthoughTheClockHasGoneBack) {
+  const store::Term first = mesh.quorum.first_term;
+  mesh.quorum.term = {1000};
+  lose_store();
+  mesh.quorum.first_term = first.next();
+  mesh.start("controller");
+  mesh.run_for(6s);
+  ASSERT_TRUE(mesh.leader()->is_checked());
+  old_disk = mesh.quorum.entries;
+  write();
+
+  mesh.kill("");
+  lose_store();
+  mesh.quorum.first_term = first.next().next();
+  mesh.start("controller");
+  mesh.start("site");
+  mesh.run_for(6s);
+  EXPECT_EQ(mesh.announcing(), 0);
+}
+
 TEST_F(LostStoreTest, RestartedSitesWaitForTheGatewaysWord) {
   write();
   mesh.kill("");

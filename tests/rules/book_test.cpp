@@ -166,6 +166,29 @@ TEST_F(BookTest, AnUndoLeavesLaterChangesAlone) {
   EXPECT_THAT(write(overtaken).refusal, Optional(HasSubstr("later writes")));
 }
 
+TEST_F(BookTest, AnUndoWithoutFingerprintsBringsBackNoRuleThatWasRemovedLater) {
+  const auto undo_of = [&](const Edited& edited) {
+    Edit undo{.kind = Edit::Kind::undo,
+              .records = read_all(edited.applied.undo.pages),
+              .undone = world.version,
+              .undone_removals = edited.applied.tally.removed};
+    for (Record& record : undo.records) record.since = {};
+    return undo;
+  };
+  change("a",
+         "allow 10.0.0.1\nallow 10.0.0.2\nallow 10.0.0.3\nallow 10.0.0.4\nallow 10.0.0.5\nallow 10.0.0.6");
+  const Edit replacing = undo_of(change("a", "10.0.0.1\n10.0.0.2"));
+  const Edit overtaken = undo_of(change("a", "10.0.0.3\nremove 10.0.0.4"));
+  const Edit untouched = undo_of(change("a", "10.0.0.5\nremove 10.0.0.6"));
+  change("a", "remove 10.0.0.1\nremove 10.0.0.3");
+
+  const Edited undone = write(replacing);
+  EXPECT_EQ(undone.kept, 1);
+  EXPECT_THAT(lines(undone.applied.served), ElementsAre("allow 10.0.0.2/32"));
+  EXPECT_THAT(write(overtaken).refusal, Optional(HasSubstr("removed later")));
+  EXPECT_THAT(lines(write(untouched).applied.served), ElementsAre("allow 10.0.0.5/32", "allow 10.0.0.6/32"));
+}
+
 TEST_F(BookTest, ABackupRestoresEveryList) {
   change("b", "10.0.0.1 for 1m\nlimit 3 2001:db8::/32 ttl 4");
   change("protected", "allow 10.9.0.0/16");

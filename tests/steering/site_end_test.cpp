@@ -18,11 +18,12 @@ class SiteEndTest : public testing::Test {
   }
 
   /// Returns once the site has had the orders, and has reported since.
-  void order(node::Node& from, std::uint64_t generation, Lever lever) {
+  void order(node::Node& from, std::uint64_t generation, Lever lever, std::uint64_t term = 0) {
     const config::NodeId to = site->node.self().id;
     wire::Orders orders;
     orders.set_format(kWireFormat);
     orders.set_generation(generation);
+    orders.set_term(term);
     (*orders.mutable_levers())["transit"] = static_cast<std::uint32_t>(lever);
     ASSERT_TRUE(run_until([&] { return from.mesh().find_peer(to) != nullptr; }));
     from.mesh().send_message(to, mesh::Topic::plan, as_bytes(orders.SerializeAsString()));
@@ -46,6 +47,14 @@ TEST_F(SiteEndTest, ObeysOnlyNewerOrdersFromAController) {
   EXPECT_EQ(site->announcement, (announce::Announcement{.prepends = 2}));
   order(controller, 6, Lever::withdraw);
   EXPECT_FALSE(site->announcement.announced);
+}
+
+TEST_F(SiteEndTest, IgnoresTheLeaderOfAStoreThatWasReplaced) {
+  order(controller, 5, Lever::withdraw, 200);
+  order(controller, 6, Lever::announce, 100);
+  EXPECT_FALSE(site->announcement.announced);
+  order(controller, 6, Lever::announce);
+  EXPECT_TRUE(site->announcement.announced) << "a leader on 0.2.0 names no term";
 }
 
 TEST_F(SiteEndTest, KeepsItsOrdersAndItsFenceThroughARestart) {

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "http/client.hpp"
+#include "store/checksums.hpp"
 #include "store/gateway_end.hpp"
 #include "store/sockets.hpp"
 #include "tests/support/loopback_mesh.hpp"
@@ -66,6 +67,14 @@ class EtcdStoreTest : public testing::Test {
     }
     for (const auto& gateway : gateways) nodes.push_back(&gateway->node);
     return test::run_until(nodes, done, limit);
+  }
+
+  /// For a call to etcd that needs the members to talk meanwhile.
+  template <class Call>
+  std::invoke_result_t<Call> call(Call blocking) {
+    auto result = std::async(std::launch::async, blocking);
+    run_until([&] { return result.wait_for(0s) == std::future_status::ready; });
+    return result.get();
   }
 
   int leader() {
@@ -145,6 +154,35 @@ TEST_F(EtcdStoreTest, WritesApplyWholeAndReadsSeeThemEverywhere) {
   ASSERT_TRUE(write_at(leader(), *running.at(leader())->store.term(),
                        {.puts = {{"/a/5", binary}}, .erases = {"/a/1"}, .range_erases = {{"/a/2", "/a/4"}}}));
   for (const int index : {0, 1, 2}) EXPECT_TRUE(get(index, "/a/") == "a/4" + binary);
+}
+
+TEST_F(EtcdStoreTest, AReadShowsEachKindOfDamage) {
+  for (const char* key : {"/changed/1", "/gone/1", "/whole/1"}) put(key, "value");
+  const int damaged = leader();
+  const EtcdClient etcd(socket_of(damaged));
+  const Write damage{.puts = {{"/changed/1", "valud"}, {"/added/1", ""}}, .erases = {"/gone/1"}};
+  ASSERT_TRUE(call([&] { return etcd.write_if({"/none", ""}, damage); }));
+  for (const char* prefix : {"/changed/", "/gone/", "/added/", ""})
+    EXPECT_TRUE(call([&] { return read_checked(etcd, prefix); }).damaged_key) << prefix;
+  EXPECT_EQ(get(damaged, "/whole/"), "value");
+  EXPECT_EQ(get(damaged, "/changed/"), "no quorum");
+  EXPECT_TRUE(exists(folders(damaged).state / "etcd.replaced"));
+}
+
+TEST_F(EtcdStoreTest, WhatALeaderWroteWithoutChecksumsIsNoDamage) {
+  for (const char* key : {"/k/1", "/k/2"}) put(key, "old");
+  const EtcdClient etcd(socket_of(leader()));
+  const Entry term = call([&] { return etcd.read(kTermKey); }).at(0);
+  const Write unsummed{.puts = {{kTermKey, std::to_string(std::stoull(term.value) + 1)}, {"/k/1", "new"}},
+                       .erases = {"/k/2"}};
+  const int reader = leader();
+  ASSERT_TRUE(call([&] { return etcd.write_if(term, unsummed); }));
+  EXPECT_EQ(get(reader, "/k/"), "new");
+
+  put("/k/3", "er");
+  EXPECT_EQ(get(reader, "/k/"), "newer");
+  const Reading whole = call([&] { return read_checked(etcd, ""); });
+  EXPECT_TRUE(whole.has_checksums && !whole.damaged_key);
 }
 
 TEST_F(EtcdStoreTest, AFrozenLeaderIsReplacedAndFenced) {

@@ -1,4 +1,6 @@
 // The calls that change rules. Each makes one version.
+#include <ranges>
+
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "rollout/api/routes.hpp"
@@ -16,6 +18,8 @@ using rules::Edit;
 constexpr std::string_view kListsPath = "/v1/rules/lists/";
 constexpr std::string_view kDefaultList = "manual";
 constexpr size_t kMaxShownChanges = 100'000;
+
+constexpr const char* kRestore = "restore";
 
 std::vector<std::string_view> write_parameters(std::vector<std::string_view> own) {
   own.insert(own.end(), {"id", "note", "force", "dry_run", "limit", "wait", "timeout_s"});
@@ -148,7 +152,7 @@ void clear(const Call& call) {
 }
 
 void restore(const Call& call) {
-  Submission submission = make_submission(call, "restore");
+  Submission submission = make_submission(call, kRestore);
   submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body] {
     const std::string file = rules::expand_backup(body);
     Edit edit = rules::read_backup(file);
@@ -161,6 +165,19 @@ void restore(const Call& call) {
   submit(call.leader, std::move(submission), Reply(call));
 }
 
+/// The call that completes a restore says nothing of the plan, which has its own backup.
+void resume(const Call& call) {
+  Leader& leader = call.leader;
+  const auto is_restore_in_hold = [&](const stored::Receipt& receipt) {
+    return receipt.version() > leader.state().skipped_to() && receipt.summary() == kRestore;
+  };
+  const bool completes_restore =
+      leader.is_on_hold() &&
+      std::ranges::any_of(leader.editor().history().receipts() | std::views::values, is_restore_in_hold);
+  completes_restore ? leader.resume() : leader.accept_loss();
+  call.respond(Response::json(summarise(leader)));
+}
+
 /// The checks come only when its turn does, so that a retry is recognised even if the undo data has gone
 /// since.
 std::function<Edit()> make_undo(Edit edit, Version version, std::optional<stored::Receipt> receipt,
@@ -171,6 +188,7 @@ std::function<Edit()> make_undo(Edit edit, Version version, std::optional<stored
     if (inverse.bytes() != receipt->undo_bytes())
       throw InputError("version {} is too old to undo", version.value);
     edit.undone = version;
+    edit.undone_removals = receipt->removed();
     edit.records = rules::read_all(inverse.pages);
     return std::move(edit);
   };
@@ -204,10 +222,7 @@ void add_write_routes(Routes& routes) {
   routes.add("POST", "/v1/rules/undo", write_parameters({"version"}),
              std::bind_front(undo, std::cref(routes)));
   routes.add("POST", "/v1/rules/restore", write_parameters({}), restore);
-  routes.add("POST", "/v1/rules/resume", {}, [](const Call& call) {
-    call.leader.resume();
-    call.respond(Response::json(summarise(call.leader)));
-  });
+  routes.add("POST", "/v1/rules/resume", {}, resume);
 }
 
 }  // namespace seawall::rollout::api

@@ -123,20 +123,20 @@ class Api {
     services_.node.api().add("GET", path,
                              [api = *this, read = std::move(read), refuse = std::move(refuse)](
                                  const http::Request&, http::Respond respond) {
-                               if (auto refusal = refuse ? refuse() : std::nullopt)
-                                 return respond(std::move(*refusal));
-                               if (Leader* leader = api.leader_or_refuse(respond))
-                                 respond(Response::json(read(leader->helm())));
+                               Leader* leader = api.leader_or_refuse(respond);
+                               if (leader == nullptr) return;
+                               auto refusal = refuse ? refuse(leader->imported()) : std::nullopt;
+                               respond(refusal ? std::move(*refusal) : Response::json(read(leader->helm())));
                              });
   }
 
-  void add_command(const std::string& path, std::function<void(Helm&, const Json&)> command) const {
+  void add_command(const std::string& path, std::function<void(Leader&, const Json&)> command) const {
     services_.node.api().add(
         "POST", path,
         [api = *this, command = std::move(command)](const http::Request& request, http::Respond respond) {
           Leader* leader = api.leader_or_refuse(respond);
           if (leader == nullptr) return;
-          command(leader->helm(), request.body.empty() ? Json::object() : request.json());
+          command(*leader, request.body.empty() ? Json::object() : request.json());
           spdlog::info("steering: {} by {}", request.path, request.user);
           commit(*leader, std::move(respond));
         });
@@ -202,20 +202,21 @@ void add_routes(Services& services, std::function<Leader*()> find_leader) {
       "/v1/steering/plan",
       [](const Helm& helm) { return export_plan(helm.state(), helm.layout(), Clock::now()); },
       services.refuse_export);
-  api.add_command("/v1/steering/plan", [](Helm& helm, const Json& body) {
-    helm.import(read_exported_plan(body, helm.layout(), Clock::now()), Clock::now());
+  api.add_command("/v1/steering/plan",
+                  [](Leader& leader, const Json& body) { leader.import(body, Clock::now()); });
+  api.add_command("/v1/steering/mode", [](Leader& leader, const Json& body) {
+    leader.helm().set_mode(config::parse_steering_mode(body.at("mode").get<std::string>()));
   });
-  api.add_command("/v1/steering/mode", [](Helm& helm, const Json& body) {
-    helm.set_mode(config::parse_steering_mode(body.at("mode").get<std::string>()));
-  });
-  api.add_command("/v1/steering/pin", [](Helm& helm, const Json& body) {
+  api.add_command("/v1/steering/pin", [](Leader& leader, const Json& body) {
+    Helm& helm = leader.helm();
     const Lever lever = parse_lever(body.at("lever").get<std::string>());
     helm.pin(links_of(body, helm.layout()), lever, body.value("force", false), Clock::now());
   });
-  api.add_command("/v1/steering/unpin", [](Helm& helm, const Json& body) {
+  api.add_command("/v1/steering/unpin", [](Leader& leader, const Json& body) {
+    Helm& helm = leader.helm();
     helm.pin(links_of(body, helm.layout()), std::nullopt, body.value("force", false), Clock::now());
   });
-  api.add_command("/v1/steering/reshape", [](Helm& helm, const Json&) { helm.reshape(); });
+  api.add_command("/v1/steering/reshape", [](Leader& leader, const Json&) { leader.helm().reshape(); });
   services.node.api().add("POST", "/v1/steering/drain", std::bind_front(&Api::drain, api, true));
   services.node.api().add("POST", "/v1/steering/undrain", std::bind_front(&Api::drain, api, false));
 }

@@ -86,8 +86,16 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
   const Instant now = Clock::now();
   helm_.emplace(layout_, services.atlas, services.node.config().steering,
                 stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now);
-  if (!stored.is_null()) generation_ = stored.at("generation");
+  if (!stored.is_null()) {
+    generation_ = stored.at("generation");
+    imported_ = {stored.value("imported_in_term", std::uint64_t{})};
+  }
   commit();
+}
+
+void Leader::import(const nlohmann::json& plan, Instant now) {
+  helm_->import(read_exported_plan(plan, *layout_, now), now);
+  imported_ = term_;
 }
 
 Leader::~Leader() {
@@ -204,9 +212,11 @@ void Leader::write() {
     if (stored && write_wanted_) write();
   });
   services_.writer.run(
-      [state = helm_->state(), layout = layout_, generation = generation_, now = written_at_] {
+      [state = helm_->state(), layout = layout_, generation = generation_, imported = imported_,
+       now = written_at_] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["generation"] = generation;
+        saved["imported_in_term"] = imported.value;
         return dump_within(std::move(saved), store::kMaxWriteBytes);
       },
       lifetime_.guard([this, finish = std::move(finish)](Outcome<std::string> text) mutable {
@@ -219,6 +229,7 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   wire::Orders orders;
   orders.set_format(kWireFormat);
   orders.set_generation(generation_);
+  orders.set_term(term_.value);
   orders.set_names_every_link(true);
   orders.set_drained(is_told_to_drain(*helm_, site));
   orders.set_awaited_gateway(awaited_gateway(*helm_, site));

@@ -12,8 +12,8 @@ namespace seawall::steering {
 
 constexpr std::string_view kStateKey = "steering/state";
 
-/// The answer to a call for an export, if the store may have lost the plan.
-using RefuseExport = std::function<std::optional<http::Response>()>;
+/// The answer to a call for an export, if the store may have lost the plan since it was last imported.
+using RefuseExport = std::function<std::optional<http::Response>(store::Term imported)>;
 
 /// What outlives a term. Storing has a thread of its own, so that it never waits for a search.
 struct Services {
@@ -38,6 +38,10 @@ class Leader {
   void reconfigure(Instant now);
 
   Helm& helm() { return *helm_; }
+  /// Takes an exported plan. Throws InputError for a bad one.
+  void import(const nlohmann::json& plan, Instant now);
+  /// The term in which that last happened.
+  [[nodiscard]] store::Term imported() const { return imported_; }
   /// Stores the helm's state and sends the orders that follow from it. `done` hears whether that worked.
   void commit(std::function<void(bool)> done = {});
 
@@ -49,6 +53,7 @@ class Leader {
 
   Services& services_;
   store::Term term_;
+  store::Term imported_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Helm> helm_;
   std::optional<Lifetime> planning_;  // Ends with the layout that a search is for.

@@ -96,6 +96,8 @@ void SiteEnd::load_orders() {
 void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
   auto orders = decode_orders(payload);
   if (from.role != config::Role::controller || !orders) return;
+  if (orders->term() != 0 && orders->term() < leader_term_) return;
+  leader_term_ = std::max(leader_term_, orders->term());
   const bool changed = !same_orders(*orders, orders_);
   if (orders->generation() < orders_.generation() + changed) return;
   if (orders->names_every_link() && orders->commands() < orders_.commands()) return;  // 0.2.0 counts none

@@ -58,6 +58,7 @@ class SiteEnd {
   Hooks hooks_;
   Path orders_file_;
   wire::Orders orders_;
+  std::uint64_t leader_term_ = 0;  // The highest that this run has heard.
   announce::Announcements inherited_;
   asio::thread_pool saver_{1};  // A stalled disk must not stall the site.
   bool confirmed_ = false;
