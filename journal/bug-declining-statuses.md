@@ -1,20 +1,25 @@
 # A payment that ran before a declining status ran again
 
-**Found by** reading, and shown by an application that charges and then answers 408.
+**Found by** reading, and shown by an application that charges and then answers 307, 408 or 503.
 
 **Cause.** Nine statuses freed the key by default. Each was weighed again: does anything ordinary send it after the handler has begun?
 
 | Status | Who sends it | Now |
 | --- | --- | --- |
 | 408 | By the standard, a server that did not get the whole request. In practice also timeout middleware, whose handler goes on | Stored. If the request did not arrive whole the gateway knows that itself, and frees the key as for any 4xx |
+| 307, 308 | Routers ahead of the handler, but also a handler that redirects to a receipt with its framework's default status | Stored, and the request that follows is claimed under a key derived from the first |
+| 503 with `Retry-After` | Maintenance modes, but also a proxy's error page for an application that timed out or died | Stored |
 | 401, 407, 421, 425 | Their definitions say that the request was not applied, and SDKs retry 401 with a new token | Frees |
-| 307, 308 | They ask for the same request at another place, which would get 422 otherwise | Frees |
-| 429, 503 with `Retry-After` | Limiters and maintenance pages ahead of the handler. They invite the retry, and SDKs send it unchanged | Frees |
+| 429 | Limiters ahead of the handler. It invites the retry, and SDKs send it unchanged | Frees |
+
+**A first thought for redirects** was to let the request that follows set the stored redirect aside. If that request is then refused, the key is free and the first runs again.
+With a key for each step nothing is ever freed, and a client that starts over gets every answer again, where it used to get 422.
 
 **What cannot be fixed.** An application that charges and then says 429 sends the very bytes of one that did not charge. Storing them fails every payment that
 meets a limiter, for a whole retention; freeing charges this one twice. The brief's promise is about requests that a client saw acknowledged, and these statuses tell
 it the opposite. An operator who cannot trust them sets `declining_statuses = []`.
 
-**Cost.** A 408 to a whole request is replayed until it is resolved. Listing 408 brings the old way back.
+**Cost.** A 408 or 503 that did come instead of the work is replayed until it is resolved. Listing it brings the old way back, as the independent check and the SDKs' test now do for their applications.
+A request that follows a redirect takes up to two more round trips for each step, and gets 422 at a gateway of 0.2.0. A redirect to the very same URL is replayed in a loop.
 
-**Tests.** `test_a_payment_that_ran_before_a_declining_status_does_not_run_again`. `test_a_payment_that_ran_before_a_429_does_not_run_again` is expected to fail.
+**Tests.** `before_a_declining_status`, `chain_of_redirects`, `followed_a_redirect`, `redirect_that_left_it_unread`. `before_a_429` is expected to fail.

@@ -4,9 +4,9 @@
 
 **Cause.** Its cached roster had the higher version, and every node takes the highest from any other.
 
-**Fix.** The cache carries a hash of the mesh's authority, and another's is ignored. One that 0.2.0 wrote has none, and is believed only if it names this node.
+**Fix.** The cache carries a hash of the mesh's authority, and another's is ignored. One that 0.2.0 wrote has none, and is believed only once a peer shows a roster of the same ledger. At first it was enough that it named this node, which a trial's does.
 Refusing to start would also stop a mesh whose authority was lost and made anew, and the cache is never needed.
 
-**Not fixed.** A cache that 0.2.0 wrote in another mesh, under the same node name, is still believed.
+**Cost.** If the store is lost just as every node restarts from 0.2.0, the ledger is founded anew on their disks, and retirements are forgotten.
 
-**Test.** tests/faults/test_ledger_store.py: `a_disk_from_another_mesh`.
+**Test.** tests/faults/test_ledger_store.py: `a_disk_from_another_mesh`, `wrote_in_another_mesh`.

@@ -5,19 +5,25 @@ Each of these has a test that is expected to fail. Each pair of cases looks the 
 | Open | The case that looks the same | Test |
 | --- | --- | --- |
 | Two merchants send one key and one body under two tokens, and the second gets 409 | One merchant retries with a refreshed token. Running it charges twice. `account_header` says which header tells them apart | `two_merchants` |
-| A client that is known only by its address reads another's answer, if key, body and headers are all equal | A retry that leaves by another NAT address, which must get the answer | `Keys.ARepeatMayDifferInTracingFramingOrderAndAddress` shows that side |
+| A client that is known only by its address reads another's answer, if key, body and headers are all equal | A retry that leaves by another NAT address, which must get the answer | `only_by_its_address` |
 | A request runs behind a refusal that its client never read | One that is sent after reading the refusal. TCP acknowledges both alike. Only closing after every refusal ends it, and that answers overload with handshakes | `never_read` |
 | A key that was claimed and not sent stays lost after a power cut | One that was sent just before the cut. A durable mark of "sent" would double each request's wait, and the same gap would follow that mark | `after_a_power_cut` |
 | Two voters stop together, one reboots, and their range waits for the other | [One that is back on an old disk](bug-two-voters-stop-together.md) | `majority_of_origins` |
 | A payment runs again after a 429 that followed it | [A 429 that came instead](bug-declining-statuses.md) | `before_a_429` |
+| A mesh with no disk left runs old keys again | A first installation, which must take keys | `sites_are_new_too` |
+| A copy of an export from just before a loss frees a charged key | [A true export, after a request that never arrived](bug-export-of-lost-keys-hides-its-age.md) | `just_before_the_loss` |
 | A detour without a key gets 502 and never ran | [A host that is only frozen](bug-502-for-a-detour-that-never-ran.md) | `without_a_key` |
 
 An answer over 1 MiB gets 409 on a repeat (`large_answer`). That is a stated limit, and nothing runs twice. Every voter stores every answer, so some limit must
 stay, and a higher one only lets one client push out others' answers sooner.
 
-`init` passes a new service on a port that another has just left. It works offline, and only the ledger knows whether those keys have expired or were given up. The gateways' refusal changes nothing and names the cause.
+`init` passes a new service on a port that another has just left. It works offline, and only the ledger knows whether those keys have expired or were given up. The gateways' refusal changes nothing and names the cause (`reused_port_that_the_gateways`).
+
+A voter that was down keeps its keys past the retention, so a key that is used again then may get the old answer. Keys age by running time because a wall clock that jumps would forget them early, and that charges twice.
 
 ## Open, with a fix to try
 
 **A gateway is removed before it is stopped** (`reloads_first`). A reload revokes its certificate at once, so what it has in flight can no longer be settled. Keeping its session for the ledger alone
 would leave it sending detours to peers that ignore them, and would leave a revoked node able to write. Better would be for a reload to tell it first, and wait a few seconds while it sheds its clients.
+
+**Answers that one of several voters has lost to damage** (`one_of_three_voters`) come back only if it is to be the last voter. Repeats get another's copy meanwhile. It would have to read all its answers in the background to notice.

@@ -27,7 +27,13 @@ Json list_lost(Context& context, const std::string& api) {
   int unheard = 0;
   for (http::Query query;;) {
     const Json page = context.call("GET", api + "/lost", query);
-    lost.insert(lost.end(), page.at("lost").begin(), page["lost"].end());
+    // By this machine's clock, which also dates the operator's files.
+    const std::int64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    for (Json entry : page.at("lost")) {
+      entry["ended_unix_ms"] = now_ms - entry.value("ended_ms_ago", std::int64_t{0});
+      entry.erase("ended_ms_ago");
+      lost.push_back(std::move(entry));
+    }
     unheard = std::max(unheard, page.value("unheard_voters", 0));
     if (!page.contains("next")) break;
     query["after"] = page["next"];
@@ -68,8 +74,7 @@ std::vector<std::vector<Match>> identify(Context& context, const std::string& ap
       found.emplace_back();
       for (const Json& match : matches)
         found.back().push_back({match.at("hash"), match.value("request", ""),
-                                match.value("services", Cells()), match.value("origin", ""),
-                                match.value("answered", false)});
+                                match.value("services", Cells()), match.value("origin", "")});
     }
   }
   return found;
@@ -112,11 +117,17 @@ class Bulk {
     std::set<std::string> ids = picked_.ids;
     ids.merge(std::set(picked_.named));
     if (ids.empty() && refused_.empty()) fail_for_want_of_keys();
+    std::multiset<std::string> requests;
+    for (const Json& entry : lost_) requests.insert(entry.value("request", ""));
     for (const Json& entry : lost_) {
       const std::string id = entry.at("id");
+      if (picked_.ids.contains(id) && entry.contains("key")) continue;
       // A key names no attempt, so the file's age has to.
-      const std::string reason =
-          picked_.ids.contains(id) && entry.contains("key") ? "" : why_unknown_to_file(entry);
+      std::string reason = why_unknown_to_file(entry);
+      if (reason.empty() && entry.at("ended_unix_ms") > written_unix_ms_)
+        reason = "it may have been running after the file was written";
+      if (entry.contains("account_may_be_wider") && requests.count(entry.value("request", "")) == 1)
+        reason = "it may be another account's, so give its line of `seawall ledger lost`";
       if (!reason.empty() && ids.erase(id) > 0) refused_.push_back({{"id", id}, {"error", reason}});
     }
     resolve("not-run", ids);
@@ -176,8 +187,9 @@ class Bulk {
     }
     for (const std::string& gateway : entry.value("may_be_sent_by", Cells())) {
       if (!stopped_.contains(gateway))
-        return fmt::format("{0} is out of reach and may yet send it; if it has ended, add --stopped {0}",
-                           gateway);
+        return fmt::format(
+            "its gateway ({0}) is out of reach and may yet send it; if it has ended, add --stopped {0}",
+            gateway);
     }
     if (entry.at("ended_unix_ms") > written_unix_ms_)
       return "it may have been running after the file was written; export again";

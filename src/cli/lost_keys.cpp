@@ -48,9 +48,7 @@ class Picker {
     picked_.other_lines += file.rows().size();
     for (const Row& row : rows) judge(row, rows_naming[row.request] == 1);
     doubt_cut_keys(file, rows);
-    if (std::ranges::any_of(
-            rows, [](const Row& row) { return !row.request.empty() && row.matches[0].is_answered; }))
-      find_prior_keys(file);
+    find_prior_keys(file);
 
     for (const auto& [index, reason] : doubts_) {
       for (const size_t twin : entries_of(lost_[index]["request"])) {

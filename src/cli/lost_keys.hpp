@@ -20,7 +20,6 @@ struct Match {
   std::string request;                ///< The same for one request in two scopes.
   std::vector<std::string> services;  ///< Its service's present name, and then the former.
   std::string origin;
-  bool is_answered = false;
 };
 
 /// POST /v1/ledger/identify, for each row. With `looks_up` it gives only the keys that the ledger has, and
@@ -34,7 +33,7 @@ struct PickedKeys {
   std::map<std::string, std::string> doubtful;  ///< Reasons, by id.
   std::set<std::string> services;               ///< Those of which the file is shown to have keys.
   std::multiset<std::string> origins;           ///< That of each row which names a request.
-  /// The ids of those whose prior key the file lacks, although it lists requests that were answered.
+  /// The ids of those whose prior key the file lacks.
   std::set<std::string> past_the_file;
   bool is_whole_list = false;  ///< It has the heading of `ledger lost`.
   size_t other_lines = 0;      ///< Not blank, and naming no lost key.

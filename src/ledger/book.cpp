@@ -248,6 +248,11 @@ void Book::disown_past() {
   head_changed_ = true;
 }
 
+void Book::note_failed_import() {
+  head_.set_import_failed(true);
+  head_changed_ = true;
+}
+
 void Book::age_open_keys(TermNumber term, Duration age) {
   const auto latest_s = static_cast<std::int32_t>(now_s_ - std::min(age, 2 * retention_) / 1s);
   std::vector<Key> keys;

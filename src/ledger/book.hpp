@@ -67,6 +67,9 @@ class Book {
   void set_progress(Head::Progress progress);
   /// It keeps what it has, and stands for nothing until it has read the other voters' logs again.
   void disown_past();
+  /// The store of the first release was damaged, so some of its keys are not here.
+  void note_failed_import();
+  [[nodiscard]] bool import_failed() const { return head_.import_failed(); }
   /// Takes the open attempts that are stamped below `term` to be at least so old.
   void age_open_keys(TermNumber term, Duration age);
   /// Makes every change durable, with one sync.

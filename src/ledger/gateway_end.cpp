@@ -2,11 +2,15 @@
 
 #include "identity/profile.hpp"
 #include "ledger/roster.hpp"
+#include "mesh/run_id.hpp"
 
 namespace seawall::ledger {
 
 /// Under load, all of this long goes to each voter as one message.
 constexpr Duration kFlushPeriod = 1ms;
+/// Under one key. Each costs its successors a round trip.
+constexpr int kMaxRedirects = 8;
+constexpr const char* kUnknownGateway = "unknown";
 
 GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status)
     : node_(node),
@@ -136,13 +140,18 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
   const Verdict verdict = judge(finding, claim.attempt.key, claim.binding_beside(rival), keyring_, is_alive);
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
     return repeat(std::move(claim), std::move(finding));
+  const bool follows_redirect =
+      verdict == Verdict::mismatch && claim.redirects < kMaxRedirects && is_redirect(stored_status(finding));
   // One voter's word is enough only for an answer that nobody can have set aside since.
-  if (verdict == Verdict::replay && !finding.majority_heard &&
-      (rival->is_supplied() || (read_status_ && is_failure(read_status_(finding.answer))))) {
+  if (!finding.majority_heard &&
+      (follows_redirect ||
+       (verdict == Verdict::replay &&
+        (rival->is_supplied() || (read_status_ && is_failure(read_status_(finding.answer))))))) {
     if (claim.answers == Owner::Answers::of_a_majority) return conclude(claim, Verdict::unavailable, {});
     claim.answers = Owner::Answers::of_a_majority;
     return try_claim(std::move(claim));
   }
+  if (follows_redirect) return follow_redirect(std::move(claim));
   const bool may_be_stale =
       (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
@@ -154,6 +163,26 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
                    if (outcome == open) return conclude(claim, verdict, {});
                    conclude(claim, outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
                  });
+}
+
+std::optional<int> GatewayEnd::stored_status(const Finding& finding) const {
+  const Attempt* leading = leading_attempt(finding.rivals);
+  if (!read_status_ || leading == nullptr) return std::nullopt;
+  const auto answer = keyring_.open(leading->key, leading->binding(), finding.answer);
+  return answer ? read_status_(*answer) : std::nullopt;
+}
+
+// The application may have acted before it redirected, so that request keeps its key and its answer.
+void GatewayEnd::follow_redirect(Case claim) {
+  const Keyring::Note note = keyring_.open_note(claim.attempt.key, claim.note).value();
+  claim.attempt.key = keyring_.key_after_redirect(claim.attempt.key);
+  claim.note = keyring_.seal_note(claim.attempt.key,
+                                  {.service = note.service, .key = note.key, .account = note.account},
+                                  note.unix_s, note.prior_key);
+  claim.asked_again = false;
+  claim.answers = Owner::Answers::of_any_voter;
+  ++claim.redirects;
+  try_claim(std::move(claim));
 }
 
 // The repeat is a claim of its own, so the key stays with that origin even if the lost attempt never won.
@@ -189,6 +218,29 @@ void GatewayEnd::look_up_all(const std::set<Key>& keys, std::function<void(const
     owner_.look_up(key, gather, Clock::now());
   }
   flush_.request();
+}
+
+// An answer that cannot be read may have been a redirect too.
+void GatewayEnd::look_up_latest(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings) {
+  if (keys.empty()) return on_findings({});
+  look_up_all(keys, [this, on_findings = std::move(on_findings)](const Findings& own) {
+    std::set<Key> next;
+    for (const auto& [key, finding] : own) {
+      const Attempt* leading = leading_attempt(finding.rivals);
+      if (leading == nullptr || leading->is_open()) continue;
+      if (const auto status = stored_status(finding); !status || is_redirect(status))
+        next.insert(keyring_.key_after_redirect(key));
+    }
+    look_up_latest(next, [this, findings = own, on_findings](const Findings& later) mutable {
+      for (auto& [key, finding] : findings) {
+        const auto found = later.find(keyring_.key_after_redirect(key));
+        if (found == later.end()) continue;
+        if (!found->second.majority_heard || leading_attempt(found->second.rivals) != nullptr)
+          finding = found->second;
+      }
+      on_findings(findings);
+    });
+  });
 }
 
 void GatewayEnd::settle(const Ticket& ticket, State state, std::string_view answer) {
@@ -239,11 +291,15 @@ std::set<std::string> GatewayEnd::silent_owners(const Attempts& attempts) const 
       if (!run->is_over()) names.insert(run->gateway);
       continue;
     }
-    // A run from before this one's time is over if every gateway of its origin is in another.
-    const std::string origin = name_of(attempt.origin);
-    for (const config::Gateway* gateway : node_.config().gateways()) {
-      if ((origin.empty() || gateway->origin == origin) && !station_.reachable(gateway->id))
-        names.insert(gateway->name);
+    // A run from before this one's time is over if its gateway is in another.
+    const auto gateways = node_.config().gateways();
+    const auto owner = std::ranges::find_if(gateways, [&](const config::Gateway* gateway) {
+      return mesh::is_run_of(gateway->id, {attempt.owner_run});
+    });
+    if (owner == gateways.end()) {
+      names.insert(kUnknownGateway);
+    } else if (!station_.reachable((*owner)->id)) {
+      names.insert((*owner)->name);
     }
   }
   return names;
@@ -260,6 +316,13 @@ Instant GatewayEnd::end_of(const Attempts& attempts) const {
 std::string GatewayEnd::who_may_send(const Attempts& attempts, const std::set<std::string>& stopped) const {
   for (const std::string& name : silent_owners(attempts)) {
     if (stopped.contains(name)) continue;
+    if (name == kUnknownGateway) {
+      return fmt::format(
+          "its gateway is not in mesh.toml, or ran an earlier release, and may yet send the request. Make "
+          "sure "
+          "that it has ended, look in the application's records once more, and add --stopped {}",
+          name);
+    }
     return fmt::format(
         "{0} is out of reach and may yet send the request. Start it again, or make sure that it has ended, "
         "look in "

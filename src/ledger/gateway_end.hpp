@@ -23,6 +23,8 @@ class GatewayEnd {
   /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
   void claim(const KeyedRequest& request, OnVerdict on_verdict);
   void look_up_all(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings);
+  /// Gives for each key the finding of the last request that followed its redirects, or else its own.
+  void look_up_latest(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings);
   /// Encrypts the answer, if the state is answered.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
   /// Gives a key's open attempts the outcome that an operator has found.
@@ -39,7 +41,7 @@ class GatewayEnd {
   /// The name of a gateway that may still be sending the request of one of these.
   [[nodiscard]] std::optional<std::string> running_at(const Attempts& attempts) const;
   /// The gateways out of reach that may own one of these. Nothing tells a dead one from one that is frozen or
-  /// cut off, and will still send its request.
+  /// cut off, and will still send its request. One that mesh.toml lacks may be named "unknown".
   [[nodiscard]] std::set<std::string> silent_owners(const Attempts& attempts) const;
   /// Why the key must not be freed for that reason, unless those gateways are known to have stopped. Or
   /// empty.
@@ -59,6 +61,7 @@ class GatewayEnd {
     const KeyEditions::Edition* edition = nullptr;
     bool is_repeatable = false;
     bool asked_again = false;
+    int redirects = 0;
     Owner::Answers answers = Owner::Answers::of_any_voter;
     std::vector<std::string> earlier_bindings;
 
@@ -68,6 +71,8 @@ class GatewayEnd {
 
   void try_claim(Case claim);
   void weigh(Case claim, Finding finding);
+  [[nodiscard]] std::optional<int> stored_status(const Finding& finding) const;
+  void follow_redirect(Case claim);
   void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void configure();

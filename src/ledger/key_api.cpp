@@ -13,6 +13,9 @@ using http::Response;
 constexpr std::string_view kNoMajority = "the ledger has no majority for this key";
 constexpr std::string_view kNoAccount =
     "no request without an account holds this key; give --account, or --account '' for none";
+constexpr std::string_view kAnyAccount =
+    "this key was stored before the service had its present accounts, so it may be another's. Look for it in "
+    "every account's records, and add --former-account with the account that it had then, or '' for none";
 
 /// What an operator has found out from the application's own records.
 struct Resolution {
@@ -41,14 +44,20 @@ Resolution read_resolution(const Json& fields, const EncodeAnswer& encode_answer
 class KeyView {
  public:
   KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding)
-      : gateway_(gateway), finding_(finding), leading_(leading_attempt(finding.rivals)) {
+      : gateway_(gateway), named_key_(key), finding_(finding), leading_(leading_attempt(finding.rivals)) {
     if (leading_ == nullptr || leading_->state != State::answered) return;
-    answer_ = gateway.keyring().open(key, leading_->binding(), finding.answer);
+    answer_ = gateway.keyring().open(leading_->key, leading_->binding(), finding.answer);
     if (answer_ && read_status) status_ = read_status(*answer_);
     is_kept_ = !read_status || status_.has_value();
   }
 
   [[nodiscard]] bool is_unused() const { return leading_ == nullptr && finding_.majority_heard; }
+
+  [[nodiscard]] const Key& named_key() const { return named_key_; }
+  /// Empty if none holds the key.
+  [[nodiscard]] std::string request() const {
+    return leading_ == nullptr ? "" : Keyring::request_of(leading_->key, leading_->binding());
+  }
 
   [[nodiscard]] Response describe() const {
     if (is_answered()) {
@@ -117,6 +126,7 @@ class KeyView {
   }
 
   GatewayEnd& gateway_;
+  Key named_key_;
   const Finding& finding_;
   const Attempt* leading_;
   std::optional<std::string> answer_;
@@ -133,6 +143,14 @@ Response describe(const Views& views) {
 
 bool all_show(const Views& views, const Resolution& resolution) {
   return std::ranges::all_of(views, [&](const KeyView& view) { return view.shows(resolution); });
+}
+
+/// Whether the former scope has a request that the present one does not show to be this account's.
+bool may_be_anothers(const NamedKey& named, const Views& views) {
+  if (!named.is_former_shared || views.empty()) return false;
+  const KeyView& former = views.back();
+  return former.named_key() != named.keys[0] && !former.request().empty() &&
+         (views.size() == 1 || views.front().request() != former.request());
 }
 
 /// In all scopes or in none. Returns the refusal, if any.
@@ -154,15 +172,15 @@ std::optional<Response> resolve(const Views& views, const Resolution& resolution
 void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status) {
   const auto look_up = [&gateway, read_status = std::move(read_status)](const NamedKey& named,
                                                                         const auto& on_views) {
-    gateway.look_up_all({named.keys.begin(), named.keys.end()},
-                        [&gateway, read_status, named, on_views](const Findings& findings) {
-                          Views views;
-                          for (const Key& key : named.keys) {
-                            const KeyView view(gateway, read_status, key, findings.at(key));
-                            if (!view.is_unused()) views.push_back(view);
-                          }
-                          on_views(views);
-                        });
+    gateway.look_up_latest({named.keys.begin(), named.keys.end()},
+                           [&gateway, read_status, named, on_views](const Findings& findings) {
+                             Views views;
+                             for (const Key& key : named.keys) {
+                               const KeyView view(gateway, read_status, key, findings.at(key));
+                               if (!view.is_unused()) views.push_back(view);
+                             }
+                             on_views(views);
+                           });
   };
   auto on_show = [&node, &gateway, look_up](const http::Request& request, const http::Respond& respond) {
     const NamedKey named = find_key(node.config(), gateway.keyring(), request.query);
@@ -179,6 +197,7 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
                  fields.at("outcome").dump());
     look_up(named, [look_up, named, resolution, respond](const Views& before) {
       if (before.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
+      if (may_be_anothers(named, before)) return respond(Response::error(409, kAnyAccount));
       if (const auto refusal = resolve(before, resolution)) return respond(*refusal);
       // A voter answers this only when it has stored the updates sent before.
       look_up(named, [respond](const Views& after) { respond(describe(after)); });

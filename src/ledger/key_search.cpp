@@ -104,6 +104,7 @@ NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const 
   if (named.lacks_account)
     throw InputError("{} has accounts: give --account, or --account '' for none", scopes[0].service);
   std::optional<std::string> earlier = bytes_in(fields, "former_account");
+  named.is_former_shared = !earlier && had_wider_accounts(scopes);
   if (!earlier) earlier = former_account(account, scopes[0], scopes[1]);
   if (!earlier) {
     throw InputError(
@@ -113,6 +114,11 @@ NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const 
   const Key twin = keyring.key_of({.service = scopes[1].service, .key = key, .account = *earlier});
   if (twin != named.keys[0]) named.keys.push_back(twin);
   return named;
+}
+
+bool had_wider_accounts(const std::vector<KeyScope>& scopes) {
+  return (scopes.front().has_subject && !scopes.back().has_subject) ||
+         !std::ranges::includes(scopes.back().account_fields, scopes.front().account_fields);
 }
 
 std::vector<Candidate> candidates_for(const config::MeshConfig& mesh, const Keyring& keyring,

@@ -14,10 +14,15 @@ std::string from_base64(const std::string& text);
 struct NamedKey {
   std::vector<Key> keys;       ///< In the present scope, and in the former one if that makes another.
   bool lacks_account = false;  ///< The service has accounts, and none was given.
+  /// The former scope does not tell this account from others, and the operator has not named its account.
+  bool is_former_shared = false;
 };
 
 /// By the fields service, key, account and former_account. Throws InputError.
 NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const http::Json& fields);
+
+/// Whether several of the service's accounts were one by its former_ lines.
+bool had_wider_accounts(const std::vector<config::KeyScope>& scopes);
 
 struct Candidate {
   Key key;

@@ -81,6 +81,10 @@ Key Keyring::key_of(const KeyedRequest& request) const {
   return hash({"key", request.service, request.account, request.key});
 }
 
+Key Keyring::key_after_redirect(const Key& key) const {
+  return hash({"redirect", as_text(key)});
+}
+
 // The key is part of each hash, so equal bodies or credentials under different keys do not look alike.
 std::string Keyring::binding_of(const KeyedRequest& request) const {
   const Digest content = hash({"content", request.key, request.method, request.target, request.body});
@@ -107,6 +111,12 @@ bool Keyring::has_account(std::string_view binding) {
 
 bool Keyring::covers_all_fields(std::string_view binding) {
   return binding.size() == kBindingBytes;
+}
+
+// A binding's last byte depends on the scope. The first release had one scope, and its bindings lack the
+// account.
+std::string Keyring::request_of(const Key& key, std::string_view binding) {
+  return std::string(covers_all_fields(binding) ? binding.substr(0, kBindingBytes - 1) : as_text(key));
 }
 
 std::string Keyring::seal(const Key& key, std::string_view binding, std::string_view answer) {

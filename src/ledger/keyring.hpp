@@ -23,6 +23,8 @@ class Keyring {
   /// Tells one secret from another, and shows nothing of it.
   [[nodiscard]] std::uint64_t fingerprint() const;
   [[nodiscard]] Key key_of(const KeyedRequest& request) const;
+  /// Where the request that follows a redirect is stored, since the redirect holds the key itself.
+  [[nodiscard]] Key key_after_redirect(const Key& key) const;
   /// Identifies the request's content, and apart from that its credential.
   [[nodiscard]] std::string binding_of(const KeyedRequest& request) const;
   static bool same_content(std::string_view binding, std::string_view other);
@@ -30,6 +32,9 @@ class Keyring {
   /// False for a binding from the first release, which covered no host and only some fields. Nothing shows
   /// that a repeat is from the same client, so its answer is never replayed.
   static bool covers_all_fields(std::string_view binding);
+
+  /// The same for one request's entries in two scopes, and for no others.
+  static std::string request_of(const Key& key, std::string_view binding);
 
   std::string seal(const Key& key, std::string_view binding, std::string_view answer);
   /// Nothing unless it was sealed for this key and this whole binding.

@@ -43,9 +43,8 @@ Key key_in(const std::string& id) {
   return *parse_key(absl::HexStringToBytes(hash));
 }
 
-/// The same for one request's entries in two scopes. A binding's last byte depends on the scope.
 std::string request_of(const Attempt& attempt) {
-  return fmt::format("{:016x}", stable_hash(attempt.binding().substr(0, 32)));
+  return fmt::format("{:016x}", stable_hash(Keyring::request_of(attempt.key, attempt.binding())));
 }
 
 const Json& list_in(const Json& fields, const char* name, size_t limit = kMaxKeys) {
@@ -72,12 +71,18 @@ bool is_shared(const config::MeshConfig& mesh, const std::string& name) {
          }) > 1;
 }
 
+bool is_from_wider_accounts(const config::MeshConfig& mesh, const std::string& name) {
+  return std::ranges::any_of(mesh.services, [&](const config::Service& service) {
+    const std::vector<config::KeyScope> scopes = config::key_scopes(mesh, service);
+    return scopes.back().service == name && had_wider_accounts(scopes);
+  });
+}
+
 Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const Attempts& attempts,
               std::string_view sealed_note) {
   const Attempt& attempt = *leading_attempt(attempts);
   Json lost{{"id", id_of(attempt.key, attempts)}, {"request", request_of(attempt)}};
-  const auto ended = std::chrono::system_clock::now() - (Clock::now() - gateway.end_of(attempts));
-  lost["ended_unix_ms"] = ended.time_since_epoch() / 1ms;
+  lost["ended_ms_ago"] = (Clock::now() - gateway.end_of(attempts)) / 1ms;
   if (const std::string origin = gateway.name_of(attempt.origin); !origin.empty()) lost["origin"] = origin;
   if (const auto silent = gateway.silent_owners(attempts); !silent.empty()) lost["may_be_sent_by"] = silent;
   if (const auto note = gateway.keyring().open_note(attempt.key, sealed_note)) {
@@ -86,6 +91,7 @@ Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const A
                  {"key", note->key},
                  {"account", note->account}});
     if (is_shared(mesh, note->service)) lost["service_is_shared"] = true;
+    if (is_from_wider_accounts(mesh, note->service)) lost["account_may_be_wider"] = true;
     if (!note->prior_key.empty()) lost["prior_key"] = note->prior_key;
   }
   return lost;
@@ -132,7 +138,7 @@ void identify(node::Node& node, GatewayEnd& gateway, const http::Request& reques
          rows.emplace_back(candidates_for(node.config(), gateway.keyring(), cells)))
       keys.insert(candidate.key);
   }
-  gateway.look_up_all(
+  gateway.look_up_latest(
       looks_up ? keys : std::set<Key>(), [&gateway, rows, looks_up, respond](const Findings& findings) {
         Json result = Json::array();
         for (const std::vector<Candidate>& row : rows) {
@@ -142,10 +148,9 @@ void identify(node::Node& node, GatewayEnd& gateway, const http::Request& reques
             if (!looks_up) {
               matches.push_back({{"hash", hash_of(key)}});
             } else if (leading != nullptr) {
-              matches.push_back({{"hash", hash_of(key)},
+              matches.push_back({{"hash", hash_of(leading->key)},
                                  {"request", request_of(*leading)},
                                  {"services", services},
-                                 {"answered", leading->state > State::done},
                                  {"origin", gateway.name_of(leading->origin)}});
             } else if (!findings.at(key).majority_heard) {
               return respond(Response::error(503, "the ledger has no majority for some keys"));

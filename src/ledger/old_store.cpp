@@ -144,6 +144,7 @@ void import_old_store(const Path& directory, bool has_copies, Book& book) {
       merge(directory, book);
     } catch (const Damage& damage) {
       if (!has_copies) throw;
+      book.note_failed_import();
       keep_in = directory.string() + ".damaged";
       spdlog::error("{}; moving it to {}", damage.what(), keep_in->string());
     }

@@ -35,7 +35,7 @@ class Placer {
     const Seats seats(next_);
     const Layout layout(current_);
     const bool is_first = current_.histories().empty();
-    const bool lacks_past = take_predecessors();
+    const bool lacks_past = take_predecessors() || (is_first && have_most_imports_failed(seats));
     ByRange<History> histories;
     for (Range range = 0; range < kRangeCount; ++range) {
       histories[range] = is_first ? first_history() : layout.history(range);
@@ -109,6 +109,14 @@ class Placer {
         next_.add_predecessors(ledger);
     }
     return next_.predecessors_size() > current_.predecessors_size();
+  }
+
+  /// A voter that has been in a ledger has been refilled since.
+  [[nodiscard]] bool have_most_imports_failed(const Seats& seats) const {
+    const auto has_failed = [](const auto& voter) {
+      return voter.second.health->import_failed() && voter.second.health->ledger() == 0;
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(voters_, has_failed), seats.majority());
   }
 
   /// The same nodes with a past that none of them knows.

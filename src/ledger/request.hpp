@@ -60,10 +60,15 @@ std::string_view to_string(Verdict verdict);
 /// The status of a stored answer, or nothing if it cannot be replayed.
 using ReadStatus = std::function<std::optional<int>(const std::string&)>;
 
+/// The client is to send the same request, with the same key, to another place.
+inline bool is_redirect(std::optional<int> status) {
+  return status == 307 || status == 308;
+}
+
 /// Such an answer may have come from a proxy before the application, so an operator may set it aside. Any
 /// other shows that the request ran.
 inline bool is_failure(std::optional<int> status) {
-  return status >= 400 || status == 307 || status == 308;
+  return status >= 400 || is_redirect(status);
 }
 
 }  // namespace seawall::ledger

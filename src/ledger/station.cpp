@@ -14,20 +14,17 @@ Path roster_file(const node::Node& node) {
   return node.directories().state / "ledger-roster";
 }
 
-/// The voters are safe without it. It lets them put right a controller whose store has gone back in time. So
-/// would one that another mesh has left on this disk, if it were believed.
-Roster load_roster(const node::Node& node, std::uint64_t authority) {
-  const Path file = roster_file(node);
-  Roster roster = decode_stored(std::filesystem::exists(file) ? read_file(file) : "").value_or(Roster());
-  const bool is_ours =
-      roster.authority() != 0 ? roster.authority() == authority : !name_in(roster, node.self().id).empty();
-  roster.clear_authority();
-  return is_ours ? roster : Roster();
+/// It begins with a hash of the rest and of the mesh's authority.
+std::string encode_for_disk(const Roster& roster, std::uint64_t authority) {
+  const std::string stored = encode_stored(roster);
+  std::string bytes;
+  put(bytes, stable_hash(stored) ^ authority);
+  return bytes + stored;
 }
 
-std::string encode_for_disk(Roster roster, std::uint64_t authority) {
-  roster.set_authority(authority);
-  return encode_stored(roster);
+std::optional<Roster> decode_from_disk(std::string_view bytes, std::uint64_t authority) {
+  const auto hash = take<std::uint64_t>(bytes);
+  return hash == (stable_hash(bytes) ^ authority) ? decode_stored(bytes) : std::nullopt;
 }
 
 std::string_view state_of(const VoterThread::Status& voter) {
@@ -44,8 +41,8 @@ Station::Station(node::Node& node, Handlers handlers)
     : node_(node),
       handlers_(std::move(handlers)),
       authority_(node.authority()),
-      roster_(load_roster(node, authority_)),
       reporter_(node.loop(), 100ms, [this](Instant now) { report(now); }) {
+  load_roster();
   if (node.self().role == Role::controller) keeper_.emplace(node);
   for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log}) {
     node.mesh().on_receive(topic, [this](const mesh::Peer& from, ByteView bytes) {
@@ -69,6 +66,15 @@ Station::Station(node::Node& node, Handlers handlers)
   });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
   seat_voter();
+}
+
+// The voters are safe without it. It lets them put right a controller whose store has gone back in time. So
+// would one that is damaged, or that another mesh has left on this disk, if it were believed.
+void Station::load_roster() {
+  const Path file = roster_file(node_);
+  const std::string bytes = std::filesystem::exists(file) ? read_file(file) : "";
+  roster_ = decode_from_disk(bytes, authority_).value_or(Roster());
+  unproven_ = decode_stored(bytes).value_or(Roster());
 }
 
 bool Station::reachable(NodeId id) const {
@@ -121,7 +127,9 @@ void Station::tell_keepers(std::string_view reach) {
 // controller that dies in mid-announcement splits nobody.
 void Station::follow(const Roster& roster) {
   if (roster.version() <= roster_.version()) return;
-  roster_ = roster;
+  const bool is_outdated =
+      roster.ledger() != 0 && roster.ledger() == unproven_.ledger() && roster.version() < unproven_.version();
+  roster_ = is_outdated ? unproven_ : roster;
   const std::string message = wrap(Kind::roster, roster_);
   for (const Role role : {Role::gateway, Role::controller}) {
     for (const mesh::Peer& peer : node_.mesh().peers(role)) send(peer.id, message);
@@ -153,7 +161,7 @@ void Station::seat_voter() {
     const auto send_from_loop = [&loop = node_.loop(), send_all](Letters letters) {
       post(loop, std::bind_front(send_all, std::move(letters)));
     };
-    const bool has_copies = Seats(roster_).count() > 1;
+    const bool has_copies = Seats(roster_.version() > 0 ? roster_ : unproven_).count() > 1;
     BookmarkFile bookmark(node_.directories().runtime / "ledger-bookmark");
     // With an older roster, that run could vote in a term that it has been seen to leave.
     if (bookmark.last().roster_version > roster_.version()) bookmark.write({});

@@ -38,6 +38,7 @@ class Station {
   void receive(NodeId from, std::string_view bytes);
   void handle_session(const mesh::Peer& peer);
   void tell_keepers(std::string_view reach);
+  void load_roster();
   void seat_voter();
   void report(Instant now);
   void collect(node::Metrics& metrics) const;
@@ -48,6 +49,9 @@ class Station {
   std::optional<Keeper> keeper_;  ///< At a controller.
   std::string reach_;             ///< At a gateway, its last word to the keepers.
   Roster roster_;
+  /// The one on its disk, if an earlier release wrote that. It counts once a peer shows whose ledger it is
+  /// of.
+  Roster unproven_;
   std::uint64_t wish_ = 0;
   bool is_stopping_ = false;
   bool has_resigned_ = false;

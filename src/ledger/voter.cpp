@@ -293,6 +293,7 @@ Voter::Status Voter::status() const {
   const Follower& follower = run_->follower;
   status.run = run_->self.run;
   status.runs = run_->book.runs();
+  status.import_failed = run_->book.import_failed();
   status.ledger = follower.ledger();
   status.ranges = follower.ranges();
   status.lacking_keys = follower.lacking_keys();

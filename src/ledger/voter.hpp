@@ -37,6 +37,7 @@ class Voter {
     std::vector<std::uint64_t> runs;  ///< As Book::runs().
     std::string disk_error;
     bool full = false;
+    bool import_failed = false;
     RangeSet ranges;  ///< In whose open terms it votes.
     RangeSet lacking_keys;
     RangeSet lacking_answers;

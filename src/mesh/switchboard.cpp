@@ -2,6 +2,8 @@
 
 #include <cassert>
 
+#include "mesh/run_id.hpp"
+
 namespace seawall::mesh {
 namespace {
 
@@ -21,7 +23,7 @@ Switchboard::Switchboard(identity::Profile profile, Shell shell)
     : profile_(std::move(profile)),
       shell_(std::move(shell)),
       self_(own_id(profile_)),
-      run_{secret_number()},
+      run_(make_run(self_, secret_number())),
       own_address_(listening_endpoint(self_).address) {}
 
 Session* Switchboard::find_session(NodeId id) const {

@@ -174,3 +174,14 @@ def test_a_former_name_cannot_go_too_soon_after_a_service_has_moved_too():
     mesh.try_reload("a1")
     mesh.ask(key="pay", headers={"Host": "pay.example"})
     assert mesh.runs("pay") == 1
+
+
+@pytest.mark.open_bug("init works offline, and only the ledger knows whether the port's keys have expired")
+def test_init_refuses_a_reused_port_that_the_gateways_will_refuse():
+    mesh = Mesh(services=[Service(), Service("refunds", 81)]).up()
+    require(mesh.client(service=1).ask(key="refund").status == 200, "the refund failed")
+    mesh.services.pop()
+    mesh.init()
+    mesh.reload()
+    mesh.services.append(Service("payouts", 81))
+    assert mesh.try_init().code == 2

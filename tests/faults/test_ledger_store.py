@@ -152,6 +152,18 @@ def test_a_wholly_new_set_of_nodes_runs_no_key_twice():
     assert_refused_until_forced(mesh, keys)
 
 
+@pytest.mark.open_bug("no disk is left that could tell this mesh from a first installation")
+def test_a_mesh_whose_sites_are_new_too_runs_no_key_twice():
+    mesh = Mesh().up()
+    keys = paid(mesh, 1)
+    mesh.kill("a1", "c-1")
+    mesh.stop("s1")
+    sh("rm -r state-*")
+    mesh.start(*mesh.nodes())
+    require(until(lambda: mesh.ask().status == 200, 30), "the service did not start")
+    assert not until(lambda: mesh.ask(key=keys[0]).status == 200, 5)
+
+
 def test_the_last_voter_takes_back_the_answers_that_it_had_lost():
     mesh = Mesh({"a": ["a1", "a2"]}, extra=QUICK_STOP).up()
     keys = paid(mesh, 50)
@@ -166,6 +178,21 @@ def test_the_last_voter_takes_back_the_answers_that_it_had_lost():
     mesh.await_service()
     require(until(lambda: mesh.json("ledger status")["moving_ranges"] == 0, 30), "the ledger did not settle")
     assert tally(mesh.pay(keys)) == {"200 replay": 50}
+
+
+@pytest.mark.open_bug("only a voter that is to be the last checks its answers")
+def test_one_of_three_voters_takes_back_the_answers_that_it_had_lost():
+    mesh = Mesh(THREE, extra=QUICK_STOP).up()
+    keys = paid(mesh, 20)
+    journal = largest("a1", "journal")
+    mesh.restart("a1")
+    mesh.await_service()
+    journal.write_bytes(b"")
+    mesh.restart("a1")
+    mesh.await_ready()
+    client = mesh.client_of("a1")
+    mesh.kill("b1", "c1")
+    assert all(client.ask(key=key).label == "200 replay" for key in keys)
 
 
 def test_a_damaged_answer_costs_a_lone_gateway_only_that_answer():
@@ -280,6 +307,36 @@ def test_a_disk_from_another_mesh_does_not_stop_the_ledger():
     time.sleep(8)
     assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 50}, 20)
     assert tally(mesh.pay(f"new-{n}" for n in range(24))) == {"200": 24}
+
+
+def test_a_disk_that_0_2_0_wrote_in_another_mesh_does_not_stop_the_ledger():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "d": ["d1"]}).up()
+    keys = paid(mesh, 50)
+    mesh.kill("b1")
+    require(until(lambda: not mesh.pids("b1"), 10), "b1 lives on")
+    sh(f"rm -r state-b1; tar -xf {Path(__file__).parent}/released/0.2.0.tar.xz state-b1/ledger state-b1/ledger-roster")
+    with open("state-b1/ledger-roster", "ab") as file:
+        file.write(b"\x08\x7e")  # its version, as after a longer life
+    mesh.start("b1")
+    assert mesh.ctl("status --wait 30").code == 0
+    assert tally(mesh.pay(keys)) == {"200 replay": 50}
+    assert tally(mesh.pay(f"new-{n}" for n in range(24))) == {"200": 24}
+
+
+def test_a_bad_bit_in_a_gateways_roster_is_not_believed():
+    mesh = Mesh(THREE).up()
+    keys = paid(mesh, 50)
+    mesh.kill("b1")
+    require(until(lambda: not mesh.pids("b1"), 10), "b1 lives on")
+    file = Path("state-b1/ledger-roster")
+    data = bytearray(file.read_bytes())
+    version = data.index(b"\x01\x02\x08") + 3
+    data[version] |= 0x40
+    file.write_bytes(data)
+    mesh.start("b1")
+    mesh.await_ready()
+    assert Path("state-a1/ledger-roster").read_bytes()[version] < 0x40
+    assert tally(mesh.pay(keys)) == {"200 replay": 50}
 
 
 def test_status_does_not_pass_while_a_change_of_voters_is_held_back():

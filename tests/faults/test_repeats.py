@@ -15,9 +15,26 @@ THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
 def test_a_payment_that_ran_before_a_declining_status_does_not_run_again():
     mesh = Mesh().up()
-    for _ in range(2):
-        mesh.ask("/pay?status=408", "pay")
-    assert mesh.runs("pay") == 1
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(int(request.key or 200), b"", {"Retry-After": "1", "Location": "/receipt"})))
+    for status in ("307", "308", "408", "503"):
+        assert [mesh.ask(key=status).label for _ in range(2)] == [status, f"{status} replay"]
+        assert mesh.runs(status) == 1
+
+
+def test_each_request_in_a_chain_of_redirects_runs_once():
+    mesh, chain = Mesh(THREE).up(), ["/pay?status=308", "/v2/pay?status=307", "/receipt"]
+    assert [mesh.ask(path, "pay").label for path in chain] == ["308", "307", "200"]
+    assert [mesh.ask(path, "pay").label for path in chain] == ["308 replay", "307 replay", "200 replay"]
+    assert mesh.ask("/other", "pay").label == "422 key_mismatch"
+    assert mesh.runs("pay") == 3
+
+
+def test_a_long_upload_may_follow_a_redirect_that_left_it_unread():
+    mesh, body = Mesh().up(), bytes(8_000_000)
+    mesh.handle_with(lambda request: request.answer(307, b"", {"Location": "/pay", "Connection": "close"}))
+    require(mesh.ask("/old", "pay", body=body).status == 307, "no redirect came")
+    mesh.handle_with(pay)
+    assert until(lambda: mesh.ask(key="pay", body=body).status == 200, 10)
 
 
 @pytest.mark.open_bug("nothing tells such a 429 from one that came instead of the payment, whose retry must run")
@@ -76,6 +93,13 @@ def test_two_merchants_may_use_the_same_key():
     assert tally(answers) == {"200": 2}
 
 
+@pytest.mark.open_bug("without a credential, another client's equal request looks like a retry from another address")
+def test_a_client_that_is_known_only_by_its_address_gets_no_others_answer():
+    mesh = Mesh().up()
+    require(mesh.client("100.80.0.71").ask(key="order-1001").status == 200, "the payment failed")
+    assert mesh.client("100.80.0.72").ask(key="order-1001").label != "200 replay"
+
+
 def detour_past(mesh, fault, is_keyed=True):
     """Twenty requests leave origin a just after the fault has struck b1. Returns their answers by key."""
     clients = {f"pay-{n}": mesh.client_of("a1") for n in range(20)}
@@ -101,7 +125,7 @@ def test_a_request_that_left_a_frozen_host_for_another_runs_once():
 
 @pytest.mark.parametrize("is_home_well", [False, True])
 def test_no_request_is_declined_that_a_frozen_host_may_yet_run(is_home_well):
-    mesh = Mesh(THREE).up()
+    mesh = Mesh(THREE, extra='[gateway.service.payments]\ndeclining_statuses = ["503 with Retry-After"]\n').up()
 
     def decline(request):
         request.read_body()

@@ -10,7 +10,7 @@ import pytest
 
 from rig.mesh import Mesh, Service
 from rig.network import cut, drop, heal
-from rig.shell import background, require, until
+from rig.shell import background, require, sh, until
 
 ACCOUNTS = '[gateway.service.payments]\naccount_header = "Account"\n'
 
@@ -103,9 +103,9 @@ def test_the_commands_cover_a_former_scope():
     mesh.await_service()
     mesh.lose([f"after-{n}" for n in range(3)], **account)
     assert mesh.must("ledger show paid --account A").startswith("answered")
-    for key in ("before-0", "after-0"):
+    for key in ("before-0 --former-account ''", "after-0"):
         assert mesh.ctl(f"ledger resolve {key} not-run --account A --service api").code == 0
-    export(["before-1", "A"], ["after-1", "A"])
+    export(["paid", "A"], ["before-1", "A"], ["after-1", "A"])
     assert recipe(mesh) == [0, 0, 0]
     for when in ("before", "after"):
         assert states(mesh, [f"{when}-{n}" for n in range(3)], **account) == ["freed", "done", "freed"]
@@ -335,7 +335,6 @@ def test_a_supplied_answer_goes_to_no_other_long_request():
     assert mesh.ask(key="payouts", body=batch + b"alice=500&bob=900").status in (409, 422)
 
 
-@pytest.mark.open_bug("a key from before there were accounts does not say whose it is")
 def test_resolve_frees_no_other_accounts_key_from_before_a_change():
     mesh, account = Mesh().up(), {"headers": {"Account": "A"}}
     mesh.lose(["order-1"], **account)
@@ -344,11 +343,13 @@ def test_resolve_frees_no_other_accounts_key_from_before_a_change():
     mesh.reload()
     mesh.await_service()
     mesh.ctl("ledger resolve order-1 not-run --account B")
-    mesh.ask(key="order-1", **account)
+    export(["order-1", "B"])
+    mesh.ctl("ledger resolve-all not-run charged.csv")
+    mesh.ctl("ledger resolve order-1 done --answer charged.csv --account B")
+    assert mesh.ask(key="order-1", **account).label == "409 key_outcome_lost"
     assert mesh.runs("order-1") == 1
 
 
-@pytest.mark.open_bug("a claim names its gateway only by a run, which gateways forget when they restart")
 def test_a_frozen_gateway_must_be_declared_stopped_even_after_it_is_removed():
     mesh = Mesh({"a": ["a1", "a2"]}).up()
     client = mesh.client_of("a2")
@@ -364,3 +365,67 @@ def test_a_frozen_gateway_must_be_declared_stopped_even_after_it_is_removed():
     mesh.await_ready()
     require(until(lambda: mesh.ctl("ledger show pay").text.startswith("lost"), 30), "the key is not lost")
     assert "--stopped" in mesh.ctl("ledger resolve pay not-run").text
+    mesh.kill("a2")
+    assert mesh.ctl("ledger resolve pay not-run --stopped unknown").code == 0
+
+
+def test_an_old_export_with_only_lost_keys_frees_nothing():
+    mesh = Mesh().up()
+    mesh.lose(["monday"])
+    require(mesh.ask(key="tuesday").status == 200, "the payment failed")
+    mesh.lose(["charged"])
+    export(["monday", 500])
+    recipe(mesh)
+    assert states(mesh, ["monday", "charged"]) == ["done", "lost"]
+
+
+@pytest.mark.open_bug("a new copy of that export has the bytes and the time of one that is made after a request that never ran")
+def test_a_copy_of_an_export_from_just_before_the_loss_frees_nothing():
+    mesh = Mesh().up()
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    export(["paid", 500])
+    mesh.lose(["charged"])
+    os.utime("charged.csv")
+    recipe(mesh)
+    assert states(mesh, ["charged"]) == ["lost"]
+
+
+CLOCK_AHEAD = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += 600;
+  return result;
+}
+"""
+
+
+def test_an_old_export_frees_nothing_when_the_operators_clock_is_ahead():
+    mesh = Mesh().up()
+    Path("ahead.c").write_text(CLOCK_AHEAD)
+    sh("cc -shared -fPIC -o ahead.so ahead.c")
+    mesh.program = f"env LD_PRELOAD=./ahead.so {mesh.program}"
+
+    def export_ahead():
+        export(["paid", 500])
+        os.utime("charged.csv", (time.time() + 600,) * 2)
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    export_ahead()
+    mesh.lose(["pay"])
+    assert recipe(mesh) == [0, 1, 1]
+    export_ahead()
+    assert recipe(mesh) == [0, 0, 0]
+
+
+def test_the_commands_find_a_request_that_followed_a_redirect():
+    mesh, keys = Mesh().up(), ["charged", "unpaid", "by-hand"]
+    require(all(mesh.ask("/old?status=307", key).status == 307 for key in keys), "no redirects came")
+    mesh.lose(keys)
+    assert mesh.must("ledger show by-hand").startswith("lost")
+    mesh.must("ledger resolve by-hand not-run")
+    export(["charged", 500])
+    assert recipe(mesh) == [0, 0, 0]
+    assert {mesh.ask("/old?status=307", key).label for key in keys} == {"307 replay"}
+    assert states(mesh, keys) == ["done", "freed", "freed"]

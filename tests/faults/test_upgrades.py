@@ -71,6 +71,25 @@ def test_the_disks_of_a_release_open_whole(version):
     assert until(lambda: steering_of(mesh) == ("advise", ["s2"]), 10)
 
 
+@pytest.mark.parametrize("damaged", [["a1"], ["a1", "b1", "c1"]], ids=["one", "all"])
+def test_damaged_stores_of_0_1_0_let_no_key_run_twice(damaged):
+    mesh = make_mesh()
+    sh(f"tar -xf {RELEASED}/0.1.0.tar.xz")
+    for name in damaged:
+        sh(f"truncate -s 20 state-{name}/ledger/MANIFEST-*")
+    mesh.init()
+    mesh.router.start()
+    mesh.start(*mesh.nodes())
+    require(until(lambda: mesh.ask().status == 200, 60), "the service did not start")
+    if len(damaged) > 1:
+        assert until(lambda: "too many disks" in mesh.ctl("ledger status").text, 20)
+        assert {answer.status for answer in mesh.pay(PAID[:8])} == {503}
+        mesh.must("ledger force-change")
+    assert until(lambda: mesh.ask(key="new").status == 200, 30)
+    if len(damaged) == 1:
+        assert {answer.status for answer in mesh.pay(PAID)} == {409}
+
+
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
 def test_the_backups_of_a_release_restore_whole(version):
     mesh = make_mesh().up()

@@ -152,8 +152,8 @@ TEST_F(Keys, ARetryIsKnownAtEveryStepOfAChangeOfAccountHeader) {
 
 TEST_F(Keys, ADeclinedRequestLeavesItsKeyUnused) {
   start();
-  for (const int status : {307, 308, 401, 407, 421, 425, 429, 503}) {
-    answer_once(answer_text(status, "no", status == 503 ? "Retry-After: 1\r\n" : ""));
+  for (const int status : {401, 407, 421, 425, 429}) {
+    answer_once(answer_text(status, "no"));
     const std::string own_key = key(std::to_string(status));
     ASSERT_EQ(fetch(0, post(own_key + kToken)).value().head.status, status);
     const std::string refreshed = post(own_key + "Authorization: Bearer t2\r\n");
@@ -164,8 +164,8 @@ TEST_F(Keys, ADeclinedRequestLeavesItsKeyUnused) {
 
 TEST_F(Keys, AnAnswerThatMayHideAChargeIsStored) {
   start();
-  for (const int status : {303, 402, 408, 409, 500, 502, 503, 504}) {
-    answer_once(answer_text(status, "no"));
+  for (const int status : {303, 307, 308, 402, 408, 409, 500, 502, 503, 504}) {
+    answer_once(answer_text(status, "no", "Retry-After: 1\r\n"));
     ASSERT_EQ(ask(0, post(key(std::to_string(status)))), "answered");
     EXPECT_EQ(ask(1, post(key(std::to_string(status)))), "replayed") << status;
   }
@@ -196,7 +196,8 @@ TEST_F(Keys, CurlFollowsA307) {
   start();
   ASSERT_EQ(ask(0, post(kKey)), "answered");
   answer_once(answer_text(307, "", "Location: /v2/charge\r\nConnection: close\r\n"));
-  EXPECT_EQ(curl({"--location"}), "charged");
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(curl({"--location"}), "charged");
+  EXPECT_EQ(runs(), 3);
 }
 
 TEST_F(Keys, MayBeInAnyUsualField) {

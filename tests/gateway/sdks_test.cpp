@@ -83,7 +83,7 @@ TEST_P(Sdks, WithoutSeawallEveryPaymentSucceedsAndSomeAreChargedTwice) {
 }
 
 TEST_P(Sdks, ThroughSeawallEachIsChargedOnceAndSucceedsUnlessItsOutcomeWasLost) {
-  start();
+  start(1000, "[gateway.service.api]\ndeclining_statuses = [401, 429, '503 with Retry-After']\n");
   std::atomic<int> arrivals = 0;
   std::atomic<bool> is_doomed = false;
   std::atomic<bool> is_dead = false;

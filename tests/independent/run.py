@@ -63,8 +63,8 @@ def settings() -> str:
     tls = "certificate = '/run/lab/mesh/service.pem'\nkey = '/run/lab/mesh/service.key'\n"
     text = "".join(f"[[service]]\nname = '{name}'\naddress = '{SERVICE}'\nport = {port}\n{keys}"
                    for name, port, keys in (("payments", 443, tls), ("secure", TLS_PORT, tls), ("plain", PLAIN_PORT, "")))
-    text += "[gateway.service.secure]\naccount_header = 'X-Account'\nexpect_continue = true\n"
-    text += "[gateway.service.plain]\nexpect_continue = true\n"
+    both = "expect_continue = true\ndeclining_statuses = [307, 401, 429, '503 with Retry-After']\n"
+    text += f"[gateway.service.secure]\naccount_header = 'X-Account'\n{both}[gateway.service.plain]\n{both}"
     for i, address in enumerate(APPLICATIONS):
         text += (f"[[origin]]\nname = 'origin-{i}'\ncap_rps = {CAP}\nlocation = {PLACES[i]}\n"
                  f"applications = {{ payments = ['{address}:8080'], secure = ['{address}:9090'], "

@@ -19,10 +19,9 @@ constexpr auto names(Names... each) {
 }
 
 constexpr auto kSafeMethods = names("GET", "HEAD", "OPTIONS", "TRACE", "QUERY");
-/// Not 408: frameworks give it when a handler takes too long, and let that handler go on.
-constexpr std::array kUsuallyDeclining = {307, 308, 401, 407, 421, 425, 429};
-/// A bare 503 may come from a proxy whose application made the charge and then fell silent.
-constexpr int kUsuallyDecliningWithRetryAfter = 503;
+/// Not those that ordinary software gives after a handler has begun: 307 and 308 from the handler itself, 408
+/// from a timeout around it, and 503, even with Retry-After, from a proxy's error page.
+constexpr std::array kUsuallyDeclining = {401, 407, 421, 425, 429};
 
 // Any field may say who is asking, so all must be equal but these, which differ between the tries of real
 // clients. A name that is missing here withholds an answer; a name too many could hand one to a stranger.
@@ -82,10 +81,7 @@ KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
       declining_with_retry_after_(to_vector(settings.declining().with_retry_after())) {
   if (key_fields_.empty()) key_fields_.assign(config::kUsualKeyFields.begin(), config::kUsualKeyFields.end());
   if (settings.ledger_off()) key_fields_.clear();
-  if (!settings.has_declining()) {
-    declining_ = to_vector(kUsuallyDeclining);
-    declining_with_retry_after_ = {kUsuallyDecliningWithRetryAfter};
-  }
+  if (!settings.has_declining()) declining_ = to_vector(kUsuallyDeclining);
 }
 
 const std::string* KeyPolicy::key_field(const Head& request) const {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "ledger/request.hpp"
 #include "proxy/http/forwarding.hpp"
 #include "proxy/http/route.hpp"
 #include "proxy/keys/stored_answer.hpp"
@@ -260,7 +261,8 @@ void Exchange::on_answer(const Answer* copy) {
   if (!keyed_) return ticket_.report_answered(status_, std::nullopt);
   if (relay_->answers_whole_request())
     return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest()));
-  if (status_ / 100 != 4 && !relay_->upload_was_cut()) return ticket_.close();
+  const bool rejects = status_ / 100 == 4 || ledger::is_redirect(status_);
+  if (!rejects && !relay_->upload_was_cut()) return ticket_.close();
   ticket_.leave_key_unused();
   ticket_.report_answered(status_, std::nullopt);
 }
