@@ -1,8 +1,10 @@
 """Addresses in ranges, encodings and detoured answers, and the good answers beside them."""
 import base64
 import gzip
+import http.client
 import io
 import os
+import threading
 import time
 import zipfile
 
@@ -142,6 +144,25 @@ def test_an_address_in_an_archive_cannot_be_read_in_ranges():
 def test_an_address_does_not_pass_before_a_number_in_avro_without_its_type():
     mesh, address = mesh_that_serves(lambda address: bytes([2 * len(address)]) + address + b"0", **{"Content-Type": "application/octet-stream"})
     assert address not in mesh.ask("/", method="GET").body
+
+
+@pytest.mark.open_bug("base64 hides where a message ends, so its last word waits as if it could become an address")
+def test_a_message_of_a_grpc_web_text_stream_does_not_wait_for_the_next():
+    mesh, arrived = Mesh().up(), threading.Event()
+    message = base64.b64encode(b"\0\0\0\0\x13\x0a\x11payment 1 settled")
+
+    def handle(request):
+        request.answer(200, None, {"Content-Type": "application/grpc-web-text+proto"})
+        request.chunk(message)
+        arrived.wait(10)
+        request.chunk(b"")
+    mesh.handle_with(handle)
+    link = http.client.HTTPConnection("pay.example")
+    link.sock, began = mesh.client().connect(timeout=20), time.monotonic()
+    link.request("GET", "/")
+    require(link.getresponse().read(len(message)) == message, "the message was changed")
+    arrived.set()
+    assert time.monotonic() - began < 9
 
 
 def test_an_address_does_not_pass_in_base64():

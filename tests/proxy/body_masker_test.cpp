@@ -82,6 +82,19 @@ TEST_F(Bodies, TheTagsAndLengthsOfProtobufAreNoDigits) {
   EXPECT_EQ(out, "\x82\x0d" + string_field(5, "000.0.0.0") + "0\x05");
 }
 
+TEST_F(Bodies, NorAreTheyInARangeThatBeginsWithinAMessage) {
+  status = 206;
+  const auto records = [](const std::string& address) {
+    std::string bytes;
+    for (int i = 0; i < 3; ++i) bytes += string_field(1, address) + "0\x01" + string_field(2, "\x12\x7fpaid");
+    return bytes;
+  };
+  for (size_t skipped = 11; skipped < 21; ++skipped) {
+    EXPECT_EQ(of_type("application/x-protobuf", records("10.0.0.40").substr(skipped)),
+              records("000.0.0.0").substr(skipped));
+  }
+}
+
 TEST_F(Bodies, NorAreTheLengthsOfOtherFormats) {
   // What stands before a string of 9 bytes, and before one of 50.
   const std::vector<std::array<std::string, 3>> formats = {

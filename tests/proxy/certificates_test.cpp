@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/process.hpp"
 #include "proxy/health.hpp"
+#include "proxy/io/certificates.hpp"
 #include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
@@ -186,6 +187,23 @@ TEST_F(Certificates, OneThatCouldNeverBeServedIsAnError) {
   EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("no key for certificate 2")));
   service.set_key(pki.key("server") + pki.key("other"));
   EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("two EC keys")));
+}
+
+TEST_F(Certificates, ABlockThatWouldBeSkippedIsAnError) {
+  const std::string root = pki.certificate("root");
+  const std::string list = pki.revoke("server", "root");
+  const std::string mark = "\xef\xbb\xbf";
+  const auto load = [&] { proxy::client_tls(service); };
+  for (const std::string& before : {std::string(" "), "\n" + mark, std::string("text")}) {
+    service.set_client_ca(fmt::format("{}{}{}", root, before, list));
+    EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("with nothing before it")));
+  }
+  service.set_client_ca(root + std::string("0\x82\x01\0", 4));
+  EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("DER or UTF-16")));
+  const std::string as_saved = mark + root + mark + list + "# -----BEGIN CERTIFICATE-----\nsubject=CN=root\n";
+  service.set_client_ca(as_saved);
+  EXPECT_NO_THROW(load());
+  EXPECT_EQ(proxy::read_revocation_lists(as_saved, "").size(), 1);
 }
 
 TEST_F(Certificates, ARevokedClientIsRefusedEvenByAStaleListAndSoAreThoseOfARevokedAuthority) {

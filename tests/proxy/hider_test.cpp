@@ -58,6 +58,13 @@ class Hiding : public testing::Test {
   Viewer viewer{true, request, ""};
 };
 
+TEST_F(Hiding, TheLoopbackOfIpv6IsNoSecret) {
+  const Hider beside_loopback({.known = {address("::1")}});
+  std::string text = "kQ9_0--1-Zq3 lot-0--1 x[0::1]";
+  TextMasker(beside_loopback, viewer).mask(text, true);
+  EXPECT_EQ(text, "kQ9_0--1-Zq3 lot-0--1 x[0::1]");
+}
+
 TEST_F(Hiding, MasksEveryFormInWhichServersNameThemselves) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"10.20.1.23:8080", "0.0.0.0:8080"},

@@ -25,11 +25,6 @@ void release_room(std::string& bytes) {
   if (bytes.capacity() > kKeptRoom + 4 * bytes.size()) bytes.shrink_to_fit();
 }
 
-bool begins_midway(const Head& part) {
-  const std::string* range = part.find("Content-Range");
-  return range == nullptr || !starts_ignoring_case(*range, "bytes 0-");
-}
-
 void append(std::string& out, std::string more) {
   if (out.empty() && out.capacity() < more.size()) {
     out = std::move(more);
@@ -61,7 +56,7 @@ BodyMasker::BodyMasker(const Hider& hider, const Viewer& viewer, const Head& hea
   must_be_text_ = known < codings.size();
   if (known > 0) begin_decoder(Mode::passing);
   if (known == 0 && !head.has_item("Content-Encoding", "identity")) content_.fix_length();
-  if (was_asked_for || (known > 0 && (!decoder_ || (is_part_ && begins_midway(head))))) {
+  if (was_asked_for || (known > 0 && (!decoder_ || begins_midway(head)))) {
     decoder_.reset();
     mode_ = Mode::refusing;
   }

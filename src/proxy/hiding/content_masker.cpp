@@ -66,6 +66,11 @@ std::string masked_in_parts(TextMasker& masker, std::string_view text) {
 
 }  // namespace
 
+bool begins_midway(const Head& answer) {
+  const std::string* range = answer.find("Content-Range");
+  return answer.status == 206 && (range == nullptr || !starts_ignoring_case(*range, "bytes 0-"));
+}
+
 ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head)
     : hider_(&hider), archives_(hider, viewer), text_(hider, viewer), was_on_(hider.is_on()) {
   if (may_meet_range(viewer.request, head)) fix_length();
@@ -76,7 +81,10 @@ ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Hea
   }
   const std::string type = absl::AsciiStrToLower(field->substr(0, field->find_first_of("; \t,")));
   text_.options = {.keeps_length = has_fixed_length_ || !is_text(type), .format = format_of(type)};
-  is_framed_ = is_framed(type);
+  // Tags and frames can be followed only from the start.
+  if (begins_midway(head) && text_.options.format == Format::protobuf)
+    text_.options.format = Format::protobuf_midway;
+  is_framed_ = is_framed(type) && !begins_midway(head);
   if (!is_framed_) return;
   for (const char* name : {"grpc-encoding", "Connect-Content-Encoding"}) {
     if (const std::string* coding = head.find(name)) message_coding_ = *coding;

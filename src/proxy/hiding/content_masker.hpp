@@ -9,6 +9,9 @@ namespace seawall::proxy {
 /// Up to this size a download keeps its links working, and not its length. Its ranges are cut from the whole.
 constexpr std::uint64_t kSmallBodyBytes = 16384;
 
+/// Whether the answer is a range that may lack its body's start.
+bool begins_midway(const Head& answer);
+
 class ContentMasker {
  public:
   ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head);

@@ -50,6 +50,7 @@ void Hider::add_source(const IpAddress& address) {
 }
 
 void Hider::add(const IpAddress& address, Rule if_public) {
+  if (!address.is_v4() && is_loopback(address)) return;  // it tells nothing, and chance makes 0--1
   if (std::ranges::any_of(shown_, [&](const Prefix& prefix) { return prefix.contains(address); })) return;
   secrets_[address] = is_private(address) ? Rule::mask : if_public;
   with_ipv6_ = with_ipv6_ || !address.is_v4();

@@ -18,6 +18,8 @@ struct Prefix {
 
 Prefix read_prefix(std::uint8_t before, std::uint8_t byte, Format format) {
   if (before == 0) return {byte, byte < ' '};
+  if (format == Format::protobuf_midway && (before & 7) == 2 && (byte < ' ' || before < ' '))
+    return {byte, byte < ' '};
   if (format == Format::message_pack && before == 0xd9) return {byte, true};
   if (format == Format::message_pack && byte >> 5 == 5) return {byte & 0x1fU, before < 0x80};  // unless UTF-8
   if (format == Format::cbor && before == 0x78) return {byte};

@@ -1,5 +1,8 @@
 #include "proxy/io/certificates.hpp"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -33,6 +36,24 @@ auto read_blocks(std::string_view pem, Object* (*read)(BIO*, Object**, pem_passw
 
 bool stopped_at_end() {
   return ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+}
+
+/// OpenSSL skips all that it does not take for a block, and so would lose an authority or a revocation.
+void require_no_stray_block(std::string_view pem, std::string_view file) {
+  if (pem.find('\0') != std::string_view::npos)
+    throw InputError("{} holds DER or UTF-16; convert all of it to PEM in plain text", file);
+  size_t number = 0;
+  bool follows_block = true;  // only there does OpenSSL allow a byte order mark
+  for (absl::string_view line : absl::StrSplit(absl::string_view(pem.data(), pem.size()), '\n')) {
+    ++number;
+    if (follows_block) absl::ConsumePrefix(&line, "\xef\xbb\xbf");
+    follows_block = absl::StartsWith(line, "-----END");
+    const bool is_plain = absl::StartsWith(line, "-----BEGIN ") &&
+                          absl::EndsWith(absl::StripTrailingAsciiWhitespace(line), "-----");
+    if (absl::StrContains(line, "-BEGIN ") && !is_plain && !absl::StartsWith(line, "#"))
+      throw InputError("line {} of {} must have -----BEGIN ...----- alone, with nothing before it", number,
+                       file);
+  }
 }
 
 Certificate share(const Certificate& certificate) {
@@ -82,6 +103,7 @@ void require_usable(bool ok, std::string_view problem) {
 }
 
 std::vector<Certificate> read_certificates(std::string_view pem, std::string_view file) {
+  require_no_stray_block(pem, file);
   auto certificates = read_blocks(pem, PEM_read_bio_X509);
   require_usable(stopped_at_end() && !certificates.empty(),
                  fmt::format("{} is not a list of PEM certificates", file));
