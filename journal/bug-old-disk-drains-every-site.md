@@ -5,8 +5,12 @@ Later it was undrained, and the other drained. Once the copy was forced, neither
 
 **Cause.** The leader added each site's drain to those of the store and lifted none, in case the store's were given after the loss.
 
-**Fix.** The state notes which sites have yet to report their last command. Only for those are both kept. Any other site that is ahead has heard all that the store knows, so its word stands.
+**Fix.** Each site's last command bears its time of day. A site that has heard more commands than the store is believed, unless the store's last is the later one: then both are kept.
+Repeating a drain or pin counts as a command. The clocks matter only between stores that have parted, and need only be better than the time between two commands.
 
-**Left.** If the disk was copied before a site had heard of its drain, that drain comes back. `undrain` lifts it.
+**Failed try.** The state first noted which sites had yet to report their last command. A second model tester found three holes. The note was on the old disk too if the drained site
+had been down, so every site was drained again. A repeated drain left no note, and was lifted. And a site that started on another's disk lifted its own drain with that disk's count.
+The file now names its site and mesh.
 
-**Tests.** `test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted` and `HelmTest.ASitesLaterCommandsReplaceThoseItHadHeardAndNoOthers`.
+**Tests.** `test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted`, `test_a_drained_site_stays_drained_on_the_disk_of_another` and
+`HelmTest.ASitesLaterCommandsReplaceThoseItHadHeardAndNoOthers`.

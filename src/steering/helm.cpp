@@ -317,13 +317,19 @@ void Helm::set_mode(Mode mode) {
 
 void Helm::pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, bool force, Instant now) {
   State next = state_;
-  for (const LinkIndex link : links) next.pins[link] = lever;
+  for (const LinkIndex link : links) {
+    if (std::exchange(next.pins[link], lever) == lever && lever)
+      count_command(next, layout_->links[link].site);
+  }
   obey(std::move(next), lever ? "pin" : "unpin", force, now);
 }
 
 void Helm::drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now) {
   State next = state_;
-  for (const SiteIndex site : sites) next.drained[site] = drained;
+  for (const SiteIndex site : sites) {
+    if (drained && next.drained[site]) count_command(next, site);
+    next.drained[site] = drained;
+  }
   std::vector<bool> silent = next.drained;
   for (size_t site = 0; site < silent.size(); ++site) silent[site] = silent[site] || is_held_back(site);
   if (const auto stale = stale_sites(silent, now); drained && !force && !stale.empty())
@@ -360,10 +366,9 @@ void Helm::reshape() {
 
 bool Helm::recall(SiteIndex site, const SiteOverrides& overrides, Instant now) {
   const std::string& name = layout_->sites[site].name;
-  if (overrides.commands == commands(site)) revision_ += state_.unheard.erase(name);
   if (overrides.commands <= commands(site)) return false;
-  // What the site has heard, its later commands have replaced. Anything else may be newer than those.
-  const bool keeps_ours = state_.unheard.contains(name);
+  // A command that was given since the store went back must stand, and says nothing against the site's.
+  const bool keeps_ours = commanded_at_ms(site) > overrides.commanded_at_ms;
   State next = state_;
   next.drained[site] = overrides.drained || (keeps_ours && state_.drained[site]);
   for (const LinkIndex link : layout_->sites[site].links) {
@@ -372,6 +377,7 @@ bool Helm::recall(SiteIndex site, const SiteOverrides& overrides, Instant now) {
     next.pins[link] = pin == overrides.pins.end() ? std::nullopt : std::optional(pin->second);
   }
   next.commands[name] = overrides.commands;
+  next.commanded_at_ms[name] = std::max(commanded_at_ms(site), overrides.commanded_at_ms);
   obey(std::move(next), "import", true, now);
   return true;
 }
@@ -379,6 +385,20 @@ bool Helm::recall(SiteIndex site, const SiteOverrides& overrides, Instant now) {
 std::uint32_t Helm::commands(SiteIndex site) const {
   const auto found = state_.commands.find(layout_->sites[site].name);
   return found == state_.commands.end() ? 0 : found->second;
+}
+
+std::uint64_t Helm::commanded_at_ms(SiteIndex site) const {
+  const auto found = state_.commanded_at_ms.find(layout_->sites[site].name);
+  return found == state_.commanded_at_ms.end() ? 0 : found->second;
+}
+
+/// A drain or pin counts even if it changes nothing here: the site may know of others that this store has
+/// lost.
+void Helm::count_command(State& next, SiteIndex site) const {
+  const std::string& name = layout_->sites[site].name;
+  ++next.commands[name];
+  const std::uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  next.commanded_at_ms[name] = std::max(next.commanded_at_ms[name] + 1, now_ms);
 }
 
 void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
@@ -401,9 +421,7 @@ void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
         "no transit would be left with an announcement, so most of the internet would have no route");
   }
   for (size_t site = 0; site < layout_->sites.size(); ++site) {
-    if (next.has_same_overrides(state_, *layout_, site)) continue;
-    ++next.commands[layout_->sites[site].name];
-    next.unheard.insert(layout_->sites[site].name);
+    if (!next.has_same_overrides(state_, *layout_, site)) count_command(next, site);
   }
   state_ = std::move(next);
   if (is_informed()) state_.history.record(heard, now);

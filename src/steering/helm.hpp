@@ -26,6 +26,7 @@ struct SiteOverrides {
   std::uint32_t commands = 0;  ///< As in State.
   bool drained = false;
   std::map<std::string, Lever> pins;  ///< By neighbour.
+  std::uint64_t commanded_at_ms = 0;
 };
 
 class Helm {
@@ -75,6 +76,7 @@ class Helm {
     return state_.held_back.contains(layout_->sites[site].name);
   }
   [[nodiscard]] std::uint32_t commands(SiteIndex site) const;
+  [[nodiscard]] std::uint64_t commanded_at_ms(SiteIndex site) const;
   /// Names each undrained site whose config lacks a running gateway. Such a site cannot carry that
   /// gateway's connections.
   [[nodiscard]] std::vector<std::string> stale_sites(const std::vector<bool>& drained, Instant now) const;
@@ -99,6 +101,7 @@ class Helm {
   [[nodiscard]] bool has_up_to_date_transit(Instant now) const;
   void gather_evidence(Instant now);
   void find_common_gateways(Instant now);
+  void count_command(State& next, SiteIndex site) const;
   void watch_moved_flood(Instant now);
   void forget_shifted_load();
   void wear_on(Instant now);

@@ -262,7 +262,7 @@ json save_state(const State& state, const Layout& layout, Instant now) {
   for (const auto& [name, lever] : state.other_pins) saved["pins"][name] = to_string(lever);
   for (const std::string& name : state.other_drains) saved["drained"].push_back(name);
   saved["commands"] = state.commands;
-  saved["unheard"] = state.unheard;
+  saved["commanded_at_ms"] = state.commanded_at_ms;
   saved["held_back"] = state.held_back;
   saved["common_gateways"] = state.common_gateways;
   saved["reluctance"] = state.reluctance;
@@ -287,12 +287,11 @@ std::string dump_within(json saved, size_t max_bytes) {
 State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
   state.commands = saved.value("commands", state.commands);
-  state.unheard = saved.value("unheard", state.unheard);
+  state.commanded_at_ms = saved.value("commanded_at_ms", state.commanded_at_ms);
   const State plain(layout, now);
   for (size_t site = 0; site < layout.sites.size(); ++site) {  // 0.2.0 kept no count
-    const std::string& name = layout.sites[site].name;
-    if (!state.has_same_overrides(plain, layout, site) && state.commands.try_emplace(name, 1).second)
-      state.unheard.insert(name);
+    if (!state.has_same_overrides(plain, layout, site))
+      state.commands.try_emplace(layout.sites[site].name, 1);
   }
   state.held_back = saved.value("held_back", state.held_back);
   state.common_gateways = saved.value("common_gateways", state.common_gateways);

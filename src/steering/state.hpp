@@ -64,8 +64,10 @@ struct State {
   /// kept, and apply once their names are back.
   std::map<std::string, Lever> other_pins;
   std::set<std::string> other_drains;
-  std::map<std::string, std::uint32_t> commands;  ///< By site: how often its drain and pins have changed.
-  std::set<std::string> unheard;                  ///< The sites that have yet to report the last such change.
+  std::map<std::string, std::uint32_t>
+      commands;  ///< By site: how often it was told to change its drain or pins.
+  /// By site: the Unix time of the last. It orders only the commands of stores that have parted.
+  std::map<std::string, std::uint64_t> commanded_at_ms;
 
   std::map<std::string, std::string> held_back;  ///< By site: the gateway that it must first learn of.
   std::set<std::uint32_t> common_gateways;       ///< The ids of those that every announcing site knows.

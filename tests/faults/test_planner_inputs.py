@@ -3,6 +3,8 @@ import os
 import time
 from pathlib import Path
 
+import pytest
+
 from rig.mesh import Mesh
 from rig.network import link
 from rig.shell import background, paced, require, run, sh, spawn, until
@@ -111,23 +113,55 @@ def test_a_site_that_was_down_when_the_controllers_disks_were_lost_keeps_its_pin
     assert until(lambda: first_link(mesh)["lever"] == "prepend-2", 20)
 
 
-def test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted():
-    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+def command(mesh, words, routes):
+    require(until(lambda: mesh.ctl(words).code == 0, 60), f"{words} was refused")
+    require(until(lambda: sorted(mesh.router.routes()) == routes, 20), f"{words} did not apply")
 
-    def command(words, routes):
-        require(until(lambda: mesh.ctl(words).code == 0, 60), f"{words} was refused")
-        require(until(lambda: sorted(mesh.router.routes()) == routes, 20), f"{words} did not apply")
-    command("drain s1", [2])
+
+def copy_the_store(mesh):
     time.sleep(3)  # the site reports each second
     mesh.must("steering freeze")  # a write, so the disk has that report
     mesh.kill("c-1")
     sh("cp -a state-c-1 snapshot")
     mesh.start("c-1")
-    command("undrain s1", [1, 2])
-    command("drain s2", [1])
+
+
+def force_the_copy(mesh):
     mesh.kill("c-1", wipe=True)
     sh("mv snapshot state-c-1")
     mesh.start("c-1", words="--force-store")
     require(until(lambda: mesh.ctl("steering").code == 0, 60), "nobody leads")
-    assert until(lambda: [site["drained"] for site in mesh.json("steering")["sites"]] == [False, True], 15)
+
+
+def drains(mesh):
+    return [site["drained"] for site in mesh.json("steering")["sites"]]
+
+
+@pytest.mark.parametrize("was_down", [False, True])
+def test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted(was_down):
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    if was_down:
+        mesh.kill("s1")
+    command(mesh, "drain s1", [2])
+    copy_the_store(mesh)
+    if was_down:
+        mesh.start("s1")
+    command(mesh, "undrain s1", [1, 2])
+    command(mesh, "drain s2", [1])
+    force_the_copy(mesh)
+    assert until(lambda: drains(mesh) == [False, True], 15)
     assert until(lambda: list(mesh.router.routes()) == [1], 20)
+
+
+def test_a_drained_site_stays_drained_on_the_disk_of_another():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)], "s3": [link(3)]}).up()
+    command(mesh, "drain s1", [2, 3])
+    command(mesh, "drain s3", [2])
+    command(mesh, "undrain s3", [2, 3])
+    time.sleep(1)
+    mesh.kill("s3")
+    mesh.kill("s1", wipe=True)
+    sh("mv state-s3 state-s1")
+    mesh.start("s1")
+    assert not until(lambda: 1 in mesh.router.routes(), 8)
+    assert drains(mesh)[0]

@@ -187,15 +187,19 @@ TEST_F(HelmTest, ADrainThatWasStoredWithoutACountCanBeRecalledAndThenLifted) {
 
 TEST_F(HelmTest, ASitesLaterCommandsReplaceThoseItHadHeardAndNoOthers) {
   helm->drain({1}, true, false, now);
-  const nlohmann::json unheard = save_state(helm->state(), *layout, now);
-  EXPECT_FALSE(helm->recall(1, {1, true}, now));
-  const nlohmann::json heard = save_state(helm->state(), *layout, now);
+  const nlohmann::json saved = save_state(helm->state(), *layout, now);
+  const std::uint64_t ours = helm->commanded_at_ms(1);
 
-  for (const auto& [saved, stays_drained] : {std::pair(heard, false), std::pair(unheard, true)}) {
+  for (const auto& [theirs, stays_drained] : {std::pair(ours + 1, false), std::pair(ours - 1, true)}) {
     take_over(load_state(saved, *layout, now));
-    EXPECT_TRUE(helm->recall(1, {2, false}, now));
+    EXPECT_TRUE(helm->recall(1, {.commands = 2, .commanded_at_ms = theirs}, now));
     EXPECT_EQ(helm->state().drained[1], stays_drained);
   }
+
+  take_over(load_state(saved, *layout, now));
+  helm->drain({1}, true, false, now);
+  EXPECT_TRUE(helm->recall(1, {.commands = 4, .commanded_at_ms = ours}, now));
+  EXPECT_TRUE(helm->state().drained[1]) << "a drain that was repeated is new";
 }
 
 TEST_F(HelmTest, RefusesADrainWhileNoTransitIsSure) {

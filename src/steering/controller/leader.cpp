@@ -42,6 +42,7 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
 
 SiteOverrides read_overrides(const wire::Orders& orders) {
   SiteOverrides read{orders.commands(), orders.drained() && orders.awaited_gateway().empty()};
+  read.commanded_at_ms = orders.commanded_at_ms();
   for (const auto& [neighbour, lever] : orders.pins()) {
     if (lever < kLeverCount) read.pins[neighbour] = static_cast<Lever>(lever);
   }
@@ -234,6 +235,7 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   orders.set_drained(is_told_to_drain(*helm_, site));
   orders.set_awaited_gateway(awaited_gateway(*helm_, site));
   orders.set_commands(helm_->commands(site));
+  orders.set_commanded_at_ms(helm_->commanded_at_ms(site));
   for (const std::uint32_t gateway : helm_->state().common_gateways) orders.add_common_gateways(gateway);
   for (const LinkIndex link : layout_->sites[site].links) {
     const std::string& neighbour = layout_->links[link].name;

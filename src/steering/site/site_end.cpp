@@ -27,6 +27,10 @@ Lever lever_for(const wire::Orders& orders, const std::string& neighbour) {
   return Lever::announce;
 }
 
+std::uint64_t owner_of(const node::Node& node) {
+  return node.authority() ^ node.self().id.value;
+}
+
 std::optional<wire::Orders> decode_orders(ByteView payload) {
   auto orders = mesh::decode<wire::Orders>(payload);
   const auto is_known = [](const auto& entry) { return entry.second < kLeverCount; };
@@ -86,6 +90,7 @@ void SiteEnd::load_orders() {
     if (!std::filesystem::exists(orders_file_)) return;
     auto stored = decode_orders(as_bytes(read_file(orders_file_)));
     if (!stored) throw Error("it is damaged, or of another format");
+    if (stored->has_owner() && stored->owner() != owner_of(node_)) throw Error("it is another site's");
     orders_ = std::move(*stored);
   } catch (const std::exception& error) {
     return spdlog::warn("ignoring {}: {}", orders_file_.string(), error.what());
@@ -116,6 +121,7 @@ void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
 }
 
 void SiteEnd::save_orders() {
+  orders_.set_owner(owner_of(node_));
   asio::post(saver_, [file = orders_file_, bytes = orders_.SerializeAsString()] {
     try {
       write_file(file, bytes);
