@@ -17,7 +17,7 @@ Its notes name these bugs and plain fixes that may concern the released code.
 | 89 to 94% survive under extreme loss | Open. Its single deadline gave up survival for the 5 s reset, which is the wrong way round for the brief |
 | A repeat was told "running" after its owner had told one voter and died | Not ported. By reading it cannot arise, now that owners tell every voter |
 | A repeat whose answer has expired waits 750 ms | Not ported: only a wait |
-| The SYN's hash leaves a /24 only 2^32 values; cores that share a meter lose charges | Not ported, and not yet shown here |
+| The SYN's hash leaves a /24 only 2^32 values; cores that share a meter lose charges | The hash is [fixed](bug-syn-hashes-collide.md). Charges are lost only while a meter is under half of its burst, where nothing is dropped anyway |
 | sFlow's unknown counters and many-port agents are misread | Already mended in 68f4c9e, with tests |
 | Three errors in the lab's checks of waits and hangs | Not ported. Each loosens a judge, so each needs a second reader |
 | Rule writes waited 24 s on full cores; throughput collapses past the peak | Open, without a test |

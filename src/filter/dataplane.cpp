@@ -75,6 +75,10 @@ std::set<std::string> Dataplane::unfiltered() const {
   return parts_->uplinks.unfiltered();
 }
 
+void Dataplane::set_announced(std::set<std::string> neighbours) {
+  parts_->uplinks.set_announced(std::move(neighbours));
+}
+
 void Dataplane::check(const config::MeshConfig& mesh, const config::Site& site) const {
   parts_->tables.check(mesh, site);
   parts_->uplinks.check(site.neighbours);

@@ -58,6 +58,8 @@ class Dataplane {
   void detach();
   /// The neighbours whose interface has lost the filter since attach(), and cannot get it back for now.
   [[nodiscard]] std::set<std::string> unfiltered() const;
+  /// Of several route servers on one interface, their members' load counts for the first of these.
+  void set_announced(std::set<std::string> neighbours);
   /// Throws Error if reconfigure() could not take all of this.
   void check(const config::MeshConfig& mesh, const config::Site& site) const;
   /// Takes new services, neighbours, members and limits. The sizes of the tables stay.

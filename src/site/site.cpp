@@ -42,6 +42,11 @@ class Site {
     carrier_.dataplane().publish(node_);
     understudy_ ? hold_baton(Baton::Part::taker) : carrier_.attach();
     announcer_.on_change([this] {
+      std::set<std::string> announced;
+      for (const announce::Session& session : announcer_.sessions()) {
+        if (session.exporting) announced.insert(session.neighbour);
+      }
+      carrier_.dataplane().set_announced(std::move(announced));
       carrier_.uplinks().update(carrier_.self(), announcer_.sessions());
       apply_gate(Clock::now());
     });

@@ -86,6 +86,14 @@ TEST(Strays, AreShownToTheDaemonOnlyWithDataAndWithinTheRulesAndALimit) {
   EXPECT_LE(shown, 100 * (1.1 + to_seconds(Clock::now() - start)));
 }
 
+TEST_F(Limits, AFloodFromEverywhereAtAnOpenHostPortIsBoundedAndSparesTheNeighbours) {
+  int passed = 0;
+  for (uint32_t sent = 0; sent < 300'000; ++sent)
+    passed += rig.verdict(syn({0x0b000000 + (sent << 8), kHost, 50000, 22})) == Verdict::host ? 1 : 0;
+  EXPECT_THAT(passed, AllOf(Ge(200'000), Le(200'001)));
+  EXPECT_EQ(rig.verdict(syn({kNeighbour, kHost, 50000, 179})), Verdict::host);
+}
+
 TEST_F(Limits, RefusalsAreBoundedToo) {
   rig.tables().set_doors(service(), {}, 0);
   EXPECT_LE(passed_in(5s, [&] { return forged_syn(kClient); }), 605);

@@ -93,7 +93,13 @@ class Judge {
   Verdict for_host() {
     if (seen_.stranger == 0) return Verdict::host;
     uint64_t& meter = meter_of(state().scratch.host, state(), seen_.stranger);
-    const bool is_over = !charge(meter, state().policy.host_rate, memory_.now_ns());
+    // IPv4, global IPv6 and link-local IPv6 differ in these bits. So a flood shuts out neither neighbour
+    // discovery nor an operator who has logged in.
+    const uint64_t kind = opaque(seen_.stranger >> 53 ^ (seen_.is_awaited ? 4 : 0)) & 7;
+    decision_.time_ns = memory_.now_ns();
+    const bool is_over =
+        !charge(meter, state().policy.host_rate, now_ns()) ||
+        !charge(state().scratch.all_strangers[kind], state().policy.all_strangers_rate, now_ns());
     return is_over && enforce(Verdict::host_limit) ? Verdict::host_limit : Verdict::host;
   }
 

@@ -10,6 +10,7 @@ struct Inspection {
   /// A drop is final. Any other verdict is what the frame gets if the later stages have no objection.
   Verdict verdict = Verdict::malformed;
   bool is_protected = false;  ///< It is well-formed IPv4, addressed to one of our prefixes.
+  bool is_awaited = false;    ///< It is a stranger's answer to one of the host's sockets.
   uint8_t ip_offset = 0;
   uint8_t transport_offset = 0;
   uint8_t option_bytes = 0;

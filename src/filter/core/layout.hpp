@@ -136,6 +136,7 @@ struct Policy {
   Rate flow_rate;
   Rate source_rate;
   Rate host_rate;
+  Rate all_strangers_rate;
   Rate stray_rate;
   List<Masked<uint32_t>, kMaxPrefixes> prefixes;
   List<ServiceEntry, kMaxServices> services;
@@ -186,7 +187,8 @@ struct alignas(64) Scratch {
   uint64_t recent_handshakes[1U << kRecentHandshakeBits];
   uint32_t deferred_syns[1U << kDeferredSynBits];
   CountCell counts[1U << kCountCellBits];
-  uint64_t strays;             ///< A meter.
+  uint64_t all_strangers[8];  ///< Meters, as is the next.
+  uint64_t strays;
   uint64_t uncounted_packets;  ///< They matched a count rule for which no cell was free.
 };
 

@@ -180,7 +180,8 @@ void Uplinks::identify_links() {
     };
     const uint32_t for_strangers = std::ranges::max(indices, {}, [&](uint32_t index) {
       const config::Neighbour& neighbour = neighbours_[index];
-      return std::tuple(neighbour.bgp.route_server, !ends_[index].mac,
+      const bool is_server = neighbour.bgp.route_server;
+      return std::tuple(is_server, is_server && announced_.contains(neighbour.name), !ends_[index].mac,
                         neighbour.relation == config::Relation::peer);
     });
     for (const uint32_t index : indices) {

@@ -26,6 +26,8 @@ class Uplinks {
   /// Call now and then: an interface can be made anew or lose the filter, and a neighbour's MAC address can
   /// change.
   void refresh();
+  /// The neighbours that have our prefixes, and so may be the cause of a stranger's frame.
+  void set_announced(std::set<std::string> neighbours) { announced_ = std::move(neighbours); }
 
   [[nodiscard]] const std::vector<config::Neighbour>& neighbours() const { return neighbours_; }
   [[nodiscard]] uint32_t interface_of(uint32_t link) const { return ends_[link].interface; }
@@ -62,6 +64,7 @@ class Uplinks {
   Links& links_;
   std::vector<config::Neighbour> neighbours_;
   std::map<std::string, Uplink> uplinks_;
+  std::set<std::string> announced_;
   std::vector<Ends> ends_;  // By link.
   bool is_attached_ = false;
   Instant sweep_at_ = Instant::max();

@@ -9,6 +9,8 @@ namespace {
 
 /// The host takes this many packets a second from each /24 that is not trusted.
 constexpr uint32_t kHostPacketsPerSecond = 20'000;
+/// And from all of them together, so that forging sources does not escape the limit.
+constexpr uint32_t kHostPacketsOfAllPerSecond = 200'000;
 /// The daemon is shown one segment of an unknown flow a second for so many of `filter.flows`.
 constexpr uint32_t kFlowsForAStray = 1000;
 constexpr uint32_t kLeastStrays = 100;
@@ -60,6 +62,7 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
       .flow_rate = per_second(settings.packets_per_flow_per_s),
       .source_rate = per_second(settings.packets_per_source_per_s),
       .host_rate = per_second(kHostPacketsPerSecond),
+      .all_strangers_rate = per_second(kHostPacketsOfAllPerSecond),
       .stray_rate = per_second(std::max<uint32_t>(settings.flows / kFlowsForAStray, kLeastStrays))};
   for (const Prefix& prefix : mesh.prefixes) {
     if (!prefix.address().is_v4()) continue;

@@ -123,9 +123,9 @@ extern "C" {
 
   Inspection seen;
   inspect(memory, frame, seen);
-  if (seen.verdict == Verdict::not_for_us && seen.stranger != 0 &&
-      seawall_is_awaited(context, seen.ip_offset, seen.transport_offset) != 0) {
+  if (seen.stranger != 0 && seawall_is_awaited(context, seen.ip_offset, seen.transport_offset) != 0) {
     seen.verdict = Verdict::host;
+    seen.is_awaited = true;
   }
   Decision decision = Judge(memory, frame, seen).decide();
   if ((is_forwarded(decision.verdict) || decision.is_shown) && !forward(context, seen, decision, link) &&
