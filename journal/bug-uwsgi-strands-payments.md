@@ -10,6 +10,6 @@
 
 A rest before every first reuse would be simpler, but a long one multiplies the connections and a short one misses a slow close.
 
-**Cost.** A connection for each request during those 0.2 s: after a start, a reload or a close by the server.
+**Cost.** A connection for each request during those 0.2 s: after a start or a close by the server. [At first it was dearer](bug-trial-pins-a-servers-processes.md).
 
 **Test.** `Pools.AServerThatClosesSoonAfterEachAnswerStrandsNoRequest` and `NoneIsReusedAfterAServersFailure`.

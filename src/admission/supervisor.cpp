@@ -172,8 +172,13 @@ Report Supervisor::own_report(Instant now) {
   report.set_new_connections(std::max(0.0, sockets_.count() - settled_connections_.value));
   report.set_lingering(std::lround(closings_.value * kLingerS));
   report.set_withdrawn(conditions_.withdrawn || sockets_.count() >= kNearlyFull * max_connections_);
+  const bool lends_its_share =
+      conditions_.withdrawn && std::ranges::any_of(peers_, [&](const auto& entry) {
+        const Peer& peer = entry.second;
+        return peer.origin == origin_ && peer.is_live(now) && !peer.report.withdrawn();
+      });
   for (size_t index = 0; index < services_.size(); ++index) {
-    if (conditions_.takes_guests && keeps_up && is_healthy(index) &&
+    if (conditions_.takes_guests && !lends_its_share && keeps_up && is_healthy(index) &&
         services_[index].in_flight < kBusyLoad * places_for(index))
       report.add_services(services_[index].hash);
   }

@@ -166,7 +166,7 @@ void Front::on_question(Instant now, proxy::WorkerId worker, const wire::Questio
   using Kind = admission::Request::Kind;
   const detour::wire::Passage& passage = question.passage();
   const bool is_guest = passage.hops() > 0;
-  if (drain_ && !question.first_on_connection()) drain_->on_request(now);
+  if (drain_ && !is_guest && !question.first_on_connection()) drain_->on_request(now);
   const IpAddress client = IpAddress::from_bytes(as_bytes(question.client_address()));
   // It has waited in the tunnels' socket and for its worker.
   const Duration behind = node_.mesh().input_lag(now) + (now - Instant(Duration(question.behind_since_ns())));
@@ -251,12 +251,14 @@ void Front::tick(Instant now) {
   const bool shut =
       std::ranges::count(healthy, true) == 0 || has_reached(Drain::Stage::shutting) || !crew_.has_room();
   const bool withdrawn = shut || drain_ || !desk_.can_claim();
+  // Guests use its share while it waits for its own clients, and are no reason to wait.
+  const bool stays = !drain_ || (!has_reached(Drain::Stage::shutting) && crew_.connections() > 0);
   // Connections are not spread quite evenly over the workers, and some rest in their pools.
   const double places = 0.8 * crew_.application_connections() / std::max<size_t>(healthy.size(), 1);
   admission_.set_conditions({.healthy = healthy,
                              .places = places,
                              .withdrawn = withdrawn,
-                             .takes_guests = !drain_ && desk_.can_claim() && !detours_.is_congested(),
+                             .takes_guests = stays && desk_.can_claim() && !detours_.is_congested(),
                              .lends = !limbo_.doubts_previous_run(),
                              .is_exempt = [this](std::uint64_t connection) {
                                const auto client = crew_.client_of(connection);

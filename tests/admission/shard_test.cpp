@@ -127,6 +127,17 @@ TEST_P(AtEachSize, ASourceKeepsWhatItsHistoryHasEarnedAgainstLighterNewcomers) {
   EXPECT_LT(merchant->refused, 0.01 * merchant->granted);
 }
 
+TEST(WithdrawnGateway, IsAHostOnlyWhileNoSiblingTakesOverItsShare) {
+  Origins origins({.origins = 2, .gateways = 2});
+  const auto hosts_after_withdrawal = [&](size_t gateway) {
+    origins.gateways[gateway]->supervisor.set_conditions({.withdrawn = true});
+    origins.time.run_for(1s);
+    return origins.gateways[0]->shards[0].shard.hosts();
+  };
+  EXPECT_EQ(hosts_after_withdrawal(2), 1);
+  EXPECT_EQ(hosts_after_withdrawal(3), 2);
+}
+
 TEST(Uploads, ABurstFromOneSourceWaitsAndHoldsUpNobodyElse) {
   Origins origins({});
   origins.service_time = [](const Request& request) { return request.source == kHog ? 10s : 200ms; };

@@ -148,6 +148,19 @@ def three_origins(cap):
     return Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, cap=cap, extra="[gateway]\ndrain_s = 60\n").up()
 
 
+def test_an_origin_takes_guests_while_its_drain_waits_and_no_longer():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}, extra="[gateway]\ndrain_s = 8\n").up()
+    client, idle = mesh.client_of("a1"), mesh.client_of("b1")
+    mesh.processes["b1"].terminate()
+    require(until(lambda: mesh.local("b1")["proxy"]["draining"], 10), "it did not drain")
+    mesh.application("a").stop()
+    time.sleep(0.5)
+    assert client.ask().status == 200
+    statuses = set()
+    assert until(lambda: statuses.add(client.ask().status) or idle.was_closed(), 20)
+    assert 502 not in statuses
+
+
 @pytest.mark.open_bug("an origin that drains is sent too few guests")
 def test_a_draining_origin_uses_its_cap():
     mesh = three_origins(60)

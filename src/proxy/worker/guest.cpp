@@ -6,9 +6,15 @@ namespace seawall::proxy {
 
 Guest::Guest(Context& context, std::shared_ptr<Service> service, std::unique_ptr<detour::Pipe> pipe,
              const detour::wire::Opening& opening, std::vector<const Guest*>& ended)
-    : home_(context.poller, std::move(pipe)), task_(run(context, std::move(service), opening, ended)) {
+    : home_(context.poller, std::move(pipe)),
+      predates_drain_(!context.conditions.draining()),
+      task_(run(context, std::move(service), opening, ended)) {
   home_.attach(&fiber_);
   task_.start();
+}
+
+bool Guest::holds_drain(const wire::Conditions& conditions) {
+  return (predates_drain_ || conditions.closing()) && exchange_ != nullptr && exchange_->holds_drain();
 }
 
 Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wire::Opening opening,
@@ -24,7 +30,9 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
   std::unique_ptr<Lookahead> no_lookahead;
   Exchange exchange(context, service, fiber_, home_, std::move(sender), {.passage = &opening.passage()},
                     no_lookahead);
+  exchange_ = &exchange;
   const Next next = co_await exchange.run();
+  exchange_ = nullptr;
   if (!next || is_orderly(*next)) home_.finish_sending();
   home_.pipe()->close();
   ended.push_back(this);

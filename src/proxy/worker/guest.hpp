@@ -6,6 +6,8 @@
 
 namespace seawall::proxy {
 
+class Exchange;
+
 class Guest {
  public:
   /// When the exchange is over it adds itself to `ended`, and can be destroyed.
@@ -13,6 +15,8 @@ class Guest {
         const detour::wire::Opening& opening, std::vector<const Guest*>& ended);
 
   Fiber& fiber() { return fiber_; }
+  /// As for a client's connection.
+  [[nodiscard]] bool holds_drain(const wire::Conditions& conditions);
 
  private:
   Task<> run(Context& context, std::shared_ptr<Service> service, detour::wire::Opening opening,
@@ -20,6 +24,8 @@ class Guest {
 
   Fiber fiber_;
   Stream home_;
+  bool predates_drain_;
+  Exchange* exchange_ = nullptr;
   Task<> task_;
 };
 

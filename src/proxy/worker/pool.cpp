@@ -9,9 +9,9 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kMaxRest = 1s;
-/// A few connections rest for this long, to show whether their application keeps them open.
+/// One connection rests for this long, to show whether its application keeps them open. More could take up
+/// all the processes of a server that has one for each.
 constexpr Duration kTrial = 200ms;
-constexpr size_t kMostOnTrial = 8;
 constexpr Duration kShortestAttempt = 400ms;
 constexpr Duration kAvoidAfterFailure = 2s;
 constexpr size_t kMaxAttempts = 3;
@@ -40,7 +40,7 @@ Pool::Lease::~Lease() {
 }
 
 void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeout) {
-  if (!member_.keeps_connections && member_.resting.size() >= kMostOnTrial) return stream_.reset();
+  if (member_.is_retired || (!member_.keeps_connections && !member_.resting.empty())) return stream_.reset();
   stream_->attach(nullptr);
   const Duration rest = idle_timeout ? std::min(kMaxRest, *idle_timeout / 2) : kMaxRest;
   member_.resting.push_back({std::move(stream_), Clock::now(), answered + rest});
@@ -68,13 +68,17 @@ Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried)
   return *best;
 }
 
+// The connection is closed, since those that were opened meanwhile may be waiting for its process.
+void Pool::end_trial(Member& member, Instant now) {
+  if (member.keeps_connections || member.resting.empty() || now - member.resting.front().since < kTrial)
+    return;
+  member.keeps_connections = member.resting.front().stream->is_quiet();
+  member.resting.clear();
+}
+
 std::unique_ptr<Stream> Pool::take_resting(Member& member, Instant now) {
-  while (!member.keeps_connections) {
-    if (member.resting.empty() || now - member.resting.front().since < kTrial) return nullptr;
-    member.keeps_connections = member.resting.front().stream->is_quiet();
-    if (!member.keeps_connections) member.resting.pop_front();
-  }
-  while (!member.resting.empty()) {
+  end_trial(member, now);
+  while (member.keeps_connections && !member.resting.empty()) {
     Resting last = std::move(member.resting.back());
     member.resting.pop_back();
     if (now >= last.usable_until) continue;
@@ -113,13 +117,24 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
   }
 }
 
+void Pool::succeed(Pool& old) {
+  for (Member& before : old.members_) {
+    for (Member& member : members_)
+      member.keeps_connections |= member.endpoint == before.endpoint && before.keeps_connections;
+    before.is_retired = true;
+    before.resting.clear();
+  }
+}
+
 void Pool::set_health(std::map<Endpoint, Health> health) {
   for (Member& member : members_) member.health = health[member.endpoint];
 }
 
 void Pool::close_stale(Instant now) {
-  for (Member& member : members_)
+  for (Member& member : members_) {
+    end_trial(member, now);
     std::erase_if(member.resting, [now](const Resting& resting) { return resting.usable_until <= now; });
+  }
 }
 
 size_t Pool::connections() const {

@@ -57,6 +57,8 @@ class Pool {
   /// empty if all fail, or little is left until `deadline`.
   Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline);
 
+  /// Takes over what the pool from before a reload has learnt. That one lets no more connections rest.
+  void succeed(Pool& old);
   /// Those that are left out are well.
   void set_health(std::map<Endpoint, Health> health);
   void close_stale(Instant now);
@@ -75,6 +77,7 @@ class Pool {
     Endpoint endpoint;
     Health health = Health::well;
     bool keeps_connections = false;
+    bool is_retired = false;
     Instant avoid_until;
     size_t busy = 0;
     std::deque<Resting> resting;  // the newest is last, and is taken first
@@ -82,6 +85,7 @@ class Pool {
 
   Member& choose(Instant now, const std::vector<const Member*>& tried);
   [[nodiscard]] size_t connections() const;
+  static void end_trial(Member& member, Instant now);
   static std::unique_ptr<Stream> take_resting(Member& member, Instant now);
 
   Poller& poller_;
