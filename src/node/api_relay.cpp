@@ -6,6 +6,8 @@ namespace seawall::node {
 namespace {
 
 constexpr Duration kPatience = 2s;
+/// Shorter, so that no call begins once a caller that has renewed it has lost patience.
+constexpr Duration kRenewalLifetime = 1500ms;
 
 http::Response out_of_reach() {
   return http::Response::error(503, "the node that must answer is out of reach");
@@ -34,16 +36,24 @@ http::Request to_request(wire::Call& call) {
 }  // namespace
 
 ApiRelay::ApiRelay(Loop& loop, mesh::Mesh& mesh, const http::Router& router)
-    : mesh_(mesh), router_(router), next_id_(mesh.run().value), ticker_(loop, 500ms, [this](Instant now) {
-        abandon_calls_if([&](config::NodeId node) {
-          const mesh::Peer* peer = mesh_.find_peer(node);
-          return peer == nullptr || (!peer->reachable && now - peer->last_heard > kPatience);
-        });
-      }) {
+    : mesh_(mesh),
+      router_(router),
+      next_id_(mesh.run().value),
+      ticker_(loop, 100ms, [this](Instant now) { tick(now); }) {
   mesh.on_receive(mesh::Topic::api, std::bind_front(&ApiRelay::receive, this));
   mesh.on_session([this](const mesh::Peer& peer) {
     abandon_calls_if([&](config::NodeId node) { return node == peer.id; });
+    std::erase_if(held_, [&](const auto& call) { return call.first.first == peer.id; });
   });
+}
+
+void ApiRelay::tick(Instant now) {
+  abandon_calls_if([&](config::NodeId node) {
+    const mesh::Peer* peer = mesh_.find_peer(node);
+    return peer == nullptr || (!peer->reachable && now - peer->last_heard > kPatience);
+  });
+  std::erase_if(held_, [&](const auto& call) { return mesh_.find_peer(call.first.first) == nullptr; });
+  for (const auto& [key, request] : held_) ask_for_renewal(key, now);
 }
 
 void ApiRelay::call(config::NodeId node, const http::Request& request, http::Respond respond) {
@@ -62,29 +72,64 @@ void ApiRelay::call(config::NodeId node, const http::Request& request, http::Res
   call.set_body(request.body);
   call.set_user(request.user);
   call.set_may_write(request.may_write);
+  // A repeat of a write with an id is recognised, which saves rules the round trip.
+  call.set_needs_renewal(request.method != "GET" && !request.query.contains("id"));
   pending_.emplace(envelope.id(), Pending{node, std::move(respond)});
   mesh_.send_message(node, mesh::Topic::api, as_bytes(envelope.SerializeAsString()));
+}
+
+void ApiRelay::run(CallKey key, const http::Request& request) {
+  router_.dispatch(request, [this, is_read = request.method == "GET", key](http::Response response) {
+    const auto [caller, id] = key;
+    if (is_read && is_crowded(mesh_, caller, response.body)) response = crowded();
+    if (response.body.size() > http::kMaxBodyBytes) {
+      response = http::Response::error(413, "the answer is too large; ask for less");
+    }
+    wire::Envelope reply;
+    reply.set_id(id);
+    reply.mutable_answer()->set_status(response.status);
+    reply.mutable_answer()->set_content_type(response.content_type);
+    reply.mutable_answer()->set_body(std::move(response.body));
+    mesh_.send_message(caller, mesh::Topic::api, as_bytes(reply.SerializeAsString()));
+  });
+}
+
+void ApiRelay::ask_for_renewal(CallKey key, Instant now) {
+  wire::Renewal renewal;
+  renewal.set_asked_ns(now.time_since_epoch() / 1ns);
+  send_renewal(key, renewal);
+}
+
+void ApiRelay::handle_renewal(CallKey key, wire::Renewal renewal) {
+  if (renewal.verdict() == wire::Renewal::ASKED) {
+    const auto pending = pending_.find(key.second);
+    const bool is_wanted = pending != pending_.end() && pending->second.node == key.first;
+    renewal.set_verdict(is_wanted ? wire::Renewal::WANTED : wire::Renewal::ABANDONED);
+    return send_renewal(key, renewal);
+  }
+  const bool is_wanted = renewal.verdict() == wire::Renewal::WANTED;
+  if (is_wanted && Instant(renewal.asked_ns() * 1ns) < Clock::now() - kRenewalLifetime) return;
+  if (const auto call = held_.extract(key); call && is_wanted) run(key, call.mapped());
+}
+
+void ApiRelay::send_renewal(CallKey key, const wire::Renewal& renewal) {
+  wire::Envelope envelope;
+  envelope.set_id(key.second);
+  *envelope.mutable_renewal() = renewal;
+  mesh_.send_datagram(key.first, mesh::Topic::api, as_bytes(envelope.SerializeAsString()));
 }
 
 void ApiRelay::receive(const mesh::Peer& from, ByteView payload) {
   auto envelope = mesh::decode<wire::Envelope>(payload);
   if (!envelope) return;
+  const CallKey key{from.id, envelope->id()};
   if (envelope->has_call() && from.role == config::Role::controller) {
-    const bool is_read = envelope->call().method() == "GET";
-    router_.dispatch(to_request(*envelope->mutable_call()),
-                     [this, is_read, caller = from.id, id = envelope->id()](http::Response response) {
-                       if (is_read && is_crowded(mesh_, caller, response.body)) response = crowded();
-                       if (response.body.size() > http::kMaxBodyBytes) {
-                         response = http::Response::error(413, "the answer is too large; ask for less");
-                       }
-                       wire::Envelope reply;
-                       reply.set_id(id);
-                       reply.mutable_answer()->set_status(response.status);
-                       reply.mutable_answer()->set_content_type(response.content_type);
-                       reply.mutable_answer()->set_body(std::move(response.body));
-                       mesh_.send_message(caller, mesh::Topic::api, as_bytes(reply.SerializeAsString()));
-                     });
+    http::Request request = to_request(*envelope->mutable_call());
+    if (!envelope->call().needs_renewal()) return run(key, request);
+    held_.emplace(key, std::move(request));
+    ask_for_renewal(key, Clock::now());
   }
+  if (envelope->has_renewal()) handle_renewal(key, envelope->renewal());
   const auto pending = pending_.find(envelope->id());
   if (envelope->has_answer() && pending != pending_.end() && pending->second.node == from.id) {
     wire::Answer& answer = *envelope->mutable_answer();

@@ -1,4 +1,7 @@
 // Carries API calls through the mesh, so that an operator needs a way to the controllers alone.
+//
+// A call may lie in a stream or a socket long after its caller has given up, and the operator has gone on to
+// the next command. So a node asks whether a write is still wanted, and runs it only on a prompt answer.
 #pragma once
 
 #include "base/loop.hpp"
@@ -6,6 +9,9 @@
 #include "mesh/mesh.hpp"
 
 namespace seawall::node {
+namespace wire {
+class Renewal;
+}
 
 class ApiRelay {
  public:
@@ -20,12 +26,21 @@ class ApiRelay {
     http::Respond respond;
   };
 
+  /// By its caller, and the id that it gave it.
+  using CallKey = std::pair<config::NodeId, std::uint64_t>;
+
+  void run(CallKey key, const http::Request& request);
+  void ask_for_renewal(CallKey key, Instant now);
+  void handle_renewal(CallKey key, wire::Renewal renewal);
+  void send_renewal(CallKey key, const wire::Renewal& renewal);
+  void tick(Instant now);
   void receive(const mesh::Peer& from, ByteView payload);
   void abandon_calls_if(const std::function<bool(config::NodeId)>& is_lost);
 
   mesh::Mesh& mesh_;
   const http::Router& router_;
   std::map<std::uint64_t, Pending> pending_;
+  std::map<CallKey, http::Request> held_;
   std::uint64_t next_id_;
   Ticker ticker_;
 };

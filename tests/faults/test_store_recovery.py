@@ -42,6 +42,21 @@ def wall(mesh, away, verb):
             sh(f"ip -n {one} route {verb} blackhole {mesh.address[other]}; ip -n {other} route {verb} blackhole {mesh.address[one]}")
 
 
+def test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    leader = until(mesh.leader, 20)
+    follower = next(name for name in mesh.controllers if name != leader)
+    call = "curl -s -m 25 -o /dev/null -w '%%{http_code}' --unix-socket /run/%s/api.sock -d '{\"mode\": \"%s\"}' http://localhost/v1/steering/mode"
+    require(until(lambda: sh(call % (follower, "frozen")) == "200", 20), "the follower passes no call on")
+    wall(mesh, [follower], "add")
+    require(sh(call % (follower, "advise")) == "503", "the follower did not give up")
+    require(until(lambda: sh(call % (leader, "frozen")) == "200", 20), "the leader takes no call")
+    wall(mesh, [follower], "del")
+    read = f"curl -s -m 25 --unix-socket /run/{follower}/api.sock http://localhost/v1/steering"
+    require(until(lambda: '"mode"' in sh(read), 30), "the follower does not return")
+    assert not until(lambda: mesh.json("steering")["mode"] != "frozen", 2)
+
+
 def test_a_lone_controller_moves_to_another_machine():
     mesh = Mesh().up()
     mesh.must("rules add drop 11.0.0.1")

@@ -1,0 +1,14 @@
+# An `undrain` ran a second time, after a later `drain`
+
+**Found by** a model tester. A follower that was parted from the mesh for 3 s answered 503, and the command succeeded at the next controller. When the partition healed, the follower's stream
+delivered the call, which lifted the operator's next drain. A gateway that had been frozen likewise ran a `resolve` long after its command had failed.
+
+**Cause.** Giving up on a relayed call did not take it back, and a call had no deadline.
+
+**Fix.** The node that gets a write asks its caller whether it is still wanted, and runs it only if the answer comes within 1.5 s. A caller gives up only after 2 s of silence. A deadline in the call would have needed clocks that agree.
+
+**Left.** A rule write with an `id` is not asked about, since its repeat is recognised. If it was never repeated, it may still run late. So may a call that a controller had been sent just as it froze, and one from or to 0.2.0.
+
+**Cost.** One more round trip for other relayed writes.
+
+**Test.** `test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next`.
