@@ -1,14 +1,26 @@
-# What the judges allow and the promises do not (open)
+# What the judges allow and the promises do not
 
 A model tester read lab/checks and the independent judge at 9516f27, against the promises as they were first written. No history was doctored, so these
-are findings by reading. None of the allowances has been removed yet. A verdict of "kept" therefore means kept under them. Bare file names are in lab/checks.
+are findings by reading. Bare file names are in lab/checks.
+
+## Removed
+
+Each has a written history in tests/lab_judge that the judge used to pass.
+
+- A timeout that was only in `hung_strict` was no violation, and left the verdict and the exit code at "kept". It is now a *strict hang*. So are the two excuses "no cookie" and "too soon".
+- A draining gateway left the live caps, though it still serves.
+- Waits were not judged without a ledger majority, which hid the ledger's slow refusals.
+- Any lost packet, a bare ACK included, gave a request that had arrived whole another 2 s.
+- `key_held`, once said, excused later 409s of any name.
+
+Three written histories of clients at dead sites had no sequence numbers, so the strict count could not see that nothing had arrived. They now have them.
+
+The tables below hold what still stands. A verdict of "kept" means kept under them.
 
 ## Hangs and resets
 
 | Allowance | Where | The promises say |
 | --- | --- | --- |
-| A timeout that is only in `hung_strict` is no violation. The text adds "BROKEN by the strict count", but `violations`, the word "kept" and the **exit code** ignore it | survival.cpp; lab/report/report.cpp; lab/report/verdict.cpp | A timeout is a hang unless no packet could arrive. A gentler count may stand beside that one, not replace it |
-| Excused: later segments arrived but no cookie; timed out within 5 s of being heard | waits.cpp | No such excuses |
 | `hung_strict` is not strict either: "arrived" needs the site to go on *working* for 5 s more, and a site is not working for up to 10 s after a fault. Such timeouts are `unheard` | waits.cpp; health.cpp | Excused only if the lab shows that no packet could arrive |
 | A handshake that timed out is not half-accepted if it is not `hung`, or if its next byte never arrived. A reset or close is not if one packet was lost, or any possible gateway was failing | refusals.cpp | The text asks only that the path worked; a gateway's fault is no excuse |
 
@@ -19,14 +31,12 @@ are findings by reading. None of the allowances has been removed yet. A verdict 
 | 10 s to rejoin after any stop, pause or cut, however short. Meanwhile the node's cap is not live, and it counts against every majority | health.hpp; health.cpp | No grace. The text says "running gateways" |
 | A site counts again only once it announces, or after 10 s | health.cpp | "a site that can reach a quorum" |
 | Writes get 20 s, and are judged only with majorities of both controllers and gateways for all of it | rules.cpp | The text says "go on", with no figure. With an origin of two down, nothing is judged |
-| A draining or removed gateway leaves the live caps, though it still serves | health.cpp | it is running |
 | Waits are not judged while any backhaul path is degraded or cut (and 2 s after), in any run with `backhaul_loss` > 0, or if any possible gateway was out | refusals.cpp; health.cpp | at most 2 s, unconditionally |
-| Nor without a ledger majority, which hides the ledger's 3 to 7 s refusals. docs/promises.md does not mention this | refusals.cpp | The same |
 | One backhaul round trip is taken off a refusal's wait, and two off a receipt's. A receipt is late only at 90% demand, and never at an origin without a live cap | refusals.cpp | The same |
 | One second at 90% within 3 s before the request excuses a refusal: up to 5 s before the refusal itself | refusals.cpp | below 90%, none is refused |
 | Demand counts refused requests, retries and bots alike, so needless refusals raise the demand that excuses the next | demand.cpp | Not defined there; worth stating |
 | "Ledger majority" means most origins with *all* gateways in order. One gateway out at two of three origins, or one origin of two, ends all judging of refusals, waits and use, although the ledger has its majority | health.cpp | "with a ledger majority" |
-| `key_held` is allowed on the product's word while *any* gateway is troubled. Once said, it also excuses later 409s of any name in such a time | refusals.cpp | a refused request does not use up its key; the system's word proves nothing |
+| `key_held` is allowed on the product's word while *any* gateway is troubled. | refusals.cpp | a refused request does not use up its key; the system's word proves nothing |
 | A lost packet restarts the reset's 5 s | waits.cpp | from its next packet reaching a site |
 | Until a request has arrived, any gateway's fault restarts them, and a stall counts only from 5 s after that fault | waits.cpp; run.cpp | The same |
 | Use is judged only for origins whose gateways are all in order, summed over origins, in fixed 5 s spans, after 3 s of excess, and not if over 2% of answers are slow | cap.cpp | running gateways use 95% of *their shares* |
@@ -35,11 +45,6 @@ are findings by reading. None of the allowances has been removed yet. A verdict 
 | "Only to a dead site" includes a live site that is cut off or rejoining | survival.cpp | a dead site |
 | A wrong drop counts only twice in a row, and never on an established connection. "Announcing but silent" needs a majority of gateways | rules.cpp | the maximum; new and established |
 | Any 4xx or 503, not only a refusal, may leave a hole | exactly_once.cpp | Explicitly refused or replayed. Slight: these are the gateway's own refusals |
-
-## The change in 64fffb6
-
-A request is not timed at all if any of its lost bytes had not arrived by the end (waits.cpp), and any lost packet, a bare ACK included, restarts its 2 s (waits.cpp).
-The first is sound: the mesh did not have the request. The second is **not given**: a request that arrived whole gets a new 2 s. The commit's other two changes are stricter.
 
 ## Tests changed to fit
 

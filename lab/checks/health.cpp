@@ -82,16 +82,21 @@ class Nodes {
     });
   }
 
-  /// A site until the drain is undone, and any other node until its process has left. A gateway that is
-  /// removed counts until it is back.
+  /// From when a gateway is taken out of the mesh until it has rejoined.
+  [[nodiscard]] Spans removed(Node gateway) const {
+    return during([&](const Outage& outage) {
+             return outage.fault->action == Action::remove && names(outage.fault->target, gateway);
+           })
+        .extended(Health::kRejoin);
+  }
+
+  /// A site until the drain is undone, and any other node until its process has left, or while it is removed.
   [[nodiscard]] Spans draining(Node node) const {
     const Spans running = ~killed(node);
-    Spans spans;
+    Spans spans = removed(node);
     for (const Outage& outage : health_.outages) {
-      if (!names(outage.fault->target, node)) continue;
+      if (outage.fault->action != Action::drain || !names(outage.fault->target, node)) continue;
       const Instant from = outage.span.from;
-      if (outage.fault->action == Action::remove) spans.add({from, outage.span.until + Health::kRejoin});
-      if (outage.fault->action != Action::drain) continue;
       spans.add({from, node.kind == NodeKind::site ? outage.span.until : running.first_outside(from)});
     }
     return spans;
@@ -248,7 +253,7 @@ Health::Health(const history::History& history) : outages(pair_faults(history.al
     not_voting[origin_of_gateway[index]] |= gateway_troubled.back();
     const Spans cut_off =
         nodes.isolated(gateway) | nodes.cut_from_all_sites(gateway, std::ssize(setup.sites));
-    gateways.push_back({~(gateway_troubled.back() | cut_off.extended(kRejoin) | nodes.draining(gateway)),
+    gateways.push_back({~(gateway_troubled.back() | cut_off.extended(kRejoin) | nodes.removed(gateway)),
                         nodes.stopped(gateway) | cut_off, nodes.failing(gateway, cut_off),
                         nodes.draining(gateway), nodes.killed(gateway)});
   }

@@ -138,7 +138,6 @@ class RefusalCheck {
   /// The lab cannot see which of a connection's packets the backhaul lost, or when its gateway got them.
   [[nodiscard]] bool mesh_was_in_reach(const ConnectionStory& story, Instant from, Instant until) const {
     return !run_.health.backhaul_impaired.touches(from, until) &&
-           run_.health.ledger_majority.covers(from, until) &&
            std::ranges::none_of(run_.possible_gateways(story), [&](const GatewayHealth& gateway) {
              return gateway.out.touches(from, until);
            });
@@ -146,8 +145,7 @@ class RefusalCheck {
 
   void check_refused_request(const RequestStory& story) {
     if (!story.is_clean()) return;
-    bool never_passed_on = true;  // or only to be declined
-    bool said_held = false;
+    bool never_passed_on = true;       // or only to be declined
     const Attempt* refusal = nullptr;  // if that is what the last try to be sent got
     for (const Attempt* attempt : story.attempts) {
       const auto report = [&](std::string_view kind, std::string_view what) {
@@ -160,8 +158,8 @@ class RefusalCheck {
         report("refused but received", "got 503, yet it reached the application");
       // A gateway that is cut off in mid-claim cannot free the key, and may say so. It has not refused.
       const bool conflict = attempt->status == 409 || attempt->status == 422;
-      said_held |= attempt->reason == "key_held";
-      const bool held = attempt->status == 409 && said_held && ledger_was_disturbed(*attempt);
+      const bool held =
+          attempt->status == 409 && attempt->reason == "key_held" && ledger_was_disturbed(*attempt);
       if (never_passed_on && conflict && !held) {
         report(refusal != nullptr ? "refusal used up the key" : "conflict on an unused key",
                fmt::format("had never run, yet try {} got {}", attempt->number, attempt->status));

@@ -222,6 +222,7 @@ class SurvivalCheck {
       ++(excuse == Excuse::unheard ? figures_.timed_out_unheard : figures_.timed_out_heard);
       figures_.hung_strict += excuse == Excuse::unheard ? 0 : 1;
       findings_.add_cases(describe(excuse));
+      if (excuse != Excuse::unheard) report("strict hang", describe(excuse));
     }
     if (connection.ending != Ending::reset) return;
     if (connection.bytes_acked > 0 || story.last_answer()) {  // or else it is a refusal

@@ -241,15 +241,16 @@ std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story
   std::optional<Instant> whole;
   std::vector<const ClientPacket*> arrived;
   for (const ClientPacket* packet : std::span(first, last)) {
-    if (packet->fate != history::Fate::delivered ||
-        !run.health.sites.at(packet->site).working.covers(packet->at, until)) {
-      whole.reset();
-      continue;
-    }
     const auto repeats = [&](const ClientPacket* earlier) {
       return holds(*earlier, packet->sequence + packet->bytes - 1);
     };
-    if (!whole || (packet->bytes > 0 && std::ranges::none_of(arrived, repeats))) whole = packet->at;
+    const bool is_news = packet->bytes > 0 && std::ranges::none_of(arrived, repeats);
+    if (packet->fate != history::Fate::delivered ||
+        !run.health.sites.at(packet->site).working.covers(packet->at, until)) {
+      if (is_news) whole.reset();
+      continue;
+    }
+    if (!whole || is_news) whole = packet->at;
     arrived.push_back(packet);
   }
   // A bare ACK that follows a loss does not bring the bytes that were lost.

@@ -139,10 +139,6 @@ std::string verdict_text(const Report& report) {
     text += promise_rows("3. The cap, and explicit refusal", promises->cap);
     text += promise_rows("4. The origins stay hidden", promises->hidden_origin);
     text += promise_rows("5. Connections survive", promises->survival);
-    if (const auto& connections = report.connections;
-        connections && connections->hung_strict > connections->hung)
-      text +=
-          fmt::format("       by the strict count it is BROKEN, with {} hangs\n", connections->hung_strict);
   }
   if (!report.valid)
     text += fmt::format("\n  INVALID RUN: {}\n", absl::StrJoin(report.invalid_because, "; "));

@@ -50,12 +50,17 @@ TEST(Cap, NobodyIsRefusedBelow90PercentOfTheLiveCaps) {
   EXPECT_THAT(violations(origin_down.judge()), IsEmpty());
 }
 
-TEST(Cap, ADrainedOrUnreachableOriginHasNoLiveCap) {
-  Story drained;
-  drained.fault(Action::drain, {NodeKind::origin, 0}, 5);
-  demand(drained, 10, 185, 1, 1);
-  EXPECT_THAT(violations(drained.judge()), IsEmpty());
+TEST(Cap, ADrainingOriginHasALiveCapUntilItLeaves) {
+  for (const bool has_left : {false, true}) {
+    Story story;
+    story.fault(Action::drain, {NodeKind::origin, 0}, 5);
+    if (has_left) story.fault(Action::exit, {NodeKind::origin, 0}, 6);
+    demand(story, 10, 185, 1, 1);
+    EXPECT_EQ(story.judge().promises->cap.violations == 0, has_left);
+  }
+}
 
+TEST(Cap, AnUnreachableOriginHasNoLiveCap) {
   for (const int sites : {1, 2}) {
     Story cut;
     for (int site = 0; site < sites; ++site)
@@ -193,12 +198,31 @@ TEST(Cap, ARefusalComesWithin2SecondsOfTheRequestReachingTheMesh) {
 TEST(Cap, TheTimeForARefusalRunsFromTheEndOfALoss) {
   for (const double wait_s : {4.0, 4.1}) {
     Story story = full_origins();
-    story.packet(21, 0, history::Fate::lost);
-    story.packet(22, 0);
+    story.segment(21, history::Fate::lost, 80);
+    story.segment(22, history::Fate::delivered, 80);
     story.refused(20, wait_s);
     story.close(120);
     EXPECT_EQ(story.judge().promises->cap.violations, wait_s > 4 ? 1 : 0);
   }
+}
+
+TEST(Cap, ALostAckGivesARefusalNoMoreTime) {
+  Story story = full_origins();
+  story.packet(21, 0, history::Fate::lost);
+  story.packet(22, 0);
+  story.refused(20, 3);
+  story.close(120);
+  EXPECT_THAT(violations(story.judge()), ElementsAre("cap: late refusal"));
+}
+
+TEST(Cap, ARefusalIsTimedWithoutALedgerMajorityToo) {
+  Story story;
+  for (const int origin : {1, 2}) story.fault(Action::power_off, {NodeKind::origin, origin}, 5);
+  story.open(1);
+  story.answered(1, 0);
+  story.refused(20, 3);
+  story.close(120);
+  EXPECT_THAT(violations(story.judge()), ElementsAre("cap: late refusal"));
 }
 
 TEST(Cap, ABareAckDoesNotEndTheLossOfARequestsBytes) {

@@ -97,7 +97,7 @@ TEST(Survival, TheWaitBeginsWhenLostBytesArrive) {
     story.add(history::ClientPacket{at(13), client, 0, history::Fate::delivered, false, 1000, 80});
     story.add(history::Attempt{at(timeout_s), at(11), 1, 0, 1, 0, true, Ending::timeout});
     story.add(history::Connection{at(timeout_s), at(10), at(10.1), 1, client, Ending::timeout, 100});
-    EXPECT_EQ(story.judge().promises->survival.violations, timeout_s < 18 ? 0 : 1);
+    EXPECT_EQ(story.judge().connections->hung, timeout_s < 18 ? 0 : 1);
   }
 }
 
@@ -108,6 +108,7 @@ TEST(Survival, AClientThatReachedOnlyADeadSiteIsLostButNoViolation) {
     for (int index = 0; index < 30; ++index) {
       story.open(index);
       story.answered(index, 0);
+      if (!rerouted) story.next_bytes(60, 0);
       story.packet(62, rerouted ? 1 : 0);
       story.failed(60, 0, Ending::timeout, 70);
     }
@@ -126,6 +127,7 @@ TEST(Survival, ClientsThatReachedOnlyADeadSiteDoNotDiluteTheShare) {
   for (int index = 0; index < 100; ++index) {
     story.open(index / 4.0);
     story.answered(index / 4.0, 0);
+    story.next_bytes(60, index < 2 ? 1 : 0);
     story.failed(60, index < 2 ? 1 : 0, index < 2 ? Ending::reset : Ending::timeout, 62);
   }
   EXPECT_THAT(violations(story.judge()), ElementsAre("survival: too few survived"));
@@ -137,6 +139,7 @@ TEST(Survival, AFullLinkIsNoDeadSite) {
   for (int index = 0; index < 30; ++index) {
     story.open(index);
     story.answered(index, 0);
+    story.next_bytes(60, 0);
     story.packet(62, 1, history::Fate::lost);
     story.failed(60, 0, Ending::timeout, 70);
   }
@@ -222,7 +225,7 @@ TEST(Survival, AFaultExcusesNoWaitThatWasAlreadyTooLong) {
     story.open(1);
     story.answered(1, 0);
     story.failed(60, 0, Ending::timeout, 68);
-    EXPECT_EQ(story.judge().promises->survival.violations, fault_s < 65 ? 0 : 1);
+    EXPECT_EQ(story.judge().connections->hung, fault_s < 65 ? 0 : 1);
   }
 }
 
@@ -289,7 +292,7 @@ report::Report timeout_after(std::vector<Sent> packets, std::uint32_t acked, dou
 
 void expect_hang_from(double deadline_s, const std::vector<Sent>& packets, std::uint32_t acked) {
   const report::Report before = timeout_after(packets, acked, deadline_s - 0.1);
-  EXPECT_THAT(violations(before), IsEmpty());
+  EXPECT_THAT(violations(before), ElementsAre("survival: strict hang"));
   EXPECT_EQ(before.connections->timed_out_heard, 1);
   EXPECT_EQ(before.connections->hung_strict, 1);
   EXPECT_EQ(timeout_after(packets, acked, deadline_s + 0.1).connections->hung, 1);
@@ -321,17 +324,16 @@ TEST(Survival, AnAnswerThatStandsStillIsAHangWhateverIsLostLater) {
   expect_hang_from(25, {{11, true, 0, 80}, {20, true, 80, 0, 0, 500}, {22, true, 80, 0, 0, 500}}, 80);
 }
 
-TEST(Survival, ATimeoutIsExcusedIfNothingCouldTellTheMeshOfTheStall) {
+TEST(Survival, ATimeoutIsExcusedOnlyIfNothingArrived) {
   const report::Report unheard = timeout_after({{11, true, 0, 80}, {12, false, 80, 20}}, 80, 90);
   EXPECT_THAT(violations(unheard), IsEmpty());
   EXPECT_EQ(unheard.connections->timed_out_unheard, 1);
   EXPECT_EQ(unheard.connections->hung_strict, 0);
 
   const report::Report no_cookie = timeout_after({{11, false, 0, 80}, {12, true, 80}}, 0, 90);
-  EXPECT_THAT(violations(no_cookie), IsEmpty());
+  EXPECT_THAT(violations(no_cookie), ElementsAre("survival: strict hang"));
   EXPECT_EQ(no_cookie.connections->timed_out_heard, 1);
   EXPECT_EQ(no_cookie.connections->hung_strict, 1);
-  EXPECT_THAT(report::verdict_text(no_cookie), testing::HasSubstr("by the strict count it is BROKEN"));
 }
 
 TEST(Resources, ShowTheLargestNodeInEachTenthAndTheMeanRates) {

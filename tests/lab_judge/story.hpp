@@ -55,6 +55,15 @@ class Story {
     add(packet);
   }
 
+  /// Gives the connection sequence numbers, and sends the bytes that follow its acknowledged ones.
+  void next_bytes(double at_s, int site) {
+    const Endpoint client = connection_.client;
+    add(history::ClientPacket{connection_.dialled, client, 0, history::Fate::delivered, true, 999});
+    add(history::ClientPacket{connection_.dialled + 1ms, client, 0, history::Fate::delivered, false, 1000,
+                              500});
+    add(history::ClientPacket{at(at_s), client, site, history::Fate::delivered, false, 1500, 80});
+  }
+
   void answered(double at_s, int site, int origin = 0, double wait_s = 0.1, double queued_s = 0.05) {
     history::Attempt attempt = send(at_s, site, at_s + wait_s);
     attempt.status = 200;
