@@ -27,3 +27,6 @@ A voter that was down keeps its keys past the retention, so a key that is used a
 would leave it sending detours to peers that ignore them, and would leave a revoked node able to write. Better would be for a reload to tell it first, and wait a few seconds while it sheds its clients.
 
 **Answers that one of several voters has lost to damage** (`one_of_three_voters`) come back only if it is to be the last voter. Repeats get another's copy meanwhile. It would have to read all its answers in the background to notice.
+
+**A refusal that takes 3 s** (`within_two_seconds`). A voter counts as gone after 1 s, and its replacement takes about another. A claim could give up at 1.5 s when most seats have nobody within reach.
+But a partition or a pause of that length, which claims now ride out, would then end in `key_held`. It has not been tried.

@@ -122,7 +122,12 @@ void resolve(Context& context, const Options& options) {
                       {"content_type", options.answer_type},
                       {"body_base64", absl::Base64Escape(read_file(options.answer_file))}};
   }
-  print_key(context, context.call("POST", api_at_a_gateway(context) + "/resolve", {}, body));
+  // The call may be sent twice, or be read late, and must not apply to a retry that has been made by then.
+  const std::string api = api_at_a_gateway(context);
+  http::Query query = query_for(options);
+  query["attempts"] = "1";
+  body["attempts"] = context.call("GET", api + "/key", query).value("attempts", "");
+  print_key(context, context.call("POST", api + "/resolve", {}, body));
 }
 
 void add_outcome_option(CLI::App& command, Options& options) {

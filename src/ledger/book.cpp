@@ -344,6 +344,23 @@ void Book::read(Position from, size_t limit, std::vector<std::optional<Attempt>>
   commit();
 }
 
+std::optional<Book::Specimen> Book::specimen() {
+  constexpr Position kRecords = 4096;
+  std::optional<Attempt> last;
+  std::vector<std::optional<Attempt>> records;
+  Position next = std::max(store_.begin(), store_.end() - std::min(store_.end(), kRecords));
+  for (; next < store_.end(); next += records.size()) {
+    read(next, kRecords, records);
+    for (const auto& record : records) {
+      if (record && record->state == State::answered) last = record;
+    }
+  }
+  const auto sent = last ? for_sending(*last) : std::nullopt;
+  const auto answer = sent ? blob(*last) : std::nullopt;
+  if (!answer) return std::nullopt;
+  return Specimen{*sent, std::string(*answer), progress().ledger()};
+}
+
 bool Book::has_unreadable(TermNumber floor) const {
   return head_.unreadable_end() > position_after({}, floor);
 }

@@ -34,6 +34,13 @@ class Book {
     storage::BlobId note = storage::kNoBlob;
   };
 
+  /// A stored answer, by which a gateway can tell whether its secret is the one that made the keys.
+  struct Specimen {
+    Attempt attempt;  ///< In the form of a message.
+    std::string answer;
+    std::uint64_t ledger = 0;
+  };
+
   /// It goes on with the run of `earlier` instead, if that wrote the log last and the log has got so far.
   Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier = {});
 
@@ -87,6 +94,8 @@ class Book {
   /// The records from there on: some, unless that is the end. Those that are lost are empty. Call it when the
   /// book has just been committed.
   void read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out);
+  /// The last answer, if one is near the log's end. Call it when the book has just been committed.
+  std::optional<Specimen> specimen();
   /// Whether read() has passed over a record that may be stamped `floor` or later, and has not expired.
   [[nodiscard]] bool has_unreadable(TermNumber floor) const;
   /// A stored attempt in the form of a message. Nothing if it has expired.

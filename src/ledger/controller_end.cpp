@@ -15,10 +15,12 @@ constexpr Duration kReportLifetime = 3s;
 /// A controller that has just started gives the nodes this long to report, and to tell it of a newer roster.
 constexpr Duration kSettling = 2s;
 
-std::vector<KeyUse> key_uses_in(const Healths& healths) {
+std::vector<KeyUse> key_uses_in(const Healths& healths, bool force = false) {
   std::vector<KeyUse> uses;
-  for (const auto& [node, health] : healths)
-    uses.insert(uses.end(), health.key_uses().begin(), health.key_uses().end());
+  for (const auto& [node, health] : healths) {
+    if (force || !health.doubts_key_uses())
+      uses.insert(uses.end(), health.key_uses().begin(), health.key_uses().end());
+  }
   return uses;
 }
 
@@ -163,7 +165,7 @@ void ControllerEnd::force_change(const http::Request& request, const http::Respo
 void ControllerEnd::force_keys(const http::Request& request, const http::Respond& respond) {
   if (!is_ready()) return respond(Response::error(503, kNotReady));
   PlacementInputs change = inputs();
-  change.key_record = Registrar::force(station_.roster().key_record(), key_uses_in(change.healths));
+  change.key_record = Registrar::force(station_.roster().key_record(), key_uses_in(change.healths, true));
   Placement placement = place_ranges(station_.roster(), change);
   if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
   spdlog::warn("{} gives up the keys that no gateway can look up any more", request.user);

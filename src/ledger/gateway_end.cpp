@@ -27,6 +27,8 @@ GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status)
                 .on_roster = [this] { follow_roster(); },
                 .on_report =
                     [this](Health& health) {
+                      check_secret();
+                      health.set_doubts_key_uses(editions_.is_in_doubt());
                       for (KeyUse& use : editions_.in_use(Clock::now()))
                         *health.add_key_uses() = std::move(use);
                     }}),
@@ -71,8 +73,25 @@ void GatewayEnd::check_reload() const {
   editions_.check(node_.config());
 }
 
+// A disk from another ledger says nothing of this one's secret. The first release's names no ledger.
+void GatewayEnd::check_secret() {
+  using enum KeyEditions::Evidence;
+  if (!station_.roster().key_record().entries().empty()) return;
+  const VoterThread::Status voter = *station_.voter_status();
+  if (voter.is_opening) return;
+  const Book::Specimen* specimen = voter.specimen.get();
+  if (specimen == nullptr ||
+      keyring_.open(specimen->attempt.key, specimen->attempt.binding(), specimen->answer) ||
+      Clock::now() - started_ + specimen->attempt.time_s * 1s > node_.config().ledger.retention)
+    return editions_.weigh(none_against);
+  const std::uint64_t ledger = station_.roster().ledger();
+  if (ledger == 0) return editions_.weigh(awaited);
+  editions_.weigh(specimen->ledger == 0 || specimen->ledger == ledger ? against : none_against);
+}
+
 void GatewayEnd::follow_roster() {
   editions_.follow(station_.roster().key_record());
+  check_secret();
   owner_.set_layout(Layout(station_.roster()));
   if (owner_.layout().all_voters().empty()) return;
   for (const Attempt& orphan : unsent_.take_orphans()) owner_.settle({orphan}, State::released);

@@ -37,7 +37,9 @@ class GatewayEnd {
 
   [[nodiscard]] const Owner& owner() const { return owner_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
-  [[nodiscard]] bool available() const { return availability_.available() && editions_.objection().empty(); }
+  [[nodiscard]] bool available() const {
+    return availability_.available() && editions_.objection().empty() && !editions_.is_in_doubt();
+  }
   /// The name of a gateway that may still be sending the request of one of these.
   [[nodiscard]] std::optional<std::string> running_at(const Attempts& attempts) const;
   /// The gateways out of reach that may own one of these. Nothing tells a dead one from one that is frozen or
@@ -77,6 +79,7 @@ class GatewayEnd {
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void configure();
   void check_reload() const;
+  void check_secret();
   void follow_roster();
   void receive(NodeId from, const Envelope& envelope);
   [[nodiscard]] size_t lost_outcomes() const;
@@ -95,6 +98,7 @@ class GatewayEnd {
   KeyOwners owners_{node_, station_};
   Surveys surveys_{station_};
   Successes successes_;
+  Instant started_ = Clock::now();
   Batcher flush_;
   Ticker ticker_;
   Lifetime lifetime_;

@@ -13,6 +13,8 @@ using http::Response;
 constexpr std::string_view kNoMajority = "the ledger has no majority for this key";
 constexpr std::string_view kNoAccount =
     "no request without an account holds this key; give --account, or --account '' for none";
+constexpr std::string_view kChanged =
+    "the key has been resolved or tried again since this command began; see `seawall ledger show`";
 constexpr std::string_view kAnyAccount =
     "this key was stored before the service had its present accounts, so it may be another's. Look for it in "
     "every account's records, and add --former-account with the account that it had then, or '' for none";
@@ -57,6 +59,16 @@ class KeyView {
   /// Empty if none holds the key.
   [[nodiscard]] std::string request() const {
     return leading_ == nullptr ? "" : Keyring::request_of(leading_->key, leading_->binding());
+  }
+
+  /// Changes with every attempt that takes the key.
+  [[nodiscard]] std::uint64_t digest() const {
+    std::uint64_t sum = 0;
+    for (const Attempt& attempt : finding_.rivals) {
+      if (attempt.holds_key() && attempt.is_open() == leading_->is_open())
+        sum += Random(attempt.owner_run, std::to_string(attempt.number))();
+    }
+    return sum;
   }
 
   [[nodiscard]] Response describe() const {
@@ -141,6 +153,12 @@ Response describe(const Views& views) {
   return views.empty() ? Response::json({{"state", "unused"}}) : views.front().describe();
 }
 
+std::string attempts_in(const Views& views) {
+  std::uint64_t sum = 0;
+  for (const KeyView& view : views) sum += view.digest();
+  return fmt::format("{:016x}", sum);
+}
+
 bool all_show(const Views& views, const Resolution& resolution) {
   return std::ranges::all_of(views, [&](const KeyView& view) { return view.shows(resolution); });
 }
@@ -184,8 +202,11 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
   };
   auto on_show = [&node, &gateway, look_up](const http::Request& request, const http::Respond& respond) {
     const NamedKey named = find_key(node.config(), gateway.keyring(), request.query);
-    look_up(named, [named, respond](const Views& views) {
-      respond(views.empty() && named.lacks_account ? Response::error(400, kNoAccount) : describe(views));
+    look_up(named, [named, names_attempts = request.query.contains("attempts"), respond](const Views& views) {
+      if (views.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
+      const Response state = describe(views);
+      respond(names_attempts && state.status == 200 ? Response::json({{"attempts", attempts_in(views)}})
+                                                    : state);
     });
   };
   auto on_resolve = [&node, &gateway, look_up, encode = std::move(encode_answer)](
@@ -195,13 +216,16 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
     const Resolution resolution = read_resolution(fields, encode);
     spdlog::info("{} resolves the key {} as {}", request.user, http::to_text(*bytes_in(fields, "key")),
                  fields.at("outcome").dump());
-    look_up(named, [look_up, named, resolution, respond](const Views& before) {
-      if (before.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
-      if (may_be_anothers(named, before)) return respond(Response::error(409, kAnyAccount));
-      if (const auto refusal = resolve(before, resolution)) return respond(*refusal);
-      // A voter answers this only when it has stored the updates sent before.
-      look_up(named, [respond](const Views& after) { respond(describe(after)); });
-    });
+    look_up(named,
+            [look_up, named, resolution, meant = fields.value("attempts", ""), respond](const Views& before) {
+              if (before.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
+              if (!meant.empty() && meant != attempts_in(before))
+                return respond(Response::error(409, kChanged));
+              if (may_be_anothers(named, before)) return respond(Response::error(409, kAnyAccount));
+              if (const auto refusal = resolve(before, resolution)) return respond(*refusal);
+              // A voter answers this only when it has stored the updates sent before.
+              look_up(named, [respond](const Views& after) { respond(describe(after)); });
+            });
   };
   node.api().add("GET", "/v1/ledger/key", std::move(on_show));
   node.api().add("POST", "/v1/ledger/resolve", std::move(on_resolve));

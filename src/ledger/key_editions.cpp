@@ -48,14 +48,19 @@ void KeyEditions::follow(const KeyRecord& record) {
   review();
 }
 
+void KeyEditions::weigh(Evidence evidence) {
+  if (std::exchange(evidence_, evidence) != evidence) review();
+}
+
 void KeyEditions::review() {
   const std::string earlier = std::exchange(objection_, {});
   for (auto& [number, edition] : editions_) {
     const KeyRecord::Entry* conflict = find_conflict(record_, edition.use);
-    edition.conflicts = conflict != nullptr;
-    if (conflict != nullptr && edition.is_present)
-      objection_ =
-          "this gateway refuses keyed requests, as " + describe_conflict(conflict->use(), edition.use);
+    edition.conflicts = conflict != nullptr || is_in_doubt();
+    if (edition.conflicts && edition.is_present && (conflict != nullptr || evidence_ == Evidence::against)) {
+      objection_ = "this gateway refuses keyed requests, as " +
+                   describe_conflict(conflict != nullptr ? conflict->use() : KeyUse(), edition.use);
+    }
   }
   if (objection_ == earlier) return;
   objection_.empty() ? spdlog::info("this gateway takes keyed requests again")
@@ -82,7 +87,7 @@ std::vector<KeyUse> KeyEditions::in_use(Instant now) const {
 }
 
 bool KeyEditions::has_other_secret() const {
-  return !objection_.empty() && record_.entries(0).use().secret() != secret_;
+  return !objection_.empty() && (is_in_doubt() || record_.entries(0).use().secret() != secret_);
 }
 
 }  // namespace seawall::ledger

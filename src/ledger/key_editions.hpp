@@ -24,17 +24,26 @@ class KeyEditions {
     Instant in_use_until;
   };
 
+  /// What this gateway's disk says of its secret. It counts only while the record is empty, as it is after an
+  /// upgrade.
+  enum class Evidence : std::uint8_t { awaited, against, none_against };
+
   explicit KeyEditions(std::uint64_t secret) : secret_(secret) {}
 
   /// Throws Error if these settings would make it refuse requests that it takes now.
   void check(const config::MeshConfig& mesh) const;
   void configure(const config::MeshConfig& mesh, const std::string& origin);
   void follow(const KeyRecord& record);
+  void weigh(Evidence evidence);
 
   /// Null if the request must be refused. An edition is never deleted.
   const Edition* admit(const KeyedRequest& request, Instant now);
   [[nodiscard]] std::vector<KeyUse> in_use(Instant now) const;
 
+  /// Its secret must not enter the record unless an operator forces it.
+  [[nodiscard]] bool is_in_doubt() const {
+    return record_.entries().empty() && evidence_ != Evidence::none_against;
+  }
   [[nodiscard]] bool has_other_secret() const;
   /// Why requests are refused under the present settings, or empty.
   [[nodiscard]] const std::string& objection() const { return objection_; }
@@ -44,6 +53,7 @@ class KeyEditions {
   void review();
 
   std::uint64_t secret_;
+  Evidence evidence_ = Evidence::awaited;
   KeyRecord record_;
   std::map<std::uint64_t, Edition> editions_;  ///< By config::key_edition().
   std::string objection_;

@@ -75,7 +75,7 @@ KeyRecord Registrar::force(const KeyRecord& record, const std::vector<KeyUse>& r
       return use.SerializeAsString() == entry.use().SerializeAsString();
     });
   };
-  if (std::ranges::all_of(record.entries(), is_kept))
+  if (record.entries().empty() ? reported.empty() : std::ranges::all_of(record.entries(), is_kept))
     throw InputError(
         "force would not help: gateways still make keys in each way that the ledger has recorded");
   // Not even a newcomer's past stays.

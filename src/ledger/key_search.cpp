@@ -93,10 +93,17 @@ NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const 
   const std::vector<KeyScope> scopes =
       config::key_scopes(mesh, find_service(mesh, fields.value("service", "")));
   const std::string text = bytes_in(fields, "key").value_or("");
-  const std::string_view key = without_quotes(text);
+  // A line's end cannot be part of a key, but a space within its quotes can.
+  const std::string_view line = std::string_view(text).substr(0, text.find_last_not_of("\r\n") + 1);
+  if (!line.empty() && (absl::ascii_isblank(line.front()) || absl::ascii_isblank(line.back())))
+    throw InputError("the key begins or ends with a space; if that is part of it, put it in double quotes");
+  const std::string_view key = without_quotes(line);
   if (key.empty() || key.size() > kMaxKeyBytes) throw InputError("a key has 1 to {} bytes", kMaxKeyBytes);
   const std::optional<std::string> given = bytes_in(fields, "account");
-  const std::string account = given.value_or("");
+  std::string account = given.value_or("");
+  absl::StripAsciiWhitespace(&account);
+  if (!account.empty() && !scopes[0].has_accounts())
+    throw InputError("{} has no accounts, so leave --account out", scopes[0].service);
   NamedKey named{{keyring.key_of({.service = scopes[0].service, .key = key, .account = account})},
                  !given && scopes[0].has_accounts()};
   if (scopes.size() == 1) return named;

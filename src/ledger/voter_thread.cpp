@@ -24,7 +24,12 @@ VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, co
       voter_(self, secret_number(), *store_,
              {.retention = settings.retention,
               .answer_retention = settings.answer_retention,
-              .on_open = std::bind_front(import_old_store, directory, has_copies),
+              .on_open =
+                  [this, directory, has_copies](Book& book) {
+                    import_old_store(directory, has_copies, book);
+                    if (auto specimen = book.specimen())
+                      specimen_ = std::make_shared<Book::Specimen>(std::move(*specimen));
+                  },
               .earlier = bookmark_.last()}),
       send_(std::move(send)),
       settings_(settings),
@@ -84,7 +89,7 @@ void VoterThread::tell_reach(Letters& letters, Instant now) {
 }
 
 void VoterThread::publish_status() {
-  const Status status{voter_.status(), store_->size_bytes(), false};
+  const Status status{voter_.status(), store_->size_bytes(), false, specimen_};
   if (!status.disk_error.empty() && status_.disk_error.empty()) {
     spdlog::error("the ledger's disk failed, and will be tried again every second: {}", status.disk_error);
   }

@@ -14,6 +14,7 @@ from rig.mesh import Mesh
 from rig.shell import require, sh, together, until
 
 THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
+BEFORE_VERSION = b"\x01\x02\x08"  # in a roster
 QUICK_STOP = "[gateway]\ndrain_s = 1\n"
 
 
@@ -309,6 +310,10 @@ def test_a_disk_from_another_mesh_does_not_stop_the_ledger():
     assert tally(mesh.pay(f"new-{n}" for n in range(24))) == {"200": 24}
 
 
+def roster_version(gateway):
+    return Path(f"state-{gateway}/ledger-roster").read_bytes().partition(BEFORE_VERSION)[2][0]
+
+
 def test_a_disk_that_0_2_0_wrote_in_another_mesh_does_not_stop_the_ledger():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "d": ["d1"]}).up()
     keys = paid(mesh, 50)
@@ -318,6 +323,8 @@ def test_a_disk_that_0_2_0_wrote_in_another_mesh_does_not_stop_the_ledger():
     with open("state-b1/ledger-roster", "ab") as file:
         file.write(b"\x08\x7e")  # its version, as after a longer life
     mesh.start("b1")
+    assert until(lambda: mesh.local("b1").get("ledger", {}).get("state") == "ready", 30)
+    assert roster_version("a1") < 0x40
     assert mesh.ctl("status --wait 30").code == 0
     assert tally(mesh.pay(keys)) == {"200 replay": 50}
     assert tally(mesh.pay(f"new-{n}" for n in range(24))) == {"200": 24}
@@ -330,12 +337,11 @@ def test_a_bad_bit_in_a_gateways_roster_is_not_believed():
     require(until(lambda: not mesh.pids("b1"), 10), "b1 lives on")
     file = Path("state-b1/ledger-roster")
     data = bytearray(file.read_bytes())
-    version = data.index(b"\x01\x02\x08") + 3
-    data[version] |= 0x40
+    data[data.index(BEFORE_VERSION) + 3] |= 0x40
     file.write_bytes(data)
     mesh.start("b1")
     mesh.await_ready()
-    assert Path("state-a1/ledger-roster").read_bytes()[version] < 0x40
+    assert roster_version("a1") < 0x40
     assert tally(mesh.pay(keys)) == {"200 replay": 50}
 
 

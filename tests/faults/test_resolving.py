@@ -123,6 +123,8 @@ def test_resolve_takes_effect_or_fails():
     assert mesh.ask("/pay?status=502", "proxied").label == "409 key_answer_withheld"
     assert mesh.ctl(r"ledger resolve $'m\xfcller' not-run").code == 0
     assert states(mesh, ["m\xfcller"]) == ["freed"]
+    assert mesh.must(r"ledger show $'paid\r'").startswith("answered")
+    assert [mesh.ctl(f"ledger show {words}").code for words in ("'paid '", "paid --account A")] == [2, 2]
     for words in ("proxied done", "proxied not-run", "alice not-run", "alice done --answer receipt", "paid done --answer receipt", "unheard-of not-run"):
         assert mesh.ctl(f"ledger resolve {words}").code == 2, words
 
@@ -367,6 +369,20 @@ def test_a_frozen_gateway_must_be_declared_stopped_even_after_it_is_removed():
     assert "--stopped" in mesh.ctl("ledger resolve pay not-run").text
     mesh.kill("a2")
     assert mesh.ctl("ledger resolve pay not-run --stopped unknown").code == 0
+
+
+def test_a_resolve_that_is_read_late_frees_no_later_attempt():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    mesh.lose(["pay"])
+    client = mesh.client_of("b1")
+    mesh.signal_all("a1", signal.SIGSTOP)
+    if mesh.ctl("ledger resolve pay not-run").code != 0:
+        require(until(lambda: mesh.ctl("ledger resolve pay not-run").code == 0, 30), "the key was not freed")
+    mesh.handle_with(lambda request: (request.read_body(), request.hang_up() if request.key else request.answer()))
+    require(until(lambda: client.ask_once(key="pay").status == 502, 10), "the retry did not run")
+    mesh.signal_all("a1", signal.SIGCONT)
+    mesh.await_ready()
+    assert not until(lambda: mesh.ctl("ledger show pay").text.startswith("unused"), 3)
 
 
 def test_an_old_export_with_only_lost_keys_frees_nothing():

@@ -71,6 +71,21 @@ def test_the_disks_of_a_release_open_whole(version):
     assert until(lambda: steering_of(mesh) == ("advise", ["s2"]), 10)
 
 
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_a_ledger_key_that_is_replaced_in_the_upgrade_waits_for_force(version):
+    mesh = make_mesh()
+    sh(f"tar -xf {RELEASED}/{version}.tar.xz")
+    Path("profiles/.authority/ledger.key").write_text("5e" * 32)
+    mesh.init()
+    mesh.router.start()
+    mesh.start(*mesh.nodes())
+    assert until(lambda: mesh.ctl("ledger status").text.count("refuses keyed requests") == 3, 40)
+    require(until(lambda: mesh.ask(timeout=2).status == 200, 30), "the service did not start")
+    assert {answer.status for answer in mesh.pay(PAID[:8])} == {503}
+    assert until(lambda: mesh.ctl("ledger force-keys").code == 0, 20)
+    assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
 @pytest.mark.parametrize("damaged", [["a1"], ["a1", "b1", "c1"]], ids=["one", "all"])
 def test_damaged_stores_of_0_1_0_let_no_key_run_twice(damaged):
     mesh = make_mesh()
