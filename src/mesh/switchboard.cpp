@@ -126,6 +126,8 @@ bool Switchboard::receive_sealed(const Route& route, ByteView packet, Instant no
   Session* session = known != sessions_by_id_.end() ? known->second : nullptr;
   if (attempt != attempts_.end()) session = attempt->second.unconfirmed.get();
   if (session == nullptr) return false;
+  // Only a node that has slept still has such a session. What has waited in its socket may be of any age.
+  if (known != sessions_by_id_.end() && now - session->peer().last_heard > kSessionTimeout) return false;
 
   PacketBuffer buffer;
   const auto plain = session->open(packet, route.via, now, buffer);
