@@ -50,17 +50,19 @@ TEST_F(Limits, AVictimsNetworkGetsBoundedReflection) {
 }
 
 TEST_F(Limits, NoSequenceNumberMakesASynPassForAnotherFlowsRepeat) {
-  passed_in(2s, [&] { return forged_syn(kClient); });
+  const auto use_up_allowance = [&] {
+    while (!is_dropped(rig.verdict(forged_syn(kClient)))) continue;
+  };
   int answered = 0;
   for (uint16_t port = 2000; port < 2040; port += 2) {
     TcpPacket first = syn({kClient, kService, port, 443});
     TcpPacket other = first;
     other.source_port = port + 1;
     other.sequence ^= 1 << 8;
-    passed_in(20ms, [&] { return forged_syn(kClient); });
-    rig.verdict(first);
-    passed_in(400ms, [&] { return forged_syn(kClient); });
-    while (!is_dropped(rig.verdict(forged_syn(kClient)))) continue;
+    use_up_allowance();
+    ASSERT_EQ(rig.verdict(first), Verdict::syn_limit);
+    rig.now += 1s;
+    use_up_allowance();
     answered += is_dropped(rig.verdict(other)) ? 0 : 1;
   }
   EXPECT_EQ(answered, 0);
