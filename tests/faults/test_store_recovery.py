@@ -217,6 +217,8 @@ def test_a_store_that_has_lost_its_rules_or_may_have_gives_no_backup():
     assert is_on_hold(mesh)
     mesh.must("rules restore rules.txt")
     assert "192.0.2.1" in mesh.must("rules list")
+    assert [mesh.ctl(words).code for words in backups] == [0, 2]
+    mesh.must("steering import plan.json")
     assert [mesh.ctl(words).code for words in backups] == [0, 0]
 
 
