@@ -96,6 +96,13 @@ TEST_F(Pools, AServerThatClosesSoonAfterEachAnswerStrandsNoRequest) {
   for (int i = 0; i < 50; ++i) ASSERT_EQ(client.ask(request("POST", "pay")).value().head.status, 200);
 }
 
+TEST_F(Pools, AReloadPutsNoServerOnTrialAgain) {
+  ASSERT_TRUE(is_reused_after(request("GET"), answer_text(200, "")));
+  reconfigure([](auto&) {});
+  EXPECT_TRUE(rig.connect().ask(request("GET")));
+  EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().body, "same");
+}
+
 TEST_F(Pools, ACutUploadEndsInAResetWhichNoServerTakesForItsEnd) {
   for (const bool begins_answer : {false, true}) {
     std::latch received(1);

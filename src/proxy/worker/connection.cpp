@@ -88,12 +88,9 @@ void Connection::cut(Ending ending) {
 }
 
 bool Connection::holds_drain() {
-  using Phase = Exchange::Phase;
   if (!predates_drain_ && !context_.conditions.closing()) return false;
   if (exchange_ == nullptr) return owes_bytes_ = owes_bytes_ && !client_.is_acknowledged();
-  if (exchange_->phase() == Phase::answering) return !client_.is_acknowledged();
-  // An event stream always has bytes on their way, and never ends.
-  return exchange_->phase() != Phase::streaming || exchange_->waits_for_reader();
+  return exchange_->holds_drain();
 }
 
 Task<> Connection::run(std::vector<Seat*>& ended) {

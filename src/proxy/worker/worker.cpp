@@ -119,7 +119,9 @@ void Worker::set_up(const wire::Setup& setup) {
                                   KeyPolicy(service.keys()));
     versions_.emplace_back(services_[service.name()], applications);
     for (const auto& [name, old] : before) {
-      if (succeeds(service, *old)) successors[old.get()] = services_[service.name()];
+      if (!succeeds(service, *old)) continue;
+      successors[old.get()] = services_[service.name()];
+      services_[service.name()]->pool.succeed(old->pool);
     }
   }
   unreviewed_.clear();
@@ -182,7 +184,11 @@ void Worker::receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wir
 }
 
 void Worker::sweep(Instant now) {
-  for (const auto& [key, guest] : guests_) guest->fiber().wake_if_due(now);
+  for (const auto& [key, guest] : guests_) {
+    if (context_.conditions.draining() && guest->holds_drain(context_.conditions))
+      context_.uplink.outbox().set_transferring(true);
+    guest->fiber().wake_if_due(now);
+  }
   for (const Seat& seat : seats_) {
     if (!seat.connection) continue;
     if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
