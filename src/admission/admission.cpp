@@ -107,6 +107,7 @@ class Gate : public Governor {
   }
 
   void on_tick() {
+    shard.note_handshake_lag(input_lag(Clock::now()));
     measure_usable_share();
     review_allotment();
     const Supervisor::Orders orders = tick(Clock::now());
@@ -205,8 +206,14 @@ size_t Admission::number_of(const std::string& service) {
 
 bool Admission::admit_connection(const IpAddress& client, bool exempt) {
   const SourceId source = source_of(client);
-  return gate_->shard.admit_connection(source, exempt, Clock::now()) &&
+  const Instant now = Clock::now();
+  note_handshake_lag(gate_->input_lag(now));
+  return gate_->shard.admit_connection(source, exempt, now) &&
          (exempt || !gate_->supervisor.must_leave_room(source));
+}
+
+void Admission::note_handshake_lag(Duration lag) {
+  gate_->shard.note_handshake_lag(lag);
 }
 
 void Admission::on_opened(std::uint64_t connection, const IpAddress& client) {

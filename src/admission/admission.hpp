@@ -71,6 +71,8 @@ class Admission {
 
   /// Whether a client that has finished its TCP handshake may have a socket.
   bool admit_connection(const IpAddress& client, bool exempt);
+  /// How long handshakes are waiting. No pause may be in it.
+  void note_handshake_lag(Duration lag);
   void on_opened(std::uint64_t connection, const IpAddress& client);
   void on_closed(std::uint64_t connection);
 

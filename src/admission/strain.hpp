@@ -6,7 +6,8 @@
 //  - after half a second, all that the heaviest sources ask;
 //  - after a second, light requests too. A refusal costs over half as much as an answer, so refusing alone
 //    would end with nobody served. What costs a gateway nothing is a client outside its door. So it refuses a
-//    few, and if that is not enough it closes connections as it answers them.
+//    few, and if that is not enough it closes connections as it answers them. Once requests wait for a
+//    second it closes all and refuses most, until those that are left can be served.
 #pragma once
 
 #include "admission/average.hpp"
@@ -24,6 +25,9 @@ class Strain {
   /// Call it for each request, before any work is spent on it. `lag` is how long work is waiting at present.
   Relief relieve(Duration lag, Weight weight);
   bool admit_handshake(Weight weight, Instant now);
+  /// How long handshakes wait for other work, at the main process or a worker. It counts as the lag of
+  /// requests does, but only their own lag refuses light requests.
+  void note_handshake_lag(Duration lag) { seen_.handshake_lag = std::max(seen_.handshake_lag, lag); }
   void tick(Duration elapsed);
 
   /// Whether it has lately refused heavy sources.
@@ -40,9 +44,11 @@ class Strain {
     int churners = 0;  ///< Handshakes that were admitted.
     bool refused_churners = false;
     Weight heaviest = 0;
+    Duration handshake_lag{};
   };
 
   Seen seen_;
+  Duration handshake_lag_{};  ///< In the last tick.
   Bucket churners_;
   Average churner_rate_;
   double most_churners_ = HUGE_VAL;  ///< Handshakes a second.

@@ -146,6 +146,7 @@ void Front::accept(std::uint64_t connection, const IpAddress& client, size_t ser
 void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
   const Instant now = Clock::now();
   if (drain_ && message.transferring()) drain_->on_transfer(now);
+  if (message.handshake_lag_ms() > 0) admission_.note_handshake_lag(message.handshake_lag_ms() * 1ms);
   for (const wire::Question& forecast : message.forecasts()) {
     if (admission_.has_room(admission_.number_of(forecast.service()))) desk_.on_forecast(worker, forecast);
   }

@@ -45,8 +45,10 @@ class Switchboard final : public Mesh {
   void on_receive(Topic topic, Handler handler) override;
   void on_session(SessionHandler handler) override;
 
-  void set_behind(bool behind, Instant now) {
-    behind_since_ = behind ? std::min(behind_since_, now) : Instant::max();
+  /// `arrival` is that of the last packet read. The lag is no longer than that packet's wait, or a steady
+  /// flow would pass for a backlog. Nor is it longer than the node has been catching up, or a pause would.
+  void set_behind(bool behind, Instant now, Instant arrival = {}) {
+    behind_since_ = behind ? std::max(std::min(behind_since_, now), arrival) : Instant::max();
   }
   [[nodiscard]] Duration input_lag(Instant now) const override { return now - std::min(behind_since_, now); }
 

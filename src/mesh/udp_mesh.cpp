@@ -34,7 +34,7 @@ void UdpMesh::receive() {
   const Instant now = Clock::now();
   const bool behind = socket_.receive(
       [&](const Endpoint& from, ByteView packet) { switchboard_.receive(from, packet, now); });
-  switchboard_.set_behind(behind, now);
+  switchboard_.set_behind(behind, now, behind ? Clock::now() - socket_.last_wait() : now);
 }
 
 void UdpMesh::poll_soon() {

@@ -1,6 +1,8 @@
 #include "mesh/udp_socket.hpp"
 
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <boost/asio/ip/udp.hpp>
@@ -74,6 +76,14 @@ UdpSocket::UdpSocket(const Endpoint& local)
   const int off = 0;
   ::setsockopt(fd(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
   check_errno(::bind(fd(), address.data(), address.size()), "bind a UDP socket to " + local.to_string());
+  std::ignore = last_wait();  // the first call has the kernel stamp arrivals
+}
+
+Duration UdpSocket::last_wait() const {
+  timespec stamp{};
+  if (::ioctl(fd(), SIOCGSTAMPNS, &stamp) != 0) return {};
+  const Duration arrival = std::chrono::seconds(stamp.tv_sec) + std::chrono::nanoseconds(stamp.tv_nsec);
+  return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch() - arrival, {});
 }
 
 void UdpSocket::queue(const Endpoint& to, ByteView packet) {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/address.hpp"
+#include "base/time.hpp"
 #include "base/unique_fd.hpp"
 #include "mesh/backhaul.hpp"
 
@@ -29,6 +30,8 @@ class UdpSocket {
 
   /// Handles what has arrived, up to some hundreds of packets, without waiting. True if more may be left.
   bool receive(const Handler& handle);
+  /// How long ago the packet that was received last had arrived, by the wall clock.
+  [[nodiscard]] Duration last_wait() const;
 
  private:
   struct Queued {

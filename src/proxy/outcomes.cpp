@@ -47,8 +47,8 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
 }};
 
 constexpr std::array<std::string_view, kEndingCount> kEndings = {
-    "client_closed", "finished", "broken",    "tls_failed", "answer_cut", "idle",
-    "silent",        "stalled",  "trickling", "flooding",   "banned",     "evicted"};
+    "client_closed", "finished",  "broken",   "tls_failed", "answer_cut", "idle",      "silent",
+    "stalled",       "trickling", "flooding", "banned",     "evicted",    "overloaded"};
 
 const Wording& wording(Refusal refusal) {
   return kRefusals.at(static_cast<size_t>(refusal));

@@ -52,9 +52,10 @@ enum class Ending : std::uint8_t {
   trickling,  ///< It kept a request open with a byte now and then.
   flooding,   ///< It kept ignoring refusals.
   banned,
-  evicted,  ///< To make room for other sources.
+  evicted,     ///< To make room for other sources.
+  overloaded,  ///< Its worker could not begin its handshake in time.
 };
-constexpr size_t kEndingCount = 12;
+constexpr size_t kEndingCount = 13;
 
 std::string_view to_string(Ending ending);
 /// Whether the other end may take what it has been sent as complete.

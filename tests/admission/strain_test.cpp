@@ -60,6 +60,30 @@ TEST_F(SlowGateway, RefusesInTimeFromTheStartOfAnOverload) {
   bug.report();
 }
 
+TEST_F(SlowGateway, ShutsItsDoorOnABacklogOfHandshakesThoughNoRequestComesThrough) {
+  shard.note_handshake_lag(1100ms);
+  EXPECT_FALSE(shard.admit_connection({1}, false, origins.time.now()));
+  EXPECT_TRUE(shard.admit_connection({2}, true, origins.time.now()));
+  for (int i = 0; i < 10; ++i) {
+    shard.note_handshake_lag(1100ms);
+    origins.time.run_for(50ms);
+  }
+  EXPECT_EQ(supervisor.door().room().bearable, 0);
+
+  run(500, 10s);
+  EXPECT_EQ(refused, 0);
+  EXPECT_FALSE(supervisor.door().closed());
+}
+
+TEST_F(SlowGateway, RefusesNobodyForABurstOfHandshakes) {
+  for (Duration lag = 50ms; lag < 900ms; lag += 50ms) {
+    shard.note_handshake_lag(lag);
+    origins.time.run_for(50ms);
+    EXPECT_TRUE(shard.admit_connection({static_cast<std::uint64_t>(lag / 1ms)}, false, origins.time.now()));
+    EXPECT_FALSE(supervisor.door().closed());
+  }
+}
+
 TEST_F(SlowGateway, RefusesTheHandshakesOfHeavySourcesAndNothingElse) {
   handshakes_for_each = 1;
   run(500, 120s);

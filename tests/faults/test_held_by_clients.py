@@ -10,6 +10,7 @@ from rig.shell import background, require, until
 from test_open_connections import WEBSOCKET, serve_streams
 
 HOG = "100.64.1.1"
+LIVE = {"X-Accel-Buffering": "no"}
 
 
 def hold(mesh, count, first_bytes, source=HOG):
@@ -115,3 +116,21 @@ def test_many_small_sources_cannot_take_every_socket():
     require(sum(client.sock is not None for client in clients) > 160, "the gateway did not fill")
     time.sleep(3)
     assert tally(mesh.ask(timeout=3) for _ in range(10)) == {"200": 10}
+
+
+def test_one_source_cannot_fill_the_kernel_with_answers_that_it_does_not_take():
+    mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
+    answer = b"x" * 30_000_000
+    mesh.handle_with(lambda request: request.read_body() and request.answer(body=answer if request.path == "/long" else b"", headers=LIVE))
+
+    def is_refused():
+        clients.append(mesh.client(HOG).connect())
+        clients[-1].sendall(request_bytes("/long"))
+        answer = clients[-1].makefile("rb")
+        return b" 503 " in answer.readline() or not answer.read(1_000_000)  # which widens its socket
+    clients = []
+    assert any(is_refused() for _ in range(600))
+    assert mesh.ask().status == 200
+    for client in clients:
+        client.close()
+    assert until(lambda: mesh.client(HOG).ask_once().status == 200, 20)

@@ -59,6 +59,16 @@ TEST(Switchboard, ANodeThatIsBehindTakesHandshakesAFewAtATime) {
   EXPECT_TRUE(network.run_for(3s, [&] { return sites() == 12; }));
 }
 
+TEST(Switchboard, NeitherAPauseNorASteadyFlowPassesForABacklog) {
+  SimulatedNetwork network({.sites = 1});
+  Switchboard& gateway = network["gateway-0"];
+  const Instant woke = network.now;
+  gateway.set_behind(true, woke, woke - 5s);
+  EXPECT_EQ(gateway.input_lag(woke + 10ms), 10ms);
+  gateway.set_behind(true, woke + 9s, woke + 9s - 20ms);
+  EXPECT_EQ(gateway.input_lag(woke + 9s), 20ms);
+}
+
 TEST_F(SwitchboardTest, ConnectsInTwoRoundTripsAndMeasuresThePath) {
   ASSERT_TRUE(connects_within(4 * network.delay + 5ms));
   network.run_for(1s);

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "base/random.hpp"
 #include "base/time.hpp"
 
@@ -40,6 +42,23 @@ TEST_P(UdpSocketTest, PacketsKeepTheirBoundsAndOrderWithOrWithoutOffload) {
     }
   }
   EXPECT_TRUE(received == sent);
+}
+
+TEST(UdpSocket, KnowsHowLongAPacketWaited) {
+  const Endpoint address{IpAddress::from_v4((127U << 24) | (1U << 22) | (secret_number() & 0x3ffff0) | 1),
+                         7400};
+  UdpSocket socket(address);
+  // The kernel begins to stamp a moment after it is first asked.
+  bool is_known = false;
+  for (const Instant end = Clock::now() + 20s; !is_known && Clock::now() < end;) {
+    socket.queue(address, Bytes(10));
+    socket.flush();
+    std::this_thread::sleep_for(100ms);
+    socket.receive([](const Endpoint&, ByteView) {});
+    is_known = socket.last_wait() >= 90ms;
+  }
+  EXPECT_TRUE(is_known);
+  EXPECT_LT(socket.last_wait(), 1min);
 }
 
 INSTANTIATE_TEST_SUITE_P(KernelRefuses, UdpSocketTest, testing::Bool());

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
+
 namespace seawall::proxy {
 namespace {
 
@@ -20,7 +22,8 @@ TEST(Poller, WorkInHandGoesAheadOfABacklogOfNewWorkAndNoneIsLost) {
   Poller poller;
   std::vector<const Source*> heard;
   std::deque<Source> clients;
-  for (int i = 0; i < 200; ++i) poller.rank_last(clients.emplace_back(poller, heard).fd.get());
+  for (int i = 0; i < 200; ++i)
+    poller.rank(clients.emplace_back(poller, heard).fd.get(), Poller::Rank::request);
   poller.poll({});
   const size_t first_turn = heard.size();
   ASSERT_LT(first_turn, 100);
@@ -32,6 +35,73 @@ TEST(Poller, WorkInHandGoesAheadOfABacklogOfNewWorkAndNoneIsLost) {
   std::erase(heard, &application);
   ASSERT_EQ(heard.size(), 199);
   for (size_t i = 0; i < heard.size(); ++i) EXPECT_EQ(heard[i], &clients[i]);
+}
+
+/// A worker whose clock moves only by its work.
+class BusyPoller : public testing::Test {
+ protected:
+  struct Client final : Poller::Listener {
+    Client(BusyPoller& owner, Poller::Rank rank, Duration its_cost) : worker(owner), cost(its_cost) {
+      EXPECT_TRUE(worker.poller.add(fd.get(), *this));
+      worker.poller.rank(fd.get(), rank);
+    }
+    void on_ready(std::uint32_t) override { served = worker.now += cost; }
+    void on_overdue() override { refused = worker.now; }
+
+    BusyPoller& worker;
+    Duration cost;
+    std::optional<Instant> served;
+    std::optional<Instant> refused;
+    UniqueFd fd{eventfd(1, 0)};
+  };
+
+  void add(int count, Poller::Rank rank, Duration cost) {
+    for (int i = 0; i < count; ++i) clients.emplace_back(*this, rank, cost);
+  }
+  void finish() {
+    do poller.poll({});
+    while (poller.has_queue());
+  }
+  [[nodiscard]] size_t served() const {
+    return std::ranges::count_if(clients, [](const Client& client) { return client.served.has_value(); });
+  }
+
+  const Instant start = Clock::now();
+  Instant now = start;
+  Poller poller{[this] { return now; }};
+  std::deque<Client> clients;
+};
+
+TEST_F(BusyPoller, ARequestDoesNotWaitForABacklogOfHandshakes) {
+  add(200, Poller::Rank::handshake, 5ms);
+  add(1, Poller::Rank::request, 1ms);
+  finish();
+  EXPECT_LT(clients.back().served.value() - start, 10ms);
+  EXPECT_EQ(served(), 201);
+}
+
+TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideABacklogOfRequests) {
+  add(200, Poller::Rank::request, 1ms);
+  add(50, Poller::Rank::handshake, 1ms);
+  finish();
+  EXPECT_LT(clients.back().served.value() - start, 220ms);
+}
+
+TEST_F(BusyPoller, EachHandshakeIsBegunOrRefusedInTime) {
+  add(250, Poller::Rank::handshake, 20ms);
+  finish();
+  for (const Client& client : clients) {
+    ASSERT_NE(client.served.has_value(), client.refused.has_value());
+    EXPECT_LT((client.served ? *client.served : *client.refused) - start, 1500ms);
+  }
+  EXPECT_GE(served(), 50);
+}
+
+TEST_F(BusyPoller, AStallRefusesNoHandshake) {
+  add(1, Poller::Rank::handshake, 5s);
+  add(100, Poller::Rank::handshake, 5ms);
+  finish();
+  EXPECT_EQ(served(), 101);
 }
 
 }  // namespace

@@ -95,7 +95,9 @@ std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
     }
   }
   if (now >= next_sweep_) sweep(now);
-  probe_doubted(now);
+  // What the clients seem to owe may be waiting in this node's own socket, where each answer would join it.
+  const bool is_behind = mesh_.input_lag(now) > kVisitPeriod / 2;
+  if (!is_behind) probe_doubted(now);
 
   std::vector<packet::Flow> hopeless;
   for (; !visits_.empty() && visits_.front().due <= now; visits_.pop_front()) {
@@ -104,7 +106,7 @@ std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
     if (state == nullptr) continue;
     const Stall::Verdict verdict = judge(visit, *state, now);
     if (verdict == Stall::Verdict::waiting) {
-      help(visit, *state, now);
+      if (!is_behind) help(visit, *state, now);
       visit.due = std::max(visit.due + kVisitPeriod, now + kVisitPeriod / 2);
       visits_.push_back(visit);
       continue;

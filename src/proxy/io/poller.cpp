@@ -9,12 +9,22 @@
 namespace seawall::proxy {
 
 constexpr size_t kQueuedPerTurn = 32;
+constexpr std::uint64_t kDescriptorBits = 0xffff'ffff;
+/// A longer gap between two readings of the clock is a stall.
+constexpr Duration kLongestStep = 50ms;
 
-Poller::Poller() : epoll_(check_errno(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")) {}
+Poller::Poller(std::function<Instant()> clock)
+    : epoll_(check_errno(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
+      clock_(std::move(clock)) {}
+
+Poller::Entry* Poller::find(Key key) {
+  Entry& entry = entries_[key & kDescriptorBits];
+  return entry.listener != nullptr && entry.use == key >> 32 ? &entry : nullptr;
+}
 
 bool Poller::control(int operation, int fd, bool writing) {
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET | (writing ? EPOLLOUT : 0U),
-                    .data = {.u64 = std::uint64_t{entries_[fd].use} << 32 | fd}};
+                    .data = {.u64 = key_of(fd)}};
   return epoll_ctl(epoll_.get(), operation, fd, &event) == 0;
 }
 
@@ -24,7 +34,7 @@ void Poller::watch_writing(int fd, bool on) {
 
 bool Poller::add(int fd, Listener& listener) {
   if (entries_.size() <= static_cast<size_t>(fd)) entries_.resize(fd + 1);
-  entries_[fd] = {.use = entries_[fd].use + 1, .is_queued = entries_[fd].is_queued};
+  entries_[fd] = {.use = entries_[fd].use + 1};
   if (!control(EPOLL_CTL_ADD, fd, true)) return false;
   entries_[fd].listener = &listener;
   return true;
@@ -37,15 +47,43 @@ void Poller::remove(int fd) {
 
 void Poller::enqueue(int fd, std::uint32_t events) {
   entries_[fd].queued_events |= events;
-  if (!std::exchange(entries_[fd].is_queued, true)) queue_.emplace_back(fd, woken_);
+  if (std::exchange(entries_[fd].is_queued, true)) return;
+  if (entries_[fd].rank == Rank::handshake) {
+    handshakes_.emplace_back(key_of(fd), running_time_);
+  } else {
+    requests_.emplace_back(key_of(fd), woken_);
+  }
 }
 
-void Poller::serve_queue() {
-  for (size_t left = std::min(kQueuedPerTurn, queue_.size()); left > 0; --left) {
-    Entry& entry = entries_[queue_.front().first];
-    queue_.pop_front();
-    entry.is_queued = false;
-    if (entry.listener != nullptr) entry.listener->on_ready(std::exchange(entry.queued_events, 0));
+Instant Poller::read_clock() {
+  const Instant now = clock_();
+  running_time_ += std::min(now - std::exchange(last_reading_, now), kLongestStep);
+  return now;
+}
+
+void Poller::deliver(Key key, bool is_overdue) {
+  Entry* entry = find(key);
+  if (entry == nullptr) return;
+  entry->is_queued = false;
+  const std::uint32_t events = std::exchange(entry->queued_events, 0);
+  is_overdue ? entry->listener->on_overdue() : entry->listener->on_ready(events);
+}
+
+void Poller::serve_queues() {
+  for (size_t left = std::min(kQueuedPerTurn, requests_.size()); left > 0; --left) {
+    const Key key = requests_.front().first;
+    requests_.pop_front();
+    deliver(key, false);
+  }
+  if (handshakes_.empty()) return;
+  const Instant began = read_clock();
+  const Instant end = began + std::min(began - woken_, kLongestStep) / 3;
+  for (size_t left = std::min(kQueuedPerTurn, handshakes_.size()); left > 0; --left) {
+    const bool is_overdue = handshake_lag() > kLongestHandshakeLag;
+    const Key key = handshakes_.front().first;
+    handshakes_.pop_front();
+    deliver(key, is_overdue);
+    if (read_clock() > end && !is_overdue) break;
   }
 }
 
@@ -54,18 +92,17 @@ Instant Poller::poll(Duration patience) {
   if (has_queue()) patience = {};
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(patience).count();
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), std::max<int>(timeout_ms, 0));
-  woken_ = Clock::now();
+  woken_ = read_clock();
   for (int i = 0; i < count; ++i) {
-    const auto fd = static_cast<int>(events[i].data.u64 & 0xffff'ffff);
-    const Entry entry = entries_[fd];
-    if (entry.listener == nullptr || entry.use != events[i].data.u64 >> 32) continue;
-    if (entry.is_last) {
-      enqueue(fd, events[i].events);
+    const Entry* entry = find(events[i].data.u64);
+    if (entry == nullptr) continue;
+    if (entry->rank == Rank::in_hand) {
+      entry->listener->on_ready(events[i].events);
     } else {
-      entry.listener->on_ready(events[i].events);
+      enqueue(static_cast<int>(events[i].data.u64 & kDescriptorBits), events[i].events);
     }
   }
-  serve_queue();
+  serve_queues();
   return woken_;
 }
 

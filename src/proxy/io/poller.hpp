@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "base/time.hpp"
@@ -17,26 +18,38 @@ class Poller {
    public:
     /// Gets epoll's event bits.
     virtual void on_ready(std::uint32_t events) = 0;
+    /// Called in its place for a handshake that has waited too long to be worth beginning.
+    virtual void on_overdue() {}
 
    protected:
     ~Listener() = default;
   };
 
-  Poller();
+  /// Events that bring new work queue, and each turn takes a few after all the other events. An overloaded
+  /// process then finishes what it has begun, instead of beginning everything. Handshakes cost the most, and
+  /// get a quarter of the time, or all that requests leave.
+  enum class Rank : std::uint8_t { in_hand, request, handshake };
+
+  /// Leaves time to answer its first request within 2 s.
+  static constexpr Duration kLongestHandshakeLag = 1200ms;
+
+  explicit Poller(std::function<Instant()> clock = Clock::now);
 
   /// False if the kernel has no room for another registration.
   [[nodiscard]] bool add(int fd, Listener& listener);
   /// Listeners hear of room to write unless they turn that off.
   void watch_writing(int fd, bool on);
   void remove(int fd);
-  /// Its events bring new work, so they queue, and each turn takes a few after all the other events. An
-  /// overloaded process then finishes what it has begun, instead of beginning everything.
-  void rank_last(int fd) { entries_[fd].is_last = true; }
+  void rank(int fd, Rank rank) { entries_[fd].rank = rank; }
   /// Wakes the listener again in a later turn, behind the others.
   void repeat_events(int fd) { enqueue(fd, 0); }
-  [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
-  /// When the oldest event that is being served, or is still queued, was seen.
-  [[nodiscard]] Instant behind_since() const { return has_queue() ? queue_.front().second : woken_; }
+  [[nodiscard]] bool has_queue() const { return !requests_.empty() || !handshakes_.empty(); }
+  /// When the oldest request that is being served, or is still queued, was seen.
+  [[nodiscard]] Instant behind_since() const { return requests_.empty() ? woken_ : requests_.front().second; }
+  /// How long the oldest handshake has waited for other work. A stall of the process hardly counts.
+  [[nodiscard]] Duration handshake_lag() const {
+    return handshakes_.empty() ? Duration() : running_time_ - handshakes_.front().second;
+  }
 
   /// Waits up to `patience` for events and delivers them. Returns when the wait ended.
   Instant poll(Duration patience);
@@ -49,17 +62,29 @@ class Poller {
     std::uint32_t use = 0;  // tells a late event for an earlier owner of the descriptor's number
     std::uint32_t queued_events = 0;
     bool is_queued = false;
-    bool is_last = false;
+    Rank rank = Rank::in_hand;
   };
 
+  /// A descriptor and its use.
+  using Key = std::uint64_t;
+
+  [[nodiscard]] Key key_of(int fd) const { return Key{entries_[fd].use} << 32 | fd; }
+  /// Null if it has been removed.
+  Entry* find(Key key);
   bool control(int operation, int fd, bool writing);
   void enqueue(int fd, std::uint32_t events);
-  void serve_queue();
+  void deliver(Key key, bool is_overdue);
+  void serve_queues();
+  Instant read_clock();
 
   UniqueFd epoll_;
   std::vector<Entry> entries_;  // by descriptor
-  std::deque<std::pair<int, Instant>> queue_;
+  std::deque<std::pair<Key, Instant>> requests_;
+  std::deque<std::pair<Key, Duration>> handshakes_;  // each with the running time at its arrival
+  std::function<Instant()> clock_;
   Instant woken_;
+  Instant last_reading_;
+  Duration running_time_{};
 };
 
 }  // namespace seawall::proxy

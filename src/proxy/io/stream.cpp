@@ -96,6 +96,16 @@ void Stream::on_ready(std::uint32_t events) {
   if (fiber_ != nullptr) fiber_->wake();  // last, since the fiber may destroy this stream
 }
 
+void Stream::on_overdue() {
+  was_overdue_ = failed_ = true;
+  on_ready(0);
+}
+
+void Stream::rank(Poller::Rank rank) {
+  ranks_as_handshake_ = rank == Poller::Rank::handshake;
+  poller_.rank(socket_.get(), rank);
+}
+
 Io Stream::read_socket(char* into, size_t room, size_t& count) {
   count = 0;
   if (failed_) return Io::failed;
@@ -118,6 +128,7 @@ Io Stream::read_socket(char* into, size_t room, size_t& count) {
 
 Io Stream::write_socket(const char* bytes, size_t size, size_t& count) {
   count = 0;
+  if (ranks_as_handshake_) rank(Poller::Rank::request);
   const ssize_t result = ::send(socket_.get(), bytes, size, MSG_NOSIGNAL);
   if (result >= 0) {
     count = result;

@@ -51,8 +51,10 @@ class Stream final : Poller::Listener {
 
   /// Events wake this fiber, and the Tasks below sleep on it. Null while the stream rests in a pool.
   void attach(Fiber* fiber) { fiber_ = fiber; }
-  /// See Poller::rank_last().
-  void rank_last() { poller_.rank_last(socket_.get()); }
+  /// A handshake's rank lasts until its costly part is done, which is the first reply.
+  void rank(Poller::Rank rank);
+  /// Whether its handshake failed because it had waited too long for its turn.
+  [[nodiscard]] bool was_overdue() const { return was_overdue_; }
 
   /// Waits for TCP to connect, and then for TLS.
   Task<Io> handshake(Instant deadline);
@@ -107,6 +109,7 @@ class Stream final : Poller::Listener {
   static const BIO_METHOD* bio_method();
 
   void on_ready(std::uint32_t events) override;
+  void on_overdue() override;
   Io read_socket(char* into, size_t room, size_t& count);
   Io write_socket(const char* bytes, size_t size, size_t& count);
   Io read_pipe(char* into, size_t room, size_t& count);
@@ -129,6 +132,8 @@ class Stream final : Poller::Listener {
   bool reset_seen_ = false;
   bool was_reset_by_peer_ = false;
   bool failed_ = false;
+  bool ranks_as_handshake_ = false;
+  bool was_overdue_ = false;
   bool is_aborted_ = false;
   bool resets_on_close_ = false;
 };

@@ -30,7 +30,7 @@ Connection::Connection(Context& context, std::shared_ptr<Service> service, const
       task_(run(ended)) {
   seat.review_at = Fiber::kNever;
   client_.attach(&fiber_);
-  client_.rank_last();
+  client_.rank(service_->tls && !is_exempt_ ? Poller::Rank::handshake : Poller::Rank::request);
   task_.start();
 }
 
@@ -102,6 +102,7 @@ Task<> Connection::run(std::vector<Seat*>& ended) {
   const bool gives_way = evicted_ && (ending == Ending::idle || ending == Ending::finished);
   ++context_.counters.endings(floods ? Ending::flooding : gives_way ? Ending::evicted : ending);
   co_await close(ending);
+  context_.sockets.forget(client_.socket());
   ended.push_back(&seat_);
 }
 
@@ -139,7 +140,7 @@ Task<std::optional<Ending>> Connection::shake_hands() {
   while (true) {
     const Io result = co_await client_.handshake(Clock::now() + 1s);
     if (result == Io::done) co_return std::nullopt;
-    if (result != Io::blocked) co_return Ending::tls_failed;
+    if (result != Io::blocked) co_return client_.was_overdue() ? Ending::overloaded : Ending::tls_failed;
     if (const auto ending = reason_to_leave(Clock::now())) co_return ending;
   }
 }
@@ -183,8 +184,11 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
       {client_address_, service_->endpoint, client_.tls() != nullptr, client_certificate(client_.tls())},
       {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_, last_found_no_room_}, lookahead_);
   exchange_ = &exchange;
+  if (!is_exempt_)
+    context_.sockets.watch(client_.socket(), SocketMemory::Peer::client, source_of(client_address_));
   const Next next = co_await exchange.run();
   exchange_ = nullptr;
+  context_.sockets.rest(client_.socket());
   used_ = owes_bytes_ = true;
   last_was_refused_ = exchange.was_refused();
   last_found_no_room_ = exchange.was_refused_for_room();

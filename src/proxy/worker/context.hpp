@@ -15,6 +15,7 @@
 #include "proxy/worker/access_log.hpp"
 #include "proxy/worker/held_bytes.hpp"
 #include "proxy/worker/pool.hpp"
+#include "proxy/worker/socket_memory.hpp"
 #include "proxy/worker/spent_ports.hpp"
 #include "proxy/worker/uplink.hpp"
 
@@ -50,6 +51,7 @@ struct Context {
   Duration idle_timeout{};
   Duration application_timeout{};
   BodyMemory bodies;
+  SocketMemory sockets;
   absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source.
 };
 

@@ -9,11 +9,11 @@ namespace seawall::proxy {
 
 class DecoderMemory {
  public:
-  explicit DecoderMemory(Context& context) : context_(context), held_(context) {}
+  DecoderMemory(Context& context, const IpAddress& client) : context_(context), held_(context, client) {}
 
-  /// Whether applications should be asked for codings with small windows only.
-  static bool is_short(Context& context) {
-    return !HeldBytes(context).grow_to(kSmallBytes, HeldBytes::Need::can_do_without);
+  /// Whether applications should be asked for codings with small windows only, for this client.
+  static bool is_short(Context& context, const IpAddress& client) {
+    return !HeldBytes(context, client).grow_to(kSmallBytes, HeldBytes::Need::can_do_without);
   }
 
   /// Whether a stream with this head has room to grow. It is better refused now than cut later.
@@ -26,7 +26,7 @@ class DecoderMemory {
   /// Call after each step. False if a large window has grown into the room that requests need.
   bool follow(const BodyMasker& masker) {
     const size_t before = std::exchange(bytes_, masker.decoder_bytes());
-    held_.grow_to(bytes_);
+    held_.grow_to(bytes_, HeldBytes::Need::can_do_without);
     return bytes_ <= std::max(before, kSmallBytes) || HeldBytes(context_).grow_to(kRoomForRequests);
   }
 

@@ -29,13 +29,12 @@ void HeldBytes::release() {
 bool HeldBytes::grow_to(size_t bytes, Need need) {
   release();
   own_ = bytes;
-  const bool fits = bytes <= kAlwaysFits ||
-                    memory_.held + bytes <= (need == Need::must_hold ? kWorkerLimit : kWorkerLimit / 2);
-  if (source_ && bytes > kAlwaysFits) {
-    const size_t of_source = memory_.by_source[*source_] += bytes;
-    is_in_reserve_ = !fits && need == Need::must_hold &&
-                     memory_.in_reserve + bytes + kFreeForEachHeld * of_source <= kReserve;
-  }
+  const size_t of_source = source_ && bytes > kAlwaysFits ? memory_.by_source[*source_] += bytes : bytes;
+  const bool fits =
+      bytes <= kAlwaysFits || (need == Need::must_hold ? memory_.held + bytes <= kWorkerLimit
+                                                       : memory_.held + of_source <= kWorkerLimit / 2);
+  is_in_reserve_ = source_ && !fits && need == Need::must_hold &&
+                   memory_.in_reserve + bytes + kFreeForEachHeld * of_source <= kReserve;
   (is_in_reserve_ ? memory_.in_reserve : memory_.held) += bytes;
   return fits || is_in_reserve_;
 }

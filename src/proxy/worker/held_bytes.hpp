@@ -27,7 +27,7 @@ class HeldBytes {
   HeldBytes& operator=(const HeldBytes&) = delete;
   ~HeldBytes() { release(); }
 
-  /// What is held by choice gives way first.
+  /// What is held by choice gives way first, and a source may hold only as much as it leaves to the others.
   enum class Need : std::uint8_t { must_hold, can_do_without };
 
   /// False if the worker holds too much to let this body grow further. Small bodies always fit.

@@ -5,7 +5,8 @@
 namespace seawall::proxy {
 
 IncomingRequest::IncomingRequest(Context& context, Stream& client, const IpAddress& address, Instant began)
-    : client_(client),
+    : sockets_(context.sockets),
+      client_(client),
       address_(address),
       parser_(Parser::for_request(sender_of(client))),
       arrival_(began),
@@ -57,6 +58,7 @@ Task<std::optional<Trouble>> IncomingRequest::read_head() {
 }
 
 Task<std::optional<Trouble>> IncomingRequest::read_start_of_body() {
+  if (sockets_.has_too_much(source_of(address_))) co_return Trouble{Refusal::gateway_busy};
   if (expects_continue_ && !parser_.done() &&
       co_await client_.send("HTTP/1.1 100 Continue\r\n\r\n", kClientPatience) != Io::done) {
     co_return Trouble{std::nullopt, Ending::broken};

@@ -63,6 +63,7 @@ class IncomingRequest {
   std::optional<Trouble> after_read(Io result, size_t size_before);
   Task<std::optional<Trouble>> read_more(Instant give_up = Instant::max());
 
+  const SocketMemory& sockets_;
   Stream& client_;
   IpAddress address_;
   Parser parser_;

@@ -36,7 +36,7 @@ bool is_live(const Head& head) {
 IncomingRequest& searchable(IncomingRequest& request, Context& context, const Service& service) {
   if (!service.hider.is_on()) return request;
   if (asks_for_websocket(request.head())) request.head().remove("Sec-WebSocket-Extensions");
-  if (DecoderMemory::is_short(context)) withdraw_large_codings(request.head());
+  if (DecoderMemory::is_short(context, request.address())) withdraw_large_codings(request.head());
   return request;
 }
 
@@ -67,15 +67,21 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       range_(request.head(), service.hider.is_on()),
       call_(context, fiber, lease.stream(), searchable(request, context, service),
             service.pool.expects_continue() && !request.is_long() && !asks_for_websocket(request.head())),
-      held_(context),
-      window_(context) {
+      held_(context, request.address()),
+      window_(context, request.address()) {
   service.hider.add_source(lease.stream().own_address());
   field_masker_.options.is_field = true;
-  call_.on_reusable = std::bind_front(&Pool::Lease::give_back, &lease);
+  watched_socket_ = lease.stream().socket();
+  context.sockets.watch(watched_socket_, SocketMemory::Peer::application, source_of(request.address()));
+  call_.on_reusable = [this](Instant answered, std::optional<Duration> idle_timeout) {
+    context_.sockets.forget(std::exchange(watched_socket_, -1));
+    lease_.give_back(answered, idle_timeout);
+  };
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
 }
 
 Relay::~Relay() {
+  context_.sockets.forget(watched_socket_);
   reply_.while_blocked = nullptr;
   context_.counters.masked() += has_changed();
 }
@@ -252,7 +258,7 @@ Task<std::optional<Trouble>> Relay::relay_in_parts() {
     const bool is_last = flow == Flow::whole;
     keeps_copy_ = keeps_copy_ && copy.body.size() + part.size() <= ledger::kMaxAnswerBytes;
     copy.body = keeps_copy_ ? std::move(copy.body) + part : std::string();
-    held_.grow_to(body_->held_bytes() + part.size() + copy.body.size());
+    held_.grow_to(body_->held_bytes() + part.size() + copy.body.size(), HeldBytes::Need::can_do_without);
     if (is_last) copy.trailers = std::move(parser.trailers());
     if (is_last && has_changed() && copy.head.find(kReplacedField) == nullptr)
       copy.trailers.push_back({std::string(kReplacedField), "true"});

@@ -90,6 +90,7 @@ class Relay {
   Call call_;
   HeldBytes held_;
   DecoderMemory window_;
+  int watched_socket_ = -1;  // until the lease is given back
 
   Policy* policy_ = nullptr;  // until it has heard of the answer's end
   bool keeps_copy_ = false;

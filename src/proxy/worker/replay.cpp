@@ -27,7 +27,7 @@ class Replay {
         answer_(std::move(answer)),
         stored_bytes_(stored_bytes),
         held_(context, request.address()),
-        window_(context) {}
+        window_(context, request.address()) {}
 
   Task<std::optional<Trouble>> run() {
     const auto is_readable = [&](std::string_view coding) { return accepts_coding(viewer_.request, coding); };

@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kSweepPeriod = 250ms;
 constexpr Duration kTurnPeriod = 500us;
+/// A backlog of handshakes is reported several times in each tick of admission.
+constexpr Duration kLagPeriod = 25ms;
 constexpr int kRulingsPerTurn = 64;
 constexpr int kReviewsPerTurn = 32;
 
@@ -204,6 +206,7 @@ void Worker::sweep(Instant now) {
   newly_evicted_.clear();
   for (const auto& [name, service] : services_) service->pool.close_stale(now);
   context_.abandoned.sweep();
+  context_.sockets.measure();
   context_.access_log.flush();
   const Counters counted = std::exchange(context_.counters, {});
   context_.uplink.outbox().mutable_counts()->Assign(counted.values.begin(), counted.values.end());
@@ -218,6 +221,11 @@ void Worker::finish_turn() {
   for (const Guest* guest : std::exchange(ended_guests_, {})) guests_.erase(guest);
   for (detour::wire::Parcel& parcel : context_.pipes.take_parcels())
     *context_.uplink.outbox().add_parcels() = std::move(parcel);
+  if (const Instant now = Clock::now();
+      context_.poller.handshake_lag() >= kLagPeriod && now >= next_lag_told_) {
+    next_lag_told_ = now + kLagPeriod;
+    context_.uplink.outbox().set_handshake_lag_ms(context_.poller.handshake_lag() / 1ms);
+  }
   if (const auto message = context_.uplink.take_message()) channel_.send(*message);
 }
 

@@ -51,6 +51,7 @@ class Worker {
   absl::flat_hash_map<const Guest*, std::unique_ptr<Guest>> guests_;
   absl::flat_hash_set<IpAddress> newly_banned_;
   absl::flat_hash_map<std::uint64_t, bool> newly_evicted_;  // whether each must hurry
+  Instant next_lag_told_;
 };
 
 /// The whole life of a worker process, whose standard input is its channel. It first gives up every

@@ -1,0 +1,46 @@
+// The kernel's buffers that a worker's sources hold: answers that they have yet to take, in their own sockets
+// and in those to applications, and what they have sent ahead. Each socket may grow to megabytes, out of one
+// stock for the whole host.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "base/address.hpp"
+
+namespace seawall::proxy {
+
+class SocketMemory {
+ public:
+  /// A source has too much once it holds more than is left of `budget`, and more than `least_share`.
+  explicit SocketMemory(size_t budget = size_t{512} << 20, size_t least_share = size_t{16} << 20)
+      : budget_(budget), least_share_(least_share) {}
+
+  enum class Peer : std::uint8_t { client, application };
+
+  void watch(int socket, Peer peer, const IpAddress& source) { sockets_[socket] = {source, peer}; }
+  /// It is watched only until it is empty, so that idle connections cost no time.
+  void rest(int socket);
+  /// Call it before the socket is closed.
+  void forget(int socket) { sockets_.erase(socket); }
+
+  /// Asks the kernel. The client sockets of a source that has too much keep small buffers from then on.
+  void measure();
+  /// As last measured.
+  [[nodiscard]] bool has_too_much(const IpAddress& source) const { return hoarders_.contains(source); }
+
+ private:
+  struct Socket {
+    IpAddress source;
+    Peer peer = Peer::client;
+    bool is_resting = false;
+    bool is_narrowed = false;
+  };
+
+  size_t budget_;
+  size_t least_share_;
+  absl::flat_hash_map<int, Socket> sockets_;
+  absl::flat_hash_set<IpAddress> hoarders_;
+};
+
+}  // namespace seawall::proxy

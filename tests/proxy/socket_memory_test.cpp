@@ -1,0 +1,62 @@
+#include "proxy/worker/socket_memory.hpp"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+
+namespace seawall::proxy {
+namespace {
+
+using Tcp = boost::asio::ip::tcp;
+
+class UnreadAnswers : public testing::Test {
+ protected:
+  /// Returns the gateway's end of a connection whose client reads nothing.
+  Tcp::socket& fill(const IpAddress& source) {
+    clients.emplace_back(loop).connect(listener.local_endpoint());
+    Tcp::socket& socket = sockets.emplace_back(listener.accept());
+    socket.non_blocking(true);
+    socket.set_option(Tcp::socket::send_buffer_size(100'000));
+    const std::string part(10'000, 'x');
+    for (boost::system::error_code full; !full;) socket.send(boost::asio::buffer(part), 0, full);
+    memory.watch(socket.native_handle(), SocketMemory::Peer::client, source);
+    memory.rest(socket.native_handle());
+    return socket;
+  }
+
+  static int room_of(const Tcp::socket& socket) {
+    Tcp::socket::send_buffer_size size;
+    socket.get_option(size);
+    return size.value();
+  }
+
+  boost::asio::io_context loop;
+  Tcp::acceptor listener{loop, {boost::asio::ip::address_v4::loopback(), 0}};
+  std::deque<Tcp::socket> clients;
+  std::deque<Tcp::socket> sockets;
+  SocketMemory memory{4'000'000, 1'000'000};
+  const IpAddress hog = IpAddress::from_v4(1);
+  const IpAddress other = IpAddress::from_v4(2);
+};
+
+TEST_F(UnreadAnswers, CountAgainstTheirSourceAloneUntilTheyAreGone) {
+  const Tcp::socket& innocent = fill(other);
+  fill(hog);
+  memory.measure();
+  EXPECT_FALSE(memory.has_too_much(hog));
+
+  for (int i = 0; i < 50; ++i) fill(hog);
+  memory.measure();
+  EXPECT_TRUE(memory.has_too_much(hog));
+  EXPECT_FALSE(memory.has_too_much(other));
+  EXPECT_LT(room_of(sockets.back()), room_of(innocent));
+
+  for (Tcp::socket& socket : sockets) memory.forget(socket.native_handle());
+  memory.measure();
+  EXPECT_FALSE(memory.has_too_much(hog));
+}
+
+}  // namespace
+}  // namespace seawall::proxy
