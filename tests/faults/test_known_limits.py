@@ -28,7 +28,7 @@ def test_members_load_counts_for_the_route_server_that_has_the_prefixes():
 def test_pins_stay_under_the_flap_limit():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
     require(until(lambda: len(mesh.router.routes()) == 2, 30), "a route is missing")
-    for lever in ["withdraw", "announce"] * 2:
+    for lever in ["withdraw", "announce"] * 3:
         mesh.ctl(f"steering pin {lever} s1")
         time.sleep(3.5)
     assert mesh.json("steering")["sites"][0]["links"][0]["junos_flap_penalty"] < 3000
