@@ -11,6 +11,8 @@ constexpr double kBalancingBand = 0.1;
 constexpr double kSiblingBand = 0.3;
 /// Longer than a newcomer takes from the door's opening to its first request, or the backlog would swing.
 constexpr double kRefillS = 1.5;
+/// Of the reserve. Newcomers at the bottom of a deeper one would get 503, in place of a reset.
+constexpr double kBacklog = 0.4;
 
 /// Falls from 1 to 0 as `load` rises through the `band` above `level`.
 double taper(double load, double level, double band) {
@@ -35,13 +37,11 @@ double Door::share_that_fits(const Surroundings& loads, const Tick& tick) {
   first_requests_.add(tick.first_requests, tick.elapsed);
   const double knocking = (first_requests_.value + kAjar * (tick.share + 1)) / (past_opening_.value + kAjar);
 
-  later_requests_.add(tick.later_requests, tick.elapsed);
-  // Bounded, so that the door opens soon after demand has fallen.
-  later_requests_.value = std::min(later_requests_.value, tick.share / kBusyLoad);
-  const double missing = 0.7 * reserve_for(tick.share) - loads.gateway.waiting;
-  // Few come in while the door is nearly shut, so the count of those outside is then a poor guess.
-  const double widest = std::min(1.0, 2 * recent_opening_.value + 0.2);
-  return std::clamp((tick.share - later_requests_.value + missing / kRefillS) / knocking, 0.0, widest);
+  // One gateway's demand is mostly chance, and a door that followed it would let in those who do not fit.
+  const Load& all = loads.origin.takes_clients ? loads.mesh : loads.origin;
+  const double spare = tick.share * (1 - all.staying / all.home);
+  const double missing = kBacklog * reserve_for(tick.share) - loads.gateway.waiting;
+  return std::clamp((spare + missing / kRefillS) / knocking, 0.0, 1.0);
 }
 
 // It falls as this origin rises above both a comfortable load and the mesh's mean. Some origin is always at
@@ -85,7 +85,8 @@ void Door::update(const Surroundings& loads, const Tick& tick) {
   const double fits = share_that_fits(loads, tick);
   const double wanted = share_wanted(loads, tick);
   const double threshold = rationing_ ? kBusyLoad : kFullLoad;
-  rationing_ = fits < 1 && light_load(loads.origin) > threshold &&
+  // Once it is rationing, a lull at one origin must not let in all who are knocking.
+  rationing_ = fits < 1 && (rationing_ || light_load(loads.origin) > threshold) &&
                loads.mesh.demand.below(kHeavy) > threshold * loads.mesh.home;
   moving_share_ = share_to_move(loads, tick);
   room_ = rationing_ ? flows::Room{0, fits} : flows::Room{moving_share_ > 0 ? 0 : wanted, 1};

@@ -19,8 +19,7 @@ struct Surroundings {
 struct Tick {
   Duration elapsed{};
   double share = 0;
-  double first_requests = 0;  ///< A second, like the next. Both are light.
-  double later_requests = 0;
+  double first_requests = 0;  ///< Light ones, a second.
   double widest_opening = 1;  ///< 0 while the gateway is under Strain.
 };
 
@@ -40,7 +39,6 @@ class Door {
   double share_wanted(const Surroundings& loads, const Tick& tick);
   double share_to_move(const Surroundings& loads, const Tick& tick);
 
-  Average later_requests_{1.5};
   Average first_requests_{1.5};
   Average recent_opening_{0.7};
   Average past_opening_{1.5};

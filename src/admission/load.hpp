@@ -14,6 +14,7 @@ constexpr double kFullLoad = 0.97;
 struct Load {
   double home = 0;
   Demand demand;
+  double staying = 0;    ///< Light requests on used connections that are not being closed.
   double sent_away = 0;  ///< Detours, less guests.
   double waiting = 0;
   double unread = 0;
@@ -33,10 +34,11 @@ struct Load {
         lingering(report.lingering()),
         takes_clients(!report.withdrawn()) {
     std::ranges::copy(report.demand(), demand.by_weight.begin());
+    if (takes_clients) staying = report.has_later_requests() ? report.later_requests() : demand.by_weight[0];
   }
 
   Load& operator+=(const Load& other) {
-    for (double Load::* sum : {&Load::home, &Load::sent_away, &Load::waiting, &Load::unread,
+    for (double Load::* sum : {&Load::home, &Load::staying, &Load::sent_away, &Load::waiting, &Load::unread,
                                &Load::connections, &Load::new_connections, &Load::lingering})
       this->*sum += other.*sum;
     demand += other.demand;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr double kBorrowAboveLoad = 0.75;
 constexpr double kRecallPerSecond = 0.03;  // of the home share
+constexpr double kLongBacklogS = 0.15;
 
 // Shares of the sockets, or of the flow entries.
 constexpr double kFilling = 0.91;  // above it, connections that ask for nothing go
@@ -35,7 +36,7 @@ bool is_sane(const Report& report) {
   const auto is_rate = [](float rate) { return std::abs(rate) < 1e9; };
   return report.format() == kFormat && report.demand_size() == kWeights &&
          std::ranges::all_of(report.demand(), is_rate) && is_rate(report.detours()) &&
-         is_rate(report.guests()) && is_rate(report.new_connections());
+         is_rate(report.later_requests()) && is_rate(report.guests()) && is_rate(report.new_connections());
 }
 
 }  // namespace
@@ -124,6 +125,9 @@ Tick Supervisor::measure(Duration elapsed) {
                                           demand_.by_weight[weight], kept);
   }
   latest_demand_.add(counts.asked.below() / seconds, elapsed);
+  later_requests_.add((counts.asked.below(kHeavy) - counts.first_requests) / seconds, elapsed);
+  // Bounded, so that the doors open soon after demand has fallen.
+  later_requests_.value = std::min(later_requests_.value, share_.total() / kBusyLoad);
   detours_.add(counts.detours / seconds, elapsed);
   guests_.add(counts.guests / seconds, elapsed);
   closings_.add(sockets_.take_closed() / seconds, elapsed);
@@ -142,7 +146,6 @@ Tick Supervisor::measure(Duration elapsed) {
   return {.elapsed = elapsed,
           .share = static_cast<double>(share_.total()),
           .first_requests = counts.first_requests / seconds,
-          .later_requests = (counts.asked.below(kHeavy) - counts.first_requests) / seconds,
           .widest_opening = opening > 0.999 ? 1 : opening};
 }
 
@@ -160,6 +163,7 @@ Report Supervisor::own_report(Instant now) {
   report.set_sent_at_ns(now.time_since_epoch().count());
   report.set_home(share_.home());
   report.mutable_demand()->Assign(demand_.by_weight.begin(), demand_.by_weight.end());
+  report.set_later_requests(later_requests_.value);
   report.set_detours(detours_.value);
   report.set_guests(guests_.value);
   bool keeps_up = true;
@@ -210,6 +214,11 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
   }
   if (serving.home == 0 || own.home() == 0) return terms;
   terms.excess_from = static_cast<Weight>(serving.demand.level_for(serving.capacity()));
+  // A burst is waited out. Light requests are excess only once they would have to wait long.
+  double& backlog_s = services_[service].backlog_s;
+  backlog_s += (serving.demand.below(kHeavy) - serving.capacity()) / serving.home * to_seconds(kTickPeriod);
+  backlog_s = std::clamp(backlog_s, 0.0, 2 * kLongBacklogS);
+  if (backlog_s < kLongBacklogS) terms.excess_from = std::max(terms.excess_from, kHeavy);
   terms.hopeless_from = static_cast<Weight>(
       std::min<double>(serving.demand.level_for(serving.capacity() / kBusyLoad) + 2, kFlooder));
   return terms;

@@ -63,6 +63,7 @@ class Supervisor {
     double max_in_flight = HUGE_VAL;  ///< This and the next are the gateway's part of its origin's.
     double max_rps = 0;
     std::uint32_t in_flight = 0;
+    double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.
   };
 
   struct ShardState {
@@ -111,6 +112,7 @@ class Supervisor {
   std::vector<SourceId> flooders_;
   Demand demand_;
   Average latest_demand_{0.15};
+  Average later_requests_{1.5};
   Average detours_;
   Average guests_;
   Average need_{2};

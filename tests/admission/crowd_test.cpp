@@ -30,9 +30,9 @@ class AtEachShape : public testing::TestWithParam<Shape> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Meshes, AtEachShape,
-                         testing::Values(Shape{3, 2, 1000, 6, 0.25, 0.07}, Shape{3, 2, 2000, 6, 0.3, 0.08},
-                                         Shape{5, 3, 1000, 3, 1.1, 0.135}, Shape{2, 1, 1000, 3, 0.1, 0.04},
-                                         Shape{3, 2, 200, 1, 0.12, 0.05}),
+                         testing::Values(Shape{3, 2, 1000, 6, 0.1, 0.07}, Shape{3, 2, 2000, 6, 0.12, 0.08},
+                                         Shape{5, 3, 1000, 3, 0.45, 0.135}, Shape{2, 1, 1000, 3, 0.05, 0.04},
+                                         Shape{3, 2, 200, 1, 0.05, 0.05}),
                          [](const auto& shape) {
                            return fmt::format("{}x{}_at_{}", shape.param.origins, shape.param.gateways,
                                               shape.param.scale);
@@ -103,7 +103,7 @@ TEST(UnevenOrigins, ABurstAtOneIsServedWhileTheOthersHaveRoom) {
     crowd.hold_up(0, 6s);
     crowd.run_for(20s);
     // Some 360 requests arrive at once, which is over the caps for that second, and none may wait for long.
-    EXPECT_LT(refusals(crowd), 36) << seed;
+    EXPECT_LT(refusals(crowd), 20) << seed;
     bug.expect_at_most("refusals", refusals(crowd), 0);
   }
   bug.report();

@@ -1,0 +1,51 @@
+"""Servers whose way with connections costs their clients an answer."""
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from rig.mesh import Mesh
+from rig.shell import background, paced, require, sh, spawn
+
+SERVER = """
+import http.server, ssl, sys
+class Request(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.close_connection = self.path == "/unframed"
+        self.wfile.write(b"HTTP/1.1 200 OK\\r\\n" + (b"" if self.close_connection else b"Content-Length: 4\\r\\n") + b"\\r\\npaid")
+server = http.server.HTTPServer(("", 8080), Request)
+if "tls" in sys.argv:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain("app.pem", "app.key")
+    server.socket = context.wrap_socket(server.socket, server_side=True)
+server.serve_forever()
+"""
+
+
+def start(extra="", arguments=""):
+    """Before a server that takes one connection at a time."""
+    mesh = Mesh(own_applications=True, extra=extra)
+    Path("server.py").write_text(SERVER)
+    spawn("server", f"{sys.executable} server.py {arguments}", "app-a")
+    return mesh.up()
+
+
+@pytest.mark.open_bug("without TLS's alert, the end of an answer without a length looks like a crash")
+def test_an_answer_that_ends_with_a_bare_close_of_tls_is_passed_on():
+    sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=app -keyout app.key -out app.pem "
+       "-addext subjectAltName=DNS:app.example")
+    mesh = start(f'[gateway.service.payments]\ntls_name = "app.example"\ntls_ca = "{Path("app.pem").resolve()}"\n', "tls")
+    require(mesh.ask().status == 200, "an answer with a length failed")
+    assert mesh.ask("/unframed").status == 200
+
+
+@pytest.mark.open_bug("a connection that is reused without a pause keeps the server's only process")
+def test_a_steady_client_does_not_starve_another_at_a_server_with_one_process():
+    mesh = start()
+    steady = mesh.client()
+    background(paced, 5, 8, lambda _: steady.ask())
+    time.sleep(2)
+    assert max(mesh.ask().took for _ in range(2)) < 2
