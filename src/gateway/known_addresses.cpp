@@ -48,8 +48,8 @@ std::vector<IpAddress> interface_addresses() {
 }
 
 std::vector<IpAddress> present_addresses(const config::MeshConfig& mesh, const config::Gateway& self,
+                                         const std::vector<IpAddress>& on_host,
                                          std::vector<IpAddress> used_sources) {
-  const std::vector<IpAddress> on_host = interface_addresses();
   std::vector<IpAddress> known = std::move(used_sources);
   bool shares_host = false;
   for (const auto& [service, applications] : mesh.find_origin(self.origin)->applications) {
@@ -81,8 +81,10 @@ KnownAddresses::KnownAddresses(node::Node& node)
     : node_(node),
       file_(node.directories().state / "known-addresses"),
       lists_(parse((std::ostringstream() << std::ifstream(file_).rdbuf()).str())),
+      on_host_(interface_addresses()),
       disk_(node.loop(), 1),
-      looking_(node.loop(), 500ms, [this](Instant) { look_at_host(); }) {
+      kernel_(node.loop(), 1),
+      looking_(node.loop(), 500ms, [this](Instant) { list_interfaces(); }) {
   look_at_host();
   node.on_reload([this] { look_at_host(); });
   node.mesh().on_session([this](const mesh::Peer& peer) {
@@ -129,9 +131,20 @@ std::string KnownAddresses::to_text() const {
   return text;
 }
 
+// That waits for a lock which the kernel holds while any link or namespace of the host is changing.
+void KnownAddresses::list_interfaces() {
+  if (std::exchange(is_listing_, true)) return;
+  kernel_.run(interface_addresses, [this](Outcome<std::vector<IpAddress>> outcome) {
+    is_listing_ = false;
+    if (outcome.value) on_host_ = std::move(*outcome.value);
+    look_at_host();
+  });
+}
+
 void KnownAddresses::look_at_host() {
   const config::NodeId self = node_.self().id;
-  const auto present = present_addresses(node_.config(), *node_.config().find_gateway(self), used_sources_);
+  const auto present =
+      present_addresses(node_.config(), *node_.config().find_gateway(self), on_host_, used_sources_);
   std::vector<IpAddress> list = lists_[self];
   std::erase_if(list, [&](const IpAddress& address) { return std::ranges::binary_search(present, address); });
   if (list.size() > kMostFormerAddresses) list.erase(list.begin(), list.end() - kMostFormerAddresses);

@@ -27,6 +27,7 @@ class KnownAddresses {
 
   static Lists parse(std::string_view text);
   [[nodiscard]] std::string to_text() const;
+  void list_interfaces();
   void look_at_host();
   void hear(config::NodeId teller, std::string_view text);
   void tell(config::NodeId gateway);
@@ -36,7 +37,10 @@ class KnownAddresses {
   Path file_;
   Lists lists_;  // a gateway's former addresses come before its present ones
   std::vector<IpAddress> used_sources_;
+  std::vector<IpAddress> on_host_;
+  bool is_listing_ = false;
   ThreadPool disk_;
+  ThreadPool kernel_;
   Ticker looking_;
 };
 

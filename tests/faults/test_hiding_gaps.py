@@ -7,11 +7,12 @@ import os
 import threading
 import time
 import zipfile
+from pathlib import Path
 
 import pytest
 
 from rig.mesh import Mesh
-from rig.shell import megabytes, require, until
+from rig.shell import megabytes, require, sh, until
 
 
 def mesh_that_serves(make_body, **fields):
@@ -73,6 +74,24 @@ def test_a_short_range_does_not_draw_a_long_body():
     answers = [client.ask(method="GET", headers={"Range": "bytes=5-9"}) for _ in range(2)]
     assert [(answer.status, answer.body) for answer in answers] == [(206, b" " * 5)] * 2
     assert len(sent) < 100
+
+
+@pytest.mark.open_bug("the application is asked for all the rest, since some fail if a range's end lies past the body")
+def test_a_short_range_does_not_cut_the_applications_answer():
+    mesh, size, endings = Mesh().up(), 64 << 20, []
+
+    def handle(request):
+        first, last = request.headers["Range"].removeprefix("bytes=").split("-")
+        first, last = int(first), int(last or size - 1)
+        try:
+            request.answer(206, b" " * (last + 1 - first), {"Content-Range": f"bytes {first}-{last}/{size}"})
+            endings.append("whole")
+        except OSError:
+            endings.append("cut")
+    mesh.handle_with(handle)
+    require(mesh.ask(method="GET", headers={"Range": "bytes=5-9"}).status == 206, "no range came")
+    require(until(lambda: endings, 20), "the answer never ended")
+    assert endings == ["whole"]
 
 
 @pytest.mark.open_bug("a client that accepts a coding makes the gateway ask from the start, and the piece ends too soon")
@@ -208,3 +227,17 @@ def test_a_detoured_answer_hides_what_only_its_home_knows_yet():
     answers = [client.ask(key="pay") for _ in range(2)]
     require([answer.label for answer in answers] == ["200", "200 replay"] and mesh.receipts[-1].origin == "b", "there was no detour")
     assert [answer.body for answer in answers] == [b"db 0.0.0.0"] * 2
+
+
+def test_a_gateway_serves_on_while_the_kernel_is_slow_to_list_its_addresses():
+    Path("slow.c").write_text(
+        "#include <errno.h>\n#include <fcntl.h>\n#include <unistd.h>\n"
+        'int getifaddrs(void *list) { if (!access("hold", F_OK)) close(creat("held", 0600));'
+        ' while (!access("hold", F_OK)) usleep(10000); errno = EINTR; return -1; }')
+    sh("cc -shared -fPIC -o slow.so slow.c")
+    mesh = Mesh()
+    mesh.program = f"env LD_PRELOAD=./slow.so {mesh.program}"
+    mesh.up()
+    Path("hold").touch()
+    require(until(Path("held").exists, 10), "the addresses were never listed")
+    assert mesh.ask().status == 200

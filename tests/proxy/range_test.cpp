@@ -140,6 +140,19 @@ TEST_P(Ranges, AServerMayAnswer200ToARangeThatCoversItsBody) {
   }
 }
 
+TEST_P(Ranges, A200IsNotCutIfTheNextMayDiffer) {
+  const std::string body = noise(900);
+  const std::string date = "Thu, 07 Jan 2027 12:00:00 GMT";
+  for (const char* tag : {"", "ETag: W/\"a\"\r\n", "ETag: \"a\"\r\n"}) {
+    application.handle([&, tag](Peer& peer, const Answer&) {
+      return peer.send(
+          answer_text(200, body, fmt::format("Accept-Ranges: bytes\r\n{}Last-Modified: {}\r\n", tag, date)));
+    });
+    EXPECT_EQ(get("bytes=5-\r\nIf-Range: " + date).head.status, 200);
+    EXPECT_EQ(get("bytes=5-").head.status, std::string_view(tag).starts_with("ETag: \"") ? 206 : 200);
+  }
+}
+
 TEST_P(Ranges, ALongRangeStreams) {
   const std::string start = noise(12'000'000);
   serve(start + "10.20.1.23\n" + start);

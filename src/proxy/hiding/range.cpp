@@ -35,11 +35,11 @@ bool asks_for_bytes(const Field& field) {
   return (field.is("Range") || field.is("Request-Range")) && contains_ignoring_case(field.value, "bytes");
 }
 
-bool meets_if_range(const Head& request, const Head& answer) {
-  const std::string* validator = request.find("If-Range");
-  if (validator == nullptr) return true;
-  const std::string* present = answer.find(validator->starts_with('"') ? "ETag" : "Last-Modified");
-  return present != nullptr && *present == *validator;
+/// Only a strong tag says that another answer has the same bytes. A date does not.
+bool can_be_joined(const Head& request, const Head& answer) {
+  const std::string* tag = answer.find("ETag");
+  const std::string* wanted = request.find("If-Range");
+  return tag != nullptr && tag->starts_with('"') && (wanted == nullptr || *wanted == *tag);
 }
 
 void forget_digests(std::vector<Field>& fields) {
@@ -124,7 +124,7 @@ bool Range::on_head(Head& answer, std::optional<std::uint64_t> length) {
 // Some servers answer so to a range that covers the body, and would have sent the client's own.
 void Range::on_whole_body(const Head& answer, std::uint64_t length) {
   if (!asks_for_all_ || length == 0 || request_.method != "GET" ||
-      !answer.has_item("Accept-Ranges", "bytes") || !meets_if_range(request_, answer))
+      !answer.has_item("Accept-Ranges", "bytes") || !can_be_joined(request_, answer))
     return;
   piece_ = {0, length};
   total_ = length;
