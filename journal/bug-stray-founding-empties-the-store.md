@@ -7,6 +7,9 @@
 **Fix.** The gateways decide. A founding that is not forced, and is later than any that they have witnessed, is stray while a present controller holds the witnessed store. The others
 treat its controllers as absent, and those give way once they have the gateways' testimony. A controller that has just started gives the gateways 3 s to answer.
 
+Another tester found two holes in that. A stray that was reloaded while it led gave the gateways its mark at first contact. A leader now hears a gateway's mark first, and gives way even while it serves.
+And a forced store counted as unforced from its next resumption on. Its epochs now remember the forcing.
+
 If the gateways have witnessed the empty store, it cannot be told from one that was founded after a real loss, and it wins. So a controller no longer deletes the data of another founding.
 It keeps the last in `etcd.replaced`, from which the operator can force it.
 
@@ -17,4 +20,4 @@ drains, imports and changes of the ledger's voters, which do not wait for the ho
 
 **Cost.** One more copy of the store after a forcing or a new founding, until it is deleted or a join needs the room. `models/resume.pml` has one founding, and so does not check this.
 
-**Tests.** tests/faults/test_store_disks.py: `first_ran_by_themselves` and `replaced_by_mistake`, of which `brings_its_rules_back` is expected to fail.
+**Tests.** tests/faults/test_store_disks.py: `first_ran_by_themselves`, `still_runs_by_itself`, `no_gateway_witnessed` and `replaced_by_mistake`, of which `brings_its_rules_back` is expected to fail.

@@ -54,7 +54,7 @@ Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Dur
 }
 
 bool is_stray(Epoch epoch, std::span<const Standing> all, Epoch witnessed) {
-  return !epoch.is_forced && epoch.founded_ms > witnessed.founded_ms &&
+  return !epoch.is_forced && !epoch.follows_forcing && epoch.founded_ms > witnessed.founded_ms &&
          std::ranges::any_of(all, [&](const Standing& one) {
            return one.phase != Phase::absent && one.promised.founded_ms == witnessed.founded_ms &&
                   one.disk != Extent{};

@@ -15,6 +15,7 @@ struct Epoch {
   std::uint64_t resumed_ms = 0;
   config::NodeId by;
   bool is_forced = false;
+  bool follows_forcing = false;  ///< It resumes a store that began with a forced epoch.
 
   auto operator<=>(const Epoch&) const = default;
 };

@@ -7,7 +7,7 @@
 namespace seawall::store {
 
 inline Epoch from_wire(const wire::Epoch& epoch) {
-  return {epoch.founded_ms(), epoch.resumed_ms(), {epoch.by()}, epoch.is_forced()};
+  return {epoch.founded_ms(), epoch.resumed_ms(), {epoch.by()}, epoch.is_forced(), epoch.follows_forcing()};
 }
 
 inline wire::Epoch to_wire(Epoch epoch) {
@@ -16,6 +16,7 @@ inline wire::Epoch to_wire(Epoch epoch) {
   message.set_resumed_ms(epoch.resumed_ms);
   message.set_by(epoch.by.value);
   message.set_is_forced(epoch.is_forced);
+  message.set_follows_forcing(epoch.follows_forcing);
   return message;
 }
 

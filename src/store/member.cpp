@@ -152,10 +152,14 @@ void Member::send_beacons() {
 void Member::ask_gateways(Instant now) {
   wire::MarkExchange question;
   question.set_asked_ns(now.time_since_epoch() / 1ns);
+  const std::string bare = question.SerializeAsString();
+  // A stray store's mark would make it the witnessed one, so a gateway gets none until it has shown its own.
+  const auto witnessed = witnesses_.newest_epoch();
+  const bool strays = witnessed && is_stray(epoch(), heard_standings(now), *witnessed);
   // A former leader's mark would pass for proof at a gateway that has lost its disk.
-  if (leads_etcd() && witnesses_.committed().epoch == epoch())
+  if (leads_etcd() && witnesses_.committed().epoch == epoch() && !strays)
     *question.mutable_mark() = to_wire(witnesses_.committed());
-  const std::string payload = question.SerializeAsString();
+  const std::string marked = question.SerializeAsString();
   std::vector<config::NodeId> gateways;
   size_t reachable = 0;
   for (const config::Gateway* gateway : node_.config().gateways()) {
@@ -163,7 +167,8 @@ void Member::ask_gateways(Instant now) {
     const mesh::Peer* peer = node_.mesh().find_peer(gateway->id);
     if (peer == nullptr) continue;
     reachable += peer->reachable ? 1 : 0;
-    node_.mesh().send_datagram(gateway->id, mesh::Topic::store, as_bytes(payload));
+    node_.mesh().send_datagram(gateway->id, mesh::Topic::store,
+                               as_bytes(witnesses_.has_heard(gateway->id) ? marked : bare));
   }
   witnesses_.set_gateways(std::move(gateways));
   witnesses_.set_controllers(node_.config().controllers.size());
@@ -291,7 +296,9 @@ void Member::watch_etcd(Instant now) {
 }
 
 void Member::give_way_if_stray(Instant now) {
-  const auto witnessed = witnesses_.testimony(last_unstalled_);
+  // One that serves never stalls, so any fresh testimony will do.
+  const auto witnessed =
+      witnesses_.testimony(status_ ? now - Witnesses::kSettling - kBeaconLifetime : last_unstalled_);
   if (!witnessed || !is_stray(epoch(), standings(now), witnessed->epoch)) return;
   spdlog::warn("this disk's store was founded beside the one that the gateways know, and gives way");
   stop_etcd();
@@ -309,7 +316,8 @@ Epoch Member::next_epoch(bool founds) const {
   const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   const std::uint64_t time =
       std::max<std::uint64_t>(std::max<std::int64_t>(unix_ms, 0), epoch().resumed_ms + 1);
-  return {founds ? time : epoch().founded_ms, time, own_.controller};
+  if (founds) return {time, time, own_.controller};
+  return {epoch().founded_ms, time, own_.controller, false, epoch().is_forced || epoch().follows_forcing};
 }
 
 void Member::promise(Epoch epoch) {

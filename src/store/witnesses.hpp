@@ -61,6 +61,7 @@ class Witnesses {
   [[nodiscard]] bool can_confirm(Epoch epoch, size_t serving, Instant now) const;
   /// What a leader asks the gateways to keep.
   [[nodiscard]] Mark committed() const { return committed_; }
+  [[nodiscard]] bool has_heard(config::NodeId gateway) const { return answers_.contains(gateway); }
   [[nodiscard]] Term highest_term() const;
   /// Nothing until a gateway has shown a mark.
   [[nodiscard]] std::optional<Epoch> newest_epoch() const;

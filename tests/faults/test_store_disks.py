@@ -75,9 +75,49 @@ def test_new_controllers_that_first_ran_by_themselves_do_not_empty_the_store(new
         mesh.install(name)
     mesh.reload("a1", "s1", *["c-1"] * (not restarts))
     mesh.start(*newcomers, *["c-1"] * restarts)
-    assert until(lambda: all(mesh.local(name).get("store", {}).get("state") == "serving" for name in mesh.controllers), 60)
+    assert until(lambda: all_serve(mesh), 60)
     assert "192.0.2.1" in listed(mesh)
     assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
+
+
+def all_serve(mesh):
+    return all(mesh.local(name).get("store", {}).get("state") == "serving" for name in mesh.controllers)
+
+
+def test_a_new_controller_that_still_runs_by_itself_does_not_empty_the_store():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 192.0.2.1")
+    run_in_place_of_the_controller(mesh, ["c-2"])
+    mesh.controllers = ["c-1", "c-2"]
+    mesh.init()
+    mesh.reload("c-2", "c-1")
+    require(until(lambda: "store" in mesh.local("c-1", "/v1/nodes/c-2/v1/node"), 20), "the controllers do not meet")
+    mesh.reload("a1", "s1")
+    require(until(lambda: list(Path().glob("state-c-*/etcd.replaced")) and all_serve(mesh), 60), "neither store gives way")
+    assert "192.0.2.1" in listed(mesh)
+    assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
+
+
+def test_a_forced_store_that_no_gateway_witnessed_outranks_the_old_one_after_a_restart():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    mesh.kill("c-2", "c-3", *mesh.gateways())
+    mesh.stop("c-1")
+    mesh.start("c-1", words="--force-store")
+    listed(mesh)
+    mesh.controllers = ["c-1"]
+    mesh.init()
+    mesh.reload("c-1")
+    mesh.restart("c-1")
+    require(until(lambda: writes(mesh, "drop 192.0.2.3"), 40), "the forced store takes no write")
+    mesh.kill("c-1")
+    mesh.controllers = ["c-1", "c-2", "c-3"]
+    mesh.init()
+    for name in mesh.nodes():
+        mesh.install(name)
+    mesh.reload("s1")
+    mesh.start(*mesh.gateways(), *mesh.controllers)
+    require(until(lambda: all_serve(mesh), 60), "the store does not resume")
+    assert "192.0.2.3" in listed(mesh)
 
 
 def replace_the_controller_and_bring_it_back():

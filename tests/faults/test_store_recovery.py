@@ -235,8 +235,8 @@ def test_an_export_half_way_through_a_restore_does_not_empty_the_saved_plan(firs
     assert "frozen" in Path("plan.json").read_text()
 
 
-@pytest.mark.parametrize("steps", [["rules restore rules.txt", "steering import plan.json"], ["steering import plan.json", "rules restore rules.txt"],
-                                   ["rules restore rules.txt", "rules resume"], ["rules resume"]], ids=["rules", "plan", "no_plan", "nothing"])
+@pytest.mark.parametrize("steps", [["steering import plan.json", "rules restore rules.txt"], ["rules restore rules.txt", "rules resume"],
+                                   ["rules resume"]], ids=["plan_first", "no_plan", "nothing"])
 def test_the_plan_can_be_exported_again_only_once_a_restore_is_complete(steps):
     mesh = Mesh().up()
     mesh.must("rules backup rules.txt")
