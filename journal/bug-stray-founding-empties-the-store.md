@@ -8,6 +8,7 @@
 treat its controllers as absent, and those give way once they have the gateways' testimony. A controller that has just started gives the gateways 3 s to answer.
 
 Another tester found two holes in that. A stray that was reloaded while it led gave the gateways its mark at first contact. A leader now hears a gateway's mark first, and gives way even while it serves.
+That alone left nodes that had heard its term deaf to the real leader, in two runs of four. So a controller that joins tells its last term, and the leader takes a higher one.
 And a forced store counted as unforced from its next resumption on. Its epochs now remember the forcing.
 
 If the gateways have witnessed the empty store, it cannot be told from one that was founded after a real loss, and it wins. So a controller no longer deletes the data of another founding.

@@ -127,6 +127,7 @@ void Member::receive(const mesh::Peer& from, ByteView payload) {
   if (beacon.knows_log())
     standing.disk = {from_wire(beacon.log_epoch()), {beacon.log_term(), beacon.log_index()}};
   heard_[from.id] = {standing, Clock::now()};
+  if (standing.promised == epoch()) joiners_term_ = std::max(joiners_term_, Term{beacon.led_in_term()});
   if (standing.phase == Phase::serving)
     witnesses_.note_copy(from.id, {standing.promised, {.index = beacon.committed_index()}}, Clock::now());
 }
@@ -138,6 +139,7 @@ void Member::send_beacons() {
   beacon.set_phase(static_cast<std::uint32_t>(own_.phase));
   *beacon.mutable_promised() = to_wire(own_.promised);
   if (status_) beacon.set_committed_index(status_->committed.index);
+  beacon.set_led_in_term(witnesses_.committed().term.value);
   if (own_.disk) {
     beacon.set_knows_log(true);
     *beacon.mutable_log_epoch() = to_wire(own_.disk->epoch);

@@ -34,10 +34,10 @@ class Member {
   /// Whether another controller has begun to copy the store.
   [[nodiscard]] bool has_joiner() const;
   [[nodiscard]] Epoch epoch() const { return own_.promised; }
-  /// The highest term that a gateway is known to have witnessed. Zero if this store has been replaced, as it
-  /// must not outbid its successor.
+  /// The highest term that a gateway has witnessed, or in which a controller led before it joined. Zero if
+  /// this store has been replaced, as it must not outbid its successor.
   [[nodiscard]] Term witnessed_term() const {
-    return witnesses_.newest_epoch() > epoch() ? Term{} : witnesses_.highest_term();
+    return witnesses_.newest_epoch() > epoch() ? Term{} : std::max(witnesses_.highest_term(), joiners_term_);
   }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
   void witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done);
@@ -111,6 +111,7 @@ class Member {
   std::vector<EtcdMember> members_;
   std::map<config::NodeId, Heard> heard_;
   Witnesses witnesses_;
+  Term joiners_term_;
   std::set<config::NodeId> absent_;
   bool awaits_joiners_ = false;  // to the epoch that it started
   bool is_outdated_ = false;
