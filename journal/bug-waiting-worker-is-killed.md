@@ -8,4 +8,4 @@
 
 **Cost.** The clients of a deadlocked worker wait 15 s for their reset.
 
-**Test.** tests/faults/test_workers.py: `waits_for_its_log`.
+**Test.** tests/proxy/crew_test.cpp: `SilentButNotStopped`. A worker [no longer waits for its log](bug-access-log-stops-a-gateway.md).

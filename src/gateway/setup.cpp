@@ -111,7 +111,7 @@ wire::Setup make_setup(const node::Node& node) {
   setup.set_application_timeout_s(settings.application_timeout_s);
   if (settings.access_log) {
     setup.set_access_log(node.directories().state / *settings.access_log);
-    proxy::AccessLog().open(setup.access_log());
+    proxy::AccessLog::check(setup.access_log());
   }
   const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(node.self().id)->origin);
   for (const config::Service& service : mesh.services) {

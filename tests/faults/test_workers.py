@@ -1,11 +1,13 @@
 """Workers that stop or die."""
+import itertools
+import json
 import os
 import signal
 import time
 
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.shell import background, require, together, until
+from rig.shell import require, run, together, until
 
 
 def used_clients(mesh, count):
@@ -46,17 +48,15 @@ def test_a_killed_workers_client_reads_a_reset_and_no_end_of_file():
     assert isinstance(failure, ConnectionResetError)
 
 
-def test_a_worker_that_waits_for_its_log_is_not_killed():
+def test_no_request_or_reload_waits_for_the_reader_of_the_log_and_no_line_is_lost():
     os.mkfifo("access")
-    reader = os.open("access", os.O_RDWR)
+    reader = open(os.open("access", os.O_RDWR), "rb")
     mesh = Mesh(extra=f'[gateway]\nworkers = 1\naccess_log = "{os.path.abspath("access")}"\n').up()
     client, = used_clients(mesh, 1)
-
-    def read_late():
-        time.sleep(7)
-        while os.read(reader, 65536):
-            pass
-    background(read_late)
-    answers = [time.sleep(0.01) or client.ask("/" + "a" * 2000, timeout=15) for _ in range(100)]
-    assert tally(answers) == {"200": 100}
-    require(max(answer.took for answer in answers) > 3, "the worker never had to wait")
+    assert all(time.sleep(0.03) or client.ask(f"/{n}/" + "a" * 2000).status == 200 for n in range(100))
+    paths = (json.loads(line)["path"].split("/") for line in reader)
+    assert list(itertools.islice((int(path[1]) for path in paths if len(path) == 3), 100)) == list(range(100))
+    reader.close()
+    mesh.install("a1")
+    assert run(f"timeout 20 {mesh.command('a1')} reload", "a1").code == 0
+    assert client.ask().status == 200

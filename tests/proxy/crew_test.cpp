@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <boost/asio/io_context.hpp>
 #include <latch>
 #include <nlohmann/json.hpp>
 
@@ -223,6 +224,14 @@ TEST(Crew, AnIdleTlsConnectionTakesUnder16KbInItsWorker) {
   EXPECT_LT((bytes_with(600) - before) / 500, 16'000);
 }
 
+TEST(Crew, AWorkerThatIsSilentButNotStoppedOutlivesAFewSeconds) {
+  Loop loop;
+  const Crew crew(loop, {"sleep", "60"}, {1, 1000}, {}, {.on_death = [](proxy::WorkerId) {}});
+  while (crew.is_whole()) loop.run_one();
+  loop.run_for(3s);
+  EXPECT_EQ(crew.deaths(), 0);
+}
+
 TEST(Crew, TheAccessLogHoldsNoSecrets) {
   Application application;
   const TempDirectory folder;
@@ -233,6 +242,7 @@ TEST(Crew, TheAccessLogHoldsNoSecrets) {
       "POST /pay\"\xff?token=SECRET HTTP/1.1\r\nHost: a\r\nAuthorization: SECRET\r\nContent-Length: "
       "6\r\n\r\nSECRET");
   std::string log;
+  ASSERT_TRUE(eventually([&] { return std::filesystem::exists(setup.access_log()); }));
   ASSERT_TRUE(eventually([&] { return (log = read_file(setup.access_log())).ends_with('\n'); }));
   EXPECT_THAT(log, testing::Not(testing::HasSubstr("SECRET")));
   const auto line = nlohmann::json::parse(log);

@@ -2,7 +2,6 @@
 
 #include <linux/capability.h>
 #include <sched.h>
-#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -71,7 +70,6 @@ void Worker::run() {
     }
     finish_turn();
   }
-  context_.access_log.flush();
 }
 
 void Worker::on_message(std::string_view bytes) {
@@ -100,11 +98,7 @@ void Worker::obey_rulings() {
 void Worker::set_up(const wire::Setup& setup) {
   context_.idle_timeout = from_seconds(setup.idle_timeout_s());
   context_.application_timeout = from_seconds(setup.application_timeout_s());
-  try {
-    context_.access_log.open(setup.access_log());
-  } catch (const Error& error) {
-    spdlog::error("{}", error.what());
-  }
+  context_.access_log.open(setup.access_log());
   set_up_hiding(setup);
   const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();
   const auto before = std::exchange(services_, {});
