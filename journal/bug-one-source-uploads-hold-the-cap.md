@@ -12,4 +12,4 @@
 
 **Still open.** Several sources can hold the quarter. A tenth for all of them would refuse honest uploads at an idle origin.
 
-**Tests.** `test_slow_uploads_leave_the_cap_to_others`, whose case of three sources is expected to fail, and `Uploads.ABurstFromOneSourceWaitsAndHoldsUpNobodyElse`.
+**Tests.** `test_slow_uploads_leave_the_cap_to_others` and `Uploads.ABurstFromOneSourceWaitsAndHoldsUpNobodyElse`. `Uploads.SlowOnesFromSeveralSourcesLeaveTheCapToOthers` is expected to fail.

@@ -16,4 +16,4 @@ read the request, and its kernel will hand the request over even after a reset. 
 and for a slow upload, which the kernel acknowledges whether or not anybody reads it. Paths whose identifiers have no digit count as many routes.
 
 **Tests.** `test_stuck_handlers_of_a_silent_application_do_not_shut_its_origin` and `LongPolls.ByPostAtASilentApplicationLeaveAQuarterOfThePermitsToPayments`.
-Expected to fail: `leave_all_of_the_cap`, `server_that_loses_power` and `slow_uploads` [from several sources](bug-one-source-uploads-hold-the-cap.md).
+Expected to fail: `leave_all_of_the_cap`, `server_that_loses_power` and [slow uploads from several sources](bug-one-source-uploads-hold-the-cap.md).

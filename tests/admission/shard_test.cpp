@@ -138,6 +138,21 @@ TEST(WithdrawnGateway, IsAHostOnlyWhileNoSiblingTakesOverItsShare) {
   EXPECT_EQ(hosts_after_withdrawal(3), 2);
 }
 
+TEST(Uploads, SlowOnesFromSeveralSourcesLeaveTheCapToOthers) {
+  Origins origins({.cap = 1000});
+  Shard& shard = origins.gateways[0]->shards[0].shard;
+  for (std::uint64_t number = 0; number < 220; ++number) {
+    const Request upload{.source = {number % 3 + 1}, .kind = Request::Kind::upload};
+    shard.request(upload, shard.screen(upload, 0s, origins.time.now()), [](Decision) {}, origins.time.now());
+  }
+  const auto payments = origins.offer(0, 850, 30s);
+  origins.time.run_for(32s);
+  EXPECT_LE(origins.peak_receipts(0) + shard.unread(), 1000);
+  OpenBug bug;
+  bug.expect_at_most("refusals", payments->refused, 0);
+  bug.report();
+}
+
 TEST(Uploads, ABurstFromOneSourceWaitsAndHoldsUpNobodyElse) {
   Origins origins({});
   origins.service_time = [](const Request& request) { return request.source == kHog ? 10s : 200ms; };

@@ -3,8 +3,6 @@ import sys
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.shell import spawn
@@ -19,14 +17,13 @@ web.run_app(application, port=8080)
 """
 
 
-@pytest.mark.parametrize("size", [65_536, 200_000])
-def test_a_request_is_answered_after_one_whose_body_was_not_read(size):
+def test_a_request_is_answered_after_one_whose_body_was_not_read():
     mesh = Mesh(own_applications=True)
     Path("application.py").write_text(APPLICATION)
     spawn("aiohttp", f"{sys.executable} application.py", "app-a")
     client = mesh.up().client()
     answers = []
-    for body in [b"{}", b"{}", b"{}"] + [bytes(size), b"{}"] * 15:
+    for body in [b"{}", b"{}", b"{}"] + [bytes(65_536), bytes(200_000), b"{}"] * 10:
         answers.append(client.ask(body=body, timeout=5))
         time.sleep(0.1)
         assert tally(answers) == {"200": len(answers)}
