@@ -20,6 +20,7 @@ longer than the process has been catching up. That lag is now also no longer tha
 Requests that have waited 1 s, after a second of lateness, all lose their connections, and seven of eight are refused.
 
 **After.** At the same 4,000 a second nobody timed out, the longest wait for an answer was 4.6 s, and 11 s after the jump it was under 1.1 s again. Once the load fell, the door was open within 7 s.
+At 1,500 a second for 16 s, answers within 2 s rose from 8,400 to 18,100, and answers and refusals later than that fell from 2,200 to none. Each figure is from one run, on a shared machine.
 
 **Tried.** The worker's queue alone moved the collapse into the main process. Refusing all late requests served nobody for 5 s, and saved little: refusing and closing costs nearly as much as answering.
 
