@@ -17,4 +17,6 @@ It did not show the tester's figures before the change either, so the bug counts
 | Two copies | 6 |
 | The term, loading the rules, and the write | 3 |
 
+With the [check of the whole store](bug-bad-bit-lifts-a-block.md) it took 13.8 and 16.9 s, against 14.5 and 16.0 s without, one run each. Beside other tests on the same cores, the case of three missed the 20 s.
+
 Letting a controller whose log matches keep its data would save the copies, but etcd ties a data directory to its member.

@@ -17,5 +17,5 @@ It also reported 13 silent sites, all on lossy paths. The record cannot tell tho
 
 ## Overlapping faults
 
-A model's script wrote rules and probed two sites while it forced, retired and restored, each also during a random partition, among power cuts, old disks and absent gateways. Three seeds with three controllers
-(35 faults) and three with five (27) showed no lost write, stale site or rollback. Writers rested from each backup to its restore.
+A model's script wrote rules and probed two sites while it forced, retired and restored, each also during a random partition, among power cuts, old disks and absent gateways. Four seeds with three controllers
+(43 faults) and four with five (35) showed no lost write, stale site or rollback. Writers rested from each backup to its restore.
