@@ -132,6 +132,7 @@ Io Stream::write_socket(const char* bytes, size_t size, size_t& count) {
   const ssize_t result = ::send(socket_.get(), bytes, size, MSG_NOSIGNAL);
   if (result >= 0) {
     count = result;
+    written_bytes_ += count;
     return Io::done;
   }
   if (errno == EAGAIN) return Io::blocked;
@@ -222,6 +223,7 @@ Io Stream::try_send(std::string_view& bytes) {
     Io result = Io::done;
     if (pipe_) {
       result = write_pipe(bytes, count);
+      written_bytes_ += count;
     } else if (!tls_) {
       result = write_socket(bytes.data(), bytes.size(), count);
     } else if (SSL_write_ex(tls_for_io(), bytes.data(), bytes.size(), &count) != 1) {
@@ -234,17 +236,15 @@ Io Stream::try_send(std::string_view& bytes) {
 }
 
 // The kernel wakes a writer only once a third of its buffer is free, which can take a slow reader minutes.
+// And it may grow that buffer for one that reads nothing. So only what the peer has taken is progress.
 Task<Io> Stream::send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile) {
-  Instant deadline = Fiber::kNever;
-  size_t unacknowledged = 0;
   while (true) {
-    const size_t before = bytes.size();
     if (const Io result = try_send(bytes); result != Io::blocked) co_return result;
     const bool other_moved = meanwhile != nullptr && (*meanwhile)();
-    const size_t earlier = std::exchange(unacknowledged, unacknowledged_bytes());
+    const std::uint64_t taken = written_bytes_ - unacknowledged_bytes();
     const Instant now = Clock::now();
-    if (deadline == Fiber::kNever || other_moved || bytes.size() < before || unacknowledged != earlier)
-      deadline = now + patience;
+    if (std::exchange(taken_bytes_, taken) != taken || other_moved) last_taken_ = now;
+    const Instant deadline = last_taken_ + patience;
     if (now >= deadline) co_return Io::blocked;
     co_await fiber_->wait(std::min(deadline, now + kProgressPeriod));
   }

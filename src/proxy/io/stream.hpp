@@ -124,6 +124,9 @@ class Stream final : Poller::Listener {
   std::unique_ptr<detour::Pipe> pipe_;
   UniqueFd socket_;
   std::optional<IpAddress> own_address_;
+  std::uint64_t written_bytes_ = 0;
+  std::optional<std::uint64_t> taken_bytes_;  // by the peer, when send() last had to wait
+  Instant last_taken_;
   int reads_in_a_row_ = 0;
   bool readable_ = false;
   bool writable_ = false;
