@@ -6,18 +6,14 @@ The README lists the open bugs that have a test. Model testers and the developer
 
 | Part | Bug |
 | --- | --- |
-| Resolving | An export with only lost keys, or made just before the loss, hides its age or a missing origin |
-| Keys | A mesh whose sites are new too starts with no keys. `init` passes a reused port that the gateways then refuse |
-| Ledger | Answers that one of several voters has lost to damage are not refilled. Damage at most stores of 0.1.0 during their import loses keys. A state directory that 0.2.0 wrote in another mesh stops the ledger |
-| Store | Orders and the ledger's roster carry no term. Undo of a write of 0.2.0 misses a later removal. One panic of etcd is unexplained. Reports of silent sites on lossy links were never rerun |
-| Refusals | A gateway collapses past its peak, and refuses late when short of CPU. Bursts are partly refused |
-| Memory | Held answers, decoders and socket buffers are not shared out by source. No soak has been run on the present ledger |
+| Store | The ledger's roster carries no term, though no harm has been shown. One panic of etcd is unexplained. Damage that removes keys with their checksums, or that came before the upgrade, is not seen. A relayed rule write that was never repeated may run late. Silent sites on lossy links cannot be told from full links |
+| Refusals | A few stray ones were never traced. The door takes 5 s to reopen after an overload, whatever the load. Starved machines can be taken for dead |
+| Memory | Decoders of streams that begin together, small bodies and data out of order are not shared out by source. A controller grew by 1 KB a write in a soak of 36 minutes, and was not seen to level off |
 | Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, forged SYNs can lock out a /24, and more |
-| Connections | Under extreme loss fewer than 95% survive a move. A gateway that loses more than `filter.flows` connections quickly leaves some unreset. Open connections at a withdrawn site pass by old rules |
-| Sites | Some cards hide headers from the filter. Two route servers on one interface count as one. Pins, drains and failures can pass the flap limit |
-| Commands | With only a wildcard certificate, 400, 403 and 421 count as healthy |
+| Connections | A lost connection still hangs if its client only waits, or a flood hides it. [Uploads of 30 KB on full links](survival-before-the-reset.md) time out |
+| Sites | Some cards hide headers from the filter. Load is not reported in a handover, nor split between two route servers that both have the prefixes |
 
-[The fixes that wait](fixes-that-wait.md) name more, and [the judges](what-the-judges-allow.md) are too gentle. [The work that was set aside](unreleased-work.md) names a few more.
+[The judges](what-the-judges-allow.md) still allow things that the promises do not. [The work that was set aside](unreleased-work.md) names a few more bugs.
 
 ## No bugs
 
@@ -25,6 +21,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 | --- | --- |
 | `force-change`, `retire --force`, `force-keys`, `--force-store`, `rules override` and `count_only` give up a promise | An operator asked for it by name |
 | A retry without a key, or after the retention, runs again | Nothing tells it from a new request |
+| A voter that was down keeps its keys past the retention | A wall clock that jumps would forget them early, and that charges twice |
 | A request that was sent when its gateway died stays lost until it is resolved | Only the application knows whether it ran |
 | A request that crosses an idle close gets no answer | HTTP/1.1 has no way to close without that race |
 | `key_held` during a partition | The other side cannot tell a sent claim from an unsent one |
