@@ -84,8 +84,9 @@ KeySettings read_keys(TomlTable& table, const Service& service) {
   }
   if (const auto list = table.find("account_header")) keys.account_fields = read_field_names(*list, taken);
   if (const auto list = table.find("former_account_header")) {
-    std::set<std::string> formerly_taken;
-    keys.former_account_fields = read_field_names(*list, formerly_taken);
+    keys.former_account_fields.emplace();
+    // The first release took any word for a header's name, and stored keys under it.
+    for (const TomlValue& value : list->list()) keys.former_account_fields->push_back(read_word(value));
   }
   if (const auto name = table.find("former_name")) keys.former_name = read_word(*name);
   if (const auto ca = table.find("former_client_ca"))

@@ -111,6 +111,13 @@ TEST_F(ProvisionTest, WhatAnEarlierReleaseAcceptedCanBeMended) {
   EXPECT_NO_THROW(provision(mesh.description(), mesh.profiles()));
 }
 
+TEST_F(ProvisionTest, AMistypedAccountHeaderOfTheFirstReleaseCanBeMended) {
+  const std::string text = read_file(mesh.description());
+  write_file(mesh.profiles() / ".authority/mesh.toml", text + "[gateway]\naccount_header = 'Shop:'\n");
+  write_file(mesh.description(), text + "[gateway.service.api]\nformer_account_header = ['shop:']\n");
+  EXPECT_NO_THROW(provision(mesh.description(), mesh.profiles()));
+}
+
 TEST_F(ProvisionTest, ALostFileOfTheAuthorityIsNotMadeAnew) {
   const std::string key = read_file(mesh.profiles() / "gateway-0" / files::kLedgerKey);
   const Path aside = mesh.description().parent_path() / "aside";

@@ -97,7 +97,10 @@ TEST(Survival, TheWaitBeginsWhenLostBytesArrive) {
     story.add(history::ClientPacket{at(13), client, 0, history::Fate::delivered, false, 1000, 80});
     story.add(history::Attempt{at(timeout_s), at(11), 1, 0, 1, 0, true, Ending::timeout});
     story.add(history::Connection{at(timeout_s), at(10), at(10.1), 1, client, Ending::timeout, 100});
-    EXPECT_EQ(story.judge().connections->hung, timeout_s < 18 ? 0 : 1);
+    const report::Report report = story.judge();
+    EXPECT_EQ(report.promises->survival.violations, 1);
+    EXPECT_THAT(violations(report),
+                testing::Contains(timeout_s < 18 ? "survival: strict hang" : "survival: hang"));
   }
 }
 
@@ -225,7 +228,8 @@ TEST(Survival, AFaultExcusesNoWaitThatWasAlreadyTooLong) {
     story.open(1);
     story.answered(1, 0);
     story.failed(60, 0, Ending::timeout, 68);
-    EXPECT_EQ(story.judge().connections->hung, fault_s < 65 ? 0 : 1);
+    EXPECT_THAT(violations(story.judge()),
+                ElementsAre(fault_s < 65 ? "survival: strict hang" : "survival: hang"));
   }
 }
 

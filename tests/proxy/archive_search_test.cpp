@@ -89,6 +89,30 @@ TEST_F(Archives, LetOutNoPartOfAnAddress) {
   }
 }
 
+TEST_F(Archives, PassWholeWhereverTheSearchIsGivenUp) {
+  std::mt19937_64 random(1);
+  const std::string file = packed(2, packed(1, rows(random, 20'000))) + " at 10.0.0.4";
+  for (const bool is_coded : {false, true}) {
+    const std::string body = is_coded ? coded("gzip", file) : file;
+    Head answer{.status = 200};
+    if (is_coded) answer.set("Content-Encoding", "gzip");
+    for (int last = 0; last < 30; ++last) {
+      BodyMasker masker(hider, viewer, answer);
+      masker.commit(false);
+      masker.add(body, true);
+      for (int steps = 0; masker.step() == Step::went_on; ++steps) {
+        if (steps == last) masker.archives().give_up();
+      }
+      EXPECT_TRUE(masker.output() == body) << last;
+    }
+  }
+}
+
+TEST_F(Archives, PassIfAHeaderNeverEnds) {
+  const std::string body = "\x1f\x8b\x08\x08" + std::string(size_t{17} << 20, '~');
+  EXPECT_TRUE(relayed(body, size_t{1} << 16).output == body);
+}
+
 TEST_F(Archives, PassIfTheyAreCutOrOnlySeemToBeOrNameTheLoopback) {
   const std::string whole = packed(2, packed(0, "listen 127.0.0.1;")) + packed(1, "a") + packed(3, "b") +
                             "\x1f\x8b\x08\xff not gzip \x28\xb5\x2f\xfd\xff\xff nor zstd stream\nx^ nor zlib";

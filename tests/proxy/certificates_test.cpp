@@ -198,9 +198,10 @@ TEST_F(Certificates, ABlockThatWouldBeSkippedIsAnError) {
     service.set_client_ca(fmt::format("{}{}{}", root, before, list));
     EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("with nothing before it")));
   }
-  service.set_client_ca(root + std::string("0\x82\x01\0", 4));
+  service.set_client_ca(root + std::string("0\x82\x01\0\x30", 5));
   EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("DER or UTF-16")));
-  const std::string as_saved = mark + root + mark + list + "# -----BEGIN CERTIFICATE-----\nsubject=CN=root\n";
+  const std::string as_saved =
+      mark + root + mark + list + "# -----BEGIN CERTIFICATE-----\nsubject=CN=root\n" + '\0';
   service.set_client_ca(as_saved);
   EXPECT_NO_THROW(load());
   EXPECT_EQ(proxy::read_revocation_lists(as_saved, "").size(), 1);

@@ -1,6 +1,9 @@
 #include "proxy/hiding/archive_search.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <cstring>
+#include <utility>
 
 namespace seawall::proxy {
 namespace {
@@ -64,9 +67,12 @@ std::optional<Header> read_header(std::string_view magic, std::string_view bytes
 }  // namespace
 
 bool ArchiveSearch::step(std::string& part, bool is_last) {
-  if (depth_ == 0 || (!hider_->is_on() && input_.empty() && !entry_ && !is_busy_)) return true;
+  if ((depth_ == 0 || !hider_->is_on()) && input_.empty() && !entry_ && !is_busy_) return true;
   input_ += part;
-  if (!entry_) {
+  if (depth_ == 0) {
+    is_busy_ = false;
+    clean_ = read_ = input_.size();
+  } else if (!entry_) {
     find_entry();
   } else if (!search_entry(is_last)) {
     return false;
@@ -79,6 +85,14 @@ bool ArchiveSearch::step(std::string& part, bool is_last) {
   passed_ = clean_;
   drop_used_input();
   return true;
+}
+
+void ArchiveSearch::give_up() {
+  if (std::exchange(depth_, 0) == 0) return;
+  spdlog::warn("the rest of an archive is not searched for addresses: it takes too much to unpack");
+  entry_.reset();
+  inner_.reset();
+  is_busy_ |= held_bytes() > 0;
 }
 
 // A header that has not come whole may leave, since it holds no compressed text.

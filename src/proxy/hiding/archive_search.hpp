@@ -18,6 +18,8 @@ class ArchiveSearch {
   /// Replaces `part` by the bytes that can leave now. False if they hold an address.
   /// After the last part, and once it is no longer busy, another body may follow.
   [[nodiscard]] bool step(std::string& part, bool is_last);
+  /// Lets the rest of the body pass, like an archive of a kind that is not known.
+  void give_up();
   /// Whether a step without further input would get on.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   [[nodiscard]] size_t held_bytes() const { return input_.size() - passed_; }

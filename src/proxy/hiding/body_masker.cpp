@@ -124,9 +124,11 @@ BodyMasker::Step BodyMasker::step() {
 }
 
 bool BodyMasker::search(std::string& text, bool is_last) {
-  return (!must_be_text_ || looks_like_text(text)) && content_.mask(text, is_last) &&
-         content_.archives().decoded_bytes() <= kFreeTextBytes + kMaxRatio * input_bytes_ &&
-         content_.archives().waiting_bytes() <= kMaxBlockBytes;
+  if ((must_be_text_ && !looks_like_text(text)) || !content_.mask(text, is_last)) return false;
+  if (archives().decoded_bytes() > kFreeTextBytes + kMaxRatio * input_bytes_ ||
+      archives().waiting_bytes() > kMaxBlockBytes)
+    archives().give_up();
+  return true;
 }
 
 BodyMasker::Step BodyMasker::step_coded() {

@@ -27,6 +27,7 @@ class ContentMasker {
   [[nodiscard]] bool has_fixed_length() const { return has_fixed_length_; }
   [[nodiscard]] size_t held_bytes() const { return held_.size() + archives_.held_bytes(); }
   [[nodiscard]] const ArchiveSearch& archives() const { return archives_; }
+  ArchiveSearch& archives() { return archives_; }
 
  private:
   bool mask_messages(std::string_view input, std::string& out);

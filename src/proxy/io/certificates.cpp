@@ -40,7 +40,7 @@ bool stopped_at_end() {
 
 /// OpenSSL skips all that it does not take for a block, and so would lose an authority or a revocation.
 void require_no_stray_block(std::string_view pem, std::string_view file) {
-  if (pem.find('\0') != std::string_view::npos)
+  if (pem.find('\0') < pem.find_last_not_of('\0'))  // some tools write a string's terminator too
     throw InputError("{} holds DER or UTF-16; convert all of it to PEM in plain text", file);
   size_t number = 0;
   bool follows_block = true;  // only there does OpenSSL allow a byte order mark

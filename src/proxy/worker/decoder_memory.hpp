@@ -24,10 +24,18 @@ class DecoderMemory {
   }
 
   /// Call after each step. False if a large window has grown into the room that requests need.
-  bool follow(const BodyMasker& masker) {
-    const size_t before = std::exchange(bytes_, masker.decoder_bytes());
-    held_.grow_to(bytes_, HeldBytes::Need::can_do_without);
-    return bytes_ <= std::max(before, kSmallBytes) || HeldBytes(context_).grow_to(kRoomForRequests);
+  /// An archive's window is given up instead, since no application can be asked for a smaller one.
+  bool follow(BodyMasker& masker) {
+    const size_t before = bytes_;
+    const auto fits = [&] {
+      bytes_ = masker.decoder_bytes();
+      held_.grow_to(bytes_, HeldBytes::Need::can_do_without);
+      return bytes_ <= std::max(before, kSmallBytes) || HeldBytes(context_).grow_to(kRoomForRequests);
+    };
+    if (fits()) return true;
+    if (masker.archives().decoder_bytes() <= kSmallBytes) return false;
+    masker.archives().give_up();
+    return fits();
   }
 
  private:
