@@ -54,6 +54,13 @@ const Attempt* leading_attempt(const Attempts& attempts) {
   return leading;
 }
 
+Attempt successor_of(const Attempts& attempts) {
+  Attempt next = *leading_attempt(attempts);
+  while (std::ranges::any_of(attempts, [&](const Attempt& known) { return known.is_same(next); }))
+    next.number += kSuccessorStep;
+  return next;
+}
+
 std::optional<OriginId> origin_for_repeat(const Attempts& attempts) {
   const Attempt* leading = leading_attempt(attempts);
   if (leading == nullptr || !leading->is_open() || leading->origin == OriginId()) return std::nullopt;

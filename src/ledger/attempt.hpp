@@ -32,7 +32,7 @@ enum class Request : std::uint8_t {
   look,
 };
 
-/// Added to an attempt's number for an outcome that an operator puts in its place. No run makes so many.
+/// Added to an attempt's number for an outcome that is put in its place. No run makes so many.
 constexpr std::uint64_t kSuccessorStep = std::uint64_t{1} << 48;
 
 /// One gateway's try at sending one keyed request. These very bytes are stored and sent. Its blob is the
@@ -59,7 +59,7 @@ struct Attempt {
   [[nodiscard]] bool is_same(const Attempt& other) const {
     return number == other.number && owner_run == other.owner_run;
   }
-  /// By an operator, who may correct it.
+  /// By an operator, who may correct it, or as the copy of a redirect.
   [[nodiscard]] bool is_supplied() const { return number >= kSuccessorStep; }
   [[nodiscard]] bool is_open() const { return state <= State::lost; }
   [[nodiscard]] bool holds_key() const { return state != State::released && state != State::freed; }
@@ -76,6 +76,9 @@ Attempt* merge_attempt(Attempts& attempts, const Attempt& attempt, Via via = Via
 /// The attempt that decides what a repeat is told: the furthest on, of those that hold the key. Null if the
 /// key is free.
 const Attempt* leading_attempt(const Attempts& attempts);
+
+/// A copy of the leading attempt, which must exist, under a number that none of these has.
+Attempt successor_of(const Attempts& attempts);
 
 /// The origin that has every attempt that holds the key, if they are all open and a repeat may join them.
 std::optional<OriginId> origin_for_repeat(const Attempts& attempts);

@@ -9,7 +9,7 @@ namespace seawall::ledger {
 /// Under load, all of this long goes to each voter as one message.
 constexpr Duration kFlushPeriod = 1ms;
 /// Under one key. Each costs its successors a round trip.
-constexpr int kMaxRedirects = 8;
+constexpr size_t kMaxRedirects = 8;
 constexpr const char* kUnknownGateway = "unknown";
 
 GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status)
@@ -159,8 +159,9 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
   const Verdict verdict = judge(finding, claim.attempt.key, claim.binding_beside(rival), keyring_, is_alive);
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
     return repeat(std::move(claim), std::move(finding));
-  const bool follows_redirect =
-      verdict == Verdict::mismatch && claim.redirects < kMaxRedirects && is_redirect(stored_status(finding));
+  const bool may_follow = verdict == Verdict::mismatch && claim.redirects.size() < kMaxRedirects;
+  const std::optional<int> status = may_follow ? stored_status(finding) : std::nullopt;
+  const bool follows_redirect = is_redirect(status);
   // One voter's word is enough only for an answer that nobody can have set aside since.
   if (!finding.majority_heard &&
       (follows_redirect ||
@@ -170,9 +171,11 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
     claim.answers = Owner::Answers::of_a_majority;
     return try_claim(std::move(claim));
   }
-  if (follows_redirect) return follow_redirect(std::move(claim));
+  if (follows_redirect) return follow_redirect(std::move(claim), finding.rivals);
   const bool may_be_stale =
       (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
+  if (may_follow && !status && !may_be_stale && finding.majority_heard)
+    return look_for_follower(std::move(claim), std::move(finding.rivals));
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
   inquiries_.ask(*rival, Clock::now(),
                  [this, verdict, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
@@ -191,8 +194,22 @@ std::optional<int> GatewayEnd::stored_status(const Finding& finding) const {
   return answer ? read_status_(*answer) : std::nullopt;
 }
 
+// An answer that is no longer stored was a redirect if a request has followed it. That one may have run, and
+// its client must not be told to use a new key.
+void GatewayEnd::look_for_follower(Case claim, Attempts rivals) {
+  const Key next = keyring_.key_after_redirect(claim.attempt.key);
+  owner_.look_up(
+      next,
+      [this, claim = std::move(claim), rivals = std::move(rivals)](const Finding& finding) mutable {
+        if (leading_attempt(finding.rivals) != nullptr) return follow_redirect(std::move(claim), rivals);
+        conclude(claim, finding.majority_heard ? Verdict::mismatch : Verdict::unavailable, {});
+      },
+      Clock::now());
+  flush_.request();
+}
+
 // The application may have acted before it redirected, so that request keeps its key and its answer.
-void GatewayEnd::follow_redirect(Case claim) {
+void GatewayEnd::follow_redirect(Case claim, const Attempts& rivals) {
   const Keyring::Note note = keyring_.open_note(claim.attempt.key, claim.note).value();
   claim.attempt.key = keyring_.key_after_redirect(claim.attempt.key);
   claim.note = keyring_.seal_note(claim.attempt.key,
@@ -200,7 +217,7 @@ void GatewayEnd::follow_redirect(Case claim) {
                                   note.unix_s, note.prior_key);
   claim.asked_again = false;
   claim.answers = Owner::Answers::of_any_voter;
-  ++claim.redirects;
+  claim.redirects.push_back(successor_of(rivals));
   try_claim(std::move(claim));
 }
 
@@ -222,6 +239,7 @@ void GatewayEnd::repeat(Case claim, Finding finding) {
 void GatewayEnd::conclude(const Case& claim, Verdict verdict, Finding finding) {
   ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
+  if (finding.won) finding.won->redirects = claim.redirects;
   claim.on_verdict(verdict, std::move(finding));
 }
 
@@ -267,6 +285,10 @@ void GatewayEnd::settle(const Ticket& ticket, State state, std::string_view answ
       state == State::answered ? keyring_.seal(ticket.attempt.key, ticket.attempt.binding(), answer) : "";
   if (state == State::lost) owners_.note_loss(ticket.attempt.number);
   owner_.settle(ticket, state, sealed);
+  // Only they lead to this key, so they must not expire before it.
+  if (state != State::released) {
+    for (const Attempt& redirect : ticket.redirects) owner_.settle({redirect}, State::done);
+  }
   flush_.request();
 }
 

@@ -63,7 +63,7 @@ class GatewayEnd {
     const KeyEditions::Edition* edition = nullptr;
     bool is_repeatable = false;
     bool asked_again = false;
-    int redirects = 0;
+    std::vector<Attempt> redirects;
     Owner::Answers answers = Owner::Answers::of_any_voter;
     std::vector<std::string> earlier_bindings;
 
@@ -74,7 +74,8 @@ class GatewayEnd {
   void try_claim(Case claim);
   void weigh(Case claim, Finding finding);
   [[nodiscard]] std::optional<int> stored_status(const Finding& finding) const;
-  void follow_redirect(Case claim);
+  void look_for_follower(Case claim, Attempts rivals);
+  void follow_redirect(Case claim, const Attempts& rivals);
   void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void configure();

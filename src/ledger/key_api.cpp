@@ -115,27 +115,20 @@ class KeyView {
   void apply(const Resolution& resolution) const {
     if (resolution.state == State::released) {
       for (const Attempt& attempt : finding_.rivals) {
-        const bool is_meant =
-            &attempt == leading_ || (leading_->is_supplied() && attempt.state == State::done);
+        const bool is_meant = &attempt == leading_ || (attempt.state == State::done &&
+                                                       (leading_->is_supplied() || attempt.is_supplied()));
         if (is_meant && !attempt.is_open()) gateway_.settle({attempt}, State::freed);
       }
       return gateway_.resolve(finding_.rivals, State::released);
     }
     if (resolution.state == State::answered || has_answer())
-      gateway_.settle({successor()}, resolution.state, resolution.answer);
+      gateway_.settle({successor_of(finding_.rivals)}, resolution.state, resolution.answer);
     gateway_.settle({*leading_}, has_answer() ? State::freed : State::done);
   }
 
  private:
   [[nodiscard]] bool is_answered() const { return leading_ != nullptr && leading_->state >= State::done; }
   [[nodiscard]] bool has_answer() const { return is_answered() && leading_->state > State::done; }
-
-  [[nodiscard]] Attempt successor() const {
-    Attempt next = *leading_;
-    while (std::ranges::any_of(finding_.rivals, [&](const Attempt& known) { return known.is_same(next); }))
-      next.number += kSuccessorStep;
-    return next;
-  }
 
   GatewayEnd& gateway_;
   Key named_key_;

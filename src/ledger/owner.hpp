@@ -27,6 +27,7 @@ struct Ticket {
 
   Attempt attempt;
   Voters asked;
+  std::vector<Attempt> redirects;  ///< Copies of those that it followed, to be stored with its outcome.
 };
 
 /// How asking ended. If the attempt did not win it has been released.

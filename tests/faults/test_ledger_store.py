@@ -209,6 +209,21 @@ def test_a_damaged_answer_costs_a_lone_gateway_only_that_answer():
     assert tally(mesh.pay(keys)) == {"200 replay": 50}
 
 
+def test_a_payment_is_found_when_the_answer_of_its_redirect_is_gone():
+    mesh = Mesh(extra=QUICK_STOP).up()
+    require(mesh.ask("/old?status=307&size=12000", "pay").status == 307, "no redirect came")
+    require(mesh.ask(key="pay").status == 200, "the payment failed")
+    paid(mesh, 10)
+    mesh.stop("a1")
+    journal = largest("a1", "journal")
+    flip(journal, next(at for at, blobs, _ in commits(journal) if blobs > 12000) + 6000)
+    mesh.start("a1")
+    require(until(lambda: mesh.ask(key="new").status == 200, 30), "the service did not resume")
+    require(mesh.ask("/old?status=307&size=12000", "pay").label == "409 key_answer_withheld", "the answer is not gone")
+    assert mesh.ask(key="pay").label in ("200 replay", "409 key_answer_withheld")  # the two may share a commit
+    assert mesh.ask("/other", "pay").label == "422 key_mismatch"
+
+
 def test_a_damaged_commit_costs_no_later_one():
     mesh = Mesh(extra=QUICK_STOP).up()
     paid(mesh, 1, prefix="first")

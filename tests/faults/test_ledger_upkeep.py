@@ -74,6 +74,17 @@ def test_a_voter_that_returns_late_brings_no_old_claims_back():
     assert not [key for key in clients if mesh.ctl(f"ledger show {key}").text.startswith(("lost", "running"))]
 
 
+@pytest.mark.slow
+def test_a_payment_that_followed_a_redirect_is_kept_for_a_whole_retention():
+    mesh = Mesh(extra="[ledger]\nretention_s = 300\n").up()
+    require(all(mesh.ask("/old?status=307", key).status == 307 for key in ("pay", "alone")), "no redirects came")
+    time.sleep(45)
+    require(mesh.ask(key="pay").status == 200, "the payment failed")
+    time.sleep(240)
+    require(until(lambda: mesh.ctl("ledger show alone").text.startswith("unused"), 60, 1), "the redirects did not expire")
+    assert mesh.ask(key="pay").label == "200 replay"
+
+
 def test_answers_outlive_a_stop_during_a_short_partition():
     mesh, may_answer = Mesh(four_gateways()).up(), threading.Event()
     clients = {f"pay-{n}": mesh.client_of("a1") for n in range(5)}

@@ -29,6 +29,29 @@ def test_each_request_in_a_chain_of_redirects_runs_once():
     assert mesh.runs("pay") == 3
 
 
+@pytest.mark.open_bug("nothing tells such a 503 from a proxy's error page for a payment that ran")
+def test_a_payment_that_met_a_503_with_retry_after_runs_on_its_retry():
+    mesh = Mesh().up()
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(503 if request.key else 200, b"", {"Retry-After": "1"})))
+    require(mesh.ask(key="pay").label == "503", "the application did not decline")
+    mesh.handle_with(pay)
+    assert mesh.ask(key="pay").label == "200"
+
+
+@pytest.mark.open_bug("the redirect may have come after a charge, and is not replayed under other headers")
+def test_a_client_may_refresh_its_token_behind_a_redirect():
+    mesh, old, new = Mesh().up(), {"Authorization": "old"}, {"Authorization": "new"}
+    require([mesh.ask(path, "pay", headers=old).status for path in ("/old?status=307", "/pay?status=401")] == [307, 401], "no 401 came")
+    assert [mesh.ask(path, "pay", headers=new).status for path in ("/old?status=307", "/pay")] == [307, 200]
+
+
+@pytest.mark.open_bug("the ledger takes any other request with that key to follow the redirect")
+def test_a_changed_retry_of_a_redirected_request_does_not_run():
+    mesh = Mesh().up()
+    require(mesh.ask("/pay?status=307", "pay", body=b"amount=500&try=1").status == 307, "no redirect came")
+    assert mesh.ask("/pay?status=307", "pay", body=b"amount=500&try=2").label == "422 key_mismatch"
+
+
 def test_a_long_upload_may_follow_a_redirect_that_left_it_unread():
     mesh, body = Mesh().up(), bytes(8_000_000)
     mesh.handle_with(lambda request: request.answer(307, b"", {"Location": "/pay", "Connection": "close"}))

@@ -445,3 +445,9 @@ def test_the_commands_find_a_request_that_followed_a_redirect():
     assert recipe(mesh) == [0, 0, 0]
     assert {mesh.ask("/old?status=307", key).label for key in keys} == {"307 replay"}
     assert states(mesh, keys) == ["done", "freed", "freed"]
+
+
+def test_a_redirect_can_be_freed_after_its_follower():
+    mesh = Mesh().up()
+    require([mesh.ask(path, "pay").status for path in ("/old?status=307", "/pay?status=502")] == [307, 502], "no 502 came")
+    assert [mesh.must("ledger resolve pay not-run").partition(":")[0] for _ in range(2)] == ["answered", "unused"]

@@ -86,6 +86,21 @@ def test_a_ledger_key_that_is_replaced_in_the_upgrade_waits_for_force(version):
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
+@pytest.mark.parametrize("emptied", [[], pytest.param(["a1"], marks=pytest.mark.open_bug("a gateway with no answer to try its secret on gets it recorded"))],
+                         ids=["whole", "one_new_disk"])
+def test_an_upgrade_with_new_profiles_runs_no_key_twice(emptied):
+    mesh = make_mesh()
+    sh(f"tar -xf {RELEASED}/0.2.0.tar.xz; rm -r profiles")
+    for name in emptied:
+        sh(f"rm -r state-{name}/*")
+    mesh.init()
+    mesh.router.start()
+    mesh.start(*mesh.nodes())
+    require(until(lambda: mesh.ask(timeout=2).status == 200, 60), "the service did not start")
+    assert not until(lambda: any(answer.status == 200 for answer in mesh.pay(PAID[:8])), 5)
+    assert until(lambda: "its ledger.key is not the one" in mesh.ctl("ledger status").text, 20)
+
+
 @pytest.mark.parametrize("damaged", [["a1"], ["a1", "b1", "c1"]], ids=["one", "all"])
 def test_damaged_stores_of_0_1_0_let_no_key_run_twice(damaged):
     mesh = make_mesh()
