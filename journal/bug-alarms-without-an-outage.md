@@ -6,7 +6,7 @@ raised `SeawallKeyedRequestsRefused` nearly a minute after it was back. And `sta
 **Cause.** A rate over a minute stays above zero for the alert's whole `for`, and the controllers' copies are scraped at different times. The gateway
 had one count for all refused handshakes, and both `status` and `SeawallOriginsRefusing` read it.
 
-**Fix.** The window is 40 s. Handshakes that no worker can take have a counter of their own, `seawall_proxy_no_room_total`, and only they mean "no room".
+**Fix.** The window is 40 s. Handshakes that no worker can take have a counter of their own, `seawall_proxy_no_room_total`, and only they, or [refusals of several sources](bug-full-gateway-raises-no-alert.md), mean "no room".
 
 **Cost.** With full disks, the alert needs a refused key about every 30 s, and scrapes at most 20 s apart.
 

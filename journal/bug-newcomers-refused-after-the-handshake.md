@@ -16,6 +16,14 @@ Light requests are excess only once they would have built a queue of 0.15 s.
 | Refused at 85% of a cap of 120, of 80,000, mean of 20 seeds | 62 | 11 |
 | Seeds of 20 in which a sibling's drain left under 95% in use | 7 | 0 |
 
+A model tester then ran the lab's `over-cap` at 1:1000 with 8 sites, with and without this change, side by side on six cores, which were too few.
+
+| Seeds 43 and 44 | Before | After |
+| --- | --- | --- |
+| On time | 82.8%, 83.5% | 83.2%, 84.0% |
+| 503s | 4,811, 4,651 | 3,234, 3,199 |
+| Violations of promise 3 | 2, 0 | 0, 0 |
+
 **Cost.** In the first 20 s of an excess at a cap of 6,000, up to 6.2% of those served are late. That was under 5%, which is the test's first bound.
 
 **Failed tries.** The constants were chosen among about 50 trials against these tests. Without the last change, no choice passed them all. Serving a newcomer just before its deadline left 1 to 2 in 100,

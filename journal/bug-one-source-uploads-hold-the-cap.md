@@ -4,7 +4,7 @@
 
 **Cause.** An upload [keeps its permit](bug-stuck-handlers-keep-permits.md) until its answer begins, and one source could have eight ninths of the uploads' quarter. Nobody is to be refused below 90% of the cap, which leaves only a tenth.
 
-**Fix.** One source's uploads may hold that tenth, or four permits. Its further ones wait in a line of their own, so that quick uploads are only delayed. `partners` and `protected` are exempt.
+**Fix.** One source's [unfinished](bug-finished-uploads-count-as-slow.md) uploads may hold that tenth, or four permits. Its further ones wait in a line of their own, so that quick uploads are only delayed. `partners` and `protected` are exempt.
 
 **Turned down.** Acknowledgements do not show that an upload is being read, since the size of the server's buffer is unknown. To cut uploads when permits run short would leave their outcomes in doubt.
 

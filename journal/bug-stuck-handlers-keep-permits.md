@@ -17,3 +17,4 @@ and for a slow upload, which the kernel acknowledges whether or not anybody read
 
 **Tests.** `test_stuck_handlers_of_a_silent_application_do_not_shut_its_origin` and `LongPolls.ByPostAtASilentApplicationLeaveAQuarterOfThePermitsToPayments`.
 Expected to fail: `leave_all_of_the_cap`, `server_that_loses_power` and [slow uploads from several sources](bug-one-source-uploads-hold-the-cap.md).
+`server_that_loses_power` at first asked for 80 answers of 0.8 s a second, which take 144 permits of 100 with no fault. At 48 a second it passes without the fault, and fails with it.

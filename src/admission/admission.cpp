@@ -189,6 +189,13 @@ Place::~Place() {
   if (const auto gate = gate_.lock()) gate->shard.finish(request_);
 }
 
+void Place::mark_uploaded() {
+  if (const auto gate = gate_.lock()) {
+    gate->shard.mark_uploaded(request_);
+    gate->schedule();
+  }
+}
+
 Admission::Admission(node::Node& node) : gate_(std::make_shared<Gate>(node)) {}
 Admission::~Admission() = default;
 
@@ -210,6 +217,10 @@ bool Admission::admit_connection(const IpAddress& client, bool exempt) {
   note_handshake_lag(gate_->input_lag(now));
   return gate_->shard.admit_connection(source, exempt, now) &&
          (exempt || !gate_->supervisor.must_leave_room(source));
+}
+
+bool Admission::must_leave_room(const IpAddress& client) const {
+  return gate_->supervisor.must_leave_room(source_of(client));
 }
 
 void Admission::note_handshake_lag(Duration lag) {

@@ -41,6 +41,9 @@ class Place {
   Place& operator=(const Place&) = delete;
   ~Place();
 
+  /// Its body no longer waits for the client.
+  void mark_uploaded();
+
  private:
   std::weak_ptr<Gate> gate_;
   Request request_;
@@ -71,6 +74,8 @@ class Admission {
 
   /// Whether a client that has finished its TCP handshake may have a socket.
   bool admit_connection(const IpAddress& client, bool exempt);
+  /// Whether sockets or flow entries are so short that this client, which holds many, gets no more.
+  [[nodiscard]] bool must_leave_room(const IpAddress& client) const;
   /// How long handshakes are waiting. No pause may be in it.
   void note_handshake_lag(Duration lag);
   void on_opened(std::uint64_t connection, const IpAddress& client);

@@ -26,6 +26,7 @@ struct Request {
   size_t service = 0;       ///< From Supervisor::number_of().
   std::uint64_t route = 0;  ///< The same for requests that one handler is likely to get.
   Kind kind = Kind::brief;
+  bool is_uploaded = false;      ///< From Shard::mark_uploaded().
   bool first = false;            ///< On its connection.
   bool eager = false;            ///< Its client sent it the moment that it had the last answer.
   bool follows_refusal = false;  ///< That answer was a refusal.

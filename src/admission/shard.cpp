@@ -240,7 +240,8 @@ bool Shard::is_route_full(const Request& request) const {
 
 bool Shard::is_one_upload_too_many(const Request& request) const {
   return request.kind == Request::Kind::upload && !request.exempt &&
-         uploads_.held_by(request.source) >= std::max((1 - kBusyLoad) * allowance_.own, kFewUploads);
+         unfinished_uploads_.held_by(request.source) >=
+             std::max((1 - kBusyLoad) * allowance_.own, kFewUploads);
 }
 
 bool Shard::leaves_permits(const Request& request) const {
@@ -274,7 +275,10 @@ Decision Shard::grant(const Request& request, Weight weight, Instant now) {
   paced_until_ =
       std::min(std::max(paced_until_, now) + from_seconds(1 / (kPace * permits(now))), now + 2 * kBunch);
   service.in_flight.take(request.source);
-  if (request.kind == Request::Kind::upload) uploads_.take(request.source);
+  if (request.kind == Request::Kind::upload) {
+    uploads_.take(request.source);
+    unfinished_uploads_.take(request.source);
+  }
   ++counters_.granted;
   return {.weight = weight, .move_client = !request.guest && count_served(request)};
 }
@@ -334,9 +338,16 @@ void Shard::return_unused(const Request& request) {
   count_as_read(request);
 }
 
+void Shard::mark_uploaded(Request& request) {
+  if (request.kind == Request::Kind::upload && !std::exchange(request.is_uploaded, true))
+    unfinished_uploads_.give_back(request.source);
+}
+
 void Shard::finish(const Request& request) {
   state(request.service).in_flight.give_back(request.source);
-  if (request.kind == Request::Kind::upload) uploads_.give_back(request.source);
+  if (request.kind != Request::Kind::upload) return;
+  uploads_.give_back(request.source);
+  if (!request.is_uploaded) unfinished_uploads_.give_back(request.source);
 }
 
 bool Shard::may_store(SourceId source, size_t bytes, Instant now) {

@@ -40,6 +40,8 @@ class Shard {
   void take_permit(const Request& request);
   void mark_read(const Request& request, Instant now);
   void return_unused(const Request& request);
+  /// An upload's body has been passed on whole.
+  void mark_uploaded(Request& request);
   /// It is no longer in flight.
   void finish(const Request& request);
 
@@ -101,7 +103,7 @@ class Shard {
   /// Whether a request that may stay unread for long leaves enough permits to those that will not.
   [[nodiscard]] bool leaves_permits(const Request& request) const;
   [[nodiscard]] bool is_route_full(const Request& request) const;
-  /// Whether its source's uploads hold all the permits that others can do without.
+  /// Whether its source's unfinished uploads hold all the permits that others can do without.
   [[nodiscard]] bool is_one_upload_too_many(const Request& request) const;
   /// The most that one service may have unread.
   [[nodiscard]] double most_unread() const;
@@ -135,6 +137,7 @@ class Shard {
   Slots unread_lasting_;
   std::vector<ServiceState> services_;
   Slots uploads_;
+  Slots unfinished_uploads_;
   Bucket ledger_;
   Strain strain_;
 

@@ -267,6 +267,11 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
   }
 }
 
+void Desk::on_uploaded(proxy::WorkerId worker, std::uint64_t ticket) {
+  const auto found = places_.find(CaseId(worker, ticket));
+  if (found != places_.end()) found->second->mark_uploaded();
+}
+
 proxy::WeakPermits Desk::permits() const {
   proxy::WeakPermits permits;
   for (const auto& [id, open_case] : cases_) permits.insert(open_case.permit);

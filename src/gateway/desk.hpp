@@ -33,6 +33,7 @@ class Desk {
   void tick(Instant now, bool can_free_keys);
   void on_report(proxy::WorkerId worker, const proxy::wire::Report& report);
   void on_ended(proxy::WorkerId worker, std::uint64_t ticket) { places_.erase(CaseId(worker, ticket)); }
+  void on_uploaded(proxy::WorkerId worker, std::uint64_t ticket);
   /// Any of its requests may have arrived, or may yet.
   void on_death(proxy::WorkerId worker);
 

@@ -10,6 +10,7 @@
 namespace seawall::gateway {
 namespace {
 
+constexpr Duration kLately = 5s;
 namespace wire = proxy::wire;
 
 constexpr Duration kTicketKeyLifetime = 12h;
@@ -130,11 +131,20 @@ bool Front::admit(const IpAddress& client, size_t service) {
       known && has_room && !has_reached(Drain::Stage::closing) &&
       admission_.admit_connection(client, node_.config().filter.count_only || handlers_.is_protected(client));
   if (!admitted) ++refused_connections_;
-  if (!has_room) {
+  if (!has_room || (!admitted && crowds_out_several(client))) {
     ++refused_for_room_;
     last_refusal_ = Clock::now();
   }
   return admitted;
+}
+
+// One source that wants too many connections is no outage.
+bool Front::crowds_out_several(const IpAddress& refused) {
+  if (!admission_.must_leave_room(refused)) return false;
+  const admission::SourceId source = admission::source_of(refused);
+  const Instant now = Clock::now();
+  const auto last = std::exchange(last_crowded_out_, std::pair(source, now));
+  return last && last->first != source && now - last->second < kLately;
 }
 
 void Front::accept(std::uint64_t connection, const IpAddress& client, size_t service, UniqueFd socket) {
@@ -154,6 +164,7 @@ void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) 
   for (const std::string& application : message.silent_applications())
     limbo_.on_silence(Endpoint::parse(application).value());
   for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
+  for (const std::uint64_t ticket : message.uploaded()) desk_.on_uploaded(worker, ticket);
   for (const std::uint64_t ticket : message.ended()) desk_.on_ended(worker, ticket);
   for (const wire::Question& question : message.questions()) on_question(now, worker, question);
 }
@@ -276,7 +287,6 @@ void Front::tick(Instant now) {
 }
 
 http::Json Front::status() const {
-  constexpr Duration kLately = 5s;
   const auto findings = health_->findings();
   return {
       {"refused_connections", refused_connections_},
@@ -305,7 +315,7 @@ void Front::collect(node::Metrics& metrics) const {
   metrics.counter("proxy_bans_total", "Sources that this gateway has banned.", bans_);
   metrics.counter("proxy_refused_connections_total",
                   "Handshakes that were reset for lack of room, or for a ban.", refused_connections_);
-  metrics.counter("proxy_no_room_total", "Handshakes that were reset because no worker could take them.",
+  metrics.counter("proxy_no_room_total", "Handshakes that were reset because the gateway was full.",
                   refused_for_room_);
   for (const wire::Service& service : crew_.setup().services()) {
     if (const auto expiry = expiry_of(service)) {

@@ -40,6 +40,7 @@ class Front {
  private:
   void on_message(proxy::WorkerId worker, const proxy::wire::FromWorker& message);
   void on_question(Instant now, proxy::WorkerId worker, const proxy::wire::Question& question);
+  bool crowds_out_several(const IpAddress& refused);
   [[nodiscard]] size_t index_of(const std::string& service) const;
   void ban(const IpAddress& source, Duration lifetime);
   void reload();
@@ -67,6 +68,7 @@ class Front {
   std::uint64_t refused_connections_ = 0;
   std::uint64_t refused_for_room_ = 0;   // whatever their source
   std::optional<Instant> last_refusal_;  // of those
+  std::optional<std::pair<admission::SourceId, Instant>> last_crowded_out_;
   std::uint64_t bans_ = 0;
   Instant next_ban_told_;
   Ticker ticker_;

@@ -153,6 +153,28 @@ TEST(Uploads, SlowOnesFromSeveralSourcesLeaveTheCapToOthers) {
   bug.report();
 }
 
+TEST(Uploads, OnlyUnfinishedOnesCountAgainstTheirSource) {
+  Origins origins({.cap = 100});
+  origins.time.run_for(3s);
+  Shard& shard = origins.gateways[0]->shards[0].shard;
+  std::vector<Request> going;
+  const auto begin = [&](int count) {
+    const Request upload{.source = kMerchant, .kind = Request::Kind::upload};
+    const auto on_decision = [&going, upload](Decision decision) {
+      if (decision.kind == Decision::Kind::go) going.push_back(upload);
+    };
+    while (count-- > 0)
+      shard.request(upload, shard.screen(upload, 0s, origins.time.now()), on_decision, origins.time.now());
+    origins.time.run_for(2s);
+  };
+  begin(11);
+  ASSERT_EQ(going.size(), 10);
+  for (const size_t index : {0, 1, 2, 2}) shard.mark_uploaded(going[index]);
+  for (const size_t index : {2, 3}) shard.finish(going[index]);
+  begin(5);
+  EXPECT_EQ(going.size(), 14);
+}
+
 TEST(Uploads, ABurstFromOneSourceWaitsAndHoldsUpNobodyElse) {
   Origins origins({});
   origins.service_time = [](const Request& request) { return request.source == kHog ? 10s : 200ms; };

@@ -55,6 +55,38 @@ def test_status_says_that_a_full_gateway_has_no_room():
     assert until(lambda: "no room" in mesh.must("status"), 4)
 
 
+def gateway_full_of_pools():
+    """Ten merchants want 300 connections of 200. Returns the answers too, which keep coming."""
+    mesh, answers = Mesh(extra="[gateway]\nmax_connections = 200\n").up(), []
+
+    def keep_asking(number):
+        client = mesh.client(f"100.80.{number % 10}.7")
+        time.sleep(number / 40)
+        while True:
+            if client.sock and client.was_closed():
+                client.close()
+            answers.append(client.ask(timeout=5))
+            time.sleep(3)
+    for number in range(300):
+        background(keep_asking, number)
+    require(until(lambda: sum(answer.status == 0 for answer in answers) > 100, 40), "few were refused")
+    return mesh, answers
+
+
+def test_status_and_metrics_say_that_a_gateway_full_of_pools_has_no_room():
+    mesh, _ = gateway_full_of_pools()
+    before = mesh.metrics("a1")["proxy_no_room_total"]
+    assert until(lambda: "no room" in mesh.must("status") and mesh.metrics("a1")["proxy_no_room_total"] > before, 10)
+
+
+@pytest.mark.open_bug("sites do not know which sources hold too many connections")
+def test_a_gateway_full_of_pools_has_further_connections_refused_at_the_syn():
+    _, answers = gateway_full_of_pools()
+    settled = len(answers)
+    time.sleep(4)
+    assert {answer.failure for answer in answers[settled:]} <= {"", "refused"}
+
+
 def test_status_says_that_a_gateway_is_open_while_it_refuses_only_a_greedy_address():
     mesh = Mesh(extra="[gateway]\nmax_connections = 400\n").up()
     held = []

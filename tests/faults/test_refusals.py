@@ -1,4 +1,5 @@
 """Who is refused, and when: limits that must hold, and refusals that are needless or late."""
+import threading
 import time
 
 import pytest
@@ -87,9 +88,24 @@ def test_slow_uploads_leave_the_cap_to_others():
     assert tally(paced(85, 30, lambda n: pools[n % 200].ask())) == {"200": 85 * 30}
 
 
+def test_an_idle_origin_takes_many_documents_from_one_address_and_works_on_them_together():
+    mesh = Mesh(cap=100).up()
+    all_are_here = threading.Event()
+
+    def handle(request):
+        request.read_body()
+        all_are_here.wait()
+        request.answer()
+    mesh.handle_with(handle)
+    background(lambda: (until(lambda: sum(receipt.path == "/file" for receipt in mesh.receipts) == 15, 8), all_are_here.set()))
+    answers = paced(10, 1.5, lambda _: mesh.client("100.64.9.9").ask("/file", body=bytes(300_000), timeout=20))
+    assert tally(answers) == {"200": 15}
+
+
 @pytest.mark.slow
 @pytest.mark.open_bug("requests that a server had not confirmed when it lost power keep their permits")
 def test_a_server_that_loses_power_leaves_the_cap_to_the_other():
+    """At 86% of what the cap allows for answers that take 0.8 s."""
     mesh = Mesh(cap=100, services=[Service(servers=(8080, 8081))])
     for application in mesh.applications.values():
         application.says_continue = False
@@ -101,8 +117,8 @@ def test_a_server_that_loses_power_leaves_the_cap_to_the_other():
         drop("app-a", "tcp sport 8081", "output")
     background(lose_power)
     pools = [Pool() for _ in range(200)]
-    answers = paced(80, 120, lambda n: pools[n % 200].ask("/pay?delay=0.8", timeout=90))
-    assert tally(answers[80 * 100:]) == {"200": 80 * 20}
+    answers = paced(48, 120, lambda n: pools[n % 200].ask("/pay?delay=0.8", timeout=90))
+    assert tally(answers[48 * 100:]) == {"200": 48 * 20}
 
 
 @pytest.mark.open_bug("one route may have only seven eighths of its service's half unread")

@@ -83,6 +83,7 @@ bool Call::upload() {
     if (std::exchange(was_held_up_, false)) request_.restart_clock();
     sent_whole_ = result == Io::done && request_.parser().done();
     if (sent_whole_ && final_status_ != 0) choose_ending();
+    if (sent_whole_ && request_.is_long() && on_uploaded) on_uploaded();
     is_uploading_ = result == Io::done && !sent_whole_;  // after a failure an answer may still be there
     outgoing_.clear();
     if (!is_uploading_ || request_.client().must_give_way()) break;

@@ -38,6 +38,8 @@ class Call {
 
   /// Called once if the application has said nothing for a while.
   std::function<void()> on_silence;
+  /// Called once the end of a long body has been sent.
+  std::function<void()> on_uploaded;
   /// Called as soon as the exchange is over and has left the connection clean, with the time of the answer's
   /// head and the idle timeout that it announced. The call no longer touches the stream.
   std::function<void(Instant, std::optional<Duration>)> on_reusable;

@@ -63,6 +63,7 @@ class Exchange final : Relay::Policy {
   Task<Next> take_detour(const wire::Ruling::Detour& ruling);
   Task<Next> ask_again(bool found_no_application);
   void abandon(Pool::Lease lease, bool is_delivered);
+  void on_uploaded() override { ticket_.report_uploaded(); }
   void on_silence() override { ticket_.report_silence(); }
   void on_continue() override { ticket_.report_continued(); }
   bool on_head(const Head& head, bool ends_at_once) override;

@@ -89,6 +89,7 @@ Relay::~Relay() {
 Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   policy_ = &policy;
   call_.on_silence = [&policy] { policy.on_silence(); };
+  call_.on_uploaded = [&policy] { policy.on_uploaded(); };
   const bool wants_websocket = asks_for_websocket(request_.head());
   if (const auto trouble = co_await read_final_head()) co_return trouble;
   Parser& parser = call_.answer();

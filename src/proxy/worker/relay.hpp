@@ -15,6 +15,8 @@ class Relay {
  public:
   class Policy {
    public:
+    /// The end of a long body has been sent.
+    virtual void on_uploaded() = 0;
     /// The application has said nothing for a while.
     virtual void on_silence() = 0;
     /// It has sent an interim answer, with all of the request at hand.

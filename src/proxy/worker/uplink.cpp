@@ -53,6 +53,10 @@ wire::Report& Ticket::report(wire::Report::Outcome outcome) {
   return report;
 }
 
+void Ticket::report_uploaded() {
+  uplink_.outbox().add_uploaded(number_);
+}
+
 void Ticket::report_silence() {
   uplink_.outbox().add_silent_applications(sent_to_);
 }

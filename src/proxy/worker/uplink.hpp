@@ -59,6 +59,8 @@ class Ticket {
 
   /// Call before the first byte goes to the application.
   void mark_sent(const Endpoint& application) { sent_to_ = application.to_string(); }
+  /// The end of a long body has been sent.
+  void report_uploaded();
   /// The application has said nothing for a while.
   void report_silence();
   /// The next report also frees the key.
