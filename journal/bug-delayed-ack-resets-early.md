@@ -6,6 +6,8 @@
 Usually that left while the gateway was restarting, when the test drops all resets. If the restart took under 40 ms, it left afterwards and rightly drew the reset,
 so the test's own `send` took the error that it meant to look for. A trace of a failing run shows six such acknowledgements.
 
-**Fix.** `Rig::call` has the client acknowledge at once, so no test of that rig has the timer running. No assertion changed.
+**Fix.** `Rig::call` and `Rig::converses` have the client acknowledge at once. No assertion changed.
+
+**Failed try.** Doing so in `call` alone. `converses` starts the timer again, and a model tester saw 8 of 400 runs fail on busy cores.
 
 **Wrong guess.** That a slow machine caused it: a sleep and an overload both hid it.

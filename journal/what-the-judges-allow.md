@@ -63,7 +63,7 @@ A model tester who wrote none of these changes compared each with what it replac
 | --- | --- |
 | The judge's five removed allowances | Yes, stricter. A draining gateway's cap also raises the demand from which use and late receipts are judged, as the promise has it |
 | Their written histories | Two had come to check only the figure `hung`. They check the verdict again. The three with new sequence numbers expect what they did |
-| The rig of flows acknowledges at once | Yes. No assertion changed |
+| The rig of flows acknowledges at once | Yes. No assertion changed. It had missed `converses`, so the test still failed now and then |
 | docs/promises.md | The definitions are stricter. Of the two new sentences, the override was in 0.2.0's manual. The one on applications that do not say 100 admits a failure, which the judge still reports |
 | tests/independent | The judge is unchanged. **But it no longer runs on defaults:** `expect_continue` and `declining_statuses` are set to behave as in 0.2.0, and its README expects an unused cap under slow bursts |
 | `Standstills` | **No.** They hold the deadline as closely as before, but it is 20 s where it was 4.1, and the test of trickles went with its rule. That is [the product's choice](survival-before-the-reset.md), so no test can undo it. The 5 s remain in the judge, and in a fault test that is expected to fail |

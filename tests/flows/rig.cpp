@@ -17,6 +17,12 @@ config::Member member(config::Role role, const std::string& name, double longitu
   return {.name = name, .id = config::node_id(name), .role = role, .location = {0, longitude}};
 }
 
+/// A delayed acknowledgement would come on the kernel's time, at any step of the test.
+void acknowledge_now(const UniqueFd& socket) {
+  const int on = 1;
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+}
+
 }  // namespace
 
 Rig::Site::Site(Rig& rig, size_t index)
@@ -226,9 +232,7 @@ Rig::Call Rig::call(size_t gateway, std::uint16_t port) {
   char first = 0;
   EXPECT_EQ(::read(made.server.socket.get(), &first, 1), 1);
   EXPECT_TRUE(carries(made.server.socket, made.client, "!"));
-  // A delayed acknowledgement would come on the kernel's time, at any step of the test.
-  const int on = 1;
-  ::setsockopt(made.client.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+  acknowledge_now(made.client);
   settle();
   return made;
 }
@@ -250,8 +254,12 @@ bool Rig::carries(const UniqueFd& from, const UniqueFd& to, const std::string& t
 }
 
 bool Rig::converses(const Call& call) {
-  return carries(call.client, call.server.socket, "request") &&
-         carries(call.server.socket, call.client, "answer");
+  if (!carries(call.client, call.server.socket, "request") ||
+      !carries(call.server.socket, call.client, "answer"))
+    return false;
+  acknowledge_now(call.client);
+  settle();
+  return true;
 }
 
 void Rig::say(const UniqueFd& socket, std::string_view text) {
