@@ -1,5 +1,6 @@
 #include "rollout/controller_end.hpp"
 
+#include "base/error.hpp"
 #include "rollout/api/routes.hpp"
 #include "rollout/thread.hpp"
 
@@ -70,6 +71,7 @@ class ControllerEnd::Shell {
     mesh.on_receive(mesh::Topic::abuse, std::bind_front(&ControllerLogic::handle_abusers, &logic_));
     mesh.on_session(std::bind_front(&ControllerLogic::handle_session, &logic_));
     store.on_leadership(std::bind_front(&ControllerLogic::handle_leadership, &logic_));
+    node.before_reload([this, &node] { check_capacity(node.config().rules.capacity); });
     node.on_reload([this, &node] { logic_.configure(make_setup(node.config())); });
 
     api::add_write_routes(routes_);
@@ -79,6 +81,11 @@ class ControllerEnd::Shell {
     node.add_need("the word of half of the gateways that its store has lost no rules", [this] {
       return !logic_.leader() || logic_.leader()->is_checked() || logic_.leader()->is_on_hold();
     });
+    node.add_need(
+        "a rules.capacity and detailed_capacity that hold its rules, so a site that restarts may stay dark",
+        [this, &node] {
+          return !logic_.leader() || logic_.leader()->editor().fits(node.config().rules.capacity);
+        });
     node.add_status("rules", [this] {
       return logic_.leader() ? api::summarise(*logic_.leader()) : http::Json::object();
     });
@@ -90,6 +97,17 @@ class ControllerEnd::Shell {
   [[nodiscard]] const api::Routes& routes() const { return routes_; }
 
  private:
+  void check_capacity(rules::Capacity wanted) const {
+    const Leader* leader = logic_.leader();
+    if (leader == nullptr || leader->editor().fits(wanted)) return;
+    if (wanted.rules >= leader->capacity().rules &&
+        wanted.detailed_rules >= leader->capacity().detailed_rules)
+      return;
+    throw Error(
+        "rules.capacity or detailed_capacity is too low for the rules in force, and a site that restarts "
+        "with it may stay dark; remove rules first");
+  }
+
   ThreadPool editing_;
   ThreadPool compacting_;
   ControllerLogic logic_;

@@ -19,6 +19,7 @@ struct Editor::Job {
 
   rules::Edited edited;
   size_t rule_count = 0;
+  size_t detailed_count = 0;
   rules::LogTime next_expiry = 0;
   std::optional<Partners> partners;  ///< If they may have changed.
 };
@@ -31,6 +32,7 @@ Editor::Editor(std::shared_ptr<rules::Book> book, History history, Version last,
       background_(std::move(background)),
       hooks_(std::move(hooks)),
       rule_count_(book_->table().size()),
+      detailed_count_(book_->table().detailed_size()),
       next_expiry_(book_->table().next_expiry()),
       partners_(book_->partners()) {}
 
@@ -106,12 +108,14 @@ void Editor::run(Job& job, rules::Book& book, const rules::Circumstances& circum
     job.bad_input = error.what();
   }
   job.rule_count = book.table().size();
+  job.detailed_count = book.table().detailed_size();
   job.next_expiry = book.table().next_expiry();
   if (job.edited.touches_protection) job.partners.emplace(book.partners());
 }
 
 void Editor::finish(Job& job, Submission submission, const Done& done) {
   rule_count_ = job.rule_count;
+  detailed_count_ = job.detailed_count;
   next_expiry_ = job.next_expiry;
   if (job.partners) partners_ = std::move(*job.partners);
   if (job.bad_input) return done({Verdict::Kind::bad_input, *job.bad_input});

@@ -60,6 +60,9 @@ class Editor {
   [[nodiscard]] const History& history() const { return history_; }
   [[nodiscard]] Version last() const { return last_; }
   [[nodiscard]] size_t rule_count() const { return rule_count_; }
+  [[nodiscard]] bool fits(rules::Capacity capacity) const {
+    return rule_count_ <= capacity.rules && detailed_count_ <= capacity.detailed_rules;
+  }
   /// Zero if nothing expires.
   [[nodiscard]] rules::LogTime next_expiry() const { return next_expiry_; }
   [[nodiscard]] const Partners& partners() const { return partners_; }
@@ -85,6 +88,7 @@ class Editor {
   size_t writes_before_look_ = 0;  // those that waited during the last look
   bool working_ = false;
   size_t rule_count_;
+  size_t detailed_count_;
   rules::LogTime next_expiry_;
   Partners partners_;
   Lifetime lifetime_;

@@ -289,17 +289,23 @@ class TableReader {
   bool awaits_end_mark_ = false;
 };
 
+std::vector<Prefix> parse_table(std::string_view file, std::string_view column) {
+  TableReader reader(column);
+  Rows rows(file);
+  while (const auto row = rows.next()) reader.take(*row);
+  return std::move(reader).finish(file);
+}
+
 }  // namespace
 
 std::vector<Prefix> parse_list_file(std::string_view file, std::string_view column) {
   file = plain_text(file);
   if (trim_start(file).starts_with('<'))
     throw InputError("the file is a web page, not a list; did the download fail?");
-  if (is_json_list(file)) return parse_json_list(file, column);
-  TableReader reader(column);
-  Rows rows(file);
-  while (const auto row = rows.next()) reader.take(*row);
-  return std::move(reader).finish(file);
+  std::vector<Prefix> sources =
+      is_json_list(file) ? parse_json_list(file, column) : parse_table(file, column);
+  std::ranges::transform(sources, sources.begin(), unmapped);
+  return sources;
 }
 
 }  // namespace seawall::rules

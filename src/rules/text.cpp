@@ -175,7 +175,7 @@ Record parse_change(std::string_view line) {
   if (source.empty()) throw InputError("an address or prefix is missing");
   const auto prefix = Prefix::parse(source);
   if (!prefix) throw InputError("{} is not an action, an address or a prefix", quote(source));
-  record.rule.match.source = *prefix;
+  record.rule.match.source = unmapped(*prefix);
   parse_options(words, record);
   return record;
 }
@@ -223,6 +223,13 @@ PacketFacts parse_packet(std::string_view line, std::uint16_t default_port) {
           .length = value(given.length, 60),
           .ttl = value(given.ttl, 52),
           .is_fragment = given.fragments == Fragments::only};
+}
+
+Prefix unmapped(const Prefix& source) {
+  static const Prefix kMapped = Prefix::parse("::ffff:0:0/96").value();
+  // Lists of bogons hold that whole range, and do not mean every client.
+  if (!kMapped.contains(source) || source == kMapped) return source;
+  return {IpAddress::from_bytes(source.address().bytes().last(4)), source.length() - kMapped.length()};
 }
 
 LogTime parse_lifetime(std::string_view text) {

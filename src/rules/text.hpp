@@ -23,6 +23,9 @@ Record parse_template(std::string_view words);
 /// An address and the conditions' words, each with one value. What is left out is as in a client's SYN.
 PacketFacts parse_packet(std::string_view line, std::uint16_t default_port);
 
+/// The IPv4 source that a dual-stack server logs as "::ffff:192.0.2.7". Any other stays as it is.
+Prefix unmapped(const Prefix& source);
+
 /// "90s", "1h30m" or "7d", in seconds.
 LogTime parse_lifetime(std::string_view text);
 

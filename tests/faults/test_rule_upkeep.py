@@ -35,6 +35,23 @@ def test_a_site_restarts_after_the_capacity_was_lowered():
     assert not mesh.router.answers_syn(1, "11.0.0.3")
 
 
+@pytest.mark.parametrize("setting", ["capacity", "detailed_capacity"])
+def test_a_capacity_below_the_rules_in_force_is_refused_or_reported(setting):
+    mesh = Mesh().up()
+    write_feed(3000)
+    mesh.must("rules sync feed feed.txt" + " drop proto udp" * (setting == "detailed_capacity"))
+    mesh.extra = f"[rules]\n{setting} = 2000\n"
+    mesh.init()
+    code, text = mesh.try_reload("c-1")
+    assert code != 0 and "too low" in text
+
+    mesh.restart("c-1")
+    assert until(lambda: "may stay dark" in str(mesh.local("c-1").get("lacks")), 30)
+    mesh.reload()
+    mesh.must("rules clear feed")
+    assert mesh.ctl("status --wait 30").code == 0
+
+
 def test_the_capacity_rises_only_when_every_site_has_restarted():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}, extra="[rules]\ncapacity = 1000\n").up()
     set_capacity(mesh, 5000)
