@@ -98,6 +98,28 @@ def test_a_new_controller_that_still_runs_by_itself_does_not_empty_the_store():
     assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
 
 
+@pytest.mark.parametrize("joins", [False, True], ids=["removed", "wiped_and_joined"])
+def test_a_site_that_has_heard_a_stray_store_obeys_the_meshs_own_again(joins):
+    mesh = Mesh().up()
+    mesh.must("rules add drop 192.0.2.1")
+    run_in_place_of_the_controller(mesh, ["c-2"])
+    obeyed = mesh.log("s1").count("obeying orders")
+    mesh.reload("s1")
+    require(until(lambda: mesh.log("s1").count("obeying orders") > obeyed, 30), "the site does not hear the stray")
+    mesh.kill("c-2", wipe=True)
+
+    mesh.controllers = ["c-1", *["c-2"] * joins]
+    mesh.init()
+    mesh.reload("c-1", "a1", "s1")
+    if joins:
+        mesh.install("c-2")
+        mesh.start("c-2")
+    mesh.await_ready()
+    require(until(mesh.router.routes, 20), "the site announces nothing")
+    require(until(lambda: mesh.ctl("steering pin withdraw s1 --force").code == 0, 30), "the pin is refused")
+    assert until(lambda: not mesh.router.routes(), 20)
+
+
 def test_a_forced_store_that_no_gateway_witnessed_outranks_the_old_one_after_a_restart():
     mesh = Mesh(THREE_ORIGINS, controllers=3).up()
     mesh.kill("c-2", "c-3", *mesh.gateways())

@@ -11,6 +11,7 @@ namespace seawall::steering {
 namespace {
 
 constexpr Duration kWaitForOrders = 2s;
+constexpr Duration kLeaderPatience = 10s;
 constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
 
 bool is_drained(const wire::Orders& orders, const config::MeshConfig& config) {
@@ -98,11 +99,20 @@ void SiteEnd::load_orders() {
   obey();
 }
 
+// A stray store's term may be the highest, and must not silence the mesh's own store once the stray has gone.
+bool SiteEnd::still_hears_leader() const {
+  const mesh::Peer* peer = node_.mesh().find_peer(leader_.id);
+  return peer != nullptr && peer->run == leader_.run && Clock::now() - peer->last_heard < kLeaderPatience;
+}
+
 void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
   auto orders = decode_orders(payload);
   if (from.role != config::Role::controller || !orders) return;
-  if (orders->term() != 0 && orders->term() < leader_term_) return;
-  leader_term_ = std::max(leader_term_, orders->term());
+  if (orders->term() != 0) {
+    if (orders->term() < leader_term_ && still_hears_leader()) return;
+    leader_term_ = orders->term();
+    leader_ = from;
+  }
   const bool changed = !same_orders(*orders, orders_);
   if (orders->generation() < orders_.generation() + changed) return;
   if (orders->names_every_link() && orders->commands() < orders_.commands()) return;  // 0.2.0 counts none

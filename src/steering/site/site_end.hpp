@@ -44,6 +44,7 @@ class SiteEnd {
  private:
   [[nodiscard]] const config::Site& self() const { return *node_.config().find_site(node_.self().id); }
   void load_orders();
+  [[nodiscard]] bool still_hears_leader() const;
   void take_orders(const mesh::Peer& from, ByteView payload);
   void save_orders();
   void obey();
@@ -58,7 +59,8 @@ class SiteEnd {
   Hooks hooks_;
   Path orders_file_;
   wire::Orders orders_;
-  std::uint64_t leader_term_ = 0;  // The highest that this run has heard.
+  mesh::Peer leader_;  // As it was when it last named a term.
+  std::uint64_t leader_term_ = 0;
   announce::Announcements inherited_;
   asio::thread_pool saver_{1};  // A stalled disk must not stall the site.
   bool confirmed_ = false;
