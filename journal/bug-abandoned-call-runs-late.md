@@ -7,8 +7,11 @@ delivered the call, which lifted the operator's next drain. A gateway that had b
 
 **Fix.** The node that gets a write asks its caller whether it is still wanted, and runs it only if the answer comes within 1.5 s. A caller gives up only after 2 s of silence. A deadline in the call would have needed clocks that agree.
 
+**A bug of that fix.** A second tester put a site 1.7 s away. No answer came in time, and the caller never gave up, so the call hung for as long as the link was slow, ready to run whenever it recovered.
+A node now holds a call for at most 10 s, and then answers 503.
+
 **Left.** A rule write with an `id` is not asked about, since its repeat is recognised. If it was never repeated, it may still run late. So may a call that a controller had been sent just as it froze, and one from or to 0.2.0.
 
-**Cost.** One more round trip for other relayed writes.
+**Cost.** One more round trip for other relayed writes. They are refused while the round trip is over 1.5 s, and must then be run on the node itself.
 
-**Test.** `test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next`.
+**Tests.** `test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next`, `test_a_command_over_a_link_too_slow_to_confirm_it_is_refused_rather_than_kept`.

@@ -154,8 +154,8 @@ void undo(Context& context, const WriteOptions& options) {
   write(context, options, {"POST", "/v1/rules/undo", {{"version", fmt::to_string(version)}}});
 }
 
-void resume(Context& context) {
-  const Json stored = context.call("POST", "/v1/rules/resume");
+void resume(Context& context, const Json& body = nullptr) {
+  const Json stored = context.call("POST", "/v1/rules/resume", {}, body);
   const Json result =
       context.call("GET", "/v1/rules/version", {{"acknowledged", stored.at("version").dump()}});
   if (result.at("acknowledged") < stored.at("version"))
@@ -168,7 +168,7 @@ void restore(Context& context, WriteOptions options) {
   const std::string file = read_input(options.file);
   rules::read_backup(file);
   context.call_raw(with_options(options, {"POST", "/v1/rules/restore", {}, rules::compress_backup(file)}));
-  resume(context);
+  resume(context, {{"after_restore", true}});
 }
 
 void add_backup_commands(CLI::App& rules, Context& context) {

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPatience = 2s;
 /// Shorter, so that no call begins once a caller that has renewed it has lost patience.
 constexpr Duration kRenewalLifetime = 1500ms;
+/// A caller that can be heard never gives up, though the operator behind it does.
+constexpr Duration kLongestHold = 10s;
 
 http::Response out_of_reach() {
   return http::Response::error(503, "the node that must answer is out of reach");
@@ -52,8 +54,15 @@ void ApiRelay::tick(Instant now) {
     const mesh::Peer* peer = mesh_.find_peer(node);
     return peer == nullptr || (!peer->reachable && now - peer->last_heard > kPatience);
   });
-  std::erase_if(held_, [&](const auto& call) { return mesh_.find_peer(call.first.first) == nullptr; });
-  for (const auto& [key, request] : held_) ask_for_renewal(key, now);
+  std::erase_if(held_, [&](const auto& call) {
+    const auto& [key, held] = call;
+    if (mesh_.find_peer(key.first) == nullptr) return true;
+    if (now - held.since < kLongestHold) return false;
+    send_answer(key, http::Response::error(
+                         503, "the link to the node that must answer is too slow; nothing was changed"));
+    return true;
+  });
+  for (const auto& [key, held] : held_) ask_for_renewal(key, now);
 }
 
 void ApiRelay::call(config::NodeId node, const http::Request& request, http::Respond respond) {
@@ -80,18 +89,21 @@ void ApiRelay::call(config::NodeId node, const http::Request& request, http::Res
 
 void ApiRelay::run(CallKey key, const http::Request& request) {
   router_.dispatch(request, [this, is_read = request.method == "GET", key](http::Response response) {
-    const auto [caller, id] = key;
-    if (is_read && is_crowded(mesh_, caller, response.body)) response = crowded();
+    if (is_read && is_crowded(mesh_, key.first, response.body)) response = crowded();
     if (response.body.size() > http::kMaxBodyBytes) {
       response = http::Response::error(413, "the answer is too large; ask for less");
     }
-    wire::Envelope reply;
-    reply.set_id(id);
-    reply.mutable_answer()->set_status(response.status);
-    reply.mutable_answer()->set_content_type(response.content_type);
-    reply.mutable_answer()->set_body(std::move(response.body));
-    mesh_.send_message(caller, mesh::Topic::api, as_bytes(reply.SerializeAsString()));
+    send_answer(key, std::move(response));
   });
+}
+
+void ApiRelay::send_answer(CallKey key, http::Response response) {
+  wire::Envelope reply;
+  reply.set_id(key.second);
+  reply.mutable_answer()->set_status(response.status);
+  reply.mutable_answer()->set_content_type(response.content_type);
+  reply.mutable_answer()->set_body(std::move(response.body));
+  mesh_.send_message(key.first, mesh::Topic::api, as_bytes(reply.SerializeAsString()));
 }
 
 void ApiRelay::ask_for_renewal(CallKey key, Instant now) {
@@ -109,7 +121,7 @@ void ApiRelay::handle_renewal(CallKey key, wire::Renewal renewal) {
   }
   const bool is_wanted = renewal.verdict() == wire::Renewal::WANTED;
   if (is_wanted && Instant(renewal.asked_ns() * 1ns) < Clock::now() - kRenewalLifetime) return;
-  if (const auto call = held_.extract(key); call && is_wanted) run(key, call.mapped());
+  if (const auto call = held_.extract(key); call && is_wanted) run(key, call.mapped().request);
 }
 
 void ApiRelay::send_renewal(CallKey key, const wire::Renewal& renewal) {
@@ -126,7 +138,7 @@ void ApiRelay::receive(const mesh::Peer& from, ByteView payload) {
   if (envelope->has_call() && from.role == config::Role::controller) {
     http::Request request = to_request(*envelope->mutable_call());
     if (!envelope->call().needs_renewal()) return run(key, request);
-    held_.emplace(key, std::move(request));
+    held_.emplace(key, Held{std::move(request), Clock::now()});
     ask_for_renewal(key, Clock::now());
   }
   if (envelope->has_renewal()) handle_renewal(key, envelope->renewal());

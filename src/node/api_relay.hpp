@@ -26,10 +26,16 @@ class ApiRelay {
     http::Respond respond;
   };
 
+  struct Held {
+    http::Request request;
+    Instant since;
+  };
+
   /// By its caller, and the id that it gave it.
   using CallKey = std::pair<config::NodeId, std::uint64_t>;
 
   void run(CallKey key, const http::Request& request);
+  void send_answer(CallKey key, http::Response response);
   void ask_for_renewal(CallKey key, Instant now);
   void handle_renewal(CallKey key, wire::Renewal renewal);
   void send_renewal(CallKey key, const wire::Renewal& renewal);
@@ -40,7 +46,7 @@ class ApiRelay {
   mesh::Mesh& mesh_;
   const http::Router& router_;
   std::map<std::uint64_t, Pending> pending_;
-  std::map<CallKey, http::Request> held_;
+  std::map<CallKey, Held> held_;
   std::uint64_t next_id_;
   Ticker ticker_;
 };

@@ -57,6 +57,17 @@ def test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next():
     assert not until(lambda: mesh.json("steering")["mode"] != "frozen", 2)
 
 
+def test_a_command_over_a_link_too_slow_to_confirm_it_is_refused_rather_than_kept():
+    mesh = Mesh().up()
+    spread(["s1"], 3.4)  # The others stay near, so its round trip is half of that.
+    path = "/v1/nodes/s1/v1/lease"
+    require(until(lambda: mesh.local("s1", "/v1/lease").get("lapses"), 30), "the link is not slow")
+    require(until(lambda: mesh.local("c-1", path), 30), "the site is out of reach")
+    code, text = run(f"curl -s -m 30 -X PUT --unix-socket /run/c-1/api.sock 'http://localhost{path}/override?for=1h'")
+    assert code == 0 and "error" in text
+    assert mesh.local("s1", "/v1/lease")["override_s"] == 0
+
+
 def test_a_lone_controller_moves_to_another_machine():
     mesh = Mesh().up()
     mesh.must("rules add drop 11.0.0.1")
@@ -222,15 +233,17 @@ def test_a_store_that_has_lost_its_rules_or_may_have_gives_no_backup():
     assert [mesh.ctl(words).code for words in backups] == [0, 0]
 
 
-@pytest.mark.parametrize("first", ["steering import plan.json", "rules restore rules.txt"], ids=["plan", "rules"])
-def test_an_export_half_way_through_a_restore_does_not_empty_the_saved_plan(first):
+@pytest.mark.parametrize("steps", [["steering import plan.json"], ["rules restore rules.txt"], ["rules restore rules.txt"] * 2],
+                         ids=["plan", "rules", "rules_twice"])
+def test_an_export_half_way_through_a_restore_does_not_empty_the_saved_plan(steps):
     mesh = Mesh().up()
     mesh.must("steering mode frozen")
     mesh.must("rules backup rules.txt")
     mesh.must("steering export plan.json")
     require("frozen" in Path("plan.json").read_text(), "the export lacks the mode")
     lose_the_store(mesh)
-    mesh.must(first)
+    for words in steps:
+        mesh.must(words)
     mesh.ctl("steering export plan.json")
     assert "frozen" in Path("plan.json").read_text()
 
@@ -248,6 +261,27 @@ def test_the_plan_can_be_exported_again_only_once_a_restore_is_complete(steps):
         mesh.restart("c-1")
         require(until(lambda: mesh.local("c-1").get("rules"), 30), "no controller leads")
     assert until(lambda: mesh.ctl("steering export new.json").code == 0, 20)
+
+
+@pytest.mark.open_bug("the ledger's roster has no term, so that of a lost store wins if its version is higher")
+def test_a_gateway_that_returns_with_the_roster_of_a_lost_store_undoes_no_retirement():
+    mesh = Mesh(THREE_ORIGINS).up()
+
+    def ledger():
+        return mesh.local("c-1", "/v1/ledger")
+
+    def run_ledger(words):
+        require(until(lambda: mesh.ctl(f"ledger {words}").code == 0, 40), f"`ledger {words}` fails")
+
+    mesh.kill("a1", "b1")
+    for words in ["retire a --force", "reinstate a"] * 4 + ["retire a --force"]:
+        run_ledger(words)
+    mesh.kill("c1")
+    mesh.kill("c-1", wipe=True)
+    mesh.start("c-1", "a1", "b1")
+    run_ledger("retire c --force")
+    mesh.start("c1")
+    assert not until(lambda: ledger().get("retired", ["c"]) != ["c"], 8)
 
 
 def test_a_refused_restore_changes_nothing():

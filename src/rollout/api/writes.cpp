@@ -171,9 +171,11 @@ void resume(const Call& call) {
   const auto is_restore_in_hold = [&](const stored::Receipt& receipt) {
     return receipt.version() > leader.state().skipped_to() && receipt.summary() == kRestore;
   };
+  const bool says_so = !call.request.body.empty() && call.request.json().value("after_restore", false);
   const bool completes_restore =
-      leader.is_on_hold() &&
-      std::ranges::any_of(leader.editor().history().receipts() | std::views::values, is_restore_in_hold);
+      says_so ||
+      (leader.is_on_hold() &&
+       std::ranges::any_of(leader.editor().history().receipts() | std::views::values, is_restore_in_hold));
   completes_restore ? leader.resume() : leader.accept_loss();
   call.respond(Response::json(summarise(leader)));
 }
