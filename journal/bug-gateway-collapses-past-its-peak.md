@@ -25,8 +25,8 @@ At 1,500 a second for 16 s, answers within 2 s rose from 8,400 to 18,100, and an
 **Tried.** The worker's queue alone moved the collapse into the main process. Refusing all late requests served nobody for 5 s, and saved little: refusing and closing costs nearly as much as answering.
 
 **Still open.** That cost bounds how fast open connections can be shed, so the first seconds of a jump to many times the peak bring late refusals, and few answers. `RefusesInTimeFromTheStartOfAnOverload` shows it, and is expected to fail: to act sooner is to refuse for a burst or a pause. Handshakes that a site had finished before the door shut get a reset and not a refused SYN.
-The mission's benchmark was not run again, and the silence of the probes has no test of its own.
+The mission's benchmark was not run again.
 
 **Cost.** A burst with over 1.2 s of handshakes' work is now partly reset, where it was served late. The kernel stamps each packet that reaches a node.
 
-**Tests.** tests/faults/test_overload.py; `BusyPoller` in tests/proxy/poller_test.cpp; `SlowGateway` in tests/admission/strain_test.cpp.
+**Tests.** tests/faults/test_overload.py; `BusyPoller` in tests/proxy/poller_test.cpp; `SlowGateway` in tests/admission/strain_test.cpp; `AreNotProbedFor` in tests/flows/stall_test.cpp.

@@ -107,7 +107,7 @@ class Gate : public Governor {
   }
 
   void on_tick() {
-    shard.note_handshake_lag(input_lag(Clock::now()));
+    shard.note_input_lag(input_lag(Clock::now()));
     measure_usable_share();
     review_allotment();
     const Supervisor::Orders orders = tick(Clock::now());
@@ -214,7 +214,7 @@ size_t Admission::number_of(const std::string& service) {
 bool Admission::admit_connection(const IpAddress& client, bool exempt) {
   const SourceId source = source_of(client);
   const Instant now = Clock::now();
-  note_handshake_lag(gate_->input_lag(now));
+  gate_->shard.note_input_lag(gate_->input_lag(now));
   return gate_->shard.admit_connection(source, exempt, now) &&
          (exempt || !gate_->supervisor.must_leave_room(source));
 }

@@ -30,6 +30,7 @@ class Shard {
   /// Whether a client that has finished TCP's handshake is worth one of TLS.
   bool admit_connection(SourceId source, bool exempt, Instant now);
   void note_handshake_lag(Duration lag) { strain_.note_handshake_lag(lag); }
+  void note_input_lag(Duration lag) { strain_.note_input_lag(lag); }
 
   /// Call it once for each request, before any work is spent on it. `lag` is how long work is waiting at
   /// present. If it says `go`, pass its result to request() once the request is ready to be sent.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "admission/summary.hpp"
+
 namespace seawall::admission {
 namespace {
 
@@ -51,6 +53,10 @@ bool Strain::admit_handshake(Weight weight, Instant now) {
   seen_.churners += admitted ? 1 : 0;
   seen_.refused_churners |= !admitted;
   return admitted;
+}
+
+void Strain::note_input_lag(Duration lag) {
+  note_handshake_lag(std::min(lag, handshake_lag_ + kTickPeriod));
 }
 
 void Strain::tick(Duration elapsed) {

@@ -28,6 +28,9 @@ class Strain {
   /// How long handshakes wait for other work, at the main process or a worker. It counts as the lag of
   /// requests does, but only their own lag refuses light requests.
   void note_handshake_lag(Duration lag) { seen_.handshake_lag = std::max(seen_.handshake_lag, lag); }
+  /// The same for packets in the main process's socket. That wait may hold a pause, so it is believed only as
+  /// fast as ticks pass.
+  void note_input_lag(Duration lag);
   void tick(Duration elapsed);
 
   /// Whether it has lately refused heavy sources.

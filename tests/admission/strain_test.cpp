@@ -75,6 +75,24 @@ TEST_F(SlowGateway, ShutsItsDoorOnABacklogOfHandshakesThoughNoRequestComesThroug
   EXPECT_FALSE(supervisor.door().closed());
 }
 
+TEST_F(SlowGateway, RefusesNobodyForAPauseWhileItReadsPackets) {
+  for (int i = 0; i < 20; ++i) {
+    shard.note_input_lag(i < 6 ? 5s : 0s);
+    EXPECT_TRUE(shard.admit_connection({static_cast<std::uint64_t>(i)}, false, origins.time.now()));
+    origins.time.run_for(50ms);
+    EXPECT_FALSE(supervisor.door().closed());
+  }
+}
+
+TEST_F(SlowGateway, ShutsItsDoorOnALastingBacklogOfPackets) {
+  for (Duration lag = 50ms; lag < 1400ms; lag += 50ms) {
+    shard.note_input_lag(lag);
+    origins.time.run_for(50ms);
+  }
+  EXPECT_FALSE(shard.admit_connection({1}, false, origins.time.now()));
+  EXPECT_EQ(supervisor.door().room().bearable, 0);
+}
+
 TEST_F(SlowGateway, RefusesNobodyForABurstOfHandshakes) {
   for (Duration lag = 50ms; lag < 900ms; lag += 50ms) {
     shard.note_handshake_lag(lag);

@@ -31,6 +31,7 @@ class PaperMesh : public mesh::Mesh {
 
   [[nodiscard]] const mesh::Peer& as_peer() const { return as_peer_; }
   std::map<mesh::NodeId, mesh::Peer> sessions;
+  Duration lag{};
 
   [[nodiscard]] mesh::NodeId self() const override { return as_peer_.id; }
   [[nodiscard]] mesh::RunId run() const override { return as_peer_.run; }
@@ -52,6 +53,7 @@ class PaperMesh : public mesh::Mesh {
     post_.letters.push_back({as_peer_, to, topic, {payload.begin(), payload.end()}, true});
   }
   [[nodiscard]] size_t backlog_bytes(mesh::NodeId, mesh::Topic) const override { return 0; }
+  [[nodiscard]] Duration input_lag(Instant) const override { return lag; }
   // The logic under test is handed its letters directly.
   void on_receive(mesh::Topic, Handler) override {}
   void on_session(SessionHandler) override {}

@@ -179,6 +179,23 @@ TEST_F(Stalls, CostAnIdleConnectionNothingInPeace) {
   EXPECT_TRUE(converses(made));
 }
 
+TEST_F(Stalls, AreNotProbedForWhileTheGatewayIsBehindWithItsPackets) {
+  const Call idle = call();
+  const Call answered = call();
+  route = [](const auto&) { return std::nullopt; };
+  gateways[0]->mesh.lag = 500ms;
+  const std::uint64_t before = counts().probes;
+  gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
+  say(answered.server.socket, "answer");
+  ASSERT_TRUE(eventually([&] { return info_of(answered.server.socket).tcpi_total_retrans > 0; }));
+  advance(5s);
+  EXPECT_EQ(counts().probes, before);
+
+  gateways[0]->mesh.lag = {};
+  advance(1s);
+  EXPECT_GT(counts().probes, before + 1s / StallWatch::kVisitPeriod);  // more than one flow's
+}
+
 TEST_F(Stalls, AreGivenUpWhenTheClientHasVanished) {
   const Call made = call();
   kill_site(0);
