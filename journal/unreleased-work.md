@@ -12,8 +12,9 @@ Its notes name these bugs and plain fixes that may concern the released code.
 | A frozen worker's clients and guests wait | Fixed: it is replaced |
 | The prober's average overflows | Gone with the inference |
 | Places in flight are counted by a service's position in the file | Fixed |
-| A draining origin is sent too few guests; newcomers get 503 after the handshake | Open, with tests. Its remedies are in who-is-refused-under-excess.md there |
-| A draining gateway that has lent its share still gets guests; one late tick halves handshakes | Not ported, and not yet shown here |
+| A draining origin is sent too few guests; newcomers get 503 after the handshake | Lessened: [guests](bug-draining-origin-takes-no-guests.md), [newcomers](bug-newcomers-refused-after-the-handshake.md) |
+| A draining gateway that has lent its share still gets guests | Fixed |
+| One late tick halves handshakes | Not ported, and not yet shown here |
 | 89 to 94% survive under extreme loss | Open. Its single deadline gave up survival for the 5 s reset, which is the wrong way round for the brief |
 | A repeat was told "running" after its owner had told one voter and died | Not ported. By reading it cannot arise, now that owners tell every voter |
 | A repeat whose answer has expired waits 750 ms | Not ported: only a wait |

@@ -1,8 +1,11 @@
 #include "filter/preflight.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
+#include <algorithm>
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -35,8 +38,10 @@ struct Device {
 std::vector<Device> list_devices() {
   std::vector<Device> devices;
   std::map<std::string, std::set<IpAddress>> by_parent;
-  for (const auto& entry :
-       nlohmann::json::parse(run_checked({{"ip", "-json", "-details", "address", "show"}}))) {
+  std::string listing = run_checked({{"ip", "-json", "-details", "address", "show"}});
+  // `ip` prints an alias as it was given, in any encoding.
+  std::ranges::replace_if(listing, std::not_fn(absl::ascii_isprint), ' ');
+  for (const auto& entry : nlohmann::json::parse(listing)) {
     const auto flags = entry.at("flags").get<std::set<std::string>>();
     const std::string kind = entry.value("/linkinfo/info_kind"_json_pointer, "");
     const auto link = entry.value("link", nlohmann::json());  // null for a tunnel that is bound to no device

@@ -280,7 +280,7 @@ void Helm::adopt(const Proposal& proposal, Instant now) {
     state_.flood = FloodSize{loads_.quiet_junk_bits_per_s(), loads_.newest().junk_bits_per_s()};
   state_.reluctance *= 1 + kReluctancePerChange * static_cast<double>(proposal.changes.size());
   state_.overloaded_at = now;
-  if (const auto restored_at = std::exchange(restored_at_, std::nullopt)) {
+  if (const auto restored_at = std::exchange(state_.restored_at, std::nullopt)) {
     const bool relapse = now - *restored_at < kLongestHoldDown;
     state_.hold_down = relapse ? std::min(2 * state_.hold_down, kLongestHoldDown) : kShortestHoldDown;
   }
@@ -304,8 +304,8 @@ void Helm::restore_posture(Instant now) {
   if (would_lack_routes) return;
   State next = state_;
   next.plan = next.posture;
+  next.restored_at = now;
   obey(std::move(next), "restore", true, now);
-  restored_at_ = now;
 }
 
 void Helm::set_mode(Mode mode) {

@@ -130,7 +130,6 @@ class Helm {
   Instant rest_until_;
   Instant shortest_rest_until_;  // If the flood outgrows the last plan.
   double planned_for_bps_ = 0;
-  std::optional<Instant> restored_at_;
   std::uint64_t situations_made_ = 0;
   bool planning_ = false;
   bool planned_on_ramp_ = false;

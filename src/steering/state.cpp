@@ -269,6 +269,7 @@ json save_state(const State& state, const Layout& layout, Instant now) {
   if (state.overloaded_at) saved["overload_age_s"] = age_of(*state.overloaded_at, now);
   if (state.flood) saved["flood"] = *state.flood;
   saved["hold_down_s"] = to_seconds(state.hold_down);
+  if (state.restored_at) saved["restore_age_s"] = age_of(*state.restored_at, now);
   saved["decisions"] = json::array();
   for (const Decision& decision : state.decisions) saved["decisions"].push_back(describe(decision, now));
   return saved;
@@ -299,6 +300,7 @@ State load_state(const json& saved, const Layout& layout, Instant now) {
   if (saved.contains("overload_age_s")) state.overloaded_at = read_age(saved.at("overload_age_s"), now);
   if (saved.contains("flood")) state.flood = saved.at("flood").get<FloodSize>();
   state.hold_down = from_seconds(saved.at("hold_down_s"));
+  if (saved.contains("restore_age_s")) state.restored_at = read_age(saved.at("restore_age_s"), now);
   for (const json& decision : saved.at("decisions")) state.decisions.push_back(read_decision(decision, now));
   return state;
 }

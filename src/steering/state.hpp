@@ -77,6 +77,7 @@ struct State {
   std::optional<Instant> overloaded_at;
   std::optional<FloodSize> flood;          ///< The one for which the plan left the posture.
   Duration hold_down = kShortestHoldDown;  ///< The calm that must pass before the posture is restored.
+  std::optional<Instant> restored_at;      ///< Unless the plan has left the posture since.
 
   History history;
   Clients clients;

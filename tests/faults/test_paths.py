@@ -9,7 +9,7 @@ import pytest
 
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
-from rig.network import drop, link, stop_dropping
+from rig.network import cut, drop, link, stop_dropping
 from rig.shell import background, inside, require, sh, together, until
 
 IP_RECVERR = 11
@@ -122,6 +122,19 @@ def test_a_client_is_reset_if_its_gateway_died_and_only_later_segments_arrive():
     mesh.await_service()
     client.sock.sendall(request_bytes(body=b"x" * 1600))
     assert until(client.was_closed, 6)
+
+
+def test_a_site_that_heard_a_gateway_stop_and_missed_its_start_resets_nobody():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}, extra="[gateway]\ndrain_s = 1\n").up()
+    mesh.router.force_route(1)
+    mesh.stop("a1")
+    cut("s2")
+    mesh.start("a1")
+    client = mesh.client()
+    require(until(lambda: client.ask(timeout=1).status == 200, 40), "the gateway does not serve")
+    mesh.router.force_route(2)
+    background(lambda: (time.sleep(5), mesh.router.force_route(1)))
+    assert client.ask(timeout=30).label == "200"
 
 
 def test_a_site_hears_the_answer_to_its_own_query():

@@ -153,6 +153,19 @@ def test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted(was_down)
     assert until(lambda: list(mesh.router.routes()) == [1], 20)
 
 
+@pytest.mark.open_bug("a store that has counted as many commands as a site takes the site to know nothing more")
+def test_a_drain_that_the_store_lost_outlives_a_pin_that_is_given_while_the_site_is_down():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    copy_the_store(mesh)
+    command(mesh, "drain s1", [2])
+    time.sleep(1)
+    mesh.kill("s1")
+    force_the_copy(mesh)
+    require(until(lambda: mesh.ctl("steering pin prepend-1 s1").code == 0, 20), "the pin was refused")
+    mesh.start("s1")
+    assert until(lambda: drains(mesh)[0], 10)
+
+
 def test_a_drained_site_stays_drained_on_the_disk_of_another():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)], "s3": [link(3)]}).up()
     command(mesh, "drain s1", [2, 3])

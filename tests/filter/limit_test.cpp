@@ -88,6 +88,40 @@ TEST(Strays, AreShownToTheDaemonOnlyWithDataAndWithinTheRulesAndALimit) {
   EXPECT_LE(shown, 100 * (1.1 + to_seconds(Clock::now() - start)));
 }
 
+TEST(Strays, DrawOnTheAnswersThatTheirNetworkMayHave) {
+  config::MeshConfig config = mesh();
+  config.filter.syns_per_network_per_s = 5;
+  Rig rig(Engine::xdp);
+  rig.configure(config);
+  const Bytes data(100);
+  const Instant start = Clock::now();
+  int shown = 0;
+  for (uint32_t sent = 0; sent < 100; ++sent) {
+    TcpPacket tcp = segment({kClient ^ sent, kService, 40000, 443}, kAck);
+    tcp.payload = data;
+    EXPECT_EQ(rig.verdict(tcp), Verdict::unknown_flow);
+    shown += std::exchange(rig.shown, {}).empty() ? 0 : 1;
+  }
+  EXPECT_GE(shown, 5);
+  EXPECT_LE(shown, 5 * (1.3 + to_seconds(Clock::now() - start)));
+}
+
+TEST_F(Limits, NoRoutedFloodShutsOutNeighbourDiscovery) {
+  const auto icmp_from = [&](uint16_t first, uint32_t next) {
+    Bytes ip(60);
+    auto& header = *reinterpret_cast<Ipv6Header*>(ip.data());
+    ip[0] = 0x60;
+    header.next_header = kIcmpv6;
+    auto* source = reinterpret_cast<Be32*>(header.source);
+    source[0] = uint32_t{first} << 16;
+    source[1] = next << 8;
+    return rig.verdict(framed(ip, {}, kEtherIpv6));
+  };
+  for (uint32_t sent = 0; sent < 210'000; ++sent) icmp_from(0xfd00, sent);
+  EXPECT_EQ(icmp_from(0xfd00, 0), Verdict::host_limit);
+  EXPECT_EQ(icmp_from(0xfe80, 0), Verdict::host);
+}
+
 TEST_F(Limits, AFloodFromEverywhereAtAnOpenHostPortIsBoundedAndSparesTheNeighbours) {
   int passed = 0;
   for (uint32_t sent = 0; sent < 300'000; ++sent)

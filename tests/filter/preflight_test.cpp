@@ -104,6 +104,13 @@ echo "[$(device eth0 1), $(device eth1 2 '"master":"br0",'), $(device br0 3 "$(k
   ::setenv("PATH", path.c_str(), 1);
 }
 
+TEST_F(Preflight, TakesAnInterfaceWhoseAliasIsNotUtf8) {
+  host.visit([] {
+    run_checked({{"ip", "link", "set", "up0", "alias", "Z\xfcrich\x1b"}});
+    EXPECT_NO_THROW(check_interface_of({.interface = "up0"}));
+  });
+}
+
 TEST_F(Preflight, TellsALeftoverFilterFromARunningOne) {
   EXPECT_THAT(problems(true), ElementsAre(Field(&Finding::text, HasSubstr("not attached"))));
   Rig rig(Engine::xdp);

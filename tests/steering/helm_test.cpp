@@ -120,6 +120,21 @@ TEST_F(HelmTest, RestoresThePostureAfterAHoldDownThatDoublesOnRelapse) {
   EXPECT_TRUE(is_plain());
 }
 
+TEST_F(HelmTest, TheHoldDownDoublesAndFallsBackThoughTheLeaderChanges) {
+  flood_for(5s);
+  run_for(310s);
+  ASSERT_TRUE(is_plain());
+  for (const auto& [calm, hold_down] : {std::pair(40min, 10min), std::pair(70min, 5min)}) {
+    take_over(load_state(save_state(helm->state(), *layout, now), *layout, now));
+    run_for(calm);
+    flood_for(5s);
+    run_for(hold_down - 10s);
+    EXPECT_FALSE(is_plain());
+    run_for(20s);
+    EXPECT_TRUE(is_plain());
+  }
+}
+
 TEST_F(HelmTest, DoesNotRestoreThePostureIntoAFloodThatItHasMoved) {
   flood_for(5s);
   ASSERT_FALSE(is_plain());
@@ -189,6 +204,7 @@ TEST_F(HelmTest, ASitesLaterCommandsReplaceThoseItHadHeardAndNoOthers) {
   helm->drain({1}, true, false, now);
   const nlohmann::json saved = save_state(helm->state(), *layout, now);
   const std::uint64_t ours = helm->commanded_at_ms(1);
+  EXPECT_FALSE(helm->recall(1, {.commands = 1, .drained = true, .commanded_at_ms = ours}, now));
 
   for (const auto& [theirs, stays_drained] : {std::pair(ours + 1, false), std::pair(ours - 1, true)}) {
     take_over(load_state(saved, *layout, now));

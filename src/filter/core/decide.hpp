@@ -59,8 +59,10 @@ class Judge {
         !(seen_.is_protected && rules_in_force(state()).has(RulesWord::kAnyCountRule)))
       return verdict;
     const Decider decider = find_decider(memory_, seen_.source, [this] { return facts_of(frame_, seen_); });
+    // It may draw a reset, which counts among the answers that a forger can aim at one network.
     decision_.is_shown =
-        is_stray && (ruling_of(decider) == Ruling::none || ruling_of(decider) == Ruling::allow);
+        is_stray && (ruling_of(decider) == Ruling::none || ruling_of(decider) == Ruling::allow) &&
+        charge(state().scratch.syns[syn_meter(state(), seen_.source)], state().policy.syn_rate, now_ns());
     if (!is_wanted) return verdict;
 
     decision_.time_ns = memory_.now_ns();
@@ -93,9 +95,12 @@ class Judge {
   Verdict for_host() {
     if (seen_.stranger == 0) return Verdict::host;
     uint64_t& meter = meter_of(state().scratch.host, state(), seen_.stranger);
-    // IPv4, global IPv6 and link-local IPv6 differ in these bits. So a flood shuts out neither neighbour
-    // discovery nor an operator who has logged in.
-    const uint64_t kind = opaque(seen_.stranger >> 53 ^ (seen_.is_awaited ? 4 : 0)) & 7;
+    // IPv4, link-local IPv6 and other IPv6 have meters apart, and so have answers. So a flood shuts out
+    // neither neighbour discovery nor an operator who has logged in.
+    constexpr uint64_t kLinkLocal = 0xfe80 >> 6;
+    const uint64_t first_ten_bits = seen_.stranger >> 46 & 0x3ff;
+    const uint64_t family = first_ten_bits == 0 ? 0 : first_ten_bits == kLinkLocal ? 1 : 2;
+    const uint64_t kind = opaque(family + (seen_.is_awaited ? 4 : 0)) & 7;
     decision_.time_ns = memory_.now_ns();
     const bool is_over =
         !charge(meter, state().policy.host_rate, now_ns()) ||

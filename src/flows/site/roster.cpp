@@ -160,8 +160,11 @@ Fate Roster::fate_of_gateway(NodeId gateway) const {
 
 bool Roster::knows_all_flows_of(Instant then) const {
   return std::ranges::all_of(config_.gateways(), [&](const config::Gateway* gateway) {
-    if (!is_usable(gateway->id)) return is_gone(fate_of_gateway(gateway->id));
-    const Entry& entry = entries_.at(gateway->id);
+    const auto found = entries_.find(gateway->id);
+    if (found == entries_.end()) return false;
+    const Entry& entry = found->second;
+    // That its last run has ended is not enough: it may have started another, unheard by us.
+    if (!is_usable(gateway->id)) return entry.declared_dead;
     // Beacons of 0.2.0 have no position.
     return entry.last_beacon > then && entry.beacon_position != 0 &&
            directory_.find_run(entry.run)->position >= entry.beacon_position;

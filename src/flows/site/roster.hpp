@@ -43,7 +43,7 @@ class Roster {
   [[nodiscard]] Fate fate_of_gateway(NodeId gateway) const;
   /// It is alive, and we have its keys and all its flows.
   [[nodiscard]] bool is_usable(NodeId gateway) const;
-  /// Every gateway is gone, or has shown since then that we have all the flows that it has published.
+  /// Every gateway is dead by a quorum's word, or has shown since then that we have all its flows.
   [[nodiscard]] bool knows_all_flows_of(Instant then) const;
   /// We reach no gateway, and some may well be alive: no quorum says otherwise.
   [[nodiscard]] bool is_cut_off() const;
