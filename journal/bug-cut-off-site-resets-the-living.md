@@ -9,4 +9,4 @@ Had the gateway been killed, it survived.
 
 **Cost.** With a gateway stopped and no quorum to say so, clients of lost flows get no reset, as when it has crashed.
 
-**Tests.** `test_a_site_that_heard_a_gateway_stop_and_missed_its_start_resets_nobody` and `Orphaned.ClientsAreNotResetByASiteThatHeardAGatewayStopAndMissedItsStart`.
+**Test.** `test_a_site_that_heard_a_gateway_stop_and_missed_its_start_resets_nobody`.

@@ -149,3 +149,21 @@ def test_a_site_hears_the_answer_to_its_own_query():
     asker.sendto(b"query", resolver.getsockname())
     resolver.sendto(b"answer", resolver.recvfrom(100)[1])
     assert select.select([asker], [], [], 2)[0]
+
+
+def test_no_stranger_reaches_a_sites_own_socket_for_the_mesh_by_posing_as_a_resolver():
+    mesh = Mesh().up()
+    address = mesh.address["s1"]
+    port = int(sh(f"ss -Hnua src {address}", "s1").split()[3].rpartition(":")[2])
+    sh(f"ip route add {address} via 198.18.1.2", "router")
+    sh("echo 'table ip seen { chain c { type filter hook prerouting priority 0; udp sport 53 counter; }; }' | nft -f -", "s1")
+    with inside("client"):
+        stranger = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    stranger.bind(("100.64.0.53", 53))
+
+    def dropped():
+        return sum(count for name, count in mesh.metrics("s1").items() if "packets_total" in name and "not_for_us" in name)
+    for _ in range(20):
+        stranger.sendto(b"answer", (address, port))
+    assert until(lambda: dropped() >= 20, 10)
+    assert "packets 0 " in sh("nft list table ip seen", "s1")

@@ -58,17 +58,6 @@ TEST_F(Orphaned, ClientsAreNotResetByASiteThatDoesNotHearTheirGateway) {
   EXPECT_EQ(resets(1), 0);
 }
 
-TEST_F(Orphaned, ClientsAreNotResetByASiteThatHeardAGatewayStopAndMissedItsStart) {
-  gateways[0]->logic.publisher().retire(now);
-  advance(100ms);
-  cut_off(sites[1]->mesh.self(), true);
-  start_gateway(0);
-  advance(1s);
-  const Call made = call();
-  repeat(1, lose(made.client), 10, 1s);
-  EXPECT_EQ(resets(1), 0);
-}
-
 TEST_F(Orphaned, LaterSegmentsOfAHandshakeDrawAResetOnlyOnceItsGatewayIsGone) {
   route = [](const packet::TcpPacket& segment) {
     return segment.flags == packet::kSyn ? std::optional<size_t>(0) : std::nullopt;

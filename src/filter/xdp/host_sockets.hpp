@@ -6,7 +6,8 @@
 namespace seawall::filter {
 
 /// A socket that is not connected does not say whom it asked, so only DNS and NTP servers may reach it, and
-/// only on a port that Linux picks for clients.
+/// only on a port that Linux picks for clients. One that is bound to an address, as the mesh's is, stays
+/// shut.
 inline bool is_reply_to_a_client(const packet::Ports& ports) {
   constexpr uint16_t kDns = 53;
   constexpr uint16_t kNtp = 123;
@@ -16,13 +17,14 @@ inline bool is_reply_to_a_client(const packet::Ports& ports) {
 
 template <long kLookup>
 [[gnu::always_inline]] inline bool finds_socket(xdp_md* context, const bpf_sock_tuple& tuple,
-                                                uint64_t tuple_bytes, bool any_will_do) {
+                                                uint64_t tuple_bytes, bool is_reply) {
   auto* socket =
       bpf::call<kLookup, bpf_sock*>(context, &tuple, tuple_bytes, int64_t{BPF_F_CURRENT_NETNS}, uint64_t{0});
   if (socket == nullptr) return false;
   const bool is_connected = load(socket->dst_port) != 0;
+  const bool has_no_address = load(socket->src_ip4) == 0;  // Linux sets it for a bound IPv6 socket too
   bpf::call<BPF_FUNC_sk_release>(socket);
-  return is_connected || any_will_do;
+  return is_connected || (is_reply && has_no_address);
 }
 
 /// Both kinds of tuple are laid out as on the wire: two addresses, and then two ports.
