@@ -71,6 +71,7 @@ struct Conditions {
   /// The connections to one service's applications that it has descriptors for.
   double places = HUGE_VAL;
   bool withdrawn = false;  ///< It wants no clients, whatever its load.
+  bool draining = false;
   bool takes_guests = true;
   bool lends = true;
   /// Whether that connection's client is never to be evicted.

@@ -215,6 +215,7 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
     return std::nullopt;
   const auto room = [&](const Detour& detour) {
     if (detour.gateway == request.refused_by) return 0.0;
+    if (detour.is_draining && request.kind != Request::Kind::brief) return 0.0;
     return std::max(0.0, detour.capacity - detour.demand.below(weight + 1));
   };
   double all = 0;

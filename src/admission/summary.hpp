@@ -33,6 +33,7 @@ struct Detour {
   NodeId gateway;
   Demand demand;
   double capacity = 0;
+  bool is_draining = false;  ///< It would cut a request that lasts.
 };
 
 struct Allowance {

@@ -176,6 +176,7 @@ Report Supervisor::own_report(Instant now) {
   report.set_new_connections(std::max(0.0, sockets_.count() - settled_connections_.value));
   report.set_lingering(std::lround(closings_.value * kLingerS));
   report.set_withdrawn(conditions_.withdrawn || sockets_.count() >= kNearlyFull * max_connections_);
+  report.set_draining(conditions_.draining);
   const bool lends_its_share =
       conditions_.withdrawn && std::ranges::any_of(peers_, [&](const auto& entry) {
         const Peer& peer = entry.second;
@@ -209,7 +210,8 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
     for (const NodeId id : gateways) {
       if (now - *peers_.at(id).heard > 4 * kTickPeriod) continue;  // a detour to a dead host ends in doubt
       const Load load(peers_.at(id).report);
-      terms.detours.push_back({id, load.demand, load.capacity() - load.waiting});
+      terms.detours.push_back(
+          {id, load.demand, load.capacity() - load.waiting, peers_.at(id).report.draining()});
     }
   }
   if (serving.home == 0 || own.home() == 0) return terms;

@@ -270,6 +270,7 @@ void Front::tick(Instant now) {
   admission_.set_conditions({.healthy = healthy,
                              .places = places,
                              .withdrawn = withdrawn,
+                             .draining = drain_.has_value(),
                              .takes_guests = stays && desk_.can_claim() && !detours_.is_congested(),
                              .lends = !limbo_.doubts_previous_run(),
                              .is_exempt = [this](std::uint64_t connection) {

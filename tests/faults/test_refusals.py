@@ -176,6 +176,21 @@ def test_an_origin_takes_guests_while_its_drain_waits_and_no_longer():
     assert 502 not in statuses
 
 
+def test_no_upload_or_stream_takes_a_detour_to_an_origin_that_drains():
+    mesh = three_origins(20000)
+    client, idle = mesh.client_of("a1"), mesh.client_of("b1")
+    mesh.processes["b1"].terminate()
+    require(until(lambda: mesh.local("b1")["proxy"]["draining"], 10), "it did not drain")
+    mesh.application("a").stop()
+    require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 20), "it stayed healthy")
+    time.sleep(1)
+    for _ in range(20):
+        client.ask("/lasting", body=bytes(300_000))
+        client.ask("/lasting", method="GET")
+    require(not idle.was_closed(), "the drain ended")
+    assert {receipt.origin for receipt in mesh.receipts if receipt.path == "/lasting"} == {"c"}
+
+
 @pytest.mark.open_bug("an origin that drains is sent too few guests")
 def test_a_draining_origin_uses_its_cap():
     mesh = three_origins(60)
