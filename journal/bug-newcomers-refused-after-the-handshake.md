@@ -24,6 +24,8 @@ A model tester then ran the lab's `over-cap` at 1:1000 with 8 sites, with and wi
 | 503s | 4,811, 4,651 | 3,234, 3,199 |
 | Violations of promise 3 | 2, 0 | 0, 0 |
 
+One shorter run of each at 1:400, with CPU to spare, gave 79.2% and 79.9% on time, and 4,875 and 3,489 503s. Resets after the handshake rose from 11 to 22. No run had a cap as large as 6,000.
+
 **Cost.** In the first 20 s of an excess at a cap of 6,000, up to 6.2% of those served are late. That was under 5%, which is the test's first bound.
 
 **Failed tries.** The constants were chosen among about 50 trials against these tests. Without the last change, no choice passed them all. Serving a newcomer just before its deadline left 1 to 2 in 100,
