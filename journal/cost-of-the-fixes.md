@@ -15,4 +15,19 @@
 Hiding is slower, since it searches more spellings. Small requests are level within the noise, with one worse run. Those have no key, so the
 ledger's third copy of each answer and a lone gateway's second sync are not in these figures, and have not been measured.
 
-When one of two servers that do not say 100 loses power, at 80% of the cap, 53% of requests were refused 90 s later, against 18% before (one run, on busy cores).
+## Whole runs
+
+68f4c9e against 8636717 on the same kind of machine, in turn, with seeds 611, 612 and 613: `seawall-lab run scenarios/NAME.toml --seed N --scale 2000`, side by side on 8 cores each.
+Each commit is judged by its own lab, and the later is the stricter. No run exceeded a cap, or had a strict hang.
+
+| | Before | After |
+| --- | --- | --- |
+| `mission`: on time | 98.6, 98.9, 98.9% | 98.2, 98.4, 98.0% |
+| `slow-app`, with `expect_continue` | 94.2, 94.3, 96.3% | 93.7, 94.3, 94.6% |
+| `slow-app` without it, **which is the default** (`--set origins.says_continue=false`) | the same | **71.5, 70.8, 72.6%**, with about 1,650 refusals where there were none |
+| `over-cap`: on time | 83.1, 82.8, 83.6% | 82.8, 82.7, 83.3% |
+| `over-cap`: use of the cap | 98.2, 98.6, 98.6% | 97.6, 97.5, 97.5% |
+| `over-cap`: 503s, where a reset at the SYN would be better | 3,007, 3,055, 2,894 | 2,292, 2,315, 2,114 |
+
+All five promises were kept, but for 4 needless refusals in one run of the default `slow-app`. Another of those was short of CPU. The demand in `slow-app` never exceeds the caps,
+so their use is not judged there. The mission is worse on all three seeds; why has not been traced.
