@@ -6,11 +6,10 @@ The README lists the open bugs that have a test. Model testers and the developer
 
 | Part | Bug |
 | --- | --- |
-| Keys | A redirect to the very same URL gets no further |
-| Store | Relayed writes, but for rules, are refused at a round trip over 1.5 s. A site that has not heard the new store's leader for 10 s may obey a replaced one, and a stray store's term may make one ignore rules. A site that starts with less capacity than there are rules stays dark. One panic of etcd is unexplained. Damage that removes keys with their checksums, or that came before the upgrade, is not seen. A relayed rule write that was never repeated may run late. Silent sites on lossy links cannot be told from full links |
-| Refusals | One address with some 60 unread downloads at a worker has its payments refused too. Bursts of hundreds of TLS handshakes at a busy worker are partly refused. After a crash, a handler that never ends keeps up to four permits. A few stray refusals were never traced. The door takes 5 s to reopen after an overload, whatever the load. Starved machines can be taken for dead |
+| Store | Relayed writes, but for rules, are refused at a round trip over 1.5 s. A site that has not heard the new store's leader for 10 s may obey a replaced one. One panic of etcd is unexplained. Damage that removes keys with their checksums, or that came before the upgrade, is not seen. A relayed rule write that was never repeated may run late. Silent sites on lossy links cannot be told from full links |
+| Refusals | Bursts of hundreds of TLS handshakes at a busy worker are partly refused. After a crash, a handler that never ends keeps up to four permits. A few stray refusals were never traced. The door takes 5 s to reopen after an overload, whatever the load. Starved machines can be taken for dead |
 | Memory | Decoders of streams that begin together, small bodies and data out of order are not shared out by source. A controller grew by 1 KB a write in a soak of 36 minutes, and was not seen to level off |
-| Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, forged SYNs can lock out a /24, and more. xz and bzip2 are not searched. A mask in an uncompressed ZIP entry spoils its checksum. Another program's unbound UDP socket at a site can be reached from ports 53 and 123 |
+| Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, forged SYNs can lock out a /24, and more. Another program's unbound UDP socket at a site can be reached from ports 53 and 123 |
 | Connections | A lost connection still hangs if its client only waits, or a flood hides it. [Uploads of 30 KB on full links](survival-before-the-reset.md) time out |
 | Sites | A command from a leader whose clock was far ahead outranks later ones after a store is lost. Some cards hide headers from the filter. Load is not reported in a handover, nor split between two route servers that both have the prefixes |
 

@@ -93,3 +93,8 @@ A model tester who wrote none of these changes compared each with what it replac
 | A refusal after 90% demand 3 s earlier; with one gateway standing for its origin; with the client's site or gateway cut off, dead or full | 58 | No |
 | A late 503 gets 0.5 s more, and is not judged with any loss, any gateway fault, or a request of 10 kB or more | 60; judge.py | No |
 | One gateway's own share; any gateway's fault while the client's is unknown; answers to the flood | 94, 97, 99 | No: "scan every packet" |
+
+## A test that could never pass
+
+`server_that_loses_power` asked for 80 requests a second of 0.8 s each, which needs 144 permits of 100 with no fault at all. It now asks for 48, passes without the fault and fails with it.
+A second reader accepted that: what the old load also showed, that a slow application cannot use its cap, is `by_default`'s to show.

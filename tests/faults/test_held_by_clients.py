@@ -118,8 +118,8 @@ def test_many_small_sources_cannot_take_every_socket():
     assert tally(mesh.ask(timeout=3) for _ in range(10)) == {"200": 10}
 
 
-def test_one_source_cannot_fill_the_kernel_with_answers_that_it_does_not_take():
-    mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
+def leave_answers_unread(mesh):
+    """Until HOG is refused. Returns its connections, or None if it never is."""
     answer = b"x" * 30_000_000
     mesh.handle_with(lambda request: request.read_body() and request.answer(body=answer if request.path == "/long" else b"", headers=LIVE))
 
@@ -129,7 +129,21 @@ def test_one_source_cannot_fill_the_kernel_with_answers_that_it_does_not_take():
         answer = clients[-1].makefile("rb")
         return b" 503 " in answer.readline() or not answer.read(1_000_000)  # which widens its socket
     clients = []
-    assert any(is_refused() for _ in range(600))
+    return clients if any(is_refused() for _ in range(600)) else None
+
+
+@pytest.mark.open_bug("a request does not say how long its answer will be")
+def test_a_source_with_unread_downloads_may_still_pay():
+    mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
+    clients = leave_answers_unread(mesh)
+    require(clients, "no download was refused")
+    assert mesh.client(HOG).ask_once().status == 200
+
+
+def test_one_source_cannot_fill_the_kernel_with_answers_that_it_does_not_take():
+    mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
+    clients = leave_answers_unread(mesh)
+    assert clients
     assert mesh.ask().status == 200
     for client in clients:
         client.close()

@@ -1,8 +1,10 @@
 """Addresses in ranges, encodings and detoured answers, and the good answers beside them."""
 import base64
+import bz2
 import gzip
 import http.client
 import io
+import lzma
 import os
 import threading
 import time
@@ -133,9 +135,9 @@ def test_an_address_cannot_be_read_in_ranges():
     assert address not in b"".join(pieces)
 
 
-def zipped(*texts):
+def zipped(*texts, method=zipfile.ZIP_DEFLATED):
     file = io.BytesIO()
-    with zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED) as archive:
+    with zipfile.ZipFile(file, "w", method) as archive:
         for number, text in enumerate(texts):
             archive.writestr(f"part-{number}", text)
     return file.getvalue()
@@ -150,6 +152,21 @@ def test_an_address_does_not_pass_in_an_archive():
         mesh.handle_with(lambda request: request.answer(200, bodies[request.path], {"Content-Type": "application/octet-stream"}))
         assert mesh.ask("/named", method="GET").status == 502
         assert mesh.ask("/clean", method="GET", timeout=30).body == bodies["/clean"]
+
+
+@pytest.mark.open_bug("there is no decoder for it")
+@pytest.mark.parametrize("packer", [lzma, bz2], ids=["xz", "bzip2"])
+def test_an_address_does_not_pass_in_other_archives(packer):
+    mesh, address = mesh_that_serves(lambda address: packer.compress(b"db at " + address + b" failed" * 9))
+    answer = mesh.ask("/", method="GET")
+    assert answer.status != 200 or address not in packer.decompress(answer.body)
+
+
+@pytest.mark.open_bug("it is masked like any bytes, under the old checksum")
+def test_a_zip_with_an_address_in_a_stored_entry_is_whole_or_withheld():
+    mesh, _ = mesh_that_serves(lambda address: zipped(b"db at " + address + b" failed", method=zipfile.ZIP_STORED))
+    answer = mesh.ask("/", method="GET")
+    assert answer.status != 200 or zipfile.ZipFile(io.BytesIO(answer.body)).testzip() is None
 
 
 @pytest.mark.open_bug("a range that begins within an archive does not show that it is one")

@@ -29,6 +29,15 @@ def test_each_request_in_a_chain_of_redirects_runs_once():
     assert mesh.runs("pay") == 3
 
 
+@pytest.mark.open_bug("a request that follows a redirect to its own URL looks like a repeat")
+def test_a_client_may_follow_a_redirect_to_the_same_url():
+    mesh = Mesh().up()
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(307, b"", {"Location": "/pay"})))
+    require(mesh.ask(key="pay").label == "307", "no redirect came")
+    mesh.handle_with(pay)
+    assert mesh.ask(key="pay").label == "200"
+
+
 @pytest.mark.open_bug("nothing tells such a 503 from a proxy's error page for a payment that ran")
 def test_a_payment_that_met_a_503_with_retry_after_runs_on_its_retry():
     mesh = Mesh().up()

@@ -52,6 +52,19 @@ def test_a_capacity_below_the_rules_in_force_is_refused_or_reported(setting):
     assert mesh.ctl("status --wait 30").code == 0
 
 
+@pytest.mark.open_bug("a site sizes its tables before it knows the rules")
+def test_a_site_that_starts_with_less_capacity_than_there_are_rules_serves():
+    mesh = Mesh().up()
+    write_feed(3000)
+    mesh.must("rules sync feed feed.txt")
+    mesh.extra = "[rules]\ncapacity = 1000\n"
+    mesh.init()
+    mesh.kill("s1")
+    mesh.install("s1")
+    mesh.start("s1")
+    assert until(lambda: mesh.ask(timeout=1).status == 200, 15)
+
+
 def test_the_capacity_rises_only_when_every_site_has_restarted():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}, extra="[rules]\ncapacity = 1000\n").up()
     set_capacity(mesh, 5000)

@@ -1,5 +1,6 @@
 """The controllers' store beside a disk that comes from elsewhere, hangs or is damaged."""
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -116,6 +117,10 @@ def test_a_site_that_has_heard_a_stray_store_obeys_the_meshs_own_again(joins):
         mesh.start("c-2")
     mesh.await_ready()
     require(until(mesh.router.routes, 20), "the site announces nothing")
+    require(until(lambda: mesh.client("100.80.9.9").ask_once().status == 200, 20), "nobody is served")
+    mesh.must("rules add drop 100.80.9.9")
+    time.sleep(2)
+    assert (mesh.client("100.80.9.9").ask_once(timeout=2).status, mesh.ask().status) == (0, 200)
     require(until(lambda: mesh.ctl("steering pin withdraw s1 --force").code == 0, 30), "the pin is refused")
     assert until(lambda: not mesh.router.routes(), 20)
 
