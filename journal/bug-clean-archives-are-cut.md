@@ -5,7 +5,7 @@
 **Cause.** Archives got the limits of content codings. But an application can be asked for another coding, and not for another file.
 
 **Fix.** Where a window does not fit, the text outgrows the ratio or a header never ends, the search of that body's archives stops and the gateway logs a warning.
-The rest passes as xz or 7z does, and its plain bytes are still masked.
+The rest passes as 7z does, and its plain bytes are still masked.
 
 **Cost (open).** An address behind that point leaves, as it did in 0.2.0, and an outsider can use up the room for zstd's windows with slow downloads. ZIP, gzip and PDF need no such room.
 `test_an_address_does_not_pass_in_an_archive_behind_an_empty_disk` is expected to fail.

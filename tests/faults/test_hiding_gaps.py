@@ -154,7 +154,6 @@ def test_an_address_does_not_pass_in_an_archive():
         assert mesh.ask("/clean", method="GET", timeout=30).body == bodies["/clean"]
 
 
-@pytest.mark.open_bug("there is no decoder for it")
 @pytest.mark.parametrize("packer", [lzma, bz2], ids=["xz", "bzip2"])
 def test_an_address_does_not_pass_in_other_archives(packer):
     mesh, address = mesh_that_serves(lambda address: packer.compress(b"db at " + address + b" failed" * 9))
@@ -162,7 +161,6 @@ def test_an_address_does_not_pass_in_other_archives(packer):
     assert answer.status != 200 or address not in packer.decompress(answer.body)
 
 
-@pytest.mark.open_bug("it is masked like any bytes, under the old checksum")
 def test_a_zip_with_an_address_in_a_stored_entry_is_whole_or_withheld():
     mesh, _ = mesh_that_serves(lambda address: zipped(b"db at " + address + b" failed", method=zipfile.ZIP_STORED))
     answer = mesh.ask("/", method="GET")
@@ -182,7 +180,6 @@ def test_an_address_does_not_pass_before_a_number_in_avro_without_its_type():
     assert address not in mesh.ask("/", method="GET").body
 
 
-@pytest.mark.open_bug("base64 hides where a message ends, so its last word waits as if it could become an address")
 def test_a_message_of_a_grpc_web_text_stream_does_not_wait_for_the_next():
     mesh, arrived = Mesh().up(), threading.Event()
     message = base64.b64encode(b"\0\0\0\0\x13\x0a\x11payment 1 settled")

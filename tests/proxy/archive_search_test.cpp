@@ -1,4 +1,6 @@
+#include <bzlib.h>
 #include <gtest/gtest.h>
+#include <lzma.h>
 
 #include <random>
 
@@ -19,10 +21,35 @@ std::string zip_entry(const std::string& text) {
   return entry + "a.csv" + wrapped.substr(2, wrapped.size() - 6) + "PK\7\x08";
 }
 
+std::string xz(const std::string& text) {
+  Bytes out(lzma_stream_buffer_bound(text.size()));
+  size_t size = 0;
+  EXPECT_EQ(lzma_easy_buffer_encode(0, LZMA_CHECK_CRC64, nullptr, as_bytes(text).data(), text.size(),
+                                    out.data(), &size, out.size()),
+            LZMA_OK);
+  return std::string(as_text(ByteView(out).first(size)));
+}
+
+/// In blocks of 100 kB.
+std::string bzip2(std::string text) {
+  std::string out(2 * text.size() + 600, '\0');
+  unsigned size = out.size();
+  EXPECT_EQ(BZ2_bzBuffToBuffCompress(out.data(), &size, text.data(), text.size(), 1, 0, 0), BZ_OK);
+  return out.substr(0, size);
+}
+
+std::string stored_zip_entry(const std::string& text) {
+  std::string entry("PK\3\4\x14");
+  entry.resize(30);
+  return entry + text;
+}
+
 std::string packed(size_t kind, const std::string& text) {
   if (kind == 0) return coded("gzip", text);
   if (kind == 1) return coded("zstd", text);
   if (kind == 2) return zip_entry("first") + zip_entry(text) + zip_entry("");
+  if (kind == 4) return xz(text);
+  if (kind == 5) return bzip2(text);
   return "%PDF-1.4\n<</Filter/FlateDecode>>stream\r\n" + coded("deflate", text) + "\nendstream\n";
 }
 
@@ -61,14 +88,14 @@ class Archives : public testing::Test {
 };
 
 TEST_F(Archives, AreWithheldIfTheyNameAnAddressAndOtherwisePassUnchanged) {
-  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 600 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const bool is_planted = seed % 2 == 1;
     std::string body = rows(random, size_t{1} << random() % 14);
     if (is_planted) body += "db at 10.0.0.40\n";
     body += rows(random, random() % 2 * 500);
-    for (size_t depth = random() % 3 + 1; depth > 0; --depth) body = packed(random() % 4, body);
+    for (size_t depth = random() % 3 + 1; depth > 0; --depth) body = packed(random() % 6, body);
     std::vector<Field> fields;
     if (const size_t coding = random() % 8; coding < test::kCodings.size()) {
       fields.push_back({"Content-Encoding", std::string(test::kCodings[coding])});
@@ -86,6 +113,40 @@ TEST_F(Archives, LetOutNoPartOfAnAddress) {
     const Outcome outcome = relayed(body, part_bytes);
     EXPECT_EQ(outcome.step, Step::failed);
     EXPECT_EQ(test::decoded("gzip", outcome.output).text.find("10."), std::string::npos);
+  }
+}
+
+TEST_F(Archives, LetOutNoBlockOfBzip2BeforeItIsSearched) {
+  const std::string body = bzip2(std::string(300, 'x') + " db at 10.0.0.40 failed");
+  for (size_t part_bytes = 1; part_bytes < body.size(); ++part_bytes) {
+    const Outcome outcome = relayed(body, part_bytes);
+    EXPECT_EQ(outcome.step, Step::failed);
+    EXPECT_LE(outcome.output.size(), 10U);  // its header
+  }
+}
+
+TEST_F(Archives, LeaveWhileTheyCome) {
+  std::mt19937_64 random(1);
+  const std::string text = rows(random, 50'000);
+  const Head answer{.status = 200};
+  for (const std::string& body : {xz(text), bzip2(text)}) {
+    BodyMasker masker(hider, viewer, answer);
+    masker.commit(false);
+    for (size_t start = 0; start + 8192 < body.size(); start += 4096) {
+      masker.add(body.substr(start, 4096), false);
+      while (masker.step() == Step::went_on) {
+      }
+    }
+    EXPECT_GT(masker.output().size(), body.size() / 2);
+  }
+}
+
+TEST_F(Archives, AreWithheldIfAMaskWouldSpoilAStoredEntry) {
+  const std::string body = stored_zip_entry("db at 10.0.0.40 failed");
+  for (size_t part_bytes = 1; part_bytes <= body.size(); ++part_bytes) {
+    const Outcome outcome = relayed(body, part_bytes);
+    EXPECT_EQ(outcome.step, Step::failed);
+    EXPECT_EQ(outcome.output.find("10."), std::string::npos);
   }
 }
 
@@ -115,6 +176,7 @@ TEST_F(Archives, PassIfAHeaderNeverEnds) {
 
 TEST_F(Archives, PassIfTheyAreCutOrOnlySeemToBeOrNameTheLoopback) {
   const std::string whole = packed(2, packed(0, "listen 127.0.0.1;")) + packed(1, "a") + packed(3, "b") +
+                            xz("c") + bzip2("d") + "BZh9 nor bzip2" + stored_zip_entry("listen 127.0.0.1;") +
                             "\x1f\x8b\x08\xff not gzip \x28\xb5\x2f\xfd\xff\xff nor zstd stream\nx^ nor zlib";
   for (size_t length = 1; length <= whole.size(); ++length) {
     const std::string body = whole.substr(0, length);

@@ -34,6 +34,7 @@ struct Seam {
 class Decoder {
  public:
   enum class Step : std::uint8_t { went_on, needs_input, broken };
+  static constexpr size_t kStepBytes = size_t{128} << 10;
 
   /// For gzip, deflate, br or zstd. Null for any other name.
   static std::unique_ptr<Decoder> of(std::string_view coding);
@@ -42,7 +43,7 @@ class Decoder {
   static std::unique_ptr<Decoder> stacked(std::unique_ptr<Decoder> outer, std::unique_ptr<Decoder> inner);
   virtual ~Decoder() = default;
 
-  /// Takes from the front of `input`, and appends at most 128 KiB to `text`. Offer the rest again.
+  /// Takes from the front of `input`, and appends at most kStepBytes to `text`. Offer the rest again.
   virtual Step step(std::string_view& input, std::string& text) = 0;
   /// The seam, if the input taken so far ends at one. `looks_hard` allows it work to find a block's end.
   virtual std::optional<Seam> seam(bool looks_hard) = 0;
@@ -63,6 +64,8 @@ inline bool has_zlib_header(ByteView start) {
 std::unique_ptr<Decoder> make_zlib_decoder(bool is_gzip);
 std::unique_ptr<Decoder> make_brotli_decoder();
 std::unique_ptr<Decoder> make_zstd_decoder();
+std::unique_ptr<Decoder> make_xz_decoder();
+std::unique_ptr<Decoder> make_bzip2_decoder();
 
 inline void append_little_endian(std::string& out, std::uint64_t value, int bytes) {
   for (int i = 0; i < bytes; ++i) out += static_cast<char>(value >> 8 * i);

@@ -10,6 +10,10 @@ namespace {
 
 constexpr std::string_view kGzip = "\x1f\x8b\x08";
 constexpr std::string_view kZstd = "\x28\xb5\x2f\xfd";
+constexpr std::string_view kXz =
+    "\xfd"
+    "7zXZ";
+constexpr std::string_view kBzip2 = "BZh";
 constexpr std::string_view kZipEntry = "PK\3\4";
 constexpr std::string_view kPdf = "%PDF-";
 constexpr std::string_view kPdfStream = "stream";
@@ -26,7 +30,7 @@ Magic first_magic(std::string_view bytes, bool is_pdf) {
   for (size_t start = 0; start < bytes.size(); start += kWindowBytes) {
     std::string_view window = bytes.substr(start, kWindowBytes + kLongestMagic);
     Magic first;
-    for (const std::string_view magic : {kGzip, kZstd, kZipEntry, is_pdf ? kPdfStream : kPdf}) {
+    for (const std::string_view magic : {kGzip, kZstd, kXz, kBzip2, kZipEntry, is_pdf ? kPdfStream : kPdf}) {
       const void* at = ::memmem(window.data(), window.size(), magic.data(), magic.size());
       if (at == nullptr) continue;
       first = {static_cast<size_t>(static_cast<const char*>(at) - bytes.data()), magic};
@@ -39,27 +43,37 @@ Magic first_magic(std::string_view bytes, bool is_pdf) {
 
 struct Header {
   size_t length = 0;
-  std::string_view coding;  // of what follows; empty if that is not compressed in a known way
+  std::unique_ptr<Decoder> decoder;  // for what follows, if that is compressed in a known way
+  bool is_stored = false;
 };
 
 /// Of the bytes that begin with this magic. Nothing if too few have come.
 std::optional<Header> read_header(std::string_view magic, std::string_view bytes) {
   const ByteView at = as_bytes(bytes);
-  if (magic == kGzip) return Header{0, "gzip"};
-  if (magic == kZstd) return Header{0, "zstd"};
+  if (magic == kGzip) return Header{0, Decoder::of("gzip")};
+  if (magic == kZstd) return Header{0, Decoder::of("zstd")};
+  if (magic == kXz) return Header{0, make_xz_decoder()};
+  if (magic == kBzip2) {
+    constexpr std::string_view kFirstBlock = "1AY&SY";  // behind a digit
+    const std::string_view rest = bytes.substr(std::min(magic.size() + 1, bytes.size()));
+    if (rest.starts_with(kFirstBlock)) return Header{0, make_bzip2_decoder()};
+    if (kFirstBlock.starts_with(rest)) return std::nullopt;
+  }
   if (magic == kZipEntry) {
     constexpr size_t kFixedBytes = 30;
     if (at.size() < kFixedBytes) return std::nullopt;
     const auto number = [&](size_t offset) { return size_t{at[offset]} | size_t{at[offset + 1]} << 8; };
-    const bool is_deflated = number(8) == 8 && (number(6) & 1) == 0;  // and not encrypted
-    if (!is_deflated) return Header{magic.size()};
+    const size_t method = number(8);
+    const bool is_encrypted = (number(6) & 1) != 0;
+    if (method != 8 || is_encrypted) return Header{.length = magic.size(), .is_stored = method == 0};
     const size_t length = kFixedBytes + number(26) + number(28);
-    return length <= at.size() ? std::optional(Header{length, "deflate"}) : std::nullopt;
+    return length <= at.size() ? std::optional(Header{length, Decoder::of("deflate")}) : std::nullopt;
   }
   if (magic == kPdfStream) {
     if (at.size() < magic.size() + 4) return std::nullopt;
     const size_t length = magic.size() + (at[magic.size()] == '\r' ? 2 : 1);
-    if (at[length - 1] == '\n' && has_zlib_header(at.subspan(length))) return Header{length, "deflate"};
+    if (at[length - 1] == '\n' && has_zlib_header(at.subspan(length)))
+      return Header{length, Decoder::of("deflate")};
   }
   return Header{magic.size()};
 }
@@ -103,17 +117,18 @@ void ArchiveSearch::find_entry() {
     is_busy_ = false;
     read_ += magic.offset - std::min(magic.offset, kLongestMagic - 1);
   } else {
-    const std::optional<Header> header = read_header(magic.bytes, unread.substr(magic.offset));
+    std::optional<Header> header = read_header(magic.bytes, unread.substr(magic.offset));
     is_busy_ = header.has_value();
     is_pdf_ |= magic.bytes == kPdf;
     read_ += magic.offset + (header ? header->length : 0);
-    if (header && !header->coding.empty()) begin_entry(header->coding);
+    has_stored_entry_ |= header && header->is_stored;
+    if (header && header->decoder) begin_entry(std::move(header->decoder));
   }
   clean_ = std::max(clean_, is_busy_ ? read_ : input_.size());
 }
 
-void ArchiveSearch::begin_entry(std::string_view coding) {
-  entry_ = {.decoder = Decoder::of(coding), .masker = {*hider_, *viewer_}, .clean_text = decoded_};
+void ArchiveSearch::begin_entry(std::unique_ptr<Decoder> decoder) {
+  entry_ = {.decoder = std::move(decoder), .masker = {*hider_, *viewer_}, .clean_text = decoded_};
   entry_->masker.options = {.keeps_length = true, .spares_harmless = true};
   if (!inner_) inner_ = std::make_unique<ArchiveSearch>(*hider_, *viewer_, depth_ - 1);
 }

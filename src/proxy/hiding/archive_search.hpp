@@ -1,5 +1,6 @@
-// Searches what is compressed within a body: the entries of a ZIP, gzip and zstd files, and a PDF's streams.
-// An address cannot be taken out of these, so their bytes wait until their text is known to be clean.
+// Searches what is compressed within a body: the entries of a ZIP, gzip, zstd, xz and bzip2 files, and a
+// PDF's streams. An address cannot be taken out of these, so their bytes wait until their text is known to be
+// clean.
 #pragma once
 
 #include <deque>
@@ -22,6 +23,8 @@ class ArchiveSearch {
   void give_up();
   /// Whether a step without further input would get on.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
+  /// Whether a ZIP entry has begun that is not compressed. Its checksum allows no edit either.
+  [[nodiscard]] bool has_stored_entry() const { return has_stored_entry_; }
   [[nodiscard]] size_t held_bytes() const { return input_.size() - passed_; }
   /// Those of them that have been read.
   [[nodiscard]] size_t waiting_bytes() const { return read_ - std::min(read_, clean_); }
@@ -43,7 +46,7 @@ class ArchiveSearch {
   };
 
   void find_entry();
-  void begin_entry(std::string_view coding);
+  void begin_entry(std::unique_ptr<Decoder> decoder);
   bool search_entry(bool is_last);
   void drop_used_input();
 
@@ -53,6 +56,7 @@ class ArchiveSearch {
   std::optional<Entry> entry_;
   std::unique_ptr<ArchiveSearch> inner_;
   bool is_pdf_ = false;
+  bool has_stored_entry_ = false;
   bool is_busy_ = false;
   std::uint64_t decoded_ = 0;
 

@@ -9,8 +9,7 @@
 namespace seawall::proxy {
 namespace {
 
-// A message begins with a byte of flags and four of length.
-constexpr size_t kHeaderBytes = 5;
+// A message's flags.
 constexpr std::uint8_t kCompressed = 0x01;
 constexpr std::uint8_t kKnownFlags = 0x83;
 /// Four times what gRPC's clients take by default.
@@ -85,6 +84,11 @@ ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Hea
   if (begins_midway(head) && text_.options.format == Format::protobuf)
     text_.options.format = Format::protobuf_midway;
   is_framed_ = is_framed(type) && !begins_midway(head);
+  if (is_framed_ && type.starts_with("application/grpc-web-text")) {
+    is_framed_ = false;
+    base64_frames_.emplace();
+    text_.options.format = Format::unknown;
+  }
   if (!is_framed_) return;
   for (const char* name : {"grpc-encoding", "Connect-Content-Encoding"}) {
     if (const std::string* coding = head.find(name)) message_coding_ = *coding;
@@ -99,7 +103,7 @@ bool ContentMasker::mask(std::string& part, bool is_last) {
   if (is_framed_) {
     if (!was_on_) return !hider_->is_on();  // its messages have not been followed
     std::string out;
-    if (!mask_messages(part, out) || (is_last && held_.size() > kHeaderBytes)) return false;
+    if (!mask_messages(part, out) || (is_last && held_.size() > kMessageHeaderBytes)) return false;
     part = std::move(out);
     if (!is_last) return true;
     std::string rest = std::exchange(held_, {});
@@ -107,15 +111,19 @@ bool ContentMasker::mask(std::string& part, bool is_last) {
     part += rest;
     return true;
   }
+  const bool can_edit = !archives_.has_stored_entry();
   if (!archives_.step(part, is_last)) return false;
-  text_.mask(part, is_last && !is_busy());
-  return true;
+  const bool ends_message = base64_frames_ && base64_frames_->follow(part);
+  const size_t edits_before = text_.edits();
+  text_.options.spares_harmless = !can_edit;
+  text_.mask(part, ends_message || (is_last && !is_busy()));
+  return can_edit || text_.edits() == edits_before;
 }
 
 bool ContentMasker::mask_messages(std::string_view input, std::string& out) {
   while (!input.empty()) {
     if (unread_ == 0) {
-      if (held_.empty() && (input[0] & ~kKnownFlags & 0xff) != 0) {  // an error page, or base64
+      if (held_.empty() && (input[0] & ~kKnownFlags & 0xff) != 0) {  // an error page
         is_framed_ = false;
         text_.options.format = Format::unknown;
         std::string rest(input);
@@ -123,10 +131,10 @@ bool ContentMasker::mask_messages(std::string_view input, std::string& out) {
         out += rest;
         return true;
       }
-      const std::string_view more = input.substr(0, kHeaderBytes - held_.size());
+      const std::string_view more = input.substr(0, kMessageHeaderBytes - held_.size());
       input.remove_prefix(more.size());
-      if (held_.append(more).size() < kHeaderBytes) break;
-      for (const std::uint8_t byte : as_bytes(held_).subspan(1)) unread_ = unread_ << 8 | byte;
+      if (held_.append(more).size() < kMessageHeaderBytes) break;
+      unread_ = message_length(held_);
       if ((held_[0] & kCompressed) == 0 || unread_ == 0) out += std::exchange(held_, {});
       if (!held_.empty() && unread_ > kMaxCompressedMessageBytes) return false;
       continue;
@@ -150,7 +158,7 @@ bool ContentMasker::finish_compressed(std::string& out) {
   const std::string message = std::exchange(held_, {});
   const std::unique_ptr<Decoder> decoder = Decoder::of(message_coding_);
   if (!decoder) return false;
-  std::string_view input = std::string_view(message).substr(kHeaderBytes);
+  std::string_view input = std::string_view(message).substr(kMessageHeaderBytes);
   std::string text;
   while (decoder->step(input, text) == Decoder::Step::went_on) {
     if (text.size() > kMaxCompressedMessageBytes) return false;

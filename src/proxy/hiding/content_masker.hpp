@@ -3,6 +3,7 @@
 #pragma once
 
 #include "proxy/hiding/archive_search.hpp"
+#include "proxy/hiding/base64_frames.hpp"
 
 namespace seawall::proxy {
 
@@ -39,6 +40,7 @@ class ContentMasker {
   bool was_on_;
   bool has_fixed_length_ = false;
   bool is_framed_ = false;
+  std::optional<Base64Frames> base64_frames_;
   std::string message_coding_;
   std::string held_;          // a message's header until it is whole, or all of a compressed message
   std::uint64_t unread_ = 0;  // of the present message
