@@ -449,5 +449,5 @@ def test_the_commands_find_a_request_that_followed_a_redirect():
 
 def test_a_redirect_can_be_freed_after_its_follower():
     mesh = Mesh().up()
-    require([mesh.ask(path, "pay").status for path in ("/old?status=307", "/pay?status=502")] == [307, 502], "no 502 came")
+    require([mesh.ask(path, "pay").status for path in ("/old?status=307&to=/pay%3Fstatus=502", "/pay?status=502")] == [307, 502], "no 502 came")
     assert [mesh.must("ledger resolve pay not-run").partition(":")[0] for _ in range(2)] == ["answered", "unused"]
