@@ -26,8 +26,7 @@ def test_a_detoured_upload_outlives_the_stop_of_its_host():
     assert client.ask(key="file", body=pieces(), headers={"Content-Length": PIECES * len(PIECE)}, timeout=30).label == "200"
 
 
-@pytest.mark.parametrize("has_length", [True, pytest.param(False, marks=pytest.mark.open_bug(
-    "an answer without a length is taken for an event stream"))])
+@pytest.mark.parametrize("has_length", [True, False])
 def test_a_download_that_its_application_paces_outlives_a_stop(has_length):
     mesh = Mesh(extra=SHORT).up()
 

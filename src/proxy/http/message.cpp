@@ -93,6 +93,16 @@ void write_answer(std::string& out, const Answer& answer, std::string_view metho
   write_body(out, answer.body, framing, true, answer.trailers);
 }
 
+bool is_live(const Head& head) {
+  static constexpr std::array<std::string_view, 7> kWords = {
+      "event-stream", "ndjson", "jsonl", "json-seq", "stream+json", "x-mixed-replace", "grpc"};
+  const std::string* type = head.find("Content-Type");
+  return head.has_item("X-Accel-Buffering", "no") ||
+         (type != nullptr && std::ranges::any_of(kWords, [&](std::string_view word) {
+            return contains_ignoring_case(*type, word);
+          }));
+}
+
 void add_date(Head& head) {
   if (head.find("Date") != nullptr) return;
   const std::time_t now = std::time(nullptr);

@@ -63,6 +63,9 @@ void write_body(std::string& out, std::string_view part, Framing framing, bool i
 /// Appends a whole answer to a request with that method, in chunks if it has trailers.
 void write_answer(std::string& out, const Answer& answer, std::string_view method);
 
+/// Whether the client acts on each part of this answer as it comes.
+bool is_live(const Head& head);
+
 /// Adds the present time as Date, unless the head has one.
 void add_date(Head& head);
 

@@ -21,17 +21,6 @@ constexpr Duration kCodedHold = 5s;
 constexpr Duration kLongHold = 1s;
 constexpr Duration kBriefHold = 100ms;
 
-/// Whether the client acts on each part as it comes.
-bool is_live(const Head& head) {
-  static constexpr std::array<std::string_view, 7> kWords = {
-      "event-stream", "ndjson", "jsonl", "json-seq", "stream+json", "x-mixed-replace", "grpc"};
-  const std::string* type = head.find("Content-Type");
-  return head.has_item("X-Accel-Buffering", "no") ||
-         (type != nullptr && std::ranges::any_of(kWords, [&](std::string_view word) {
-            return contains_ignoring_case(*type, word);
-          }));
-}
-
 /// Asks for no answer that could not be searched, as frames that an extension of WebSocket has compressed.
 IncomingRequest& searchable(IncomingRequest& request, Context& context, const Service& service) {
   if (!service.hider.is_on()) return request;
