@@ -24,10 +24,9 @@ A maintenance page and a proxy's error page for a charge that timed out are the 
 Unlike 429, ordinary software sends these after a charge, so the brief's promise wins. Under the defaults a payment that meets such a 503 fails until it is resolved, and so does one whose
 client starts again with a new token behind a redirect: that redirect may not run again, nor be shown to other credentials.
 
-**Left.** Any other request is taken for the follower, so a retry with a changed body runs again, as it did in 0.2.0. A claim has one hash of target and body together, so the ledger cannot see which of them differs.
-Comparing with `Location` would refuse clients that come back through another host. Neither was tried in code.
+At first any other request was taken for the follower. That was [a bug of its own](bug-changed-retry-follows-a-redirect.md).
 
 **Cost.** A 408 or 503 that did come instead of the work is replayed until it is resolved. Listing it brings the old way back, as the independent check and the SDKs' test now do for their applications.
 A request that follows a redirect takes up to two more round trips for each step, and gets 422 at a gateway of 0.2.0. A redirect to the very same URL is replayed in a loop.
 
-**Tests.** `before_a_declining_status`, `chain_of_redirects`, `followed_a_redirect`, `redirect_that_left_it_unread`. Expected to fail: `before_a_429`, `met_a_503`, `token_behind_a_redirect`, `changed_retry`.
+**Tests.** `before_a_declining_status`, `chain_of_redirects`, `followed_a_redirect`, `redirect_that_left_it_unread`. Expected to fail: `before_a_429`, `met_a_503`, `token_behind_a_redirect`. tests/faults/test_look_alikes.py plays the opposite history of each.

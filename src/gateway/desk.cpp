@@ -25,7 +25,8 @@ ledger::KeyedRequest keyed_request(const wire::Question& question) {
           .former_account = keyed.former_account(),
           .edition = keyed.edition(),
           .is_partial = question.long_body(),
-          .earlier_credentials = {keyed.earlier_credentials().begin(), keyed.earlier_credentials().end()}};
+          .earlier_credentials = {keyed.earlier_credentials().begin(), keyed.earlier_credentials().end()},
+          .cookies = keyed.cookies()};
 }
 
 Refusal refusal_for(ledger::Verdict verdict) {

@@ -257,6 +257,7 @@ void Front::tick(Instant now) {
     return permits;
   });
   crew_.set_conditions(conditions);
+  for (const Endpoint& application : limbo_.backlogged()) crew_.tell_of_backlog(application);
   desk_.tick(now, reaches_most_gateways(node_));
   detours_.tick(now);
 

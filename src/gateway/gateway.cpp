@@ -24,7 +24,7 @@ class Gateway {
             [](const http::Response& answer) {
               return proxy::encode_resolution(answer.status, answer.content_type, answer.body);
             },
-            proxy::stored_status),
+            proxy::stored_status, proxy::read_redirect),
         rules_(node_, [this] { return sample_clients(); }),
         store_witness_(node_),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), tunnel_handlers(), directories.state),

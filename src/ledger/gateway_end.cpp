@@ -12,9 +12,10 @@ constexpr Duration kFlushPeriod = 1ms;
 constexpr size_t kMaxRedirects = 8;
 constexpr const char* kUnknownGateway = "unknown";
 
-GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status)
+GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect read_redirect)
     : node_(node),
       read_status_(std::move(read_status)),
+      read_redirect_(std::move(read_redirect)),
       keyring_(Keyring::load(node.directories().config / identity::files::kLedgerKey)),
       station_(node,
                {.on_message = [this](NodeId from, const Envelope& envelope) { receive(from, envelope); },
@@ -124,7 +125,9 @@ void GatewayEnd::claim(const KeyedRequest& request, OnVerdict on_verdict) {
              .edition = edition,
              // The rest of a long body goes to the application before it can be compared.
              .is_repeatable = edition->repeat_lost && !request.is_partial,
-             .earlier_bindings = std::move(earlier_bindings)});
+             .earlier_bindings = std::move(earlier_bindings),
+             .destination = {std::string(request.host), std::string(request.target),
+                             std::string(request.cookies)}});
 }
 
 std::string_view GatewayEnd::Case::binding_beside(const Attempt* rival) const {
@@ -154,27 +157,39 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
     if (finding.won) settle(*finding.won, State::released);
     return conclude(claim, Verdict::unavailable, {});
   }
+  if (finding.won && !claim.may_run && claim.attempt.request == Request::claim) {
+    settle(*finding.won, State::released);
+    return conclude(claim, Verdict::mismatch, {});
+  }
   const auto is_alive = [this](std::uint64_t run) { return owners_.is_live(run); };
   const Attempt* rival = leading_attempt(finding.rivals);
   const Verdict verdict = judge(finding, claim.attempt.key, claim.binding_beside(rival), keyring_, is_alive);
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
     return repeat(std::move(claim), std::move(finding));
-  const bool may_follow = verdict == Verdict::mismatch && claim.redirects.size() < kMaxRedirects;
+  const bool differs =
+      verdict == Verdict::mismatch || verdict == Verdict::in_use || verdict == Verdict::answer_withheld;
+  const bool may_follow = differs && claim.redirects.size() < kMaxRedirects;
   const std::optional<int> status = may_follow ? stored_status(finding) : std::nullopt;
-  const bool follows_redirect = is_redirect(status);
+  const bool meets_redirect = read_redirect_ && is_redirect(status);
   // One voter's word is enough only for an answer that nobody can have set aside since.
   if (!finding.majority_heard &&
-      (follows_redirect ||
+      (meets_redirect ||
        (verdict == Verdict::replay &&
         (rival->is_supplied() || (read_status_ && is_failure(read_status_(finding.answer))))))) {
     if (claim.answers == Owner::Answers::of_a_majority) return conclude(claim, Verdict::unavailable, {});
     claim.answers = Owner::Answers::of_a_majority;
     return try_claim(std::move(claim));
   }
-  if (follows_redirect) return follow_redirect(std::move(claim), finding.rivals);
+  if (meets_redirect) {
+    Redirect redirect = read_redirect_(stored_answer(finding).value(), claim.destination);
+    if (redirect.is_followed) return follow_redirect(std::move(claim), finding.rivals, true);
+    if (verdict != Verdict::mismatch && !redirect.for_anyone.empty())
+      return conclude(claim, Verdict::replay, {.answer = std::move(redirect.for_anyone)});
+  }
   const bool may_be_stale =
       (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
-  if (may_follow && !status && !may_be_stale && finding.majority_heard)
+  if (may_follow && verdict == Verdict::mismatch && (meets_redirect || !status) && !may_be_stale &&
+      finding.majority_heard)
     return look_for_follower(std::move(claim), std::move(finding.rivals));
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
   inquiries_.ask(*rival, Clock::now(),
@@ -187,21 +202,26 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
                  });
 }
 
-std::optional<int> GatewayEnd::stored_status(const Finding& finding) const {
+std::optional<std::string> GatewayEnd::stored_answer(const Finding& finding) const {
   const Attempt* leading = leading_attempt(finding.rivals);
-  if (!read_status_ || leading == nullptr) return std::nullopt;
-  const auto answer = keyring_.open(leading->key, leading->binding(), finding.answer);
+  if (leading == nullptr) return std::nullopt;
+  return keyring_.open(leading->key, leading->binding(), finding.answer);
+}
+
+std::optional<int> GatewayEnd::stored_status(const Finding& finding) const {
+  const auto answer = read_status_ ? stored_answer(finding) : std::nullopt;
   return answer ? read_status_(*answer) : std::nullopt;
 }
 
-// An answer that is no longer stored was a redirect if a request has followed it. That one may have run, and
-// its client must not be told to use a new key.
+// The request may belong further down a chain of redirects. An answer that is no longer stored was a redirect
+// too if a request has followed it. That one may have run, and its client must not be told to use a new key.
 void GatewayEnd::look_for_follower(Case claim, Attempts rivals) {
   const Key next = keyring_.key_after_redirect(claim.attempt.key);
   owner_.look_up(
       next,
       [this, claim = std::move(claim), rivals = std::move(rivals)](const Finding& finding) mutable {
-        if (leading_attempt(finding.rivals) != nullptr) return follow_redirect(std::move(claim), rivals);
+        if (leading_attempt(finding.rivals) != nullptr)
+          return follow_redirect(std::move(claim), rivals, false);
         conclude(claim, finding.majority_heard ? Verdict::mismatch : Verdict::unavailable, {});
       },
       Clock::now());
@@ -209,13 +229,14 @@ void GatewayEnd::look_for_follower(Case claim, Attempts rivals) {
 }
 
 // The application may have acted before it redirected, so that request keeps its key and its answer.
-void GatewayEnd::follow_redirect(Case claim, const Attempts& rivals) {
+void GatewayEnd::follow_redirect(Case claim, const Attempts& rivals, bool may_run) {
   const Keyring::Note note = keyring_.open_note(claim.attempt.key, claim.note).value();
   claim.attempt.key = keyring_.key_after_redirect(claim.attempt.key);
   claim.note = keyring_.seal_note(claim.attempt.key,
                                   {.service = note.service, .key = note.key, .account = note.account},
                                   note.unix_s, note.prior_key);
   claim.asked_again = false;
+  claim.may_run = may_run;
   claim.answers = Owner::Answers::of_any_voter;
   claim.redirects.push_back(successor_of(rivals));
   try_claim(std::move(claim));

@@ -18,7 +18,7 @@ class GatewayEnd {
  public:
   using OnVerdict = std::function<void(Verdict, Finding)>;
 
-  GatewayEnd(node::Node& node, ReadStatus read_status);
+  GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect read_redirect);
 
   /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
   void claim(const KeyedRequest& request, OnVerdict on_verdict);
@@ -66,6 +66,8 @@ class GatewayEnd {
     std::vector<Attempt> redirects;
     Owner::Answers answers = Owner::Answers::of_any_voter;
     std::vector<std::string> earlier_bindings;
+    Destination destination;
+    bool may_run = true;  ///< False behind a redirect that leads elsewhere.
 
     /// The rival's binding if this request would once have had it, and otherwise its own.
     [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;
@@ -73,9 +75,10 @@ class GatewayEnd {
 
   void try_claim(Case claim);
   void weigh(Case claim, Finding finding);
+  [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
   [[nodiscard]] std::optional<int> stored_status(const Finding& finding) const;
   void look_for_follower(Case claim, Attempts rivals);
-  void follow_redirect(Case claim, const Attempts& rivals);
+  void follow_redirect(Case claim, const Attempts& rivals, bool may_run);
   void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void configure();
@@ -89,6 +92,7 @@ class GatewayEnd {
 
   node::Node& node_;
   ReadStatus read_status_;
+  ReadRedirect read_redirect_;
   Keyring keyring_;
   KeyEditions editions_{keyring_.fingerprint()};
   Station station_;

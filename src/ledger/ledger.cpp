@@ -80,8 +80,9 @@ void Claim::complete(std::optional<std::string_view> answer, int status) {
   holder_->settle(holder_->state_after(status, answer), answer.value_or(""));
 }
 
-Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status)
-    : gateway_(std::make_shared<GatewayEnd>(node, read_status)) {
+Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status,
+               ReadRedirect read_redirect)
+    : gateway_(std::make_shared<GatewayEnd>(node, read_status, std::move(read_redirect))) {
   add_key_api(node, *gateway_, std::move(encode_answer), std::move(read_status));
   add_lost_api(node, *gateway_);
 }

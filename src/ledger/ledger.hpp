@@ -60,7 +60,8 @@ using EncodeAnswer = std::function<std::string(const http::Response&)>;
 /// Use it from the loop's thread only. It adds its own status, metrics and API to the node.
 class Ledger {
  public:
-  Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status = {});
+  Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status = {},
+         ReadRedirect read_redirect = {});
   ~Ledger();
 
   /// Calls back exactly once, within a few seconds and never before it returns.

@@ -36,6 +36,7 @@ struct KeyedRequest {
   bool is_partial = false;  ///< `body` covers only its start.
   /// What `credential` would have been under earlier settings, by which more fields had to be equal.
   std::vector<std::string_view> earlier_credentials;
+  std::string_view cookies;  ///< Only for Destination.
 
   bool operator==(const KeyedRequest&) const = default;
 };
@@ -64,6 +65,21 @@ using ReadStatus = std::function<std::optional<int>(const std::string&)>;
 inline bool is_redirect(std::optional<int> status) {
   return status == 307 || status == 308;
 }
+
+/// What can show that a request follows a redirect.
+struct Destination {
+  std::string host;
+  std::string target;
+  std::string cookies;
+};
+
+/// What a stored redirect means for another request with its key.
+struct Redirect {
+  bool is_followed = false;
+  /// An answer in its place that any credential may read, or empty.
+  std::string for_anyone;
+};
+using ReadRedirect = std::function<Redirect(const std::string&, const Destination&)>;
 
 /// Such an answer may have come from a proxy before the application, so an operator may set it aside. Any
 /// other shows that the request ran.

@@ -1,5 +1,7 @@
 find_package(BZip2 REQUIRED)
 find_package(LibLZMA REQUIRED)
+find_package(CURL REQUIRED)
 find_package(ZLIB REQUIRED)
 pkg_check_modules(brotli REQUIRED IMPORTED_TARGET libbrotlidec)
-seawall_library(proxy base detour BZip2::BZip2 LibLZMA::LibLZMA ZLIB::ZLIB PkgConfig::brotli PkgConfig::zstd)
+seawall_library(proxy base detour BZip2::BZip2 CURL::libcurl LibLZMA::LibLZMA ZLIB::ZLIB PkgConfig::brotli
+                PkgConfig::zstd)

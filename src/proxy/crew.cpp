@@ -171,6 +171,11 @@ void Crew::set_conditions(wire::Conditions conditions) {
   for (const auto& [id, member] : members_) *outbox(*member).mutable_conditions() = conditions_;
 }
 
+void Crew::tell_of_backlog(const Endpoint& application) {
+  for (const auto& [id, member] : members_)
+    outbox(*member).add_backlogged_applications(application.to_string());
+}
+
 void Crew::ban(const IpAddress& source) {
   for (const auto& [id, member] : members_) {
     outbox(*member).add_banned_addresses(source.bytes().data(), source.bytes().size());

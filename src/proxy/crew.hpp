@@ -47,6 +47,8 @@ class Crew {
   void set_conditions(wire::Conditions conditions);
   /// Has the workers drop that source's connections.
   void ban(const IpAddress& source);
+  /// Each worker closes one idle connection to that application.
+  void tell_of_backlog(const Endpoint& application);
   /// Has its worker close it, once a request that has arrived has its answer.
   void evict(std::uint64_t connection, bool must_hurry = false);
 

@@ -20,6 +20,7 @@ constexpr int kSecondsOfPatience = 3;
 /// Between probes. An application may get to a probe before the end of its backlog, so it has caught up only
 /// once it has answered the next one too.
 constexpr Duration kRest = 500ms;
+constexpr Duration kNotableWait = 200ms;
 
 bool was_ended_by_peer(int socket) {
   int error = 0;
@@ -61,6 +62,7 @@ class Limbo::Prober {
 
   [[nodiscard]] bool doubts_previous_run() const { return Clock::now() < previous_run_lapses_; }
   [[nodiscard]] bool is_deaf() const { return is_deaf_; }
+  [[nodiscard]] bool is_backlogged() const { return attempt_ && Clock::now() - began_ >= kNotableWait; }
 
  private:
   struct Held {
@@ -230,6 +232,14 @@ void Limbo::on_read(const Endpoint& application) {
 bool Limbo::bars(const Endpoint& application) const {
   const Prober* prober = find(application);
   return prober != nullptr && (prober->is_deaf() || prober->doubts_previous_run());
+}
+
+std::vector<Endpoint> Limbo::backlogged() const {
+  std::vector<Endpoint> applications;
+  for (const auto& [application, prober] : probers_) {
+    if (prober->is_backlogged()) applications.push_back(application);
+  }
+  return applications;
 }
 
 bool Limbo::doubts_previous_run() const {

@@ -53,6 +53,8 @@ class Limbo {
 
   /// Whether nothing may be sent to it: after the start, and while it leaves a probe unanswered for long.
   [[nodiscard]] bool bars(const Endpoint& application) const;
+  /// Those that have a probe and leave it waiting, and so other new connections too.
+  [[nodiscard]] std::vector<Endpoint> backlogged() const;
   /// Whether the previous run's requests may still take up more of this gateway's share than is held.
   [[nodiscard]] bool doubts_previous_run() const;
 

@@ -22,7 +22,7 @@ def test_a_payment_that_ran_before_a_declining_status_does_not_run_again():
 
 
 def test_each_request_in_a_chain_of_redirects_runs_once():
-    mesh, chain = Mesh(THREE).up(), ["/pay?status=308", "/v2/pay?status=307", "/receipt"]
+    mesh, chain = Mesh(THREE).up(), ["/pay?status=308&to=/v2/pay%3Fstatus=307%26to=../receipt", "/v2/pay?status=307&to=../receipt", "/receipt"]
     assert [mesh.ask(path, "pay").label for path in chain] == ["308", "307", "200"]
     assert [mesh.ask(path, "pay").label for path in chain] == ["308 replay", "307 replay", "200 replay"]
     assert mesh.ask("/other", "pay").label == "422 key_mismatch"
@@ -47,18 +47,58 @@ def test_a_payment_that_met_a_503_with_retry_after_runs_on_its_retry():
     assert mesh.ask(key="pay").label == "200"
 
 
+def refusing(token):
+    return lambda request: (request.read_body(), request.answer(401)) if (request.path, request.headers["Authorization"]) == ("/pay", token) else pay(request)
+
+
 @pytest.mark.open_bug("the redirect may have come after a charge, and is not replayed under other headers")
 def test_a_client_may_refresh_its_token_behind_a_redirect():
     mesh, old, new = Mesh().up(), {"Authorization": "old"}, {"Authorization": "new"}
-    require([mesh.ask(path, "pay", headers=old).status for path in ("/old?status=307", "/pay?status=401")] == [307, 401], "no 401 came")
+    mesh.handle_with(refusing("old"))
+    require([mesh.ask(path, "pay", headers=old).status for path in ("/old?status=307", "/pay")] == [307, 401], "no 401 came")
     assert [mesh.ask(path, "pay", headers=new).status for path in ("/old?status=307", "/pay")] == [307, 200]
 
 
-@pytest.mark.open_bug("the ledger takes any other request with that key to follow the redirect")
 def test_a_changed_retry_of_a_redirected_request_does_not_run():
     mesh = Mesh().up()
     require(mesh.ask("/pay?status=307", "pay", body=b"amount=500&try=1").status == 307, "no redirect came")
     assert mesh.ask("/pay?status=307", "pay", body=b"amount=500&try=2").label == "422 key_mismatch"
+    assert mesh.ask("/pay?status=307&try=3", "pay").label == "422 key_mismatch"
+    assert [mesh.ask(key="pay").label for _ in range(2)] == ["200", "200 replay"]
+    assert mesh.runs("pay") == 2
+
+
+def test_a_changed_retry_does_not_take_the_place_of_a_later_step():
+    mesh, first = Mesh().up(), "/old?status=307&to=/new%3Fstatus=307"
+    require([mesh.ask(path, "pay").status for path in (first, "/new?status=307")] == [307, 307], "no redirects came")
+    assert [mesh.ask(path, "pay", body=b"try=2").label for path in (first, "/new?status=307")] == ["422 key_mismatch"] * 2
+    assert mesh.ask(key="pay").label == "200"
+
+
+def test_a_client_may_follow_a_redirect_that_only_sets_a_cookie():
+    mesh, cookie = Mesh().up(), {"Cookie": "a=b; seen=1"}
+    mesh.handle_with(lambda request: pay(request) if request.headers["Cookie"] else (
+        request.read_body(), request.answer(307, b"", {"Location": "/pay", "Set-Cookie": "seen=1; Path=/"})))
+    assert [mesh.ask(key="pay").label for _ in range(2)] == ["307", "307 replay"]
+    assert mesh.ask(key="pay", headers={"Authorization": "new"}).label == "409 key_in_use"
+    assert [mesh.ask(key="pay", headers=cookie).label for _ in range(2)] == ["200", "200 replay"]
+
+
+def test_a_client_may_refresh_its_token_after_a_router_has_added_a_slash():
+    mesh, old, new = Mesh().up(), {"Authorization": "old"}, {"Authorization": "new"}
+
+    def route(request):
+        request.read_body()
+        if request.path == "/pay":
+            return request.answer(307, b"private", {"Location": "http://pay.example/pay/", "Set-Cookie": "private=1"})
+        request.answer(401 if request.headers["Authorization"] == "old" else 200)
+    mesh.handle_with(route)
+    require([mesh.ask(path, "pay", headers=old).status for path in ("/pay", "/pay/")] == [307, 401], "no 401 came")
+    again = mesh.ask("/pay", "pay", headers=new)
+    assert (again.label, again.headers["Location"]) == ("307 replay", "http://pay.example/pay/")
+    assert b"private" not in again.body + again.headers.as_bytes()
+    assert [mesh.ask("/pay/", "pay", headers=headers).label for headers in (new, old)] == ["200", "409 key_in_use"]
+    assert mesh.runs("pay") == 3
 
 
 def test_a_long_upload_may_follow_a_redirect_that_left_it_unread():

@@ -9,13 +9,15 @@ from rig.mesh import Mesh
 from rig.shell import background, paced, require, sh, spawn
 
 SERVER = """
-import http.server, ssl, sys
+import http.server, os, ssl, sys
 class Request(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        self.close_connection = self.path == "/unframed"
+        self.close_connection = self.path in ("/unframed", "/crash")
         self.wfile.write(b"HTTP/1.1 200 OK\\r\\n" + (b"" if self.close_connection else b"Content-Length: 4\\r\\n") + b"\\r\\npaid")
+        if self.path == "/crash":
+            os._exit(1)  # before " nothing"
 server = http.server.HTTPServer(("", 8080), Request)
 if "tls" in sys.argv:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -33,16 +35,23 @@ def start(extra="", arguments=""):
     return mesh.up()
 
 
-@pytest.mark.open_bug("without TLS's alert, the end of an answer without a length looks like a crash")
-def test_an_answer_that_ends_with_a_bare_close_of_tls_is_passed_on():
+def start_with_tls():
     sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=app -keyout app.key -out app.pem "
        "-addext subjectAltName=DNS:app.example")
     mesh = start(f'[gateway.service.payments]\ntls_name = "app.example"\ntls_ca = "{Path("app.pem").resolve()}"\n', "tls")
     require(mesh.ask().status == 200, "an answer with a length failed")
-    assert mesh.ask("/unframed").status == 200
+    return mesh
 
 
-@pytest.mark.open_bug("a connection that is reused without a pause keeps the server's only process")
+@pytest.mark.open_bug("without TLS's alert, the end of an answer without a length looks like the crash of the next test")
+def test_an_answer_that_ends_with_a_bare_close_of_tls_is_passed_on():
+    assert start_with_tls().ask("/unframed").status == 200
+
+
+def test_an_answer_that_a_crash_cuts_is_not_passed_on_as_whole():
+    assert start_with_tls().ask("/crash").label == "502 outcome_unknown"
+
+
 def test_a_steady_client_does_not_starve_another_at_a_server_with_one_process():
     mesh = start()
     steady = mesh.client()

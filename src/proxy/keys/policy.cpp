@@ -9,6 +9,7 @@
 #include "ledger/key_account.hpp"
 #include "ledger/request.hpp"
 #include "proxy/keys/digests.hpp"
+#include "proxy/keys/redirect.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -115,6 +116,7 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
   keyed.set_method(request.method);
   keyed.set_host(host_of(request, sender));
   keyed.set_target(request.target);
+  keyed.set_cookies(cookies_of(request));
   keyed.set_body_digest(std::move(body_digest));
   return keyed;
 }

@@ -3,9 +3,8 @@
 #include <absl/strings/ascii.h>
 
 #include "base/error.hpp"
-#include "ledger/request.hpp"
 #include "proxy/http/parser.hpp"
-#include "proxy/worker.pb.h"
+#include "proxy/keys/redirect.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -16,7 +15,8 @@ constexpr std::string_view kAnyMethod = "POST";
 
 }  // namespace
 
-std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail) {
+std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail,
+                                         const Head* request) {
   wire::StoredAnswer stored;
   stored.set_version(kFormatVersion);
   if (tail) {
@@ -25,6 +25,9 @@ std::optional<std::string> encode_stored(const Answer* answer, const std::option
     if (tail->whole_bytes) stored.set_tail_whole_bytes(*tail->whole_bytes);
   }
   if (answer != nullptr) write_answer(*stored.mutable_message(), *answer, kAnyMethod);
+  if (answer != nullptr && request != nullptr) {
+    if (auto onward = onward_of(*request, answer->head)) *stored.mutable_onward() = std::move(*onward);
+  }
   if (stored.ByteSizeLong() > ledger::kMaxAnswerBytes) stored.clear_message();
   if (stored.message().empty() && !tail) return std::nullopt;
   return stored.SerializeAsString();
@@ -60,6 +63,21 @@ std::string encode_resolution(int status, const std::string& content_type, std::
 std::optional<int> stored_status(const std::string& bytes) {
   const StoredAnswer stored = decode_stored(bytes);
   return stored.answer ? std::optional(stored.answer->head.status) : std::nullopt;
+}
+
+// A Location that only mends a slash tells a client nothing that it has not sent. The rest of the answer may.
+ledger::Redirect read_redirect(const std::string& bytes, const ledger::Destination& destination) {
+  wire::StoredAnswer stored;
+  const auto [answer, tail] = decode_stored(bytes);
+  if (!answer || !stored.ParseFromString(bytes) || !stored.has_onward()) return {};
+  ledger::Redirect redirect{.is_followed = follows(stored.onward(), destination)};
+  if (stored.onward().only_mends_slash()) {
+    const std::string& location = *answer->head.find("Location");
+    Answer bare = make_answer(answer->head.status, "text/plain", {});
+    bare.head.set("Location", location.substr(0, location.find('#')));
+    redirect.for_anyone = encode_stored(&bare, tail).value_or("");
+  }
+  return redirect;
 }
 
 }  // namespace seawall::proxy

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "ledger/request.hpp"
 #include "proxy/http/message.hpp"
 #include "proxy/keys/digests.hpp"
 
@@ -15,7 +16,9 @@ struct StoredAnswer {
 };
 
 /// Leaves out an answer that is too long for the ledger. Nothing if there is then nothing to store.
-std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail);
+/// A redirect can be followed only if its request is given.
+std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail,
+                                         const Head* request = nullptr);
 /// Empty if it is of a format that this release cannot read.
 StoredAnswer decode_stored(const std::string& bytes);
 
@@ -23,5 +26,6 @@ StoredAnswer decode_stored(const std::string& bytes);
 std::string encode_resolution(int status, const std::string& content_type, std::string body);
 /// Nothing if no answer was kept.
 std::optional<int> stored_status(const std::string& bytes);
+ledger::Redirect read_redirect(const std::string& bytes, const ledger::Destination& destination);
 
 }  // namespace seawall::proxy

@@ -260,7 +260,7 @@ bool Exchange::withholds(const Head& head) const {
 void Exchange::on_answer(const Answer* copy) {
   if (!keyed_) return ticket_.report_answered(status_, std::nullopt);
   if (relay_->answers_whole_request())
-    return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest()));
+    return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
   const bool rejects = status_ / 100 == 4 || ledger::is_redirect(status_);
   if (!rejects && !relay_->upload_was_cut()) return ticket_.close();
   ticket_.leave_key_unused();

@@ -14,6 +14,8 @@ constexpr Duration kMaxRest = 1s;
 constexpr Duration kTrial = 200ms;
 constexpr Duration kShortestAttempt = 400ms;
 constexpr Duration kAvoidAfterFailure = 2s;
+/// The news of a backlog is repeated within this, for as long as it lasts.
+constexpr Duration kBacklogNews = 250ms;
 constexpr size_t kMaxAttempts = 3;
 
 }  // namespace
@@ -41,6 +43,7 @@ Pool::Lease::~Lease() {
 
 void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeout) {
   if (member_.is_retired || (!member_.keeps_connections && !member_.resting.empty())) return stream_.reset();
+  if (Clock::now() < std::exchange(member_.owes_close_until, {})) return stream_.reset();
   stream_->attach(nullptr);
   const Duration rest = idle_timeout ? std::min(kMaxRest, *idle_timeout / 2) : kMaxRest;
   member_.resting.push_back({std::move(stream_), Clock::now(), answered + rest});
@@ -128,6 +131,17 @@ void Pool::succeed(Pool& old) {
 
 void Pool::set_health(std::map<Endpoint, Health> health) {
   for (Member& member : members_) member.health = health[member.endpoint];
+}
+
+void Pool::give_up_one(const Endpoint& application) {
+  for (Member& member : members_) {
+    if (member.endpoint != application) continue;
+    if (member.resting.empty()) {
+      member.owes_close_until = Clock::now() + kBacklogNews;
+    } else {
+      member.resting.pop_front();
+    }
+  }
 }
 
 void Pool::close_stale(Instant now) {

@@ -61,6 +61,9 @@ class Pool {
   void succeed(Pool& old);
   /// Those that are left out are well.
   void set_health(std::map<Endpoint, Health> health);
+  /// Closes one connection to it, as soon as one is idle. A server with a process for each can then take
+  /// another.
+  void give_up_one(const Endpoint& application);
   void close_stale(Instant now);
   /// Whether the operator has said that the applications bear `Expect: 100-continue`.
   [[nodiscard]] bool expects_continue() const { return expects_continue_; }
@@ -78,6 +81,7 @@ class Pool {
     Health health = Health::well;
     bool keeps_connections = false;
     bool is_retired = false;
+    Instant owes_close_until;
     Instant avoid_until;
     size_t busy = 0;
     std::deque<Resting> resting;  // the newest is last, and is taken first

@@ -83,6 +83,10 @@ void Worker::on_message(std::string_view bytes) {
     context_.pipes.receive(parcel, std::bind_front(&Worker::receive_guest, this));
   for (const std::uint64_t number : inbox_.evicted_connections()) newly_evicted_[number] = false;
   for (const std::uint64_t number : inbox_.hurried_connections()) newly_evicted_[number] = true;
+  for (const std::string& application : inbox_.backlogged_applications()) {
+    for (const auto& [name, service] : services_)
+      service->pool.give_up_one(Endpoint::parse(application).value());
+  }
   for (const std::string& address : inbox_.banned_addresses()) {
     newly_banned_.insert(IpAddress::from_bytes(as_bytes(address)));
   }

@@ -80,15 +80,18 @@ class Request(BaseHTTPRequestHandler):
 
 
 def pay(request):
-    """The usual `handle`: a line of JSON with a new receipt number. ?delay=S&size=N&status=C steer it, and ?hang_up=1."""
+    """The usual `handle`: a line of JSON with a new receipt number. ?delay=S&size=N&status=C steer it, and ?hang_up=1.
+    A 307 or 308 leads to ?to=TARGET, or else to /pay."""
     request.read_body()
     time.sleep(float(request.query.get("delay", 0)))
     if "hang_up" in request.query:
         return request.hang_up()
     peer = request.client_address[0].rpartition(".")[2]  # a whole address would be masked
     line = json.dumps({"key": request.key, "receipt": next(receipt_numbers), "peer": peer})
-    request.answer(int(request.query.get("status", 200)), line.encode() + b"\n" + os.urandom(int(request.query.get("size", 0))),
-                   {"Content-Type": "application/octet-stream"})
+    status = int(request.query.get("status", 200))
+    location = {"Location": request.query.get("to", "/pay")} if status in (307, 308) else {}
+    request.answer(status, line.encode() + b"\n" + os.urandom(int(request.query.get("size", 0))),
+                   {"Content-Type": "application/octet-stream"} | location)
 
 
 class Application(ThreadingHTTPServer):

@@ -1,0 +1,101 @@
+#include "proxy/keys/redirect.hpp"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <curl/curl.h>
+
+#include <memory>
+
+namespace seawall::proxy {
+namespace {
+
+using CurlText = std::unique_ptr<char, decltype(&curl_free)>;
+
+/// A URL without what clients write differently: scheme, port, escapes, dot segments and fragment.
+struct Place {
+  std::string host;
+  std::string path;
+  std::string query;
+
+  [[nodiscard]] std::string target() const { return absl::StrCat(path, "?", query); }
+};
+
+std::string part_of(CURLU* url, CURLUPart part) {
+  char* found = nullptr;
+  if (curl_url_get(url, part, &found, 0) != CURLUE_OK) return {};
+  const CurlText escaped(found, curl_free);
+  int size = 0;
+  const CurlText plain(curl_easy_unescape(nullptr, escaped.get(), 0, &size), curl_free);
+  std::string text(plain.get(), size);
+  std::ranges::replace(text, '+', ' ');
+  return text;
+}
+
+/// Where `location`, if there is one, leads from that request.
+std::optional<Place> place_of(const std::string& host, const std::string& target,
+                              const std::string* location = nullptr) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(curl_url(), curl_url_cleanup);
+  const auto go_to = [&](const std::string& reference) {
+    return curl_url_set(url.get(), CURLUPART_URL, reference.c_str(), CURLU_ALLOW_SPACE) == CURLUE_OK;
+  };
+  if (!go_to(absl::StrCat("http://", host, target))) return std::nullopt;
+  // Given only a fragment, curl would drop the last segment of the path.
+  const std::string reference = location != nullptr ? location->substr(0, location->find('#')) : "";
+  if (!reference.empty() && !go_to(reference)) return std::nullopt;
+  return Place{absl::AsciiStrToLower(part_of(url.get(), CURLUPART_HOST)), part_of(url.get(), CURLUPART_PATH),
+               part_of(url.get(), CURLUPART_QUERY)};
+}
+
+/// `name=value` each, and of Set-Cookie its attributes behind that.
+std::vector<std::string> pairs_of(const std::string& value) {
+  std::vector<std::string> pairs = absl::StrSplit(value, ';');
+  for (std::string& pair : pairs) absl::StripAsciiWhitespace(&pair);
+  return pairs;
+}
+
+}  // namespace
+
+std::string cookies_of(const Head& request) {
+  std::string cookies;
+  for (const Field& field : request.fields) {
+    if (field.is("Cookie")) absl::StrAppend(&cookies, field.value, ";");
+  }
+  return cookies;
+}
+
+std::optional<wire::StoredAnswer::Onward> onward_of(const Head& request, const Head& answer) {
+  const std::string* location = answer.find("Location");
+  if (!ledger::is_redirect(answer.status) || location == nullptr) return std::nullopt;
+  const auto from = place_of(*request.find("Host"), request.target);
+  const auto to = place_of(*request.find("Host"), request.target, location);
+  if (!from || !to) return std::nullopt;
+  wire::StoredAnswer::Onward onward;
+  onward.set_target(to->target());
+  if (to->target() != from->target()) {
+    onward.set_only_mends_slash(to->host == from->host && to->query == from->query &&
+                                location->find('@') == std::string::npos &&
+                                (to->path == from->path + '/' || to->path + '/' == from->path));
+  } else if (to->host != from->host) {
+    onward.set_host(to->host);
+  } else {
+    const std::vector<std::string> had = pairs_of(cookies_of(request));
+    for (const Field& field : answer.fields) {
+      if (!field.is("Set-Cookie")) continue;
+      const std::string cookie = pairs_of(field.value).front();
+      if (!cookie.empty() && std::ranges::count(had, cookie) == 0) onward.add_new_cookies(cookie);
+    }
+    if (onward.new_cookies().empty()) return std::nullopt;
+  }
+  return onward;
+}
+
+bool follows(const wire::StoredAnswer::Onward& onward, const ledger::Destination& destination) {
+  const auto place = place_of(destination.host, destination.target);
+  const std::vector<std::string> cookies = pairs_of(destination.cookies);
+  return place && place->target() == onward.target() &&
+         (onward.host().empty() || place->host == onward.host()) &&
+         (onward.new_cookies().empty() ||
+          std::ranges::find_first_of(cookies, onward.new_cookies()) != cookies.end());
+}
+
+}  // namespace seawall::proxy
