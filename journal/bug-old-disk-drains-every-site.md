@@ -6,7 +6,7 @@ Later it was undrained, and the other drained. Once the copy was forced, neither
 **Cause.** The leader added each site's drain to those of the store and lifted none, in case the store's were given after the loss.
 
 **Fix.** Each site's last command bears its time of day. A site that has heard more commands than the store is believed, unless the store's last is the later one: then both are kept.
-Repeating a drain or pin counts as a command. The clocks matter only between stores that have parted, and need only be better than the time between two commands.
+Repeating a drain or pin counts as a command. The clocks matter only between stores that have parted, and need only be better than the time between two commands. [Stamps](bug-pin-hides-a-lost-drain.md) have since replaced both.
 
 **Failed try.** The state first noted which sites had yet to report their last command. A second model tester found three holes. The note was on the old disk too if the drained site
 had been down, so every site was drained again. A repeated drain left no note, and was lifted. And a site that started on another's disk lifted its own drain with that disk's count.

@@ -58,11 +58,12 @@ void take_overrides(State& state, const State& imported) {
 }  // namespace
 
 Helm::Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> atlas,
-           const config::SteeringSettings& settings, State state, Instant now)
+           const config::SteeringSettings& settings, State state, Instant now, std::uint64_t term)
     : layout_(std::move(layout)),
       atlas_(std::move(atlas)),
       default_mode_(settings.mode),
       settling_(from_seconds(settings.settle_s)),
+      term_(term),
       state_(std::move(state)),
       started_(now),
       rest_until_(now) {
@@ -318,8 +319,9 @@ void Helm::set_mode(Mode mode) {
 void Helm::pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, bool force, Instant now) {
   State next = state_;
   for (const LinkIndex link : links) {
-    if (std::exchange(next.pins[link], lever) == lever && lever)
-      count_command(next, layout_->links[link].site);
+    next.pins[link] = lever;
+    // Even if nothing changes here: the site may know of a command that this store has lost.
+    next.stamp(layout_->sites[layout_->links[link].site].name, layout_->links[link].name, term_);
   }
   obey(std::move(next), lever ? "pin" : "unpin", force, now);
 }
@@ -327,7 +329,7 @@ void Helm::pin(const std::vector<LinkIndex>& links, std::optional<Lever> lever, 
 void Helm::drain(const std::vector<SiteIndex>& sites, bool drained, bool force, Instant now) {
   State next = state_;
   for (const SiteIndex site : sites) {
-    if (drained && next.drained[site]) count_command(next, site);
+    next.stamp(layout_->sites[site].name, kDrain, term_);
     next.drained[site] = drained;
   }
   std::vector<bool> silent = next.drained;
@@ -347,6 +349,7 @@ void Helm::import(State imported, Instant now) {
   next.posture = imported.posture;
   next.shaping_tries_left = imported.shaping_tries_left;
   take_overrides(next, imported);
+  next.stamp_changes(state_, *layout_, term_);
   if (imported.plan != imported.posture) next.overloaded_at = now;
   if (imported.clients.total_activity() > state_.clients.total_activity()) {
     // What was learnt elsewhere goes before what is announced here now. Our own flaps are the ones that
@@ -365,40 +368,35 @@ void Helm::reshape() {
 }
 
 bool Helm::recall(SiteIndex site, const SiteOverrides& overrides, Instant now) {
-  const std::string& name = layout_->sites[site].name;
-  if (overrides.commands <= commands(site)) return false;
-  // A command that was given since the store went back must stand, and says nothing against the site's.
-  const bool keeps_ours = commanded_at_ms(site) > overrides.commanded_at_ms;
-  State next = state_;
-  next.drained[site] = overrides.drained || (keeps_ours && state_.drained[site]);
+  const Stamps ours = stamps(site);
+  std::optional<State> next;
+  const auto takes = [&](const std::string& subject) {
+    const Stamp theirs = stamp_of(overrides.stamps, subject);
+    if (theirs <= stamp_of(ours, subject)) return false;
+    if (!next) next = state_;
+    next->stamps[layout_->sites[site].name][subject] = theirs;
+    return true;
+  };
+  if (takes(kDrain)) next->drained[site] = overrides.drained;
   for (const LinkIndex link : layout_->sites[site].links) {
-    if (keeps_ours && state_.pins[link]) continue;
+    if (!takes(layout_->links[link].name)) continue;
     const auto pin = overrides.pins.find(layout_->links[link].name);
-    next.pins[link] = pin == overrides.pins.end() ? std::nullopt : std::optional(pin->second);
+    next->pins[link] = pin == overrides.pins.end() ? std::nullopt : std::optional(pin->second);
   }
-  next.commands[name] = overrides.commands;
-  next.commanded_at_ms[name] = std::max(commanded_at_ms(site), overrides.commanded_at_ms);
-  obey(std::move(next), "import", true, now);
+  if (!next) return false;
+  obey(std::move(*next), "import", true, now);
   return true;
 }
 
-std::uint32_t Helm::commands(SiteIndex site) const {
-  const auto found = state_.commands.find(layout_->sites[site].name);
-  return found == state_.commands.end() ? 0 : found->second;
-}
-
-std::uint64_t Helm::commanded_at_ms(SiteIndex site) const {
-  const auto found = state_.commanded_at_ms.find(layout_->sites[site].name);
-  return found == state_.commanded_at_ms.end() ? 0 : found->second;
-}
-
-/// A drain or pin counts even if it changes nothing here: the site may know of others that this store has
-/// lost.
-void Helm::count_command(State& next, SiteIndex site) const {
-  const std::string& name = layout_->sites[site].name;
-  ++next.commands[name];
-  const std::uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  next.commanded_at_ms[name] = std::max(next.commanded_at_ms[name] + 1, now_ms);
+Stamps Helm::stamps(SiteIndex site) const {
+  const auto found = state_.stamps.find(layout_->sites[site].name);
+  Stamps stamps = found == state_.stamps.end() ? Stamps() : found->second;
+  std::erase_if(stamps, [&](const auto& entry) {
+    return entry.first != kDrain && std::ranges::none_of(layout_->sites[site].links, [&](LinkIndex link) {
+             return layout_->links[link].name == entry.first;
+           });
+  });
+  return stamps;
 }
 
 void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
@@ -419,9 +417,6 @@ void Helm::obey(State next, const std::string& cause, bool force, Instant now) {
   if (!force && sure_transits(after, now) == 0 && takes_one) {
     throw InputError(
         "no transit would be left with an announcement, so most of the internet would have no route");
-  }
-  for (size_t site = 0; site < layout_->sites.size(); ++site) {
-    if (!next.has_same_overrides(state_, *layout_, site)) count_command(next, site);
   }
   state_ = std::move(next);
   if (is_informed()) state_.history.record(heard, now);

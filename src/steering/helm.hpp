@@ -23,16 +23,16 @@ struct SiteReport {
 
 /// The drain and pins that a site has last been told of.
 struct SiteOverrides {
-  std::uint32_t commands = 0;  ///< As in State.
   bool drained = false;
   std::map<std::string, Lever> pins;  ///< By neighbour.
-  std::uint64_t commanded_at_ms = 0;
+  Stamps stamps;
 };
 
 class Helm {
  public:
+  /// `term` is the leader's, and stamps the operator's commands.
   Helm(std::shared_ptr<const Layout> layout, std::shared_ptr<const Atlas> atlas,
-       const config::SteeringSettings& settings, State state, Instant now);
+       const config::SteeringSettings& settings, State state, Instant now, std::uint64_t term = 0);
 
   void on_report(SiteIndex site, SiteReport report, Instant now);
   /// The site may still have been announcing at that time, though no report says so: it was heard in another
@@ -54,7 +54,7 @@ class Helm {
   /// Adds the mode, pins and drains that come with the plan, and lifts none that were set here.
   void import(State imported, Instant now);
   void reshape();
-  /// If the site has heard of more commands than the state holds, takes its drain and pins, and returns true.
+  /// Takes each drain or pin for which the site has heard a later command. Returns whether there was one.
   bool recall(SiteIndex site, const SiteOverrides& overrides, Instant now);
 
   [[nodiscard]] Situation situation(Goal goal, Instant now) const;
@@ -75,8 +75,8 @@ class Helm {
   [[nodiscard]] bool is_held_back(SiteIndex site) const {
     return state_.held_back.contains(layout_->sites[site].name);
   }
-  [[nodiscard]] std::uint32_t commands(SiteIndex site) const;
-  [[nodiscard]] std::uint64_t commanded_at_ms(SiteIndex site) const;
+  /// For the site's drain, and its links in the layout.
+  [[nodiscard]] Stamps stamps(SiteIndex site) const;
   /// Names each undrained site whose config lacks a running gateway. Such a site cannot carry that
   /// gateway's connections.
   [[nodiscard]] std::vector<std::string> stale_sites(const std::vector<bool>& drained, Instant now) const;
@@ -101,7 +101,6 @@ class Helm {
   [[nodiscard]] bool has_up_to_date_transit(Instant now) const;
   void gather_evidence(Instant now);
   void find_common_gateways(Instant now);
-  void count_command(State& next, SiteIndex site) const;
   void watch_moved_flood(Instant now);
   void forget_shifted_load();
   void wear_on(Instant now);
@@ -117,6 +116,7 @@ class Helm {
   std::shared_ptr<const Atlas> atlas_;
   Mode default_mode_;
   Duration settling_;
+  std::uint64_t term_;
   State state_;
   std::uint64_t revision_ = 0;
 

@@ -10,6 +10,7 @@ using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Decision::Change, link, from, to, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FloodSize, before_bps, peak_bps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stamp, term, count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, missed_share, utilisation)
 
 namespace {
@@ -222,10 +223,19 @@ State::State(const Layout& layout, Instant now)
     history.penalties[link] = FlapPenalty(layout.links[link].shuts_down_gracefully);
 }
 
-bool State::has_same_overrides(const State& other, const Layout& layout, SiteIndex site) const {
-  return drained[site] == other.drained[site] &&
-         std::ranges::all_of(layout.sites[site].links,
-                             [&](LinkIndex link) { return pins[link] == other.pins[link]; });
+void State::stamp(const std::string& site, const std::string& subject, std::uint64_t term) {
+  Stamp& last = stamps[site][subject];
+  last = {std::max(last.term, term), last.count + 1};
+}
+
+void State::stamp_changes(const State& before, const Layout& layout, std::uint64_t term) {
+  for (size_t site = 0; site < layout.sites.size(); ++site) {
+    const std::string& name = layout.sites[site].name;
+    if (drained[site] != before.drained[site]) stamp(name, kDrain, term);
+    for (const LinkIndex link : layout.sites[site].links) {
+      if (pins[link] != before.pins[link]) stamp(name, layout.links[link].name, term);
+    }
+  }
 }
 
 Levers State::orders(const Layout& layout) const {
@@ -261,8 +271,7 @@ json save_state(const State& state, const Layout& layout, Instant now) {
   json saved = export_plan(state, layout, now);
   for (const auto& [name, lever] : state.other_pins) saved["pins"][name] = to_string(lever);
   for (const std::string& name : state.other_drains) saved["drained"].push_back(name);
-  saved["commands"] = state.commands;
-  saved["commanded_at_ms"] = state.commanded_at_ms;
+  saved["stamps"] = state.stamps;
   saved["held_back"] = state.held_back;
   saved["common_gateways"] = state.common_gateways;
   saved["reluctance"] = state.reluctance;
@@ -287,13 +296,8 @@ std::string dump_within(json saved, size_t max_bytes) {
 
 State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
-  state.commands = saved.value("commands", state.commands);
-  state.commanded_at_ms = saved.value("commanded_at_ms", state.commanded_at_ms);
-  const State plain(layout, now);
-  for (size_t site = 0; site < layout.sites.size(); ++site) {  // 0.2.0 kept no count
-    if (!state.has_same_overrides(plain, layout, site))
-      state.commands.try_emplace(layout.sites[site].name, 1);
-  }
+  state.stamps = saved.value("stamps", state.stamps);
+  if (!saved.contains("stamps")) state.stamp_changes(State(layout, now), layout, 0);  // from 0.2.0
   state.held_back = saved.value("held_back", state.held_back);
   state.common_gateways = saved.value("common_gateways", state.common_gateways);
   state.reluctance = saved.at("reluctance");

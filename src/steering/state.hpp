@@ -9,6 +9,7 @@
 
 #include "config/steering_settings.hpp"
 #include "steering/planner/situation.hpp"
+#include "steering/stamp.hpp"
 
 namespace seawall::steering {
 
@@ -53,7 +54,10 @@ struct State {
 
   /// The plan with pins and drains laid over it: what sites are told.
   [[nodiscard]] Levers orders(const Layout& layout) const;
-  [[nodiscard]] bool has_same_overrides(const State& other, const Layout& layout, SiteIndex site) const;
+  /// Notes a command for the site's drain, or for the pin of that neighbour.
+  void stamp(const std::string& site, const std::string& subject, std::uint64_t term);
+  /// Stamps each drain and pin that differs from `before`.
+  void stamp_changes(const State& before, const Layout& layout, std::uint64_t term);
 
   std::optional<Mode> mode;  ///< If an operator has set one.
   Levers plan;
@@ -64,10 +68,7 @@ struct State {
   /// kept, and apply once their names are back.
   std::map<std::string, Lever> other_pins;
   std::set<std::string> other_drains;
-  std::map<std::string, std::uint32_t>
-      commands;  ///< By site: how often it was told to change its drain or pins.
-  /// By site: the Unix time of the last. It orders only the commands of stores that have parted.
-  std::map<std::string, std::uint64_t> commanded_at_ms;
+  std::map<std::string, Stamps> stamps;  ///< By site.
 
   std::map<std::string, std::string> held_back;  ///< By site: the gateway that it must first learn of.
   std::set<std::uint32_t> common_gateways;       ///< The ids of those that every announcing site knows.

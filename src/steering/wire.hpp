@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/address.hpp"
+#include "steering/stamp.hpp"
 #include "steering/steering.pb.h"
 
 namespace seawall::steering {
@@ -19,9 +20,15 @@ inline IpAddress unpack_client(std::string packed) {
   return IpAddress::from_bytes(as_bytes(packed));
 }
 
+inline Stamps stamps_of(const wire::Orders& orders) {
+  Stamps stamps;
+  for (const auto& [subject, stamp] : orders.stamps()) stamps[subject] = {stamp.term(), stamp.count()};
+  return stamps;
+}
+
 inline bool same_orders(const wire::Orders& a, const wire::Orders& b) {
   return a.drained() == b.drained() && a.awaited_gateway() == b.awaited_gateway() &&
-         a.commands() == b.commands() && std::ranges::equal(a.common_gateways(), b.common_gateways()) &&
+         stamps_of(a) == stamps_of(b) && std::ranges::equal(a.common_gateways(), b.common_gateways()) &&
          a.levers().size() == b.levers().size() &&
          std::all_of(a.levers().begin(), a.levers().end(), [&](const auto& entry) {
            const auto other = b.levers().find(entry.first);

@@ -153,7 +153,6 @@ def test_a_store_from_an_old_disk_brings_back_no_drain_that_was_lifted(was_down)
     assert until(lambda: list(mesh.router.routes()) == [1], 20)
 
 
-@pytest.mark.open_bug("a store that has counted as many commands as a site takes the site to know nothing more")
 def test_a_drain_that_the_store_lost_outlives_a_pin_that_is_given_while_the_site_is_down():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
     copy_the_store(mesh)

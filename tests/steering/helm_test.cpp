@@ -24,8 +24,8 @@ class HelmTest : public testing::Test {
     run_for(60s);
   }
 
-  void take_over(State state) {
-    helm.emplace(layout, std::make_shared<Atlas>(), config::SteeringSettings{}, std::move(state), now);
+  void take_over(State state, std::uint64_t term = 0) {
+    helm.emplace(layout, std::make_shared<Atlas>(), config::SteeringSettings{}, std::move(state), now, term);
   }
 
   std::optional<Situation> tick() {
@@ -185,12 +185,12 @@ TEST_F(HelmTest, AGracefulWithdrawalCostsAnUpdateMore) {
   EXPECT_FALSE(graceful.affords(Lever::announce, Lever::withdraw, now));
 }
 
-TEST_F(HelmTest, ADrainThatWasStoredWithoutACountCanBeRecalledAndThenLifted) {
+TEST_F(HelmTest, ADrainThatWasStoredWithoutAStampCanBeRecalledAndThenLifted) {
   helm->drain({1}, true, false, now);
   nlohmann::json saved = save_state(helm->state(), *layout, now);
-  saved.erase("commands");
+  saved.erase("stamps");
   take_over(load_state(saved, *layout, now));
-  const SiteOverrides told = {helm->commands(1), true};
+  const SiteOverrides told = {.drained = true, .stamps = helm->stamps(1)};
 
   take_over(State(*layout, now));
   EXPECT_TRUE(helm->recall(1, told, now));
@@ -203,19 +203,38 @@ TEST_F(HelmTest, ADrainThatWasStoredWithoutACountCanBeRecalledAndThenLifted) {
 TEST_F(HelmTest, ASitesLaterCommandsReplaceThoseItHadHeardAndNoOthers) {
   helm->drain({1}, true, false, now);
   const nlohmann::json saved = save_state(helm->state(), *layout, now);
-  const std::uint64_t ours = helm->commanded_at_ms(1);
-  EXPECT_FALSE(helm->recall(1, {.commands = 1, .drained = true, .commanded_at_ms = ours}, now));
+  EXPECT_FALSE(helm->recall(1, {.drained = true, .stamps = helm->stamps(1)}, now));
+  for (const bool drained : {false, true, false}) helm->drain({1}, drained, false, now);
+  const SiteOverrides undrained = {.stamps = helm->stamps(1)};
 
-  for (const auto& [theirs, stays_drained] : {std::pair(ours + 1, false), std::pair(ours - 1, true)}) {
-    take_over(load_state(saved, *layout, now));
-    EXPECT_TRUE(helm->recall(1, {.commands = 2, .commanded_at_ms = theirs}, now));
-    EXPECT_EQ(helm->state().drained[1], stays_drained);
-  }
+  take_over(load_state(saved, *layout, now), 1);
+  EXPECT_TRUE(helm->recall(1, undrained, now));
+  EXPECT_FALSE(helm->state().drained[1]);
 
-  take_over(load_state(saved, *layout, now));
+  take_over(load_state(saved, *layout, now), 1);
   helm->drain({1}, true, false, now);
-  EXPECT_TRUE(helm->recall(1, {.commands = 4, .commanded_at_ms = ours}, now));
+  EXPECT_FALSE(helm->recall(1, undrained, now));
   EXPECT_TRUE(helm->state().drained[1]) << "a drain that was repeated is new";
+}
+
+TEST_F(HelmTest, ANewStoresCommandOutranksALostOneForTheSameDrainOrPinOnly) {
+  const std::vector<LinkIndex> links = layout->sites[1].links;
+  helm->drain({1}, true, false, now);
+  helm->pin(links, Lever::withdraw, false, now);
+  SiteOverrides told = {.drained = true, .stamps = helm->stamps(1)};
+  for (const LinkIndex link : links) told.pins[layout->links[link].name] = Lever::withdraw;
+
+  take_over(State(*layout, now), 1);
+  for (int i = 0; i < 5; ++i) helm->pin({links[0]}, std::nullopt, false, now);
+  EXPECT_TRUE(helm->recall(1, told, now));
+  EXPECT_TRUE(helm->state().drained[1]);
+  EXPECT_EQ(helm->state().pins[links[0]], std::nullopt);
+  EXPECT_EQ(helm->state().pins[links[1]], Lever::withdraw);
+
+  take_over(State(*layout, now), 1);
+  helm->drain({1}, false, false, now);
+  EXPECT_TRUE(helm->recall(1, told, now));
+  EXPECT_FALSE(helm->state().drained[1]);
 }
 
 TEST_F(HelmTest, RefusesADrainWhileNoTransitIsSure) {

@@ -41,8 +41,8 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
 }
 
 SiteOverrides read_overrides(const wire::Orders& orders) {
-  SiteOverrides read{orders.commands(), orders.drained() && orders.awaited_gateway().empty()};
-  read.commanded_at_ms = orders.commanded_at_ms();
+  SiteOverrides read{.drained = orders.drained() && orders.awaited_gateway().empty(),
+                     .stamps = stamps_of(orders)};
   for (const auto& [neighbour, lever] : orders.pins()) {
     if (lever < kLeverCount) read.pins[neighbour] = static_cast<Lever>(lever);
   }
@@ -72,8 +72,7 @@ std::string awaited_gateway(const Helm& helm, SiteIndex site) {
 
 bool is_outdated(const wire::Orders& orders, const Helm& helm, SiteIndex site) {
   return orders.drained() != is_told_to_drain(helm, site) ||
-         orders.awaited_gateway() != awaited_gateway(helm, site) ||
-         orders.commands() != helm.commands(site) ||
+         orders.awaited_gateway() != awaited_gateway(helm, site) || stamps_of(orders) != helm.stamps(site) ||
          !std::ranges::equal(orders.common_gateways(), helm.state().common_gateways);
 }
 
@@ -86,7 +85,8 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
       planning_(std::in_place) {
   const Instant now = Clock::now();
   helm_.emplace(layout_, services.atlas, services.node.config().steering,
-                stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now);
+                stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now,
+                term_.value);
   if (!stored.is_null()) {
     generation_ = stored.at("generation");
     imported_ = {stored.value("imported_in_term", std::uint64_t{})};
@@ -173,7 +173,8 @@ void Leader::tick(Instant now) {
 void Leader::reconfigure(Instant now) {
   auto layout = std::make_shared<Layout>(services_.node.config().sites);
   State state = load_state(save_state(helm_->state(), *layout_, now), *layout, now);
-  helm_.emplace(layout, services_.atlas, services_.node.config().steering, std::move(state), now);
+  helm_.emplace(layout, services_.atlas, services_.node.config().steering, std::move(state), now,
+                term_.value);
   if (*layout != *layout_) helm_->reshape();
   layout_ = std::move(layout);
   planning_.emplace();
@@ -234,8 +235,11 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   orders.set_names_every_link(true);
   orders.set_drained(is_told_to_drain(*helm_, site));
   orders.set_awaited_gateway(awaited_gateway(*helm_, site));
-  orders.set_commands(helm_->commands(site));
-  orders.set_commanded_at_ms(helm_->commanded_at_ms(site));
+  for (const auto& [subject, stamp] : helm_->stamps(site)) {
+    wire::Stamp& sent = (*orders.mutable_stamps())[subject];
+    sent.set_term(stamp.term);
+    sent.set_count(stamp.count);
+  }
   for (const std::uint32_t gateway : helm_->state().common_gateways) orders.add_common_gateways(gateway);
   for (const LinkIndex link : layout_->sites[site].links) {
     const std::string& neighbour = layout_->links[link].name;

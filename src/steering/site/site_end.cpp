@@ -28,6 +28,13 @@ Lever lever_for(const wire::Orders& orders, const std::string& neighbour) {
   return Lever::announce;
 }
 
+bool lacks_commands(const wire::Orders& orders, const wire::Orders& heard) {
+  return std::ranges::any_of(stamps_of(heard), [&, stamps = stamps_of(orders)](const auto& entry) {
+    const auto& [subject, stamp] = entry;
+    return (subject == kDrain || orders.levers().contains(subject)) && stamp_of(stamps, subject) < stamp;
+  });
+}
+
 std::uint64_t owner_of(const node::Node& node) {
   return node.authority() ^ node.self().id.value;
 }
@@ -115,7 +122,7 @@ void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
   }
   const bool changed = !same_orders(*orders, orders_);
   if (orders->generation() < orders_.generation() + changed) return;
-  if (orders->names_every_link() && orders->commands() < orders_.commands()) return;  // 0.2.0 counts none
+  if (orders->names_every_link() && lacks_commands(*orders, orders_)) return;  // 0.2.0 stamps none
   const bool is_news = orders->generation() > orders_.generation();
   for (const config::Neighbour& neighbour : self().neighbours) {
     if (orders->names_every_link() && !orders->levers().contains(neighbour.name))

@@ -1,0 +1,28 @@
+// Which of two commands for one drain or pin is the later, also if they were given to different stores.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace seawall::steering {
+
+/// A leader's term is above any that the gateways have witnessed, so no clock decides. Zero for no command.
+struct Stamp {
+  std::uint64_t term = 0;
+  std::uint64_t count = 0;
+
+  auto operator<=>(const Stamp&) const = default;
+};
+
+/// Of one site's last commands: a pin's by its neighbour, and the drain's under kDrain.
+using Stamps = std::map<std::string, Stamp>;
+constexpr const char* kDrain = "";
+
+inline Stamp stamp_of(const Stamps& stamps, const std::string& subject) {
+  const auto found = stamps.find(subject);
+  return found == stamps.end() ? Stamp{} : found->second;
+}
+
+}  // namespace seawall::steering
