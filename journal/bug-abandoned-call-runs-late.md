@@ -10,8 +10,11 @@ delivered the call, which lifted the operator's next drain. A gateway that had b
 **A bug of that fix.** A second tester put a site 1.7 s away. No answer came in time, and the caller never gave up, so the call hung for as long as the link was slow, ready to run whenever it recovered.
 A node now holds a call for at most 10 s, and then answers 503.
 
-**Left.** A rule write with an `id` is not asked about, since its repeat is recognised. If it was never repeated, it may still run late. So may a call that a controller had been sent just as it froze, and one from or to 0.2.0.
+**Two more.** A rule write with an `id` was not asked about, since its repeat is recognised. One that was never repeated could still lift a later block, so every write is now asked about.
+And a site over 1.5 s away could be given no command, though that is when it needs `rules override`. The caller now says how long it will wait, 1.5 s more than the round trip, and does.
 
-**Cost.** One more round trip for other relayed writes. They are refused while the round trip is over 1.5 s, and must then be run on the node itself.
+**Left.** A call that a controller had been sent just as it froze may run late, as may one from or to 0.2.0.
 
-**Tests.** `test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next`, `test_a_command_over_a_link_too_slow_to_confirm_it_is_refused_rather_than_kept`.
+**Cost.** One more round trip for relayed writes. They are refused while that takes over 6.5 s.
+
+**Tests.** `test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next`, `test_a_rule_write_that_a_follower_gave_up_on_does_not_run_after_the_next`, `test_a_command_runs_over_a_slow_link`.

@@ -6,8 +6,9 @@ namespace seawall::node {
 namespace {
 
 constexpr Duration kPatience = 2s;
-/// Shorter, so that no call begins once a caller that has renewed it has lost patience.
+/// How long a renewal lasts beyond its own round trip.
 constexpr Duration kRenewalLifetime = 1500ms;
+constexpr Duration kLongestRoundTrip = 5s;
 /// A caller that can be heard never gives up, though the operator behind it does.
 constexpr Duration kLongestHold = 10s;
 
@@ -44,15 +45,16 @@ ApiRelay::ApiRelay(Loop& loop, mesh::Mesh& mesh, const http::Router& router)
       ticker_(loop, 100ms, [this](Instant now) { tick(now); }) {
   mesh.on_receive(mesh::Topic::api, std::bind_front(&ApiRelay::receive, this));
   mesh.on_session([this](const mesh::Peer& peer) {
-    abandon_calls_if([&](config::NodeId node) { return node == peer.id; });
+    abandon_calls_if([&](const Pending& call) { return call.node == peer.id; });
     std::erase_if(held_, [&](const auto& call) { return call.first.first == peer.id; });
   });
 }
 
 void ApiRelay::tick(Instant now) {
-  abandon_calls_if([&](config::NodeId node) {
-    const mesh::Peer* peer = mesh_.find_peer(node);
-    return peer == nullptr || (!peer->reachable && now - peer->last_heard > kPatience);
+  abandon_calls_if([&](const Pending& call) {
+    const mesh::Peer* peer = mesh_.find_peer(call.node);
+    return now > call.renewed_until &&
+           (peer == nullptr || (!peer->reachable && now - peer->last_heard > kPatience));
   });
   std::erase_if(held_, [&](const auto& call) {
     const auto& [key, held] = call;
@@ -81,8 +83,7 @@ void ApiRelay::call(config::NodeId node, const http::Request& request, http::Res
   call.set_body(request.body);
   call.set_user(request.user);
   call.set_may_write(request.may_write);
-  // A repeat of a write with an id is recognised, which saves rules the round trip.
-  call.set_needs_renewal(request.method != "GET" && !request.query.contains("id"));
+  call.set_needs_renewal(request.method != "GET");
   pending_.emplace(envelope.id(), Pending{node, std::move(respond)});
   mesh_.send_message(node, mesh::Topic::api, as_bytes(envelope.SerializeAsString()));
 }
@@ -117,10 +118,17 @@ void ApiRelay::handle_renewal(CallKey key, wire::Renewal renewal) {
     const auto pending = pending_.find(key.second);
     const bool is_wanted = pending != pending_.end() && pending->second.node == key.first;
     renewal.set_verdict(is_wanted ? wire::Renewal::WANTED : wire::Renewal::ABANDONED);
+    if (is_wanted) {
+      const mesh::Peer* peer = mesh_.find_peer(key.first);
+      const Duration lifetime =
+          kRenewalLifetime + std::min(peer == nullptr ? Duration{} : peer->round_trip, kLongestRoundTrip);
+      renewal.set_lifetime_ns(lifetime / 1ns);
+      pending->second.renewed_until = std::max(pending->second.renewed_until, Clock::now() + lifetime);
+    }
     return send_renewal(key, renewal);
   }
   const bool is_wanted = renewal.verdict() == wire::Renewal::WANTED;
-  if (is_wanted && Instant(renewal.asked_ns() * 1ns) < Clock::now() - kRenewalLifetime) return;
+  if (is_wanted && Instant(renewal.asked_ns() * 1ns) + renewal.lifetime_ns() * 1ns < Clock::now()) return;
   if (const auto call = held_.extract(key); call && is_wanted) run(key, call.mapped().request);
 }
 
@@ -155,9 +163,9 @@ void ApiRelay::receive(const mesh::Peer& from, ByteView payload) {
   }
 }
 
-void ApiRelay::abandon_calls_if(const std::function<bool(config::NodeId)>& is_lost) {
+void ApiRelay::abandon_calls_if(const std::function<bool(const Pending&)>& is_lost) {
   for (auto call = pending_.begin(); call != pending_.end();) {
-    if (is_lost(call->second.node)) {
+    if (is_lost(call->second)) {
       pending_.extract(call++).mapped().respond(out_of_reach());
     } else {
       ++call;

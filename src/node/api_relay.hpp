@@ -24,6 +24,7 @@ class ApiRelay {
   struct Pending {
     config::NodeId node;
     http::Respond respond;
+    Instant renewed_until;  ///< The node may begin it until then.
   };
 
   struct Held {
@@ -41,7 +42,7 @@ class ApiRelay {
   void send_renewal(CallKey key, const wire::Renewal& renewal);
   void tick(Instant now);
   void receive(const mesh::Peer& from, ByteView payload);
-  void abandon_calls_if(const std::function<bool(config::NodeId)>& is_lost);
+  void abandon_calls_if(const std::function<bool(const Pending&)>& is_lost);
 
   mesh::Mesh& mesh_;
   const http::Router& router_;

@@ -57,15 +57,30 @@ def test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next():
     assert not until(lambda: mesh.json("steering")["mode"] != "frozen", 2)
 
 
-def test_a_command_over_a_link_too_slow_to_confirm_it_is_refused_rather_than_kept():
+def test_a_rule_write_that_a_follower_gave_up_on_does_not_run_after_the_next():
+    mesh = Mesh(THREE_ORIGINS, controllers=3).up()
+    leader = until(mesh.leader, 20)
+    follower = next(name for name in mesh.controllers if name != leader)
+    call = "curl -s -m 25 -o /dev/null -w '%%{http_code}' --unix-socket /run/%s/api.sock -d '%s 192.0.2.1' 'http://localhost/v1/rules/changes?id=%s'"
+    require(until(lambda: sh(call % (follower, "drop", "first")) == "200", 20), "the follower passes no call on")
+    wall(mesh, [follower], "add")
+    require(sh(call % (follower, "remove", "second")) == "503", "the follower did not give up")
+    require(until(lambda: sh(call % (leader, "drop", "third")) == "200", 20), "the leader takes no call")
+    wall(mesh, [follower], "del")
+    read = f"curl -s -m 25 --unix-socket /run/{follower}/api.sock http://localhost/v1/rules"
+    require(until(lambda: '"rules"' in sh(read), 30), "the follower does not return")
+    assert not until(lambda: "192.0.2.1" not in mesh.must("rules list"), 2)
+
+
+def test_a_command_runs_over_a_slow_link():
     mesh = Mesh().up()
     spread(["s1"], 3.4)  # The others stay near, so its round trip is half of that.
     path = "/v1/nodes/s1/v1/lease"
     require(until(lambda: mesh.local("s1", "/v1/lease").get("lapses"), 30), "the link is not slow")
     require(until(lambda: mesh.local("c-1", path), 30), "the site is out of reach")
     code, text = run(f"curl -s -m 30 -X PUT --unix-socket /run/c-1/api.sock 'http://localhost{path}/override?for=1h'")
-    assert code == 0 and "error" in text
-    assert mesh.local("s1", "/v1/lease")["override_s"] == 0
+    assert code == 0 and "error" not in text
+    assert mesh.local("s1", "/v1/lease")["override_s"] > 0
 
 
 def test_a_lone_controller_moves_to_another_machine():
