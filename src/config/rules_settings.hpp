@@ -7,6 +7,8 @@ namespace seawall::config {
 
 class TomlTable;
 
+constexpr rules::Capacity kLargestCapacity = {4'000'000, 1'000'000};
+
 struct RulesSettings {
   rules::Capacity capacity;
   double max_cut_off_share = 0.1;  ///< Of live clients' connections.

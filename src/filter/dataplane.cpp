@@ -52,8 +52,10 @@ void Dataplane::Parts::deliver(const Record& record, ByteView frame) {
 }
 
 Dataplane::Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site,
-                     size_t max_packet_bytes)
-    : parts_(std::make_unique<Parts>(loop, table_sizes(mesh), max_packet_bytes)) {
+                     size_t max_packet_bytes, std::optional<rules::Capacity> rule_room) {
+  TableSizes sizes = table_sizes(mesh);
+  sizes.rules = rule_room.value_or(sizes.rules);
+  parts_ = std::make_unique<Parts>(loop, sizes, max_packet_bytes);
   parts_->flow_limit = mesh.filter.flows;
   for (const config::Neighbour& neighbour : site.neighbours) check_interface_of(neighbour);
   reconfigure(mesh, site);
@@ -111,6 +113,10 @@ void Dataplane::reset_rules() {
 
 void Dataplane::commit(rules::Version version) {
   parts_->tables.rules().commit(version);
+}
+
+rules::Capacity Dataplane::refused_size() const {
+  return parts_->tables.rules().refused();
 }
 
 rules::Version Dataplane::enforced_version() const {

@@ -10,6 +10,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -45,9 +46,11 @@ struct CleanPacket {
 
 class Dataplane {
  public:
-  /// Loads the program, with tables sized by `mesh`. `max_packet_bytes` is the longest IP packet that the
-  /// tunnel carries, from which SYN-ACKs get their MSS. Throws Error with the remedy.
-  Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes);
+  /// Loads the program, with tables sized by `mesh`, or for rules by `rule_room`. `max_packet_bytes` is the
+  /// longest IP packet that the tunnel carries, from which SYN-ACKs get their MSS. Throws Error with the
+  /// remedy.
+  Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes,
+            std::optional<rules::Capacity> rule_room = {});
   /// Leaves the program attached, as a crash would. Call detach() for a planned stop.
   ~Dataplane();
 
@@ -77,6 +80,8 @@ class Dataplane {
   /// Throws Error, leaving the present version in force, if the new one passes rules::Capacity.
   void commit(rules::Version version);
   [[nodiscard]] rules::Version enforced_version() const;
+  /// The room that the last version to be refused would have needed.
+  [[nodiscard]] rules::Capacity refused_size() const;
 
   /// Adding a flow twice, or removing an absent one, does nothing. False if the table is full, or if the flow
   /// is not to a service.

@@ -81,11 +81,10 @@ class ControllerEnd::Shell {
     node.add_need("the word of half of the gateways that its store has lost no rules", [this] {
       return !logic_.leader() || logic_.leader()->is_checked() || logic_.leader()->is_on_hold();
     });
-    node.add_need(
-        "a rules.capacity and detailed_capacity that hold its rules, so a site that restarts may stay dark",
-        [this, &node] {
-          return !logic_.leader() || logic_.leader()->editor().fits(node.config().rules.capacity);
-        });
+    node.add_need("a rules.capacity and detailed_capacity that hold its rules, so sites are slow to start",
+                  [this, &node] {
+                    return !logic_.leader() || logic_.leader()->editor().fits(node.config().rules.capacity);
+                  });
     node.add_status("rules", [this] {
       return logic_.leader() ? api::summarise(*logic_.leader()) : http::Json::object();
     });
@@ -103,9 +102,7 @@ class ControllerEnd::Shell {
     if (wanted.rules >= leader->capacity().rules &&
         wanted.detailed_rules >= leader->capacity().detailed_rules)
       return;
-    throw Error(
-        "rules.capacity or detailed_capacity is too low for the rules in force, and a site that restarts "
-        "with it may stay dark; remove rules first");
+    throw Error("rules.capacity or detailed_capacity is too low for the rules in force; remove rules first");
   }
 
   ThreadPool editing_;

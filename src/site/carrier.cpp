@@ -1,10 +1,13 @@
 #include "site/carrier.hpp"
 
+#include "base/error.hpp"
+
 namespace seawall::site {
 
 Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::function<void()> on_lease)
     : node_(node),
-      dataplane_(node.loop(), node.config(), self(), flows::kMaxPacketBytes),
+      rule_room_(node),
+      dataplane_(node.loop(), node.config(), self(), flows::kMaxPacketBytes, rule_room_.capacity()),
       uplinks_(dataplane_, self()),
       tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
       rules_(node, rule_hooks(std::move(on_lease))) {
@@ -39,6 +42,16 @@ Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function
           .forwarded = [this] { return tunnels_.forwarded_packets(); }};
 }
 
+void Carrier::commit(rules::Version version) {
+  try {
+    dataplane_.commit(version);
+    rule_room_.note_commit();
+  } catch (const Error&) {
+    rule_room_.note_refusal(dataplane_.refused_size());
+    throw;
+  }
+}
+
 rollout::SiteHooks Carrier::rule_hooks(std::function<void()> on_lease) {
   const auto unless_frozen = [this](const auto& act) {
     return [this, act](auto... arguments) {
@@ -48,7 +61,7 @@ rollout::SiteHooks Carrier::rule_hooks(std::function<void()> on_lease) {
   return {
       .reset = unless_frozen([this] { dataplane_.reset_rules(); }),
       .stage = unless_frozen([this](std::span<const rules::Change> changes) { dataplane_.stage(changes); }),
-      .commit = unless_frozen([this](rules::Version version) { dataplane_.commit(version); }),
+      .commit = unless_frozen([this](rules::Version version) { commit(version); }),
       .lease = unless_frozen([this, on_lease = std::move(on_lease)](Instant until) {
         gate_.set_lease(until, Clock::now());
         on_lease();

@@ -7,6 +7,7 @@
 #include "rollout/site_end.hpp"
 #include "site/baton.hpp"
 #include "site/lease_gate.hpp"
+#include "site/rule_room.hpp"
 #include "site/uplinks.hpp"
 
 namespace seawall::site {
@@ -30,14 +31,17 @@ class Carrier {
   filter::Dataplane& dataplane() { return dataplane_; }
   Uplinks& uplinks() { return uplinks_; }
   flows::SiteEnd& tunnels() { return tunnels_; }
+  RuleRoom& rule_room() { return rule_room_; }
   LeaseGate& gate() { return gate_; }
 
  private:
   rollout::SiteHooks rule_hooks(std::function<void()> on_lease);
+  void commit(rules::Version version);
 
   node::Node& node_;
   bool attached_ = false;
   bool frozen_ = false;
+  RuleRoom rule_room_;
   filter::Dataplane dataplane_;
   Uplinks uplinks_;
   flows::SiteEnd tunnels_;

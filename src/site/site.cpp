@@ -123,8 +123,18 @@ class Site {
     spdlog::info(holding ? "announcing: the rules are fresh and the flows known" : "withdrawing");
   }
 
+  void make_room_for_rules() {
+    if (understudy_ || is_making_way_) return;
+    try {
+      if (carrier_.rule_room().take_wish_for_restart()) begin_handover();
+    } catch (const Error& refusal) {
+      spdlog::error("{}", refusal.what());
+    }
+  }
+
   void tick(Instant now) {
     apply_gate(now);
+    make_room_for_rules();
     if (baton_) forwarded_by_understudy_ = baton_->other_forwarded();
     const std::uint64_t forwarded = carrier_.tunnels().forwarded_packets() + forwarded_by_understudy_;
     const bool had_clients = std::exchange(forwarded_, forwarded) != forwarded;

@@ -46,13 +46,12 @@ def test_a_capacity_below_the_rules_in_force_is_refused_or_reported(setting):
     assert code != 0 and "too low" in text
 
     mesh.restart("c-1")
-    assert until(lambda: "may stay dark" in str(mesh.local("c-1").get("lacks")), 30)
+    assert until(lambda: "that hold its rules" in str(mesh.local("c-1").get("lacks")), 30)
     mesh.reload()
     mesh.must("rules clear feed")
     assert mesh.ctl("status --wait 30").code == 0
 
 
-@pytest.mark.open_bug("a site sizes its tables before it knows the rules")
 def test_a_site_that_starts_with_less_capacity_than_there_are_rules_serves():
     mesh = Mesh().up()
     write_feed(3000)
@@ -63,6 +62,21 @@ def test_a_site_that_starts_with_less_capacity_than_there_are_rules_serves():
     mesh.install("s1")
     mesh.start("s1")
     assert until(lambda: mesh.ask(timeout=1).status == 200, 15)
+
+
+def test_a_serving_site_makes_room_for_rules_that_pass_its_own_capacity():
+    mesh = Mesh().up()
+    mesh.extra = "[rules]\ncapacity = 1000\ndetailed_capacity = 16\n"
+    mesh.init()
+    mesh.kill("s1")
+    mesh.install("s1")
+    mesh.start("s1")
+    require(until(lambda: mesh.ask(timeout=1).status == 200, 30), "the site does not serve")
+    write_feed(3000)
+    mesh.ctl("rules sync feed feed.txt drop proto tcp")
+    assert until(lambda: not mesh.router.answers_syn(1, "11.0.0.3") and mesh.ask(timeout=1).status == 200, 30)
+    assert until(lambda: mesh.local("s1").get("lacks") == [], 30)
+    assert mesh.local("s1")["filter"]["rules"] == mesh.local("c-1", "/v1/rules/version")["rules"] > 3000
 
 
 def test_the_capacity_rises_only_when_every_site_has_restarted():

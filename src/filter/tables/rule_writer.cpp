@@ -41,12 +41,18 @@ void RuleWriter::reset() {
 void RuleWriter::commit(rules::Version version) {
   RuleSide& next = idle();
   RuleSide& previous = sides_[side_in_force()];
+  rules::Capacity left_out{0, 0};
   for (const auto& [match, rule] : std::exchange(waiting_, {})) {
     if (next.put(key_of(match.source), rule)) continue;
+    ++left_out.rules;
+    if (!rule.is_plain()) ++left_out.detailed_rules;
+  }
+  if (left_out.rules > 0) {
+    refused_ = {next.used().rules + left_out.rules, next.used().detailed_rules + left_out.detailed_rules};
     next.copy_from(previous);
     throw Error(
         "rule version {} does not fit this site's tables, which hold {} rules, {} with conditions or a rate, "
-        "and {} on one prefix: restart the site after raising the capacity",
+        "and {} on one prefix",
         version.value, capacity_.rules, capacity_.detailed_rules, kMaxDetailsOnOnePrefix);
   }
 

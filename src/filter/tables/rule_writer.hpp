@@ -30,6 +30,8 @@ class RuleWriter {
   [[nodiscard]] rules::Version version() const { return version_; }
   [[nodiscard]] rules::Capacity capacity() const { return capacity_; }
   [[nodiscard]] rules::Capacity used() const { return in_force().used(); }
+  /// The room that the last version to be refused would have needed.
+  [[nodiscard]] rules::Capacity refused() const { return refused_; }
   void for_each(const std::function<void(const rules::Rule&)>& visit) const;
   /// The count rules that have matched something.
   [[nodiscard]] std::vector<RuleCount> counts() const;
@@ -43,6 +45,7 @@ class RuleWriter {
 
   Memory memory_;
   rules::Capacity capacity_;
+  rules::Capacity refused_{0, 0};
   std::array<RuleSide, 2> sides_;
   AtlasWriter atlas_;
   /// Rules that wait for later changes of their version to make room.
