@@ -16,9 +16,14 @@ It keeps the last in `etcd.replaced`, from which the operator can force it.
 
 **Not built.** Founding only once a gateway answers would stop a mesh that is started controllers first. Ranking an unwitnessed founding lowest after a restart would make every disk forget its promise at once.
 
-**Still open** is that witnessed case. Letting the older store win whenever the later one is on hold was worked through, and not built. The later one has by then confirmed
-drains, imports and changes of the ledger's voters, which do not wait for the hold, so the choice would only move the loss. No site lifts a rule meanwhile.
+**The witnessed case** came last. An empty store goes on hold, and there it confirms only drains, imports and changes of the ledger's voters. Until it has done one of those, or has left the hold, nobody would miss it.
+So gateways keep their last mark of the former store beside the new one, until a controller says that the new founding is adopted. While a present controller holds the former store, that mark counts, and the empty store is a stray like any other.
+
+Rule writes that were stored on hold, and so never acknowledged, go with it to `etcd.replaced`. Withholding the new store's marks until then was worked through, and not built: its writes would stall whenever a controller was away.
+
+**Left.** Once both stores have confirmed commands, either choice loses some. The later wins, the rules stay on hold, and no site lifts one. The gateways hear of the adoption just after the command, not before its answer.
+So a command other than a rule write can be lost if its controller stops before any gateway has heard, and the former store then returns.
 
 **Cost.** One more copy of the store after a forcing or a new founding, until it is deleted or a join needs the room. `models/resume.pml` has one founding, and so does not check this.
 
-**Tests.** tests/faults/test_store_disks.py: `first_ran_by_themselves`, `still_runs_by_itself`, `no_gateway_witnessed` and `replaced_by_mistake`, of which `brings_its_rules_back` is expected to fail.
+**Tests.** tests/faults/test_store_disks.py: `first_ran_by_themselves`, `still_runs_by_itself`, `no_gateway_witnessed` and `replaced_by_mistake`, which plays both outcomes.

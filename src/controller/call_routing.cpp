@@ -34,7 +34,7 @@ bool is_answered_here(std::string_view path) {
 
 }  // namespace
 
-void route_calls(node::Node& node, const store::Store& store) {
+void route_calls(node::Node& node, store::Store& store) {
   node.intercept_api([&](const http::Request& request, const http::Respond& respond) {
     if (is_answered_here(request.path)) return false;
     if (request.path.starts_with(kNodesPrefix)) {
@@ -44,8 +44,13 @@ void route_calls(node::Node& node, const store::Store& store) {
         respond(http::Response::error(503, store::kUnsafeToWrite));
         return true;
       }
-      node.call_api(*leader, request,
-                    [respond](http::Response response) { respond(expand(std::move(response))); });
+      node.call_api(
+          *leader, request,
+          [&store, respond, is_write = request.method != "GET" && !request.query.contains("dry_run")](
+              http::Response response) {
+            if (is_write && response.status / 100 == 2) store.adopt_founding();
+            respond(expand(std::move(response)));
+          });
     } else {
       respond(
           http::Response::error(503, "the controllers have no leader; `seawall status` shows which are up"));

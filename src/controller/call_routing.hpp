@@ -7,6 +7,6 @@ namespace seawall::controller {
 
 /// Lets any controller take any call. /v1/nodes/NAME/PATH goes to that node, status and pages are answered
 /// here, and everything else goes to the leader.
-void route_calls(node::Node& node, const store::Store& store);
+void route_calls(node::Node& node, store::Store& store);
 
 }  // namespace seawall::controller

@@ -68,6 +68,13 @@ Extent Disk::extent() const {
   return log == LogPosition{} ? Extent{} : Extent{load(folder / kEpochFile, authority_), log};
 }
 
+bool Disk::is_foreign() const {
+  const Path file = (former_counts() ? former_ : data_) / kEpochFile;
+  const auto stored =
+      exists(file) ? mesh::decode<wire::StoredEpoch>(as_bytes(read_file(file))) : std::nullopt;
+  return stored && stored->authority() != authority_;
+}
+
 void Disk::promise(Epoch epoch) const {
   save(promise_, epoch, authority_);
 }

@@ -23,6 +23,8 @@ class Disk {
   [[nodiscard]] Epoch promised() const;
   /// Of the data that counts.
   [[nodiscard]] Extent extent() const;
+  /// Whether that was written under another authority.
+  [[nodiscard]] bool is_foreign() const;
 
   // etcd must not be running for these.
   void promise(Epoch epoch) const;

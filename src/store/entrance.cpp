@@ -33,7 +33,10 @@ Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Dur
   if (present.size() < majority ||
       !std::ranges::all_of(present, [](const Standing& one) { return one.disk.has_value(); }))
     return Entrance::wait;
-  const auto rank = [](const Standing& one) { return std::pair(one.disk, one.controller); };
+  // A store that 0.2.0 started has the epoch zero, as a foreign one has, and may have the shorter log.
+  const auto rank = [](const Standing& one) {
+    return std::tuple(one.disk != Extent{} && !one.is_foreign, one.disk, one.controller);
+  };
   const auto lacks_writes = [&](const Standing& one) {
     return one.disk->epoch.founded_ms < own.promised.founded_ms || one.disk < witnessed;
   };

@@ -36,6 +36,7 @@ struct Standing {
   Phase phase = Phase::absent;
   std::optional<Extent> disk;
   Epoch promised;
+  bool is_foreign = false;  ///< Its data was written under another authority.
 };
 
 enum class Entrance : std::uint8_t {

@@ -8,6 +8,17 @@
 
 namespace seawall::store {
 
+/// What a gateway keeps.
+struct KeptMarks {
+  Mark newest;
+  Mark former;  ///< As in Witnesses::hear().
+
+  /// Takes a leader's mark, unless it is behind.
+  void take(Mark mark);
+  void adopt(std::uint64_t founded_ms);
+  bool operator==(const KeptMarks&) const = default;
+};
+
 class GatewayEnd {
  public:
   explicit GatewayEnd(node::Node& node);
@@ -25,8 +36,8 @@ class GatewayEnd {
   mesh::Mesh& mesh_;
   Path file_;
   std::uint64_t authority_;
-  Mark saved_;
-  Mark newest_;
+  KeptMarks saved_;
+  KeptMarks kept_;
   Question brought_newest_;
   bool is_saving_ = false;
   bool is_failing_ = false;

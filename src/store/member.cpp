@@ -48,7 +48,7 @@ Member::Member(node::Node& node, Force force)
       thread_(node.loop(), 1),
       prober_(node.loop(), 1),
       bridge_(node, sockets_),
-      own_{node.self().id, Phase::waiting, disk_.extent(), disk_.promised()},
+      own_{node.self().id, Phase::waiting, disk_.extent(), disk_.promised(), disk_.is_foreign()},
       last_unstalled_(Clock::now()),
       ticker_(node.loop(), kStepInterval, [this](Instant now) { step(now); }) {
   node.mesh().on_receive(mesh::Topic::store, std::bind_front(&Member::receive, this));
@@ -78,6 +78,12 @@ void Member::witness(Mark mark, Stake stake, Instant began, std::function<void(P
   const Instant now = Clock::now();
   witnesses_.await(mark, began, now, std::move(done), stake);
   ask_gateways(now);
+}
+
+void Member::adopt_founding() {
+  if (!status_ || witnesses_.adopted() == epoch().founded_ms) return;
+  witnesses_.adopt(epoch().founded_ms);
+  ask_gateways(Clock::now());
 }
 
 void Member::give_up_damaged_data(const std::string& key) {
@@ -116,14 +122,16 @@ std::string_view Member::describe() const {
 void Member::receive(const mesh::Peer& from, ByteView payload) {
   if (from.role == config::Role::gateway) {
     if (const auto answer = mesh::decode<wire::MarkExchange>(payload))
-      witnesses_.hear(from.id, from_wire(answer->mark()), Instant(answer->asked_ns() * 1ns), Clock::now());
+      witnesses_.hear(from.id, from_wire(answer->mark()), Instant(answer->asked_ns() * 1ns), Clock::now(),
+                      from_wire(answer->former()));
   }
   if (from.role != config::Role::controller) return;
   const auto envelope = mesh::decode<wire::Envelope>(payload);
   if (!envelope) return;
   if (envelope->has_chunk()) return bridge_.receive(from.id, envelope->chunk());
   const wire::Beacon& beacon = envelope->beacon();
-  Standing standing{from.id, static_cast<Phase>(beacon.phase()), {}, from_wire(beacon.promised())};
+  Standing standing{
+      from.id, static_cast<Phase>(beacon.phase()), {}, from_wire(beacon.promised()), beacon.is_foreign()};
   if (beacon.knows_log())
     standing.disk = {from_wire(beacon.log_epoch()), {beacon.log_term(), beacon.log_index()}};
   heard_[from.id] = {standing, Clock::now()};
@@ -139,6 +147,7 @@ void Member::send_beacons() {
   beacon.set_phase(static_cast<std::uint32_t>(own_.phase));
   *beacon.mutable_promised() = to_wire(own_.promised);
   if (status_) beacon.set_committed_index(status_->committed.index);
+  beacon.set_is_foreign(own_.is_foreign);
   beacon.set_led_in_term(witnesses_.committed().term.value);
   if (own_.disk) {
     beacon.set_knows_log(true);
@@ -152,7 +161,14 @@ void Member::send_beacons() {
 }
 
 void Member::ask_gateways(Instant now) {
+  std::set<std::uint64_t> held;
+  for (const Standing& one : heard_standings(now)) {
+    if (one.promised != Epoch{} && one.disk != Extent{} && !one.is_foreign)
+      held.insert(one.promised.founded_ms);
+  }
+  witnesses_.set_held(std::move(held));
   wire::MarkExchange question;
+  question.set_adopted_founding(witnesses_.adopted());
   question.set_asked_ns(now.time_since_epoch() / 1ns);
   const std::string bare = question.SerializeAsString();
   // A stray store's mark would make it the witnessed one, so a gateway gets none until it has shown its own.
@@ -495,6 +511,7 @@ void Member::adopt(Inspection inspection) {
 }
 
 void Member::start_etcd(const std::vector<std::string>& cluster, Start start) {
+  own_.is_foreign = false;
   const std::string& self = node_.self().name;
   for (const Door door : {Door::peer, Door::client}) remove(sockets_ / socket_name(self, door));
   etcd_.emplace(prepare_etcd({.mesh = node_.config().name,
@@ -514,6 +531,7 @@ void Member::stop_etcd() {
   ++stops_;
   own_.phase = Phase::waiting;
   own_.disk.reset();  // In case it cannot be read.
+  own_.is_foreign = disk_.is_foreign();
   own_.disk = disk_.extent();
 }
 

@@ -41,6 +41,8 @@ class Member {
   }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
   void witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done);
+  /// See Store::adopt_founding().
+  void adopt_founding();
   /// Goes on as a controller that has lost its disk.
   void give_up_damaged_data(const std::string& key);
   void abandon_writes() { witnesses_.abandon(); }

@@ -53,6 +53,10 @@ class Store {
   virtual void read(const std::string& prefix,
                     std::function<void(std::optional<std::vector<Entry>>)> done) = 0;
 
+  /// A store that was founded in place of another gives way if that comes back, until this is called. Call it
+  /// for anything that would then be missed.
+  virtual void adopt_founding() {}
+
   /// False while too few gateways and controllers are there for a write to be safe. Writes then wait.
   [[nodiscard]] virtual bool takes_writes() const { return true; }
   /// Takes effect only while `term` is the newest. After `false` the outcome is unknown and the term is over.

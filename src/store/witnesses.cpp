@@ -6,8 +6,8 @@
 
 namespace seawall::store {
 
-void Witnesses::hear(config::NodeId gateway, Mark mark, Instant asked, Instant now) {
-  const Answer answer{asked, mark};
+void Witnesses::hear(config::NodeId gateway, Mark mark, Instant asked, Instant now, Mark former) {
+  const Answer answer{asked, mark, former};
   Answer& latest = answers_.try_emplace(gateway, answer).first->second;
   latest = std::max(latest, answer);
   settle(now);
@@ -74,6 +74,10 @@ std::vector<Witnesses::Answer> Witnesses::answers() const {
   std::vector<Answer> all;
   for (const config::NodeId gateway : gateways_) {
     if (const auto answer = answers_.find(gateway); answer != answers_.end()) all.push_back(answer->second);
+  }
+  for (auto& [asked, mark, former] : all) {
+    if (former != Mark{} && held_.contains(former.epoch.founded_ms) && mark.epoch.founded_ms != adopted_)
+      mark = former;
   }
   return all;
 }

@@ -10,6 +10,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/time.hpp"
 #include "store/epoch.hpp"
@@ -45,7 +46,13 @@ class Witnesses {
 
   void set_gateways(std::vector<config::NodeId> gateways) { gateways_ = std::move(gateways); }
   /// `mark` is on that gateway's disk, and zero if that is empty. `asked` is when the question was sent.
-  void hear(config::NodeId gateway, Mark mark, Instant asked, Instant now);
+  /// `former` is its last mark of the store that `mark`'s was founded in place of, until that is adopted.
+  void hear(config::NodeId gateway, Mark mark, Instant asked, Instant now, Mark former = {});
+  /// The foundings whose data a present controller holds. A former mark of one counts in place of the newer.
+  void set_held(std::set<std::uint64_t> foundings) { held_ = std::move(foundings); }
+  /// That founding no longer gives way to a former one.
+  void adopt(std::uint64_t founding) { adopted_ = founding; }
+  [[nodiscard]] std::uint64_t adopted() const { return adopted_; }
   void set_controllers(size_t count) { controllers_ = count; }
   /// That controller's log holds all that was committed up to `extent`.
   void note_copy(config::NodeId controller, Extent extent, Instant now);
@@ -72,6 +79,7 @@ class Witnesses {
   struct Answer {
     Instant asked;
     Mark mark;
+    Mark former;
 
     auto operator<=>(const Answer&) const = default;
   };
@@ -90,6 +98,8 @@ class Witnesses {
 
   std::vector<config::NodeId> gateways_;
   std::map<config::NodeId, Answer> answers_;
+  std::set<std::uint64_t> held_;
+  std::uint64_t adopted_ = 0;
   size_t reachable_ = 0;
   size_t controllers_ = 0;
   std::map<config::NodeId, Extent> copies_;

@@ -147,13 +147,14 @@ def test_a_forced_store_that_no_gateway_witnessed_outranks_the_old_one_after_a_r
     assert "192.0.2.3" in listed(mesh)
 
 
-def replace_the_controller_and_bring_it_back():
+def replace_the_controller_and_bring_it_back(meanwhile):
     mesh = Mesh().up()
     mesh.must("rules add drop 192.0.2.1")
     mesh.stop("c-1")
     run_in_place_of_the_controller(mesh, ["c-2"])
     mesh.reload("a1", "s1")
     require(until(lambda: is_on_hold(mesh), 30), "the log was not put on hold")
+    meanwhile(mesh)
 
     mesh.controllers = ["c-1", "c-2"]
     mesh.init()
@@ -164,13 +165,23 @@ def replace_the_controller_and_bring_it_back():
     return mesh
 
 
-@pytest.mark.open_bug("a store that was founded later wins once the gateways have witnessed it")
 def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back():
-    assert "192.0.2.1" in listed(replace_the_controller_and_bring_it_back())
+    def fail_to_write_and_restart(mesh):
+        require(mesh.ctl("rules add drop 192.0.2.9").code != 0, "a write was acknowledged on hold")
+        mesh.restart("a1")
+    mesh = replace_the_controller_and_bring_it_back(fail_to_write_and_restart)
+    assert "192.0.2.1" in listed(mesh)
+    assert until(lambda: all_serve(mesh), 40)
+    assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
+    require(until(lambda: mesh.ctl("steering pin withdraw s1 --force").code == 0, 30), "the pin is refused")
+    assert until(lambda: not mesh.router.routes(), 20)
 
 
 def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
-    mesh = replace_the_controller_and_bring_it_back()
+    def freeze(mesh):
+        require(until(lambda: mesh.ctl("steering freeze").code == 0, 20), "the command is refused")
+    mesh = replace_the_controller_and_bring_it_back(freeze)
+    assert until(lambda: "frozen" in mesh.ctl("steering").text, 20)
     assert Path("state-c-1/etcd.replaced").exists()
 
     mesh.stop("c-1")

@@ -31,6 +31,14 @@ TEST(Entrance, FoundsOnlyWhenEveryDiskIsEmpty) {
   EXPECT_EQ(choose({waiting(3, 0), waiting(2, 0), {{1}}}), Entrance::wait);
 }
 
+TEST(Entrance, AForeignDiskOutranksOnlyAnEmptyOne) {
+  Standing foreign = waiting(1, 99);
+  foreign.is_foreign = true;
+  EXPECT_EQ(choose({foreign, waiting(2, 9), waiting(3, 0)}), Entrance::wait);
+  EXPECT_EQ(choose({waiting(2, 9), foreign, waiting(3, 0)}), Entrance::propose);
+  EXPECT_EQ(choose({foreign, waiting(2, 0), waiting(3, 0)}), Entrance::propose);
+}
+
 TEST(Entrance, NeverTrustsItsDiskWhileOthersServe) {
   EXPECT_EQ(choose({waiting(1, 99), {{2}, Phase::serving}, {{3}}}), Entrance::rejoin);
 }

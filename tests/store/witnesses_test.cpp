@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/random.hpp"
+#include "store/gateway_end.hpp"
 #include "tests/store/turns.hpp"
 
 namespace seawall::store {
@@ -18,6 +19,23 @@ Mark mark_at(std::uint64_t index, std::uint64_t term = 1) {
 
 Extent extent_of(Mark mark) {
   return {mark.epoch, mark.log};
+}
+
+TEST(KeptMarks, GoBackToAFormerFoundingUntilTheNewOneIsAdoptedOrForced) {
+  const Mark old{{1, 1}, {1}, {1, 9}};
+  const Mark back{{1, 7}, {7}, {2, 10}};
+  const Mark empty{{5, 5}, {5}, {1, 2}};
+  const auto after = [&](Mark founded, std::uint64_t adopted) {
+    KeptMarks kept{old};
+    kept.take(founded);
+    kept.adopt(adopted);
+    kept.take(back);
+    return kept.newest.epoch.founded_ms;
+  };
+  EXPECT_EQ(after(empty, 0), 1);
+  EXPECT_EQ(after(empty, 1), 1);
+  EXPECT_EQ(after(empty, 5), 5);
+  EXPECT_EQ(after({{5, 5, {}, true}, {5}, {1, 2}}, 0), 5);
 }
 
 Witnesses witnesses_of(std::uint32_t gateways, Instant now) {
