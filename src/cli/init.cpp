@@ -2,7 +2,9 @@
 
 #include "cli/commands.hpp"
 #include "gateway/key_headers.hpp"
+#include "identity/profile.hpp"
 #include "identity/provision.hpp"
+#include "ledger/keyring.hpp"
 
 namespace seawall::cli {
 
@@ -25,6 +27,8 @@ void add_init_command(CLI::App& app, Context& context) {
     const config::MeshConfig mesh =
         config::parse_mesh_config(read_file(options->description), options->description);
     for (const config::Service& service : mesh.services) gateway::check_key_headers(mesh, service);
+    if (const Path key = options->out / identity::kAuthorityFolder / identity::files::kLedgerKey; exists(key))
+      ledger::Keyring::load(key);
     const auto result = identity::provision(options->description, options->out,
                                             {options->renew.begin(), options->renew.end()});
     context.print(

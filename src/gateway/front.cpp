@@ -68,7 +68,7 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
   limbo_.inherit({inherited.begin(), inherited.end()});
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
-  node.before_reload([this] { make_setup(node_); });
+  node.before_reload([this] { check_replacements(crew_.setup(), make_setup(node_)); });
   node.on_reload([this] { reload(); });
   node.add_needs([this] {
     std::map<std::string, bool> is_served;
@@ -97,7 +97,9 @@ proxy::Crew::Size Front::crew_size() const {
 void Front::reload() {
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   try {
-    crew_.reconfigure(crew_size(), make_setup(node_));
+    wire::Setup setup = make_setup(node_);
+    check_replacements(crew_.setup(), setup);
+    crew_.reconfigure(crew_size(), std::move(setup));
   } catch (const Error& error) {
     throw Error("keeping the present certificates and applications: {}", error.what());
   }

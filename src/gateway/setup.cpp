@@ -102,6 +102,16 @@ std::optional<std::time_t> expiry_of(const wire::Service& service) {
   return proxy::first_expiry(proxy::read_certified_keys(service.certificate(), service.key()));
 }
 
+void check_replacements(const wire::Setup& present, const wire::Setup& next) {
+  const std::time_t now = std::time(nullptr);
+  for (const wire::Service& service : next.services()) {
+    const auto in_use = std::ranges::find(present.services(), service.name(), &wire::Service::name);
+    if (in_use != present.services().end() && expiry_of(*in_use).value_or(0) >= now &&
+        expiry_of(service).value_or(now) < now)
+      throw InputError("the new certificate of {} has expired, or an issuer's", service.name());
+  }
+}
+
 wire::Setup make_setup(const node::Node& node) {
   const config::MeshConfig& mesh = node.config();
   const config::GatewaySettings& settings = mesh.gateway;

@@ -14,6 +14,9 @@ proxy::wire::Service load_service(const config::MeshConfig& mesh, const config::
 /// When the service's certificate expires, in Unix time, or nothing for plain HTTP.
 std::optional<std::time_t> expiry_of(const proxy::wire::Service& service);
 
+/// Throws InputError if `next` would replace a certificate that is still good with one that has expired.
+void check_replacements(const proxy::wire::Setup& present, const proxy::wire::Setup& next);
+
 /// Loads every service, and throws as that does.
 proxy::wire::Setup make_setup(const node::Node& node);
 

@@ -12,8 +12,6 @@ namespace {
 namespace fs = std::filesystem;
 using config::Role;
 
-constexpr const char* kAuthorityFolder = ".authority";
-
 void make_private_folder(const Path& folder) {
   if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
 }

@@ -9,6 +9,8 @@
 
 namespace seawall::identity {
 
+constexpr const char* kAuthorityFolder = ".authority";
+
 struct Provisioned {
   std::vector<std::string> issued;   ///< Names that got a new certificate.
   std::vector<std::string> revoked;  ///< Names whose old certificate no longer counts.

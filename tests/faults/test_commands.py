@@ -9,6 +9,25 @@ from rig.packaged import PackagedMesh
 from rig.shell import sh
 
 
+def test_init_hands_out_no_malformed_ledger_key():
+    mesh = Mesh()
+    mesh.init()
+    good = Path("profiles/a1/ledger.key").read_text()
+    Path("profiles/.authority/ledger.key").write_text(good[:40])
+    code, text = mesh.try_init()
+    assert code == 2 and "64 hex digits" in text
+    assert Path("profiles/a1/ledger.key").read_text() == good
+
+
+def test_a_reload_keeps_a_good_certificate_rather_than_an_expired_one():
+    mesh = Mesh(services=[Service(port=443, tls="tls")]).up()
+    sh("cp tls.pem good.pem; openssl x509 -in good.pem -key tls.key -days -1 -out tls.pem")
+    code, text = mesh.try_reload("a1")
+    assert code != 0 and "has expired" in text
+    sh("cp good.pem tls.pem")  # which the client trusts
+    assert mesh.ask().status == 200
+
+
 def test_output_to_a_full_disk_fails():
     assert Mesh().up().ctl("steering export > /dev/full").code == 1
 
