@@ -44,13 +44,12 @@ void route_calls(node::Node& node, store::Store& store) {
         respond(http::Response::error(503, store::kUnsafeToWrite));
         return true;
       }
-      node.call_api(
-          *leader, request,
-          [&store, respond, is_write = request.method != "GET" && !request.query.contains("dry_run")](
-              http::Response response) {
-            if (is_write && response.status / 100 == 2) store.adopt_founding();
-            respond(expand(std::move(response)));
-          });
+      // The rule log adopts it once it can acknowledge.
+      const bool adopts = request.method != "GET" && !request.path.starts_with("/v1/rules");
+      node.call_api(*leader, request, [&store, adopts, respond](http::Response response) {
+        if (adopts && response.status / 100 == 2) store.adopt_founding();
+        respond(expand(std::move(response)));
+      });
     } else {
       respond(
           http::Response::error(503, "the controllers have no leader; `seawall status` shows which are up"));
