@@ -16,7 +16,8 @@ constexpr int kFailuresThatSicken = 2;
 
 /// The Host of a check. Many applications serve only their own names, so unless the operator has set one,
 /// those that clients can use are tried in turn. A redirect may come from a server in front of the
-/// application, so beside a name that gives one, the others are still tried for a 2xx.
+/// application, so beside a name that gives one, the others are still tried for a 2xx. If it objects to
+/// them all, so is www below each wildcard.
 class HostChoice {
  public:
   explicit HostChoice(const wire::Service& service)
@@ -25,17 +26,29 @@ class HostChoice {
     const std::string port = endpoint.port == 443 ? "" : fmt::format(":{}", endpoint.port);
     if (is_known_) names_.push_back(service.health_host());
     if (!service.certificate().empty()) {
-      for (const auto& name : host_names(read_certified_keys(service.certificate(), service.key())))
-        names_.push_back(name + port);
+      for (const auto& name : host_names(read_certified_keys(service.certificate(), service.key()))) {
+        if (name.starts_with('*')) {
+          guesses_.push_back(fmt::format("www{}{}", name.substr(1), port));
+        } else {
+          names_.push_back(name + port);
+        }
+      }
     }
     if (!service.application_name().empty()) names_.push_back(service.application_name());
     names_.push_back(address_);
   }
 
-  [[nodiscard]] const std::string& name() const { return is_on_trial_ ? names_[tried_] : names_.front(); }
+  [[nodiscard]] const std::string& name() const {
+    if (is_guessing_) return guesses_.front();
+    return is_on_trial_ ? names_[tried_] : names_.front();
+  }
 
   /// After a reload, the search goes on where it was.
   void resume(const HostChoice& before) {
+    for (const std::string& guess : guesses_) {
+      if (std::ranges::count(before.names_, guess) > std::ranges::count(names_, guess))
+        names_.push_back(guess);
+    }
     for (const std::string& name : names_) {
       if (before.failing_.contains(name)) failing_.insert(name);
     }
@@ -45,6 +58,11 @@ class HostChoice {
   /// Whether a check with name() passed, unless it tells nothing. `status` is 0 if there was no answer.
   std::optional<bool> judge(int status) {
     const bool passed = status >= 200 && status < 400;
+    if (std::exchange(is_guessing_, false)) {
+      std::ranges::rotate(guesses_, guesses_.begin() + 1);
+      if (status / 100 != 2) return std::nullopt;
+      names_.insert(names_.begin(), guesses_.back());
+    }
     if (std::exchange(is_on_trial_, false)) {
       if (status / 100 != 2) return std::nullopt;
       std::swap(names_.front(), names_[tried_]);
@@ -56,8 +74,9 @@ class HostChoice {
     if (status >= 500) failing_.insert(name());
     if (status >= 400 && status < 500) failing_.erase(name());
     std::ranges::rotate(names_, names_.begin() + 1);
-    return failing_.empty() &&
-           (status == 400 || status == 403 || status == 421);  // it objects only to the name
+    const bool objects_only_to_name = failing_.empty() && (status == 400 || status == 403 || status == 421);
+    is_guessing_ = objects_only_to_name && names_.back() == address_ && !guesses_.empty();
+    return objects_only_to_name;
   }
 
  private:
@@ -70,10 +89,12 @@ class HostChoice {
   }
 
   std::vector<std::string> names_;
+  std::vector<std::string> guesses_;
   std::string address_;
   bool is_known_;
   bool is_settled_;
   bool is_on_trial_ = false;
+  bool is_guessing_ = false;
   size_t tried_ = 0;
   std::set<std::string> failing_;  // names whose last answer was a 5xx
 };

@@ -59,15 +59,48 @@ def test_an_application_that_redirects_its_check_is_judged_by_that_name_alone():
     assert until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 12)
 
 
-@pytest.mark.open_bug("a wildcard gives the check no name to try, and an objection to the address counts as health")
-def test_a_sick_application_behind_a_wildcard_certificate_is_taken_out():
+def behind_a_wildcard(handle):
     sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=shop -keyout tls.key -out tls.pem "
        "-addext 'subjectAltName=DNS:*.shop.example'")
     mesh = Mesh(services=[Service(port=443, tls="tls")], extra=CHECKED)
     any_name = tls_context()
     any_name.check_hostname = False
     mesh.client = lambda: Client(port=443, tls=any_name)
-    mesh.handle_with(only_its_own_name(400))
-    mesh.up().handle_with(lambda request: request.answer(503 if request.headers["Host"] == "pay.example" else 400))
+    mesh.handle_with(handle)
+    return mesh.up()
+
+
+def is_taken_out(mesh):
+    return mesh.local("a1")["proxy"]["healthy_applications"] == 0
+
+
+@pytest.mark.open_bug("only a client knows a name to check, and the next test's stranger looks the same")
+def test_a_sick_application_behind_a_wildcard_certificate_is_taken_out():
+    mesh = behind_a_wildcard(only_its_own_name(400))
+    mesh.handle_with(lambda request: request.answer(503 if request.headers["Host"] == "pay.example" else 400))
     require(mesh.ask().status == 503, "the application is not sick")
-    assert until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 12)
+    assert until(lambda: is_taken_out(mesh), 12)
+
+
+def test_a_stranger_who_asks_for_a_closed_shop_takes_no_application_out():
+    statuses = {"pay.example": 503, "open.shop.example": 200}
+    mesh = behind_a_wildcard(lambda request: request.answer(statuses.get(request.headers["Host"], 400)))
+    require(mesh.ask().status == 503, "the shop is not closed")
+    assert not until(lambda: is_taken_out(mesh), 5)
+    assert mesh.ask(headers={"Host": "open.shop.example"}).status == 200
+
+
+def test_a_sick_application_that_serves_all_names_of_a_wildcard_is_taken_out():
+    hosts = []
+
+    def serving(status):
+        return lambda request: (request.answer(status if request.headers["Host"].endswith(".shop.example") else 400),
+                                hosts.append(request.headers["Host"]))
+    mesh = behind_a_wildcard(serving(200))
+    require(until(lambda: len(hosts) >= 3, 20), "it was not checked")
+    mesh.handle_with(serving(503))
+    assert until(lambda: is_taken_out(mesh), 12)
+    mesh.reload("a1")
+    assert not until(lambda: not is_taken_out(mesh), 3)
+    mesh.handle_with(serving(200))
+    assert until(lambda: not is_taken_out(mesh), 12)

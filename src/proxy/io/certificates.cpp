@@ -169,7 +169,8 @@ std::vector<std::string> host_names(const std::vector<CertifiedKey>& keys) {
       if (name->type != GEN_DNS) continue;
       std::string host(reinterpret_cast<const char*>(name->d.dNSName->data), name->d.dNSName->length);
       const bool is_plain =
-          std::ranges::all_of(host, [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-'; });
+          std::all_of(host.begin() + (host.starts_with("*.") ? 1 : 0), host.end(),
+                      [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-'; });
       if (is_plain && std::ranges::count(hosts, host) == 0) hosts.push_back(std::move(host));
     }
   }

@@ -42,7 +42,7 @@ std::vector<CertifiedKey> read_certified_keys(std::string_view certificates_pem,
 
 /// Of a server's certificates and their issuers. An authority with several lasts as long as the last.
 std::time_t first_expiry(const std::vector<CertifiedKey>& keys);
-/// Their DNS names, wildcards aside, in order.
+/// Their DNS names in order. A wildcard begins with "*.".
 std::vector<std::string> host_names(const std::vector<CertifiedKey>& keys);
 /// When the first of the lists is due to be replaced.
 std::optional<std::time_t> first_update(const std::vector<RevocationList>& lists);

@@ -112,6 +112,7 @@ void Call::on_application_gave_up() {
 void Call::on_final_head() {
   const Head& head = answer_.head();
   final_status_ = head.status;
+  is_live_ = is_live(head);
   answered_ = Clock::now();
   if (head.status >= 400) on_application_gave_up();
   idle_timeout_ = announced_idle_timeout(head);
@@ -204,7 +205,7 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
     // The application would wait for the rest. Only a reset may tell it: some take a close for the body's
     // end.
     if (client_trouble_ && final_status_ < 300) co_return Io::failed;
-    if (for_client && patience > context_.application_timeout &&
+    if (for_client && is_live_ && patience > context_.application_timeout &&
         answer_.framing().kind != Framing::Kind::length && request_.client().is_closing())
       deadline = std::min(deadline, Clock::now() + kPatienceAfterClose);
     const Instant give_up = awaits_client() ? std::min(deadline, request_.deadline()) : deadline;

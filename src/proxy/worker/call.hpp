@@ -76,6 +76,7 @@ class Call {
   int final_status_ = 0;  // until its head has come
   Instant answered_;
   bool may_reuse_ = false;
+  bool is_live_ = false;
   std::optional<Duration> idle_timeout_;
 };
 
