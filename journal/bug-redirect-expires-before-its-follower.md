@@ -1,15 +1,13 @@
-# A payment that followed a redirect ran again within its retention
+# A payment behind a redirect ran again before its retention had passed
 
-**Found by** a model tester. With a retention of 300 s, a payment followed its 307 after 120 s, and a retry 190 s later ran again. Release 0.2.0 replays it.
+**Found by** a model tester. A request followed a redirect some minutes late, and was charged, and its gateway died. Repeats got 409 until the redirect expired, and then ran.
 
-**Cause.** The follower is stored under a derived key, to which only the redirect leads. Once that had expired, the retry won the plain key.
+**Cause.** Only the redirect leads to the follower's key. It was renewed with the follower's outcome, so not for one that was still running, or whose gateway never reported.
 
-**Fix.** With the follower's outcome its gateway stores a copy of each redirect, without the answer. `resolve` frees the copies with their redirect.
+**Fix.** It is renewed when the follower wins its claim too. If the follower is then declined, that copy is freed, or a client that meets a limiter often would fill the key's 32 places.
 
-**A failed try** put the copy in the redirect's place and freed the original. A voter whose disk is full drops the copy but takes the freeing, which would free the key.
+**Left.** The claim does not wait for the copy to be stored. A gateway that dies in that millisecond, after the application has the request, leaves the old gap.
 
-**Cost.** 88 bytes for each redirect that was followed.
+**Cost.** One more small update for each redirect that a request has followed.
 
-**Left.** If the follower's gateway dies before there is an outcome, that lost outcome is guarded only for the redirect's retention.
-
-**Test.** `test_a_payment_that_followed_a_redirect_is_kept_for_a_whole_retention`.
+**Tests.** In tests/faults/test_redirect_chains.py: `whose_gateway_died` and `declined_many_times`.

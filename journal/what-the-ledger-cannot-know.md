@@ -1,6 +1,7 @@
 # What the ledger cannot know
 
 Each of these has a test that is expected to fail. Each pair of cases looks the same from a gateway and needs opposite treatment, so the safe one is chosen.
+tests/faults/test_look_alikes.py plays the other history for those of test_repeats.py that concern a key or a refusal.
 
 | Open | The case that looks the same | Test |
 | --- | --- | --- |
@@ -10,6 +11,9 @@ Each of these has a test that is expected to fail. Each pair of cases looks the 
 | A key that was claimed and not sent stays lost after a power cut | One that was sent just before the cut. A durable mark of "sent" would double each request's wait, and the same gap would follow that mark | `after_a_power_cut` |
 | Two voters stop together, one reboots, and their range waits for the other | [One that is back on an old disk](bug-two-voters-stop-together.md) | `majority_of_origins` |
 | A payment runs again after a 429 that followed it | [A 429 that came instead](bug-declining-statuses.md) | `before_a_429` |
+| A retry gets a stored 503 with `Retry-After` | [A proxy's error page for a charge that timed out](bug-declining-statuses.md) | `met_a_503` |
+| A client that follows a redirect to the same URL, with no new cookie, gets the redirect again | A retry after a lost redirect, from a handler that had charged | `to_the_same_url` |
+| A client that starts again under a new token gets 409 for its redirect | A stranger with that key and body, where the redirect came after a charge. Running it charges twice, and its `Location` may be the other's receipt | `token_behind_a_redirect` |
 | A mesh with no disk left runs old keys again | A first installation, which must take keys | `sites_are_new_too` |
 | A copy of an export from just before a loss frees a charged key | [A true export, after a request that never arrived](bug-export-of-lost-keys-hides-its-age.md) | `just_before_the_loss` |
 | A detour without a key gets 502 and never ran | [A host that is only frozen](bug-502-for-a-detour-that-never-ran.md) | `without_a_key` |

@@ -260,7 +260,15 @@ void GatewayEnd::repeat(Case claim, Finding finding) {
 void GatewayEnd::conclude(const Case& claim, Verdict verdict, Finding finding) {
   ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
-  if (finding.won) finding.won->redirects = claim.redirects;
+  if (finding.won) {
+    // Only they lead to this key, so they must not expire before its claim, nor before its outcome.
+    finding.won->redirects = claim.redirects;
+    for (Attempt& redirect : finding.won->redirects) {
+      redirect.number += 2 * finding.won->attempt.number;  // unlike the copies of an earlier follower
+      owner_.settle({redirect}, State::done);
+    }
+    flush_.request();
+  }
   claim.on_verdict(verdict, std::move(finding));
 }
 
@@ -306,9 +314,10 @@ void GatewayEnd::settle(const Ticket& ticket, State state, std::string_view answ
       state == State::answered ? keyring_.seal(ticket.attempt.key, ticket.attempt.binding(), answer) : "";
   if (state == State::lost) owners_.note_loss(ticket.attempt.number);
   owner_.settle(ticket, state, sealed);
-  // Only they lead to this key, so they must not expire before it.
-  if (state != State::released) {
-    for (const Attempt& redirect : ticket.redirects) owner_.settle({redirect}, State::done);
+  // A copy that is freed makes room for the next follower's, and only a new one starts a new retention.
+  for (Attempt redirect : ticket.redirects) {
+    if (state != State::released) ++redirect.number;
+    owner_.settle({redirect}, state == State::released ? State::freed : State::done);
   }
   flush_.request();
 }

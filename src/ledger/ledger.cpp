@@ -101,7 +101,9 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
     (*decisions)[index] = std::move(decision);
     if (!(*decisions)[1 - index]) return;
     auto [present, earlier] = std::exchange(*decisions, {});
-    if (present->claim && !earlier->claim) return on_decision(std::move(*earlier));
+    // A request that followed a redirect from before the change holds the key itself in the present scope.
+    const bool earlier_knows_more = present->claim || present->verdict == Verdict::mismatch;
+    if (earlier_knows_more && !earlier->claim) return on_decision(std::move(*earlier));
     if (present->claim) present->claim->join(std::move(*earlier->claim));
     on_decision(std::move(*present));
   };

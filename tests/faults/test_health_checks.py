@@ -84,7 +84,8 @@ def test_a_sick_application_behind_a_wildcard_certificate_is_taken_out():
 
 def test_a_stranger_who_asks_for_a_closed_shop_takes_no_application_out():
     statuses = {"pay.example": 503, "open.shop.example": 200}
-    mesh = behind_a_wildcard(lambda request: request.answer(statuses.get(request.headers["Host"], 400)))
+    mesh = behind_a_wildcard(only_its_own_name(400))
+    mesh.handle_with(lambda request: request.answer(statuses.get(request.headers["Host"], 400)))
     require(mesh.ask().status == 503, "the shop is not closed")
     assert not until(lambda: is_taken_out(mesh), 5)
     assert mesh.ask(headers={"Host": "open.shop.example"}).status == 200

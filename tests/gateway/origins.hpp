@@ -39,7 +39,7 @@ struct Gateway {
                         [](const http::Response& answer) {
                           return proxy::encode_resolution(answer.status, answer.content_type, answer.body);
                         },
-                        proxy::stored_status};
+                        proxy::stored_status, proxy::read_redirect};
   flows::Room room;
   std::vector<IpAddress> banned;
   gateway::Front front{node,

@@ -5,6 +5,7 @@
 #include "ledger/request.hpp"
 #include "proxy/http/forwarding.hpp"
 #include "proxy/http/route.hpp"
+#include "proxy/keys/redirect.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "proxy/worker/detour.hpp"
 #include "proxy/worker/replay.hpp"
@@ -257,9 +258,11 @@ bool Exchange::withholds(const Head& head) const {
 
 // Only the answer to a whole request is the answer to its retry. That is free to run if the client broke the
 // request off, or the application rejected it. Otherwise nobody knows what it did with the part that it had.
+// A redirect is stored all the same, or its follower would take the key, and a retry be told to use a new
+// one.
 void Exchange::on_answer(const Answer* copy) {
   if (!keyed_) return ticket_.report_answered(status_, std::nullopt);
-  if (relay_->answers_whole_request())
+  if (relay_->answers_whole_request() || (copy != nullptr && onward_of(request_.head(), copy->head)))
     return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
   const bool rejects = status_ / 100 == 4 || ledger::is_redirect(status_);
   if (!rejects && !relay_->upload_was_cut()) return ticket_.close();

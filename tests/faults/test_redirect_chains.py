@@ -1,0 +1,62 @@
+"""A client that has followed a redirect, and starts again."""
+import time
+
+import pytest
+
+from rig.application import pay
+from rig.mesh import Mesh
+from rig.shell import require, until
+
+
+def moved(request):
+    """Redirects at the head, as a router does."""
+    if request.path != "/old":
+        return pay(request)
+    request.answer(307, b"", {"Location": "/pay"})
+    request.read_body()
+
+
+def follow(mesh, **settings):
+    return [mesh.ask(path, "pay", **settings).label for path in ("/old", "/pay")]
+
+
+def test_an_upload_that_was_redirected_at_its_head_may_start_again():
+    mesh, body = Mesh().up(), bytes(3_000_000)
+    mesh.handle_with(moved)
+
+    def slowly():
+        yield body[:300_000]
+        time.sleep(1)
+        yield body[300_000:]
+    require(mesh.ask("/old", "pay", body=slowly(), headers={"Content-Length": len(body)}).status == 307, "no redirect came")
+    require(until(lambda: mesh.ask(key="pay", body=body).status == 200, 10), "the payment failed")
+    assert follow(mesh, body=body) == ["307 replay", "200 replay"]
+
+
+@pytest.mark.open_bug("a declined request leaves no trace, so beside its follower it looks like another request")
+def test_a_client_may_start_again_behind_a_redirect_that_is_listed_as_declining():
+    mesh = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up()
+    mesh.handle_with(moved)
+    require(follow(mesh) == ["307", "200"], "the payment failed")
+    assert mesh.ask("/old", "pay").status == 307
+
+
+def test_a_redirect_may_be_followed_after_a_change_of_account():
+    mesh, account = Mesh().up(), {"X-Account": "shop"}
+    mesh.handle_with(moved)
+    require(mesh.ask("/old", "pay", headers=account).status == 307, "no redirect came")
+    mesh.extra = '[gateway.service.payments]\naccount_header = "X-Account"\nformer_account_header = []\n'
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    require(mesh.ask(key="pay", headers=account).label == "200", "the payment failed")
+    assert follow(mesh, headers=account) == ["307 replay", "200 replay"]
+
+
+def test_a_follower_that_is_declined_many_times_runs_once_in_the_end():
+    mesh = Mesh().up()
+    require(mesh.ask("/old?status=307", "pay").status == 307, "no redirect came")
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(429 if request.key else 200)))
+    assert {mesh.ask(key="pay").label for _ in range(80)} == {"429"}
+    mesh.handle_with(pay)
+    assert [mesh.ask(path, "pay").label for path in ("/pay", "/old?status=307", "/pay")] == ["200", "307 replay", "200 replay"]
