@@ -6,11 +6,11 @@ own network paused for 4 s, downloads that shared a slow line, and one segment i
 **Both cannot hold.** Five seconds into a stall, a path that will recover in the sixth has shown a gateway the same packets as one that never will. A reset
 by then ends both. The brief asks that 95% survive and that the rest be reset, and names no time. The 5 s were our own.
 
-**Now** there is one deadline of 20 s, which is what kept moved connections alive. Any new byte is progress, so the rule for trickles is gone, and so is the record of
+**Now** there is one deadline, of [60 s](bug-reset-before-routes-settle.md). Any new byte is progress, so the rule for trickles is gone, and so is the record of
 who has moved. Clients that may not be there keep 4.1 s: bare handshakes, closed flows in a full table, and the older of two claims.
 
-**Cost.** A client that gives up within 20 s of its last progress gets no reset. The lab's judge is unchanged and calls that a hang from 5 s on, so runs
-with full links and impatient clients report more of them. A hopeless connection holds its socket five times as long.
+**Cost.** A client that gives up within 60 s of its last progress gets no reset. The lab's judge is unchanged and calls that a hang from 5 s on, so runs
+with full links and impatient clients report more of them. A hopeless connection holds its socket fifteen times as long.
 
 **Passed over.** The short deadline only while a link is full would keep the judge content. It would also reset the most connections just when the brief wants them kept.
 
@@ -19,6 +19,7 @@ with full links and impatient clients report more of them. A hopeless connection
 
 ## What is left in the lab
 
+These runs had a deadline of 20 s.
 `moves` with `--policy static --seed 43 --scale 4000` and 15 sites kept all 765 moved connections, with no hang by either count. With requests of 30 KB, on three cores that were
 short of CPU, 709 of 759 survived. That run had one late reset, which was this deadline, and 63 timeouts. Of those:
 
@@ -31,3 +32,4 @@ short of CPU, 709 of 759 survived. That run had one late reset, which was this d
 
 So none stood still for 20 s within a gateway's sight. The even spacing, with short timers and no loss, fits [the client's BBR](ending-connections.md), which keeps the rate
 of the flood's worst moment. Only a reset of uploads that are making progress would end these, and that loses the slow ones that finish.
+`test_a_client_that_paces_its_upload_past_its_own_timeout_is_reset` plays both: two clients send the same segments at the same times, and only their timeouts differ, which no packet shows.

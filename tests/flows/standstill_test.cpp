@@ -2,6 +2,7 @@
 // Virtual time runs far ahead of the kernels' clocks here, as if the client's timer were stretched to
 // minutes.
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 
 #include "flows/segments.hpp"
 #include "tests/flows/rig.hpp"
@@ -53,6 +54,18 @@ TEST_F(Standstills, EndAtTheDeadlineForAClientThatSitsOnHalfARequest) {
   EXPECT_TRUE(was_reset(made.server.socket));
   advance(5s);
   EXPECT_EQ(sites[0]->logic.directory().size(), 0);
+}
+
+TEST_F(Standstills, AreBorneForAsLongAsAPlanAndARouteChangeTake) {
+  const Call made = call();
+  leave_gap(made.client);
+  advance(15s + 30s);
+  ASSERT_FALSE(was_reset(made.client));
+  route = [](const auto&) { return 1; };
+  std::string received(11, '\0');
+  EXPECT_TRUE(eventually(
+      [&] { return ::recv(made.server.socket.get(), received.data(), received.size(), MSG_PEEK) == 11; }));
+  EXPECT_EQ(received, "firstsecond");
 }
 
 TEST_F(Standstills, AreTimedFromThePacketThatShowsThem) {

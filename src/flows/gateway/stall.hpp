@@ -7,9 +7,10 @@
 
 namespace seawall::flows {
 
-/// How long a connection may stand still once a packet has shown it. A client that gives up sooner gets no
-/// reset, but a shorter wait ends connections that would have recovered.
-constexpr Duration kStallPatience = 20s;
+/// How long a connection may stand still once a packet has shown it. It outlasts a plan and the 30 s in which
+/// routes leave a full link, and ends before a payment SDK's 80 s. A client that gives up sooner gets no
+/// reset.
+constexpr Duration kStallPatience = 60s;
 /// For a client that may not be there at all: after a bare handshake, a close, or a rival's claim.
 constexpr Duration kShortPatience = 4100ms;
 

@@ -25,6 +25,12 @@ constexpr Duration kUnrest = 1min;
 constexpr size_t kLeastSlices = 5;
 constexpr double kLargestSlice = 0.05;  // of `max_connections`
 
+/// A client that has vanished says little about its link.
+bool shows_loss(int unanswered_probes) {
+  return unanswered_probes >= kProbesInFlight &&
+         unanswered_probes * StallWatch::kVisitPeriod < kShortPatience;
+}
+
 }  // namespace
 
 void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment,
@@ -149,9 +155,7 @@ void StallWatch::probe_doubted(Instant now) {
     } else if (next.probes == kMostProbes) {
       state->doubt = given_up;
     } else {
-      // A client that has vanished says little about its link.
-      if (next.probes >= kProbesInFlight && next.probes * kVisitPeriod < kShortPatience)
-        losses_.note_loss(state->way);
+      if (shows_loss(next.probes)) losses_.note_loss(state->way);
       --budget_for_doubts_;
       probe(next.flow, *state);
       doubts_.push_back({now + kVisitPeriod, next.flow, next.id, next.probes + 1});
@@ -169,7 +173,7 @@ Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
   if (news.all_clear && !news.data && now - visit.stall.since() >= kMoment)
     state.tracker.forget_missing_bytes();
   if (news.anything) visit.unanswered = 0;
-  if (visit.unanswered >= kProbesInFlight) losses_.note_loss(state.way);
+  if (shows_loss(visit.unanswered)) losses_.note_loss(state.way);
   return visit.stall.look(state.tracker, news.anything, now);
 }
 
