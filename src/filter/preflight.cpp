@@ -1,17 +1,15 @@
 #include "filter/preflight.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <functional>
-#include <map>
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/error.hpp"
 #include "base/process.hpp"
+#include "filter/kernel/devices.hpp"
 #include "filter/kernel/interface.hpp"
 #include "filter/kernel/xdp_filter.hpp"
 
@@ -22,42 +20,6 @@ using Level = Finding::Level;
 using Findings = std::vector<Finding>;
 
 constexpr int kNeededMtu = 1500;
-
-struct Device {
-  std::string name;
-  int mtu = 0;
-  bool is_up = false;
-  bool has_carrier = false;
-  std::string parent;    ///< Of a VLAN.
-  std::string master;    ///< Of a bridge's or a bond's port.
-  bool is_wire = false;  ///< A card, or a veth that leaves this host: nothing here lies beneath it.
-  std::set<IpAddress> addresses;
-  std::set<IpAddress> vlan_addresses;  ///< Those of the devices that are built on this one.
-};
-
-std::vector<Device> list_devices() {
-  std::vector<Device> devices;
-  std::map<std::string, std::set<IpAddress>> by_parent;
-  std::string listing = run_checked({{"ip", "-json", "-details", "address", "show"}});
-  // `ip` prints an alias as it was given, in any encoding.
-  std::ranges::replace_if(listing, std::not_fn(absl::ascii_isprint), ' ');
-  for (const auto& entry : nlohmann::json::parse(listing)) {
-    const auto flags = entry.at("flags").get<std::set<std::string>>();
-    const std::string kind = entry.value("/linkinfo/info_kind"_json_pointer, "");
-    const auto link = entry.value("link", nlohmann::json());  // null for a tunnel that is bound to no device
-    const bool is_wire =
-        kind.empty() ? entry.value("link_type", "") == "ether" : kind == "veth" && link.is_null();
-    Device& device = devices.emplace_back(Device{
-        entry.at("ifname"), entry.at("mtu"), flags.contains("UP"), flags.contains("LOWER_UP"),
-        kind == "veth" || link.is_null() ? "" : link.get<std::string>(), entry.value("master", ""), is_wire});
-    for (const auto& address : entry.at("addr_info")) {
-      if (const auto parsed = IpAddress::parse(address.value("local", ""))) device.addresses.insert(*parsed);
-    }
-    by_parent[device.parent].insert(device.addresses.begin(), device.addresses.end());
-  }
-  for (Device& device : devices) device.vlan_addresses = by_parent[device.name];
-  return devices;
-}
 
 void check_mtu(const Device& device, Findings& out) {
   if (device.mtu >= kNeededMtu) return;
@@ -119,24 +81,9 @@ void check_first_buffer(const Device& device, Findings& out) {
                  fmt::format("ethtool --set-priv-flags {} rx_striding_rq off", device.name)});
 }
 
-/// Linux stops merging packets for generic XDP only on the device that has the program.
-void check_devices_below(const Device& device, const std::vector<Device>& devices, Findings& out) {
-  for (const Device& lower : devices) {
-    if (lower.name != device.parent && lower.master != device.name) continue;
-    if (absl::StrContains(features_of(lower.name), "\ngeneric-receive-offload: on")) {
-      out.push_back(
-          {Level::error, lower.name,
-           fmt::format("GRO is on: it merges packets, which the filter on {} then drops", device.name),
-           fmt::format("ethtool -K {} gro off", lower.name)});
-    }
-    check_devices_below(lower, devices, out);
-  }
-}
-
 /// In a bond it is the members' drivers that run the filter, if all of them can.
 void check_cards(const Device& device, const std::vector<Device>& devices, Findings& out) {
   const std::string driver = driver_of(device.name);
-  bool is_native = has_native_xdp(driver);
   check_offloads(device, out);
   check_first_buffer(device, out);
   for (Device member : devices) {
@@ -144,9 +91,7 @@ void check_cards(const Device& device, const std::vector<Device>& devices, Findi
     member.vlan_addresses = device.vlan_addresses;
     check_offloads(member, out);
     check_first_buffer(member, out);
-    is_native &= has_native_xdp(driver_of(member.name));
   }
-  if (!is_native) check_devices_below(device, devices, out);
 }
 
 void check_driver(const std::string& name, Findings& out) {
@@ -204,7 +149,7 @@ bool bypasses(const Device& device, const std::string& name, const std::vector<D
   if (device.name == name) return false;
   bool is_known = device.is_wire;
   for (const Device& lower : devices) {
-    if (lower.name != device.parent && lower.master != device.name) continue;
+    if (!lower.is_beneath(device)) continue;
     if (!bypasses(lower, name, devices)) return false;
     is_known = true;
   }

@@ -132,15 +132,6 @@ TEST_F(Preflight, WarnsOfADriverWithoutXdp) {
   EXPECT_THAT(problems(), testing::Contains(Field(&Finding::text, HasSubstr("generic mode"))));
 }
 
-TEST_F(Preflight, FindsGroBelowAFilterInGenericMode) {
-  host.configure({"link add br0 type bridge", "link set up0 master br0"});
-  neighbour().interface = "br0";
-  const auto names_it = testing::Contains(Field(&Finding::remedy, "ethtool -K up0 gro off"));
-  EXPECT_THAT(problems(), names_it);
-  host.visit([] { run_checked({{"ethtool", "-K", "up0", "gro", "off"}}); });
-  EXPECT_THAT(problems(), testing::Not(names_it));
-}
-
 TEST_F(Preflight, FindsANeighbourThatIsARouterAway) {
   neighbour().address = *IpAddress::parse("198.18.9.9");
   EXPECT_THAT(problems(), ElementsAre(Field(&Finding::text, HasSubstr("no route"))));

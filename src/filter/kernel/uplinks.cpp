@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "filter/kernel/devices.hpp"
 #include "filter/kernel/xdp_filter.hpp"
 
 namespace seawall::filter {
@@ -14,6 +15,8 @@ namespace {
 
 /// By then the process that had the traffic before has left, and its filter shows it.
 constexpr Duration kPredecessorsLapse = 2s;
+/// A bridge may gain a port, and other tools may turn GRO on again.
+constexpr Duration kMergingCheckPeriod = 10s;
 
 uint64_t as_number(const packet::Mac& mac) {
   uint64_t number = 0;
@@ -75,12 +78,29 @@ void Uplinks::attach() {
   }
 }
 
-void Uplinks::attach(Uplink& uplink) const {
+void Uplinks::attach(Uplink& uplink) {
   uplink.mode = uplink.interface.attach(program_);
   if (uplink.mode == XdpMode::generic) {
     spdlog::warn("the filter on {} runs in generic mode, which is several times slower than native",
                  uplink.interface.name());
+    stop_merging();
   }
+}
+
+/// Rules and limits are about the packets on the wire, and the filter forwards no longer ones.
+void Uplinks::stop_merging() {
+  merging_check_at_ = Clock::now() + kMergingCheckPeriod;
+  std::set<std::string> generic;
+  for (const auto& [name, mode] : modes()) {
+    if (mode == XdpMode::generic) generic.insert(name);
+  }
+  if (generic.empty()) return;
+  inspector_.run([generic] { return stop_merging_beneath(generic); },
+                 [](const Outcome<std::vector<std::string>>& changed) {
+                   if (!changed.value)
+                     return spdlog::error("cannot turn GRO off beneath the filter: {}", changed.error);
+                   for (const std::string& name : *changed.value) spdlog::info("turned GRO off on {}", name);
+                 });
 }
 
 void Uplinks::detach() {
@@ -113,6 +133,7 @@ void Uplinks::refresh() {
     if (::if_nametoindex(name.c_str()) == uplink.interface.index()) inspect(uplink.interface);
   }
   if (Clock::now() >= sweep_at_) sweep();
+  if (Clock::now() >= merging_check_at_) stop_merging();
 }
 
 void Uplinks::sweep() {
@@ -137,7 +158,7 @@ void Uplinks::inspect(const Interface& interface) {
       });
 }
 
-void Uplinks::mend(Uplink& uplink, const Outcome<bool>& found) const {
+void Uplinks::mend(Uplink& uplink, const Outcome<bool>& found) {
   // Another process's filter is left alone, since that is how a handover goes.
   if (found.value == true && uplink.mode) return;
   std::string error = found.error;

@@ -50,12 +50,13 @@ class Uplinks {
     std::optional<packet::Mac> mac;  // The neighbour's, if it is an IPv4 one on this wire.
   };
 
-  void attach(Uplink& uplink) const;
+  void attach(Uplink& uplink);
   void detach(Uplink& uplink) const;
   void sweep();
+  void stop_merging();
   void inspect(const Interface& interface);
   /// `found` is whether the interface has a filter, or else the error.
-  void mend(Uplink& uplink, const Outcome<bool>& found) const;
+  void mend(Uplink& uplink, const Outcome<bool>& found);
   /// Neighbours that share an interface are told apart by their MAC addresses. Any other sender there counts
   /// for the neighbour that is likeliest to speak for others.
   void identify_links();
@@ -68,6 +69,7 @@ class Uplinks {
   std::vector<Ends> ends_;  // By link.
   bool is_attached_ = false;
   Instant sweep_at_ = Instant::max();
+  Instant merging_check_at_;
   size_t inspections_ = 0;  // Under way.
   ThreadPool inspector_;    // Asking for a program may wait long for the kernel's routing lock.
 };
