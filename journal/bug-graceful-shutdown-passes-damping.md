@@ -6,6 +6,8 @@
 
 **Fix.** A withdrawal on such a link costs 1,500.
 
-**Cost.** Failures on such a link are charged that too, although they are not graceful.
+**Cost.** Failures on such a link are charged that too, although they are not graceful. After two recent prepend changes the planner will not withdraw such a link, so a flood stays on it until the
+penalty has halved, in 15 minutes, or an operator drains the site or forces a pin. The script that showed the bug waits for that withdrawal, and so now stops in its set-up.
 
-**Test.** `test_a_graceful_withdrawal_does_not_get_the_route_damped`, `HelmTest.AGracefulWithdrawalCostsAnUpdateMore`.
+**Test.** `test_a_graceful_withdrawal_does_not_get_the_route_damped`, `HelmTest.AGracefulWithdrawalCostsAnUpdateMore`,
+`OneFloodedSite.IsWithdrawnGracefullyOnlyIfTheRouteWillNotBeDamped`, and `test_a_pin_that_would_be_damped_is_refused_and_leaves_other_ways`.

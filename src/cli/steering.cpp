@@ -107,7 +107,8 @@ void add_pin_commands(CLI::App& steering, Context& context, const std::shared_pt
   });
   for (CLI::App* command : {pin, unpin}) {
     command->add_option("LINK", given->names, "SITE/NEIGHBOUR, or SITE for all its links")->required();
-    command->add_flag("--force", given->force, "Even if no transit is left with an announcement");
+    command->add_flag("--force", given->force,
+                      "Even if no transit is left with an announcement, or the route may be damped");
   }
 }
 

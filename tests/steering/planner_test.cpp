@@ -45,6 +45,7 @@ class OneFloodedSite : public testing::Test {
     const Levers plain(2 * sites.size());
     Situation situation{.layout = layout, .now = kNow, .history = History(plain, kNow), .start = plain};
     situation.fixed.resize(plain.size());
+    situation.history.penalties[0] = penalty;
     Worlds worlds{RouteGraph(plain.size())};
     for (NodeIndex site = 0; site < sites.size(); ++site) {
       const float share = site == 0 ? 0.02F : site == 1 ? 0.9F : 0.08F / static_cast<float>(sites.size() - 2);
@@ -67,7 +68,19 @@ class OneFloodedSite : public testing::Test {
   }
 
   std::vector<config::Site> sites = small_mesh(20);
+  FlapPenalty penalty;  // of the flooded link
 };
+
+TEST_F(OneFloodedSite, IsWithdrawnGracefullyOnlyIfTheRouteWillNotBeDamped) {
+  for (const bool is_graceful : {false, true}) {
+    penalty = FlapPenalty(is_graceful);
+    penalty.add({900, 900}, kNow);
+    EXPECT_EQ(withdraws_first_link(plan(100e9, 1)), !is_graceful);
+  }
+  penalty = FlapPenalty(true);
+  penalty.add({900, 900}, kNow - 15min);
+  EXPECT_TRUE(withdraws_first_link(plan(100e9, 1)));
+}
 
 TEST_F(OneFloodedSite, MovesTheFloodButNeverLeavesItsNetworkWithoutARoute) {
   EXPECT_TRUE(withdraws_first_link(plan(100e9, 1)));

@@ -105,6 +105,32 @@ std::optional<std::string> objection_to(const Prospect& forecast, const Layout& 
       100 * forecast.before.missed_share);
 }
 
+/// A withdrawn link may always return, since it has no route to lose.
+void refuse_damping(const Helm& helm, const Levers& orders, Instant now) {
+  const Levers present = helm.state().orders(helm.layout());
+  for (size_t link = 0; link < orders.size(); ++link) {
+    if (present[link] == Lever::withdraw || !helm.is_usable(link, now)) continue;
+    if (!helm.state().history.penalties[link].affords(present[link], orders[link], now)) {
+      throw InputError("{} has changed so often that its neighbour may damp the route: wait, or force it",
+                       helm.layout().link_name(link));
+    }
+  }
+}
+
+/// Without a lever, unpins.
+void pin(Helm& helm, const Json& body, std::optional<Lever> lever) {
+  const std::vector<LinkIndex> links = links_of(body, helm.layout());
+  const bool force = body.value("force", false);
+  const Instant now = Clock::now();
+  if (!force) {
+    // The helm's graver refusal comes first, or forcing the pin would pass it unseen.
+    Helm trial = helm;
+    trial.pin(links, lever, false, now);
+    refuse_damping(helm, trial.state().orders(helm.layout()), now);
+  }
+  helm.pin(links, lever, force, now);
+}
+
 class Api {
  public:
   Api(Services& services, std::function<Leader*()> find_leader)
@@ -208,14 +234,10 @@ void add_routes(Services& services, std::function<Leader*()> find_leader) {
     leader.helm().set_mode(config::parse_steering_mode(body.at("mode").get<std::string>()));
   });
   api.add_command("/v1/steering/pin", [](Leader& leader, const Json& body) {
-    Helm& helm = leader.helm();
-    const Lever lever = parse_lever(body.at("lever").get<std::string>());
-    helm.pin(links_of(body, helm.layout()), lever, body.value("force", false), Clock::now());
+    pin(leader.helm(), body, parse_lever(body.at("lever").get<std::string>()));
   });
-  api.add_command("/v1/steering/unpin", [](Leader& leader, const Json& body) {
-    Helm& helm = leader.helm();
-    helm.pin(links_of(body, helm.layout()), std::nullopt, body.value("force", false), Clock::now());
-  });
+  api.add_command("/v1/steering/unpin",
+                  [](Leader& leader, const Json& body) { pin(leader.helm(), body, std::nullopt); });
   api.add_command("/v1/steering/reshape", [](Leader& leader, const Json&) { leader.helm().reshape(); });
   services.node.api().add("POST", "/v1/steering/drain", std::bind_front(&Api::drain, api, true));
   services.node.api().add("POST", "/v1/steering/undrain", std::bind_front(&Api::drain, api, false));
