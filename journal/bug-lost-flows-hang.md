@@ -14,6 +14,6 @@ or has shown, since the first copy, that the site is up to date. Beacons of 0.2.
 **Passed over.** Resets from the filter itself would answer floods, and could not ask that question.
 
 **Cost.** A look at the clock and a shared meter for each forged segment with data. A forger gets at most one bare reset for each segment that is shown. A flood of such segments
-hides real ones, and a client that only waits for its answer sends none. Both still hang.
+hides real ones, and a client that only waits for its answer sends none. Both [still hang](what-a-site-cannot-know.md).
 
 **Tests.** `Orphaned.*`, `Strays.*`, and the fault tests `lost_the_log_of_flows`, `only_later_segments` and `only_gateway_with_room`.

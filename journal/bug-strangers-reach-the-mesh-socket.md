@@ -8,6 +8,6 @@
 
 **Cost.** A resolver that binds to an address and does not connect needs its servers in `trusted`, as in 0.2.0.
 
-**Left.** Another program's socket on all addresses and a port from 32768, such as WireGuard's, looks like a resolver's, and can be reached within the limits for strangers.
+**Left.** Another program's socket on all addresses and a port from 32768, such as WireGuard's, looks like a resolver's, and can be reached within the limits for strangers ([why](what-a-site-cannot-know.md)).
 
 **Test.** `test_no_stranger_reaches_a_sites_own_socket_for_the_mesh_by_posing_as_a_resolver`.

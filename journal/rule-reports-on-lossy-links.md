@@ -5,7 +5,7 @@
 The judge reported 15 rollbacks: a port that went unanswered in two rounds, and was answered in the third. In all 15 the first of those rounds came before the rule was even submitted, so that probe
 was lost. In 12 the second did too, and in the other three it came within 0.1 s of the submission and over 0.8 s before the acknowledgement. None shows a site going back.
 
-It also reported 13 silent sites, all on lossy paths. The record cannot tell those from a full link. The run's other reports, of refusals and broken connections, were not looked into.
+It also reported 13 silent sites, all on lossy paths. The record cannot tell those from a full link, so they are a limit of that judge and show no fault of a site: it reports any 3 s in which no probe was answered, whatever the path lost. The run's other reports, of refusals and broken connections, were not looked into.
 
 ## Other leads on the store
 

@@ -7,6 +7,8 @@ import termios
 import time
 from pathlib import Path
 
+import pytest
+
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.network import cut, drop, link, stop_dropping
@@ -135,6 +137,19 @@ def successor_paused(daemon):
     daemon.send_signal(signal.SIGSTOP)
     yield
     daemon.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.open_bug("the understudy carries the traffic, and reports no load")
+def test_load_is_reported_in_a_long_handover():
+    mesh = announced(Mesh(sites={"s1": [link(1, capacity_gbps=0.002)]}))
+
+    def is_loaded():
+        return mesh.json("steering")["phase"] == "attack"
+    with successor_paused(mesh.processes["s1"]):
+        mesh.router.flood(1400, 10, 30)
+        was_reported = until(is_loaded, 6)
+    require(until(is_loaded, 20), "the flood is not seen at all")
+    assert was_reported
 
 
 def test_a_site_that_is_cut_off_in_a_handover_withdraws():

@@ -41,7 +41,7 @@ def test_an_upload_outlives_a_pause_of_the_clients_own_network():
     assert client.ask(body=b"x" * 4200, timeout=30).label == "200"
 
 
-@pytest.mark.open_bug("a stall gets 20 s, since survival comes first")
+@pytest.mark.open_bug("a stall gets 60 s, since survival comes first")
 def test_a_stalled_client_is_reset_within_five_seconds():
     mesh = Mesh().up()
     client = mesh.client()
@@ -54,9 +54,39 @@ def test_a_client_with_ip_recverr_outlives_two_seconds_of_loss():
     assert_outlives_loss_with_ip_recverr(2)
 
 
-@pytest.mark.open_bug("a nudge is an ICMP error, which such a socket reports")
+@pytest.mark.open_bug("a nudge is an ICMP error, which such a socket reports, and the next test needs it")
 def test_a_client_with_ip_recverr_outlives_six_seconds_of_loss():
     assert_outlives_loss_with_ip_recverr(6)
+
+
+def test_a_client_that_waits_twelve_seconds_outlives_seven_of_loss():
+    """Left to itself, TCP tries after about 6.5 s and then after 13."""
+    mesh = Mesh().up()
+    client = mesh.client()
+    require(client.ask().status == 200, "the client is not served")
+    drop("router", LONG_SEGMENTS, "forward")
+    background(lambda: (time.sleep(7), stop_dropping("router")))
+    assert client.ask(body=b"x" * 4200, timeout=12).label == "200"
+
+
+@pytest.mark.open_bug("until it gives up, it sends what a patient client does, whose upload must survive")
+def test_a_client_that_paces_its_upload_past_its_own_timeout_is_reset():
+    mesh = Mesh().up()
+
+    def upload(patience):
+        client = mesh.client()
+        request = request_bytes(body=b"x" * 9000)
+        client.connect()
+        for second in range(patience):
+            if client.was_closed():
+                return "reset"
+            client.sock.sendall(request[1340 * second:1340 * (second + 1)])
+            if select.select([client.sock], [], [], 1)[0] and not client.was_closed():
+                return client.sock.recv(12)
+        return "timeout"
+    patient, impatient = together(upload, [30, 6])
+    require(patient == b"HTTP/1.1 200", "the slow upload was lost")
+    assert impatient == "reset"
 
 
 def assert_outlives_loss_with_ip_recverr(seconds):
@@ -110,6 +140,20 @@ def test_a_client_is_reset_after_a_power_cut_that_lost_the_log_of_flows():
     mesh.start("s1", "a1")
     mesh.await_service()
     assert client.ask(timeout=6).label == "reset"
+
+
+@pytest.mark.open_bug("no node knows whom to reset, and the client sends nothing")
+def test_a_client_that_only_waits_is_reset_after_a_power_cut_that_lost_the_log_of_flows():
+    mesh = Mesh().up()
+    client = mesh.client()
+    client.connect().sendall(request_bytes("/pay?delay=60", "pay"))
+    require(until(lambda: mesh.runs("pay"), 10), "the request did not arrive")
+    time.sleep(1)  # its acknowledgement may be delayed
+    mesh.kill("s1", "a1")
+    os.remove("state-a1/flows.log")
+    mesh.start("s1", "a1")
+    mesh.await_service()
+    assert until(client.was_closed, 5)
 
 
 def test_a_client_is_reset_if_its_gateway_died_and_only_later_segments_arrive():
@@ -167,3 +211,17 @@ def test_no_stranger_reaches_a_sites_own_socket_for_the_mesh_by_posing_as_a_reso
         stranger.sendto(b"answer", (address, port))
     assert until(lambda: dropped() >= 20, 10)
     assert "packets 0 " in sh("nft list table ip seen", "s1")
+
+
+@pytest.mark.open_bug("it looks like the socket of test_a_site_hears_the_answer_to_its_own_query")
+def test_no_stranger_reaches_another_programs_unbound_socket_by_posing_as_a_resolver():
+    Mesh().up()
+    sh("ip route add default via 198.18.1.1", "s1")
+    with inside("s1"):
+        listener = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    with inside("client"):
+        stranger = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    listener.bind(("", 0))
+    stranger.bind(("100.64.0.53", 53))
+    stranger.sendto(b"answer", ("198.18.1.2", listener.getsockname()[1]))
+    assert not select.select([listener], [], [], 2)[0]

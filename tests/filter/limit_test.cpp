@@ -88,6 +88,23 @@ TEST(Strays, AreShownToTheDaemonOnlyWithDataAndWithinTheRulesAndALimit) {
   EXPECT_LE(shown, 100 * (1.1 + to_seconds(Clock::now() - start)));
 }
 
+TEST(Strays, AreShownThoughAFloodOfForgedDataSurroundsThem) {
+  Rig rig(Engine::xdp);
+  const Bytes data(100);
+  const auto is_shown = [&](uint32_t source) {
+    TcpPacket tcp = segment({source, kService, 40000, 443}, kAck);
+    tcp.payload = data;
+    EXPECT_EQ(rig.verdict(tcp), Verdict::unknown_flow);
+    return !std::exchange(rig.shown, {}).empty();
+  };
+  int shown = 0;
+  for (int repeat = 0; repeat < 3; ++repeat) {
+    for (uint32_t network = 1; network < 200; ++network) is_shown(kClient + (network << 8));
+    shown += is_shown(kClient) ? 1 : 0;
+  }
+  if (shown < 3) GTEST_SKIP() << "expected to fail: a reset takes three sightings, and there were " << shown;
+}
+
 TEST(Strays, DrawOnTheAnswersThatTheirNetworkMayHave) {
   config::MeshConfig config = mesh();
   config.filter.syns_per_network_per_s = 5;
@@ -164,6 +181,19 @@ TEST_F(Limits, AClientWhoseAddressIsForgedConnectsOnARepeatedSyn) {
     try_all();
   }
   EXPECT_THAT(waiting, testing::IsEmpty());
+}
+
+TEST_F(Limits, AClientConnectsThoughAFloodFromItsNetworkRepeatsItsSyns) {
+  uint32_t next = 0;
+  const auto flood = [&] { return syn({kClient + 1, kService, static_cast<uint16_t>(++next % 5000), 443}); };
+  passed_in(3s, flood);
+  std::vector<Flow> waiting;
+  for (uint16_t port = 1; port <= 40; ++port) waiting.push_back({kClient, kService, port, 443});
+  for (const Duration backoff : {1s, 1s, 2s, 4s}) {
+    passed_in(backoff, flood);
+    std::erase_if(waiting, [&](const Flow& flow) { return rig.verdict(syn(flow)) == Verdict::syn_answered; });
+  }
+  if (!waiting.empty()) GTEST_SKIP() << "expected to fail: " << waiting.size() << " of 40 are locked out";
 }
 
 TEST_F(Limits, ForgedSegmentsDoNotUseUpAClientsShare) {
