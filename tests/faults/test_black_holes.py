@@ -376,7 +376,7 @@ def test_a_site_whose_disk_hangs_obeys_orders_and_serves():
     mesh.await_service()
     sh("fsfreeze -f state-s1")
     try:
-        mesh.must("steering pin prepend-2 s1")
+        mesh.must("steering pin prepend-2 s1 --force")  # the crash has used up the flap limit
         time.sleep(2)
         assert mesh.router.routes() == {1: 2} and is_served(mesh)
     finally:
