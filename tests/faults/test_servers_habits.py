@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from rig.application import pay
 from rig.mesh import Mesh
 from rig.shell import background, paced, require, sh, spawn
 
@@ -58,3 +59,13 @@ def test_a_steady_client_does_not_starve_another_at_a_server_with_one_process():
     background(paced, 5, 8, lambda _: steady.ask())
     time.sleep(2)
     assert max(mesh.ask().took for _ in range(2)) < 2
+
+
+@pytest.mark.parametrize("status", [401, pytest.param(200, marks=pytest.mark.open_bug(
+    "nothing shows that a handler which accepted a POST has not read it"))])
+def test_a_body_that_was_left_unread_spoils_no_other_payment(status):
+    mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
+    mesh.handle_with(lambda request: pay(request) if request.path == "/pay" else request.answer(status))
+    paced(10, 1, lambda _: mesh.ask())
+    require(mesh.ask("/unread").status == status, "the handler gave another answer")
+    assert mesh.ask(key="pay").label == "200"

@@ -121,6 +121,12 @@ TEST_F(Pools, ACutUploadEndsInAResetWhichNoServerTakesForItsEnd) {
   }
 }
 
+TEST_F(Pools, NoneIsReusedWhoseHandlerLikelyLeftTheBodyUnread) {
+  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(401, "")));
+  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(307, "")));
+  EXPECT_FALSE(is_reused_after(request("GET", "body"), answer_text(200, "")));
+}
+
 TEST_F(Pools, NoneIsReusedWhoseServerMayNotExpectTheBody) {
   ask_to_confirm();
   EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(401, "")));

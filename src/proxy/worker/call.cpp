@@ -25,6 +25,11 @@ bool may_have_stray_body(const Head& request, const Head& answer) {
   return length == nullptr || *length != "0" || answer.find("Transfer-Encoding") != nullptr;
 }
 
+bool has_use_for_body(const Head& request) {
+  return request.method != "GET" && request.method != "HEAD" && request.method != "OPTIONS" &&
+         request.method != "DELETE";
+}
+
 std::optional<Duration> announced_idle_timeout(const Head& head) {
   const std::string* keep_alive = head.find("Keep-Alive");
   if (keep_alive == nullptr) return std::nullopt;
@@ -48,7 +53,7 @@ Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest&
       application_(application),
       request_(request),
       framing_(request.parser().framing()),
-      awaits_continue_(expects_continue),
+      expects_continue_(expects_continue),
       answer_(Parser::for_answer(request.head().method, sender_of(application))) {
   // A body that is already whole gets a plain length, which every application understands.
   if (framing_.kind == Framing::Kind::chunked && !request.is_long() && request.parser().trailers().empty())
@@ -116,9 +121,10 @@ void Call::on_final_head() {
   answered_ = Clock::now();
   if (head.status >= 400) on_application_gave_up();
   idle_timeout_ = announced_idle_timeout(head);
-  // A server that fails, or refuses an upgrade, may close without saying so. One that answers in
-  // place of saying 100 may believe that no body follows, and take it for the next request.
-  const bool may_leave_body = awaits_continue_ && !request_.start_of_body().empty();
+  // A server that fails, or refuses an upgrade, may close without saying so. Some take a body that their
+  // handler has left unread for the next request, as may one that answers in place of saying 100.
+  const bool may_leave_body = !request_.start_of_body().empty() && !has_continued_ &&
+                              (expects_continue_ || head.status >= 300 || !has_use_for_body(request_.head()));
   may_reuse_ = head.status >= 200 && head.status < 500 && !request_.is_long() &&
                request_.start_of_body().size() <= kMostBodyForReuse && !asks_for_websocket(request_.head()) &&
                !may_leave_body && !may_have_stray_body(request_.head(), head);
@@ -144,7 +150,7 @@ void Call::parse() {
   if (answer_.failed() || answer_.state() == Parser::State::in_head) return;
   if (final_status_ == 0) {
     const int status = answer_.head().status;
-    if (status == 100) awaits_continue_ = false;
+    if (status == 100) has_continued_ = true;
     if (status >= 200 || status == 101) on_final_head();
   }
   if (on_reusable && may_reuse_ && answer_.done() && answer_.keeps_alive() && application_.input.empty() &&

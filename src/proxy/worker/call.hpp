@@ -67,7 +67,8 @@ class Call {
   Instant last_sent_;
   bool sent_whole_ = false;
   bool is_delivered_ = false;
-  bool awaits_continue_;
+  bool expects_continue_;
+  bool has_continued_ = false;
   bool would_be_orphaned_ = false;  // by this process's death, in place of being reset
   bool upload_was_cut_ = false;
   std::optional<Trouble> client_trouble_;
