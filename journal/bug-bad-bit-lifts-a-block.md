@@ -18,6 +18,7 @@ A lone controller so goes on hold. Forcing takes a damaged store as it is, and s
 | A checksum of the value alone | Failed: the test renames the key and its checksum alike. It now covers the key too |
 
 **Not seen.** Damage from before the first leader of this release, and damage that removes keys together with their checksums, as a wrong count in a page's header could.
+The first has nothing to be compared with. The second needs a count of keys that every transaction keeps, though writes overlap and erase ranges; `EtcdStoreTest.AReadShowsAKeyThatHasGoneWithItsChecksum` is expected to fail.
 
 **Cost.** Twice the keys, and one read of the whole store at each resumption and each join.
 

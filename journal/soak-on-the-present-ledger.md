@@ -16,3 +16,10 @@ Three gateways, three controllers and a site ran for 36 minutes on one core, wit
 
 The gateways' disks rose and fell with the rate of requests, which varied with the machine's load. One controller grew by 1 KB a write, and etcd by more. That fits the history, which keeps each user's last 10,000 writes, but the run
 ended long before that bound, and so does not show that they level off. At a hundred requests a second it says nothing of a ledger with millions of keys.
+
+A later run did. A lone controller took 27,500 single writes of one user, each a rule of two minutes' life, in 17 minutes. It stopped growing at the history's bound.
+
+| Writes | 0 | 5,000 | 10,000 | 15,000 | 20,000 | 27,500 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Controller, MB of anonymous memory | 4.8 | 10.9 | 14.7 | 14.8 | 14.8 | 14.9 |
+| etcd, MB | 6.9 | 18.0 | 24.3 | 25.2 | 26.6 | 26.2 |
