@@ -10,4 +10,4 @@
 
 **Cost.** One more small update for each redirect that a request has followed.
 
-**Tests.** In tests/faults/test_redirect_chains.py: `whose_gateway_died` and `declined_many_times`.
+**Tests.** In tests/faults: `kept_for_a_whole_retention`, whose key `cut` is this case, and `declined_many_times`.

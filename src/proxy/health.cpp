@@ -99,6 +99,14 @@ class HostChoice {
   std::set<std::string> failing_;  // names whose last answer was a 5xx
 };
 
+void read_past_interim_answers(Parser& answer, Stream& stream) {
+  while (!stream.input.empty()) {
+    stream.input.consume(answer.feed(stream.input.view()));
+    if (!answer.done() || answer.head().status >= 200) return;
+    answer = Parser::for_answer("GET");
+  }
+}
+
 std::string check_request(const std::string& path, const std::string& host) {
   std::string bytes;
   write_head(bytes,
@@ -235,8 +243,9 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
   if (co_await stream->send(request, kTimeout) != Io::done) co_return false;
   Parser answer = Parser::for_answer("GET");
   const Instant deadline = Clock::now() + kTimeout;
-  while (answer.state() == Parser::State::in_head && co_await stream->receive(deadline) == Io::done) {
-    stream->input.consume(answer.feed(stream->input.view()));
+  while (answer.state() == Parser::State::in_head && Clock::now() < deadline &&
+         co_await stream->receive(deadline) == Io::done) {
+    read_past_interim_answers(answer, *stream);
   }
   if (answer.state() != Parser::State::in_head) {
     target.unanswered.reset();

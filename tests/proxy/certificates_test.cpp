@@ -260,6 +260,14 @@ TEST_F(Certificates, AnApplicationThatFailsUnderItsOwnNameIsSick) {
   EXPECT_FALSE(is_healthy_after(4));
 }
 
+TEST_F(Certificates, AHealthCheckWaitsForTheAnswerBehindEarlyHints) {
+  application.handle([](Peer& peer, const proxy::Answer&) {
+    return peer.send("HTTP/1.1 103 Early Hints\r\n\r\n") &&
+           peer.send("HTTP/1.1 103 Early Hints\r\n\r\n" + answer_text(200, ""));
+  });
+  EXPECT_TRUE(is_healthy_after(2));
+}
+
 TEST_F(Certificates, AHealthCheckUsesTheHostThatIsSet) {
   service.set_health_host("eu.pay.example");
   answer_by_host("eu.pay.example", 403, 200);
