@@ -18,16 +18,15 @@ constexpr size_t kCredentialBytes = 12;  // it covers the host too
 constexpr size_t kBindingBytes = kContentBytes + kHostBytes + kCredentialBytes + 1;
 constexpr size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
 
-// A note is the low bytes of the nonce's counter, and then, encrypted, this and the four texts. The key is
-// the rest of its nonce.
+// A note is the low bytes of the nonce's counter, and then, encrypted, this and the three texts. The key is
+// the rest of its nonce. A prior key follows the account after a NUL, where 0.2.0 can bear it.
 struct NoteHead {
   std::uint32_t unix_s;
   std::uint16_t service_bytes;
-  std::uint8_t key_bytes;
-  std::uint8_t prior_key_bytes;
+  std::uint16_t key_bytes;
 };
 constexpr size_t kNoteCounterBytes = 8;
-constexpr size_t kNoteAccountBytes = 96;
+constexpr size_t kNoteAccountBytes = 512;
 
 std::uint8_t* writable(std::string& text) {
   return reinterpret_cast<std::uint8_t*>(text.data());
@@ -155,12 +154,13 @@ std::string Keyring::seal_note(const Key& key, const KeyedRequest& request, std:
   const std::string_view account = request.account.substr(0, kNoteAccountBytes);
   std::string note;
   note.reserve(kNoteCounterBytes + sizeof(NoteHead) + request.service.size() + request.key.size() +
-               prior_key.size() + account.size() + kTagBytes);
+               account.size() + 1 + prior_key.size() + kTagBytes);
   note.append(as_text(nonce), 0, kNoteCounterBytes);
-  put(note,
-      NoteHead{unix_s, static_cast<std::uint16_t>(request.service.size()),
-               static_cast<std::uint8_t>(request.key.size()), static_cast<std::uint8_t>(prior_key.size())});
-  note.append(request.service).append(request.key).append(prior_key).append(account).append(kTagBytes, '\0');
+  put(note, NoteHead{unix_s, static_cast<std::uint16_t>(request.service.size()),
+                     static_cast<std::uint16_t>(request.key.size())});
+  note.append(request.service).append(request.key).append(account);
+  if (!prior_key.empty()) note.append(1, '\0').append(prior_key);
+  note.append(kTagBytes, '\0');
   std::uint8_t* text = writable(note) + kNoteCounterBytes;
   crypto_aead_xchacha20poly1305_ietf_encrypt(text, nullptr, text, note.size() - kNoteCounterBytes - kTagBytes,
                                              nullptr, 0, nullptr, nonce.data(), note_secret_.data());
@@ -179,10 +179,13 @@ std::optional<Keyring::Note> Keyring::open_note(const Key& key, std::string_view
   std::string_view texts = plain;
   const NoteHead head = *take<NoteHead>(texts);
   const auto next = [&](size_t size) {
-    return std::string(std::exchange(texts, texts.substr(size)).substr(0, size));
+    return std::string(std::exchange(texts, texts.substr(std::min(size, texts.size()))).substr(0, size));
   };
-  return Note{head.unix_s, next(head.service_bytes), next(head.key_bytes), next(head.prior_key_bytes),
-              std::string(texts)};
+  Note note{.unix_s = head.unix_s, .service = next(head.service_bytes), .key = next(head.key_bytes)};
+  note.account = next(texts.find('\0'));
+  next(1);
+  note.prior_key = texts;
+  return note;
 }
 
 }  // namespace seawall::ledger

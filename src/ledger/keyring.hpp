@@ -47,7 +47,7 @@ class Keyring {
     std::string service;
     std::string key;
     std::string prior_key;  ///< From Successes, or empty.
-    std::string account;    ///< Its first 96 bytes.
+    std::string account;    ///< Its first 512 bytes.
   };
   std::string seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s = 0,
                         std::string_view prior_key = {});

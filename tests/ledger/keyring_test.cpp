@@ -1,6 +1,7 @@
 #include "ledger/keyring.hpp"
 
 #include <gtest/gtest.h>
+#include <sodium.h>
 
 namespace seawall::ledger {
 namespace {
@@ -18,6 +19,28 @@ TEST(Keyring, ARequestIsTheSameInBothItsScopes) {
 TEST(Keyring, EntriesOfTheFirstReleaseHaveNoTwins) {
   const std::string binding(32, 'x');
   EXPECT_NE(Keyring::request_of({1}, binding), Keyring::request_of({2}, binding));
+}
+
+TEST(Keyring, ANoteKeepsTheLayoutThatOlderGatewaysRead) {
+  using namespace std::string_literals;
+  Keyring keyring({});
+  const Key key{1};
+  const std::string sealed = keyring.seal_note(key, {.service = "api", .key = "k2", .account = "A"}, 7, "k1");
+  const Keyring::Note note = keyring.open_note(key, sealed).value();
+  EXPECT_EQ(std::tie(note.service, note.key, note.account, note.prior_key),
+            std::tuple("api"s, "k2"s, "A"s, "k1"s));
+
+  const std::array<std::uint8_t, 32> root{};
+  std::array<std::uint8_t, 32> secret{};
+  crypto_kdf_derive_from_key(secret.data(), secret.size(), 3, "swledger", root.data());
+  const std::string nonce = sealed.substr(0, 8).append(as_text(key));
+  const ByteView cipher = as_bytes(sealed).subspan(8);
+  std::vector<std::uint8_t> plain(cipher.size() - crypto_aead_xchacha20poly1305_ietf_ABYTES);
+  ASSERT_EQ(
+      crypto_aead_xchacha20poly1305_ietf_decrypt(plain.data(), nullptr, nullptr, cipher.data(), cipher.size(),
+                                                 nullptr, 0, as_bytes(nonce).data(), secret.data()),
+      0);
+  EXPECT_EQ(as_text(plain), "\7\0\0\0\3\0\2\0apik2A\0k1"s);
 }
 
 }  // namespace
