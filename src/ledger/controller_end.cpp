@@ -24,6 +24,15 @@ std::vector<KeyUse> key_uses_in(const Healths& healths, bool force = false) {
   return uses;
 }
 
+/// A store that was lost may have written rosters that only absent nodes have. Counting on from the time at
+/// which this one started outranks them. Four a second since 2026 fit a term's number until 2057.
+std::uint64_t least_version_of(const store::Store& store) {
+  constexpr std::uint64_t kStartUnixMs = 1'767'225'600'000;
+  constexpr std::uint64_t kHighest = 4'000'000'000;
+  const std::uint64_t ms = std::max(store.first_term().value, kStartUnixMs) - kStartUnixMs;
+  return std::min(ms / 500 * 2, kHighest);
+}
+
 }  // namespace
 
 ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
@@ -68,6 +77,7 @@ void ControllerEnd::note_ledgers(const Reaches& kept) {
 void ControllerEnd::tick(Instant now) {
   if (!is_loaded_) return load();
   if (!is_ready()) return;
+  has_lost_rosters_ |= stored_version_ < station_.roster().version();
   absences_.note(station_.roster(), last_.stuck_ranges == 0, now);
   PlacementInputs known = inputs();
   const size_t nodes = node_.config().gateways().size() + node_.config().controllers.size();
@@ -97,6 +107,7 @@ void ControllerEnd::load() {
                 if (!entries || term != store_.term()) return;
                 const auto stored = entries->empty() ? Roster() : decode_stored(entries->front().value);
                 if (!stored) return;
+                stored_version_ = stored->version();
                 station_.follow(*stored);
                 is_loaded_ = true;
                 last_inputs_.clear();
@@ -108,7 +119,8 @@ PlacementInputs ControllerEnd::inputs() const {
       .wish = roster_of(node_.config()),
       .expired = losses_.expired(station_.roster(), node_.config().ledger.retention, Clock::now()),
       .new_ledger = secret_number() | 1,
-      .absences = absences_.absences()};
+      .absences = absences_.absences(),
+      .least_version = has_lost_rosters_ ? least_version_of(store_) : 0};
   for (const auto& [ledger, reach] : ledgers_) {
     if (is_recent(reach, node_.config().ledger.retention)) inputs.ledgers.insert(ledger);
   }
@@ -117,6 +129,13 @@ PlacementInputs ControllerEnd::inputs() const {
       inputs.healths[node] = heard.health;
   }
   return inputs;
+}
+
+// The store may have gone back unnoticed, to just the roster that the nodes which are up have.
+PlacementInputs ControllerEnd::inputs_for_order() const {
+  PlacementInputs order = inputs();
+  order.least_version = least_version_of(store_);
+  return order;
 }
 
 Roster ControllerEnd::in_force() const {
@@ -134,7 +153,7 @@ void ControllerEnd::retire(const http::Request& request, bool retired, const htt
   if (retired && std::ranges::count(roster.origins(), false, &Roster::Origin::retired) == 1)
     throw InputError("{} is the last origin", name);
 
-  PlacementInputs change = inputs();
+  PlacementInputs change = inputs_for_order();
   change.retirements[name] = retired;
   change.force = retired && fields.value("force", false);
   Placement placement = place_ranges(station_.roster(), change);
@@ -153,7 +172,7 @@ void ControllerEnd::force_change(const http::Request& request, const http::Respo
   if (last_.obstacle.empty() && last_.moving_ranges == 0)
     throw InputError("the ledger's voters are already those of mesh.toml");
   const std::string obstacle = last_.obstacle.empty() ? "voters are still copying" : last_.obstacle;
-  PlacementInputs change = inputs();
+  PlacementInputs change = inputs_for_order();
   change.force = true;
   Placement placement = place_ranges(station_.roster(), change);
   if (!placement.next)
@@ -164,7 +183,7 @@ void ControllerEnd::force_change(const http::Request& request, const http::Respo
 
 void ControllerEnd::force_keys(const http::Request& request, const http::Respond& respond) {
   if (!is_ready()) return respond(Response::error(503, kNotReady));
-  PlacementInputs change = inputs();
+  PlacementInputs change = inputs_for_order();
   change.key_record = Registrar::force(station_.roster().key_record(), key_uses_in(change.healths, true));
   Placement placement = place_ranges(station_.roster(), change);
   if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
@@ -186,6 +205,7 @@ void ControllerEnd::commit(Placement placement, const http::Respond& respond) {
                     placement.waived_ranges, kRangeCount);
     }
     last_ = placement;
+    stored_version_ = placement.next->version();
     station_.follow(*placement.next);
     respond(Response::json(describe()));
   });

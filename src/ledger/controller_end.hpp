@@ -24,6 +24,7 @@ class ControllerEnd {
   void tick(Instant now);
   void load();
   [[nodiscard]] PlacementInputs inputs() const;
+  [[nodiscard]] PlacementInputs inputs_for_order() const;
   void retire(const http::Request& request, bool retired, const http::Respond& respond);
   void force_change(const http::Request& request, const http::Respond& respond);
   void force_keys(const http::Request& request, const http::Respond& respond);
@@ -42,6 +43,8 @@ class ControllerEnd {
   const Instant started_ = Clock::now();
   bool is_loaded_ = false;  ///< We lead, and the station's roster is no older than the store's.
   bool is_busy_ = false;    ///< With the store.
+  std::uint64_t stored_version_ = 0;
+  bool has_lost_rosters_ = false;  ///< A node has had a later one than the store.
   Registrar registrar_;
   Placement last_;
   LossClock losses_;

@@ -22,8 +22,8 @@ std::set<NodeId> open_members(const Layout& layout) {
 
 class Placer {
  public:
-  Placer(const Roster& current, const PlacementInputs& inputs)
-      : current_(current), inputs_(inputs), next_(current) {
+  Placer(const Roster& current, const PlacementInputs& inputs, std::uint64_t last_version)
+      : current_(current), inputs_(inputs), last_version_(last_version), next_(current) {
     for (const auto& [node, health] : inputs.healths) {
       if (health.run() != 0 && health.complete_size() == kRangeCount)
         voters_[node] = {&health, decode_ranges(health.whole_ranges())};
@@ -66,7 +66,7 @@ class Placer {
   };
 
   /// Versions rise by two, which leaves a number for a history_of_unknown().
-  [[nodiscard]] TermNumber spare_term() const { return {static_cast<std::uint32_t>(current_.version() + 1)}; }
+  [[nodiscard]] TermNumber spare_term() const { return {static_cast<std::uint32_t>(last_version_ + 1)}; }
   [[nodiscard]] TermNumber new_term() const { return spare_term().next(); }
 
   [[nodiscard]] TermNumber complete(const Voter& voter, Range range) const {
@@ -267,6 +267,7 @@ class Placer {
 
   const Roster& current_;
   const PlacementInputs& inputs_;
+  std::uint64_t last_version_;
   std::map<NodeId, Voter> voters_;
   std::set<NodeId> awaited_;
   Roster next_;
@@ -276,7 +277,10 @@ class Placer {
 }  // namespace
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs) {
-  return Placer(current, inputs).run();
+  Placement placement = Placer(current, inputs, current.version()).run();
+  const bool skips = inputs.least_version > current.version() && placement.next &&
+                     placement.stuck_ranges == 0 && !current.histories().empty();
+  return skips ? Placer(current, inputs, inputs.least_version).run() : placement;
 }
 
 void LossClock::note(const Roster& roster, const RangeSet& lost, Instant now) {

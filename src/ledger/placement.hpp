@@ -41,6 +41,9 @@ struct PlacementInputs {
   std::optional<KeyRecord> key_record;      ///< To take the place of the roster's.
   std::set<std::uint64_t> ledgers;  ///< Those that took keys within a retention, by the keepers' word.
   Absences absences;
+  /// Where the versions go on, unless the next roster is the first or leaves a range stuck. Those may have
+  /// been made without hearing of the true one, which must then outrank them.
+  std::uint64_t least_version = 0;
 };
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs);
