@@ -25,7 +25,8 @@ enum class Topic : std::uint8_t {
   attestations = 24,  ///< The replies to those.
   detours = 25,       ///< Requests that run at another origin, and their answers.
   ledger_log = 29,    ///< Pages of a voter's log, which must not stand in the way of claims.
-  addresses = 31,     ///< The gateways' addresses that applications can learn.
+  notice = 30,  ///< To a gateway that the sender is about to shut out, since its mesh.toml no longer has it.
+  addresses = 31,  ///< The gateways' addresses that applications can learn.
 };
 
 }  // namespace seawall::mesh

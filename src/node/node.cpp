@@ -19,6 +19,9 @@ namespace {
 
 using config::Role;
 
+/// For a gateway that is removed while it runs, to send its clients elsewhere and store their outcomes.
+constexpr Duration kNotice = 3s;
+
 identity::Profile load_profile(Role role, const Path& folder, bool is_understudy) {
   identity::Profile profile = identity::Profile::load(folder);
   profile.is_understudy = is_understudy;
@@ -31,7 +34,7 @@ identity::Profile load_profile(Role role, const Path& folder, bool is_understudy
 
 /// Root could write there, and would leave files that the service cannot open at its next start.
 void require_own(const Path& folder) {
-  struct stat status{};
+  struct stat status {};
   check_errno(::stat(folder.c_str(), &status), "look at " + folder.string());
   if (status.st_uid != ::geteuid()) {
     throw InputError("{} belongs to another user; run the daemon as that user, as its service does",
@@ -61,10 +64,8 @@ class Node::Parts {
       require_own(*folder);
     }
     router.add_json("GET", "/v1/node", [this](const http::Request&) { return status(); });
-    router.add_json("POST", "/v1/reload", [this](const http::Request&) {
-      reload();
-      return http::Json{{"node", profile.self.name}, {"config", profile.fingerprint}};
-    });
+    router.add("POST", "/v1/reload",
+               [this](const http::Request&, const http::Respond& respond) { begin_reload(respond); });
     router.add("GET", "/metrics", [this](const http::Request&, const http::Respond& respond) {
       respond({.content_type = "text/plain; version=0.0.4", .body = scrape().to_text()});
     });
@@ -174,11 +175,7 @@ class Node::Parts {
       if (error) return;
       wait_for_signal();
       if (number != SIGHUP) return shut_down();
-      try {
-        reload();
-      } catch (const Error& failure) {
-        spdlog::error("reload failed: {}", failure.what());
-      }
+      begin_reload([](const http::Response&) {});
     });
   }
 
@@ -192,7 +189,7 @@ class Node::Parts {
     }
   }
 
-  void reload() {
+  identity::Profile load_checked() {
     identity::Profile fresh = load_profile(profile.self.role, directories.config, profile.is_understudy);
     const config::Member* member = fresh.mesh.find_member(self().id);
     if (fresh.self.name != profile.self.name || member->address != self().address ||
@@ -204,6 +201,44 @@ class Node::Parts {
           "this profile is of another mesh; run `seawall init` with the --out that it had before");
     }
     check(fresh);
+    return fresh;
+  }
+
+  /// To the running gateways that the new config lacks. Returns whether there are any. A site's word could
+  /// turn the whole mesh's clients away, so it gives none.
+  bool give_notice(const config::MeshConfig& fresh) {
+    mesh::Mesh& mesh = udp.switchboard();
+    std::vector<mesh::Peer> removed = mesh.peers(Role::gateway);
+    std::erase_if(removed, [&](const mesh::Peer& peer) {
+      return profile.self.role == Role::site || !peer.reachable || fresh.find_gateway(peer.id) != nullptr;
+    });
+    for (const mesh::Peer& gateway : removed)
+      mesh.send_message(gateway.id, mesh::Topic::notice, as_bytes(profile.self.name));
+    return !removed.empty();
+  }
+
+  /// Reloads that are asked for during a notice end with it.
+  void begin_reload(http::Respond respond) {
+    reloaders_.push_back(std::move(respond));
+    if (reloaders_.size() == 1) reload(false);
+  }
+
+  void reload(bool after_notice) {
+    http::Response response;
+    try {
+      identity::Profile fresh = load_checked();
+      if (!after_notice && give_notice(fresh.mesh)) return notice_.set(Clock::now() + kNotice);
+      apply(std::move(fresh));
+      response = http::Response::json({{"node", profile.self.name}, {"config", profile.fingerprint}});
+    } catch (const Error& failure) {
+      spdlog::error("reload failed: {}", failure.what());
+      response = http::Response::error(dynamic_cast<const InputError*>(&failure) != nullptr ? 400 : 500,
+                                       failure.what());
+    }
+    for (const http::Respond& respond : std::exchange(reloaders_, {})) respond(response);
+  }
+
+  void apply(identity::Profile fresh) {
     profile = fresh;
     udp.switchboard().reconfigure(std::move(fresh));
 
@@ -237,6 +272,8 @@ class Node::Parts {
   Instant started_ = Clock::now();
   asio::signal_set signals_{loop, SIGHUP, SIGINT, SIGTERM};
   Ticker reporter_{loop, 1s, [this](Instant) { report(); }};
+  std::vector<http::Respond> reloaders_;
+  Timer notice_{loop, [this](Instant) { reload(true); }};
   bool stopping_ = false;
   bool is_half_reloaded_ = false;
 };
