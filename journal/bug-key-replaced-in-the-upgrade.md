@@ -7,9 +7,11 @@
 **Fix.** While the record is empty, a gateway tries its secret on the last answer on its own disk. If that does not open, it refuses keyed requests, and its secret is recorded only by `force-keys` or
 once that answer's key has expired. A disk of another ledger does not count, or a machine from a trial would stop a new mesh.
 
-**Cost.** Until the record has an entry, a gateway takes no keys while its disk is opening.
+A gateway with no answer on its disk had no evidence at first. Its secret got in, and then the others accepted it too: a model tester added one gateway in an upgrade with a fresh `init --out`, and 20 of 20 keys ran again.
+It now tries the first answer that it copies, and goes without evidence only once it has copied all there is. That needs nothing of the controllers or the other gateways, which may still run 0.2.0.
 
-**Left.** A gateway with no answer on its disk has no evidence. Its secret gets in, and then the other gateways accept it too: a model tester added one gateway in an upgrade with a fresh `init --out`, and 20 of 20 keys ran again.
-Letting one gateway's doubt stop all would let one stale disk stop a mesh that is right, and the new gateway may well report first. No code was tried.
+**Cost.** Until the record has an entry, a gateway takes no keys while its disk is opening, nor with an empty one until it has a seat and has caught up.
 
-**Test.** `test_a_ledger_key_that_is_replaced_in_the_upgrade_waits_for_force`, and `upgrade_with_new_profiles`, whose case `one_new_disk` is expected to fail.
+**Left.** Keys whose answers have all expired are no evidence, and nor is a disk from another ledger.
+
+**Tests.** `test_a_ledger_key_that_is_replaced_in_the_upgrade_waits_for_force`, `test_an_upgrade_with_new_profiles_runs_no_key_twice`.

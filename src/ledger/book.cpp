@@ -361,6 +361,20 @@ std::optional<Book::Specimen> Book::specimen() {
   return Specimen{*sent, std::string(*answer), progress().ledger()};
 }
 
+bool Book::misses_answers() {
+  constexpr Position kSteps = 128;  // each is this part of the way from the log's end
+  for (Position back = 1; back <= store_.end() - store_.begin(); back += 1 + back / kSteps) {
+    const storage::Record record = store_.read(store_.end() - back, 1).front();
+    if (record.blob >= storage::kFiller || record.blob < store_.blobs_begin()) continue;
+    // A later record may have put it right.
+    for (const Attempt& attempt : load(record.key)) {
+      if (attempt.state == State::answered && attempt.blob >= store_.blobs_begin() && !blob(attempt))
+        return true;
+    }
+  }
+  return false;
+}
+
 bool Book::has_unreadable(TermNumber floor) const {
   return head_.unreadable_end() > position_after({}, floor);
 }

@@ -96,6 +96,9 @@ class Book {
   void read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out);
   /// The last answer, if one is near the log's end. Call it when the book has just been committed.
   std::optional<Specimen> specimen();
+  /// Whether an answer that should be there cannot be read. It tries some of every age, so it finds a file
+  /// that has gone, and seldom one bad bit. Call it when the book has just been opened.
+  bool misses_answers();
   /// Whether read() has passed over a record that may be stamped `floor` or later, and has not expired.
   [[nodiscard]] bool has_unreadable(TermNumber floor) const;
   /// A stored attempt in the form of a message. Nothing if it has expired.

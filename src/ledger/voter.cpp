@@ -23,12 +23,20 @@ Mark mark_of(const Bookmark& bookmark) {
   return mark;
 }
 
+/// With that, a follower copies every answer again.
+Head::Progress without_answers(Head::Progress progress) {
+  progress.clear_answers_complete();
+  for (Cursor& cursor : *progress.mutable_cursors()) cursor.clear_answers();
+  return progress;
+}
+
 }  // namespace
 
 Voter::Run::Run(Member fresh, storage::Store& store, const Settings& settings, Instant now)
     : book(store, fresh.run, settings.retention, now, mark_of(settings.earlier)),
+      misses_answers(book.misses_answers()),
       self{fresh.node, book.end().run()},
-      follower(self, book.progress(), fresh.run),
+      follower(self, misses_answers ? without_answers(book.progress()) : book.progress(), fresh.run),
       server(book, follower, settings.page_bytes) {}
 
 Voter::Voter(NodeId self, std::uint64_t seed, storage::Store& store, Settings settings)
@@ -47,6 +55,8 @@ Letters Voter::step(const Letters& inputs, Instant now) {
       run_.emplace(Member{self_, runs_()}, store_, settings_, now);
       settings_.earlier = {};
       settings_.on_open(run_->book);
+      if (auto specimen = run_->book.specimen())
+        specimen_ = std::make_shared<Book::Specimen>(std::move(*specimen));
       run_->follower.set_layout(layout_);
     }
     if (run_) check_reaches();
@@ -87,7 +97,7 @@ void Voter::check_reaches() {
 // Pages are made after the commit, and name the term that we are in by then. So a vote is either in the log
 // that a reader is given, or it is cast in that term or a later one.
 Letters Voter::work(const Letters& inputs, Instant now) {
-  auto& [book, self, follower, server] = *run_;
+  auto& [book, misses_answers, self, follower, server] = *run_;
   book.set_time(now);
   book.set_retention(settings_.retention);
   book.set_answer_retention(settings_.answer_retention);
@@ -143,8 +153,12 @@ void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Inst
     for_each_item(page->attempts(), [&](const Item& item) {
       run_->book.apply(item.attempt, item.blob, Via::log);
       ++copied_records_;
-      // It costs a read, so only the voter that will have the last copy checks its own.
-      if (item.attempt.state == State::answered && layout_.open_term(range_of(item.attempt.key)).quorum == 1)
+      if (!specimen_ && item.attempt.state == State::answered)
+        specimen_ = std::make_shared<Book::Specimen>(
+            Book::Specimen{item.attempt, std::string(item.blob), layout_.ledger()});
+      // It costs a read, so a voter checks its own only if it has lost some, or will have the last copy.
+      if (item.attempt.state == State::answered &&
+          (run_->misses_answers || layout_.open_term(range_of(item.attempt.key)).quorum == 1))
         run_->book.restore_answer(item.attempt, item.blob);
       if (item.attempt.state == State::answered_elsewhere &&
           run_->book.state_of(item.attempt) == State::answered_elsewhere)
@@ -288,7 +302,8 @@ SurveyReply Voter::answer_survey(const Survey& survey) {
 }
 
 Voter::Status Voter::status() const {
-  Status status{.disk_error = disk_error_, .full = full_, .copied_records = copied_records_};
+  Status status{
+      .disk_error = disk_error_, .full = full_, .copied_records = copied_records_, .specimen = specimen_};
   if (!run_) return status;
   const Follower& follower = run_->follower;
   status.run = run_->self.run;

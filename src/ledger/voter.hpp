@@ -45,6 +45,8 @@ class Voter {
     std::uint64_t ledger = 0;     ///< Whose terms those are.
     std::vector<NodeId> awaited;  ///< Whose logs it has yet to read.
     std::uint64_t copied_records = 0;
+    /// The last answer on its disk when that was opened, or else the first that it copied. Or null.
+    std::shared_ptr<const Book::Specimen> specimen;
     /// The keys of its ranges that have an open attempt, by the owner's run. Under 0 are those known as lost.
     std::map<std::uint64_t, size_t> open_keys;
   };
@@ -74,6 +76,7 @@ class Voter {
     Run(Member fresh, storage::Store& store, const Settings& settings, Instant now);
 
     Book book;
+    bool misses_answers;
     Member self;
     Follower follower;
     LogServer server;
@@ -108,6 +111,7 @@ class Voter {
   std::string disk_error_;
   bool full_ = false;
   std::uint64_t copied_records_ = 0;
+  std::shared_ptr<const Book::Specimen> specimen_;
   Attempts rivals_;  ///< Kept so that its memory is used again.
 };
 

@@ -21,16 +21,12 @@ VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, co
     : self_(self),
       store_(std::make_unique<storage::LogStore>(directory / "store")),
       bookmark_(std::move(bookmark)),
-      voter_(self, secret_number(), *store_,
-             {.retention = settings.retention,
-              .answer_retention = settings.answer_retention,
-              .on_open =
-                  [this, directory, has_copies](Book& book) {
-                    import_old_store(directory, has_copies, book);
-                    if (auto specimen = book.specimen())
-                      specimen_ = std::make_shared<Book::Specimen>(std::move(*specimen));
-                  },
-              .earlier = bookmark_.last()}),
+      voter_(
+          self, secret_number(), *store_,
+          {.retention = settings.retention,
+           .answer_retention = settings.answer_retention,
+           .on_open = [directory, has_copies](Book& book) { import_old_store(directory, has_copies, book); },
+           .earlier = bookmark_.last()}),
       send_(std::move(send)),
       settings_(settings),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -89,7 +85,7 @@ void VoterThread::tell_reach(Letters& letters, Instant now) {
 }
 
 void VoterThread::publish_status() {
-  const Status status{voter_.status(), store_->size_bytes(), false, specimen_};
+  const Status status{voter_.status(), store_->size_bytes(), false};
   if (!status.disk_error.empty() && status_.disk_error.empty()) {
     spdlog::error("the ledger's disk failed, and will be tried again every second: {}", status.disk_error);
   }

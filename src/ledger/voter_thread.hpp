@@ -16,8 +16,7 @@ class VoterThread {
  public:
   struct Status : Voter::Status {
     std::uint64_t size_bytes = 0;
-    bool is_opening = true;                          ///< Its first step may take long.
-    std::shared_ptr<const Book::Specimen> specimen;  ///< From when its disk was opened, or null.
+    bool is_opening = true;  ///< Its first step may take long.
   };
 
   /// `send` is called on the thread. A letter to itself may be a Kind::reach, which is for the keepers.
@@ -37,7 +36,6 @@ class VoterThread {
   NodeId self_;
   std::unique_ptr<storage::Store> store_;
   BookmarkFile bookmark_;
-  std::shared_ptr<const Book::Specimen> specimen_;
   Voter voter_;
   std::function<void(Letters)> send_;
   std::uint64_t told_end_ = 0;

@@ -181,7 +181,6 @@ def test_the_last_voter_takes_back_the_answers_that_it_had_lost():
     assert tally(mesh.pay(keys)) == {"200 replay": 50}
 
 
-@pytest.mark.open_bug("only a voter that is to be the last checks its answers")
 def test_one_of_three_voters_takes_back_the_answers_that_it_had_lost():
     mesh = Mesh(THREE, extra=QUICK_STOP).up()
     keys = paid(mesh, 20)

@@ -86,8 +86,7 @@ def test_a_ledger_key_that_is_replaced_in_the_upgrade_waits_for_force(version):
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
-@pytest.mark.parametrize("emptied", [[], pytest.param(["a1"], marks=pytest.mark.open_bug("a gateway with no answer to try its secret on gets it recorded"))],
-                         ids=["whole", "one_new_disk"])
+@pytest.mark.parametrize("emptied", [[], ["a1"]], ids=["whole", "one_new_disk"])
 def test_an_upgrade_with_new_profiles_runs_no_key_twice(emptied):
     mesh = make_mesh()
     sh(f"tar -xf {RELEASED}/0.2.0.tar.xz; rm -r profiles")
