@@ -8,7 +8,4 @@
 
 **Cost.** An export of only the listed keys marks them done and frees nothing; lines picked from the list still do. One test's export gained its paid key.
 
-**Not fixable.** A copy of an export from between that success and the loss has the bytes and the time of a true one in which the request never arrived.
-A later success would tell them apart, but there may be none, and a true export may be older than it.
-
-**Tests.** `test_an_old_export_with_only_lost_keys_frees_nothing`. `just_before_the_loss` is expected to fail.
+**Test.** `test_an_old_export_with_only_lost_keys_frees_nothing`. An export from between that success and the loss is [another bug](bug-copied-export-frees-charged-key.md).

@@ -14,8 +14,8 @@ tests/faults/test_look_alikes.py plays the other history for those of test_repea
 | A retry gets a stored 503 with `Retry-After` | [A proxy's error page for a charge that timed out](bug-declining-statuses.md) | `met_a_503` |
 | A client that follows a redirect to the same URL, with no new cookie, gets the redirect again | A retry after a lost redirect, from a handler that had charged | `to_the_same_url` |
 | A client that starts again under a new token gets 409 for its redirect | A stranger with that key and body, where the redirect came after a charge. Running it charges twice, and its `Location` may be the other's receipt | `token_behind_a_redirect` |
-| A mesh with no disk left runs old keys again | A first installation, which must take keys | `sites_are_new_too` |
-| A copy of an export from just before a loss frees a charged key | [A true export, after a request that never arrived](bug-export-of-lost-keys-hides-its-age.md) | `just_before_the_loss` |
+| A mesh with no disk left runs old keys again | A first installation, which must take keys. Profiles, disks and the request are equal in both, and `init` cannot know whether its profiles were ever started | `sites_are_new_too` |
+| A copy of an export from just before a loss frees a charged key, if nothing has succeeded since | [A true export, after a request that never arrived](bug-copied-export-frees-charged-key.md) | `just_before_the_loss` |
 | A detour without a key gets 502 and never ran | [A host that is only frozen](bug-502-for-a-detour-that-never-ran.md) | `without_a_key` |
 
 An answer over 1 MiB gets 409 on a repeat (`large_answer`). That is a stated limit, and nothing runs twice. Every voter stores every answer, so some limit must
@@ -24,13 +24,3 @@ stay, and a higher one only lets one client push out others' answers sooner.
 `init` passes a new service on a port that another has just left. It works offline, and only the ledger knows whether those keys have expired or were given up. The gateways' refusal changes nothing and names the cause (`reused_port_that_the_gateways`).
 
 A voter that was down keeps its keys past the retention, so a key that is used again then may get the old answer. Keys age by running time because a wall clock that jumps would forget them early, and that charges twice.
-
-## Open, with a fix to try
-
-**A gateway is removed before it is stopped** (`reloads_first`). A reload revokes its certificate at once, so what it has in flight can no longer be settled. Keeping its session for the ledger alone
-would leave it sending detours to peers that ignore them, and would leave a revoked node able to write. Better would be for a reload to tell it first, and wait a few seconds while it sheds its clients.
-
-**Answers that one of several voters has lost to damage** (`one_of_three_voters`) come back only if it is to be the last voter. Repeats get another's copy meanwhile. It would have to read all its answers in the background to notice.
-
-**A refusal that takes 3 s** (`within_two_seconds`). A voter counts as gone after 1 s, and its replacement takes about another. A claim could give up at 1.5 s when most seats have nobody within reach.
-But a partition or a pause of that length, which claims now ride out, would then end in `key_held`. It has not been tried.

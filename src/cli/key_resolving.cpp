@@ -21,17 +21,21 @@ constexpr size_t kItemsInACall = 1000;
 /// If none of so many requests in a file went to an origin, that origin's records are probably not in it.
 constexpr size_t kTellingRows = 20;
 
+/// By this machine's clock, which also dates the operator's files.
+void date(Json& entry, const std::string& event, std::chrono::system_clock::time_point now) {
+  entry[event + "_unix_ms"] = now.time_since_epoch() / 1ms - entry.value(event + "_ms_ago", std::int64_t{0});
+  entry.erase(event + "_ms_ago");
+}
+
 /// Oldest first.
 Json list_lost(Context& context, const std::string& api) {
   Json lost = Json::array();
   int unheard = 0;
   for (http::Query query;;) {
     const Json page = context.call("GET", api + "/lost", query);
-    // By this machine's clock, which also dates the operator's files.
-    const std::int64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    const auto now = std::chrono::system_clock::now();
     for (Json entry : page.at("lost")) {
-      entry["ended_unix_ms"] = now_ms - entry.value("ended_ms_ago", std::int64_t{0});
-      entry.erase("ended_ms_ago");
+      date(entry, "ended", now);
       lost.push_back(std::move(entry));
     }
     unheard = std::max(unheard, page.value("unheard_voters", 0));
@@ -43,6 +47,25 @@ Json list_lost(Context& context, const std::string& api) {
   std::ranges::sort(lost.get_ref<Json::array_t&>(), {},
                     [](const Json& key) { return key.value("time", ""); });
   return lost;
+}
+
+/// In doubt, each is taken to have begun earlier.
+Json list_successes(Context& context, const std::vector<std::string>& apis) {
+  Json successes = Json::array();
+  for (const std::string& api : apis) {
+    const auto asked = std::chrono::system_clock::now();
+    Json answer;
+    try {
+      answer = context.call("GET", api + "/successes");
+    } catch (const InputError&) {
+      continue;  // it runs an earlier release
+    }
+    for (Json& success : answer.at("successes")) {
+      date(success, "began", asked);
+      successes.push_back(std::move(success));
+    }
+  }
+  return successes;
 }
 
 /// Clients chose it, so it is quoted.
@@ -91,8 +114,9 @@ class Bulk {
         stopped_(stopped),
         services_(services) {}
 
-  void mark_done() {
+  void mark_done(const std::vector<std::string>& apis) {
     context_.call("POST", api_ + "/checked", {}, {{"file", file_}, {"begin", true}});
+    successes_ = list_successes(context_, apis);
     read();
     std::set<std::string> ids = picked_.ids;
     ids.merge(std::set(picked_.named));
@@ -136,14 +160,15 @@ class Bulk {
 
  private:
   void read() {
-    struct stat status{};
+    struct stat status {};
     ::stat(file_.c_str(), &status);
     written_ = fmt::format("{:%FT%TZ}", fmt::gmtime(status.st_mtime));
     written_unix_ms_ = status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000;
     const std::string text = read_file(file_);
     lost_ = list_lost(context_, api_);
     try {
-      picked_ = pick_lost_keys(text, lost_, std::bind_front(identify, std::ref(context_), api_), services_);
+      picked_ = pick_lost_keys(text, lost_, std::bind_front(identify, std::ref(context_), api_), services_,
+                               successes_);
     } catch (const InputError& error) {
       throw InputError("{}: {}", file_, error.what());
     }
@@ -193,6 +218,29 @@ class Bulk {
     }
     if (entry.at("ended_unix_ms") > written_unix_ms_)
       return "it may have been running after the file was written; export again";
+    return why_older_than_it_seems(entry);
+  }
+
+  /// A copy has a new time. Only a request that began after the loss shows that the content is as new.
+  [[nodiscard]] std::string why_older_than_it_seems(const Json& entry) const {
+    std::map<std::string, const Json*> first_at;
+    std::set<std::string> shown;
+    for (const Json& success : successes_) {
+      if (success.at("service") != entry.at("service") ||
+          success.at("began_unix_ms") <= entry.at("ended_unix_ms"))
+        continue;
+      first_at.emplace(success.at("origin"), &success);
+      if (picked_.successes.contains(success.at("request"))) shown.insert(success.at("origin"));
+    }
+    for (const auto& [origin, success] : first_at) {
+      if (shown.contains(origin) ||
+          (origin != entry.value("origin", "") && !picked_.origins.contains(origin)))
+        continue;
+      return fmt::format(
+          "the file lacks the requests that have succeeded since at {}, such as {}, so it may be older than "
+          "this one; export again",
+          origin, quoted(*success, "key"));
+    }
     return {};
   }
 
@@ -242,6 +290,7 @@ class Bulk {
   std::string written_;  ///< In the form of a lost outcome's time.
   std::int64_t written_unix_ms_ = 0;
   Json lost_;
+  Json successes_ = Json::array();
   PickedKeys picked_;
   size_t resolved_ = 0;
   Json refused_ = Json::array();
@@ -260,10 +309,11 @@ void show_lost(Context& context, const std::string& api) {
   context.print({{"lost", lost}}, [&] { print_table(rows); });
 }
 
-void resolve_all(Context& context, const std::string& api, const std::string& outcome, const Path& file,
-                 const std::set<std::string>& stopped, const std::set<std::string>& services) {
-  Bulk bulk(context, api, file, stopped, services);
-  outcome == "done" ? bulk.mark_done() : bulk.free();
+void resolve_all(Context& context, const std::vector<std::string>& apis, const std::string& outcome,
+                 const Path& file, const std::set<std::string>& stopped,
+                 const std::set<std::string>& services) {
+  Bulk bulk(context, apis.front(), file, stopped, services);
+  outcome == "done" ? bulk.mark_done(apis) : bulk.free();
 }
 
 }  // namespace seawall::cli

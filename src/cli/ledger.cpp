@@ -84,11 +84,17 @@ void show_ledger(Context& context, Json ledger) {
   context.print(ledger, [&] { print_ledger(ledger); });
 }
 
-std::string api_at_a_gateway(Context& context) {
+std::vector<std::string> apis_at_gateways(Context& context) {
+  std::vector<std::string> apis;
   for (const auto& [name, section] : node_sections(context.call("GET", "/v1/status"), true)) {
-    if (section.value("available", false)) return fmt::format("/v1/nodes/{}/v1/ledger", name);
+    if (section.value("available", false)) apis.push_back(fmt::format("/v1/nodes/{}/v1/ledger", name));
   }
-  throw Error("no gateway can use the ledger; see `seawall ledger status`");
+  if (apis.empty()) throw Error("no gateway can use the ledger; see `seawall ledger status`");
+  return apis;
+}
+
+std::string api_at_a_gateway(Context& context) {
+  return apis_at_gateways(context).front();
 }
 
 void print_key(const Context& context, const Json& key) {
@@ -155,7 +161,7 @@ void add_lost_commands(CLI::App& group, Context& context, const std::shared_ptr<
       ->type_name("NAME")
       ->allow_extra_args(false);
   command->callback([&context, options] {
-    resolve_all(context, api_at_a_gateway(context), options->outcome, options->keys_file, options->stopped,
+    resolve_all(context, apis_at_gateways(context), options->outcome, options->keys_file, options->stopped,
                 options->services);
   });
 }

@@ -38,7 +38,7 @@ class Picker {
     }
   }
 
-  PickedKeys run(std::string text) && {
+  PickedKeys run(std::string text, const Json& successes) && {
     take_ids(text);
     const KeyExport file(text);
     const std::vector<Row> rows = look_up(file, choose_rows(file));
@@ -49,6 +49,7 @@ class Picker {
     for (const Row& row : rows) judge(row, rows_naming[row.request] == 1);
     doubt_cut_keys(file, rows);
     find_prior_keys(file);
+    find_successes(file, successes);
 
     for (const auto& [index, reason] : doubts_) {
       for (const size_t twin : entries_of(lost_[index]["request"])) {
@@ -256,6 +257,21 @@ class Picker {
     }
   }
 
+  /// By the ledger's word, since another account's old request may have the same key.
+  void find_successes(const KeyExport& file, const Json& successes) {
+    std::set<std::string> keys;
+    for (const Json& success : successes) keys.insert(success.at("key").get<std::string>());
+    std::set<size_t> chosen;
+    for (size_t row = 0; row < file.rows().size() && !keys.empty(); ++row) {
+      for (const Cells& cells : file.readings(file.rows()[row])) {
+        if (keys.contains(cells[0])) chosen.insert(row);
+      }
+    }
+    for (const Row& row : look_up(file, chosen)) {
+      for (const Match& match : row.matches) picked_.successes.insert(match.request);
+    }
+  }
+
   void doubt(size_t index, const ExportRow& row) {
     if (doubts_.contains(index)) return;
     doubts_[index] = fmt::format("line {} resembles it, but does not show that it is this request by key{}",
@@ -275,10 +291,10 @@ class Picker {
 }  // namespace
 
 PickedKeys pick_lost_keys(std::string_view text, const Json& lost, const Identify& identify,
-                          const std::set<std::string>& services) {
+                          const std::set<std::string>& services, const Json& successes) {
   if (text.find('\0') != std::string_view::npos)
     throw InputError("the file is not plain text; save it as CSV in UTF-8");
-  return Picker(lost, identify, services).run(std::string(without_bom(text)));
+  return Picker(lost, identify, services).run(std::string(without_bom(text)), successes);
 }
 
 }  // namespace seawall::cli

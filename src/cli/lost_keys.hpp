@@ -35,8 +35,9 @@ struct PickedKeys {
   std::multiset<std::string> origins;           ///< That of each row which names a request.
   /// The ids of those whose prior key the file lacks.
   std::set<std::string> past_the_file;
-  bool is_whole_list = false;  ///< It has the heading of `ledger lost`.
-  size_t other_lines = 0;      ///< Not blank, and naming no lost key.
+  std::set<std::string> successes;  ///< The requests of those that rows name.
+  bool is_whole_list = false;       ///< It has the heading of `ledger lost`.
+  size_t other_lines = 0;           ///< Not blank, and naming no lost key.
 };
 
 /// The hash of the key, with which an id begins.
@@ -44,9 +45,11 @@ inline std::string hash_in(std::string_view id) {
   return std::string(id.substr(0, id.find('-')));
 }
 
-/// `lost` is the list of GET /v1/ledger/lost. `services` are those that the file is of, if the operator has
-/// said. Throws InputError if the file cannot be read whole, or may be of one service or of several.
+/// `lost` is the list of GET /v1/ledger/lost, and `successes` that of /v1/ledger/successes. `services` are
+/// those that the file is of, if the operator has said. Throws InputError if the file cannot be read whole,
+/// or may be of one service or of several.
 PickedKeys pick_lost_keys(std::string_view text, const http::Json& lost, const Identify& identify,
-                          const std::set<std::string>& services = {});
+                          const std::set<std::string>& services = {},
+                          const http::Json& successes = http::Json::array());
 
 }  // namespace seawall::cli

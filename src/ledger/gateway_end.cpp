@@ -37,7 +37,8 @@ GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect re
       owner_(node.mesh().run().value,
              {.reachable = [this](NodeId id) { return station_.reachable(id); },
               .send = [this](NodeId to, std::string_view batch) { station_.send(to, batch); },
-              .on_attempt = [this](const Attempt& attempt) { unsent_.add(attempt); }}),
+              .on_attempt = [this](const Attempt& attempt) { unsent_.add(attempt); },
+              .reaches_most_seats = [this] { return reaches_most_seats(); }}),
       inquiries_(node.mesh(), station_, owner_),
       flush_(node.loop(), kFlushPeriod, [this] { owner_.flush(); }),
       ticker_(node.loop(), kOwnerTick, [this](Instant now) {
@@ -81,6 +82,9 @@ void GatewayEnd::check_secret() {
   const VoterThread::Status voter = *station_.voter_status();
   if (voter.is_opening) return;
   const Book::Specimen* specimen = voter.specimen.get();
+  // The answers that it has yet to copy may be the only evidence.
+  if (specimen == nullptr && (voter.ranges.none() || voter.lacking_answers.any()))
+    return editions_.weigh(awaited);
   if (specimen == nullptr ||
       keyring_.open(specimen->attempt.key, specimen->attempt.binding(), specimen->answer) ||
       Clock::now() - started_ + specimen->attempt.time_s * 1s > node_.config().ledger.retention)
@@ -88,6 +92,12 @@ void GatewayEnd::check_secret() {
   const std::uint64_t ledger = station_.roster().ledger();
   if (ledger == 0) return editions_.weigh(awaited);
   editions_.weigh(specimen->ledger == 0 || specimen->ledger == ledger ? against : none_against);
+}
+
+bool GatewayEnd::reaches_most_seats() const {
+  const Seats seats(station_.roster());
+  return seats.count() == 0 ||
+         seats.place(0, [this](NodeId id) { return station_.reachable(id); }).size() >= seats.majority();
 }
 
 void GatewayEnd::follow_roster() {

@@ -32,10 +32,13 @@ class GatewayEnd {
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
   void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
-  void note_success(Successes::Request request) { successes_.add(std::move(request), Clock::now()); }
+  void note_success(Successes::Request request, const Attempt& attempt) {
+    successes_.add(std::move(request), attempt, Clock::now());
+  }
   void resign() { station_.resign(); }
 
   [[nodiscard]] const Owner& owner() const { return owner_; }
+  [[nodiscard]] const Successes& successes() const { return successes_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
   [[nodiscard]] bool available() const {
     return availability_.available() && editions_.objection().empty() && !editions_.is_in_doubt();
@@ -84,6 +87,7 @@ class GatewayEnd {
   void configure();
   void check_reload() const;
   void check_secret();
+  [[nodiscard]] bool reaches_most_seats() const;
   void follow_roster();
   void receive(NodeId from, const Envelope& envelope);
   [[nodiscard]] size_t lost_outcomes() const;

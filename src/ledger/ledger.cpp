@@ -20,7 +20,7 @@ class Claim::Holder {
   }
 
   void note_success() {
-    if (const auto gateway = gateway_.lock()) gateway->note_success(std::move(request_));
+    if (const auto gateway = gateway_.lock()) gateway->note_success(std::move(request_), ticket_.attempt);
     if (twin) twin->note_success();
   }
 
@@ -112,7 +112,8 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
 }
 
 void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
-  Successes::Request brief{Successes::path_of(request), std::string(request.key)};
+  Successes::Request brief{Successes::path_of(request), std::string(request.key),
+                           std::string(request.service), Clock::now()};
   gateway_->claim(request, [this, brief = std::move(brief), on_decision = std::move(on_decision)](
                                Verdict verdict, Finding finding) mutable {
     Decision decision{.verdict = verdict};

@@ -16,6 +16,7 @@ using http::Response;
 constexpr size_t kMaxKeys = 1000;  // in one call
 constexpr size_t kMaxCells = 64;
 constexpr size_t kHashDigits = 2 * sizeof(Key);
+constexpr std::string_view kNeedsWriter = "this shows clients' keys, so it needs a writer";
 constexpr std::string_view kNoMajority = "the ledger has no majority for this key";
 
 std::string hash_of(const Key& key) {
@@ -99,8 +100,7 @@ Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const A
 
 // One voter may be behind, so each key that they name is looked up as a repeat would be.
 void list(node::Node& node, GatewayEnd& gateway, const http::Request& request, const http::Respond& respond) {
-  if (!request.may_write)
-    return respond(Response::error(403, "this shows clients' keys, so it needs a writer"));
+  if (!request.may_write) return respond(Response::error(403, kNeedsWriter));
   if (!gateway.available()) return respond(Response::error(503, "the ledger has no majority for some keys"));
   const auto after = request.query.find("after");
   const auto from = after == request.query.end() ? std::nullopt : std::optional(key_in(after->second));
@@ -120,6 +120,21 @@ void list(node::Node& node, GatewayEnd& gateway, const http::Request& request, c
       respond(Response::json(page));
     });
   });
+}
+
+void list_successes(const GatewayEnd& gateway, const http::Request& request, const http::Respond& respond) {
+  if (!request.may_write) return respond(Response::error(403, kNeedsWriter));
+  Json successes = Json::array();
+  for (const auto& [service, samples] : gateway.successes().samples()) {
+    for (const Successes::Sample& sample : samples) {
+      successes.push_back({{"service", service},
+                           {"key", sample.request.key},
+                           {"request", request_of(sample.attempt)},
+                           {"origin", gateway.name_of(sample.attempt.origin)},
+                           {"began_ms_ago", (Clock::now() - sample.request.began) / 1ms}});
+    }
+  }
+  respond(Response::json({{"successes", successes}}));
 }
 
 // It answers for as many of the rows as make about kMaxKeys candidates, so that the loop is not held up.
@@ -240,6 +255,7 @@ void resolve_all(GatewayEnd& gateway, const std::shared_ptr<KeyChecks>& checks, 
 void add_lost_api(node::Node& node, GatewayEnd& gateway) {
   const auto checks = std::make_shared<KeyChecks>();
   node.api().add("GET", "/v1/ledger/lost", std::bind_front(list, std::ref(node), std::ref(gateway)));
+  node.api().add("GET", "/v1/ledger/successes", std::bind_front(list_successes, std::cref(gateway)));
   node.api().add("POST", "/v1/ledger/identify", std::bind_front(identify, std::ref(node), std::ref(gateway)));
   node.api().add_json("POST", "/v1/ledger/checked",
                       [checks](const http::Request& request) { return record_check(*checks, request); });

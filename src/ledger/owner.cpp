@@ -9,6 +9,9 @@ constexpr Duration kSlow = 750ms;
 /// After this, only votes that are already on their way are waited for. It outlasts the replacement of a
 /// voter that has died.
 constexpr Duration kAskingSpan = 3s;
+/// With most seats out of reach no replacement would help, and a refusal is due within 2 s.
+constexpr Duration kAskingSpanIfCutOff = 1500ms;
+constexpr std::uint64_t kTicksUntilCutOff = 4;
 /// A longer answer is fetched apart. The votes on all claims that may be pending must fit in a session.
 constexpr std::int32_t kInlineAnswerBytes = 2048;
 
@@ -201,10 +204,14 @@ bool Owner::awaits_votes(const Poll& poll) const {
   });
 }
 
+bool Owner::is_tired(const Poll& poll, Instant now) const {
+  return now - poll.began >= (ticks_cut_off_ >= kTicksUntilCutOff ? kAskingSpanIfCutOff : kAskingSpan);
+}
+
 // All within reach have voted, and the attempt has not won. Is it worth asking them again?
 bool Owner::should_wait(const Poll& poll, bool heard, Instant now) const {
   const Attempt* rival = leading_attempt(poll.finding.rivals);
-  const bool tired = now - poll.began >= kAskingSpan;
+  const bool tired = is_tired(poll, now);
   const bool is_claimed = rival != nullptr && rival->state == State::claimed;
   // Attempts that split the vote would wait for each other, and give up together. So all but one yield at
   // once.
@@ -231,7 +238,7 @@ void Owner::review(std::uint64_t number, Instant now) {
   if (!ends && nearest_offer(poll) != nullptr) return fetches_.want(number);
   if (!ends && (awaits_votes(poll) || should_wait(poll, heard, now))) return;
 
-  if (heard || now - poll.began >= kAskingSpan) failing_[poll.range()] = !heard;
+  if (heard || is_tired(poll, now)) failing_[poll.range()] = !heard;
   poll.finding.majority_heard = heard;
   if (now - poll.began >= kSlow && rival == nullptr) {
     throttle_.on_slow(number, attempts_);
@@ -320,6 +327,7 @@ void Owner::handle_session(NodeId voter) {
 }
 
 void Owner::tick(Instant now) {
+  ticks_cut_off_ = links_.reaches_most_seats() ? 0 : ticks_cut_off_ + 1;
   // Callbacks may start attempts, which wait for the next tick.
   const std::uint64_t last = attempts_;
   for (auto next = pending_.begin(); next != pending_.end() && next->first <= last;) {

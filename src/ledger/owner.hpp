@@ -52,6 +52,8 @@ class Owner {
     std::function<void(NodeId, std::string_view)> send;
     /// Before any voter hears of it.
     std::function<void(const Attempt&)> on_attempt = [](const Attempt&) {};
+    /// Whether most seats have a node within reach, voter or not.
+    std::function<bool()> reaches_most_seats = [] { return true; };
   };
 
   Owner(std::uint64_t run, Links links) : run_(run), links_(std::move(links)) {}
@@ -127,6 +129,7 @@ class Owner {
   void redirect_updates(const Layout& earlier);
   [[nodiscard]] bool usable(NodeId voter);
   [[nodiscard]] bool awaits_votes(const Poll& poll) const;
+  [[nodiscard]] bool is_tired(const Poll& poll, Instant now) const;
   [[nodiscard]] bool should_wait(const Poll& poll, bool heard, Instant now) const;
   void review(std::uint64_t number, Instant now);
   void finish(Poll poll, bool won);
@@ -144,6 +147,8 @@ class Owner {
   std::map<NodeId, Outbox> outboxes_;
   RangeSet failing_;  ///< Their last claim found no majority, so the next does not wait for one.
   Instant next_repeat_;
+  std::uint64_t ticks_cut_off_ =
+      0;  ///< From most seats. Ticks, so that a pause of this process does not count.
 
   Fetches fetches_;
   Throttle throttle_;

@@ -22,7 +22,6 @@ def three_origins():
     return {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
 
-@pytest.mark.open_bug("a claim waits 3 s for voters that have fallen silent")
 def test_a_keyed_request_is_refused_within_two_seconds_without_a_majority():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
     client = mesh.client_of("a1")
@@ -33,8 +32,8 @@ def test_a_keyed_request_is_refused_within_two_seconds_without_a_majority():
     assert answer.took < 2
 
 
-@pytest.mark.open_bug("a reload cuts the removed gateway off from the ledger while it still has clients")
-def test_removing_a_gateway_with_reloads_first_refuses_nothing():
+@pytest.mark.parametrize("pause, gateways_first", [(3, False), (0, True)])
+def test_removing_a_gateway_with_reloads_first_refuses_nothing(pause, gateways_first):
     mesh = Mesh(four_gateways(), extra="[gateway]\ndrain_s = 1\n").up()
     answers, over, numbers = [], [], itertools.count()
 
@@ -48,9 +47,9 @@ def test_removing_a_gateway_with_reloads_first_refuses_nothing():
     time.sleep(2)
     mesh.origins["a"].remove("a2")
     mesh.init()
-    for name in mesh.nodes():
+    for name in sorted(mesh.nodes(), key=lambda name: gateways_first and name not in mesh.gateways()):
         mesh.reload(name)
-        time.sleep(3)
+        time.sleep(pause)
     mesh.stop("a2")
     time.sleep(3)
     over.append(True)

@@ -395,7 +395,7 @@ def test_an_old_export_with_only_lost_keys_frees_nothing():
     assert states(mesh, ["monday", "charged"]) == ["done", "lost"]
 
 
-@pytest.mark.open_bug("a new copy of that export has the bytes and the time of one that is made after a request that never ran")
+@pytest.mark.open_bug("until another request succeeds, that copy has the bytes and the time of an export that is made after a request that never ran")
 def test_a_copy_of_an_export_from_just_before_the_loss_frees_nothing():
     mesh = Mesh().up()
     require(mesh.ask(key="paid").status == 200, "the payment failed")
@@ -404,6 +404,27 @@ def test_a_copy_of_an_export_from_just_before_the_loss_frees_nothing():
     os.utime("charged.csv")
     recipe(mesh)
     assert states(mesh, ["charged"]) == ["lost"]
+
+
+def test_a_copy_of_an_export_frees_nothing_once_a_later_payment_has_succeeded():
+    mesh, first, second = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, extra=ACCOUNTS).up(), {"Account": "A"}, {"Account": "B"}
+    require(mesh.client_of("c1").ask(key="order-1", headers=first).status == 200, "the payment failed")
+    mesh.lose(["charged", "unpaid"], headers=first)
+    time.sleep(1.5)
+    require(mesh.client_of("c1").ask(key="order-1", headers=second).status == 200, "the payment failed")
+    export(["order-1", "A"])
+    assert recipe(mesh) == [0, 1, 1]
+    assert states(mesh, ["charged", "unpaid"], headers=first) == ["lost", "lost"]
+    export(["order-1", "A"], ["charged", "A"], ["order-1", "B"])
+    assert recipe(mesh) == [0, 0, 0]
+    assert states(mesh, ["charged", "unpaid"], headers=first) == ["done", "freed"]
+
+
+def test_a_long_account_is_listed_whole():
+    mesh, account = Mesh(extra=ACCOUNTS).up(), "merchant-" * 20
+    require(mesh.ask(key="paid", headers={"Account": account}).status == 200, "the payment failed")
+    mesh.lose(["pay"], headers={"Account": account})
+    assert [(entry["account"], entry["prior_key"]) for entry in mesh.json("ledger lost")["lost"]] == [(account, "paid")]
 
 
 CLOCK_AHEAD = """
