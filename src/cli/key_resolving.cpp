@@ -160,7 +160,7 @@ class Bulk {
 
  private:
   void read() {
-    struct stat status {};
+    struct stat status{};
     ::stat(file_.c_str(), &status);
     written_ = fmt::format("{:%FT%TZ}", fmt::gmtime(status.st_mtime));
     written_unix_ms_ = status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000;

@@ -34,7 +34,7 @@ identity::Profile load_profile(Role role, const Path& folder, bool is_understudy
 
 /// Root could write there, and would leave files that the service cannot open at its next start.
 void require_own(const Path& folder) {
-  struct stat status {};
+  struct stat status{};
   check_errno(::stat(folder.c_str(), &status), "look at " + folder.string());
   if (status.st_uid != ::geteuid()) {
     throw InputError("{} belongs to another user; run the daemon as that user, as its service does",
