@@ -360,7 +360,9 @@ TEST(Ledger, DeletingOriginsFromTheFileForgetsNoKey) {
   fs::copy_file(mesh.controller.directories().config / "mesh.toml", mesh.directories(0).config / "mesh.toml",
                 fs::copy_options::overwrite_existing);
   mesh.start(0);
-  mesh.await_overview([](const http::Json& ledger) { return ledger.contains("change_held_back"); });
+  mesh.await_overview([](const http::Json& ledger) {
+    return ledger.value("change_held_back", "") == "some keys may be known only to gateway-1 and gateway-2";
+  });
   EXPECT_EQ(mesh.claim_once(0, mesh.payment("k")).verdict, Verdict::unavailable);
 
   EXPECT_EQ(mesh.post(mesh.controller, "force-change", {}).status, 200);
