@@ -24,13 +24,13 @@ void add_init_command(CLI::App& app, Context& context) {
   init->add_option("--renew", options->renew, "Replace this holder's certificate, and revoke the old one")
       ->type_name("NAME");
   init->callback([&context, options] {
-    const config::MeshConfig mesh =
-        config::parse_mesh_config(read_file(options->description), options->description);
+    const std::string text = read_file(options->description);
+    const config::MeshConfig mesh = config::parse_mesh_config(text, options->description);
     for (const config::Service& service : mesh.services) gateway::check_key_headers(mesh, service);
     if (const Path key = options->out / identity::kAuthorityFolder / identity::files::kLedgerKey; exists(key))
       ledger::Keyring::load(key);
-    const auto result = identity::provision(options->description, options->out,
-                                            {options->renew.begin(), options->renew.end()});
+    const auto result = identity::provision_from(text, options->description, options->out,
+                                                 {options->renew.begin(), options->renew.end()});
     context.print(
         {{"profiles", result.profile_count},
          {"config", result.fingerprint},

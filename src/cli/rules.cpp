@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <regex>
 
 #include "base/error.hpp"
 #include "base/random.hpp"
@@ -258,6 +259,9 @@ void add_rules_commands(CLI::App& app, Context& context) {
                 std::bind_front(undo, std::ref(context)));
   revert->add_option("version", reverting->version, "The write's version (default: your latest)")
       ->type_name("VERSION")
+      // CLI11 would take a leading zero for octal.
+      ->transform(
+          [](const std::string& text) { return std::regex_replace(text, std::regex("^0+(?=[0-9])"), ""); })
       ->check(CLI::PositiveNumber);
 
   add_backup_commands(rules, context);

@@ -155,7 +155,11 @@ std::map<std::string, Holder> holders_of(const config::MeshConfig& mesh) {
 }  // namespace
 
 Provisioned provision(const Path& description, const Path& out, const std::set<std::string>& renew) {
-  const std::string text = read_file(description);
+  return provision_from(read_file(description), description, out, renew);
+}
+
+Provisioned provision_from(const std::string& text, const Path& description, const Path& out,
+                           const std::set<std::string>& renew) {
   const config::MeshConfig mesh = config::parse_mesh_config(text, description);
   const auto holders = holders_of(mesh);
   for (const std::string& name : renew) {

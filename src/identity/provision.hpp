@@ -24,5 +24,8 @@ struct Provisioned {
 /// Running it again keeps what still fits. It revokes the certificates of names that have left the
 /// description, and replaces those in `renew`. Bad input throws InputError before anything is written.
 Provisioned provision(const Path& description, const Path& out, const std::set<std::string>& renew = {});
+/// The same, for a description that has been read already, perhaps from a pipe.
+Provisioned provision_from(const std::string& text, const Path& description, const Path& out,
+                           const std::set<std::string>& renew);
 
 }  // namespace seawall::identity

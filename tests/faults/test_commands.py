@@ -6,7 +6,7 @@ from pathlib import Path
 from rig.certificates import certificate
 from rig.mesh import Mesh, Service
 from rig.packaged import PackagedMesh
-from rig.shell import sh
+from rig.shell import run, sh
 
 
 def test_init_hands_out_no_malformed_ledger_key():
@@ -26,6 +26,20 @@ def test_a_reload_keeps_a_good_certificate_rather_than_an_expired_one():
     assert code != 0 and "has expired" in text
     sh("cp good.pem tls.pem")  # which the client trusts
     assert mesh.ask().status == 200
+
+
+def test_init_reads_a_description_from_a_pipe():
+    mesh = Mesh()
+    mesh.init()
+    assert run(f"cat mesh.toml | {mesh.program} init /dev/stdin --out profiles")[0] == 0
+
+
+def test_a_version_with_a_leading_zero_is_decimal():
+    mesh = Mesh().up()
+    rules = {mesh.json(f"rules add drop 192.0.2.{n}")["version"]: f"192.0.2.{n}/" for n in range(10)}
+    mesh.must("rules undo 010")
+    listed = mesh.must("rules list")
+    assert [version for version, rule in rules.items() if rule not in listed] == [10]
 
 
 def test_output_to_a_full_disk_fails():
