@@ -20,6 +20,6 @@ The next run, or the main process after a worker's death, lists them with `sock_
 it sends a bare ACK, where a free pair of ports gives a handshake. Our kernel would answer that ACK with a reset and destroy the evidence, so a socket filter drops it. The permits are kept until that SYN succeeds or is refused.
 So a handler that is stuck at a crash now keeps up to four until its server restarts, and not for a minute. A NAT that gives the SYN another port, or a firewall that rejects it, frees them as before.
 
-**Still open.** A run learns of orphans only from the kernel. It misses them after a reboot, or if it starts over a minute after the death that left them. To know them, the port of every unconfirmed request would have to be stored.
+A run that starts later than that [finds them in a file](bug-cap-after-a-late-restart.md).
 
-**Test.** `test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen` and its neighbour, in `tests/faults/test_cap.py`. The neighbour's case with a late start is expected to fail.
+**Test.** `test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen` and its neighbour, in `tests/faults/test_cap.py`.

@@ -10,4 +10,7 @@
 
 **Cost.** A burst that reached a frozen process in the last half second is less often covered. docs/cap.md already names that half second as a limit.
 
-**Test.** `test_one_long_poll_does_not_keep_the_permits_of_all_that_a_crash_cut_off`.
+**Why not one.** After the crash the next run sees one orphan, 40 permits and a server that answers probes. Either the orphan is a long-poll, and the 39 were answered. Or its process froze, and the younger requests
+that it got lie unread behind resets. To leave an orphan for every request would tell these apart. But the kernel would then go on sending requests that had not arrived, after their keys were called lost, and a payment could run twice.
+
+**Test.** `test_one_long_poll_does_not_keep_the_permits_of_all_that_a_crash_cut_off`. Its case with one permit is expected to fail.

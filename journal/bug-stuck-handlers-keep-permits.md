@@ -15,6 +15,11 @@ read the request, and its kernel will hand the request over even after a reset. 
 [the cap wins](proof-that-a-request-was-read.md). The same holds for a server that has lost power, which looks like a paused virtual machine whose packets are queued,
 and for a slow upload, which the kernel acknowledges whether or not anybody reads it. Paths whose identifiers have no digit count as many routes.
 
+| The gateway sees | In one history | In the other |
+| --- | --- | --- |
+| Acknowledged requests, no answer, and probes that are answered | `leave_all_of_the_cap`: they were read, and their permits could go | `frozen_for_longer_than_the_timeout`: one process wakes, and reads them all |
+| Acknowledged requests, and then no packet at all | `server_that_loses_power`: they are gone | `seems_to_have_lost_power`: the server was paused and cut off, and reads them while the other has the rest of the cap |
+
 **Tests.** `test_stuck_handlers_of_a_silent_application_do_not_shut_its_origin` and `LongPolls.ByPostAtASilentApplicationLeaveAQuarterOfThePermitsToPayments`.
 Expected to fail: `leave_all_of_the_cap`, `server_that_loses_power` and [slow uploads from several sources](bug-one-source-uploads-hold-the-cap.md).
 `server_that_loses_power` at first asked for 80 answers of 0.8 s a second, which take 144 permits of 100 with no fault. At 48 a second it passes without the fault, and fails with it.

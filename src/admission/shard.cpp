@@ -218,14 +218,23 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
     if (detour.is_draining && request.kind != Request::Kind::brief) return 0.0;
     return std::max(0.0, detour.capacity - detour.demand.below(weight + 1));
   };
-  double all = 0;
-  for (const Detour& detour : terms(request.service).detours) all += room(detour);
-  draw *= all;
-  for (const Detour& detour : terms(request.service).detours) {
-    draw -= room(detour);
-    if (draw < 0) return detour.gateway;
-  }
-  return std::nullopt;
+  const auto choose = [&](const std::vector<Detour>& hosts) -> std::optional<NodeId> {
+    double all = 0;
+    for (const Detour& detour : hosts) all += room(detour);
+    double left = draw * all;
+    for (const Detour& detour : hosts) {
+      left -= room(detour);
+      if (left < 0) return detour.gateway;
+    }
+    return std::nullopt;
+  };
+  if (const auto host = choose(service.detours)) return host;
+  // Siblings lend their permits, but only they can have more unread.
+  const bool is_full_of_unread =
+      pool_.unread() >= allowance_.own || is_route_full(request) ||
+      (request.kind != Request::Kind::brief && unread_lasting_.count() >= kLastingShare * allowance_.own);
+  return is_full_of_unread && service.healthy && !request.found_no_application ? choose(service.siblings)
+                                                                               : std::nullopt;
 }
 
 bool Shard::crowd_out(std::uint32_t unread, size_t service) const {

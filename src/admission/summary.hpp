@@ -46,6 +46,8 @@ struct Allowance {
     double max_in_flight = HUGE_VAL;
     double max_rps = 0;  ///< 0 for no limit.
     std::vector<Detour> detours;
+    /// Gateways at this origin, for what a loan cannot make room for.
+    std::vector<Detour> siblings;
   };
 
   std::uint64_t number = 0;

@@ -201,17 +201,16 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
   Load serving = terms.healthy ? origins.at(origin_) : Load();
   std::map<size_t, std::vector<NodeId>> hosts;
   for (const auto& [id, peer] : peers_) {
-    if (peer.origin != origin_ && peer.is_live(now) &&
-        std::ranges::count(peer.report.services(), services_[service].hash) > 0)
+    if (peer.is_live(now) && std::ranges::count(peer.report.services(), services_[service].hash) > 0)
       hosts[peer.origin].push_back(id);
   }
   for (const auto& [origin, gateways] : hosts) {
-    serving += origins.at(origin);
+    if (origin != origin_) serving += origins.at(origin);
     for (const NodeId id : gateways) {
       if (now - *peers_.at(id).heard > 4 * kTickPeriod) continue;  // a detour to a dead host ends in doubt
       const Load load(peers_.at(id).report);
-      terms.detours.push_back(
-          {id, load.demand, load.capacity() - load.waiting, peers_.at(id).report.draining()});
+      (origin == origin_ ? terms.siblings : terms.detours)
+          .push_back({id, load.demand, load.capacity() - load.waiting, peers_.at(id).report.draining()});
     }
   }
   if (serving.home == 0 || own.home() == 0) return terms;

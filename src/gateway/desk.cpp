@@ -268,6 +268,14 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
   }
 }
 
+void Desk::on_silence(proxy::WorkerId worker, const wire::Silence& silence) {
+  const Endpoint application = Endpoint::parse(silence.application()).value();
+  limbo_.on_silence(application);
+  const auto found = cases_.find(CaseId(worker, silence.ticket()));
+  const std::optional<Endpoint> own_end = Endpoint::parse(silence.own_end());
+  if (own_end && found != cases_.end()) limbo_.on_unconfirmed({*own_end, application}, found->second.permit);
+}
+
 void Desk::on_uploaded(proxy::WorkerId worker, std::uint64_t ticket) {
   const auto found = places_.find(CaseId(worker, ticket));
   if (found != places_.end()) found->second->mark_uploaded();

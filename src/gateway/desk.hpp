@@ -32,6 +32,7 @@ class Desk {
   /// Refuses excess requests whose time is up while their keys are still being claimed, if `can_free_keys`.
   void tick(Instant now, bool can_free_keys);
   void on_report(proxy::WorkerId worker, const proxy::wire::Report& report);
+  void on_silence(proxy::WorkerId worker, const proxy::wire::Silence& silence);
   void on_ended(proxy::WorkerId worker, std::uint64_t ticket) { places_.erase(CaseId(worker, ticket)); }
   void on_uploaded(proxy::WorkerId worker, std::uint64_t ticket);
   /// Any of its requests may have arrived, or may yet.

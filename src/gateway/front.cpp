@@ -50,7 +50,8 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
                    admission_.on_closed(connection);
                    handlers_.on_closed(connection);
                  }}),
-      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime, node.directories().runtime / "barred"),
+      limbo_(node.loop(), crew_.setup(), admission::kCoolingTime, node.directories().runtime / "barred",
+             node.directories().state / "unconfirmed"),
       detours_(node, crew_),
       desk_(node.loop(), admission, ledger, limbo_, detours_,
             [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),
@@ -163,8 +164,7 @@ void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) 
     if (admission_.has_room(admission_.number_of(forecast.service()))) desk_.on_forecast(worker, forecast);
   }
   for (const detour::wire::Parcel& parcel : message.parcels()) detours_.send(worker, parcel);
-  for (const std::string& application : message.silent_applications())
-    limbo_.on_silence(Endpoint::parse(application).value());
+  for (const wire::Silence& silence : message.silences()) desk_.on_silence(worker, silence);
   for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
   for (const std::uint64_t ticket : message.uploaded()) desk_.on_uploaded(worker, ticket);
   for (const std::uint64_t ticket : message.ended()) desk_.on_ended(worker, ticket);

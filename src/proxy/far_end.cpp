@@ -28,13 +28,15 @@ bool ignore_bare_acks(int socket) {
 }  // namespace
 
 // It fails while another connection has the port, for instance, and is then tried again.
-void FarEnd::send_syn() {
+bool FarEnd::send_syn() {
   const auto own = to_asio<boost::asio::ip::tcp::endpoint>(own_);
   const auto peer = to_asio<boost::asio::ip::tcp::endpoint>(application_);
   UniqueFd fd(socket(peer.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!fd || !ignore_bare_acks(fd.get()) || bind(fd.get(), own.data(), own.size()) != 0) return;
+  if (!fd || !ignore_bare_acks(fd.get())) return true;
+  if (bind(fd.get(), own.data(), own.size()) != 0) return errno != EADDRNOTAVAIL;
   setsockopt(fd.get(), IPPROTO_TCP, TCP_SYNCNT, &kSynRetries, sizeof kSynRetries);
   if (connect(fd.get(), peer.data(), peer.size()) == 0 || errno == EINPROGRESS) socket_ = std::move(fd);
+  return true;
 }
 
 bool FarEnd::is_gone() {
@@ -47,8 +49,7 @@ bool FarEnd::is_gone() {
     socket_ = {};
     if (error == 0 || error == ECONNREFUSED || error == ECONNRESET || error == EPIPE) return true;
   }
-  send_syn();
-  return false;
+  return !send_syn();
 }
 
 }  // namespace seawall::proxy

@@ -18,7 +18,8 @@ class FarEnd {
   bool is_gone();
 
  private:
-  void send_syn();
+  /// False if this host no longer has the address, and so can never ask.
+  bool send_syn();
 
   Endpoint own_;
   Endpoint application_;

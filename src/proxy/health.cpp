@@ -235,7 +235,7 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
       co_await connect_to(poller_, target.fiber, target.finding.application,
                           *target.tls ? &**target.tls : nullptr, Clock::now() + kTimeout);
   target.connecting_since.reset();
-  if (stream) target.finding.source = stream->own_address();
+  if (stream) target.finding.source = stream->own_end().address;
   if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;
   stream->reset_on_close(true);

@@ -139,10 +139,11 @@ class Limbo::Prober {
   std::optional<Lifetime> attempt_;
 };
 
-Limbo::Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record)
+Limbo::Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record,
+             const std::optional<Path>& orphans)
     : loop_(loop),
       record_(std::move(record)),
-      orphans_(loop, [this](const Endpoint& peer) { return probers_.contains(peer); }) {
+      orphans_(loop, [this](const Endpoint& peer) { return probers_.contains(peer); }, orphans) {
   std::ifstream lines(record_.value_or(Path()));
   size_t count = 0;
   for (std::string application; lines >> application >> count;)

@@ -29,7 +29,9 @@ class Limbo {
  public:
   /// Each application is barred until it has caught up with what it was sent before, and `cooling` has
   /// passed. `record` is a file that a reboot removes, where each run tells the next of barred applications.
-  Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record = {});
+  /// `orphans` is one that a reboot keeps.
+  Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record = {},
+        const std::optional<Path>& orphans = {});
   ~Limbo();
 
   /// Lets go of what is held for applications that have been removed.
@@ -48,6 +50,10 @@ class Limbo {
 
   /// A request has waited a while with no sign that it was read.
   void on_silence(const Endpoint& application);
+  /// That request has arrived whole on this connection, and holds this permit.
+  void on_unconfirmed(const Orphans::Connection& connection, const SharedPermit& permit) {
+    orphans_.foresee(connection, permit);
+  }
   /// One has been read.
   void on_read(const Endpoint& application);
 

@@ -8,6 +8,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <fstream>
+
 #include "base/error.hpp"
 #include "base/unique_fd.hpp"
 
@@ -48,10 +50,35 @@ std::vector<inet_diag_msg> half_closed(std::uint8_t family) {
   }
 }
 
+Duration fin_timeout() {
+  int seconds = 0;
+  std::ifstream("/proc/sys/net/ipv4/tcp_fin_timeout") >> seconds;
+  return seconds * 1s;
+}
+
 }  // namespace
 
-Orphans::Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application)
-    : is_application_(std::move(is_application)), next_look_(loop, [this](Instant now) { look(now); }) {}
+Orphans::Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application,
+                 const std::optional<Path>& file)
+    : is_application_(std::move(is_application)), next_look_(loop, [this](Instant now) { look(now); }) {
+  if (!file) return;
+  awaited_ = OrphanFile::read(*file);
+  if (!awaited_.empty()) next_look_.set(Clock::now() + kPeriod);
+  file_.emplace(loop, *file, std::bind_front(&Orphans::list_for_next_run, this));
+}
+
+void Orphans::foresee(const Connection& connection, std::weak_ptr<void> permit) {
+  if (file_) foreseen_[connection] = std::move(permit);
+}
+
+Orphans::Connections Orphans::list_for_next_run(Instant now) {
+  std::erase_if(foreseen_, [](const auto& one) { return one.second.expired(); });
+  Connections connections = awaited_;
+  for (const auto& [connection, far_end] : forgotten_) connections.emplace(connection, Instant());
+  const Instant expiry = foreseen_.empty() ? now : now + fin_timeout();
+  for (const auto& [connection, permit] : foreseen_) connections.emplace(connection, expiry);
+  return connections;
+}
 
 void Orphans::hold(std::shared_ptr<void> permit) {
   held_.push_back(std::move(permit));

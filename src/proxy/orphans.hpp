@@ -3,7 +3,8 @@
 // A worker that has waited long for a confirmation sees to it that its death closes the connection, and does
 // not reset it. The kernel then keeps that connection until the application speaks or closes, or for
 // net.ipv4.tcp_fin_timeout. So it shows a request that lies unread at one frozen process of a running server.
-// Once the kernel has given one up, the application's end is watched instead.
+// Once the kernel has given one up, the application's end is watched instead. So it is for those that
+// the kernel gave up before this run began, which the previous one has left in a file.
 #pragma once
 
 #include <functional>
@@ -15,32 +16,38 @@
 #include "base/address.hpp"
 #include "base/loop.hpp"
 #include "proxy/far_end.hpp"
+#include "proxy/orphan_file.hpp"
 
 namespace seawall::proxy {
 
 class Orphans {
  public:
-  Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application);
+  using Connection = OrphanFile::Connection;
+
+  Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application, const std::optional<Path>& file);
+
+  /// A worker's death would make an orphan of this connection, for as long as that permit is held.
+  void foresee(const Connection& connection, std::weak_ptr<void> permit);
 
   /// Keeps a permit while the connections to applications that are orphans now may need it.
   void hold(std::shared_ptr<void> permit);
   [[nodiscard]] const std::vector<std::shared_ptr<void>>& held() const { return held_; }
 
  private:
-  /// This end, and the other.
-  using Connection = std::pair<Endpoint, Endpoint>;
-  /// With the earliest time at which the kernel may give each up.
-  using Connections = std::map<Connection, Instant>;
+  using Connections = OrphanFile::Connections;
 
   [[nodiscard]] Connections list(Instant now) const;
   void look(Instant now);
+  Connections list_for_next_run(Instant now);
 
   std::function<bool(const Endpoint&)> is_application_;
   std::vector<std::shared_ptr<void>> held_;
   Connections awaited_;
   bool awaits_all_ = false;  // that the next look finds
   std::map<Connection, FarEnd> forgotten_;
+  std::map<Connection, std::weak_ptr<void>> foreseen_;
   Timer next_look_;
+  std::optional<OrphanFile> file_;
 };
 
 }  // namespace seawall::proxy

@@ -60,6 +60,29 @@ TEST_F(SlowGateway, RefusesInTimeFromTheStartOfAnOverload) {
   bug.report();
 }
 
+TEST_F(SlowGateway, OpensItsDoorSoonAfterAnOverloadIfFewAreKnocking) {
+  run(3000, 20s);
+  const Instant ended = origins.time.now();
+  while (supervisor.door().closed() && origins.time.now() < ended + 20s) run(100, 100ms);
+  EXPECT_FALSE(supervisor.door().closed());
+  OpenBug bug;
+  bug.expect_at_most("seconds shut", to_seconds(origins.time.now() - ended), 2);
+  bug.report();
+}
+
+TEST_F(SlowGateway, TakesABurstOfHandshakesThatItCanFinishWithinTwoSeconds) {
+  int reset = 0;
+  Duration backlog{};
+  for (std::uint64_t client = 0; client < 750; ++client) {
+    shard.note_handshake_lag(backlog);
+    shard.admit_connection({client}, false, origins.time.now()) ? void(backlog += 2ms) : void(++reset);
+  }
+  EXPECT_GE(backlog, 1s);
+  OpenBug bug;
+  bug.expect_at_most("resets", reset, 0);
+  bug.report();
+}
+
 TEST_F(SlowGateway, ShutsItsDoorOnABacklogOfHandshakesThoughNoRequestComesThrough) {
   shard.note_handshake_lag(1100ms);
   EXPECT_FALSE(shard.admit_connection({1}, false, origins.time.now()));

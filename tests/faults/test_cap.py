@@ -127,22 +127,42 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_froze
     assert fullest_second() <= CAP
 
 
-@pytest.mark.parametrize("orphans_last_s, down_s", [(60, 0), (3, 0), pytest.param(1, 2, marks=pytest.mark.open_bug(
-    "the next run cannot ask after connections that the kernel forgot before it began"))])
-def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_is_frozen(orphans_last_s, down_s):
+@pytest.mark.parametrize("orphans_last_s, down_s, restarts", [(60, 0, 1), (3, 0, 1), (1, 2, 1), (3, 0, 2)])
+def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_is_frozen(orphans_last_s, down_s, restarts):
     mesh, server = start("forked")
     sh(f"sysctl net.ipv4.tcp_fin_timeout={orphans_last_s}", "a1")
     with excess_demand(20):
         time.sleep(3)
         server.freeze()
         time.sleep(2)
-        mesh.kill("a1")
-        time.sleep(down_s)
-        mesh.start("a1")
-        time.sleep(12 - down_s)
+        for _ in range(restarts):
+            mesh.kill("a1")
+            time.sleep(down_s)
+            mesh.start("a1")
+            time.sleep(12 / restarts - down_s)
         server.thaw()
     assert fullest_second() <= CAP
     require(until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20), "permits stayed held")
+
+
+def test_the_cap_holds_when_a_server_that_seems_to_have_lost_power_reads_on():
+    """The gateway sees what it does in test_a_server_that_loses_power_leaves_the_cap_to_the_other."""
+    mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081))], extra="[gateway]\napplication_timeout_s = 2\n")
+    server, other = Server("silent"), Server("silent", 8081)
+    mesh.up()
+    with excess_demand(14, delay=0):
+        time.sleep(3)
+        server.freeze()
+        other.freeze()  # for a moment, so that they are equally busy and both get requests
+        time.sleep(0.7)
+        other.thaw()
+        drop("app-a", "tcp dport 8080")
+        drop("app-a", "tcp sport 8080", "output")
+        time.sleep(8)
+        unread = mesh.local("a1")["cap"]["unread"]
+        server.thaw()
+    print(f"{unread} were unread, and the fullest second had {fullest_second()}")
+    assert fullest_second() <= CAP
 
 
 def permits_held_after_a_crash(mesh):
@@ -164,12 +184,14 @@ def permits_held_after_a_crash(mesh):
     return mesh.local("a1")["cap"]["unread"]
 
 
-def test_one_long_poll_does_not_keep_the_permits_of_all_that_a_crash_cut_off():
+@pytest.mark.parametrize("most", [4, pytest.param(1, marks=pytest.mark.open_bug(
+    "a long-poll looks like a frozen process, whose last requests leave no connection to watch"))])
+def test_one_long_poll_does_not_keep_the_permits_of_all_that_a_crash_cut_off(most):
     mesh = Mesh(cap=CAP, extra="[gateway]\napplication_timeout_s = 120\n").up()
     background(lambda: mesh.ask("/poll?delay=120", method="GET", timeout=120))
     require(until(lambda: any(receipt.path == "/poll" for receipt in mesh.receipts), 10), "the poll did not arrive")
     time.sleep(1)
-    assert permits_held_after_a_crash(mesh) <= 4
+    assert permits_held_after_a_crash(mesh) <= most
 
 
 def test_a_crash_costs_no_permits_for_a_server_that_was_already_off():

@@ -31,6 +31,7 @@ def shop(request, answer):
     return [request["REQUEST_METHOD"].encode()]
 pywsgi.WSGIServer(("", 8080), shop).serve_forever()
 """
+ONE_ROUTE_FETCHES = FETCH.replace("=> fetch(", "=> request.url != '/refund' ? answer.end('paid') : fetch(")
 TWO_WRITES = """
 require('http').createServer((request, answer) => {
   answer.write('one ');
@@ -45,8 +46,8 @@ listen shop
 """
 
 
-def start_before(program, source):
-    mesh = Mesh(own_applications=True, extra=BRIEF_TIMEOUT + "workers = 1\n")
+def start_before(program, source, extra=""):
+    mesh = Mesh(own_applications=True, extra=BRIEF_TIMEOUT + "workers = 1\n" + extra)
     Path("server").write_text(source)
     spawn("server", f"{program} server", "app-a")
     return mesh.up()
@@ -81,6 +82,13 @@ def test_answers_in_two_parts_pass_haproxy_whole():
 
 def test_an_application_that_passes_its_fields_to_fetch_works():
     assert start_before("node", FETCH).ask().status == 200
+
+
+def test_a_server_that_bears_the_field_on_every_route_so_far_may_fail_on_the_next():
+    """So no trial can turn the setting on."""
+    client = start_before("node", ONE_ROUTE_FETCHES, EXPECT).client()
+    assert tally(client.ask() for _ in range(20)) == {"200": 20}
+    assert client.ask("/refund").status == 500
 
 
 @pytest.mark.parametrize("extra", ["", EXPECT], ids=["default", "expect"])

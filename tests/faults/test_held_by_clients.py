@@ -132,7 +132,6 @@ def leave_answers_unread(mesh):
     return clients if any(is_refused() for _ in range(600)) else None
 
 
-@pytest.mark.open_bug("a request does not say how long its answer will be")
 def test_a_source_with_unread_downloads_may_still_pay():
     mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
     clients = leave_answers_unread(mesh)
@@ -147,4 +146,4 @@ def test_one_source_cannot_fill_the_kernel_with_answers_that_it_does_not_take():
     assert mesh.ask().status == 200
     for client in clients:
         client.close()
-    assert until(lambda: mesh.client(HOG).ask_once().status == 200, 20)
+    assert until(lambda: mesh.client(HOG).ask_once("/long").status == 200, 20)

@@ -131,7 +131,6 @@ def test_one_route_that_answers_in_a_second_can_use_half_of_the_cap_beside_an_id
     assert tally(answers) == {"200": len(answers)}
 
 
-@pytest.mark.open_bug("a gateway may have no more unread than its own share, whatever it borrows")
 def test_a_slow_route_is_served_though_all_its_clients_are_at_one_of_three_gateways():
     """At 80% of what the cap allows for answers that take a second."""
     mesh = Mesh({"a": ["a1", "a2", "a3"]}, cap=100).up()

@@ -275,12 +275,12 @@ Duration Stream::round_trip() const {
   return std::chrono::microseconds(tcp_info_of(socket_).tcpi_rtt);
 }
 
-const IpAddress& Stream::own_address() {
-  if (own_address_) return *own_address_;
+const Endpoint& Stream::own_end() {
+  if (own_end_) return *own_end_;
   boost::asio::ip::tcp::endpoint own;
   socklen_t size = own.capacity();
   getsockname(socket_.get(), own.data(), &size);
-  return own_address_.emplace(from_asio(own).address);
+  return own_end_.emplace(from_asio(own));
 }
 
 bool Stream::has_closing_alert() const {

@@ -88,8 +88,8 @@ class Stream final : Poller::Listener {
   [[nodiscard]] bool was_ended_by_peer() const { return at_end_ || was_reset_by_peer_; }
   /// As the kernel has measured it.
   [[nodiscard]] Duration round_trip() const;
-  /// This end's, of a TCP connection. Only the first call asks the kernel.
-  const IpAddress& own_address();
+  /// This end of a TCP connection. Only the first call asks the kernel.
+  const Endpoint& own_end();
   /// Tells the peer that what it has been sent is complete.
   void finish_sending();
   /// While this is on, closing resets the connection, even if the cause is the death of this process.
@@ -123,7 +123,7 @@ class Stream final : Poller::Listener {
   TlsSession tls_;
   std::unique_ptr<detour::Pipe> pipe_;
   UniqueFd socket_;
-  std::optional<IpAddress> own_address_;
+  std::optional<Endpoint> own_end_;
   std::uint64_t written_bytes_ = 0;
   std::optional<std::uint64_t> taken_bytes_;  // by the peer, when send() last had to wait
   Instant last_taken_;

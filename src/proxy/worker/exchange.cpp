@@ -4,7 +4,6 @@
 
 #include "ledger/request.hpp"
 #include "proxy/http/forwarding.hpp"
-#include "proxy/http/route.hpp"
 #include "proxy/keys/redirect.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "proxy/worker/detour.hpp"
@@ -126,7 +125,7 @@ wire::Question& Exchange::ask() {
   question.set_follows_refusal(history_.follows_shortage);
   question.set_may_last(request_.head().method == "GET");
   if (refused_by_) question.set_refused_by(*refused_by_);
-  question.set_route(route_of(request_.head()));
+  question.set_route(request_.route());
   if (is_guest()) *question.mutable_passage() = *history_.passage;
   keyed_ = service_->keys.has_key(request_.head());
   if (!keyed_) return question;
@@ -201,6 +200,7 @@ void Exchange::abandon(Pool::Lease lease, bool is_delivered) {
   Stream& stream = lease.stream();
   if (stream.was_ended_by_peer()) return ticket_.report_received();
   if (!is_delivered) return;
+  ticket_.report_silence(stream.own_end());
   struct Kept {
     std::shared_ptr<Service> service;  // whose pool the lease needs
     Pool::Lease lease;

@@ -66,7 +66,7 @@ class Exchange final : Relay::Policy {
   Task<Next> ask_again(bool found_no_application);
   void abandon(Pool::Lease lease, bool is_delivered);
   void on_uploaded() override { ticket_.report_uploaded(); }
-  void on_silence() override { ticket_.report_silence(); }
+  void on_silence(const std::optional<Endpoint>& own_end) override { ticket_.report_silence(own_end); }
   void on_continue() override { ticket_.report_continued(); }
   bool on_head(const Head& head, bool ends_at_once) override;
   [[nodiscard]] bool withholds(const Head& head) const override;

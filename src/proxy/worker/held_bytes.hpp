@@ -16,6 +16,7 @@ struct BodyMemory {
   size_t held = 0;
   size_t in_reserve = 0;
   absl::flat_hash_map<IpAddress, size_t> by_source;  ///< Of large bodies.
+  absl::flat_hash_map<IpAddress, size_t> small_by_source;
 };
 
 /// One body's part.
@@ -30,11 +31,14 @@ class HeldBytes {
   /// What is held by choice gives way first, and a source may hold only as much as it leaves to the others.
   enum class Need : std::uint8_t { must_hold, can_do_without };
 
-  /// False if the worker holds too much to let this body grow further. Small bodies always fit.
+  /// False if the worker holds too much to let this body grow further. Small bodies fit, unless their source
+  /// has thousands.
   bool grow_to(size_t bytes, Need need = Need::must_hold);
 
  private:
   void release();
+  /// Where a body of its size is counted.
+  absl::flat_hash_map<IpAddress, size_t>& by_source();
 
   BodyMemory& memory_;
   std::optional<IpAddress> source_;

@@ -1,6 +1,7 @@
 #include "proxy/worker/incoming_request.hpp"
 
 #include "proxy/http/forwarding.hpp"
+#include "proxy/http/route.hpp"
 
 namespace seawall::proxy {
 
@@ -58,7 +59,9 @@ Task<std::optional<Trouble>> IncomingRequest::read_head() {
 }
 
 Task<std::optional<Trouble>> IncomingRequest::read_start_of_body() {
-  if (sockets_.has_too_much(source_of(address_))) co_return Trouble{Refusal::gateway_busy};
+  route_ = route_of(head());
+  if (!sockets_.admit(client_.socket(), source_of(address_), route_))
+    co_return Trouble{Refusal::gateway_busy};
   if (expects_continue_ && !parser_.done() &&
       co_await client_.send("HTTP/1.1 100 Continue\r\n\r\n", kClientPatience) != Io::done) {
     co_return Trouble{std::nullopt, Ending::broken};

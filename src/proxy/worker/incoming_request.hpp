@@ -57,18 +57,21 @@ class IncomingRequest {
   [[nodiscard]] std::string start_digest() const;
   /// Call once. It covers what has been read. Nothing unless the body is long.
   std::optional<TailDigest> tail_digest();
+  /// From read_start_of_body() on. See route_of().
+  [[nodiscard]] std::uint64_t route() const { return route_; }
 
  private:
   std::optional<Trouble> parse();
   std::optional<Trouble> after_read(Io result, size_t size_before);
   Task<std::optional<Trouble>> read_more(Instant give_up = Instant::max());
 
-  const SocketMemory& sockets_;
+  SocketMemory& sockets_;
   Stream& client_;
   IpAddress address_;
   Parser parser_;
   Arrival arrival_;
   HeldBytes held_;
+  std::uint64_t route_ = 0;
   std::string start_of_body_;
   std::optional<TailHasher> tail_hasher_;
   std::string trailers_digest_;  // empty if there are none

@@ -58,10 +58,11 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
             service.pool.expects_continue() && !request.is_long() && !asks_for_websocket(request.head())),
       held_(context, request.address()),
       window_(context, request.address()) {
-  service.hider.add_source(lease.stream().own_address());
+  service.hider.add_source(lease.stream().own_end().address);
   field_masker_.options.is_field = true;
   watched_socket_ = lease.stream().socket();
-  context.sockets.watch(watched_socket_, SocketMemory::Peer::application, source_of(request.address()));
+  context.sockets.watch(watched_socket_, SocketMemory::Peer::application, source_of(request.address()),
+                        request.route());
   call_.on_reusable = [this](Instant answered, std::optional<Duration> idle_timeout) {
     context_.sockets.forget(std::exchange(watched_socket_, -1));
     lease_.give_back(answered, idle_timeout);
@@ -77,7 +78,9 @@ Relay::~Relay() {
 
 Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   policy_ = &policy;
-  call_.on_silence = [&policy] { policy.on_silence(); };
+  call_.on_silence = [this, &policy] {
+    policy.on_silence(call_.is_delivered() ? std::optional(lease_.stream().own_end()) : std::nullopt);
+  };
   call_.on_uploaded = [&policy] { policy.on_uploaded(); };
   const bool wants_websocket = asks_for_websocket(request_.head());
   if (const auto trouble = co_await read_final_head()) co_return trouble;

@@ -17,8 +17,9 @@ class Relay {
    public:
     /// The end of a long body has been sent.
     virtual void on_uploaded() = 0;
-    /// The application has said nothing for a while.
-    virtual void on_silence() = 0;
+    /// The application has said nothing for a while. `own_end` is the connection's, if all of the request has
+    /// arrived.
+    virtual void on_silence(const std::optional<Endpoint>& own_end) = 0;
     /// It has sent an interim answer, with all of the request at hand.
     virtual void on_continue() = 0;
     /// The application's final head has come. Returns whether to keep a copy of the answer.

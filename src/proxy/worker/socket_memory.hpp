@@ -4,7 +4,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+
+#include <optional>
 
 #include "base/address.hpp"
 
@@ -18,7 +19,12 @@ class SocketMemory {
 
   enum class Peer : std::uint8_t { client, application };
 
-  void watch(int socket, Peer peer, const IpAddress& source) { sockets_[socket] = {source, peer}; }
+  /// Without a route, it keeps that of its last request.
+  void watch(int socket, Peer peer, const IpAddress& source, std::optional<std::uint64_t> route = {});
+  /// Whether a request may go on. If so, what its client's socket holds counts against its route. A source
+  /// that has too much is refused the route that holds most, and its others too once they hold `least_share`
+  /// together.
+  bool admit(int socket, const IpAddress& source, std::uint64_t route);
   /// It is watched only until it is empty, so that idle connections cost no time.
   void rest(int socket);
   /// Call it before the socket is closed.
@@ -33,6 +39,8 @@ class SocketMemory {
   struct Socket {
     IpAddress source;
     Peer peer = Peer::client;
+    std::uint64_t route = 0;
+    size_t bytes = 0;  // as last measured
     bool is_resting = false;
     bool is_narrowed = false;
   };
@@ -40,7 +48,8 @@ class SocketMemory {
   size_t budget_;
   size_t least_share_;
   absl::flat_hash_map<int, Socket> sockets_;
-  absl::flat_hash_set<IpAddress> hoarders_;
+  /// With the one route that each is refused, unless it is refused all.
+  absl::flat_hash_map<IpAddress, std::optional<std::uint64_t>> hoarders_;
 };
 
 }  // namespace seawall::proxy

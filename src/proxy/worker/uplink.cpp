@@ -57,8 +57,11 @@ void Ticket::report_uploaded() {
   uplink_.outbox().add_uploaded(number_);
 }
 
-void Ticket::report_silence() {
-  uplink_.outbox().add_silent_applications(sent_to_);
+void Ticket::report_silence(const std::optional<Endpoint>& own_end) {
+  wire::Silence& silence = *uplink_.outbox().add_silences();
+  silence.set_ticket(number_);
+  silence.set_application(sent_to_);
+  if (own_end) silence.set_own_end(own_end->to_string());
 }
 
 void Ticket::report_continued() {

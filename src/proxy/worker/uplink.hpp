@@ -61,8 +61,9 @@ class Ticket {
   void mark_sent(const Endpoint& application) { sent_to_ = application.to_string(); }
   /// The end of a long body has been sent.
   void report_uploaded();
-  /// The application has said nothing for a while.
-  void report_silence();
+  /// The application has said nothing for a while. Name this end of the connection if all of the request has
+  /// arrived.
+  void report_silence(const std::optional<Endpoint>& own_end);
   /// The next report also frees the key.
   void leave_key_unused() { key_unused_ = true; }
   /// The application has sent an interim answer, with all of the request at hand.

@@ -1,0 +1,28 @@
+#include "proxy/orphan_file.hpp"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/io_context.hpp>
+
+namespace seawall::proxy {
+namespace {
+
+TEST(OrphanFile, KeepsTheKernelsTimesOnlyUntilAReboot) {
+  const TempDirectory directory;
+  const Path path = directory.path() / "unconfirmed";
+  const OrphanFile::Connection connection(Endpoint::parse("[fd00::1]:40000").value(),
+                                          Endpoint::parse("[fd00::2]:8080").value());
+  const OrphanFile::Connections connections{{connection, Instant(90s)}};
+  EXPECT_TRUE(OrphanFile::read(path).empty());
+  Loop loop;
+  const OrphanFile file(loop, path, [&](Instant) { return OrphanFile::Connections(connections); });
+  for (const Instant deadline = Clock::now() + 30s; !exists(path) && Clock::now() < deadline;)
+    loop.run_for(10ms);
+  ASSERT_EQ(OrphanFile::read(path), connections);
+
+  write_file(path, "another-" + read_file(path));
+  EXPECT_EQ(OrphanFile::read(path), (OrphanFile::Connections{{connection, Instant()}}));
+}
+
+}  // namespace
+}  // namespace seawall::proxy
