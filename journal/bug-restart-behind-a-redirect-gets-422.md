@@ -10,6 +10,8 @@
 | Was stored before a change of account or name, and followed after it | What the former scope knows outranks the present one's `mismatch` |
 | Is listed in `declining_statuses` | **Open.** The manual no longer recommends that without saying so |
 
+The same happens wherever a declined request differs from the one that then runs, as with curl's digest authentication, whose first try has no body.
+
 The last wants the first request to run again while its follower has not, and to be replayed once it has. Those are two keys, and the ledger cannot claim two at once: a retry that frees the first can cross a follower that takes the second.
 No fix was tried in code.
 

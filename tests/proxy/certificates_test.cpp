@@ -200,6 +200,10 @@ TEST_F(Certificates, ABlockThatWouldBeSkippedIsAnError) {
   }
   service.set_client_ca(root + std::string("0\x82\x01\0\x30", 5));
   EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("DER or UTF-16")));
+  for (const char* label : {"CRL", "TRUSTED CERTIFICATE", "PKCS7"}) {
+    service.set_client_ca(root + fmt::format("-----BEGIN {0}-----\nAAAA\n-----END {0}-----\n", label));
+    EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("neither a CERTIFICATE nor an X509 CRL"))) << label;
+  }
   const std::string as_saved =
       mark + root + mark + list + "# -----BEGIN CERTIFICATE-----\nsubject=CN=root\n" + '\0';
   service.set_client_ca(as_saved);

@@ -38,6 +38,14 @@ bool stopped_at_end() {
   return ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
 }
 
+/// Those that are read, and those that can hold neither an authority nor a revocation.
+bool is_known_block(absl::string_view first_line) {
+  constexpr std::array kEnds = {
+      "BEGIN CERTIFICATE-----", " X509 CERTIFICATE-----", " X509 CRL-----", " KEY-----",
+      " PARAMETERS-----",       " REQUEST-----",          " RESPONSE-----"};
+  return std::ranges::any_of(kEnds, [&](const char* end) { return absl::EndsWith(first_line, end); });
+}
+
 /// OpenSSL skips all that it does not take for a block, and so would lose an authority or a revocation.
 void require_no_stray_block(std::string_view pem, std::string_view file) {
   if (pem.find('\0') < pem.find_last_not_of('\0'))  // some tools write a string's terminator too
@@ -53,6 +61,10 @@ void require_no_stray_block(std::string_view pem, std::string_view file) {
     if (absl::StrContains(line, "-BEGIN ") && !is_plain && !absl::StartsWith(line, "#"))
       throw InputError("line {} of {} must have -----BEGIN ...----- alone, with nothing before it", number,
                        file);
+    if (is_plain && !is_known_block(absl::StripTrailingAsciiWhitespace(line)))
+      throw InputError(
+          "line {} of {} begins a block that is neither a CERTIFICATE nor an X509 CRL; convert it", number,
+          file);
   }
 }
 
