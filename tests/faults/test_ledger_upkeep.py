@@ -77,12 +77,20 @@ def test_a_voter_that_returns_late_brings_no_old_claims_back():
 @pytest.mark.slow
 def test_a_payment_that_followed_a_redirect_is_kept_for_a_whole_retention():
     mesh = Mesh(extra="[ledger]\nretention_s = 300\n").up()
-    require(all(mesh.ask("/old?status=307", key).status == 307 for key in ("pay", "alone")), "no redirects came")
+    require(all(mesh.ask("/old?status=307", key).status == 307 for key in ("pay", "cut", "alone")), "no redirects came")
     time.sleep(45)
+    mesh.handle_with(lambda request: (time.sleep(10 if request.key == "cut" else 0), pay(request)))
+    background(mesh.ask, "/pay", "cut")
+    require(until(lambda: mesh.runs("cut") == 2, 10), "the follower was not sent")
+    time.sleep(1)
+    mesh.kill("a1")
+    mesh.start("a1")
+    mesh.await_service()
     require(mesh.ask(key="pay").status == 200, "the payment failed")
     time.sleep(240)
     require(until(lambda: mesh.ctl("ledger show alone").text.startswith("unused"), 60, 1), "the redirects did not expire")
     assert mesh.ask(key="pay").label == "200 replay"
+    assert mesh.ask(key="cut", timeout=20).label == "409 key_outcome_lost"
 
 
 def test_answers_outlive_a_stop_during_a_short_partition():
