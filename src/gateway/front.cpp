@@ -11,6 +11,8 @@ namespace seawall::gateway {
 namespace {
 
 constexpr Duration kLately = 5s;
+/// After a node has given notice. It ends, because that node may have had a wrong file.
+constexpr Duration kStandingAside = 5min;
 namespace wire = proxy::wire;
 
 constexpr Duration kTicketKeyLifetime = 12h;
@@ -70,7 +72,15 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.before_reload([this] { check_replacements(crew_.setup(), make_setup(node_)); });
-  node.on_reload([this] { reload(); });
+  node.on_reload([this] {
+    stands_aside_until_ = {};
+    reload();
+  });
+  node.mesh().on_receive(mesh::Topic::notice, [this](const mesh::Peer& from, ByteView) {
+    if (from.role == config::Role::site) return;
+    spdlog::warn("another node's mesh.toml no longer has this gateway, so it sends its clients elsewhere");
+    stands_aside_until_ = Clock::now() + kStandingAside;
+  });
   node.add_needs([this] {
     std::map<std::string, bool> is_served;
     for (const auto& finding : health_->findings())
@@ -235,8 +245,10 @@ void Front::tick(Instant now) {
               "EXTEND_TIMEOUT_USEC=60000000");  // the settings bound a drain, and the unit cannot know them
   }
 
+  const bool is_dismissed = now < stands_aside_until_;
+  const bool is_leaving = drain_ || is_dismissed;
   wire::Conditions conditions;
-  conditions.set_draining(drain_.has_value());
+  conditions.set_draining(is_leaving);
   conditions.set_crowded(admission_.is_short_of_connections());
   conditions.set_closing(has_reached(Drain::Stage::closing));
   known_addresses_.learn(health_->findings());
@@ -265,21 +277,22 @@ void Front::tick(Instant now) {
 
   const bool shut =
       std::ranges::count(healthy, true) == 0 || has_reached(Drain::Stage::shutting) || !crew_.has_room();
-  const bool withdrawn = shut || drain_ || !desk_.can_claim();
+  const bool withdrawn = shut || is_leaving || !desk_.can_claim();
   // Guests use its share while it waits for its own clients, and are no reason to wait.
   const bool stays = !drain_ || (!has_reached(Drain::Stage::shutting) && crew_.connections() > 0);
   // Connections are not spread quite evenly over the workers, and some rest in their pools.
   const double places = 0.8 * crew_.application_connections() / std::max<size_t>(healthy.size(), 1);
-  admission_.set_conditions({.healthy = healthy,
-                             .places = places,
-                             .withdrawn = withdrawn,
-                             .draining = drain_.has_value(),
-                             .takes_guests = stays && desk_.can_claim() && !detours_.is_congested(),
-                             .lends = !limbo_.doubts_previous_run(),
-                             .is_exempt = [this](std::uint64_t connection) {
-                               const auto client = crew_.client_of(connection);
-                               return client && handlers_.is_protected(*client);
-                             }});
+  admission_.set_conditions(
+      {.healthy = healthy,
+       .places = places,
+       .withdrawn = withdrawn,
+       .draining = is_leaving,
+       .takes_guests = stays && !is_dismissed && desk_.can_claim() && !detours_.is_congested(),
+       .lends = !limbo_.doubts_previous_run(),
+       .is_exempt = [this](std::uint64_t connection) {
+         const auto client = crew_.client_of(connection);
+         return client && handlers_.is_protected(*client);
+       }});
   flows::Room room = shut ? flows::Room() : admission_.room();
   for (size_t index = 0; index < healthy.size(); ++index) {
     if (!shut && !healthy[index])

@@ -278,7 +278,6 @@ def test_the_plan_can_be_exported_again_only_once_a_restore_is_complete(steps):
     assert until(lambda: mesh.ctl("steering export new.json").code == 0, 20)
 
 
-@pytest.mark.open_bug("the ledger's roster has no term, so that of a lost store wins if its version is higher")
 def test_a_gateway_that_returns_with_the_roster_of_a_lost_store_undoes_no_retirement():
     mesh = Mesh(THREE_ORIGINS).up()
 
