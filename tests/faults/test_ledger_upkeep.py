@@ -32,7 +32,6 @@ def test_a_keyed_request_is_refused_within_two_seconds_without_a_majority():
     assert answer.took < 2
 
 
-@pytest.mark.open_bug("a gateway does not yet heed its notice")
 @pytest.mark.parametrize("pause, gateways_first", [(3, False), (0, True)])
 def test_removing_a_gateway_with_reloads_first_refuses_nothing(pause, gateways_first):
     mesh = Mesh(four_gateways(), extra="[gateway]\ndrain_s = 1\n").up()
