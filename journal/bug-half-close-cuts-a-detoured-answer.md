@@ -6,4 +6,4 @@
 
 **Fix.** The short wait now applies only if the answer's head says that it is a stream.
 
-**Test.** tests/faults/test_half_closed.py.
+**Test.** tests/faults/test_detoured_answers.py.

@@ -162,10 +162,15 @@ void Relay::mask_fields(std::vector<Field>& fields) {
 
 Instant Relay::hold_until() {
   if (call_.is_uploading()) return Clock::now() + kBriefHold;
+  // A guest's home takes a held answer for the application's silence.
+  const bool is_guest = request_.client().pipe() != nullptr;
+  const Instant longest =
+      is_guest && !range_.cuts() ? began_ + context_.application_timeout / 2 : Fiber::kNever;
   // Once its head has left, a coded body loses its stated length, and br that is not flushed cannot be
   // changed.
   if (call_.answer().framing().kind == Framing::Kind::length || range_.cuts())
-    return codings_of(head_).empty() ? Clock::now() + (is_live_ ? kBriefHold : kLongHold) : Fiber::kNever;
+    return codings_of(head_).empty() ? Clock::now() + (is_live_ ? kBriefHold : kLongHold)
+                                     : std::max(longest, Clock::now() + kLongHold);
   return Clock::now() + (head_.has_item("Content-Encoding", "br") ? kLongHold : kBriefHold);
 }
 

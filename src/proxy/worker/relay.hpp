@@ -96,6 +96,7 @@ class Relay {
   int watched_socket_ = -1;  // until the lease is given back
 
   Policy* policy_ = nullptr;  // until it has heard of the answer's end
+  Instant began_ = Clock::now();
   bool keeps_copy_ = false;
   Head head_;
   bool is_live_ = false;

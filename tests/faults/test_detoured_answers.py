@@ -1,4 +1,6 @@
-"""A client that closes its side once it has sent its request."""
+"""Slow answers that arrive at home must arrive over a detour too."""
+import gzip
+import os
 import socket
 import time
 
@@ -24,3 +26,18 @@ def test_a_detoured_export_may_pause_after_its_client_has_half_closed():
     client.sock.sendall(request_bytes("/export.csv", body=b"", method="GET"))
     client.sock.shutdown(socket.SHUT_WR)
     assert b"last,row" in client.sock.makefile("rb").read()
+
+
+def test_a_compressed_export_may_take_longer_than_the_timeout_on_a_detour():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}, extra="[gateway]\napplication_timeout_s = 4\n").up()
+    client, body = mesh.client_of("a1"), gzip.compress(os.urandom(400_000))
+    mesh.application("a").stop()
+
+    def export(request):
+        request.answer(200, b"", {"Content-Length": len(body), "Content-Encoding": "gzip"})
+        for at in range(0, len(body), 10_000):
+            request.wfile.write(body[at:at + 10_000])
+            time.sleep(0.13)
+    mesh.handle_with(export)
+    answer = client.ask("/export", method="GET", headers={"Accept-Encoding": "gzip"}, timeout=30)
+    assert (answer.label, answer.body == body) == ("200", True)
