@@ -29,6 +29,7 @@ struct Frame {
     summons,     ///< To a gateway, with no packet: the sender now carries its site's traffic.
     unrecorded,  ///< To a gateway: a handshake that the site has no room for, which it must refuse.
     rivalled,  ///< To a gateway, before the segment itself: its headers, since its ports have another claim.
+    dead_end,  ///< To a gateway, with no packet, twice a second: a reply for this link may not get out.
   };
   static constexpr std::uint8_t kVersion = 1;
   static constexpr size_t kHeaderBytes = 2;
@@ -42,7 +43,7 @@ static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 inline std::optional<Frame> parse_frame(ByteView payload) {
   if (payload.size() < Frame::kHeaderBytes || payload[0] >> 4 != Frame::kVersion) return std::nullopt;
   const auto kind = static_cast<Frame::Kind>(payload[0] & 15);
-  if (kind > Frame::Kind::rivalled) return std::nullopt;
+  if (kind > Frame::Kind::dead_end) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
 

@@ -27,11 +27,13 @@ Uplinks::Uplinks(filter::Dataplane& dataplane, const config::Site& site)
       ip_socket_(open_for_replies(AF_INET, IPPROTO_RAW)),
       frame_socket_(open_for_replies(AF_PACKET, 0)) {
   update(site, std::vector<announce::Session>(site.neighbours.size()));
+  knows_sessions_ = false;
 }
 
 void Uplinks::update(const config::Site& site, const std::vector<announce::Session>& sessions) {
   if (!std::ranges::equal(neighbours_, site.neighbours, {}, &Neighbour::address, &config::Neighbour::address))
     paths_ = {};
+  knows_sessions_ = true;
   neighbours_.clear();
   for (size_t link = 0; link < site.neighbours.size(); ++link) {
     const config::Neighbour& neighbour = site.neighbours[link];
@@ -57,6 +59,25 @@ void Uplinks::send(ByteView ip, flows::Link link) {
   const ReturnPaths::Path* path = paths_.find(client, link);
   if (path == nullptr) path = paths_.latest(link);
   path != nullptr ? send_by(*path, ip) : send_to(neighbours_[link].address, ip);
+}
+
+bool Uplinks::has_next_hop(flows::Link link) const {
+  const Neighbour& neighbour = neighbours_[link];
+  return neighbour.is_up &&
+         (paths_.latest(link) != nullptr || (neighbour.address.is_v4() && !neighbour.is_route_server));
+}
+
+std::vector<flows::Link> Uplinks::dead_ends() const {
+  if (!knows_sessions_) return {};
+  std::vector<flows::Link> links = {flows::kAnyLink};
+  for (size_t link = 0; link < neighbours_.size(); ++link) {
+    if (!has_next_hop(link)) {
+      links.push_back(link);
+    } else if (neighbours_[link].is_transit) {
+      return {};
+    }
+  }
+  return links;
 }
 
 flows::Link Uplinks::default_link() const {

@@ -31,6 +31,7 @@ class Uplinks : public flows::Edge {
   /// To the router that brought the client's packets, which has a route back, so the site needs no routing
   /// table. If that is not known, or its session is down, to a transit provider.
   void send(ByteView ip, flows::Link link) override;
+  [[nodiscard]] std::vector<flows::Link> dead_ends() const override;
 
  private:
   struct Neighbour {
@@ -40,6 +41,7 @@ class Uplinks : public flows::Edge {
     bool is_up = false;
   };
 
+  [[nodiscard]] bool has_next_hop(flows::Link link) const;
   /// The link that is likeliest to reach any client.
   [[nodiscard]] flows::Link default_link() const;
   void send_to(const IpAddress& next_hop, ByteView ip) const;
@@ -50,6 +52,7 @@ class Uplinks : public flows::Edge {
   UniqueFd frame_socket_;
   std::vector<Neighbour> neighbours_;  // by link
   ReturnPaths paths_;
+  bool knows_sessions_ = false;  // An understudy never does.
 };
 
 }  // namespace seawall::site

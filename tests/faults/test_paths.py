@@ -3,6 +3,7 @@ import contextlib
 import os
 import select
 import socket
+import threading
 import time
 
 import pytest
@@ -112,6 +113,44 @@ def test_connections_outlive_a_move_in_mid_upload_away_from_a_site_with_a_full_q
         return client.ask()
     background(lambda: (time.sleep(0.2), mesh.router.force_route(2)))
     assert tally(together(exchange_and_pay, clients)) == {"200": 20}
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_waiting_clients_outlive_their_sites_uplink_though_the_nearest_site_has_none(is_killed):
+    mesh = Mesh(sites={"s1": [link(1, prefer=300)], "s2": [link(2, prefer=200)], "s3": [link(3)]}).up()
+    require(until(lambda: len(mesh.router.routes()) == 3, 30), "a route is missing")
+    sh("ip link set r2 down", "router")
+    clients = [mesh.client() for _ in range(10)]
+    require(tally(client.ask() for client in clients) == {"200": 10}, "the clients are not served")
+
+    def lose_the_uplink():
+        until(lambda: all(mesh.runs(f"k{n}") for n in range(10)), 10)
+        time.sleep(0.5)  # the requests are acknowledged
+        sh("ip link set r1 down", "router")
+        if is_killed:
+            mesh.kill("s1")
+    background(lose_the_uplink)
+    assert tally(together(lambda n: clients[n].ask("/pay?delay=3", f"k{n}", timeout=25), range(10))) == {"200": 10}
+
+
+def test_a_waiting_client_outlives_a_reload_that_gives_its_links_number_to_a_peer():
+    transit, peer = link(1), link(4, relation="peer")
+    mesh = Mesh(sites={"s1": [transit]})
+    mesh.router.add_link("s1", peer)
+    drop("router", "iifname r4", "forward")  # the client is not the peer's customer
+    mesh.up()
+    mesh.router.force_route(1)
+    mesh.sites["s1"].insert(0, peer)
+    mesh.init()
+    client, may_answer = mesh.client(), threading.Event()
+    mesh.handle_with(lambda request: (request.read_body(), may_answer.wait(40), request.answer()))
+    client.connect().sendall(request_bytes(key="pay"))
+    require(until(lambda: mesh.runs("pay"), 10), "the request did not arrive")
+    mesh.reload()
+    require(until(lambda: 4 in mesh.router.routes(), 20), "the peer has no route")
+    time.sleep(1)  # the site hears of the session
+    may_answer.set()
+    assert select.select([client.sock], [], [], 15)[0] and client.sock.recv(12) == b"HTTP/1.1 200"
 
 
 def test_a_paused_reader_that_shrank_its_buffer_survives_a_move():

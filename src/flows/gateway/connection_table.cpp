@@ -49,6 +49,8 @@ ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& con
 }
 
 void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant now) {
+  // It does not show that its sender carries the traffic.
+  if (frame.kind == Frame::Kind::dead_end) return router_.note_dead_end(sender, frame.link, now);
   const NodeId site = router_.note_sender(sender);
   if (frame.kind == Frame::Kind::summons) return;
   if (frame.kind == Frame::Kind::rivalled) return handle_rivalled(frame.ip, now);
@@ -305,7 +307,7 @@ void ConnectionTable::make_room(size_t flows_elsewhere, Instant now) {
 }
 
 void ConnectionTable::tick(Instant now, double idle_share) {
-  router_.reconsider();
+  router_.reconsider(now);
   for (const packet::Flow& flow : stalls_.tick(now, idle_share)) abort(flow, now);
   const auto revisit_due = [now](auto& reminders, const auto& revisit) {
     while (!reminders.empty() && reminders.begin()->first <= now) {

@@ -5,6 +5,8 @@ namespace {
 
 /// Above the noise in the mesh's measure of a backhaul that loses one packet in a hundred.
 constexpr double kTolerableLoss = 0.1;
+/// Outlasts a few lost reports.
+constexpr Duration kDeadEndLife = 2s;
 
 }  // namespace
 
@@ -18,13 +20,22 @@ mesh::NodeId ReplyRouter::note_sender(mesh::NodeId sender) {
   return site;
 }
 
+void ReplyRouter::note_dead_end(mesh::NodeId sender, Link link, Instant now) {
+  dead_ends_[{mesh::principal_of(sender), link}] = now;
+}
+
+void ReplyRouter::reconsider(Instant now) {
+  stand_ins_.clear();
+  absl::erase_if(dead_ends_, [now](const auto& entry) { return now - entry.second > kDeadEndLife; });
+}
+
 mesh::NodeId ReplyRouter::carrier_of(mesh::NodeId site) const {
   const mesh::NodeId understudy = mesh::understudy_of(site);
   return understudied_.contains(site) && is_reachable(mesh_, understudy) ? understudy : site;
 }
 
 void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
-  if (loss_towards(way.site) > kTolerableLoss) {
+  if (loss_towards(way.site) > kTolerableLoss || dead_ends_.contains(way)) {
     const auto [entry, is_new] = stand_ins_.try_emplace(way.site);
     if (is_new) entry->second = stand_in_for(way.site);
     if (entry->second != way.site) way = {entry->second, kAnyLink};
@@ -42,8 +53,9 @@ mesh::NodeId ReplyRouter::stand_in_for(mesh::NodeId site) const {
   const Location place = troubled == nullptr ? Location() : troubled->location;
   // Loss counts in steps, so that distance decides between sites that are about as well off.
   const auto rank = [&](const config::Site& other) {
-    return std::pair(static_cast<int>(loss_towards(other.id) / kTolerableLoss),
-                     distance_km(place, other.location));
+    return std::tuple(!reaches(other.id), dead_ends_.contains({other.id, kAnyLink}),
+                      static_cast<int>(loss_towards(other.id) / kTolerableLoss),
+                      distance_km(place, other.location));
   };
   return std::ranges::min_element(config_.sites, {}, rank)->id;
 }

@@ -1,5 +1,5 @@
-// Sends a reply out through the site that last carried its flow or, if that site is gone or the way to it
-// is congested, the nearest one to it that is better off.
+// Sends a reply out through the site that last carried its flow or, if that site is gone, has no way out
+// or the way to it is congested, the nearest one to it that is better off.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -34,8 +34,9 @@ class ReplyRouter {
     send_frame(mesh_, carrier_of(way.site), {Frame::Kind::disowned, way.link, ip});
   }
   [[nodiscard]] bool reaches(mesh::NodeId site) const { return is_reachable(mesh_, carrier_of(site)); }
+  void note_dead_end(mesh::NodeId sender, Link link, Instant now);
   /// Call a few times a second.
-  void reconsider() { stand_ins_.clear(); }
+  void reconsider(Instant now);
 
  private:
   void send(Frame::Kind kind, WayIn way, ByteView ip);
@@ -47,6 +48,7 @@ class ReplyRouter {
   const config::MeshConfig& config_;
   absl::flat_hash_map<mesh::NodeId, mesh::NodeId> stand_ins_;
   absl::flat_hash_set<mesh::NodeId> understudied_;
+  absl::flat_hash_map<WayIn, Instant> dead_ends_;  // When each was last reported.
 };
 
 }  // namespace seawall::flows

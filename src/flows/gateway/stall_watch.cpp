@@ -157,7 +157,7 @@ void StallWatch::probe_doubted(Instant now) {
     } else {
       if (shows_loss(next.probes)) losses_.note_loss(state->way);
       --budget_for_doubts_;
-      probe(next.flow, *state);
+      probe(next.flow, *state, next.probes + 1);
       doubts_.push_back({now + kVisitPeriod, next.flow, next.id, next.probes + 1});
     }
   }
@@ -192,14 +192,15 @@ void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
   // A known gap needs probes only in case it was forged.
   if (budget_for_stalls_ > 0 && (!tracker.misses_bytes() || ++visit.number % 4 == 0)) {
     --budget_for_stalls_;
-    ++visit.unanswered;
-    probe(visit.flow, state);
+    probe(visit.flow, state, ++visit.unanswered);
   }
 }
 
-void StallWatch::probe(const packet::Flow& flow, const FlowState& state) {
+void StallWatch::probe(const packet::Flow& flow, const FlowState& state, int number) {
   ++counts_.probes;
-  router_.reply(state.way,
+  // The link may no longer reach the client, or its number mean another since a reload. An answer shows the
+  // way.
+  router_.reply({state.way.site, number % 4 == 0 ? kAnyLink : state.way.link},
                 probe_with_a_byte(flow, state.tracker.acknowledged() - 1, state.tracker.received()));
 }
 

@@ -75,7 +75,8 @@ class StallWatch {
   void probe_doubted(Instant now);
   Stall::Verdict judge(Visit& visit, FlowState& state, Instant now);
   void help(Visit& visit, FlowState& state, Instant now);
-  void probe(const packet::Flow& flow, const FlowState& state);
+  /// `number` counts from 1 since the client was last heard.
+  void probe(const packet::Flow& flow, const FlowState& state, int number);
   /// Undoes so many doublings or, the first time in a stall, all.
   void nudge(const packet::Flow& flow, FlowState& state, int doublings);
 

@@ -24,6 +24,8 @@ class Edge {
   /// Without doors, SYNs get no answer at all.
   virtual void set_doors(const Endpoint& service, const std::optional<Doors>& doors) = 0;
   virtual void send(ByteView ip, Link link) = 0;
+  /// The links, kAnyLink among them, for which send() knows of no router that reaches the client.
+  [[nodiscard]] virtual std::vector<Link> dead_ends() const { return {}; }
 };
 
 }  // namespace seawall::flows

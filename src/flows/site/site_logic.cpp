@@ -267,10 +267,20 @@ void SiteLogic::tick(Instant now) {
   make_room();
   subscriber_.tick(now);
   if (now >= next_offer_) offer_copies(now);
+  if (now >= next_dead_ends_) tell_dead_ends(now);
   refresh(now);
   undertaker_.tick(now);
   recent_.tick(now);
   orphans_.tick(now);
+}
+
+// A client that waits for its answer sends nothing, so its gateway would never learn of another way.
+void SiteLogic::tell_dead_ends(Instant now) {
+  next_dead_ends_ = now + 500ms;
+  for (const Link link : edge_.dead_ends()) {
+    for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway))
+      send_frame(mesh_, gateway.id, {Frame::Kind::dead_end, link});
+  }
 }
 
 void SiteLogic::offer_copies(Instant now) {

@@ -72,6 +72,7 @@ class SiteLogic {
   void follow(const packet::Flow& flow, const Claim& claim, bool added);
   void admit(const packet::Flow& flow);
   void drop_provisional(const packet::Flow& flow, std::uint32_t cookie);
+  void tell_dead_ends(Instant now);
   void offer_copies(Instant now);
   void expire(Expiry expiry, Instant now);
   void make_room();
@@ -93,6 +94,7 @@ class SiteLogic {
   std::vector<packet::Flow> left_out_;  // of the filter's table, which was full
   Instant started_;
   Instant next_offer_;
+  Instant next_dead_ends_;
   bool caught_up_ = false;
   Counts counts_;
 };
