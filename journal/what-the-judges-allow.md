@@ -12,6 +12,8 @@ Each has a written history in tests/lab_judge that the judge used to pass.
 - Waits were not judged without a ledger majority, which hid the ledger's slow refusals.
 - Any lost packet, a bare ACK included, gave a request that had arrived whole another 2 s.
 - `key_held`, once said, excused later 409s of any name.
+- The share of survivors had a floor of 20 cases, so one lost of 1 to 19 passed.
+- Any 4xx or 503 could leave a hole. Now it must be the mesh's own refusal, with its reason.
 
 Three written histories of clients at dead sites had no sequence numbers, so the strict count could not see that nothing had arrived. They now have them.
 
@@ -41,10 +43,8 @@ The tables below hold what still stands. A verdict of "kept" means kept under th
 | Until a request has arrived, any gateway's fault restarts them, and a stall counts only from 5 s after that fault | waits.cpp; run.cpp | The same |
 | Use is judged only for origins whose gateways are all in order, summed over origins, in fixed 5 s spans, after 3 s of excess, and not if over 2% of answers are slow | cap.cpp | running gateways use 95% of *their shares* |
 | A moved connection that is lost leaves the 95% if a possible gateway was failing **or draining**; while its gateway is unknown, that is any gateway. docs/promises.md names only a lost gateway | survival.cpp; run.cpp | The text leaves out only those that their schedule closed |
-| The share has a floor of 20 cases, so 1 lost of 1 to 19 passes; small events are pooled | survival.cpp | Pooling is given; the floor is not |
 | "Only to a dead site" includes a live site that is cut off or rejoining | survival.cpp | a dead site |
 | A wrong drop counts only twice in a row, and never on an established connection. "Announcing but silent" needs a majority of gateways | rules.cpp | the maximum; new and established |
-| Any 4xx or 503, not only a refusal, may leave a hole | exactly_once.cpp | Explicitly refused or replayed. Slight: these are the gateway's own refusals |
 
 ## Tests changed to fit
 

@@ -88,8 +88,8 @@ void check_answer(const RequestStory& story, const Attempt& attempt, Findings& f
 /// closed socket goes on delivering, and its retry can get there first.
 bool may_leave_hole(const RequestStory& story, const Attempt& attempt, Instant overtaken) {
   if (story.receipt_of(attempt) != nullptr) return true;  // it was declined
-  if (attempt.ending == Ending::answered)
-    return attempt.nonce != 0 || attempt.status == 503 || attempt.status / 100 == 4;
+  const bool is_refusal = !attempt.reason.empty() && (attempt.status == 503 || attempt.status / 100 == 4);
+  if (attempt.ending == Ending::answered) return attempt.nonce != 0 || is_refusal;
   return std::ranges::any_of(story.receipts, [&](const Receipt* receipt) { return receipt->at < overtaken; });
 }
 

@@ -271,7 +271,7 @@ void add_to(Displaced& sum, const Displaced& more) {
 }
 
 void check_share(const Displaced& event, report::Promise& promise) {
-  if (event.lost <= kMostLost * std::max(event.cases, kLeastCases)) return;
+  if (event.lost <= kMostLost * event.cases) return;
   const std::string kind = "too few survived";
   const std::string summary = fmt::format("{} of the {} connections displaced by {} were lost, such as {}",
                                           event.lost, event.cases, event.cause, event.example);

@@ -77,6 +77,18 @@ TEST(Declined, AnAttemptLeavesNoHoleEvenIfItsAnswerWasNeverRead) {
               ElementsAre("exactly_once: hole"));
 }
 
+TEST(Refused, OnlyAnAnswerThatNamesItsReasonLeavesNoHole) {
+  Attempt first{at(21), at(10), 1, 0, 5, 0};
+  first.status = 400;
+  Try next(2, 0, 200);
+  next.attempt = {at(21), at(10), 2, 0, 5, 1, false, history::Ending::reset};
+  const history::Request second{.at = at(10), .id = 2, .hash = 7};
+  const auto has_hole = testing::Contains("exactly_once: hole");
+  EXPECT_THAT(violations(judge({second, first, next.attempt, next.receipt})), has_hole);
+  first.reason = "bad_request";
+  EXPECT_THAT(violations(judge({second, first, next.attempt, next.receipt})), testing::Not(has_hole));
+}
+
 TEST(Borrowed, AKeyGetsAConflictOrAnAnswerOfItsOwnButNeverTheLenders) {
   const Try lender(1, 0, 200);
   const history::Request request{

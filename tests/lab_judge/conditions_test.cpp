@@ -25,8 +25,8 @@ TEST(Order, AnUnreadAnswerLeavesAHoleUnlessARetryCameFirst) {
   }
 }
 
-/// 100 connections move in a shift, and 2,000 stay where they are.
-report::Report shift_that_loses(int lost) {
+/// Of 2,100 connections, some move in a shift and the rest stay where they are.
+report::Report shift_that_loses(int lost, int moved = 100) {
   Story story;
   story.add(history::Fault{at(50), Action::shift});
   for (int index = 0; index < 2100; ++index) {
@@ -36,7 +36,7 @@ report::Report shift_that_loses(int lost) {
       story.failed(60, 1, Ending::reset, 60.2);
       continue;
     }
-    story.answered(60 + index / 50.0, index < 100 ? 1 : 0);
+    story.answered(60 + index / 50.0, index < moved ? 1 : 0);
     story.close(120);
   }
   return story.judge();
@@ -48,6 +48,11 @@ TEST(Survival, IsTheShareOfTheConnectionsThatMoved) {
   EXPECT_THAT(violations(report), ElementsAre("survival: too few survived"));
   EXPECT_EQ(report.connections->moved, 100);
   EXPECT_EQ(report.connections->moved_survived, 94);
+}
+
+TEST(Survival, IsAShareAlsoOfFewConnections) {
+  EXPECT_THAT(violations(shift_that_loses(1, 20)), IsEmpty());
+  EXPECT_THAT(violations(shift_that_loses(1, 19)), ElementsAre("survival: too few survived"));
 }
 
 TEST(Survival, AlternatingClientsAndLaterConnectionsDoNotDiluteTheShare) {
