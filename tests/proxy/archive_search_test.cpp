@@ -38,6 +38,19 @@ std::string bzip2(std::string text) {
   return out.substr(0, size);
 }
 
+std::string ascii85(std::string_view bytes) {
+  std::string text;
+  for (size_t start = 0; start < bytes.size(); start += 4) {
+    const ByteView group = as_bytes(bytes.substr(start, 4));
+    std::uint32_t value = 0;
+    for (size_t i = 0; i < 4; ++i) value = value << 8 | (i < group.size() ? group[i] : 0);
+    std::string digits;
+    for (; digits.size() < 5; value /= 85) digits.insert(0, 1, static_cast<char>('!' + value % 85));
+    text += digits.substr(0, group.size() + 1) + (start % 64 == 60 ? "\n" : "");
+  }
+  return text + "~>";
+}
+
 std::string stored_zip_entry(const std::string& text) {
   std::string entry("PK\3\4\x14");
   entry.resize(30);
@@ -50,6 +63,7 @@ std::string packed(size_t kind, const std::string& text) {
   if (kind == 2) return zip_entry("first") + zip_entry(text) + zip_entry("");
   if (kind == 4) return xz(text);
   if (kind == 5) return bzip2(text);
+  if (kind == 6) return "%PDF-1.3\nstream\n" + ascii85(coded("deflate", text)) + "endstream\n";
   return "%PDF-1.4\n<</Filter/FlateDecode>>stream\r\n" + coded("deflate", text) + "\nendstream\n";
 }
 
@@ -95,7 +109,7 @@ TEST_F(Archives, AreWithheldIfTheyNameAnAddressAndOtherwisePassUnchanged) {
     std::string body = rows(random, size_t{1} << random() % 14);
     if (is_planted) body += "db at 10.0.0.40\n";
     body += rows(random, random() % 2 * 500);
-    for (size_t depth = random() % 3 + 1; depth > 0; --depth) body = packed(random() % 6, body);
+    for (size_t depth = random() % 3 + 1; depth > 0; --depth) body = packed(random() % 7, body);
     std::vector<Field> fields;
     if (const size_t coding = random() % 8; coding < test::kCodings.size()) {
       fields.push_back({"Content-Encoding", std::string(test::kCodings[coding])});
@@ -104,6 +118,21 @@ TEST_F(Archives, AreWithheldIfTheyNameAnAddressAndOtherwisePassUnchanged) {
     const Outcome outcome = relayed(body, size_t{1} << random() % 17, fields);
     EXPECT_EQ(outcome.step, is_planted ? Step::failed : Step::done);
     EXPECT_TRUE(is_planted ? body.starts_with(outcome.output) : outcome.output == body);
+  }
+}
+
+TEST_F(Archives, AreSearchedWithinAMessageOfGrpc) {
+  for (const bool is_planted : {false, true}) {
+    const std::string file =
+        coded("gzip", std::string(300, 'x') + (is_planted ? " 10.0.0.40" : " 10.0.0.41"));
+    std::string message{0, 0, 0, 0, static_cast<char>(file.size() + 2), '\n', static_cast<char>(file.size())};
+    message += file;
+    for (size_t part_bytes = 1; part_bytes <= 2 * message.size(); ++part_bytes) {
+      const Outcome outcome =
+          relayed(message + message, part_bytes, {{"Content-Type", "application/grpc-web+proto"}});
+      EXPECT_EQ(outcome.step, is_planted ? Step::failed : Step::done);
+      EXPECT_EQ(outcome.output == message + message, !is_planted);
+    }
   }
 }
 
@@ -176,7 +205,8 @@ TEST_F(Archives, PassIfAHeaderNeverEnds) {
 
 TEST_F(Archives, PassIfTheyAreCutOrOnlySeemToBeOrNameTheLoopback) {
   const std::string whole = packed(2, packed(0, "listen 127.0.0.1;")) + packed(1, "a") + packed(3, "b") +
-                            xz("c") + bzip2("d") + "BZh9 nor bzip2" + stored_zip_entry("listen 127.0.0.1;") +
+                            xz("c") + bzip2("d") + packed(6, "e") + "BZh9 nor bzip2" +
+                            stored_zip_entry("listen 127.0.0.1;") +
                             "\x1f\x8b\x08\xff not gzip \x28\xb5\x2f\xfd\xff\xff nor zstd stream\nx^ nor zlib";
   for (size_t length = 1; length <= whole.size(); ++length) {
     const std::string body = whole.substr(0, length);

@@ -90,7 +90,9 @@ TEST_F(Bodies, NorAreTheyInARangeThatBeginsWithinAMessage) {
     return bytes;
   };
   for (size_t skipped = 11; skipped < 21; ++skipped) {
-    EXPECT_EQ(of_type("application/x-protobuf", records("10.0.0.40").substr(skipped)),
+    const std::string range = "bytes " + std::to_string(skipped) + "-62/63";
+    EXPECT_EQ(relayed({{"Content-Type", "application/x-protobuf"}, {"Content-Range", range}},
+                      records("10.0.0.40").substr(skipped)),
               records("000.0.0.0").substr(skipped));
   }
 }

@@ -41,6 +41,10 @@ class Ranges : public WorkerFixture {
     });
   }
 
+  void always(std::string text) {
+    application.handle([text = std::move(text)](Peer& peer, const Answer&) { return peer.send(text); });
+  }
+
   Answer get(const std::string& range, std::string_view accepts = "identity",
              std::string_view method = "GET") {
     return connect()
@@ -145,12 +149,62 @@ TEST_P(Ranges, A200IsNotCutIfTheNextMayDiffer) {
   const std::string date = "Thu, 07 Jan 2027 12:00:00 GMT";
   for (const char* tag : {"", "ETag: W/\"a\"\r\n", "ETag: \"a\"\r\n"}) {
     application.handle([&, tag](Peer& peer, const Answer&) {
-      return peer.send(
-          answer_text(200, body, fmt::format("Accept-Ranges: bytes\r\n{}Last-Modified: {}\r\n", tag, date)));
+      return peer.send(answer_text(
+          200, body,
+          fmt::format("Accept-Ranges: bytes\r\n{0}Date: {1}\r\nLast-Modified: {1}\r\n", tag, date)));
     });
     EXPECT_EQ(get("bytes=5-\r\nIf-Range: " + date).head.status, 200);
     EXPECT_EQ(get("bytes=5-").head.status, std::string_view(tag).starts_with("ETag: \"") ? 206 : 200);
   }
+}
+
+TEST_P(Ranges, A200IsCutIfItsFileHasLongBeenTheSame) {
+  const std::string body = noise(900);
+  const std::string date = "Thu, 07 Jan 2027 12:00:00 GMT";
+  always(answer_text(
+      200, body,
+      "Accept-Ranges: bytes\r\nDate: Thu, 07 Jan 2027 12:01:00 GMT\r\nLast-Modified: " + date + "\r\n"));
+  expect_piece(body, 5, 9);
+  EXPECT_EQ(get("bytes=5-\r\nIf-Range: " + date).head.status, 206);
+  EXPECT_EQ(get("bytes=5-\r\nIf-Range: Thu, 07 Jan 2027 11:00:00 GMT").head.status, 200);
+}
+
+TEST_P(Ranges, ALooselyWrittenRangeIsCutLikeAnyOther) {
+  const std::string body = noise(2'000'000);
+  for (const std::string_view form :
+       {"Content-Range: {0}-{1}/{2}\r\n", "Content-Range: bytes={0}-{1}/{2}\r\n",
+        "Content-Range: bytes {0}-{2}/{2}\r\n", ""}) {
+    application.handle([&, form](Peer& peer, const Answer& asked) {
+      const size_t first = std::stoull(asked.head.find("Range")->substr(6));
+      return peer.send(answer_text(206, body.substr(first),
+                                   fmt::format(fmt::runtime(form), first, body.size() - 1, body.size())));
+    });
+    for (const char* accepts : {"identity", "gzip"}) {
+      EXPECT_TRUE(get("bytes=100000-100099", accepts).body == body.substr(100'000, 100)) << form;
+      const Answer rest = get("bytes=100000-", accepts);
+      EXPECT_TRUE(rest.body == body.substr(100'000)) << form;
+      EXPECT_TRUE(
+          rest.head.find("Content-Range")->starts_with(fmt::format("bytes 100000-{}/", body.size() - 1)))
+          << form;
+    }
+  }
+}
+
+TEST_P(Ranges, A206ThatIsNoRangeOfBytesIsAWholeBody) {
+  for (const std::string range : {"", "Content-Range: items 25-49/319\r\n", "Content-Range: 25-49/319\r\n"}) {
+    const std::string fields = range + "Content-Type: text/plain\r\nContent-Encoding: gzip\r\n";
+    always(answer_text(206, coded("gzip", "clean"), fields));
+    EXPECT_EQ(get("items=25-49", "gzip").body, coded("gzip", "clean")) << range;
+    always(answer_text(206, coded("gzip", "db 10.20.1.23"), fields));
+    EXPECT_EQ(get("items=25-49", "gzip").body, "db 0.0.0.0") << range;
+  }
+}
+
+TEST_P(Ranges, AFileKeepsItsPlacesThoughItsServerOffersNoRanges) {
+  const std::string rest = noise(20'000);
+  always(answer_text(200, "10.20.1.23\n" + rest,
+                     "Content-Type: text/csv\r\nLast-Modified: Thu, 07 Jan 2027 12:00:00 GMT\r\n"));
+  EXPECT_TRUE(get("").body == "0000.0.0.0\n" + rest);
 }
 
 TEST_P(Ranges, ALongRangeStreams) {

@@ -66,6 +66,7 @@ std::unique_ptr<Decoder> make_brotli_decoder();
 std::unique_ptr<Decoder> make_zstd_decoder();
 std::unique_ptr<Decoder> make_xz_decoder();
 std::unique_ptr<Decoder> make_bzip2_decoder();
+std::unique_ptr<Decoder> make_ascii85_decoder();
 
 inline void append_little_endian(std::string& out, std::uint64_t value, int bytes) {
   for (int i = 0; i < bytes; ++i) out += static_cast<char>(value >> 8 * i);

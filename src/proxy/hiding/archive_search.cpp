@@ -47,6 +47,20 @@ struct Header {
   bool is_stored = false;
 };
 
+/// Its first bytes tell its filters, so the dictionary before it need not be read.
+std::optional<Header> read_pdf_stream(std::string_view bytes) {
+  constexpr size_t kTellingBytes = 5;  // a group of ASCII85
+  if (bytes.size() < kPdfStream.size() + 2 + kTellingBytes) return std::nullopt;
+  const size_t length = kPdfStream.size() + (bytes[kPdfStream.size()] == '\r' ? 2 : 1);
+  if (bytes[length - 1] != '\n') return Header{kPdfStream.size()};
+  std::string_view start = bytes.substr(length, kTellingBytes);
+  if (has_zlib_header(as_bytes(start))) return Header{length, Decoder::of("deflate")};
+  std::string decoded;
+  make_ascii85_decoder()->step(start, decoded);
+  if (decoded.size() < 2 || !has_zlib_header(as_bytes(decoded))) return Header{length};
+  return Header{length, Decoder::stacked(make_ascii85_decoder(), Decoder::of("deflate"))};
+}
+
 /// Of the bytes that begin with this magic. Nothing if too few have come.
 std::optional<Header> read_header(std::string_view magic, std::string_view bytes) {
   const ByteView at = as_bytes(bytes);
@@ -69,12 +83,7 @@ std::optional<Header> read_header(std::string_view magic, std::string_view bytes
     const size_t length = kFixedBytes + number(26) + number(28);
     return length <= at.size() ? std::optional(Header{length, Decoder::of("deflate")}) : std::nullopt;
   }
-  if (magic == kPdfStream) {
-    if (at.size() < magic.size() + 4) return std::nullopt;
-    const size_t length = magic.size() + (at[magic.size()] == '\r' ? 2 : 1);
-    if (at[length - 1] == '\n' && has_zlib_header(at.subspan(length)))
-      return Header{length, Decoder::of("deflate")};
-  }
+  if (magic == kPdfStream) return read_pdf_stream(bytes);
   return Header{magic.size()};
 }
 

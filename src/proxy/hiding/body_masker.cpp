@@ -40,7 +40,7 @@ BodyMasker::BodyMasker(const Hider& hider, const Viewer& viewer, const Head& hea
       viewer_(viewer),
       head_(head),
       content_(hider, viewer, head),
-      is_part_(head.status == 206),
+      is_part_(is_byte_range(head)),
       may_splice_(!is_part_) {
   if (head.find("Content-Encoding") == nullptr) return;
   const std::vector<std::string_view> codings = codings_of(head);

@@ -42,10 +42,12 @@ Format format_of(std::string_view type) {
 
 /// Whether a client may join it to a range of the same body, and so relies on every byte's place.
 bool may_meet_range(const Head& request, const Head& answer) {
-  if (answer.status == 206) return true;
-  if (answer.status != 200 || request.method != "GET" || !answer.has_item("Accept-Ranges", "bytes"))
-    return false;
+  if (is_byte_range(answer)) return true;
+  if (answer.status != 200 || request.method != "GET") return false;
   const std::string* field = answer.find("Content-Length");
+  // Some servers of files give ranges without saying so.
+  const bool is_file = field != nullptr && answer.find("Last-Modified") != nullptr;
+  if (!is_file && !answer.has_item("Accept-Ranges", "bytes")) return false;
   std::uint64_t length = 0;
   return field == nullptr || !absl::SimpleAtoi(*field, &length) || length > kSmallBodyBytes;
 }
@@ -65,9 +67,18 @@ std::string masked_in_parts(TextMasker& masker, std::string_view text) {
 
 }  // namespace
 
+bool is_byte_range(const Head& answer) {
+  const auto starts = [&](std::string_view name, std::string_view start) {
+    const std::string* field = answer.find(name);
+    return field != nullptr && starts_ignoring_case(*field, start);
+  };
+  return answer.status == 206 &&
+         (starts("Content-Range", "bytes") || starts("Content-Type", "multipart/byteranges"));
+}
+
 bool begins_midway(const Head& answer) {
   const std::string* range = answer.find("Content-Range");
-  return answer.status == 206 && (range == nullptr || !starts_ignoring_case(*range, "bytes 0-"));
+  return is_byte_range(answer) && (range == nullptr || !starts_ignoring_case(*range, "bytes 0-"));
 }
 
 ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head)
@@ -91,7 +102,8 @@ ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Hea
   }
   if (!is_framed_) return;
   for (const char* name : {"grpc-encoding", "Connect-Content-Encoding"}) {
-    if (const std::string* coding = head.find(name)) message_coding_ = *coding;
+    if (const std::string* coding = head.find(name); coding != nullptr && *coding != "identity")
+      message_coding_ = *coding;
   }
 }
 
@@ -102,6 +114,9 @@ void ContentMasker::fix_length() {
 bool ContentMasker::mask(std::string& part, bool is_last) {
   if (is_framed_) {
     if (!was_on_) return !hider_->is_on();  // its messages have not been followed
+    // A message's own coding would pass for an archive.
+    if (message_coding_.empty() && !archives_.step(part, is_last)) return false;
+    is_last = is_last && !is_busy();
     std::string out;
     if (!mask_messages(part, out) || (is_last && held_.size() > kMessageHeaderBytes)) return false;
     part = std::move(out);

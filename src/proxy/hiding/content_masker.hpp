@@ -10,6 +10,8 @@ namespace seawall::proxy {
 /// Up to this size a download keeps its links working, and not its length. Its ranges are cut from the whole.
 constexpr std::uint64_t kSmallBodyBytes = 16384;
 
+/// A 206 may as well be a page of a list, or a batch's partial success. Those are whole bodies.
+bool is_byte_range(const Head& answer);
 /// Whether the answer is a range that may lack its body's start.
 bool begins_midway(const Head& answer);
 

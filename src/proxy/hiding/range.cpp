@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <curl/curl.h>
 
 #include <array>
 
@@ -35,11 +36,23 @@ bool asks_for_bytes(const Field& field) {
   return (field.is("Range") || field.is("Request-Range")) && contains_ignoring_case(field.value, "bytes");
 }
 
-/// Only a strong tag says that another answer has the same bytes. A date does not.
+/// A tag or date which says that another answer with it has the same bytes (RFC 9110, 8.8).
+const std::string* strong_validator(const Head& answer) {
+  constexpr time_t kSettledSeconds = 60;
+  if (const std::string* tag = answer.find("ETag")) return tag->starts_with('"') ? tag : nullptr;
+  const auto time_of = [&](std::string_view name) {
+    const std::string* date = answer.find(name);
+    return date == nullptr ? -1 : curl_getdate(date->c_str(), nullptr);
+  };
+  const time_t changed = time_of("Last-Modified");
+  return changed >= 0 && changed + kSettledSeconds <= time_of("Date") ? answer.find("Last-Modified")
+                                                                      : nullptr;
+}
+
 bool can_be_joined(const Head& request, const Head& answer) {
-  const std::string* tag = answer.find("ETag");
+  const std::string* validator = strong_validator(answer);
   const std::string* wanted = request.find("If-Range");
-  return tag != nullptr && tag->starts_with('"') && (wanted == nullptr || *wanted == *tag);
+  return validator != nullptr && (wanted == nullptr || *wanted == *validator);
 }
 
 void forget_digests(std::vector<Field>& fields) {
@@ -73,12 +86,23 @@ Range::Range(Head& request, bool is_searched) : request_(request) {
   }
   // Only this form suits every server. Some refuse an end or a suffix that reaches past the body.
   const std::uint64_t first = asked_->first.value_or(0);
-  asks_for_all_ = first <= (may_get_coding(request) ? kCodedLeadBytes : kLeadBytes);
-  value = absl::StrCat("bytes=", asks_for_all_ ? 0 : first - kLeadBytes, "-");
+  sent_from_ = first <= (may_get_coding(request) ? kCodedLeadBytes : kLeadBytes) ? 0 : first - kLeadBytes;
+  value = absl::StrCat("bytes=", *sent_from_, "-");
 }
 
 Range::~Range() {
   if (own_fields_) request_.fields = std::move(*own_fields_);
+}
+
+void Range::tidy(Head& answer, std::optional<std::uint64_t> length) const {
+  if (!sent_from_ || answer.status != 206) return;
+  if (const std::string* field = answer.find("Content-Range")) {
+    const size_t start = field->find_first_not_of("= ", starts_ignoring_case(*field, "bytes") ? 5 : 0);
+    if (start != std::string::npos && absl::ascii_isdigit((*field)[start]))
+      answer.set("Content-Range", "bytes " + field->substr(start));
+  } else if (length > 0U && codings_of(answer).empty()) {
+    answer.set("Content-Range", absl::StrCat("bytes ", *sent_from_, "-", *sent_from_ + *length - 1, "/*"));
+  }
 }
 
 bool Range::needs_length(const Head& answer) const {
@@ -91,14 +115,17 @@ bool Range::on_head(Head& answer, std::optional<std::uint64_t> length) {
   if (answer.status == 200) on_whole_body(answer, length.value_or(0));
   constexpr std::string_view kUnit = "bytes ";
   const std::string* field = answer.find("Content-Range");
-  if (answer.status != 206 || field == nullptr || !starts_ignoring_case(*field, kUnit)) return true;
-  if (!asked_) return allows_range_;
+  if (answer.status != 206) return true;
+  if (!asked_) return allows_range_ || !is_byte_range(answer);
+  if (field == nullptr) return false;  // it is not the client's range, and cannot be cut to that
+  if (!starts_ignoring_case(*field, kUnit)) return !is_byte_range(answer);
   const std::string_view value = std::string_view(*field).substr(kUnit.size());
   const size_t slash = value.find('/');
   const std::optional<Asked> sent = parse(value.substr(0, slash));
   if (!sent || !sent->first || !sent->last) return false;
-  piece_ = {*sent->first, *sent->last + 1};
   total_ = read_offset(value.substr(slash + 1));
+  // Some state the end, and not the last byte.
+  piece_ = {*sent->first, *sent->last + (sent->last == total_ ? 0 : 1)};
   at_ = piece_->begin;
   is_whole_ = piece_->begin == 0 && piece_->end == total_;
   const bool has_doubtful_offsets = !length && needs_length(answer);
@@ -123,7 +150,7 @@ bool Range::on_head(Head& answer, std::optional<std::uint64_t> length) {
 
 // Some servers answer so to a range that covers the body, and would have sent the client's own.
 void Range::on_whole_body(const Head& answer, std::uint64_t length) {
-  if (!asks_for_all_ || length == 0 || request_.method != "GET" ||
+  if (sent_from_ != 0U || length == 0 || request_.method != "GET" ||
       !answer.has_item("Accept-Ranges", "bytes") || !can_be_joined(request_, answer))
     return;
   piece_ = {0, length};

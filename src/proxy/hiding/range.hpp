@@ -15,6 +15,8 @@ class Range {
   Range& operator=(const Range&) = delete;
   ~Range();
 
+  /// First. Puts a loosely written Content-Range into the standard's form, as clients bear those.
+  void tidy(Head& answer, std::optional<std::uint64_t> length) const;
   /// Whether only the body's length can tell if it was compressed before it was cut, or after.
   [[nodiscard]] bool needs_length(const Head& answer) const;
   /// Before the search. A range that holds all of its body becomes that body's 200, so that both are masked
@@ -58,7 +60,7 @@ class Range {
   Head& request_;
   std::optional<std::vector<Field>> own_fields_;  // the request's, if they were changed
   std::optional<Asked> asked_;
-  bool asks_for_all_ = false;
+  std::optional<std::uint64_t> sent_from_;  // what the application is asked for
   bool allows_range_ = true;
   bool must_decode_ = false;
   bool is_whole_ = false;

@@ -95,6 +95,7 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   add_date(head_);
   if (switches) co_return co_await relay_websocket();
 
+  range_.tidy(head_, length_of_body(parser));
   if (range_.needs_length(head_) && !co_await read_for_length()) co_return Trouble{Refusal::outcome_unknown};
   const bool is_searchable = range_.on_head(head_, length_of_body(parser));
   body_.emplace(service_.hider, viewer_, head_);
