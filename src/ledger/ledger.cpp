@@ -102,7 +102,10 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
     if (!(*decisions)[1 - index]) return;
     auto [present, earlier] = std::exchange(*decisions, {});
     // A request that followed a redirect from before the change holds the key itself in the present scope.
-    const bool earlier_knows_more = present->claim || present->verdict == Verdict::mismatch;
+    // So does a mere repeat for a moment, and its gateway may die in that.
+    const bool earlier_knows_more =
+        present->claim || present->verdict == Verdict::mismatch ||
+        (earlier->verdict == Verdict::replay && present->verdict != Verdict::replay);
     if (earlier_knows_more && !earlier->claim) return on_decision(std::move(*earlier));
     if (present->claim) present->claim->join(std::move(*earlier->claim));
     on_decision(std::move(*present));

@@ -1,12 +1,15 @@
 """Changes to what a key or a claim is made of."""
 import secrets
+import threading
 from pathlib import Path
 
 import pytest
 
 from rig.certificates import certificate
+from rig.client import tally
 from rig.mesh import Mesh, Service
-from rig.shell import require, until
+from rig.network import spread
+from rig.shell import background, require, sh, until
 
 REPEAT_LOST = "[gateway.service.payments]\nrepeat_lost = true\n"
 
@@ -185,3 +188,30 @@ def test_init_refuses_a_reused_port_that_the_gateways_will_refuse():
     mesh.reload()
     mesh.services.append(Service("payouts", 81))
     assert mesh.try_init().code == 2
+
+
+def test_a_key_from_before_a_change_stays_answered_if_its_repeat_dies_with_a_gateway():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]})
+    spread(["a1", "b1", "c1"], 0.05)
+    mesh.up()
+    keys, account = [f"k{n}" for n in range(16)], {"X-Account": "m1"}
+    require(tally(mesh.pay(keys, headers=account)) == {"200": 16}, "not paid")
+    mesh.extra = '[gateway.service.payments]\naccount_header = "X-Account"\nformer_account_header = []\n'
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    clients, over, repeated = {key: mesh.client_of("a1") for key in keys}, threading.Event(), set()
+
+    def repeat(key):
+        while not over.is_set() and clients[key].ask(key=key, headers=account).status:
+            repeated.add(key)
+    for key in keys:
+        background(repeat, key)
+    require(until(lambda: len(repeated) == len(keys), 20), "not repeated")
+    mesh.signal_all("a1", 9)
+    over.set()
+    mesh.kill("a1")
+    sh("rm -rf /run/a1")
+    mesh.start("a1")
+    mesh.await_service()
+    assert until(lambda: tally(mesh.pay(keys, headers=account)) == {"200 replay": 16}, 15)
