@@ -4,8 +4,9 @@
 
 **Cause.** The check for stray blocks accepted any label, and OpenSSL's readers skip those that they do not know.
 
-**Fix.** A certificate file is refused, with the line's number, unless each block is one that is read, or a key, parameters, a request or a response.
+**Fix.** A `TRUSTED CERTIFICATE` is read, with its trust settings, as OpenSSL does. At first it was refused too, and a second model tester showed that a gateway then failed to start on a chain that ended with such a root, which 0.2.0 had served.
+A certificate file is refused, with the line's number, unless each block is one that is read, or a key, parameters, a request or a response.
 
 **Cost.** A file with such a block, which 0.2.0 took, must be converted before the upgrade.
 
-**Test.** With the other stray blocks in tests/proxy/certificates_test.cpp.
+**Tests.** `OneWithTrustSettingsIsReadAndTheyCount`, and with the other stray blocks, in tests/proxy/certificates_test.cpp.

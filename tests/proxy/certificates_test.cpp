@@ -40,6 +40,12 @@ class Authorities {
     return read_file(folder_.path() / "list");
   }
 
+  /// Its certificate with OpenSSL's trust settings, and so under the label TRUSTED CERTIFICATE.
+  std::string trusted(std::string_view name, std::string_view settings) {
+    shell("openssl x509 -in {}.pem -trustout {} -out trusted", name, settings);
+    return read_file(file("trusted"));
+  }
+
   [[nodiscard]] std::string certificate(const std::string& name) const {
     return read_file(file(name + ".pem"));
   }
@@ -200,7 +206,7 @@ TEST_F(Certificates, ABlockThatWouldBeSkippedIsAnError) {
   }
   service.set_client_ca(root + std::string("0\x82\x01\0\x30", 5));
   EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("DER or UTF-16")));
-  for (const char* label : {"CRL", "TRUSTED CERTIFICATE", "PKCS7"}) {
+  for (const char* label : {"CRL", "PKCS7"}) {
     service.set_client_ca(root + fmt::format("-----BEGIN {0}-----\nAAAA\n-----END {0}-----\n", label));
     EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("neither a CERTIFICATE nor an X509 CRL"))) << label;
   }
@@ -209,6 +215,16 @@ TEST_F(Certificates, ABlockThatWouldBeSkippedIsAnError) {
   service.set_client_ca(as_saved);
   EXPECT_NO_THROW(load());
   EXPECT_EQ(proxy::read_revocation_lists(as_saved, "").size(), 1);
+}
+
+TEST_F(Certificates, OneWithTrustSettingsIsReadAndTheyCount) {
+  pki.issue("good", "root", Authorities::kHolder);
+  service.set_certificate(pki.certificate("server") + pki.trusted("root", ""));
+  Rig rig(setup);
+  trust(rig, pki.trusted("root", "-addtrust clientAuth"));
+  EXPECT_TRUE(Client(pki).as("good").is_served_anew(rig));
+  trust(rig, pki.trusted("root", "-addreject clientAuth"));
+  EXPECT_FALSE(Client(pki).as("good").is_served_anew(rig));
 }
 
 TEST_F(Certificates, ARevokedClientIsRefusedEvenByAStaleListAndSoAreThoseOfARevokedAuthority) {

@@ -40,9 +40,14 @@ bool stopped_at_end() {
 
 /// Those that are read, and those that can hold neither an authority nor a revocation.
 bool is_known_block(absl::string_view first_line) {
-  constexpr std::array kEnds = {
-      "BEGIN CERTIFICATE-----", " X509 CERTIFICATE-----", " X509 CRL-----", " KEY-----",
-      " PARAMETERS-----",       " REQUEST-----",          " RESPONSE-----"};
+  constexpr std::array kEnds = {"BEGIN CERTIFICATE-----",
+                                " X509 CERTIFICATE-----",
+                                " TRUSTED CERTIFICATE-----",
+                                " X509 CRL-----",
+                                " KEY-----",
+                                " PARAMETERS-----",
+                                " REQUEST-----",
+                                " RESPONSE-----"};
   return std::ranges::any_of(kEnds, [&](const char* end) { return absl::EndsWith(first_line, end); });
 }
 
@@ -116,7 +121,7 @@ void require_usable(bool ok, std::string_view problem) {
 
 std::vector<Certificate> read_certificates(std::string_view pem, std::string_view file) {
   require_no_stray_block(pem, file);
-  auto certificates = read_blocks(pem, PEM_read_bio_X509);
+  auto certificates = read_blocks(pem, PEM_read_bio_X509_AUX);
   require_usable(stopped_at_end() && !certificates.empty(),
                  fmt::format("{} is not a list of PEM certificates", file));
   return certificates;
