@@ -18,7 +18,7 @@ began again at `/pay` would get 422, which tells it to take a new key. Marking t
 
 **Left.** The same URL without a cookie, and a new token behind any other redirect: see [what the ledger cannot know](what-the-ledger-cannot-know.md).
 
-**Cost.** A stored redirect has one more field, which 0.2.0 ignores. A client that returns by way of another server, or goes on after a 307 with no `Location`, or after one that only respells its URL, gets 422.
+**Cost.** A stored redirect has one more field, which 0.2.0 ignores. A client that returns by way of another server, or goes on after a 307 with no `Location`, gets 422.
 The tests' application sent no `Location`, and now does.
 
 **Tests.** In tests/faults/test_repeats.py: `changed_retry` (two), `only_sets_a_cookie`, `added_a_slash`. `Redirects.*` has the spellings.

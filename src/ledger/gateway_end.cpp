@@ -192,13 +192,15 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
   }
   if (meets_redirect) {
     Redirect redirect = read_redirect_(stored_answer(finding).value(), claim.destination);
+    claim.destination.may_be_retry = redirect.may_be_retry;
+    if (verdict != Verdict::mismatch) claim.as_misfit = verdict;
     if (redirect.is_followed) return follow_redirect(std::move(claim), finding.rivals, true);
     if (verdict != Verdict::mismatch && !redirect.for_anyone.empty())
       return conclude(claim, Verdict::replay, {.answer = std::move(redirect.for_anyone)});
   }
   const bool may_be_stale =
       (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
-  if (may_follow && verdict == Verdict::mismatch && (meets_redirect || !status) && !may_be_stale &&
+  if (may_follow && (meets_redirect || (verdict == Verdict::mismatch && !status)) && !may_be_stale &&
       finding.majority_heard)
     return look_for_follower(std::move(claim), std::move(finding.rivals));
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
@@ -268,6 +270,7 @@ void GatewayEnd::repeat(Case claim, Finding finding) {
 }
 
 void GatewayEnd::conclude(const Case& claim, Verdict verdict, Finding finding) {
+  if (verdict == Verdict::mismatch) verdict = claim.as_misfit;
   ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
   if (finding.won) {

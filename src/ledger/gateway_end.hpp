@@ -71,6 +71,8 @@ class GatewayEnd {
     std::vector<std::string> earlier_bindings;
     Destination destination;
     bool may_run = true;  ///< False behind a redirect that leads elsewhere.
+    /// Its verdict if it fits no step of a chain. One that has a step's content must not take a new key.
+    Verdict as_misfit = Verdict::mismatch;
 
     /// The rival's binding if this request would once have had it, and otherwise its own.
     [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;

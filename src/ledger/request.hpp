@@ -71,11 +71,14 @@ struct Destination {
   std::string host;
   std::string target;
   std::string cookies;
+  bool may_be_retry = false;  ///< As the redirect before this one in the chain has said.
 };
 
 /// What a stored redirect means for another request with its key.
 struct Redirect {
   bool is_followed = false;
+  /// Of this step or an earlier one, to which a later redirect may lead back.
+  bool may_be_retry = false;
   /// An answer in its place that any credential may read, or empty.
   std::string for_anyone;
 };

@@ -60,3 +60,40 @@ def test_a_follower_that_is_declined_many_times_runs_once_in_the_end():
     assert {mesh.ask(key="pay").label for _ in range(80)} == {"429"}
     mesh.handle_with(pay)
     assert [mesh.ask(path, "pay").label for path in ("/pay", "/old?status=307", "/pay")] == ["200", "307 replay", "200 replay"]
+
+
+def by_way_of_a_session(request):
+    """Sends a client without a cookie to /session, and from there back."""
+    if request.path == "/pay" and request.headers["Cookie"]:
+        return pay(request)
+    request.read_body()
+    request.answer(307, b"", {"Location": "/session"} if request.path == "/pay" else {"Location": "/pay", "Set-Cookie": "seen=1"})
+
+
+def at_the_end_of_a_round_trip():
+    mesh = Mesh().up()
+    mesh.handle_with(by_way_of_a_session)
+    require([mesh.ask(path, "pay").label for path in ("/pay", "/session")] == ["307", "307"], "no redirects came")
+    return mesh
+
+
+def test_a_chain_may_lead_back_to_its_start_with_a_cookie():
+    mesh, cookie = at_the_end_of_a_round_trip(), {"Cookie": "seen=1"}
+    assert [mesh.ask(key="pay", headers=cookie).label for _ in range(2)] == ["200", "200 replay"]
+    assert mesh.ask(key="pay", headers={"Cookie": "seen=2"}).label == "409 key_in_use"
+    assert mesh.runs("pay") == 3
+
+
+def test_a_changed_retry_does_not_run_where_a_chain_leads_back_to_its_start():
+    mesh = at_the_end_of_a_round_trip()
+    assert mesh.ask(key="pay", body=b"amount=500&try=2").label == "422 key_mismatch"
+    assert mesh.ask(key="pay", headers={"Authorization": "new"}).label == "409 key_in_use"
+    assert mesh.runs("pay") == 2
+
+
+def test_a_redirect_may_only_respell_its_target():
+    mesh, first, tidy = Mesh().up(), "/pay?ids=1,2", "/pay?ids=1%2C2"
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(308, b"", {"Location": tidy})) if request.path == first else pay(request))
+    require(mesh.ask(first, "pay").status == 308, "no redirect came")
+    assert mesh.ask(first, "pay", body=b"amount=500&try=2").label == "422 key_mismatch"
+    assert [mesh.ask(path, "pay").label for path in (tidy, first, tidy)] == ["200", "308 replay", "200 replay"]

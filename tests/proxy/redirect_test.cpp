@@ -51,6 +51,19 @@ TEST(Redirects, TheSameTargetNeedsTheNewHostOrCookie) {
   EXPECT_FALSE(read(fields, {"pay.example", "/v1/pay?a=1", "old=1;"}).is_followed);
 }
 
+TEST(Redirects, ANewSpellingOfTheTargetMustBeUsed) {
+  EXPECT_TRUE(leads("?a=%31", "/v1/pay?a=%31"));
+  EXPECT_FALSE(leads("?a=%31", "/v1/pay?%61=1"));
+}
+
+TEST(Redirects, WhatMayRetryAnEarlierStepNeedsANewCookie) {
+  const std::vector<Field> fields{{"Location", "/start"}, {"Set-Cookie", "new=2"}};
+  EXPECT_TRUE(read(fields, {"pay.example", "/v1/pay?a=1"}).may_be_retry);
+  EXPECT_FALSE(read(fields, {"eu.pay.example", "/v1/pay?a=1"}).may_be_retry);
+  EXPECT_FALSE(read(fields, {"pay.example", "/start", "old=1;", true}).is_followed);
+  EXPECT_TRUE(read(fields, {"pay.example", "/start", "new=2;", true}).is_followed);
+}
+
 TEST(Redirects, OnlyAMendedSlashIsShownToAnyone) {
   EXPECT_NE(read({{"Location", "/v1/pay/?a=1"}}, {}).for_anyone, "");
   for (const char* location : {"/v1/pay/7?a=1", "/v1/pay/?a=1&token=7", "//mine.example/v1/pay/?a=1",

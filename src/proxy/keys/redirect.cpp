@@ -16,6 +16,7 @@ struct Place {
   std::string host;
   std::string path;
   std::string query;
+  std::string spelling;  ///< Of the path and query, with their escapes.
 
   [[nodiscard]] std::string target() const { return absl::StrCat(path, "?", query); }
 };
@@ -23,9 +24,12 @@ struct Place {
 std::string part_of(CURLU* url, CURLUPart part) {
   char* found = nullptr;
   if (curl_url_get(url, part, &found, 0) != CURLUE_OK) return {};
-  const CurlText escaped(found, curl_free);
+  return CurlText(found, curl_free).get();
+}
+
+std::string unescaped(const std::string& escaped) {
   int size = 0;
-  const CurlText plain(curl_easy_unescape(nullptr, escaped.get(), 0, &size), curl_free);
+  const CurlText plain(curl_easy_unescape(nullptr, escaped.c_str(), 0, &size), curl_free);
   std::string text(plain.get(), size);
   std::ranges::replace(text, '+', ' ');
   return text;
@@ -42,8 +46,10 @@ std::optional<Place> place_of(const std::string& host, const std::string& target
   // Given only a fragment, curl would drop the last segment of the path.
   const std::string reference = location != nullptr ? location->substr(0, location->find('#')) : "";
   if (!reference.empty() && !go_to(reference)) return std::nullopt;
-  return Place{absl::AsciiStrToLower(part_of(url.get(), CURLUPART_HOST)), part_of(url.get(), CURLUPART_PATH),
-               part_of(url.get(), CURLUPART_QUERY)};
+  const std::string path = part_of(url.get(), CURLUPART_PATH);
+  const std::string query = part_of(url.get(), CURLUPART_QUERY);
+  return Place{absl::AsciiStrToLower(part_of(url.get(), CURLUPART_HOST)), unescaped(path), unescaped(query),
+               absl::StrCat(path, "?", query)};
 }
 
 /// `name=value` each, and of Set-Cookie its attributes behind that.
@@ -71,31 +77,43 @@ std::optional<wire::StoredAnswer::Onward> onward_of(const Head& request, const H
   if (!from || !to) return std::nullopt;
   wire::StoredAnswer::Onward onward;
   onward.set_target(to->target());
+  onward.set_from_host(from->host);
+  onward.set_from_target(from->target());
+  const std::vector<std::string> had = pairs_of(cookies_of(request));
+  for (const Field& field : answer.fields) {
+    if (!field.is("Set-Cookie")) continue;
+    const std::string cookie = pairs_of(field.value).front();
+    if (!cookie.empty() && std::ranges::count(had, cookie) == 0) onward.add_new_cookies(cookie);
+  }
   if (to->target() != from->target()) {
     onward.set_only_mends_slash(to->host == from->host && to->query == from->query &&
                                 location->find('@') == std::string::npos &&
                                 (to->path == from->path + '/' || to->path + '/' == from->path));
   } else if (to->host != from->host) {
     onward.set_host(to->host);
-  } else {
-    const std::vector<std::string> had = pairs_of(cookies_of(request));
-    for (const Field& field : answer.fields) {
-      if (!field.is("Set-Cookie")) continue;
-      const std::string cookie = pairs_of(field.value).front();
-      if (!cookie.empty() && std::ranges::count(had, cookie) == 0) onward.add_new_cookies(cookie);
-    }
-    if (onward.new_cookies().empty()) return std::nullopt;
+  } else if (to->spelling != from->spelling) {
+    onward.set_spelling(to->spelling);
+  } else if (onward.new_cookies().empty()) {
+    return std::nullopt;
   }
   return onward;
 }
 
-bool follows(const wire::StoredAnswer::Onward& onward, const ledger::Destination& destination) {
+ledger::Redirect weigh_follower(const wire::StoredAnswer::Onward& onward,
+                                const ledger::Destination& destination) {
   const auto place = place_of(destination.host, destination.target);
+  if (!place) return {};
   const std::vector<std::string> cookies = pairs_of(destination.cookies);
-  return place && place->target() == onward.target() &&
-         (onward.host().empty() || place->host == onward.host()) &&
-         (onward.new_cookies().empty() ||
-          std::ranges::find_first_of(cookies, onward.new_cookies()) != cookies.end());
+  const bool has_cookie = std::ranges::find_first_of(cookies, onward.new_cookies()) != cookies.end();
+  const bool is_respelled = place->spelling == onward.spelling();
+  const bool goes_back =
+      place->host == onward.from_host() && place->target() == onward.from_target() && !is_respelled;
+  const bool may_be_retry = (destination.may_be_retry || goes_back) && !has_cookie;
+  const bool shows_change = onward.host().empty()
+                                ? onward.target() != onward.from_target() || is_respelled || has_cookie
+                                : place->host == onward.host();
+  return {.is_followed = place->target() == onward.target() && shows_change && !may_be_retry,
+          .may_be_retry = may_be_retry};
 }
 
 }  // namespace seawall::proxy

@@ -11,7 +11,8 @@ namespace seawall::proxy {
 /// What a request must have to count as following this answer. Nothing if no request can show that.
 std::optional<wire::StoredAnswer::Onward> onward_of(const Head& request, const Head& answer);
 
-bool follows(const wire::StoredAnswer::Onward& onward, const ledger::Destination& destination);
+ledger::Redirect weigh_follower(const wire::StoredAnswer::Onward& onward,
+                                const ledger::Destination& destination);
 
 /// All the cookies of a request, as one field would have them.
 std::string cookies_of(const Head& request);

@@ -69,8 +69,9 @@ std::optional<int> stored_status(const std::string& bytes) {
 ledger::Redirect read_redirect(const std::string& bytes, const ledger::Destination& destination) {
   wire::StoredAnswer stored;
   const auto [answer, tail] = decode_stored(bytes);
-  if (!answer || !stored.ParseFromString(bytes) || !stored.has_onward()) return {};
-  ledger::Redirect redirect{.is_followed = follows(stored.onward(), destination)};
+  if (!answer || !stored.ParseFromString(bytes) || !stored.has_onward())
+    return {.may_be_retry = destination.may_be_retry};
+  ledger::Redirect redirect = weigh_follower(stored.onward(), destination);
   if (stored.onward().only_mends_slash()) {
     const std::string& location = *answer->head.find("Location");
     Answer bare = make_answer(answer->head.status, "text/plain", {});
