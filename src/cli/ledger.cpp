@@ -2,6 +2,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/key_resolving.hpp"
@@ -85,12 +87,17 @@ void show_ledger(Context& context, Json ledger) {
 }
 
 std::vector<std::string> apis_at_gateways(Context& context) {
-  std::vector<std::string> apis;
-  for (const auto& [name, section] : node_sections(context.call("GET", "/v1/status"), true)) {
-    if (section.value("available", false)) apis.push_back(fmt::format("/v1/nodes/{}/v1/ledger", name));
+  // A gateway serves before it has probed the voters and told the controller.
+  constexpr Duration kReportLag = 3s;
+  for (const Instant deadline = Clock::now() + kReportLag; Clock::now() < deadline;
+       std::this_thread::sleep_for(200ms)) {
+    std::vector<std::string> apis;
+    for (const auto& [name, section] : node_sections(context.call("GET", "/v1/status"), true)) {
+      if (section.value("available", false)) apis.push_back(fmt::format("/v1/nodes/{}/v1/ledger", name));
+    }
+    if (!apis.empty()) return apis;
   }
-  if (apis.empty()) throw Error("no gateway can use the ledger; see `seawall ledger status`");
-  return apis;
+  throw Error("no gateway can use the ledger; see `seawall ledger status`");
 }
 
 std::string api_at_a_gateway(Context& context) {

@@ -5,8 +5,9 @@ from pathlib import Path
 
 from rig.certificates import certificate
 from rig.mesh import Mesh, Service
+from rig.network import cut, heal
 from rig.packaged import PackagedMesh
-from rig.shell import run, sh
+from rig.shell import require, run, sh, until
 
 
 def test_init_hands_out_no_malformed_ledger_key():
@@ -193,3 +194,13 @@ def test_init_refuses_more_than_a_sites_filter_holds():
         assert code != 0 and limit in text
     mesh.extra = "host_ports = [1, 2, 3, 4, 5, 6, 7, 8]"
     assert mesh.try_init().code == 0
+
+
+def test_the_ledgers_commands_work_as_soon_as_payments_do():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    mesh.kill("c1")
+    cut("b1")
+    require(until(lambda: "no gateway can use" in mesh.ctl("ledger show pay").text, 30), "it has a majority")
+    heal("b1")
+    require(until(lambda: mesh.ask(key="pay").status == 200, 30, 0.02), "no payment ran")
+    assert mesh.ctl("ledger show pay").text.startswith("answered")
