@@ -5,7 +5,7 @@
 **Cause.** Each reload ended its session at once, while sites still sent it clients.
 
 **Fix.** A controller or gateway whose reload removes a gateway within reach gives it notice, and applies the file 3 s later. The gateway stands aside as in the first stage of a drain: it asks for no clients or guests, and closes connections after their answers.
-It goes on serving if nobody else does, and comes back after five minutes or its own reload, since the notice may stem from one wrong file.
+It goes on serving if nobody else does, and comes back after five minutes, its own reload, or [the sender's change of mind](bug-notice-outlasts-a-wrong-file.md), since the notice may stem from one wrong file.
 
 **Not taken.** Keeping a revoked node's session, which every component would have to bear. Stopping the gateway: its service would start it again. A site gives no notice, since a stolen one could then turn all gateways' clients away.
 

@@ -260,7 +260,10 @@ class Picker {
   /// By the ledger's word, since another account's old request may have the same key.
   void find_successes(const KeyExport& file, const Json& successes) {
     std::set<std::string> keys;
-    for (const Json& success : successes) keys.insert(success.at("key").get<std::string>());
+    for (const Json& success : successes) {
+      const std::string key = success.at("key");
+      keys.insert({key, '"' + key + '"'});  // the ledger drops the quotes that it was sent with
+    }
     std::set<size_t> chosen;
     for (size_t row = 0; row < file.rows().size() && !keys.empty(); ++row) {
       for (const Cells& cells : file.readings(file.rows()[row])) {

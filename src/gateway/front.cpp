@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kLately = 5s;
 /// After a node has given notice. It ends, because that node may have had a wrong file.
 constexpr Duration kStandingAside = 5min;
+/// A node that still answers so long after its notice has taken it back.
+constexpr Duration kUntilShutOut = 10s;
 namespace wire = proxy::wire;
 
 constexpr Duration kTicketKeyLifetime = 12h;
@@ -73,13 +75,13 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.before_reload([this] { check_replacements(crew_.setup(), make_setup(node_)); });
   node.on_reload([this] {
-    stands_aside_until_ = {};
+    notices_.clear();
     reload();
   });
   node.mesh().on_receive(mesh::Topic::notice, [this](const mesh::Peer& from, ByteView) {
     if (from.role == config::Role::site) return;
     spdlog::warn("another node's mesh.toml no longer has this gateway, so it sends its clients elsewhere");
-    stands_aside_until_ = Clock::now() + kStandingAside;
+    notices_[from.id] = Clock::now();
   });
   node.add_needs([this] {
     std::map<std::string, bool> is_served;
@@ -245,7 +247,11 @@ void Front::tick(Instant now) {
               "EXTEND_TIMEOUT_USEC=60000000");  // the settings bound a drain, and the unit cannot know them
   }
 
-  const bool is_dismissed = now < stands_aside_until_;
+  std::erase_if(notices_, [&](const auto& notice) {
+    const mesh::Peer* sender = node_.mesh().find_peer(notice.first);
+    return now - notice.second >= (sender != nullptr && sender->reachable ? kUntilShutOut : kStandingAside);
+  });
+  const bool is_dismissed = !notices_.empty();
   const bool is_leaving = drain_ || is_dismissed;
   wire::Conditions conditions;
   conditions.set_draining(is_leaving);

@@ -63,7 +63,7 @@ class Front {
   Detours detours_;
   Desk desk_;
   std::optional<Drain> drain_;
-  Instant stands_aside_until_;
+  std::map<config::NodeId, Instant> notices_;  ///< By sender. It stands aside while there are any.
   std::function<void()> on_drained_;
   bool has_had_site_ = false;
   std::uint64_t refused_connections_ = 0;

@@ -49,6 +49,8 @@ void KeyEditions::follow(const KeyRecord& record) {
 }
 
 void KeyEditions::weigh(Evidence evidence) {
+  // Having had all answers once is enough. Each change of voters makes it look for more.
+  if (evidence == Evidence::awaited && evidence_ == Evidence::none_against) return;
   if (std::exchange(evidence_, evidence) != evidence) review();
 }
 

@@ -42,7 +42,7 @@ class KeyEditions {
 
   /// Its secret must not enter the record unless an operator forces it.
   [[nodiscard]] bool is_in_doubt() const {
-    return record_.entries().empty() && evidence_ != Evidence::none_against;
+    return !editions_.empty() && record_.entries().empty() && evidence_ != Evidence::none_against;
   }
   [[nodiscard]] bool has_other_secret() const;
   /// Why requests are refused under the present settings, or empty.

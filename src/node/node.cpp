@@ -230,7 +230,7 @@ class Node::Parts {
       if (!after_notice && give_notice(fresh.mesh)) return notice_.set(Clock::now() + kNotice);
       apply(std::move(fresh));
       response = http::Response::json({{"node", profile.self.name}, {"config", profile.fingerprint}});
-    } catch (const Error& failure) {
+    } catch (const std::exception& failure) {
       spdlog::error("reload failed: {}", failure.what());
       response = http::Response::error(dynamic_cast<const InputError*>(&failure) != nullptr ? 400 : 500,
                                        failure.what());

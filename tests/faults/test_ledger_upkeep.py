@@ -22,6 +22,11 @@ def three_origins():
     return {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
 
+def reaches(mesh, gateway):
+    answer = mesh.ask(timeout=3)
+    return answer.status == 200 and mesh.address[gateway].endswith("." + answer.receipt["peer"])
+
+
 def test_a_keyed_request_is_refused_within_two_seconds_without_a_majority():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
     client = mesh.client_of("a1")
@@ -54,6 +59,40 @@ def test_removing_a_gateway_with_reloads_first_refuses_nothing(pause, gateways_f
     time.sleep(3)
     over.append(True)
     assert not tally(answer for answer in list(answers) if answer.status in (409, 503))
+
+
+def test_a_gateway_takes_clients_again_once_a_wrong_file_is_put_right():
+    mesh = Mesh().up()
+    sh("cp -r etc-c-1 earlier")
+    mesh.origins["b"] = ["b1"]
+    mesh.init()
+    mesh.reload("c-1", "a1", "s1")
+    mesh.start("b1")
+    mesh.await_ready()
+    require(until(lambda: reaches(mesh, "b1"), 20), "b1 got no client")
+    sh("cp earlier/* etc-c-1")
+    require(mesh.on("c-1", "reload").code == 0, "the earlier file was refused")
+    mesh.reload("c-1")
+    time.sleep(2)
+    assert until(lambda: reaches(mesh, "b1"), 30)
+
+
+def test_a_gateway_without_a_seat_gets_clients_when_no_service_uses_the_ledger():
+    mesh = Mesh(three_origins(), extra="[gateway]\ndrain_s = 1\n[gateway.service.payments]\nledger = false\n").up()
+    mesh.must("ledger retire a")
+    require(until(lambda: mesh.local("a1").get("ledger", {}).get("voter") == "no seat", 30), "a1 kept its seat")
+    mesh.restart("a1")
+    mesh.await_ready()
+    assert until(lambda: reaches(mesh, "a1"), 20)
+
+
+def test_a_reload_that_fails_on_the_file_system_blocks_no_later_one():
+    mesh = Mesh().up()
+    sh("ln -sf loop etc-s1/slots.txt; ln -s slots.txt etc-s1/loop")
+    code, text = mesh.on("s1", "reload")
+    assert code == 1 and "slots.txt" in text
+    sh("rm etc-s1/slots.txt")
+    mesh.reload("s1")
 
 
 @pytest.mark.slow

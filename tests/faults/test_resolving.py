@@ -420,6 +420,27 @@ def test_a_copy_of_an_export_frees_nothing_once_a_later_payment_has_succeeded():
     assert states(mesh, ["charged", "unpaid"], headers=first) == ["done", "freed"]
 
 
+def test_a_later_payment_dates_an_export_although_its_key_is_quoted():
+    mesh = Mesh().up()
+    mesh.lose(['"unpaid"'])
+    require(mesh.ask(key='"later"').status == 200, "the payment failed")
+    export(['"later"', 500])
+    assert recipe(mesh) == [0, 0, 0]
+    assert states(mesh, ['"unpaid"']) == ["freed"]
+
+
+def test_an_export_that_lacks_a_path_with_ids_frees_nothing_there():
+    mesh = Mesh().up()
+    require([mesh.ask(path, key).status for path, key in (("/orders/16/capture", "captured"), ("/pay", "paid"))] == [200, 200], "no answers")
+    require(mesh.ask("/orders/17/capture?hang_up=1", "unpaid").status == 502, "the outcome was not lost")
+    require(until(lambda: "unpaid" in mesh.ctl("ledger lost").text, 10), "the outcome is not listed")
+    time.sleep(0.5)
+    export(["paid", 500])
+    assert recipe(mesh) == [0, 1, 1]
+    export(["captured", 500], ["paid", 500])
+    assert recipe(mesh) == [0, 0, 0]
+
+
 def test_a_long_account_is_listed_whole():
     mesh, account = Mesh(extra=ACCOUNTS).up(), "merchant-" * 20
     require(mesh.ask(key="paid", headers={"Account": account}).status == 200, "the payment failed")

@@ -1,0 +1,26 @@
+#include "ledger/key_editions.hpp"
+
+#include <gtest/gtest.h>
+
+namespace seawall::ledger {
+namespace {
+
+TEST(KeyEditions, CatchingUpOnceIsEnough) {
+  using enum KeyEditions::Evidence;
+  config::MeshConfig mesh;
+  mesh.services.emplace_back().name = "payments";
+  KeyEditions editions(1);
+  editions.configure(mesh, "a");
+  const auto admits_after = [&](KeyEditions::Evidence evidence) {
+    editions.weigh(evidence);
+    return editions.admit({.service = "payments"}, Instant()) != nullptr;
+  };
+  EXPECT_FALSE(admits_after(awaited));
+  EXPECT_TRUE(admits_after(none_against));
+  EXPECT_TRUE(admits_after(awaited));
+  EXPECT_FALSE(admits_after(against));
+  EXPECT_FALSE(admits_after(awaited));
+}
+
+}  // namespace
+}  // namespace seawall::ledger
