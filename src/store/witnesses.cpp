@@ -10,6 +10,8 @@ void Witnesses::hear(config::NodeId gateway, Mark mark, Instant asked, Instant n
   const Answer answer{asked, mark, former};
   Answer& latest = answers_.try_emplace(gateway, answer).first->second;
   latest = std::max(latest, answer);
+  // This gateway cannot go back. The others must not either, or controllers that miss it would disagree.
+  if (former == Mark{}) adopted_ = std::max(adopted_, mark.epoch.founded_ms);
   settle(now);
 }
 

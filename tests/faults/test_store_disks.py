@@ -147,21 +147,21 @@ def test_a_forced_store_that_no_gateway_witnessed_outranks_the_old_one_after_a_r
     assert "192.0.2.3" in listed(mesh)
 
 
-def replace_the_controller_and_bring_it_back(meanwhile):
-    mesh = Mesh().up()
+def replace_the_controller_and_bring_it_back(meanwhile, origins=None):
+    mesh = Mesh(origins).up()
     mesh.must("rules add drop 192.0.2.1")
     mesh.stop("c-1")
     run_in_place_of_the_controller(mesh, ["c-2"])
-    mesh.reload("a1", "s1")
+    mesh.reload(*mesh.gateways(), "s1")
     require(until(lambda: is_on_hold(mesh), 30), "the log was not put on hold")
     meanwhile(mesh)
 
     mesh.controllers = ["c-1", "c-2"]
     mesh.init()
-    mesh.reload("a1", "s1", "c-2")
+    mesh.reload(*filter(mesh.pids, mesh.gateways()), "s1", "c-2")
     mesh.install("c-1")
     mesh.start("c-1")
-    require(until(lambda: mesh.local("c-1").get("store", {}).get("state") == "serving", 60), "it does not serve")
+    assert until(lambda: mesh.local("c-1").get("store", {}).get("state") == "serving", 60)
     return mesh
 
 
@@ -175,6 +175,19 @@ def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back():
     assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
     require(until(lambda: mesh.ctl("steering pin withdraw s1 --force").code == 0, 30), "the pin is refused")
     assert until(lambda: not mesh.router.routes(), 20)
+
+
+def test_a_controller_that_was_replaced_by_mistake_serves_although_a_gateway_that_never_knew_it_is_down():
+    def wipe_a_gateway_and_kill_it(mesh):
+        mesh.kill("c1", wipe=True)
+        mesh.start("c1")
+        require(until(Path("state-c1/store-mark").exists, 30), "the gateway witnesses nothing")
+        time.sleep(1)  # for its answer
+        mesh.kill("c1")
+        require(until(lambda: not mesh.pids("c1"), 20), "the gateway lives on")
+    mesh = replace_the_controller_and_bring_it_back(wipe_a_gateway_and_kill_it, THREE_ORIGINS)
+    assert until(lambda: all_serve(mesh), 40)
+    assert not mesh.router.answers_syn(1, "192.0.2.1")
 
 
 def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
