@@ -350,6 +350,15 @@ void Helm::import(State imported, Instant now) {
   next.shaping_tries_left = imported.shaping_tries_left;
   take_overrides(next, imported);
   next.stamp_changes(state_, *layout_, term_);
+  for (size_t link = 0; link < next.pins.size(); ++link) {
+    // A pin that this store had lost keeps its own stamp, since a site that is away may hold a later one.
+    const Layout::Link& pinned = layout_->links[link];
+    const std::string& site = layout_->sites[pinned.site].name;
+    const Stamp first = stamp_of(imported.stamps[site], pinned.name);
+    if (next.pins[link] != state_.pins[link] && first > stamp_of(stamps(pinned.site), pinned.name) &&
+        first.term < term_)
+      next.stamps[site][pinned.name] = first;
+  }
   if (imported.plan != imported.posture) next.overloaded_at = now;
   if (imported.clients.total_activity() > state_.clients.total_activity()) {
     // What was learnt elsewhere goes before what is announced here now. Our own flaps are the ones that

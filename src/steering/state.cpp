@@ -134,6 +134,7 @@ void write_overrides(json& document, const State& state, const Layout& layout) {
   for (size_t site = 0; site < state.drained.size(); ++site) {
     if (state.drained[site]) document["drained"].push_back(layout.sites[site].name);
   }
+  document["stamps"] = state.stamps;
 }
 
 void read_overrides(const json& document, State& state, const Layout& layout) {
@@ -154,6 +155,7 @@ void read_overrides(const json& document, State& state, const Layout& layout) {
       state.other_drains.insert(name);
     }
   }
+  state.stamps = document.value("stamps", state.stamps);
 }
 
 /// The links and sites that this mesh had when it exported the plan. None if it is no export of this mesh.
@@ -167,8 +169,8 @@ std::set<std::string> former_names(const json& exported, const Layout& layout) {
 }
 
 void check_keys(const json& exported) {
-  constexpr std::array kKeys = {"format", "plan",    "posture", "mode",
-                                "pins",   "drained", "learnt",  "shaping_tries_left"};
+  constexpr std::array kKeys = {"format", "plan",   "posture",           "mode", "pins", "drained",
+                                "stamps", "learnt", "shaping_tries_left"};
   for (const auto& [key, value] : exported.items()) {
     if (std::ranges::count(kKeys, key) == 0)
       throw InputError("a plan has no key \"{}\"; its keys are {}", key, fmt::join(kKeys, ", "));
@@ -271,7 +273,6 @@ json save_state(const State& state, const Layout& layout, Instant now) {
   json saved = export_plan(state, layout, now);
   for (const auto& [name, lever] : state.other_pins) saved["pins"][name] = to_string(lever);
   for (const std::string& name : state.other_drains) saved["drained"].push_back(name);
-  saved["stamps"] = state.stamps;
   saved["held_back"] = state.held_back;
   saved["common_gateways"] = state.common_gateways;
   saved["reluctance"] = state.reluctance;
@@ -296,7 +297,6 @@ std::string dump_within(json saved, size_t max_bytes) {
 
 State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
-  state.stamps = saved.value("stamps", state.stamps);
   if (!saved.contains("stamps")) state.stamp_changes(State(layout, now), layout, 0);  // from 0.2.0
   state.held_back = saved.value("held_back", state.held_back);
   state.common_gateways = saved.value("common_gateways", state.common_gateways);

@@ -165,6 +165,21 @@ def test_a_drain_that_the_store_lost_outlives_a_pin_that_is_given_while_the_site
     assert until(lambda: drains(mesh)[0], 10)
 
 
+def test_an_import_replaces_no_later_pin_of_a_site_that_is_down():
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    command(mesh, "steering pin prepend-1 s2 --force", [1, 2])
+    mesh.must("steering export plan.json")
+    command(mesh, "steering pin withdraw s2 --force", [1])
+    time.sleep(1)
+    mesh.kill("s2")
+    mesh.kill("c-1", wipe=True)
+    mesh.start("c-1")
+    command(mesh, "steering import plan.json", [1])
+    mesh.start("s2")
+    assert until(lambda: mesh.json("steering")["sites"][1]["links"][0]["lever"] == "withdraw", 20)
+    assert list(mesh.router.routes()) == [1]
+
+
 def test_a_drained_site_stays_drained_on_the_disk_of_another():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)], "s3": [link(3)]}).up()
     command(mesh, "drain s1", [2, 3])

@@ -237,6 +237,25 @@ TEST_F(HelmTest, ANewStoresCommandOutranksALostOneForTheSameDrainOrPinOnly) {
   EXPECT_FALSE(helm->state().drained[1]);
 }
 
+TEST_F(HelmTest, AnImportedPinYieldsToALaterOneThatOnlyItsSiteKnows) {
+  const LinkIndex link = layout->sites[1].links[0];
+  const auto pin = [&](Lever lever) {
+    helm->pin({link}, lever, false, now);
+    return SiteOverrides{.pins = {{layout->links[link].name, lever}}, .stamps = helm->stamps(1)};
+  };
+  const SiteOverrides earlier = pin(Lever::withdraw);
+  pin(Lever::announce);
+  const nlohmann::json exported = export_plan(helm->state(), *layout, now);
+  const SiteOverrides later = pin(Lever::withdraw);
+
+  take_over(State(*layout, now), 1);
+  helm->import(read_exported_plan(exported, *layout, now), now);
+  EXPECT_FALSE(helm->recall(1, earlier, now));
+  EXPECT_EQ(helm->state().pins[link], Lever::announce);
+  EXPECT_TRUE(helm->recall(1, later, now));
+  EXPECT_EQ(helm->state().pins[link], Lever::withdraw);
+}
+
 TEST_F(HelmTest, RefusesADrainWhileNoTransitIsSure) {
   adjust = [](SiteIndex, SiteReport& report) { report.usable.assign(2, false); };
   run_for(1s);
