@@ -33,8 +33,11 @@ std::string write_backup(const Book& book, LogTime now) {
   for (const Record& record : records) {
     if (std::exchange(list, record.list) != record.list)
       text += fmt::format("[{}]\n", book.list_names()[list.value]);
-    text +=
-        to_string(record) + (record.expires == 0 ? "\n" : fmt::format(" for {}s\n", record.expires - now));
+    text += to_string(record);
+    // A new rule has up to a second more than it was given.
+    if (record.expires != 0)
+      text += fmt::format(" for {}s", std::min(record.expires - now, kLongestLifetime));
+    text += '\n';
   }
   return text += fmt::format("{}\n", kLastLine);
 }

@@ -157,22 +157,14 @@ class TableReader {
   explicit TableReader(std::string_view column) : wanted_column_(column) {}
 
   void take(const Row& row) {
-    if (is_comment(trim_start(row.text))) return note_comment(row.text);
+    if (is_comment(trim_start(row.text))) {
+      note_comment(row.text);
+      return column_ ? take_unless_comment(row) : early_comments_.push_back(row);
+    }
     if (row.text.find_first_not_of(",;\t| \"") == std::string_view::npos) return;
     if (!column_ && !find_column(row)) return;
-    if (!headings_.empty() && row.text == headings_.back().text) return;
-    const std::string_view text = *column_ == 0 ? trim_start(row.text) : row.text;
-    const Fields fields = split(text, *column_ == 0 ? kSeparators : separator_);
-    last_entry_ = field_at(fields, *column_);
-    const std::string entry_text = extent_column_ ? join_entry(last_entry_, field_at(fields, *extent_column_))
-                                                  : std::string(last_entry_);
-    const std::vector<Prefix> entry = parse_list_entry(entry_text);
-    if (entry.empty()) fail_entry(row.line, is_entry(last_entry_) ? entry_text : last_entry_);
-    if (headings_.empty()) check_one_entry(row, fields);
-    if (!extent_column_ && is_network(last_entry_, field_at(fields, *column_ + 1))) ++rows_like_networks_;
-    check_prefix_count(prefixes_.size());
-    prefixes_.insert(prefixes_.end(), entry.begin(), entry.end());
-    ++entries_;
+    for (const Row& early : std::exchange(early_comments_, {})) take_unless_comment(early);
+    if (headings_.empty() || row.text != headings_.back().text) take_entry(row);
   }
 
   std::vector<Prefix> finish(std::string_view file) && {
@@ -201,6 +193,36 @@ class TableReader {
   }
 
  private:
+  void take_entry(const Row& row) {
+    const std::string_view text = *column_ == 0 ? trim_start(row.text) : row.text;
+    const Fields fields = split(text, *column_ == 0 ? kSeparators : separator_);
+    last_entry_ = field_at(fields, *column_);
+    const std::string entry_text = extent_column_ ? join_entry(last_entry_, field_at(fields, *extent_column_))
+                                                  : std::string(last_entry_);
+    const std::vector<Prefix> entry = parse_list_entry(entry_text);
+    if (entry.empty()) fail_entry(row.line, is_entry(last_entry_) ? entry_text : last_entry_);
+    if (headings_.empty()) check_one_entry(row, fields);
+    if (!extent_column_ && is_network(last_entry_, field_at(fields, *column_ + 1))) ++rows_like_networks_;
+    check_prefix_count(prefixes_.size());
+    prefixes_.insert(prefixes_.end(), entry.begin(), entry.end());
+    ++entries_;
+  }
+
+  /// A spreadsheet's row begins as a comment does if its first cell is empty, or such as "#N/A".
+  void take_unless_comment(const Row& row) {
+    if (*column_ == 0) return;
+    const std::string_view text = trim_start(row.text);
+    const std::string_view field = field_at(split(row.text, separator_), *column_);
+    const bool is_spaced = text.size() > 1 && absl::ascii_isspace(text[1]);
+    if (text.starts_with(separator_)) {
+      if (is_entry(field) || (!is_spaced && resembles_entry(field))) take_entry(row);
+    } else if (text.starts_with('#') && !is_spaced && is_entry(field)) {
+      throw InputError(
+          "line {}: this may be a row or a comment; put its first cell in quotes, or a space after the #",
+          row.line);
+    }
+  }
+
   void note_comment(std::string_view comment) {
     const std::vector<std::string> words =
         absl::StrSplit(view(comment), absl::ByAnyChar("#;:, \t"), absl::SkipEmpty());
@@ -278,6 +300,7 @@ class TableReader {
 
   std::string_view wanted_column_;
   std::vector<Row> headings_;
+  std::vector<Row> early_comments_;  // until the column is known
   std::optional<size_t> column_;
   std::optional<size_t> extent_column_;  // of the last address, netmask or prefix length
   size_t rows_like_networks_ = 0;

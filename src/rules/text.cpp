@@ -25,7 +25,6 @@ constexpr std::array<std::string_view, 8> kFlags = {"fin", "syn", "rst", "psh", 
 constexpr std::array<std::pair<std::string_view, std::uint8_t>, 5> kProtocols = {
     {{"icmp", 1}, {"tcp", kTcp}, {"udp", kUdp}, {"gre", 47}, {"icmpv6", 58}}};
 constexpr std::uint8_t kSyn = 0x02;
-constexpr absl::Duration kLongestLifetime = absl::Hours(24 * 3650);
 
 std::optional<size_t> find_word(Names names, std::string_view word) {
   const auto found = std::ranges::find_if(names, [&](auto name) { return is_word(word, name); });
@@ -240,7 +239,7 @@ LogTime parse_lifetime(std::string_view text) {
   const bool parsed =
       absl::ParseDuration(lower, &lifetime) && (!in_days || lower.find_first_of("hms") + 1 == lower.size());
   if (in_days) lifetime *= 24;
-  if (!parsed || lifetime < absl::Seconds(1) || lifetime > kLongestLifetime) {
+  if (!parsed || lifetime < absl::Seconds(1) || lifetime > absl::Seconds(kLongestLifetime)) {
     throw InputError("{} is not a time from 1s to 3650d, such as 90s, 1h30m or 7d", quote(text));
   }
   return absl::ToInt64Seconds(lifetime);

@@ -26,6 +26,8 @@ PacketFacts parse_packet(std::string_view line, std::uint16_t default_port);
 /// The IPv4 source that a dual-stack server logs as "::ffff:192.0.2.7". Any other stays as it is.
 Prefix unmapped(const Prefix& source);
 
+constexpr LogTime kLongestLifetime = 3650 * 24 * 3600;
+
 /// "90s", "1h30m" or "7d", in seconds.
 LogTime parse_lifetime(std::string_view text);
 

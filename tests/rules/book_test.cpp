@@ -189,6 +189,11 @@ TEST_F(BookTest, AnUndoWithoutFingerprintsBringsBackNoRuleThatWasRemovedLater) {
   EXPECT_THAT(lines(write(untouched).applied.served), ElementsAre("allow 10.0.0.5/32", "allow 10.0.0.6/32"));
 }
 
+TEST_F(BookTest, ABackupOfTheLongestLifetimeCanBeRead) {
+  change("b", "10.0.0.1 for 3650d");
+  EXPECT_EQ(read_backup(write_backup(book, world.now)).records.at(0).expires, kLongestLifetime);
+}
+
 TEST_F(BookTest, ABackupRestoresEveryList) {
   change("b", "10.0.0.1 for 1m\nlimit 3 2001:db8::/32 ttl 4");
   change("protected", "allow 10.9.0.0/16");

@@ -51,6 +51,20 @@ TEST(ListFile, EveryFormGivesTheSameEntries) {
   for (const std::string_view file : files) EXPECT_EQ(read(file), "192.0.2.0/24 198.51.100.7/32") << file;
 }
 
+TEST(ListFile, ARowThatBeginsAsACommentDoesIsNeverSkipped) {
+  for (const std::string_view file : {
+           "Ticket;Reason;IP\r\n4411;cards;192.0.2.1\r\n;cards;192.0.2.2\r\n",
+           "Ticket;Reason;IP\n;cards;192.0.2.1\n4412;cards;192.0.2.2\n",
+           "; a note\nTicket;Reason;IP\n;;192.0.2.1\n; see; also; example.com\n1; cards; 192.0.2.2\n",
+           "#,Reason,IP\n\"#1\",cards,192.0.2.1\n# 2,cards,192.0.2.9\n3,cards,192.0.2.2\n",
+           "; 192.0.2.8\n192.0.2.1\n#192.0.2.9\n;x;192.0.2.9\n192.0.2.2\n",
+       })
+    EXPECT_EQ(read(file), "192.0.2.1/32 192.0.2.2/32") << file;
+  for (const std::string_view file : {"1;a;192.0.2.1\n#N/A;a;192.0.2.2\n",
+                                      "n,ip\n#1,192.0.2.1\n2,192.0.2.2\n", "1;a;192.0.2.1\n;a;192.0.2.256\n"})
+    EXPECT_THAT([&] { read(file); }, ThrowsMessage<InputError>(HasSubstr("line 2"))) << file;
+}
+
 TEST(ListFile, ARangeBecomesTheFewestPrefixes) {
   EXPECT_EQ(read("192.0.2.10-192.0.2.17"), "192.0.2.10/31 192.0.2.12/30 192.0.2.16/31");
   EXPECT_EQ(read("192.0.2.0/25 - 192.0.3.0/24\n"), "192.0.2.0/23");
