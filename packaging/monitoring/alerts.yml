@@ -71,9 +71,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No controller leads. Traffic is served, but rules and announcements cannot change, and restarted nodes wait."
-      - alert: SeawallNodeDown
+      - alert: SeawallRulesOnHold
         expr: >-
-          max by (peer, role) (seawall_node_up) == 0
+          max(seawall_rules_on_hold) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The store has lost rules, and none can change until `seawall rules restore` or `resume`."
+      - alert: SeawallNodeDown
+        # A controller that is cut off still hears itself.
+        expr: >-
+          max by (peer, role) (seawall_node_up
+          unless on (instance, peer) label_replace(seawall_store_leading, "peer", "$1", "instance", "(.*)")) == 0
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -57,6 +57,30 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations: { summary: Over a fifth of the sites announce nothing. See `seawall status`. }
 
+  - name: A controller that only hears itself is down, and a log on hold is an alarm
+    interval: 1m
+    input_series:
+      - { series: 'seawall_store_leading{instance="a"}', values: 1+0x10 }
+      - { series: 'seawall_store_leading{instance="b"}', values: 0+0x10 }
+      - { series: 'seawall_node_up{instance="a", peer="a", role="controller"}', values: 1+0x10 }
+      - { series: 'seawall_node_up{instance="a", peer="b", role="controller"}', values: 1+0x4 0+0x5 }
+      - { series: 'seawall_node_up{instance="b", peer="b", role="controller"}', values: 1+0x10 }
+      - { series: 'seawall_rules_on_hold{instance="a"}', values: 0+0x4 1+0x5 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: SeawallNodeDown, exp_alerts: [] }
+      - { eval_time: 4m, alertname: SeawallRulesOnHold, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: SeawallNodeDown
+        exp_alerts:
+          - exp_labels: { severity: warning, peer: b, role: controller }
+            exp_annotations: { summary: No controller hears the controller b. }
+      - eval_time: 7m
+        alertname: SeawallRulesOnHold
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: The store has lost rules, and none can change until `seawall rules restore` or `resume`.
+
   - name: A moment's refusals of keys, or one greedy address, are no alarm
     interval: 15s
     input_series:
