@@ -52,7 +52,7 @@ class Uplinks : public flows::Edge {
   UniqueFd frame_socket_;
   std::vector<Neighbour> neighbours_;  // by link
   ReturnPaths paths_;
-  bool knows_sessions_ = false;  // An understudy never does.
+  bool knows_sessions_ = false;  // Not until the first update.
 };
 
 }  // namespace seawall::site

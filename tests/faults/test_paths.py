@@ -2,6 +2,7 @@
 import contextlib
 import os
 import select
+import signal
 import socket
 import threading
 import time
@@ -133,7 +134,35 @@ def test_waiting_clients_outlive_their_sites_uplink_though_the_nearest_site_has_
     assert tally(together(lambda n: clients[n].ask("/pay?delay=3", f"k{n}", timeout=25), range(10))) == {"200": 10}
 
 
-def test_a_waiting_client_outlives_a_reload_that_gives_its_links_number_to_a_peer():
+def test_a_waiting_client_outlives_the_restart_of_a_drained_site_whose_session_is_over_ipv6():
+    over_ipv6 = link(1, prefer=200, address="2001:db8:1::1", local_address="2001:db8:1::2")
+    mesh = Mesh(sites={"s1": [over_ipv6], "s2": [link(2)]})
+    mesh.router.config = mesh.router.config.replace("ipv4 { import", "ipv4 { extended next hop on; import")
+    mesh.up()
+    require(until(lambda: len(mesh.router.routes()) == 2, 30), "a route is missing")
+    client, may_answer = waiting_client(mesh)
+    require(until(lambda: mesh.ctl("drain s1").code == 0, 20), "the drain was refused")
+    require(until(lambda: 1 not in mesh.router.routes(), 20), "the site did not withdraw")
+    mesh.must("restart s1")
+    may_answer.set()
+    assert is_answered(client)
+
+
+def waiting_client(mesh):
+    """Returns it, and an event that lets the application answer."""
+    client, may_answer = mesh.client(), threading.Event()
+    mesh.handle_with(lambda request: (request.read_body(), may_answer.wait(60), request.answer()))
+    client.connect().sendall(request_bytes(key="pay"))
+    require(until(lambda: mesh.runs("pay"), 10), "the request did not arrive")
+    time.sleep(0.5)  # it is acknowledged
+    return client, may_answer
+
+
+def is_answered(client):
+    return select.select([client.sock], [], [], 15)[0] and client.sock.recv(12) == b"HTTP/1.1 200"
+
+
+def reload_that_gives_a_waiting_clients_link_number_to_a_peer():
     transit, peer = link(1), link(4, relation="peer")
     mesh = Mesh(sites={"s1": [transit]})
     mesh.router.add_link("s1", peer)
@@ -142,15 +171,24 @@ def test_a_waiting_client_outlives_a_reload_that_gives_its_links_number_to_a_pee
     mesh.router.force_route(1)
     mesh.sites["s1"].insert(0, peer)
     mesh.init()
-    client, may_answer = mesh.client(), threading.Event()
-    mesh.handle_with(lambda request: (request.read_body(), may_answer.wait(40), request.answer()))
-    client.connect().sendall(request_bytes(key="pay"))
-    require(until(lambda: mesh.runs("pay"), 10), "the request did not arrive")
+    client, may_answer = waiting_client(mesh)
     mesh.reload()
     require(until(lambda: 4 in mesh.router.routes(), 20), "the peer has no route")
     time.sleep(1)  # the site hears of the session
+    return mesh, client, may_answer
+
+
+def test_a_waiting_client_outlives_a_reload_that_gives_its_links_number_to_a_peer():
+    _, client, may_answer = reload_that_gives_a_waiting_clients_link_number_to_a_peer()
     may_answer.set()
-    assert select.select([client.sock], [], [], 15)[0] and client.sock.recv(12) == b"HTTP/1.1 200"
+    assert is_answered(client)
+
+
+def test_a_waiting_client_is_reset_after_a_reload_that_gives_its_links_number_to_a_peer():
+    mesh, client, _ = reload_that_gives_a_waiting_clients_link_number_to_a_peer()
+    for worker in mesh.workers("a1"):
+        os.kill(worker, signal.SIGKILL)
+    assert until(client.was_closed, 15)
 
 
 def test_a_paused_reader_that_shrank_its_buffer_survives_a_move():

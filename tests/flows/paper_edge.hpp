@@ -34,6 +34,7 @@ class PaperEdge : public Edge {
   }
   void set_doors(const Endpoint&, const std::optional<Doors>& fresh) override { doors = fresh; }
   void send(ByteView ip, Link) override { sent.emplace_back(ip.begin(), ip.end()); }
+  [[nodiscard]] std::vector<Link> dead_ends() const override { return without_way_out; }
 
   size_t capacity = SIZE_MAX;
   size_t room_for_gone = 0;
@@ -42,6 +43,7 @@ class PaperEdge : public Edge {
   std::array<std::vector<filter::CookieKeys>, filter::kGatewaySlots> former_keys;
   std::optional<Doors> doors;
   std::vector<Bytes> sent;
+  std::vector<Link> without_way_out;
 
  private:
   void answer(const packet::TcpPacket& syn);

@@ -48,6 +48,16 @@ TEST_F(Connections, GetTheirAnswerThroughAnotherSiteWhenTheWayToTheirsIsCongeste
   EXPECT_GT(sites[2]->logic.counts().replies, 0);
 }
 
+TEST_F(Connections, KeepTheirPeerAtASiteWithoutTransitWhileOtherSitesLoseMore) {
+  const Call made = call();
+  sites[0]->edge.without_way_out = {kAnyLink};
+  advance(1s);
+  for (size_t site = 0; site < kCount; ++site)
+    gateways[0]->mesh.sessions[sites[site]->mesh.self()].loss = site == 0 ? 0.2 : 0.7;
+  EXPECT_TRUE(carries(made.server.socket, made.client, "answer"));
+  EXPECT_EQ(sites[1]->logic.counts().replies + sites[2]->logic.counts().replies, 0);
+}
+
 TEST_F(Connections, AreKnownToARestartedSiteBeforeItIsCaughtUp) {
   const Call made = call();
   delays = [&](const auto& letter) { return letter.from.id == gateways[0]->mesh.self() && letter.reliable; };

@@ -380,7 +380,9 @@ std::optional<Duration> ConnectionTable::revisit_lingering(const Reminder& remin
   // reset confirms ours, and an ACK draws another from the kernel.
   if (state.tracker.reset_is_unconfirmed()) {
     send_reset(reminder.flow, state);
-    router_.reply(state.way, probe_to_client(reminder.flow, reminder.cookie, state.tracker.received()));
+    // The first went unanswered, so the link may no longer reach the client.
+    const WayIn way{state.way.site, reminder.wait > kFirstWait ? kAnyLink : state.way.link};
+    router_.reply(way, probe_to_client(reminder.flow, reminder.cookie, state.tracker.received()));
   }
   return wait;
 }

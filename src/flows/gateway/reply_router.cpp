@@ -36,8 +36,8 @@ mesh::NodeId ReplyRouter::carrier_of(mesh::NodeId site) const {
 
 void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
   if (loss_towards(way.site) > kTolerableLoss || dead_ends_.contains(way)) {
-    const auto [entry, is_new] = stand_ins_.try_emplace(way.site);
-    if (is_new) entry->second = stand_in_for(way.site);
+    const auto [entry, is_new] = stand_ins_.try_emplace(way);
+    if (is_new) entry->second = stand_in_for(way);
     if (entry->second != way.site) way = {entry->second, kAnyLink};
   }
   send_frame(mesh_, carrier_of(way.site), {kind, way.link, ip});
@@ -48,12 +48,13 @@ double ReplyRouter::loss_towards(mesh::NodeId site) const {
   return peer != nullptr && peer->reachable ? peer->loss : 1;
 }
 
-mesh::NodeId ReplyRouter::stand_in_for(mesh::NodeId site) const {
-  const config::Site* troubled = config_.find_site(site);
+mesh::NodeId ReplyRouter::stand_in_for(WayIn way) const {
+  const config::Site* troubled = config_.find_site(way.site);
   const Location place = troubled == nullptr ? Location() : troubled->location;
   // Loss counts in steps, so that distance decides between sites that are about as well off.
   const auto rank = [&](const config::Site& other) {
-    return std::tuple(!reaches(other.id), dead_ends_.contains({other.id, kAnyLink}),
+    const WayIn way_out{other.id, other.id == way.site ? way.link : kAnyLink};
+    return std::tuple(!reaches(other.id), dead_ends_.contains(way_out),
                       static_cast<int>(loss_towards(other.id) / kTolerableLoss),
                       distance_km(place, other.location));
   };

@@ -42,11 +42,11 @@ class ReplyRouter {
   void send(Frame::Kind kind, WayIn way, ByteView ip);
   [[nodiscard]] mesh::NodeId carrier_of(mesh::NodeId site) const;
   [[nodiscard]] double loss_towards(mesh::NodeId site) const;
-  [[nodiscard]] mesh::NodeId stand_in_for(mesh::NodeId site) const;
+  [[nodiscard]] mesh::NodeId stand_in_for(WayIn way) const;
 
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
-  absl::flat_hash_map<mesh::NodeId, mesh::NodeId> stand_ins_;
+  absl::flat_hash_map<WayIn, mesh::NodeId> stand_ins_;
   absl::flat_hash_set<mesh::NodeId> understudied_;
   absl::flat_hash_map<WayIn, Instant> dead_ends_;  // When each was last reported.
 };
