@@ -10,6 +10,9 @@ run. Should that be refused, the client gets 502 as before, since the first host
 **Not fixed** without a key. The host would have to wait for the home's "go" before it sends anything. That adds a round trip between origins to every detour, within the same
 1.5 s and just when origins are full, and the host can still die while the "go" is on its way. The 502 says no more than that the outcome is unknown, which is true.
 
+**A try** had the home hold a request without a key until the host's word came. The test passed. But with 80 ms between origins, such a detour took 247 ms in place of 167. And a host of 0.2.0 says no word,
+so in an upgrade a detour to one got 503 after 1.7 s, where it gets 200 today. It was not kept. Once 0.2.0 need not be served, it would narrow the window from 0.4 s to a round trip.
+
 **Cost.** One more small message for each detour. Such a request waits up to 1.5 s longer.
 
 **Tests.** The last four of `tests/faults/test_repeats.py`. That without a key is expected to fail.

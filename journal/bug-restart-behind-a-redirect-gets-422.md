@@ -8,11 +8,19 @@
 | --- | --- |
 | Came at the head of a long upload, and so counted as a rejection | It is stored, with a digest of as much of the body as had come |
 | Was stored before a change of account or name, and followed after it | What the former scope knows outranks the present one's `mismatch` |
-| Is listed in `declining_statuses` | **Open.** The manual no longer recommends that without saying so |
+| Is listed in `declining_statuses` | It leaves a trace under a key of its own, which is read in place of a 422 |
 
-The same happens wherever a declined request differs from the one that then runs, as with curl's digest authentication, whose first try has no body.
+**The trace.** The first request must run again while its follower has not, and be replayed once it has. That seemed to need two keys claimed at once. It does not: the real key alone decides what runs,
+and the trace only changes what a refused request is told. So nothing waits for it to be written. In 150 chains, each sent twice at once and then again while a gateway was killed, nobody got 422 and no payment ran twice.
 
-The last wants the first request to run again while its follower has not, and to be replayed once it has. Those are two keys, and the ledger cannot claim two at once: a retry that frees the first can cross a follower that takes the second.
-No fix was tried in code.
+**A failed try** stored a listed redirect like any other. The test passed, but the three clients for which one lists it all failed: a new token got 409, so did a client back from a login server,
+and one back from a waiting room was replayed the redirect.
 
-**Tests.** In tests/faults/test_redirect_chains.py: `at_its_head`, `after_a_change_of_account`, and `listed_as_declining`, which is expected to fail.
+**Cost.** Only in a service that lists 307 or 308: a ledger entry for each such answer, and a second claim before each 422.
+
+**Open.**
+
+- A declined request that was not redirected, such as the first try of curl's digest authentication, which has no body. The same trace would serve, but any stranger's 401 would then take room in every ledger.
+- The 422 remains where no trace was written or is read: a gateway of 0.2.0 had either request, the gateway died or lost its majority just then, or the source had used up its share of the ledger's space.
+
+**Tests.** In tests/faults/test_redirect_chains.py: `at_its_head`, `after_a_change_of_account`, `listed_as_declining` and `only_to_its_own_request`. `behind_a_challenge` is expected to fail.

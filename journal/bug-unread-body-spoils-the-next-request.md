@@ -6,7 +6,14 @@
 
 **Fix.** Without a 100, a connection is not reused after a body that drew a status of 300 or more, or that came with GET, HEAD, OPTIONS or DELETE.
 
-**Open** for a handler that accepts a POST without reading it. Every ordinary payment looks the same, so only an end to all reuse would cover it.
+**Open** for a handler that accepts a POST without reading it. Every ordinary payment looks the same. Two fixes were built, each made the test pass, and neither was kept. The figures are from one run each on a busy machine.
+
+| Try | What it did |
+| --- | --- |
+| Reuse no connection after a body | 3,000 POSTs to nginx took 3,000 connections in place of one. The gateway's CPU time rose from 1.3 to 2.5 s and nginx's from 0.2 to 0.6 s. Under TLS they rose from 1.7 to 21 s and from 0.4 to 13 s. Every server would pay that for the habit of one |
+| End each body with an empty line, so that such a server rejects what is left at once | `http.server` closes on that line after a body that it has read too, and the close races with the next request. 2 of 1,500 ordinary payments got 502, and none without it. RFC 9112 also forbids the line |
+
+Under `expect_continue` this server says 100 before its handler runs, so that shows nothing either.
 
 **Cost.** A new connection to the application after each such answer, a declined card included. The old one is reset, and so holds no port.
 

@@ -7,8 +7,8 @@ tests/faults/test_look_alikes.py plays the other history for those of test_repea
 | --- | --- | --- |
 | Two merchants send one key and one body under two tokens, and the second gets 409 | One merchant retries with a refreshed token. Running it charges twice. `account_header` says which header tells them apart | `two_merchants` |
 | A client that is known only by its address reads another's answer, if key, body and headers are all equal | A retry that leaves by another NAT address, which must get the answer | `only_by_its_address` |
-| A request runs behind a refusal that its client never read | One that is sent after reading the refusal. TCP acknowledges both alike. Only closing after every refusal ends it, and that answers overload with handshakes | `never_read` |
-| A key that was claimed and not sent stays lost after a power cut | One that was sent just before the cut. A durable mark of "sent" would double each request's wait, and the same gap would follow that mark | `after_a_power_cut` |
+| A request runs behind a refusal that its client never read | One that is sent after reading the refusal. TCP acknowledges both alike. [Closing after every refusal](bug-request-behind-an-unread-refusal.md) ends it, and most connections too | `never_read` |
+| A key that was claimed and not sent stays lost after a power cut | One that was sent just before the cut. A durable mark of "sent" would double each request's wait, and the same gap would follow that mark. [Claiming later](bug-unsent-keys-after-a-power-cut.md) only narrows it | `after_a_power_cut` |
 | Two voters stop together, one reboots, and their range waits for the other | [One that is back on an old disk](bug-two-voters-stop-together.md) | `majority_of_origins` |
 | A payment runs again after a 429 that followed it | [A 429 that came instead](bug-declining-statuses.md) | `before_a_429` |
 | A retry gets a stored 503 with `Retry-After` | [A proxy's error page for a charge that timed out](bug-declining-statuses.md) | `met_a_503` |
@@ -19,7 +19,7 @@ tests/faults/test_look_alikes.py plays the other history for those of test_repea
 | A detour without a key gets 502 and never ran | [A host that is only frozen](bug-502-for-a-detour-that-never-ran.md) | `without_a_key` |
 
 An answer over 1 MiB gets 409 on a repeat (`large_answer`). That is a stated limit, and nothing runs twice. Every voter stores every answer, so some limit must
-stay, and a higher one only lets one client push out others' answers sooner.
+stay, and [a higher one](bug-large-answer-is-not-replayed.md) lets one client hold up others' payments.
 
 `init` passes a new service on a port that another has just left. It works offline, and only the ledger knows whether those keys have expired or were given up. The gateways' refusal changes nothing and names the cause (`reused_port_that_the_gateways`).
 

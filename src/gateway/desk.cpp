@@ -79,7 +79,11 @@ void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
   const admission::Decision screened =
       admission_.screen(request, Instant(Duration(question.behind_since_ns())), ledger_lag);
   if (screened.is_refusal()) return refuse(id, refusal_for(screened), screened.move_client);
-  const Case& opened = cases_[id] = {request, screened, question.passage().hops(), question.has_keyed()};
+  Case& opened = cases_[id] = {request, screened, question.passage().hops(), question.has_keyed()};
+  if (!question.keyed().trace_key().empty()) {
+    opened.trace = std::make_unique<wire::Question>(question);
+    opened.trace->mutable_keyed()->set_key(question.keyed().trace_key());
+  }
   // One whose time is up already is admission's to judge, once its key is claimed.
   if (opened.is_claiming && screened.deadline > screened.screened)
     claim_deadlines_.emplace(screened.deadline, id);
@@ -103,7 +107,30 @@ void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
 
 void Desk::claim(CaseId id, const wire::Question& question) {
   ledger_.claim(keyed_request(question), lifetime_.guard([this, id](ledger::Decision decision) {
+    const auto found = cases_.find(id);
+    if (decision.verdict == ledger::Verdict::mismatch && found != cases_.end() && found->second.trace)
+      return look_for_trace(id, *found->second.trace);
     on_claim(id, std::move(decision));
+  }));
+}
+
+// A redirect that declines leaves the key to the request that follows it. A client that then starts again
+// must not be told to use a new key, so the redirect is kept under a key of its own.
+void Desk::keep_trace(const wire::Question& trace, const wire::Report& report) {
+  ledger_.claim(keyed_request(trace), [report](ledger::Decision decision) {
+    if (!decision.claim) return;
+    decision.claim->mark_sent();
+    decision.claim->complete(report.answer(), report.status());
+  });
+}
+
+// A trace only changes what a request is told. It never lets one run.
+void Desk::look_for_trace(CaseId id, const wire::Question& trace) {
+  ledger_.claim(keyed_request(trace), lifetime_.guard([this, id](ledger::Decision decision) {
+    using enum ledger::Verdict;
+    const bool is_missing =
+        decision.verdict == proceed || decision.verdict == outcome_lost || decision.verdict == run_elsewhere;
+    on_claim(id, is_missing ? ledger::Decision{mismatch} : std::move(decision));
   }));
 }
 
@@ -252,6 +279,9 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
   if (report.outcome() == wire::Report::RECEIVED) return;
   std::optional<ledger::Claim> claim = std::move(found->second.claim);
   const admission::SourceId source = found->second.request.source;
+  if (found->second.trace && report.key_unused() && report.has_answer() &&
+      admission_.may_store(source, report.answer().size()))
+    keep_trace(*found->second.trace, report);
   cases_.erase(found);
   if (report.outcome() == wire::Report::UNSENT) {
     on_ended(worker, report.ticket());

@@ -57,6 +57,8 @@ class Desk {
     bool is_claiming = false;
     std::optional<ledger::Claim> claim;
     std::shared_ptr<admission::Permit> permit;  ///< Until the request is known to have been read.
+    /// The request under its `trace_key`, if it has one.
+    std::unique_ptr<proxy::wire::Question> trace;
   };
 
   using Deadline = std::pair<Instant, CaseId>;
@@ -68,6 +70,8 @@ class Desk {
   };
 
   void claim(CaseId id, const proxy::wire::Question& question);
+  void keep_trace(const proxy::wire::Question& trace, const proxy::wire::Report& report);
+  void look_for_trace(CaseId id, const proxy::wire::Question& trace);
   void on_early_claim(CaseId id, ledger::Decision decision);
   void on_claim(CaseId id, ledger::Decision decision);
   void ask_permit(CaseId id, const Case& open_case);

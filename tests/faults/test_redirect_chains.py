@@ -33,12 +33,34 @@ def test_an_upload_that_was_redirected_at_its_head_may_start_again():
     assert follow(mesh, body=body) == ["307 replay", "200 replay"]
 
 
-@pytest.mark.open_bug("a declined request leaves no trace, so beside its follower it looks like another request")
 def test_a_client_may_start_again_behind_a_redirect_that_is_listed_as_declining():
     mesh = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up()
     mesh.handle_with(moved)
     require(follow(mesh) == ["307", "200"], "the payment failed")
     assert mesh.ask("/old", "pay").status == 307
+
+
+def test_a_declining_redirect_is_replayed_only_to_its_own_request_once_the_key_is_taken():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up()
+    mesh.handle_with(moved)
+    assert [mesh.ask("/old", "pay").label for _ in range(2)] == ["307", "307"]
+    assert follow(mesh) == ["307", "200"]
+    for client in map(mesh.client_of, mesh.gateways()):
+        assert until(lambda: [client.ask(path, "pay").label for path in ("/old", "/pay")] == ["307 replay", "200 replay"], 10)
+    assert mesh.ask("/old", "pay", headers={"Authorization": "new"}).label == "409 key_in_use"
+    for _ in range(2):
+        assert until(lambda: mesh.ask("/old", "pay", body=b"amount=7").label == "422 key_mismatch", 10)
+    assert mesh.runs("pay") == 4
+
+
+@pytest.mark.open_bug("only a redirect leaves a trace, since a stranger's 401 must take no room in the ledger")
+def test_a_client_may_start_again_behind_a_challenge():
+    """As with curl --digest, whose first try has no body."""
+    mesh = Mesh().up()
+    mesh.handle_with(lambda request: pay(request) if request.headers["Authorization"] else request.answer(401 if request.key else 200))
+    require(mesh.ask(key="pay", body=b"").status == 401, "no challenge came")
+    require(mesh.ask(key="pay", headers={"Authorization": "Digest"}).status == 200, "the payment failed")
+    assert mesh.ask(key="pay", body=b"").status != 422
 
 
 def test_a_redirect_may_be_followed_after_a_change_of_account():

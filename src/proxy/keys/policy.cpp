@@ -1,6 +1,8 @@
 #include "proxy/keys/policy.hpp"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 
 #include <array>
 #include <ranges>
@@ -52,6 +54,13 @@ std::string host_of(const Head& request, const Sender& sender) {
   std::string host = absl::AsciiStrToLower(*request.find("Host"));
   if (host.ends_with(sender.uses_tls ? ":443" : ":80")) host.erase(host.rfind(':'));
   return host;
+}
+
+/// One for each request under a key.
+std::string trace_key(const wire::Question::Keyed& keyed) {
+  const std::string request =
+      absl::StrJoin({keyed.key(), keyed.method(), keyed.host(), keyed.target(), keyed.body_digest()}, "\n");
+  return "declined-redirect-" + absl::BytesToHexString(digest_of(request));
 }
 
 template <class Range>
@@ -118,6 +127,9 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
   keyed.set_target(request.target);
   keyed.set_cookies(cookies_of(request));
   keyed.set_body_digest(std::move(body_digest));
+  if (std::ranges::any_of(declining_, ledger::is_redirect) ||
+      std::ranges::any_of(declining_with_retry_after_, ledger::is_redirect))
+    keyed.set_trace_key(trace_key(keyed));
   return keyed;
 }
 

@@ -245,10 +245,11 @@ bool Exchange::on_head(const Head& head, bool ends_at_once) {
   status_ = head.status;
   if (keyed_ && service_->keys.declines(head)) {
     keyed_ = false;
+    leaves_trace_ = ledger::is_redirect(status_);
     ticket_.leave_key_unused();
   }
   if (!ends_at_once) ticket_.report_received();
-  return keyed_;
+  return keyed_ || leaves_trace_;
 }
 
 // To decline leaves the key unused, and so free for the silent host.
@@ -261,6 +262,7 @@ bool Exchange::withholds(const Head& head) const {
 // A redirect is stored all the same, or its follower would take the key, and a retry be told to use a new
 // one.
 void Exchange::on_answer(const Answer* copy) {
+  if (leaves_trace_) return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest()));
   if (!keyed_) return ticket_.report_answered(status_, std::nullopt);
   if (relay_->answers_whole_request() || (copy != nullptr && onward_of(request_.head(), copy->head)))
     return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));

@@ -91,8 +91,9 @@ class Exchange final : Relay::Policy {
   std::optional<std::uint32_t> refused_by_;  // the host of its first detour
   bool held_back_ = false;
   bool has_bad_key_ = false;
-  bool is_in_doubt_ = false;  // a silent host may yet run it, so no refusal can say that it will not run
-  bool keyed_ = false;        // until the application declines
+  bool is_in_doubt_ = false;   // a silent host may yet run it, so no refusal can say that it will not run
+  bool keyed_ = false;         // until the application declines
+  bool leaves_trace_ = false;  // its answer is a redirect that declines
   std::string key_;
   Relay* relay_ = nullptr;  // while it runs
   int status_ = 0;          // of the application's answer
