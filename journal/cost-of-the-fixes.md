@@ -30,4 +30,18 @@ Each commit is judged by its own lab, and the later is the stricter. No run exce
 | `over-cap`: 503s, where a reset at the SYN would be better | 3,007, 3,055, 2,894 | 2,292, 2,315, 2,114 |
 
 All five promises were kept, but for 4 needless refusals in one run of the default `slow-app`. Another of those was short of CPU. The demand in `slow-app` never exceeds the caps,
-so their use is not judged there. The mission is worse on all three seeds; why has not been traced.
+so their use is not judged there. The mission is worse on all three seeds.
+
+## The mission again
+
+The lab's links had changed too, so each program was run in each lab: 68f4c9e and 851d91f, seeds 611 to 616 at 1:2000, four side by side on 8 cores each. All 24 runs kept the five promises.
+
+| Lab | Programs | On time, by seed | Mean |
+| --- | --- | --- | --- |
+| Old | Old | 98.67, 98.87, 99.16, 98.68, 99.29, 97.93% | 98.77% |
+| Old | New | 98.94, 98.66, 98.99, 98.80, 98.45, 98.47% | 98.72% |
+| New | Old | 98.69, 99.01, 98.94, 98.71, 99.09, 98.70% | 98.86% |
+| New | New | 98.70, 98.75, 98.77, 98.74, 98.85, 98.49% | 98.72% |
+
+The gap of 0.6 points did not come back. What is left is about 0.1, with the new programs behind in 7 of 12 pairs. Two costs showed in every pair: the median wait is 3 to 21 ms longer, at about 250 ms,
+and a site takes 12 to 17% more CPU. Which fixes cause them has not been traced.

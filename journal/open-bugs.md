@@ -6,12 +6,12 @@ The README lists the open bugs that have a test. Model testers and the developer
 
 | Part | Bug |
 | --- | --- |
-| Store | Relayed writes, but for rules, are refused at a round trip over 1.5 s. A site that has not heard the new store's leader for 10 s may obey a replaced one. One panic of etcd is unexplained. Damage that removes keys with their checksums, or that came before the upgrade, is not seen. A relayed rule write that was never repeated may run late. Silent sites on lossy links cannot be told from full links |
-| Refusals | Bursts of hundreds of TLS handshakes at a busy worker are partly refused. After a crash, a handler that never ends keeps up to four permits. A few stray refusals were never traced. The door takes 5 s to reopen after an overload, whatever the load. Starved machines can be taken for dead |
-| Memory | Decoders of streams that begin together, small bodies and data out of order are not shared out by source. A controller grew by 1 KB a write in a soak of 36 minutes, and was not seen to level off |
-| Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, forged SYNs can lock out a /24, and more. Another program's unbound UDP socket at a site can be reached from ports 53 and 123 |
-| Connections | A lost connection still hangs if its client only waits, or a flood hides it. [Uploads of 30 KB on full links](survival-before-the-reset.md) time out |
-| Sites | A command from a leader whose clock was far ahead outranks later ones after a store is lost. Some cards hide headers from the filter. Load is not reported in a handover, nor split between two route servers that both have the prefixes |
+| Ledger | A gateway with an empty disk cannot try its `ledger.key` in an upgrade while no answer is stored anywhere. A retired origin's gateway gets no clients until a voting one is upgraded. A removed gateway's notice does not cover a request of over 3 s. A voter seldom finds one damaged answer. `resolve-all done` fails once, changing nothing, if a gateway has just frozen. `show` calls a key unused if its account is typed in a form that no request can have |
+| Store | One panic of etcd is unexplained. Damage from before the upgrade is not seen. A call to a controller that has just frozen may run late. A command to a new, empty store can be lost if its controller stops before a gateway hears, and the former store returns. The pins of an export of 0.2.0 replace later ones of a site that is down |
+| Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. Unfinished heads are not counted by source |
+| HTTP | A cut range of a coded answer can give 504 on a detour. A block labelled `CRL` or `PKCS7` stops a gateway, and `init` does not notice it |
+| Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, and more |
+| Sites | Some cards hide headers from the filter. A transit that drops replies while its session is up is not noticed. In `advise` mode a link that the plan holds back stays withdrawn when the last transit fails. `rules list --within` does not read `::ffff:a.b.c.d` as IPv4 |
 
 [The judges](what-the-judges-allow.md) still allow things that the promises do not. [The work that was set aside](unreleased-work.md) names a few more bugs.
 
