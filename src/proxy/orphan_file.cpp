@@ -55,13 +55,14 @@ void OrphanFile::save(Instant now) {
   const auto is_alike = [](const auto& present, const auto& saved) {
     return present.first == saved.first && present.second < saved.second + kTimeSlack;
   };
-  if (is_saving_ || std::ranges::equal(connections, saved_, is_alike)) return;
+  if (is_saving_ || (!has_failed_ && std::ranges::equal(connections, saved_, is_alike))) return;
   saved_ = std::move(connections);
   is_saving_ = true;
   disk_.run([file = file_, connections = saved_] { return write(file, connections); },
             [this](const Outcome<bool>& outcome) {
               is_saving_ = false;
-              if (!outcome.value) spdlog::warn("{}", outcome.error);
+              if (!outcome.value && !has_failed_) spdlog::warn("{}", outcome.error);
+              has_failed_ = !outcome.value;
             });
 }
 

@@ -32,6 +32,7 @@ class OrphanFile {
   std::function<Connections(Instant)> list_;
   Connections saved_;
   bool is_saving_ = false;
+  bool has_failed_ = false;
   ThreadPool disk_;
   Ticker saving_;
 };

@@ -179,6 +179,13 @@ TEST_F(Archives, AreWithheldIfAMaskWouldSpoilAStoredEntry) {
   }
 }
 
+TEST_F(Archives, AreWithheldIfAMaskWouldSpoilAStoredEntryInAMessageOfGrpc) {
+  const std::string file = stored_zip_entry("db at 10.0.0.40 failed");
+  const std::string message = std::string{0, 0, 0, 0, static_cast<char>(file.size())} + file;
+  for (size_t part_bytes = 1; part_bytes <= message.size(); ++part_bytes)
+    EXPECT_EQ(relayed(message, part_bytes, {{"Content-Type", "application/grpc-web"}}).step, Step::failed);
+}
+
 TEST_F(Archives, PassWholeWhereverTheSearchIsGivenUp) {
   std::mt19937_64 random(1);
   const std::string file = packed(2, packed(1, rows(random, 20'000))) + " at 10.0.0.4";

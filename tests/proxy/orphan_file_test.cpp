@@ -24,5 +24,21 @@ TEST(OrphanFile, KeepsTheKernelsTimesOnlyUntilAReboot) {
   EXPECT_EQ(OrphanFile::read(path), (OrphanFile::Connections{{connection, Instant()}}));
 }
 
+TEST(OrphanFile, IsWrittenOnceTheDiskTakesIt) {
+  const TempDirectory directory;
+  const Path path = directory.path() / "state" / "unconfirmed";
+  const OrphanFile::Connections connections{
+      {{Endpoint::parse("10.0.0.1:40000").value(), Endpoint::parse("10.0.0.2:8080").value()}, Instant(90s)}};
+  Loop loop;
+  int rounds = 0;
+  const OrphanFile file(loop, path, [&](Instant) {
+    if (++rounds == 2) create_directory(path.parent_path());
+    return OrphanFile::Connections(connections);
+  });
+  for (const Instant deadline = Clock::now() + 30s; !exists(path) && Clock::now() < deadline;)
+    loop.run_for(10ms);
+  EXPECT_EQ(OrphanFile::read(path), connections);
+}
+
 }  // namespace
 }  // namespace seawall::proxy

@@ -200,6 +200,22 @@ TEST_P(Ranges, A206ThatIsNoRangeOfBytesIsAWholeBody) {
   }
 }
 
+TEST_P(Ranges, APageIsNotCutThoughBytesWereAskedFor) {
+  const std::string page = noise(900);
+  const std::string range = "Content-Range: 0-24/319\r\n";
+  always(answer_text(206, page, range));
+  EXPECT_EQ(get("bytes=0-").body, page);
+  always(answer_text(206, coded("gzip", page),
+                     range + "Content-Type: application/json\r\nContent-Encoding: gzip\r\n"));
+  EXPECT_EQ(get("bytes=0-", "gzip").body, coded("gzip", page));
+}
+
+TEST_P(Ranges, KeepsItsLastByteThoughTheTotalIsOneTooLow) {
+  const std::string body = noise(12'000'000).substr(0, 12'000'000);
+  always(answer_text(206, body, "Content-Range: bytes 0-11999999/11999999\r\n"));
+  EXPECT_TRUE(get("bytes=100-").body == body.substr(100));
+}
+
 TEST_P(Ranges, AFileKeepsItsPlacesThoughItsServerOffersNoRanges) {
   const std::string rest = noise(20'000);
   always(answer_text(200, "10.20.1.23\n" + rest,

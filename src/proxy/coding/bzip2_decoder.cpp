@@ -37,7 +37,7 @@ class Bzip2Decoder final : public Decoder {
 
  private:
   void take(std::string_view& input) {
-    const std::string_view offered = input.substr(0, kStepBytes);
+    const std::string_view offered = input.substr(0, kSlowStepBytes);
     stream_.next_in = const_cast<char*>(offered.data());  // it is only read
     stream_.avail_in = offered.size();
     stream_.avail_out = 0;
@@ -48,7 +48,7 @@ class Bzip2Decoder final : public Decoder {
   }
 
   void give(std::string& text) {
-    std::array<char, kStepBytes> part;
+    std::array<char, kSlowStepBytes> part;
     stream_.avail_in = 0;
     stream_.next_out = part.data();
     stream_.avail_out = part.size();

@@ -35,6 +35,8 @@ class Decoder {
  public:
   enum class Step : std::uint8_t { went_on, needs_input, broken };
   static constexpr size_t kStepBytes = size_t{128} << 10;
+  /// xz and bzip2 take about as long for this.
+  static constexpr size_t kSlowStepBytes = size_t{16} << 10;
 
   /// For gzip, deflate, br or zstd. Null for any other name.
   static std::unique_ptr<Decoder> of(std::string_view coding);

@@ -20,7 +20,7 @@ class XzDecoder final : public Decoder {
 
   Step step(std::string_view& input, std::string& text) override {
     if (input.empty() && is_drained_) return Step::needs_input;
-    std::array<std::uint8_t, kStepBytes> part;
+    std::array<std::uint8_t, kSlowStepBytes> part;
     stream_.next_in = as_bytes(input).data();
     stream_.avail_in = input.size();
     stream_.next_out = part.data();

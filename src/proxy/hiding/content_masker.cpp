@@ -112,6 +112,13 @@ void ContentMasker::fix_length() {
 }
 
 bool ContentMasker::mask(std::string& part, bool is_last) {
+  const bool can_edit = !archives_.has_stored_entry();
+  const size_t edits_before = text_.edits();
+  text_.options.spares_harmless = !can_edit;
+  return search(part, is_last) && (can_edit || text_.edits() == edits_before);
+}
+
+bool ContentMasker::search(std::string& part, bool is_last) {
   if (is_framed_) {
     if (!was_on_) return !hider_->is_on();  // its messages have not been followed
     // A message's own coding would pass for an archive.
@@ -126,13 +133,10 @@ bool ContentMasker::mask(std::string& part, bool is_last) {
     part += rest;
     return true;
   }
-  const bool can_edit = !archives_.has_stored_entry();
   if (!archives_.step(part, is_last)) return false;
   const bool ends_message = base64_frames_ && base64_frames_->follow(part);
-  const size_t edits_before = text_.edits();
-  text_.options.spares_harmless = !can_edit;
   text_.mask(part, ends_message || (is_last && !is_busy()));
-  return can_edit || text_.edits() == edits_before;
+  return true;
 }
 
 bool ContentMasker::mask_messages(std::string_view input, std::string& out) {

@@ -33,6 +33,7 @@ class ContentMasker {
   ArchiveSearch& archives() { return archives_; }
 
  private:
+  bool search(std::string& part, bool is_last);
   bool mask_messages(std::string_view input, std::string& out);
   bool finish_compressed(std::string& out);
 

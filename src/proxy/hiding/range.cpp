@@ -94,11 +94,21 @@ Range::~Range() {
   if (own_fields_) request_.fields = std::move(*own_fields_);
 }
 
+// A list's page is written so too, whatever unit was asked for.
+bool Range::counts_bytes(const Head& answer, std::string_view field, std::optional<std::uint64_t> length) {
+  const std::optional<Asked> sent = parse(field.substr(0, field.find('/')));
+  if (!sent || !sent->first || !sent->last) return false;
+  if (length && codings_of(answer).empty()) return *length <= *sent->last - *sent->first + 1;
+  const std::string* type = answer.find("Content-Type");
+  return type == nullptr || !contains_ignoring_case(*type, "json");
+}
+
 void Range::tidy(Head& answer, std::optional<std::uint64_t> length) const {
   if (!sent_from_ || answer.status != 206) return;
   if (const std::string* field = answer.find("Content-Range")) {
-    const size_t start = field->find_first_not_of("= ", starts_ignoring_case(*field, "bytes") ? 5 : 0);
-    if (start != std::string::npos && absl::ascii_isdigit((*field)[start]))
+    const bool has_unit = starts_ignoring_case(*field, "bytes");
+    const size_t start = field->find_first_not_of("= ", has_unit ? 5 : 0);
+    if (start != std::string::npos && (has_unit || counts_bytes(answer, *field, length)))
       answer.set("Content-Range", "bytes " + field->substr(start));
   } else if (length > 0U && codings_of(answer).empty()) {
     answer.set("Content-Range", absl::StrCat("bytes ", *sent_from_, "-", *sent_from_ + *length - 1, "/*"));
@@ -125,7 +135,8 @@ bool Range::on_head(Head& answer, std::optional<std::uint64_t> length) {
   if (!sent || !sent->first || !sent->last) return false;
   total_ = read_offset(value.substr(slash + 1));
   // Some state the end, and not the last byte.
-  piece_ = {*sent->first, *sent->last + (sent->last == total_ ? 0 : 1)};
+  const bool states_end = sent->last == total_ && length != *sent->last + 1 - *sent->first;
+  piece_ = {*sent->first, *sent->last + (states_end ? 0 : 1)};
   at_ = piece_->begin;
   is_whole_ = piece_->begin == 0 && piece_->end == total_;
   const bool has_doubtful_offsets = !length && needs_length(answer);

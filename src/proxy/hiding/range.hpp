@@ -53,6 +53,8 @@ class Range {
   };
 
   static std::optional<Asked> parse(std::string_view bounds);
+  /// Of a Content-Range that names no unit.
+  static bool counts_bytes(const Head& answer, std::string_view field, std::optional<std::uint64_t> length);
   void on_whole_body(const Head& answer, std::uint64_t length);
   [[nodiscard]] Span wanted() const;
   [[nodiscard]] bool is_too_far() const;

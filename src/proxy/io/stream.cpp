@@ -19,6 +19,7 @@ namespace seawall::proxy {
 namespace {
 
 constexpr int kReadsPerTurn = 16;
+constexpr Duration kWorkOfARead = 50us;
 constexpr Duration kProgressPeriod = 1s;
 
 /// All zeros if the kernel will not say.
@@ -203,8 +204,10 @@ Io Stream::try_receive() {
   return result;
 }
 
-bool Stream::must_give_way() {
-  if (pipe_ || ++reads_in_a_row_ <= kReadsPerTurn) return false;  // a pipe holds only its window
+bool Stream::must_give_way(Duration worked) {
+  if (pipe_) return false;  // which holds only its window
+  reads_in_a_row_ += 1 + static_cast<int>(worked / kWorkOfARead);
+  if (reads_in_a_row_ <= kReadsPerTurn) return false;
   poller_.repeat_events(socket_.get());
   return true;
 }

@@ -63,8 +63,8 @@ class Stream final : Poller::Listener {
   Io try_receive();
   Task<Io> receive(Instant deadline);
   /// Call between reads, so that a fast peer cannot keep the worker from its other connections. If it is
-  /// true, wait: the fiber is woken in a later turn.
-  bool must_give_way();
+  /// true, wait: the fiber is woken in a later turn. `worked` is the time that decoding has just taken.
+  bool must_give_way(Duration worked = {});
   /// Removes what was sent from the front of `bytes`. After `blocked`, offer the same bytes again.
   Io try_send(std::string_view& bytes);
   /// Gives up if the peer takes nothing for as long as `patience`. `meanwhile` is called before each wait,

@@ -195,9 +195,10 @@ Task<Relay::Flow> Relay::advance(Instant until) {
     if (result != Io::done) co_return result == Io::blocked ? Flow::paused : Flow::cut;
     body_->add(std::exchange(parser.body(), {}), parser.done());
   }
+  const Instant began = Clock::now();
   step_ = body_->step();
   if (!window_.follow(*body_)) step_ = BodyMasker::Step::failed;
-  if (step_ == BodyMasker::Step::went_on && request_.client().must_give_way())
+  if (step_ == BodyMasker::Step::went_on && request_.client().must_give_way(Clock::now() - began))
     co_await fiber_.wait(Fiber::kNever);
   if (step_ != BodyMasker::Step::done && step_ != BodyMasker::Step::failed &&
       !(body_->keeps_places() && range_.can_stop_after(body_->output().size())))

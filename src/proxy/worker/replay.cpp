@@ -66,9 +66,11 @@ class Replay {
   }
 
   Task<Step> advance() {
+    const Instant began = Clock::now();
     const Step step = body_->step();
     is_short_of_memory_ |= !window_.follow(*body_);
-    if (step == Step::went_on && client_.must_give_way()) co_await fiber_.wait(Fiber::kNever);
+    if (step == Step::went_on && client_.must_give_way(Clock::now() - began))
+      co_await fiber_.wait(Fiber::kNever);
     co_return is_short_of_memory_ ? Step::failed : step;
   }
 

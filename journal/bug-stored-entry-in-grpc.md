@@ -1,0 +1,9 @@
+# A mask spoilt an uncompressed ZIP entry within a gRPC message
+
+**Found by** a model tester. The file arrived under a 200, and failed its checksum.
+
+**Cause.** [The rule for such entries](bug-mask-spoils-a-stored-entry.md) was applied only to bodies without frames.
+
+**Fix.** It now covers both, at the same cost: an address in any later message cuts the stream.
+
+**Test.** `Archives.AreWithheldIfAMaskWouldSpoilAStoredEntryInAMessageOfGrpc`.
