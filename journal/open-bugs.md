@@ -11,7 +11,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 | Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. Unfinished heads are not counted by source |
 | HTTP | A cut range of a coded answer can give 504 on a detour. A block labelled `CRL` or `PKCS7` stops a gateway, and `init` does not notice it |
 | Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, and more |
-| Sites | Some cards hide headers from the filter. A transit that drops replies while its session is up is not noticed. In `advise` mode a link that the plan holds back stays withdrawn when the last transit fails. `rules list --within` does not read `::ffff:a.b.c.d` as IPv4 |
+| Sites | Some cards hide headers from the filter. A transit that drops replies while its session is up is not noticed. In `advise` mode a link that the plan holds back stays withdrawn when the last transit fails |
 
 [The judges](what-the-judges-allow.md) still allow things that the promises do not. [The work that was set aside](unreleased-work.md) names a few more bugs.
 

@@ -1,4 +1,5 @@
-"""Archives that take much to unpack."""
+"""Archives that take much to unpack, or lie within something else."""
+import base64
 import bz2
 import gzip
 import io
@@ -87,3 +88,31 @@ def test_downloads_that_are_slow_to_unpack_do_not_hold_up_a_payment(packer):
         background(lambda: mesh.ask("/file", method="GET", timeout=60))
     require(until(lambda: sum(receipt.path == "/file" for receipt in mesh.receipts) >= 16, 60), "the downloads did not begin")
     assert statistics.median(wait_s() for _ in range(5)) < 0.8
+
+
+def packed_log(mesh):
+    return gzip.compress(f"upstream {mesh.address['app-a']}:8080 failed\n".encode() * 20)
+
+
+@pytest.mark.open_bug("base64 is searched only for plain text")
+def test_an_address_does_not_pass_in_an_archive_in_base64():
+    mesh = Mesh().up()
+    require(download(mesh, packed_log(mesh)).status == 502, "it passed without base64 too")
+    text = base64.b64encode(packed_log(mesh))
+    assert text not in download(mesh, b'{"file": "%s"}' % text).body
+
+
+@pytest.mark.open_bug("a WebSocket's messages are searched only for plain text")
+def test_an_address_does_not_pass_in_an_archive_in_a_websocket():
+    mesh = Mesh().up()
+    packed, upgrade = packed_log(mesh), b"Upgrade: websocket\r\nConnection: Upgrade\r\n"
+
+    def handle(request):
+        request.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\n" + upgrade + b"\r\n\x82" + bytes([len(packed)]) + packed)
+        request.hang_up()
+    mesh.handle_with(handle)
+    sock = mesh.client().connect()
+    sock.sendall(b"GET / HTTP/1.1\r\nHost: pay.example\r\n" + upgrade + b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+    received = sock.makefile("rb").read()
+    require(b" 101 " in received, received)
+    assert packed not in received

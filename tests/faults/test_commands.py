@@ -204,3 +204,9 @@ def test_the_ledgers_commands_work_as_soon_as_payments_do():
     heal("b1")
     require(until(lambda: mesh.ask(key="pay").status == 200, 30, 0.02), "no payment ran")
     assert mesh.ctl("ledger show pay").text.startswith("answered")
+
+
+def test_a_list_is_searched_within_a_mapped_prefix():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 11.0.0.7")
+    assert "11.0.0.7" in mesh.must("rules list --within ::ffff:11.0.0.0/120")

@@ -87,8 +87,9 @@ void get_rules(const Call& call) {
                       .limit = given.number("limit", 1000, kMaxPage)};
   if (given.has("list")) selection.list = rules::list_name(given.text("list"));
   if (given.has("within")) {
-    selection.within = Prefix::parse(given.text("within"));
-    if (!selection.within) throw InputError("{} is not a prefix", rules::quote(given.text("within")));
+    const std::optional<Prefix> within = Prefix::parse(given.text("within"));
+    if (!within) throw InputError("{} is not a prefix", rules::quote(given.text("within")));
+    selection.within = rules::unmapped(*within);
   }
   answer_from_book(call, [selection, now = call.leader.clock()](const Book& book) {
     return list_rules(book, selection, now);
