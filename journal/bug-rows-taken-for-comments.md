@@ -7,6 +7,9 @@
 **Fix.** If the addresses are in a later column, a line that begins with the separator and has one there is a row. One that begins with `#` may as well be a row that was commented out, so the file is refused, unless a space follows.
 Such lines above the first plain row are judged once the column is known.
 
-**Cost.** A CSV whose rows are commented out by a bare `#` needs a space after it. One whose first cells are all empty is still refused, for want of entries.
+**A bug of that fix,** found by a model tester who gave 32 files to both releases. A row that was commented out by `;` was read a column early: the file was refused, or another column's address was blocked.
+Such a row has a cell more than the first, and is now skipped. `; 192.0.2.9` was blocked too; it may be either, and is refused unless the first row also has spaces.
 
-**Test.** `ListFile.ARowThatBeginsAsACommentDoesIsNeverSkipped`.
+**Cost.** A title, heading or total with an empty first cell is refused if it has a number or a dotted word in the column of addresses, as it is with commas. A CSV whose rows are commented out by a bare `#` needs a space after it. One whose first cells are all empty is still refused, for want of entries.
+
+**Tests.** `ListFile.ARowThatBeginsAsACommentDoesIsNeverSkipped`, `ListFile.ARowThatASemicolonCommentsOutBlocksNothing`.

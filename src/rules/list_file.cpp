@@ -212,9 +212,18 @@ class TableReader {
   void take_unless_comment(const Row& row) {
     if (*column_ == 0) return;
     const std::string_view text = trim_start(row.text);
-    const std::string_view field = field_at(split(row.text, separator_), *column_);
+    const Fields fields = split(row.text, separator_);
+    const std::string_view field = field_at(fields, *column_);
     const bool is_spaced = text.size() > 1 && absl::ascii_isspace(text[1]);
     if (text.starts_with(separator_)) {
+      // A row that was commented out has a cell more, and its address a column later.
+      if (fields.size() > split(first_row_, separator_).size() && is_entry(field_at(fields, *column_ + 1)))
+        return;
+      if (is_spaced && is_entry(field) && !absl::StrContains(view(first_row_), "; ")) {
+        throw InputError(
+            "line {}: this may be a row or a comment; begin a comment with #, and a row with no space",
+            row.line);
+      }
       if (is_entry(field) || (!is_spaced && resembles_entry(field))) take_entry(row);
     } else if (text.starts_with('#') && !is_spaced && is_entry(field)) {
       throw InputError(
@@ -253,6 +262,7 @@ class TableReader {
       if (headings_.size() > kMaxHeadingRows) fail_entry(headings_.front().line, headings_.front().text);
       return false;
     }
+    first_row_ = row.text;
     if (*column_ > 0 && separator_ == "\t" && is_entry(trim_start(row.text))) column_ = 0;
     for (const Row& heading : headings_) {
       const Fields fields = split(heading.text, *column_ == 0 ? kSeparators : separator_);
@@ -305,6 +315,7 @@ class TableReader {
   std::optional<size_t> extent_column_;  // of the last address, netmask or prefix length
   size_t rows_like_networks_ = 0;
   std::string_view separator_;
+  std::string_view first_row_;
   std::vector<Prefix> prefixes_;
   size_t entries_ = 0;
   std::string_view last_entry_;

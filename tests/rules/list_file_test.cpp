@@ -65,6 +65,15 @@ TEST(ListFile, ARowThatBeginsAsACommentDoesIsNeverSkipped) {
     EXPECT_THAT([&] { read(file); }, ThrowsMessage<InputError>(HasSubstr("line 2"))) << file;
 }
 
+TEST(ListFile, ARowThatASemicolonCommentsOutBlocksNothing) {
+  EXPECT_EQ(read("a;2027-01-01;192.0.2.1\n;b;2027-01-02;192.0.2.9\n"), "192.0.2.1/32");
+  EXPECT_EQ(read(";b.example;192.0.2.9\na.example;192.0.2.1\n"), "192.0.2.1/32");
+  EXPECT_EQ(read("a;10.0.0.1;192.0.2.1\n;b;10.0.0.2;192.0.2.9\n", "3"), "192.0.2.1/32");
+  EXPECT_EQ(read("a;192.0.2.1;10.0.0.1\n;192.0.2.2;10.0.0.2\n", "2"), "192.0.2.1/32 192.0.2.2/32");
+  EXPECT_EQ(read("a; 192.0.2.1\n; 192.0.2.2\n"), "192.0.2.1/32 192.0.2.2/32");
+  EXPECT_THAT([] { read("a;192.0.2.1\n; 192.0.2.9\n"); }, ThrowsMessage<InputError>(HasSubstr("line 2")));
+}
+
 TEST(ListFile, ARangeBecomesTheFewestPrefixes) {
   EXPECT_EQ(read("192.0.2.10-192.0.2.17"), "192.0.2.10/31 192.0.2.12/30 192.0.2.16/31");
   EXPECT_EQ(read("192.0.2.0/25 - 192.0.3.0/24\n"), "192.0.2.0/23");
