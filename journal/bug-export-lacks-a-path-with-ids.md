@@ -8,6 +8,6 @@
 
 **Not taken.** Only the second kind: `/merchants/7/pay` would then pass with another merchant's export.
 
-**Left.** Ids without a digit, and the first request of its kind at a gateway.
+**Left.** Ids without a digit (`ids_have_no_digit`), and the first request of its kind at a gateway.
 
 **Test.** `test_an_export_that_lacks_a_path_with_ids_frees_nothing_there`.

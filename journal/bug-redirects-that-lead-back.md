@@ -11,7 +11,7 @@
 **Fix.** A stored redirect also says where it came from. A request that has that host and target may be a retry, and runs nowhere further down unless it shows a cookie that was set from that step on.
 A request that differs only in its fields walks on too, and keeps its 409 if it fits no step, since a 422 would tell it to take a new key. Where only the spelling changes, the new spelling marks the follower.
 
-**Left.** A chain that leads back without a new cookie is replayed in a loop, like a redirect to the same URL. Node and requests resolve `%2e%2e` in a `Location`, and Node a backslash or a byte that is not UTF-8, otherwise than libcurl does; they get 422 there, as do curl and Go after a redirect that only drops a bare `?`, and nothing runs.
+**Left.** A chain that leads back without a new cookie is replayed in a loop, like a redirect to the same URL. Node and requests resolve `%2e%2e` in a `Location`, and Node a backslash or a byte that is not UTF-8, otherwise than libcurl does; they get 422 there, as do curl and Go after a redirect that only drops a bare `?`, and nothing runs (`common_clients_resolve`).
 
 **Cost.** A stored redirect holds its request's host and target, and its new cookies twice. A repeat of it under other headers takes one more lookup, or more along a chain.
 

@@ -39,3 +39,19 @@ def test_a_download_that_its_application_paces_outlives_a_stop(has_length):
         request.close_connection = True
     mesh.handle_with(export)
     assert mesh.ask("/export.csv", method="GET", timeout=30).label == "200"
+
+
+@pytest.mark.open_bug("NDJSON is taken for an endless stream, which a stop does not wait for")
+def test_a_slow_export_in_ndjson_outlives_a_stop():
+    mesh, line = Mesh(extra=SHORT).up(), b'{"amount": 500}\n'
+
+    def export(request):
+        mesh.processes["a1"].terminate()
+        request.answer(200, None, {"Content-Type": "application/x-ndjson"})
+        for _ in pieces():
+            request.chunk(line)
+        request.chunk(b"")
+    mesh.handle_with(export)
+    answer = mesh.ask("/export", method="GET", timeout=30)
+    require(any(receipt.path == "/export" for receipt in mesh.receipts), "the export did not begin")
+    assert (answer.label, answer.body) == ("200", line * PIECES)

@@ -105,3 +105,14 @@ def test_a_sick_application_that_serves_all_names_of_a_wildcard_is_taken_out():
     assert not until(lambda: not is_taken_out(mesh), 3)
     mesh.handle_with(serving(200))
     assert until(lambda: not is_taken_out(mesh), 12)
+
+
+@pytest.mark.open_bug("the check has no X-Forwarded-Proto, so it sees only the redirect to HTTPS")
+def test_a_sick_application_that_forces_https_is_taken_out():
+    def serving(status):
+        return lambda request: request.answer(status if request.headers["X-Forwarded-Proto"] == "https" else 301)
+    mesh = Mesh(services=[Service(port=443, tls="tls")], extra=CHECKED)
+    mesh.handle_with(serving(200))
+    mesh.up().handle_with(serving(503))
+    require(mesh.ask("/health", method="GET").status == 503, "the application is not sick")
+    assert until(lambda: is_taken_out(mesh), 12)

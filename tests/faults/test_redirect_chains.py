@@ -119,3 +119,12 @@ def test_a_redirect_may_only_respell_its_target():
     require(mesh.ask(first, "pay").status == 308, "no redirect came")
     assert mesh.ask(first, "pay", body=b"amount=500&try=2").label == "422 key_mismatch"
     assert [mesh.ask(path, "pay").label for path in (tidy, first, tidy)] == ["200", "308 replay", "200 replay"]
+
+
+@pytest.mark.open_bug("the gateway resolves the Location otherwise than the client, and answers its follower with 422")
+@pytest.mark.parametrize("first, location, followed", [("/old", "/v1/%2e%2e/pay", "/pay"), ("/pay?", "/pay", "/pay")], ids=["dots", "bare_query"])
+def test_a_redirect_may_be_followed_as_common_clients_resolve_it(first, location, followed):
+    mesh = Mesh().up()
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(308, b"", {"Location": location})) if request.path == first else pay(request))
+    require(mesh.ask(first, "pay").status == 308, "no redirect came")
+    assert mesh.ask(followed, "pay").label == "200"

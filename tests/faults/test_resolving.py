@@ -441,6 +441,19 @@ def test_an_export_that_lacks_a_path_with_ids_frees_nothing_there():
     assert recipe(mesh) == [0, 0, 0]
 
 
+@pytest.mark.open_bug("only a segment with a digit is taken for an id, so no earlier success vouches for this path")
+def test_an_export_that_lacks_a_path_whose_ids_have_no_digit_frees_nothing_there():
+    mesh = Mesh().up()
+    require([mesh.ask(path, key).status for path, key in (("/shops/acme/capture", "captured"), ("/pay", "paid"))] == [200, 200], "no answers")
+    require(mesh.ask("/shops/zenith/capture?hang_up=1", "charged").status == 502, "the outcome was not lost")
+    require(until(lambda: "charged" in mesh.ctl("ledger lost").text, 10), "the outcome is not listed")
+    time.sleep(0.5)
+    export(["paid", 500])
+    recipe(mesh)
+    mesh.ask("/shops/zenith/capture?hang_up=1", "charged")
+    assert mesh.runs("charged") == 1
+
+
 def test_a_long_account_is_listed_whole():
     mesh, account = Mesh(extra=ACCOUNTS).up(), "merchant-" * 20
     require(mesh.ask(key="paid", headers={"Account": account}).status == 200, "the payment failed")

@@ -190,6 +190,16 @@ def test_a_controller_that_was_replaced_by_mistake_serves_although_a_gateway_tha
     assert not mesh.router.answers_syn(1, "192.0.2.1")
 
 
+@pytest.mark.open_bug("a gateway that never knew the old store makes all keep the empty one")
+def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back_although_a_gateway_was_wiped():
+    def wipe_a_gateway(mesh):
+        mesh.kill("c1", wipe=True)
+        mesh.start("c1")
+        require(until(Path("state-c1/store-mark").exists, 30), "the gateway witnesses nothing")
+        time.sleep(1)  # for its answer
+    assert "192.0.2.1" in listed(replace_the_controller_and_bring_it_back(wipe_a_gateway, THREE_ORIGINS))
+
+
 def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
     def freeze(mesh):
         require(until(lambda: mesh.ctl("steering freeze").code == 0, 20), "the command is refused")
