@@ -22,5 +22,7 @@ and one back from a waiting room was replayed the redirect.
 
 - A declined request that was not redirected, such as the first try of curl's digest authentication, which has no body. The same trace would serve, but any stranger's 401 would then take room in every ledger.
 - The 422 remains where no trace was written or is read: a gateway of 0.2.0 had either request, the gateway died or lost its majority just then, or the source had used up its share of the ledger's space.
+- The first redirect stays the trace. If each `Location` differs, as with a ticket, a client that missed the first and paid behind the second is replayed the first, and gets 422 at its target. A model tester found this and the next; no fix was tried.
+- Once 307 and 308 are taken out of `declining_statuses`, no trace is looked for, so keys from before that reload get the 422. Looking always would cost every service a second claim before each 422.
 
-**Tests.** In tests/faults/test_redirect_chains.py: `at_its_head`, `after_a_change_of_account`, `listed_as_declining` and `only_to_its_own_request`. `behind_a_challenge` is expected to fail.
+**Tests.** In tests/faults/test_redirect_chains.py: `at_its_head`, `after_a_change_of_account`, `listed_as_declining` and `only_to_its_own_request`. `behind_a_challenge`, `location_varies` and `ceased_to_decline` are expected to fail.

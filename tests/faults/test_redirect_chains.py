@@ -1,4 +1,5 @@
 """A client that has followed a redirect, and starts again."""
+import itertools
 import time
 
 import pytest
@@ -51,6 +52,34 @@ def test_a_declining_redirect_is_replayed_only_to_its_own_request_once_the_key_i
     for _ in range(2):
         assert until(lambda: mesh.ask("/old", "pay", body=b"amount=7").label == "422 key_mismatch", 10)
     assert mesh.runs("pay") == 4
+
+
+@pytest.mark.open_bug("the first redirect stays the trace, although the client followed the second")
+def test_a_client_may_start_again_behind_a_declining_redirect_whose_location_varies():
+    mesh, tickets = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up(), itertools.count()
+
+    def issue_ticket(request):
+        request.read_body()
+        request.answer(307, b"", {"Location": f"/pay?ticket={next(tickets)}"})
+
+    def start():
+        return mesh.ask(mesh.ask("/old", "pay").headers.get("Location", "/old"), "pay")
+    mesh.handle_with(lambda request: issue_ticket(request) if request.path == "/old" else pay(request))
+    require(mesh.ask("/old", "pay").status == 307, "no redirect came")
+    require(until(lambda: start().status == 200, 10), "the payment failed")
+    assert start().status != 422
+
+
+@pytest.mark.open_bug("a trace is looked for only while a redirect is listed")
+def test_a_client_may_start_again_after_a_redirect_has_ceased_to_decline():
+    mesh = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up()
+    mesh.handle_with(moved)
+    require(until(lambda: follow(mesh) == ["307 replay", "200 replay"], 10), "the payment is not replayed")
+    mesh.extra = ""
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    assert mesh.ask("/old", "pay").status != 422
 
 
 @pytest.mark.open_bug("only a redirect leaves a trace, since a stranger's 401 must take no room in the ledger")
