@@ -142,6 +142,24 @@ def test_a_changed_retry_does_not_run_where_a_chain_leads_back_to_its_start():
     assert mesh.runs("pay") == 2
 
 
+@pytest.mark.slow
+@pytest.mark.open_bug("where a redirect came from is kept in its answer, which expires before the next one's")
+def test_a_changed_retry_does_not_run_once_the_start_of_its_chain_has_expired():
+    mesh, fillers = Mesh(extra="[ledger]\nanswer_retention_s = 300\n").up(), itertools.count()
+    mesh.handle_with(lambda request: by_way_of_a_session(request) if request.key else pay(request))
+    began = time.monotonic()
+    require(mesh.ask("/pay", "pay").status == 307, "no redirect came")
+    while time.monotonic() - began < 40:
+        mesh.ask("/session", f"other-{next(fillers)}")
+        time.sleep(1)
+    require(mesh.ask("/session", "pay").status == 307, "no second redirect came")
+    while time.monotonic() - began < 325:
+        mesh.ask("/session", f"other-{next(fillers)}")
+        mesh.ask("/pay", "pay", body=b"amount=500&try=2")
+        time.sleep(2)
+    assert mesh.runs("pay") == 2
+
+
 def test_a_redirect_may_only_respell_its_target():
     mesh, first, tidy = Mesh().up(), "/pay?ids=1,2", "/pay?ids=1%2C2"
     mesh.handle_with(lambda request: (request.read_body(), request.answer(308, b"", {"Location": tidy})) if request.path == first else pay(request))
