@@ -13,8 +13,8 @@ A node now holds a call for at most 10 s, and then answers 503.
 **Two more.** A rule write with an `id` was not asked about, since its repeat is recognised. One that was never repeated could still lift a later block, so every write is now asked about.
 And a site over 1.5 s away could be given no command, though that is when it needs `rules override`. The caller now says how long it will wait, 1.5 s more than the round trip, and does.
 
-**Left.** A call that a controller had been sent just as it froze may run late, as may one from or to 0.2.0.
+**Left.** A call from or to 0.2.0 may run late. One that a frozen controller was sent has [its own file](bug-frozen-controller-runs-a-call-late.md).
 
 **Cost.** One more round trip for relayed writes. They are refused while that takes over 6.5 s.
 
-**Tests.** `test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next`, `test_a_rule_write_that_a_follower_gave_up_on_does_not_run_after_the_next`, `test_a_command_runs_over_a_slow_link`.
+**Tests.** `test_a_command_that_a_follower_gave_up_on_does_not_run_after_the_next`, `test_a_rule_write_that_a_follower_gave_up_on_does_not_run_after_the_next`, `test_a_command_runs_over_a_slow_link`, `ApiTest.ARelayedWriteThatItsCallerNeverConfirmsGets503AndDoesNotRun`.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <curl/curl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio.hpp>
@@ -112,6 +113,14 @@ std::optional<Response> admit_body(const Parser& parser, const Request& request)
   return std::nullopt;
 }
 
+/// A caller that gave up, as on a daemon that was frozen, may have sent a later command elsewhere since.
+template <class Socket>
+bool has_hung_up(Socket& socket) {
+  // Only a local socket shows whether a caller that has stopped sending still listens.
+  pollfd watch{socket.native_handle(), std::is_same_v<typename Socket::protocol_type, tcp> ? POLLRDHUP : 0};
+  return ::poll(&watch, 1, 0) > 0;
+}
+
 template <class Stream>
 awaitable<void> serve(Stream& stream, const Server::Shared& server, Admit admit) {
   beast::flat_buffer buffer;
@@ -138,6 +147,8 @@ awaitable<void> serve(Stream& stream, const Server::Shared& server, Admit admit)
       if (fault) co_return co_await refuse(stream, refusal_for(fault));
       if (!held.resize(parser.get().body().size())) co_return co_await refuse(stream, busy(request));
     }
+    if (request.method != "GET" && has_hung_up(beast::get_lowest_layer(stream).socket()))
+      co_return co_await refuse(stream, Response::error(400, "the caller has hung up; nothing was changed"));
     request.body = std::move(parser.get().body());
     keep_alive = parser.keep_alive();
     Response response = co_await call(server.handler, request);

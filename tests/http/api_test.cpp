@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "http/client.hpp"
 #include "identity/provision.hpp"
+#include "node/api_relay.pb.h"
 #include "tests/support/loopback_mesh.hpp"
 
 namespace seawall::http {
@@ -145,6 +146,48 @@ TEST_F(ApiTest, ControllersReachSitesButSitesCannotCallControllers) {
   ASSERT_TRUE(test::run_until({&controller, &site}, [&] { return answer.has_value(); }));
   EXPECT_EQ(Json::parse(answer->body).at("at"), "site-0");
   EXPECT_FALSE(site_was_obeyed);
+}
+
+TEST_F(ApiTest, ARelayedWriteThatItsCallerNeverConfirmsGets503AndDoesNotRun) {
+  bool has_run = false;
+  site.api().add_json("POST", "/v1/act", [&](const Request&) { return has_run = true; });
+  std::optional<unsigned> status;
+  controller.mesh().on_receive(mesh::Topic::api, {});
+  controller.mesh().on_receive(mesh::Topic::api, [&](const mesh::Peer&, ByteView payload) {
+    const auto envelope = mesh::decode<node::wire::Envelope>(payload);
+    if (envelope && envelope->has_answer()) status = envelope->answer().status();
+  });
+  ASSERT_TRUE(test::run_until({&controller, &site},
+                              [&] { return controller.mesh().find_peer(site.self().id) != nullptr; }));
+  const Instant began = Clock::now();
+  controller.call_api(site.self().id, {.method = "POST", .path = "/v1/act", .may_write = true},
+                      [](const Response&) {});
+  ASSERT_TRUE(test::run_until({&controller, &site}, [&] { return status.has_value(); }, 30s));
+  EXPECT_EQ(status, 503);
+  EXPECT_GE(Clock::now() - began, 10s);
+  EXPECT_FALSE(has_run);
+}
+
+TEST_F(ApiTest, AWriteWhoseCallerGaveUpOnAFrozenDaemonDoesNotRun) {
+  int runs = 0;
+  controller.api().add_json("POST", "/v1/act", [&](const Request&) { return ++runs; });
+  const Request act{.method = "POST", .path = "/v1/act"};
+  const auto freeze_and_thaw = [&](Client client) {
+    const auto call = [&] {
+      auto answer = std::async(std::launch::async, [&] { return client.send(act, 60s); });
+      test::run_until({&controller}, [&] { return answer.wait_for(0s) == std::future_status::ready; });
+      return answer.get().status;
+    };
+    runs = 0;
+    EXPECT_EQ(call(), 200);  // It leaves a connection open.
+    EXPECT_EQ(client.send(act, 200ms).status, 0);
+    EXPECT_EQ(call(), 200);
+    return runs;
+  };
+  EXPECT_EQ(freeze_and_thaw(Client(controller.directories().runtime / node::kApiSocket)), 2);
+  EXPECT_EQ(freeze_and_thaw(Client({controller.self().address, controller.config().ports.api},
+                                   mesh.profiles() / "admin")),
+            2);
 }
 
 }  // namespace
