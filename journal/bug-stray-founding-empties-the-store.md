@@ -22,10 +22,9 @@ So gateways keep their last mark of the former store beside the new one, until a
 Rule writes that were stored on hold, and so never acknowledged, go with it to `etcd.replaced`. Withholding the new store's marks until then was worked through, and not built: its writes would stall whenever a controller was away.
 
 **A bug of that fix,** found by a model tester. A gateway that is new, or has lost its disk, has no former mark. If it then went down, the new controller remembered its answer and stayed, while the returning one heard only
-the others and waited for it to give way. Such an answer now counts as the adoption, and is passed on to every gateway. So with such a gateway the empty store wins, on hold, as it does with one of 0.2.0 (`gateway_was_wiped`).
+the others and waited for it to give way. Such an answer now counts as the adoption, and is passed on to every gateway. That let the empty store win, as it still does with a gateway of 0.2.0, until [a gateway could say that its mark is its first](bug-wiped-gateway-adopts-an-empty-store.md).
 
-**Left.** Once both stores have confirmed commands, either choice loses some. The later wins, the rules stay on hold, and no site lifts one. The gateways hear of the adoption just after the command, not before its answer.
-So a command other than a rule write can be lost if its controller stops before any gateway has heard, and the former store then returns.
+**Left.** Once both stores have confirmed commands, either choice loses some. The later wins, the rules stay on hold, and no site lifts one. A command's answer [waits for the adoption](bug-command-lost-with-an-empty-store.md).
 
 **Cost.** One more copy of the store after a forcing or a new founding, until it is deleted or a join needs the room. `models/resume.pml` has one founding, and so does not check this.
 

@@ -7,6 +7,10 @@ namespace seawall::controller {
 namespace {
 
 constexpr std::string_view kNodesPrefix = "/v1/nodes/";
+constexpr const char* kNotAdopted =
+    "the command has run, but this store is new, and the gateways did not confirm that it replaces the "
+    "former "
+    "one; bring them back, and repeat the command";
 
 void pass_to_node(node::Node& node, http::Request request, const http::Respond& respond) {
   const size_t end = std::min(request.path.find('/', kNodesPrefix.size()), request.path.size());
@@ -47,8 +51,10 @@ void route_calls(node::Node& node, store::Store& store) {
       // The rule log adopts it once it can acknowledge.
       const bool adopts = request.method != "GET" && !request.path.starts_with("/v1/rules");
       node.call_api(*leader, request, [&store, adopts, respond](http::Response response) {
-        if (adopts && response.status / 100 == 2) store.adopt_founding();
-        respond(expand(std::move(response)));
+        if (!adopts || response.status / 100 != 2) return respond(expand(std::move(response)));
+        store.adopt_founding([respond, response](bool is_adopted) {
+          respond(is_adopted ? response : http::Response::error(503, kNotAdopted));
+        });
       });
     } else {
       respond(

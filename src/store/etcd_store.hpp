@@ -19,7 +19,7 @@ class EtcdStore final : public Store {
   [[nodiscard]] Term first_term() const override { return {member_.epoch().resumed_ms}; }
   [[nodiscard]] std::optional<config::NodeId> leader() const override { return member_.leader(); }
   void read(const std::string& prefix, std::function<void(std::optional<std::vector<Entry>>)> done) override;
-  void adopt_founding() override { member_.adopt_founding(); }
+  void adopt_founding(std::function<void(bool)> done) override { member_.adopt_founding(std::move(done)); }
   [[nodiscard]] bool takes_writes() const override { return member_.can_confirm(); }
   void write(Term term, Write write, std::function<void(bool committed)> done) override;
 

@@ -17,17 +17,24 @@ KeptMarks load(const Path& file, std::uint64_t authority) {
       stored && stored->format() == kFileFormat && from_wire(stored->mark()) == from_wire(stored->copy());
   if (!is_whole || (stored->authority() != 0 && stored->authority() != authority)) return {};
   const Mark former = from_wire(stored->former());
-  return {from_wire(stored->mark()), former == from_wire(stored->former_copy()) ? former : Mark{}};
+  return {from_wire(stored->mark()), former == from_wire(stored->former_copy()) ? former : Mark{},
+          stored->is_first()};
 }
 
 }  // namespace
 
 void KeptMarks::take(Mark mark) {
-  const bool is_back = former != Mark{} && mark.epoch.founded_ms == former.epoch.founded_ms && mark > former;
+  if (mark == Mark{}) return;
+  const bool is_back =
+      is_first ? mark.epoch.founded_ms < newest.epoch.founded_ms
+               : former != Mark{} && mark.epoch.founded_ms == former.epoch.founded_ms && mark > former;
   if (mark <= newest && !is_back) return;
   if (is_back || mark.epoch.is_forced || mark.epoch.follows_forcing) {
     former = {};
-  } else if (mark.epoch.founded_ms != newest.epoch.founded_ms && former == Mark{}) {
+    is_first = false;
+  } else if (newest == Mark{}) {
+    is_first = true;
+  } else if (mark.epoch.founded_ms != newest.epoch.founded_ms && former == Mark{} && !is_first) {
     former = newest;
   }
   // An abandoned store may have led in a later term, which the one that replaced it must hear of.
@@ -35,7 +42,7 @@ void KeptMarks::take(Mark mark) {
 }
 
 void KeptMarks::adopt(std::uint64_t founded_ms) {
-  if (founded_ms == newest.epoch.founded_ms) former = {};
+  if (founded_ms == newest.epoch.founded_ms) *this = {newest};
 }
 
 GatewayEnd::GatewayEnd(node::Node& node)
@@ -70,6 +77,7 @@ void GatewayEnd::save() {
   stored.set_authority(authority_);
   *stored.mutable_mark() = *stored.mutable_copy() = to_wire(kept_.newest);
   *stored.mutable_former() = *stored.mutable_former_copy() = to_wire(kept_.former);
+  stored.set_is_first(kept_.is_first);
   const auto write = [file = file_, bytes = stored.SerializeAsString(), marks = kept_] {
     write_file(file, bytes);
     return marks;
@@ -92,6 +100,7 @@ void GatewayEnd::answer(Question question) {
   message.set_asked_ns(question.asked_ns);
   *message.mutable_mark() = to_wire(saved_.newest);
   if (saved_.former != Mark{}) *message.mutable_former() = to_wire(saved_.former);
+  message.set_is_first(saved_.is_first);
   mesh_.send_datagram(question.from, mesh::Topic::store, as_bytes(message.SerializeAsString()));
 }
 

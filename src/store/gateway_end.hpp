@@ -11,7 +11,8 @@ namespace seawall::store {
 /// What a gateway keeps.
 struct KeptMarks {
   Mark newest;
-  Mark former;  ///< As in Witnesses::hear().
+  Mark former;  ///< As in Witnesses::hear(), as is the next.
+  bool is_first = false;
 
   /// Takes a leader's mark, unless it is behind.
   void take(Mark mark);

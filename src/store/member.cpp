@@ -20,6 +20,7 @@ constexpr Duration kForcingTime = 10s;
 constexpr Duration kLongestStart = 120s;
 /// A controller whose etcd does not start from its disk seems absent for this long, so that another may try.
 constexpr Duration kSilence = 15s;
+constexpr Duration kAdoptionPatience = 3s;
 constexpr Duration kProbeInterval = 1s;
 /// Longer than etcd takes to give up on one read.
 constexpr Duration kProbePatience = 10s;
@@ -80,10 +81,25 @@ void Member::witness(Mark mark, Stake stake, Instant began, std::function<void(P
   ask_gateways(now);
 }
 
-void Member::adopt_founding() {
-  if (!status_ || witnesses_.adopted() == epoch().founded_ms) return;
-  witnesses_.adopt(epoch().founded_ms);
-  ask_gateways(Clock::now());
+void Member::adopt_founding(std::function<void(bool)> done) {
+  const Instant now = Clock::now();
+  if (status_ && witnesses_.adopted() != epoch().founded_ms) {
+    witnesses_.adopt(epoch().founded_ms);
+    ask_gateways(now);
+  }
+  if (!witnesses_.may_give_way(epoch())) return done(true);
+  adoptions_.push_back({epoch(), now + kAdoptionPatience, std::move(done)});
+}
+
+void Member::settle_adoptions(Instant now) {
+  for (Adoption& one : std::exchange(adoptions_, {})) {
+    const bool is_settled = !witnesses_.may_give_way(one.epoch);
+    if (is_settled || now > one.until) {
+      one.done(is_settled && one.epoch.founded_ms == witnesses_.adopted());
+    } else {
+      adoptions_.push_back(std::move(one));
+    }
+  }
 }
 
 void Member::give_up_damaged_data(const std::string& key) {
@@ -123,7 +139,7 @@ void Member::receive(const mesh::Peer& from, ByteView payload) {
   if (from.role == config::Role::gateway) {
     if (const auto answer = mesh::decode<wire::MarkExchange>(payload))
       witnesses_.hear(from.id, from_wire(answer->mark()), Instant(answer->asked_ns() * 1ns), Clock::now(),
-                      from_wire(answer->former()));
+                      from_wire(answer->former()), answer->is_first());
   }
   if (from.role != config::Role::controller) return;
   const auto envelope = mesh::decode<wire::Envelope>(payload);
@@ -243,6 +259,7 @@ void Member::step(Instant now) {
   attempt([&] { advance(now); });
   send_beacons();
   ask_gateways(now);
+  settle_adoptions(now);
 }
 
 void Member::attempt(const std::function<void()>& action) {
@@ -316,8 +333,8 @@ void Member::watch_etcd(Instant now) {
 void Member::give_way_if_stray(Instant now) {
   // One that serves never stalls, so any fresh testimony will do.
   const auto witnessed =
-      witnesses_.testimony(status_ ? now - Witnesses::kSettling - kBeaconLifetime : last_unstalled_);
-  if (!witnessed || !is_stray(epoch(), standings(now), witnessed->epoch)) return;
+      witnesses_.sure_epoch(status_ ? now - Witnesses::kSettling - kBeaconLifetime : last_unstalled_);
+  if (!witnessed || !is_stray(epoch(), standings(now), *witnessed)) return;
   spdlog::warn("this disk's store was founded beside the one that the gateways know, and gives way");
   stop_etcd();
   disk_.clear();

@@ -42,7 +42,7 @@ class Member {
   /// Has the gateways witness a write that was sent at `began`, and has committed.
   void witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done);
   /// See Store::adopt_founding().
-  void adopt_founding();
+  void adopt_founding(std::function<void(bool)> done);
   /// Goes on as a controller that has lost its disk.
   void give_up_damaged_data(const std::string& key);
   void abandon_writes() { witnesses_.abandon(); }
@@ -57,6 +57,11 @@ class Member {
   struct Heard {
     Standing standing;
     Instant at;
+  };
+  struct Adoption {
+    Epoch epoch;
+    Instant until;
+    std::function<void(bool)> done;
   };
   /// What one look at a running member found.
   struct Inspection {
@@ -76,6 +81,7 @@ class Member {
   void receive(const mesh::Peer& from, ByteView payload);
   void send_beacons();
   void ask_gateways(Instant now);
+  void settle_adoptions(Instant now);
   void follow_absences(Instant now);
   void step(Instant now);
   void advance(Instant now);
@@ -113,6 +119,7 @@ class Member {
   std::vector<EtcdMember> members_;
   std::map<config::NodeId, Heard> heard_;
   Witnesses witnesses_;
+  std::vector<Adoption> adoptions_;
   Term joiners_term_;
   std::set<config::NodeId> absent_;
   bool awaits_joiners_ = false;  // to the epoch that it started

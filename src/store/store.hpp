@@ -54,8 +54,8 @@ class Store {
                     std::function<void(std::optional<std::vector<Entry>>)> done) = 0;
 
   /// A store that was founded in place of another gives way if that comes back, until this is called. Call it
-  /// for anything that would then be missed.
-  virtual void adopt_founding() {}
+  /// for anything that would then be missed. `done` hears whether the gateways took note in time.
+  virtual void adopt_founding(std::function<void(bool)> done) { done(true); }
 
   /// False while too few gateways and controllers are there for a write to be safe. Writes then wait.
   [[nodiscard]] virtual bool takes_writes() const { return true; }

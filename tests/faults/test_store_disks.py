@@ -190,14 +190,37 @@ def test_a_controller_that_was_replaced_by_mistake_serves_although_a_gateway_tha
     assert not mesh.router.answers_syn(1, "192.0.2.1")
 
 
-@pytest.mark.open_bug("a gateway that never knew the old store makes all keep the empty one")
-def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back_although_a_gateway_was_wiped():
+@pytest.mark.parametrize("origins", [THREE_ORIGINS, {"c": ["c1", "c2"]}], ids=["of_three", "of_two"])
+def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back_although_a_gateway_was_wiped(origins):
     def wipe_a_gateway(mesh):
         mesh.kill("c1", wipe=True)
         mesh.start("c1")
         require(until(Path("state-c1/store-mark").exists, 30), "the gateway witnesses nothing")
         time.sleep(1)  # for its answer
-    assert "192.0.2.1" in listed(replace_the_controller_and_bring_it_back(wipe_a_gateway, THREE_ORIGINS))
+    mesh = replace_the_controller_and_bring_it_back(wipe_a_gateway, origins)
+    assert "192.0.2.1" in listed(mesh)
+    assert until(lambda: all_serve(mesh), 40)
+    assert until(lambda: writes(mesh, "drop 192.0.2.2"), 40)
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=pytest.mark.open_bug(
+    "a controller that has heard no gateway since its start cannot know of a former store"))], ids=["running", "restarted_alone"])
+def test_a_command_to_an_empty_store_is_refused_or_kept_when_the_former_returns(restarts):
+    answers = []
+
+    def freeze_unheard(mesh):
+        require(until(lambda: mesh.ctl("steering").code == 0, 20), "nobody steers")
+        time.sleep(1)  # for the gateway's answer
+        mesh.kill("a1")
+        if restarts:
+            mesh.restart("c-2")
+        require(until(lambda: answers.append(mesh.ctl("steering freeze")) or "frozen" in mesh.ctl("steering").text, 30), "no command runs")
+        mesh.kill("c-2")
+        mesh.start("a1", "c-2")
+        require(until(lambda: mesh.local("a1") and mesh.local("c-2"), 30), "they do not start")
+    mesh = replace_the_controller_and_bring_it_back(freeze_unheard)
+    require(until(lambda: all_serve(mesh) and mesh.ctl("steering").code == 0, 40), "nobody steers")
+    assert answers[-1].code != 0 or "frozen" in mesh.must("steering")
 
 
 def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
