@@ -9,6 +9,6 @@ With the site up, the leader had taken its pin back before the import, which the
 
 **Not taken.** The lowest stamp for every imported pin: a site that had missed the pin would lift it.
 
-**Left.** An export of 0.2.0 has no stamps, so its pins count as new.
+An export of 0.2.0 has no stamps, and [needed a fix of its own](bug-old-export-replaces-a-later-pin.md).
 
 **Tests.** `test_an_import_replaces_no_later_pin_of_a_site_that_is_down`, `HelmTest.AnImportedPinYieldsToALaterOneThatOnlyItsSiteKnows`.

@@ -12,8 +12,5 @@ In each row a site sees the same in two histories that need opposite outcomes. T
 
 ## Open, and not for that reason
 
-**Load is not reported in a handover.** The understudy has the traffic and the counters, and only the daemon may report. The planner keeps the last report meanwhile, and leaves the site alone after 8 s.
-A handover takes a second or two, and the site withdraws after 20 s. `test_load_is_reported_in_a_long_handover` is expected to fail. No fix was tried.
-
 **Some cards hide headers from the filter:** mlx5 at an MTU over 3,498, by a reading of its driver. `seawall check` gives the remedy. There is no such card here, so there is no test, and
 the site does not change a driver's private flags untried.

@@ -42,6 +42,14 @@ Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function
           .forwarded = [this] { return tunnels_.forwarded_packets(); }};
 }
 
+std::vector<steering::Received> Carrier::received() {
+  std::vector<steering::Received> totals;
+  for (const filter::LinkCounters& link : dataplane_.counters())
+    totals.push_back(
+        {link.offered().packets, link.offered().bytes, link.passed().packets, link.passed().bytes});
+  return totals;
+}
+
 void Carrier::commit(rules::Version version) {
   try {
     dataplane_.commit(version);

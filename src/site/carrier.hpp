@@ -9,6 +9,7 @@
 #include "site/lease_gate.hpp"
 #include "site/rule_room.hpp"
 #include "site/uplinks.hpp"
+#include "steering/site/load_meter.hpp"
 
 namespace seawall::site {
 
@@ -27,6 +28,8 @@ class Carrier {
   [[nodiscard]] bool is_frozen() const { return frozen_; }
   /// Attached and not yet frozen.
   [[nodiscard]] bool is_on_duty() const { return attached_ && !frozen_; }
+  /// What this filter has counted on each link.
+  [[nodiscard]] std::vector<steering::Received> received();
 
   filter::Dataplane& dataplane() { return dataplane_; }
   Uplinks& uplinks() { return uplinks_; }

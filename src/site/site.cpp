@@ -82,14 +82,7 @@ class Site {
 
   steering::SiteEnd::Hooks steering_hooks() {
     return {.announce = [this](announce::Announcements wanted) { announcer_.set(std::move(wanted)); },
-            .received =
-                [this] {
-                  std::vector<steering::Received> totals;
-                  for (const filter::LinkCounters& link : carrier_.dataplane().counters())
-                    totals.push_back({link.offered().packets, link.offered().bytes, link.passed().packets,
-                                      link.passed().bytes});
-                  return totals;
-                },
+            .received = [this] { return carrier_.received(); },
             .usable = [this] { return holding_ ? announcer_.usable() : std::vector<bool>(); },
             .is_on_duty = [this] { return carrier_.is_on_duty() && announcer_.knows_sessions(); },
             .prefer_gateways =

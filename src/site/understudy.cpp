@@ -3,6 +3,7 @@
 #include "site/baton.hpp"
 #include "site/carrier.hpp"
 #include "site/site.hpp"
+#include "steering/site/load_report.hpp"
 
 namespace seawall::site {
 namespace {
@@ -15,7 +16,10 @@ class Understudy {
             node_, [](const flows::Arrival&) {}, [this] { apply_gate(Clock::now()); }),
         baton_(node_.loop(), channel, Baton::Part::taker,
                carrier_.baton_hooks([this] { node_.stop(); }, [this] { node_.stop(); })),
-        ticker_(node_.loop(), 50ms, [this](Instant now) { apply_gate(now); }) {
+        measured_(carrier_.self()),
+        meter_(measured_),
+        ticker_(node_.loop(), 50ms, [this](Instant now) { apply_gate(now); }),
+        reporter_(node_.loop(), 1s, [this](Instant now) { report_load(now); }) {
     const config::Site& site = carrier_.self();
     announce::check_passwords(site);  // for the successor
     // It cannot see the BGP sessions, so each reply leaves by the link on which its request came.
@@ -32,10 +36,22 @@ class Understudy {
     carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, false));
   }
 
+  void report_load(Instant now) {
+    if (!carrier_.is_on_duty()) return;
+    std::vector<steering::Received> totals = carrier_.received();
+    totals.resize(measured_.neighbours.size());
+    const auto report = steering::report_loads(measured_, meter_.measure(totals, now));
+    for (const mesh::Peer& controller : node_.mesh().peers(config::Role::controller))
+      steering::send_report(node_.mesh(), controller.id, report);
+  }
+
   node::Node node_;
   Carrier carrier_;
   Baton baton_;
+  config::Site measured_;  // The links as the filter has them, whatever is reloaded.
+  steering::LoadMeter meter_;
   Ticker ticker_;
+  Ticker reporter_;
 };
 
 }  // namespace

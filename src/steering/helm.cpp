@@ -88,6 +88,11 @@ void Helm::on_report(SiteIndex site, SiteReport report, Instant now) {
   }
 }
 
+void Helm::on_understudys_loads(SiteIndex site, std::vector<LinkLoad> loads, Instant now) {
+  Heard& heard = heard_[site];
+  if (!heard.at || now - *heard.at >= kSilenceMeansDown) heard.report.loads = std::move(loads);
+}
+
 bool Helm::has_up_to_date_transit(Instant now) const {
   Levers orders = state_.orders(*layout_);
   for (size_t link = 0; link < orders.size(); ++link) {
@@ -105,6 +110,7 @@ std::optional<Situation> Helm::tick(Instant now) {
   if (!all_heard && now - started_ < kSilenceMeansDown) return std::nullopt;
   gather_evidence(now);
   find_common_gateways(now);
+  if (mode() != Mode::automatic && is_black_hole(now)) announce_every_transit(now);
   if (planning_ || mode() == Mode::frozen) return std::nullopt;
   // Silence is not calm, and a posture is for all sites.
   const bool in_touch = std::ranges::none_of(std::views::iota(size_t{0}, heard_.size()),
@@ -208,8 +214,7 @@ void Helm::wear_on(Instant now) {
 }
 
 std::optional<Goal> Helm::goal_due(Instant now) const {
-  if (mode() == Mode::automatic && sure_transits(state_.orders(*layout_), now) == 0 && lacks_routes(now))
-    return Goal::relieve;
+  if (is_black_hole(now)) return Goal::relieve;
   // Neighbours' counters come late, so a flood that fills links can seem to have stopped growing.
   const bool outgrown = loads_.newest().total_bits_per_s() > kOutgrownAt * planned_for_bps_;
   if (now < rest_until_ && (!outgrown || now < shortest_rest_until_)) return std::nullopt;
@@ -239,6 +244,21 @@ bool Helm::lacks_routes(Instant now) const {
     if (!state_.pins[link] && !state_.drained[layout_->links[link].site]) most[link] = Lever::announce;
   }
   return have < std::min<size_t>(2, sure_transits(most, now));
+}
+
+bool Helm::is_black_hole(Instant now) const {
+  return sure_transits(state_.orders(*layout_), now) == 0 && lacks_routes(now);
+}
+
+/// For a planner that may not act, and so cannot choose among them. Pins and drains still hold.
+void Helm::announce_every_transit(Instant now) {
+  State next = state_;
+  for (size_t link = 0; link < next.plan.size(); ++link) {
+    const Layout::Link& about = layout_->links[link];
+    const bool is_free = !next.pins[link] && !next.drained[about.site] && !is_out_of_touch(about.site, now);
+    if (about.transit && is_free && is_usable(link, now)) next.plan[link] = Lever::announce;
+  }
+  obey(std::move(next), "rescue", true, now);
 }
 
 /// Sites may have failed while the plan was being made.

@@ -35,6 +35,8 @@ class Helm {
        const config::SteeringSettings& settings, State state, Instant now, std::uint64_t term = 0);
 
   void on_report(SiteIndex site, SiteReport report, Instant now);
+  /// These count only in a long handover, since they lack the neighbours' counters.
+  void on_understudys_loads(SiteIndex site, std::vector<LinkLoad> loads, Instant now);
   /// The site may still have been announcing at that time, though no report says so: it was heard in another
   /// way, or we are the ones cut off. Its last report then stands. This does not revive one that is down.
   void presume_alive(SiteIndex site, Instant at);
@@ -106,6 +108,9 @@ class Helm {
   void wear_on(Instant now);
   [[nodiscard]] std::optional<Goal> goal_due(Instant now) const;
   [[nodiscard]] bool lacks_routes(Instant now) const;
+  /// No transit has a route, and the plan holds one back.
+  [[nodiscard]] bool is_black_hole(Instant now) const;
+  void announce_every_transit(Instant now);
   [[nodiscard]] bool takes_needed_transit(const Proposal& proposal, Instant now) const;
   void restore_posture(Instant now);
   /// Moves to a state that an operator asked for, and logs how the orders changed.

@@ -191,6 +191,17 @@ void check_names(const json& exported, const Layout& layout) {
   }
 }
 
+/// 0.2.0 stamped no commands. Its store's rank below any of a later release, and its exports' below those.
+constexpr Stamp kOldExport{0, 1};
+constexpr Stamp kOldStore{0, 2};
+
+void stamp_old_commands(State& state, const Layout& layout, Stamp stamp) {
+  state.stamp_changes(State(layout, {}), layout, 0);
+  for (auto& [site, stamps] : state.stamps) {
+    for (auto& [subject, last] : stamps) last = stamp;
+  }
+}
+
 State read_plan(const json& document, const Layout& layout, Instant now) {
   if (!document.is_object() || document.value("format", 0) != kFormat || !document.contains("plan")) {
     throw InputError("this is not a steering plan of format {}", kFormat);
@@ -263,6 +274,9 @@ State read_exported_plan(const json& exported, const Layout& layout, Instant now
     State state = read_plan(exported, layout, now);
     check_keys(exported);
     check_names(exported, layout);
+    // A plan that was written by hand has learnt nothing, and its commands are new.
+    if (exported.contains("learnt") && !exported.contains("stamps"))
+      stamp_old_commands(state, layout, kOldExport);
     return state;
   } catch (const json::exception& error) {
     throw InputError("this is not a steering plan: {}", error.what());
@@ -297,7 +311,7 @@ std::string dump_within(json saved, size_t max_bytes) {
 
 State load_state(const json& saved, const Layout& layout, Instant now) {
   State state = read_plan(saved, layout, now);
-  if (!saved.contains("stamps")) state.stamp_changes(State(layout, now), layout, 0);  // from 0.2.0
+  if (!saved.contains("stamps")) stamp_old_commands(state, layout, kOldStore);
   state.held_back = saved.value("held_back", state.held_back);
   state.common_gateways = saved.value("common_gateways", state.common_gateways);
   state.reluctance = saved.at("reluctance");

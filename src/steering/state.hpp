@@ -35,7 +35,7 @@ struct Decision {
   };
 
   Instant at;
-  std::string cause;  ///< "shape", "relieve", "restore", "import", "pin", "unpin", "drain" or "undrain".
+  std::string cause;  ///< "shape", "relieve", "rescue", "restore", "import", or a command such as "unpin".
   bool advice = false;
   std::vector<Change> changes;
   std::optional<Figures> without_changes;

@@ -139,7 +139,6 @@ def successor_paused(daemon):
     daemon.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.open_bug("the understudy carries the traffic, and reports no load")
 def test_load_is_reported_in_a_long_handover():
     mesh = announced(Mesh(sites={"s1": [link(1, capacity_gbps=0.002)]}))
 

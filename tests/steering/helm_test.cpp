@@ -256,6 +256,47 @@ TEST_F(HelmTest, AnImportedPinYieldsToALaterOneThatOnlyItsSiteKnows) {
   EXPECT_EQ(helm->state().pins[link], Lever::withdraw);
 }
 
+TEST_F(HelmTest, APinFromAnExportWithoutStampsYieldsToTheSitesButOneWrittenByHandDoesNot) {
+  const auto unstamped = [](nlohmann::json document) {
+    document.erase("stamps");
+    return document;
+  };
+  helm->pin({2}, Lever::prepend_1, false, now);
+  const nlohmann::json exported = unstamped(export_plan(helm->state(), *layout, now));
+  helm->pin({2}, Lever::withdraw, false, now);
+  take_over(load_state(unstamped(save_state(helm->state(), *layout, now)), *layout, now), 1);
+  const SiteOverrides later{.pins = {{layout->links[2].name, Lever::withdraw}}, .stamps = helm->stamps(1)};
+
+  const auto pin_after = [&](const nlohmann::json& plan) {
+    take_over(State(*layout, now), 2);
+    helm->import(read_exported_plan(plan, *layout, now), now);
+    EXPECT_EQ(helm->state().pins[2], Lever::prepend_1);
+    helm->recall(1, later, now);
+    return helm->state().pins[2];
+  };
+  EXPECT_EQ(pin_after(exported), Lever::withdraw);
+  EXPECT_EQ(pin_after({{"format", 1}, {"plan", exported["plan"]}, {"pins", exported["pins"]}}),
+            Lever::prepend_1);
+}
+
+TEST_F(HelmTest, LeavesNoBlackHoleThoughThePlannerMayNotAct) {
+  const nlohmann::json plan{{"format", 1}, {"plan", {{"s1/a", "withdraw"}, {"s1/b", "withdraw"}}}};
+  for (const Mode mode : {Mode::advise, Mode::frozen}) {
+    take_over(State(*layout, now));
+    silent_site = -1;
+    helm->set_mode(mode);
+    helm->import(read_exported_plan(plan, *layout, now), now);
+    helm->drain({0}, true, true, now);
+    helm->pin({3}, Lever::withdraw, true, now);
+    run_for(20s);
+    EXPECT_FALSE(layout->has_transit(1, orders()));
+    silent_site = 2;
+    run_for(5s);
+    EXPECT_THAT(orders(), ElementsAre(Lever::withdraw, Lever::withdraw, Lever::announce, Lever::withdraw,
+                                      Lever::announce, Lever::announce));
+  }
+}
+
 TEST_F(HelmTest, RefusesADrainWhileNoTransitIsSure) {
   adjust = [](SiteIndex, SiteReport& report) { report.usable.assign(2, false); };
   run_for(1s);

@@ -106,7 +106,8 @@ Leader::~Leader() {
 
 void Leader::on_report(config::NodeId from, const wire::Report& report, Instant now) {
   const config::Site* configured = services_.node.config().find_site(from);
-  const auto site = configured == nullptr ? std::nullopt : layout_->find_site(configured->name);
+  if (configured == nullptr) return on_understudys_report(from, report, now);
+  const auto site = layout_->find_site(configured->name);
   if (!site) return;
   SiteReport read = read_report(report, *site, *layout_, *services_.atlas);
   read.lacking_gateway = lacking_gateway(report, services_.node);
@@ -132,6 +133,13 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
     generation_ = theirs;
     needs_generation_ = true;
     commit();
+  }
+}
+
+void Leader::on_understudys_report(config::NodeId from, const wire::Report& report, Instant now) {
+  for (size_t site = 0; site < layout_->sites.size(); ++site) {
+    if (from == mesh::understudy_of(config::node_id(layout_->sites[site].name)))
+      helm_->on_understudys_loads(site, read_report(report, site, *layout_, *services_.atlas).loads, now);
   }
 }
 

@@ -46,6 +46,7 @@ class Leader {
   void commit(std::function<void(bool)> done = {});
 
  private:
+  void on_understudys_report(config::NodeId from, const wire::Report& report, Instant now);
   void note_signs_of_life(Instant now);
   void write();
   void send_orders(SiteIndex site);

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/error.hpp"
+#include "steering/site/load_report.hpp"
 #include "steering/site/sflow.hpp"
 
 namespace seawall::steering {
@@ -63,7 +64,8 @@ SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherite
   listen_for_sflow();
   node.mesh().on_receive(mesh::Topic::plan, std::bind_front(&SiteEnd::take_orders, this));
   node.mesh().on_session([this](const mesh::Peer& peer) {
-    if (peer.role == config::Role::controller && hooks_.is_on_duty()) send(peer.id, report());
+    if (peer.role == config::Role::controller && hooks_.is_on_duty())
+      send_report(node_.mesh(), peer.id, report());
   });
   node.on_reload([this] {
     meter_ = LoadMeter(self());
@@ -201,24 +203,16 @@ void SiteEnd::send_reports() {
   if (!hooks_.is_on_duty()) return;
   const wire::Report latest = report();
   for (const mesh::Peer& controller : node_.mesh().peers(config::Role::controller))
-    send(controller.id, latest);
+    send_report(node_.mesh(), controller.id, latest);
   sampled_.clear();
   arrivals_ = 0;
 }
 
 wire::Report SiteEnd::report() const {
-  wire::Report report;
-  report.set_format(kWireFormat);
+  wire::Report report = report_loads(self(), loads_);
   const std::vector<bool> usable = hooks_.usable();
-  for (size_t index = 0; index < loads_.size(); ++index) {
-    wire::Report::Link& link = *report.add_links();
-    link.set_neighbour(self().neighbours[index].name);
-    link.set_bits_per_s(static_cast<float>(loads_[index].bits_per_s));
-    link.set_packets_per_s(static_cast<float>(loads_[index].packets_per_s));
-    link.set_clean_bits_per_s(static_cast<float>(loads_[index].clean_bits_per_s));
-    link.set_clipped(loads_[index].clipped);
-    link.set_usable(index < usable.size() && usable[index]);
-  }
+  for (size_t index = 0; index < std::min(loads_.size(), usable.size()); ++index)
+    report.mutable_links(static_cast<int>(index))->set_usable(usable[index]);
   for (const auto& [client, link] : sampled_)
     report.mutable_links(static_cast<int>(link))->add_clients(pack_client(client));
   report.set_arrivals_per_client(static_cast<float>(arrivals_) /
@@ -227,16 +221,6 @@ wire::Report SiteEnd::report() const {
   report.set_confirmed(confirmed_);
   for (const config::Gateway* gateway : node_.config().gateways()) report.add_gateways(gateway->id.value);
   return report;
-}
-
-/// A datagram needs no acknowledgement to come back through a flooded link.
-void SiteEnd::send(config::NodeId controller, const wire::Report& report) {
-  const std::string bytes = report.SerializeAsString();
-  if (bytes.size() <= mesh::kMaxDatagramBytes) {
-    node_.mesh().send_datagram(controller, mesh::Topic::load, as_bytes(bytes));
-  } else if (node_.mesh().backlog_bytes(controller, mesh::Topic::load) <= bytes.size()) {
-    node_.mesh().send_message(controller, mesh::Topic::load, as_bytes(bytes));
-  }
 }
 
 void SiteEnd::publish() {
