@@ -130,6 +130,15 @@ def test_an_unreadable_password_costs_only_its_own_session():
     assert "the password for t2" in mesh.local("s1")["lacks"][0]
 
 
+@pytest.mark.open_bug("SYNs that no client follows up look like a flood of forged ones, which must not move a route")
+def test_clients_are_served_beside_a_transit_that_drops_replies():
+    mesh = announced(two_sites())
+    require(until(lambda: is_served(mesh), 10), "nobody is served")
+    drop("router", 'iifname "r1"', "forward")
+    require(not is_served(mesh), "the replies still pass")
+    assert until(lambda: is_served(mesh), 10)
+
+
 @contextlib.contextmanager
 def successor_paused(daemon):
     daemon.send_signal(signal.SIGUSR2)

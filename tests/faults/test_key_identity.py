@@ -190,6 +190,20 @@ def test_init_refuses_a_reused_port_that_the_gateways_will_refuse():
     assert mesh.try_init().code == 2
 
 
+def test_a_port_whose_keys_were_given_up_may_be_reused():
+    """`init` is given the same files as in the test above."""
+    mesh = Mesh(services=[Service(), Service("refunds", 81)]).up()
+    mesh.services.pop()
+    mesh.init()
+    mesh.reload()
+    require(until(lambda: mesh.ctl("ledger force-keys").code == 0, 20), "the keys stay")
+    mesh.services.append(Service("payouts", 81))
+    assert mesh.try_init().code == 0
+    assert until(lambda: mesh.try_reload("a1").code == 0, 20)
+    mesh.reload("c-1", "s1")
+    assert until(lambda: mesh.client(service=1).ask_once(key="payout", timeout=2).status == 200, 30)
+
+
 def test_a_key_from_before_a_change_stays_answered_if_its_repeat_dies_with_a_gateway():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]})
     spread(["a1", "b1", "c1"], 0.05)
