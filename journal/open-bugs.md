@@ -7,11 +7,11 @@ The README lists the open bugs that have a test. Model testers and the developer
 | Part | Bug |
 | --- | --- |
 | Ledger | A gateway with an empty disk cannot try its `ledger.key` in an upgrade while no answer is stored anywhere. A retired origin's gateway gets no clients until a voting one is upgraded. A removed gateway's notice does not cover a request of over 3 s. A voter seldom finds one damaged answer. `resolve-all done` fails once, changing nothing, if a gateway has just frozen. `show` calls a key unused if its account is typed in a form that no request can have |
-| Store | One panic of etcd is unexplained. Damage from before the upgrade is not seen. A call to a controller that has just frozen may run late. A command to a new, empty store can be lost if its controller stops before a gateway hears, and the former store returns. The pins of an export of 0.2.0 replace later ones of a site that is down |
+| Store | One panic of etcd is unexplained, and has not come again |
 | Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. Unfinished heads are not counted by source. By reading, a late restart may exceed the cap if the gateway's disk was full or frozen |
 | HTTP | A cut range of a coded answer can give 504 on a detour, and detoured archives that are slow to unpack may hold up payments. A list's page that names no unit is cut as bytes if bytes were asked for, and it is no JSON and compressed or without a length. A block labelled `CRL` or `PKCS7` stops a gateway, and `init` does not notice it |
 | Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, and more |
-| Sites | Some cards hide headers from the filter. A transit that drops replies while its session is up is not noticed. In `advise` mode a link that the plan holds back stays withdrawn when the last transit fails |
+| Sites | [Some cards](what-a-site-cannot-know.md) hide headers from the filter. A test needs such a card |
 
 [The judges](what-the-judges-allow.md) still allow things that the promises do not. [The work that was set aside](unreleased-work.md) names a few more bugs.
 
@@ -29,6 +29,8 @@ The README lists the open bugs that have a test. Model testers and the developer
 | A dead gateway's share of the cap stays unused | It may be only frozen |
 | A dead gateway's connections are reset | Their TCP and TLS state died with it |
 | A plain list that is cut between entries looks whole | The format has no end mark |
+| Damage to the store from before the upgrade is not seen | 0.2.0 kept nothing to compare it with |
+| A command that got no answer may still run | [Its controller may freeze](bug-frozen-controller-runs-a-call-late.md) just after its last look at the caller |
 | Changes since the backup are lost with most controllers' disks | No copy is left |
 | Without the controllers and half of the gateways, sites withdraw | They could not keep the promise on rules |
 | Masking confirms a guessed address | Any change that depends on the secret does |

@@ -8,6 +8,7 @@ In each row a site sees the same in two histories that need opposite outcomes. T
 | A datagram from port 53 for an unconnected socket on all addresses and a high port | The socket has asked that server | It belongs to a listener, and the sender is a stranger. Only a record of what the host sent would tell, and XDP sees nothing leave. A firewall on the host does | `own_query`, `unbound_socket` |
 | Nothing, after a power cut that took every record of the flows | There was no connection | A client waits for its answer. No node has its address | `only_waits` |
 | Segments of unknown flows, more than the daemon can look at | They are forged, and answering all would reflect the flood | One is a real client's, whose flow was lost. A forger can repeat his segments as it does | `Strays.AreShownToTheDaemonOnly...`, `Strays.AreShownThoughAFlood...` |
+| SYNs on one link, and no handshake that ends | They are forged. A withdrawal would let any flood move the routes | The transit drops the replies. Only a probe from outside would tell | Every SYN flood of the scenarios, `drops_replies` |
 | A frame from a member of an exchange whose two route servers both have the prefixes | The member follows the first | It follows the second. The frame bears only the member's address. The sum for the port is right | `has_the_prefixes`, `that_they_follow` |
 
 ## Open, and not for that reason
