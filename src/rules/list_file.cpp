@@ -10,90 +10,22 @@
 #include "base/error.hpp"
 #include "rules/list_entry.hpp"
 #include "rules/list_json.hpp"
+#include "rules/list_rows.hpp"
 #include "rules/text.hpp"
 #include "rules/words.hpp"
 
 namespace seawall::rules {
 namespace {
 
-constexpr std::string_view kSeparators = ",;\t|";
 constexpr size_t kMaxHeadingRows = 10;
-
-using Fields = std::vector<std::string_view>;
-
-struct Row {
-  size_t line = 0;
-  std::string_view text;
-};
-
-bool is_comment(std::string_view line) {
-  return line.starts_with('#') ||
-         (line.starts_with(';') && (line.size() == 1 || !absl::ascii_isdigit(line[1])));
-}
-
-/// Splits a file into lines, without their outer spaces. A quoted CSV field may hold line ends.
-class Rows {
- public:
-  explicit Rows(std::string_view file) : rest_(file), line_end_(line_end_of(file)) {}
-
-  std::optional<Row> next() {
-    if (rest_.empty()) return std::nullopt;
-    const size_t length = row_length();
-    std::string_view text = rest_.substr(0, length);
-    const size_t line = line_;
-    line_ += 1 + std::ranges::count(text, line_end_);
-    rest_.remove_prefix(std::min(length + 1, rest_.size()));
-    text.remove_prefix(std::min(text.size(), text.find_first_not_of(' ')));
-    return Row{line, trim_end(text)};
-  }
-
- private:
-  [[nodiscard]] size_t row_length() const {
-    bool in_comment = is_comment(rest_);
-    for (size_t i = 0; i < rest_.size(); ++i) {
-      if (rest_[i] == line_end_) return i;
-      in_comment |= rest_[i] == '#';
-      const bool starts_field = i == 0 || kSeparators.find(rest_[i - 1]) != std::string_view::npos;
-      if (rest_[i] != '"' || in_comment || !starts_field) continue;
-      i = closing_quote(i);
-    }
-    return rest_.size();
-  }
-
-  [[nodiscard]] size_t closing_quote(size_t opening) const {
-    size_t at = rest_.find('"', opening + 1);
-    while (at != std::string_view::npos && rest_.substr(at).starts_with("\"\"")) at = rest_.find('"', at + 2);
-    const bool ends_field = at != std::string_view::npos &&
-                            (at + 1 == rest_.size() || absl::StrContains(",;\t|\r\n ", rest_[at + 1]));
-    if (!ends_field) throw InputError("line {}: a quoted field is not closed; is the file cut short?", line_);
-    return at;
-  }
-
-  std::string_view rest_;
-  char line_end_;
-  size_t line_ = 1;
-};
-
-/// Splits at any of `separators` outside quotes. Each field loses its spaces, quotes and # comment.
-Fields split(std::string_view row, std::string_view separators) {
-  Fields fields;
-  bool quoted = false;
-  size_t start = 0;
-  for (size_t i = 0; i <= row.size(); ++i) {
-    if (i < row.size() && row[i] == '"') quoted = !quoted;
-    if (i < row.size() && (quoted || separators.find(row[i]) == std::string_view::npos)) continue;
-    std::string_view field = row.substr(start, i - start);
-    field = trim(field.substr(0, field.find('#')));
-    if (field.size() >= 2 && field.front() == '"' && field.back() == '"')
-      field = field.substr(1, field.size() - 2);
-    fields.push_back(trim(field));
-    start = i + 1;
-  }
-  return fields;
-}
 
 bool is_entry(std::string_view field) {
   return !parse_list_entry(field).empty();
+}
+
+/// The first column with an entry, or the number of columns.
+size_t find_entry(const Fields& fields) {
+  return std::ranges::find_if(fields, is_entry) - fields.begin();
 }
 
 /// Tells a mistyped first entry from a title, which would be skipped in silence.
@@ -107,6 +39,7 @@ bool resembles_entry(std::string_view field) {
 
 /// The entry that two columns make: an address, and its last address, netmask or prefix length.
 std::string join_entry(std::string_view first, std::string_view second) {
+  if (second.empty()) return std::string(first);
   if (second.starts_with('/')) second.remove_prefix(1);
   const std::string prefix = fmt::format("{}/{}", first, second);
   const bool is_end = second == "255.255.255.255" && first.starts_with("255.");
@@ -120,6 +53,13 @@ bool is_network(std::string_view first, std::string_view second) {
   const std::vector<Prefix> entry = parse_list_entry(join_entry(first, second));
   return entry.size() == 1 && entry[0].address() == *address && entry[0].length() >= 8 &&
          entry[0].length() <= address->bit_count() - 2;
+}
+
+/// Whether an address and the next cell could be a single address in a table of networks.
+bool is_single(std::string_view first, std::string_view second) {
+  const auto address = IpAddress::parse(first);
+  return address &&
+         parse_list_entry(join_entry(first, second)) == std::vector{Prefix(*address, address->bit_count())};
 }
 
 /// Whether a heading says that its column completes the one before it.
@@ -151,29 +91,44 @@ std::string_view field_at(const Fields& fields, size_t column) {
   return column < fields.size() ? fields[column] : "";
 }
 
+/// Those that the heading uses come first.
+Fields likely_separators(std::string_view heading) {
+  Fields separators;
+  for (const bool is_used : {true, false}) {
+    for (const char& separator : kSeparators) {
+      if ((split(heading, {&separator, 1}).size() > 1) == is_used) separators.emplace_back(&separator, 1);
+    }
+  }
+  return separators;
+}
+
 /// Plain lists and CSV: a plain list is a table whose first column holds the entries.
 class TableReader {
  public:
   explicit TableReader(std::string_view column) : wanted_column_(column) {}
 
   void take(const Row& row) {
-    if (is_comment(trim_start(row.text))) {
+    if (begins_as_comment(trim_start(row.text))) {
       note_comment(row.text);
       return column_ ? take_unless_comment(row) : early_comments_.push_back(row);
     }
     if (row.text.find_first_not_of(",;\t| \"") == std::string_view::npos) return;
     if (!column_ && !find_column(row)) return;
-    for (const Row& early : std::exchange(early_comments_, {})) take_unless_comment(early);
     if (headings_.empty() || row.text != headings_.back().text) take_entry(row);
   }
 
   std::vector<Prefix> finish(std::string_view file) && {
+    // Every row of a table with semicolons begins as a comment if its first column is empty.
+    const auto first = std::ranges::find_if(early_comments_, [](const Row& row) {
+      return row.text.size() > 1 && row.text[0] == ';' && absl::ascii_isdigit(row.text[1]);
+    });
+    if (first != early_comments_.end()) find_column(Row(*first));
     if (!column_ && !headings_.empty()) fail_entry(headings_.front().line, headings_.front().text);
     if (promised_addresses_ && *promised_addresses_ != count_addresses(prefixes_)) {
       fail_cut(fmt::format("its header promises {} unique addresses, and it has {}", *promised_addresses_,
                            count_addresses(prefixes_)));
     }
-    if (rows_like_networks_ * 2 > entries_) {
+    if (rows_like_networks_ > rows_unlike_networks_) {
       throw InputError(
           "column {1} seems to give the size of the network in column {0}; say --column {0}-{1} if so, or "
           "--column {0}-{0} for single addresses",
@@ -194,15 +149,18 @@ class TableReader {
 
  private:
   void take_entry(const Row& row) {
-    const std::string_view text = *column_ == 0 ? trim_start(row.text) : row.text;
-    const Fields fields = split(text, *column_ == 0 ? kSeparators : separator_);
+    // A plain list may be indented, and have any separator before a remark.
+    const bool is_plain = *column_ == 0 && (width_ == 1 || (wanted_column_.empty() && separator_ != "\t"));
+    const Fields fields = is_plain ? split(trim_start(row.text), kSeparators) : split(row.text, separator_);
     last_entry_ = field_at(fields, *column_);
     const std::string entry_text = extent_column_ ? join_entry(last_entry_, field_at(fields, *extent_column_))
                                                   : std::string(last_entry_);
     const std::vector<Prefix> entry = parse_list_entry(entry_text);
     if (entry.empty()) fail_entry(row.line, is_entry(last_entry_) ? entry_text : last_entry_);
-    if (headings_.empty()) check_one_entry(row, fields);
-    if (!extent_column_ && is_network(last_entry_, field_at(fields, *column_ + 1))) ++rows_like_networks_;
+    check_one_entry(row, fields);
+    if (const std::string_view next = field_at(fields, *column_ + 1);
+        !extent_column_ && !next.empty() && !is_single(last_entry_, next))
+      ++(is_network(last_entry_, next) ? rows_like_networks_ : rows_unlike_networks_);
     check_prefix_count(prefixes_.size());
     prefixes_.insert(prefixes_.end(), entry.begin(), entry.end());
     ++entries_;
@@ -216,9 +174,19 @@ class TableReader {
     const std::string_view field = field_at(fields, *column_);
     const bool is_spaced = text.size() > 1 && absl::ascii_isspace(text[1]);
     if (text.starts_with(separator_)) {
-      // A row that was commented out has a cell more, and its address a column later.
-      if (fields.size() > split(first_row_, separator_).size() && is_entry(field_at(fields, *column_ + 1)))
-        return;
+      // A row that was commented out has a cell more, and its addresses a column later.
+      const bool is_wider = fields.size() > width_;
+      const bool is_later = find_entry(fields) == find_entry(split(first_row_, separator_)) + 1;
+      if (is_entry(field_at(fields, *column_ + 1))) {
+        if (is_entry(field) && is_wider != is_later) {
+          throw InputError(
+              "line {}: this may be a row or a comment; begin a comment with # and a space, and give every "
+              "row "
+              "all its cells",
+              row.line);
+        }
+        if (is_wider) return;
+      }
       if (is_spaced && is_entry(field) && !absl::StrContains(view(first_row_), "; ")) {
         throw InputError(
             "line {}: this may be a row or a comment; begin a comment with #, and a row with no space",
@@ -249,12 +217,15 @@ class TableReader {
 
   /// The first row with an entry fixes the separator and the column. Rows above it are titles and headings.
   bool find_column(const Row& row) {
-    for (size_t i = 0; i < kSeparators.size() && !column_; ++i) {
-      separator_ = kSeparators.substr(i, 1);
+    const std::string_view heading = headings_.empty() ? "" : headings_.back().text;
+    const Fields separators = likely_separators(heading);
+    for (size_t i = 0; i < separators.size() && !column_; ++i) {
+      separator_ = separators[i];
       const Fields fields = split(row.text, separator_);
-      const auto entry = std::ranges::find_if(fields, is_entry);
-      if (entry == fields.end()) continue;
-      choose_columns(fields, entry - fields.begin());
+      if (find_entry(fields) == fields.size()) continue;
+      const Fields names = split(heading, separator_);
+      width_ = names.size() > 1 ? names.size() : fields.size();
+      choose_columns(fields, names);
       check_one_entry(row, fields);
     }
     if (!column_) {
@@ -263,18 +234,17 @@ class TableReader {
       return false;
     }
     first_row_ = row.text;
-    if (*column_ > 0 && separator_ == "\t" && is_entry(trim_start(row.text))) column_ = 0;
-    for (const Row& heading : headings_) {
-      const Fields fields = split(heading.text, *column_ == 0 ? kSeparators : separator_);
+    for (const Row& title : headings_) {
+      const Fields fields = split(title.text, *column_ == 0 ? kSeparators : separator_);
       if (*column_ < fields.size() && resembles_entry(fields[*column_]))
-        fail_entry(heading.line, fields[*column_]);
+        fail_entry(title.line, fields[*column_]);
     }
+    for (const Row& early : std::exchange(early_comments_, {})) take_unless_comment(early);
     return true;
   }
 
-  void choose_columns(const Fields& fields, size_t first_entry) {
-    const Fields names = headings_.empty() ? Fields() : split(headings_.back().text, separator_);
-    column_ = wanted_column_.empty() ? first_entry : resolve_column(names, wanted_column_);
+  void choose_columns(const Fields& fields, const Fields& names) {
+    column_ = wanted_column_.empty() ? find_entry(fields) : resolve_column(names, wanted_column_);
     for (size_t dash = 0; !column_ && dash < wanted_column_.size(); ++dash) {
       if (wanted_column_[dash] != '-') continue;
       extent_column_ = resolve_column(names, wanted_column_.substr(dash + 1));
@@ -314,6 +284,8 @@ class TableReader {
   std::optional<size_t> column_;
   std::optional<size_t> extent_column_;  // of the last address, netmask or prefix length
   size_t rows_like_networks_ = 0;
+  size_t rows_unlike_networks_ = 0;
+  size_t width_ = 0;  // in cells, of the headings or else of the first row
   std::string_view separator_;
   std::string_view first_row_;
   std::vector<Prefix> prefixes_;
@@ -333,11 +305,11 @@ std::vector<Prefix> parse_table(std::string_view file, std::string_view column) 
 }  // namespace
 
 std::vector<Prefix> parse_list_file(std::string_view file, std::string_view column) {
-  file = plain_text(file);
-  if (trim_start(file).starts_with('<'))
+  const std::string text = with_line_feeds(plain_text(file));
+  if (trim_start(text).starts_with('<'))
     throw InputError("the file is a web page, not a list; did the download fail?");
   std::vector<Prefix> sources =
-      is_json_list(file) ? parse_json_list(file, column) : parse_table(file, column);
+      is_json_list(text) ? parse_json_list(text, column) : parse_table(text, column);
   std::ranges::transform(sources, sources.begin(), unmapped);
   return sources;
 }

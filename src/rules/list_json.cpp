@@ -18,7 +18,7 @@ using Json = nlohmann::json;
 
 bool is_spamhaus(std::string_view file) {
   const std::string_view start = trim_start(file);
-  const Json first = Json::parse(start.substr(0, start.find(line_end_of(file))), nullptr, false);
+  const Json first = Json::parse(start.substr(0, start.find('\n')), nullptr, false);
   return first.is_object() && (first.contains("cidr") || first.contains("asn") ||
                                (first.contains("records") && first.at("records").is_number()));
 }
@@ -28,7 +28,7 @@ std::vector<Prefix> parse_spamhaus(std::string_view file) {
   std::vector<Prefix> prefixes;
   std::optional<size_t> promised;
   size_t line = 0;
-  for (const absl::string_view piece : absl::StrSplit(view(file), line_end_of(file))) {
+  for (const absl::string_view piece : absl::StrSplit(view(file), '\n')) {
     const std::string_view text(piece.data(), piece.size());
     ++line;
     if (trim(text).empty()) continue;
@@ -52,23 +52,25 @@ std::vector<Prefix> parse_spamhaus(std::string_view file) {
   return prefixes;
 }
 
-/// The texts in a document's arrays, by the name of the nearest field. Those outside any array describe the
+/// The texts in a document's arrays, by the path of their field. Those outside any array describe the
 /// document, or the caller whom an error page turned away.
 class Document {
  public:
-  explicit Document(const Json& root) { visit(root, "", false); }
+  explicit Document(const Json& root) { visit(root, false); }
 
   std::vector<Prefix> entries(std::string_view wanted) && {
     std::erase_if(fields_, [&](const auto& named) {
-      return named.second.prefixes.empty() || (!wanted.empty() && !is_word(named.first, wanted));
+      return wanted.empty() ? named.second.prefixes.empty() : !ends_in(named.first, wanted);
     });
-    if (fields_.empty() && wanted.empty()) throw InputError("the file is JSON with no array of addresses");
-    if (fields_.empty()) throw InputError("the file has no addresses in a field {}", quote(wanted));
+    if (std::ranges::all_of(fields_, [](const auto& named) { return named.second.prefixes.empty(); })) {
+      if (wanted.empty()) throw InputError("the file is JSON with no array of addresses");
+      throw InputError("the file has no addresses in a field {}", quote(wanted));
+    }
     if (wanted.empty()) check_one_field_a_family();
     std::vector<Prefix> prefixes;
-    for (const auto& [name, field] : fields_) {
+    for (const auto& [path, field] : fields_) {
       if (field.stray) {
-        throw InputError("field {}: {} is not an address, a prefix or a range", quote(name),
+        throw InputError("field {}: {} is not an address, a prefix or a range", name_of(path),
                          quote(*field.stray));
       }
       prefixes.insert(prefixes.end(), field.prefixes.begin(), field.prefixes.end());
@@ -77,18 +79,39 @@ class Document {
   }
 
  private:
+  using Path = std::vector<std::string_view>;  ///< The innermost name first.
+
   struct Field {
     std::vector<Prefix> prefixes;
     std::optional<std::string_view> stray;  ///< The first text that is no entry.
   };
 
-  void visit(const Json& value, std::string_view name, bool in_array) {
+  static std::string name_of(const Path& path) {
+    return quote(fmt::to_string(fmt::join(path.rbegin(), path.rend(), ".")));
+  }
+
+  /// Whether `wanted` is the path's last names, joined by dots.
+  static bool ends_in(const Path& path, std::string_view wanted) {
+    for (const std::string_view name : path) {
+      if (!absl::EndsWithIgnoreCase(view(wanted), view(name))) return false;
+      wanted.remove_suffix(name.size());
+      if (!wanted.ends_with('.')) return wanted.empty();
+      wanted.remove_suffix(1);
+    }
+    return false;
+  }
+
+  void visit(const Json& value, bool in_array) {
     if (value.is_array()) {
-      for (const Json& item : value) visit(item, name, true);
+      for (const Json& item : value) visit(item, true);
     } else if (value.is_object()) {
-      for (auto item = value.begin(); item != value.end(); ++item) visit(*item, item.key(), in_array);
+      for (auto item = value.begin(); item != value.end(); ++item) {
+        path_.emplace(path_.begin(), item.key());
+        visit(*item, in_array);
+        path_.erase(path_.begin());
+      }
     } else if (value.is_string() && in_array) {
-      add(fields_[name], value.get_ref<const std::string&>());
+      add(fields_[path_], value.get_ref<const std::string&>());
     }
   }
 
@@ -103,9 +126,9 @@ class Document {
     for (const bool is_v4 : {true, false}) {
       const auto in_family = [&](const Prefix& prefix) { return prefix.address().is_v4() == is_v4; };
       std::vector<std::string> names;
-      for (const auto& [name, field] : fields_) {
+      for (const auto& [path, field] : fields_) {
         if (names.size() < kMaxNamesShown && std::ranges::any_of(field.prefixes, in_family))
-          names.push_back(quote(name));
+          names.push_back(name_of(path));
       }
       if (names.size() > 1) {
         throw InputError("several fields hold addresses ({}); name one with --column",
@@ -115,7 +138,8 @@ class Document {
   }
 
   static constexpr size_t kMaxNamesShown = 12;
-  std::map<std::string_view, Field> fields_;
+  Path path_;
+  std::map<Path, Field> fields_;
   size_t prefix_count_ = 0;
 };
 

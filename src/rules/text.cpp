@@ -182,7 +182,7 @@ Record parse_change(std::string_view line) {
 std::vector<Record> parse_changes(std::string_view text) {
   std::vector<Record> records;
   size_t number = 0;
-  for (const absl::string_view whole : absl::StrSplit(view(plain_text(text)), line_end_of(text))) {
+  for (const absl::string_view whole : absl::StrSplit(with_line_feeds(plain_text(text)), '\n')) {
     ++number;
     const std::string_view line(whole.data(), std::min(whole.size(), whole.find('#')));
     if (std::ranges::all_of(line, absl::ascii_isspace)) continue;

@@ -3,6 +3,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <string_view>
@@ -18,9 +19,9 @@ inline bool is_word(std::string_view text, std::string_view word) {
   return absl::EqualsIgnoreCase(view(text), view(word));
 }
 
-/// A carriage return ends lines only in a file that has no line feed.
-inline char line_end_of(std::string_view file) {
-  return file.find('\n') == std::string_view::npos ? '\r' : '\n';
+/// CR, LF and CRLF each end a line, also mixed in one file.
+inline std::string with_line_feeds(std::string_view file) {
+  return absl::StrReplaceAll(view(file), {{"\r\n", "\n"}, {"\r", "\n"}});
 }
 
 inline std::string_view trim_start(std::string_view text) {

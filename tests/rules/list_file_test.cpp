@@ -74,6 +74,58 @@ TEST(ListFile, ARowThatASemicolonCommentsOutBlocksNothing) {
   EXPECT_THAT([] { read("a;192.0.2.1\n; 192.0.2.9\n"); }, ThrowsMessage<InputError>(HasSubstr("line 2")));
 }
 
+void expect_refusal(std::string_view file, std::string_view column, const std::string& cause) {
+  EXPECT_THAT([&] { read(file, column); }, ThrowsMessage<InputError>(HasSubstr(cause))) << file;
+}
+
+TEST(ListFile, ANetworkBelowASingleAddressIsNeverReadAsOneAddress) {
+  for (const std::string_view file : {
+           "Start IP,End IP,Reason\r\n192.0.2.1,,cards\r\n192.0.3.0,192.0.3.255,botnet\r\n",
+           "IP,Netmask\n192.0.2.1,\n192.0.3.0,255.255.255.0\n",
+           "IP;Prefix length\n192.0.2.1\n192.0.3.0;24\n",
+       })
+    EXPECT_EQ(read(file), "192.0.2.1/32 192.0.3.0/24") << file;
+  for (const std::string heading : {"#IP,Prefix length\n", "IP,CIDR\n", ""})
+    expect_refusal(heading + "192.0.2.1,32\n192.0.3.0,24\n192.0.2.2,32\n192.0.2.3\n", "", "--column 1-2");
+  expect_refusal("From,To\n192.0.2.1,\n192.0.3.5,192.0.3.99\n", "", "line 3: several columns");
+}
+
+TEST(ListFile, AnotherColumnsAddressIsNeverTaken) {
+  const std::string heading = "Date;Customer;Attacker\n";
+  const std::string row = "2027-01-01;10.0.0.1;192.0.2.1\n";
+  const std::string comment = ";2027-01-02;10.0.0.2;192.0.2.9\n";
+  EXPECT_EQ(read(heading + row + comment, "Attacker"), "192.0.2.1/32");
+  EXPECT_EQ(read(heading + comment + row, "Attacker"), "192.0.2.1/32");
+  expect_refusal(heading + comment, "Attacker", "line 2: this may be a row or a comment");
+  expect_refusal("a;10.0.0.1;192.0.2.1;note\n;b;10.0.0.2;192.0.2.9\n", "3", "line 2: this may be");
+  expect_refusal("Attacker\tCustomer\n192.0.2.1\t10.0.0.1\n\t10.0.0.2\n", "Attacker", "line 3 has nothing");
+  expect_refusal("Attacker\tCustomer\n\t10.0.0.2\n", "1", "line 2 has nothing");
+  constexpr std::string_view kJson = R"({"blocked":[{"ip":"192.0.2.1"}],"allowed":[{"ip":"10.0.0.2"}]})";
+  expect_refusal(kJson, "", "('allowed.ip', 'blocked.ip')");
+  EXPECT_EQ(read(kJson, "blocked.ip"), "192.0.2.1/32");
+  expect_refusal(kJson, "ocked.ip", "no addresses in a field");
+  EXPECT_EQ(read(R"({"eu":{"v4":["192.0.2.1"]},"us":{"v4":["192.0.2.2"]}})", "v4"),
+            "192.0.2.1/32 192.0.2.2/32");
+}
+
+TEST(ListFile, NoRowIsLostInSilence) {
+  for (const std::string_view file : {
+           "Ticket;Why;IP\r\n;\"cards\ntesting\";192.0.2.1\r\n1;a;192.0.2.2\r\n",
+           "Ticket,Why,IP\r\nJira #7,\"cards\ntesting\",192.0.2.1\r\na,b,192.0.2.2\r\n",
+           "192.0.2.1,\"a\nb\"\r192.0.2.2,c",
+           "192.0.2.1\r192.0.2.2\n",
+           "# said,\"open\n192.0.2.1\n# closed\"\n192.0.2.2\n",
+           ";IP;Why\n;192.0.2.1;a\n;192.0.2.2;b\n",
+           "Ticket\tIP\n\t192.0.2.1\n7\t192.0.2.2\n",
+           ";192.0.2.8\n192.0.2.1\n;192.0.2.9\n192.0.2.2\n",
+       })
+    EXPECT_EQ(read(file), "192.0.2.1/32 192.0.2.2/32") << file;
+  EXPECT_EQ(read("Ticket;Why;IP;Seen by\n1;a;192.0.2.1\n;b;192.0.2.2;10.0.0.5\n", "IP"),
+            "192.0.2.1/32 192.0.2.2/32");
+  for (const std::string_view column : {"", "IP"})
+    expect_refusal("IP;Why\n192.0.2.1;a\n192.0.2.3, 192.0.2.2;b\n", column, "line 3");
+}
+
 TEST(ListFile, ARangeBecomesTheFewestPrefixes) {
   EXPECT_EQ(read("192.0.2.10-192.0.2.17"), "192.0.2.10/31 192.0.2.12/30 192.0.2.16/31");
   EXPECT_EQ(read("192.0.2.0/25 - 192.0.3.0/24\n"), "192.0.2.0/23");
@@ -139,7 +191,7 @@ TEST(ListFile, WhatIsNotAListIsRefusedWithItsCause) {
       {"\n<!DOCTYPE html>\n<title>404</title>", "web page"},
       {"Too many requests\n", "line 1"},
       {R"({"error":"rate limited","ip":"192.0.2.1"})", "no array of addresses"},
-      {R"({"prefixes":[{"ip":"192.0.2.0/24"},{"ip":"192.0.2.256"}]})", "field 'ip': '192.0.2.256'"},
+      {R"({"prefixes":[{"ip":"192.0.2.0/24"},{"ip":"192.0.2.256"}]})", "field 'prefixes.ip': '192.0.2.256'"},
       {R"({"prefixes":[{"ip":"192.0.2.0/24"},)", "cut short"},
       {"{\n'prefixes': []}", "not JSON"},
       {R"({"asn":64496,"rir":"arin"})", "no \"cidr\""},
