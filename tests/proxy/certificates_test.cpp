@@ -1,5 +1,6 @@
 // Certificates, keys and revocation lists as `openssl` makes them, against OpenSSL's client and a real
 // worker.
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
@@ -44,6 +45,12 @@ class Authorities {
   std::string trusted(std::string_view name, std::string_view settings) {
     shell("openssl x509 -in {}.pem -trustout {} -out trusted", name, settings);
     return read_file(file("trusted"));
+  }
+
+  /// Its certificate and the last revocation list, in PKCS7.
+  std::string bundle(std::string_view name) {
+    shell("openssl crl2pkcs7 -in list -certfile {}.pem -out bundle", name);
+    return read_file(file("bundle"));
   }
 
   [[nodiscard]] std::string certificate(const std::string& name) const {
@@ -206,15 +213,29 @@ TEST_F(Certificates, ABlockThatWouldBeSkippedIsAnError) {
   }
   service.set_client_ca(root + std::string("0\x82\x01\0\x30", 5));
   EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("DER or UTF-16")));
-  for (const char* label : {"CRL", "PKCS7"}) {
+  for (const auto& [label, problem] : {std::pair{"CMS", "neither a CERTIFICATE nor an X509 CRL"},
+                                       {"CRL", "damaged"},
+                                       {"PKCS7", "no bundle"}}) {
     service.set_client_ca(root + fmt::format("-----BEGIN {0}-----\nAAAA\n-----END {0}-----\n", label));
-    EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("neither a CERTIFICATE nor an X509 CRL"))) << label;
+    EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr(problem))) << label;
   }
   const std::string as_saved =
       mark + root + mark + list + "# -----BEGIN CERTIFICATE-----\nsubject=CN=root\n" + '\0';
   service.set_client_ca(as_saved);
   EXPECT_NO_THROW(load());
   EXPECT_EQ(proxy::read_revocation_lists(as_saved, "").size(), 1);
+}
+
+TEST_F(Certificates, ABundleAndAListLabelledCrlAreReadAndCount) {
+  for (const char* name : {"good", "stolen"}) pki.issue(name, "root", Authorities::kHolder);
+  const std::string list = absl::StrReplaceAll(pki.revoke("stolen", "root"), {{"X509 CRL", "CRL"}});
+  service.set_certificate(pki.certificate("server") + pki.bundle("server") + list);
+  Rig rig(setup);
+  for (const std::string& ca : {pki.certificate("root") + list, pki.bundle("root")}) {
+    trust(rig, ca);
+    EXPECT_TRUE(Client(pki).as("good").is_served_anew(rig));
+    EXPECT_FALSE(Client(pki).as("stolen").is_served_anew(rig));
+  }
 }
 
 TEST_F(Certificates, OneWithTrustSettingsIsReadAndTheyCount) {

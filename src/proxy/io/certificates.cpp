@@ -1,10 +1,12 @@
 #include "proxy/io/certificates.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/pkcs7.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
@@ -38,12 +40,37 @@ bool stopped_at_end() {
   return ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
 }
 
+/// The same text, with the revocation lists and what PKCS7 bundles hold under the labels that OpenSSL reads.
+std::string with_usual_labels(std::string_view pem, std::string_view file) {
+  const Bio unpacked(BIO_new(BIO_s_mem()), BIO_free);
+  constexpr std::string_view kBundle = "-----BEGIN PKCS7-----";
+  // One by one, since OpenSSL would take a certificate for a damaged bundle.
+  for (size_t at = pem.find(kBundle); at != std::string_view::npos; at = pem.find(kBundle, at + 1)) {
+    if (pem[pem.rfind('\n', at) + 1] == '#') continue;
+    const std::unique_ptr<PKCS7, decltype(&PKCS7_free)> bundle(
+        PEM_read_bio_PKCS7(open_text(pem.substr(at)).get(), nullptr, no_passphrase, nullptr), PKCS7_free);
+    ERR_clear_error();
+    if (!bundle || !PKCS7_type_is_signed(bundle) || bundle->d.sign == nullptr)
+      throw InputError("{} holds a PKCS7 block that is no bundle of certificates", file);
+    for (int i = 0; i < sk_X509_num(bundle->d.sign->cert); ++i)
+      PEM_write_bio_X509(unpacked.get(), sk_X509_value(bundle->d.sign->cert, i));
+    for (int i = 0; i < sk_X509_CRL_num(bundle->d.sign->crl); ++i)
+      PEM_write_bio_X509_CRL(unpacked.get(), sk_X509_CRL_value(bundle->d.sign->crl, i));
+  }
+  char* bytes = nullptr;
+  const long size = BIO_get_mem_data(unpacked.get(), &bytes);
+  return absl::StrReplaceAll(std::string(pem), {{"-----BEGIN CRL-", "-----BEGIN X509 CRL-"},
+                                                {"-----END CRL-", "-----END X509 CRL-"}}) +
+         "\n" + std::string(bytes, bytes + size);
+}
+
 /// Those that are read, and those that can hold neither an authority nor a revocation.
 bool is_known_block(absl::string_view first_line) {
   constexpr std::array kEnds = {"BEGIN CERTIFICATE-----",
                                 " X509 CERTIFICATE-----",
                                 " TRUSTED CERTIFICATE-----",
-                                " X509 CRL-----",
+                                " CRL-----",
+                                " PKCS7-----",
                                 " KEY-----",
                                 " PARAMETERS-----",
                                 " REQUEST-----",
@@ -121,14 +148,14 @@ void require_usable(bool ok, std::string_view problem) {
 
 std::vector<Certificate> read_certificates(std::string_view pem, std::string_view file) {
   require_no_stray_block(pem, file);
-  auto certificates = read_blocks(pem, PEM_read_bio_X509_AUX);
+  auto certificates = read_blocks(with_usual_labels(pem, file), PEM_read_bio_X509_AUX);
   require_usable(stopped_at_end() && !certificates.empty(),
                  fmt::format("{} is not a list of PEM certificates", file));
   return certificates;
 }
 
 std::vector<RevocationList> read_revocation_lists(std::string_view pem, std::string_view file) {
-  auto lists = read_blocks(pem, PEM_read_bio_X509_CRL);
+  auto lists = read_blocks(with_usual_labels(pem, file), PEM_read_bio_X509_CRL);
   require_usable(stopped_at_end(), fmt::format("{} holds a damaged revocation list", file));
   return lists;
 }
