@@ -17,11 +17,15 @@ constexpr int kFailuresThatSicken = 2;
 /// The Host of a check. Many applications serve only their own names, so unless the operator has set one,
 /// those that clients can use are tried in turn. A redirect may come from a server in front of the
 /// application, so beside a name that gives one, the others are still tried for a 2xx. If it objects to
-/// them all, so is www below each wildcard.
+/// them all, so is www below each wildcard. A redirect may also ask for HTTPS, so these trials say that the
+/// client uses it, and the name itself has one.
 class HostChoice {
  public:
   explicit HostChoice(const wire::Service& service)
-      : address_(service.endpoint()), is_known_(!service.health_host().empty()), is_settled_(is_known_) {
+      : address_(service.endpoint()),
+        is_known_(!service.health_host().empty()),
+        is_named_(is_known_),
+        serves_https_(!service.certificate().empty()) {
     const Endpoint endpoint = Endpoint::parse(service.endpoint()).value();
     const std::string port = endpoint.port == 443 ? "" : fmt::format(":{}", endpoint.port);
     if (is_known_) names_.push_back(service.health_host());
@@ -43,6 +47,8 @@ class HostChoice {
     return is_on_trial_ ? names_[tried_] : names_.front();
   }
 
+  [[nodiscard]] bool says_https() const { return serves_https_ && (needs_https_ || is_on_trial_); }
+
   /// After a reload, the search goes on where it was.
   void resume(const HostChoice& before) {
     for (const std::string& guess : guesses_) {
@@ -52,6 +58,7 @@ class HostChoice {
     for (const std::string& name : names_) {
       if (before.failing_.contains(name)) failing_.insert(name);
     }
+    needs_https_ = before.needs_https_;
     if (!is_known_) std::ranges::rotate(names_, std::ranges::find(names_, before.names_.front()));
   }
 
@@ -64,9 +71,12 @@ class HostChoice {
       names_.insert(names_.begin(), guesses_.back());
     }
     if (std::exchange(is_on_trial_, false)) {
-      if (status / 100 != 2) return std::nullopt;
+      if (status / 100 != 2 && (tried_ != 0 || status < 500)) return std::nullopt;
       std::swap(names_.front(), names_[tried_]);
+      needs_https_ = true;
     }
+    // A path that has never passed may be a wrong one, which only the redirect has hidden.
+    if (!is_settled_ && status / 100 == 4 && std::exchange(needs_https_, false)) return std::nullopt;
     is_settled_ |= status / 100 == 2;
     if (passed && !is_settled_) begin_trial();
     is_known_ |= passed;
@@ -83,16 +93,19 @@ class HostChoice {
   // The bare address is left out, since a server's default site may pass whatever ails the application.
   void begin_trial() {
     do {
-      tried_ = (tried_ + 1) % names_.size();
+      tried_ = is_named_ ? 0 : (tried_ + 1) % names_.size();
     } while (tried_ != 0 && names_[tried_] == address_);
-    is_on_trial_ = tried_ != 0;
+    is_on_trial_ = tried_ != 0 || (serves_https_ && !needs_https_);
   }
 
   std::vector<std::string> names_;
   std::vector<std::string> guesses_;
   std::string address_;
   bool is_known_;
-  bool is_settled_;
+  bool is_named_;  // by the operator
+  bool serves_https_;
+  bool needs_https_ = false;
+  bool is_settled_ = false;
   bool is_on_trial_ = false;
   bool is_guessing_ = false;
   size_t tried_ = 0;
@@ -107,13 +120,13 @@ void read_past_interim_answers(Parser& answer, Stream& stream) {
   }
 }
 
-std::string check_request(const std::string& path, const std::string& host) {
+std::string check_request(const std::string& path, const HostChoice& host) {
+  Head head{.method = "GET",
+            .target = path,
+            .fields = {{"Host", host.name()}, {"User-Agent", "seawall-health"}, {"Connection", "close"}}};
+  if (host.says_https()) head.set("X-Forwarded-Proto", "https");
   std::string bytes;
-  write_head(bytes,
-             {.method = "GET",
-              .target = path,
-              .fields = {{"Host", host}, {"User-Agent", "seawall-health"}, {"Connection", "close"}}},
-             {});
+  write_head(bytes, head, {});
   return bytes;
 }
 
@@ -239,7 +252,7 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
   if (!stream || target.path.empty()) co_return stream != nullptr;
   target.unanswered = *target.permit;
   stream->reset_on_close(true);
-  const std::string request = check_request(target.path, target.host->name());
+  const std::string request = check_request(target.path, *target.host);
   if (co_await stream->send(request, kTimeout) != Io::done) co_return false;
   Parser answer = Parser::for_answer("GET");
   const Instant deadline = Clock::now() + kTimeout;

@@ -107,7 +107,6 @@ def test_a_sick_application_that_serves_all_names_of_a_wildcard_is_taken_out():
     assert until(lambda: not is_taken_out(mesh), 12)
 
 
-@pytest.mark.open_bug("the check has no X-Forwarded-Proto, so it sees only the redirect to HTTPS")
 def test_a_sick_application_that_forces_https_is_taken_out():
     def serving(status):
         return lambda request: request.answer(status if request.headers["X-Forwarded-Proto"] == "https" else 301)
@@ -116,3 +115,10 @@ def test_a_sick_application_that_forces_https_is_taken_out():
     mesh.up().handle_with(serving(503))
     require(mesh.ask("/health", method="GET").status == 503, "the application is not sick")
     assert until(lambda: is_taken_out(mesh), 12)
+
+
+def test_an_application_that_forces_https_stays_in_use_with_a_wrong_health_path():
+    mesh = Mesh(services=[Service(port=443, tls="tls")], extra=CHECKED)
+    mesh.handle_with(lambda request: request.answer(404 if request.headers["X-Forwarded-Proto"] == "https" else 301))
+    mesh.up()
+    assert not until(lambda: "failing its health check" in mesh.log("a1"), 6)
