@@ -4,8 +4,8 @@
 
 **Cause.** A drain does not wait for event streams, which never end, and took every answer without a length for one.
 
-**Fix.** It now asks what the relay already asks before it holds an answer back: whether the type, or `X-Accel-Buffering: no`, says that this is a stream. All other answers hold the drain. A detour's home and its host judge alike.
+**Fix.** It now asks whether the type, or `X-Accel-Buffering: no`, says that this is a stream. All other answers hold the drain. A detour's home and its host judge alike.
 
-**Cost.** An endless answer of an ordinary type prolongs a stop to its limit of 11 minutes, during which the gateway serves. A slow export that calls itself NDJSON is still taken for a stream (`export_in_ndjson`).
+**Cost.** An endless answer of an ordinary type prolongs a stop to its limit of 11 minutes, during which the gateway serves. That includes NDJSON, which was at first taken for a stream: it is as often an export, and a slow stop is better than a cut one.
 
-**Test.** `test_a_download_that_its_application_paces_outlives_a_stop`.
+**Test.** `test_a_download_that_its_application_paces_outlives_a_stop` and `export_in_ndjson`.

@@ -41,7 +41,6 @@ def test_a_download_that_its_application_paces_outlives_a_stop(has_length):
     assert mesh.ask("/export.csv", method="GET", timeout=30).label == "200"
 
 
-@pytest.mark.open_bug("NDJSON is taken for an endless stream, which a stop does not wait for")
 def test_a_slow_export_in_ndjson_outlives_a_stop():
     mesh, line = Mesh(extra=SHORT).up(), b'{"amount": 500}\n'
 

@@ -8,6 +8,16 @@
 #include <ctime>
 
 namespace seawall::proxy {
+namespace {
+
+bool has_type(const Head& head, std::initializer_list<std::string_view> words) {
+  const std::string* type = head.find("Content-Type");
+  return type != nullptr && std::ranges::any_of(words, [&](std::string_view word) {
+           return contains_ignoring_case(*type, word);
+         });
+}
+
+}  // namespace
 
 const std::string* Head::find(std::string_view name) const {
   const auto found = std::ranges::find_if(fields, [&](const Field& field) { return field.is(name); });
@@ -93,14 +103,13 @@ void write_answer(std::string& out, const Answer& answer, std::string_view metho
   write_body(out, answer.body, framing, true, answer.trailers);
 }
 
-bool is_live(const Head& head) {
-  static constexpr std::array<std::string_view, 7> kWords = {
-      "event-stream", "ndjson", "jsonl", "json-seq", "stream+json", "x-mixed-replace", "grpc"};
-  const std::string* type = head.find("Content-Type");
+bool is_endless(const Head& head) {
   return head.has_item("X-Accel-Buffering", "no") ||
-         (type != nullptr && std::ranges::any_of(kWords, [&](std::string_view word) {
-            return contains_ignoring_case(*type, word);
-          }));
+         has_type(head, {"event-stream", "stream+json", "x-mixed-replace", "grpc"});
+}
+
+bool is_live(const Head& head) {
+  return is_endless(head) || has_type(head, {"ndjson", "jsonl", "json-seq"});
 }
 
 void add_date(Head& head) {

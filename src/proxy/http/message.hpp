@@ -65,6 +65,8 @@ void write_answer(std::string& out, const Answer& answer, std::string_view metho
 
 /// Whether the client acts on each part of this answer as it comes.
 bool is_live(const Head& head);
+/// Whether it is also not meant to end. Lines of JSON may as well be an export.
+bool is_endless(const Head& head);
 
 /// Adds the present time as Date, unless the head has one.
 void add_date(Head& head);

@@ -41,7 +41,7 @@ class Exchange final : Relay::Policy {
   [[nodiscard]] bool waits_for_reader() const { return reply_.is_blocked(); }
   /// Whether a drain should wait for it. An event stream always has bytes on their way, and never ends.
   [[nodiscard]] bool holds_drain() {
-    return phase() != Phase::streaming || !reply_.is_live() || waits_for_reader();
+    return phase() != Phase::streaming || !reply_.is_endless() || waits_for_reader();
   }
   [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
   /// As against an answer that says what is wrong with the request or its key.

@@ -19,14 +19,14 @@ Task<> Reply::send_interim(const Head& head) {
 
 void Reply::begin_tunnel(const Head& head) {
   status_ = head.status;
-  is_live_ = true;
+  is_endless_ = true;
   framing_.kind = Framing::Kind::until_close;
   next_ = Ending::finished;
   write_head(unsent_, head, framing_);
 }
 
 void Reply::begin(Head head, std::optional<std::uint64_t> length) {
-  is_live_ = proxy::is_live(head);
+  is_endless_ = proxy::is_endless(head);
   if (length) {
     framing_ = Framing::of_length(*length);
   } else if (request_.head().version >= 11) {

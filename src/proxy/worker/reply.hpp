@@ -38,7 +38,7 @@ class Reply {
     return framing_.kind == Framing::Kind::chunked || framing_.kind == Framing::Kind::until_close;
   }
   /// Whether it is a tunnel, or says that it is a stream of events.
-  [[nodiscard]] bool is_live() const { return is_live_; }
+  [[nodiscard]] bool is_endless() const { return is_endless_; }
   /// Whether it has more to send than the socket takes.
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
   /// 0 until the answer has begun.
@@ -62,7 +62,7 @@ class Reply {
   Next broken_;  // nothing is sent after that
   bool moves_on_ = false;
   bool is_blocked_ = false;
-  bool is_live_ = false;
+  bool is_endless_ = false;
   int status_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };
