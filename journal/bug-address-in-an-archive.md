@@ -10,8 +10,7 @@ without packing the file anew. The loopback address is not worth that, and is le
 
 **Rejected.** Withholding what cannot be unpacked, such as 7z or an encrypted ZIP: every such download would break.
 
-**Left.** A range that begins within an archive does not show that it is one. Asking for every range from the start would make each resumed download as dear as a whole one.
-`test_an_address_in_an_archive_cannot_be_read_in_ranges` is expected to fail.
+**Left.** [Ranges](bug-archive-read-in-ranges.md) that begin far into an archive.
 
 **Cost.** Every body is scanned for four magic numbers, and archives are inflated.
 

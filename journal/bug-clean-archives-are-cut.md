@@ -4,12 +4,11 @@
 
 **Cause.** Archives got the limits of content codings. But an application can be asked for another coding, and not for another file.
 
-**Fix.** Where a window does not fit, the text outgrows the ratio or a header never ends, the search of that body's archives stops and the gateway logs a warning.
-The rest passes as 7z does, and its plain bytes are still masked.
+**A first fix leaked.** It stopped the search where a window did not fit, the text outgrew the ratio or a header never ended, and let the rest pass. An outsider could use up the room with slow downloads, and then fetch any `.zst` file unsearched.
 
-**Cost (open).** An address behind that point leaves, as it did in 0.2.0, and an outsider can use up the room for zstd's windows with slow downloads. ZIP, gzip and PDF need no such room.
-`test_an_address_does_not_pass_in_an_archive_behind_an_empty_disk` is expected to fail.
+**Fix.** Nothing passes unsearched. A window that is short of room waits, and the last 72 MiB go to one archive at a time, so half-grown ones cannot wait for each other. Archives may unpack to 1 GiB beyond the ratio, where a coding has 256 MiB.
 
-**Passed over.** Waiting for room: windows grow as they are read, so half-grown ones would wait for each other.
+**Cost.** Behind slow readers an archive with a large window is withheld after `application_timeout_s`. So is a clean one that unpacks to more, or has a header of over 16 MiB. Without such limits a small upload could take hours of a worker's time,
+and until it is searched a clean file looks like one with an address at its end. Hiding comes first. `huge_empty_disk` and `Archives.PassIfAHeaderNeverEnds` are expected to fail.
 
-**Tests.** `test_a_clean_archive_of_an_empty_disk_arrives`, `test_clean_archives_arrive_though_their_windows_do_not_fit`, `Archives.PassWholeWhereverTheSearchIsGivenUp` and `Archives.PassIfAHeaderNeverEnds`.
+**Tests.** In tests/faults/test_archives.py: `of_an_empty_disk_arrives`, `behind_an_empty_disk`, and both of `windows_do_not_fit`. `Archives.AreWithheldIfAHeaderIsTooLongToWaitFor`.

@@ -10,6 +10,6 @@
 
 **Cost.** Two readings of the clock for each step. The downloads' own speed was not measured.
 
-**Left.** A detoured answer gives way only between reads from its application. Not measured.
+**On a detour** the host still searched without a pause, since a pipe has no descriptor to queue. The poller now also queues listeners without one (`a_detoured_archive`).
 
 **Test.** `test_downloads_that_are_slow_to_unpack_do_not_hold_up_a_payment`.

@@ -11,7 +11,9 @@ In Avro, every even digit could be a length.
 **Cost.** In an undeclared protocol buffer, a look-alike is masked if it begins a string whose length is a digit, or ends a long one before a tag that is a digit.
 The bytes allow both readings, and hiding comes first.
 
-**Still open.** Where a format is not declared, or protocol buffers are delimited by lengths, a digit's byte behind the address can make it read as another. The tester's
-fuzzer shows that in up to 1.5% of such messages, and look-alikes masked in up to 0.5%. `avro_without_its_type` in tests/faults/test_hiding_gaps.py is expected to fail.
+**A later fix.** Avro writes twice a string's length. Without a declared format, a string of up to 15 bytes is now also read so, if a digit follows it and the plain length would not give a printable string.
+
+**Still open.** If both readings give a string, the bytes do not tell an address from its neighbour. Where a format is not declared, or protocol buffers are delimited by lengths, a digit's byte behind the address can make it read as another. The tester's
+fuzzer showed that, before the later fix, in up to 1.5% of such messages, and look-alikes masked in up to 0.5%. The case `before_a_string` of `avro_without_its_type` in tests/faults/test_hiding_gaps.py is expected to fail.
 
 **Test.** `Bodies.BytesThatOnlyResembleAFormatHideNoAddressAndSpoilNoOther`.

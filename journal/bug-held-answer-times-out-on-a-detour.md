@@ -6,8 +6,8 @@
 
 **Fix.** A host holds it for half of that timeout at most, counted from the request, and then passes it on in chunks.
 
-**Left,** by reading and without a test: a range that the host must cut from a compressed answer is still held without a limit.
+A range that the host must cut from a compressed answer was at first still held without a limit. It now has the same one.
 
 **Cost.** Such an answer loses its `Content-Length`.
 
-**Test.** `compressed_export` in tests/faults/test_detoured_answers.py.
+**Tests.** Both of `compressed_export` in tests/faults/test_detoured_answers.py.

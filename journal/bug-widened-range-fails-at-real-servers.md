@@ -23,7 +23,7 @@ now reads to the file's end.
 
 - A suffix that begins past 32 MiB gets 200 and the whole body. HTTP allows that, which it does not say of the 416, but a reader of archives pays for it.
 - Each short range of a long file cuts the application's answer, and a Node handler that only pipes its file then leaks it (`does_not_cut_the_applications_answer`).
-- A server that shortens ranges gives 502 past its first piece, unless the client says that it accepts no coding.
+- A server that shortens ranges gives 502 past its first piece, [whatever the client accepts](bug-archive-read-in-ranges.md).
 
 **Tests.** `Ranges.AServerIsAskedForNothingPastTheEnd` and `AServerMayAnswer200*`; in tests/faults/test_hiding_gaps.py `has_the_right_bytes` and `does_not_draw_a_long_body`.
 `long_file_comes_alone` and `shortens_ranges` are expected to fail.

@@ -9,7 +9,6 @@ The README lists the open bugs that have a test. Model testers and the developer
 | Ledger | A gateway with an empty disk cannot try its `ledger.key` in an upgrade while no answer is stored anywhere. A retired origin's gateway gets no clients until a voting one is upgraded. A removed gateway's notice does not cover a request of over 3 s. A voter seldom finds one damaged answer. `resolve-all done` fails once, changing nothing, if a gateway has just frozen. `show` calls a key unused if its account is typed in a form that no request can have |
 | Store | One panic of etcd is unexplained, and has not come again |
 | Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. Unfinished heads are not counted by source. By reading, a late restart may exceed the cap if the gateway's disk was full or frozen |
-| HTTP | A cut range of a coded answer can give 504 on a detour, and detoured archives that are slow to unpack may hold up payments. A list's page that names no unit is cut as bytes if bytes were asked for, and it is no JSON and compressed or without a length. A block labelled `CRL` or `PKCS7` stops a gateway, and `init` does not notice it |
 | Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, and more |
 | Sites | [Some cards](what-a-site-cannot-know.md) hide headers from the filter. A test needs such a card |
 

@@ -8,6 +8,7 @@ import os
 import statistics
 import threading
 import zipfile
+import zlib
 from pathlib import Path
 
 import pytest
@@ -32,16 +33,21 @@ def test_a_clean_archive_of_an_empty_disk_arrives():
     assert download(Mesh().up(), body).body == body
 
 
-@pytest.mark.open_bug("the search of an archive ends where it takes too much to unpack")
-def test_an_address_does_not_pass_in_an_archive_behind_an_empty_disk():
+@pytest.mark.open_bug("it takes too much to unpack, and what is not searched is withheld")
+def test_a_clean_archive_of_a_huge_empty_disk_arrives():
+    body = zstd(1200)
+    assert download(Mesh().up(), body).body == body
+
+
+@pytest.mark.parametrize("disk_megabytes", [300, 1200])
+def test_an_address_does_not_pass_in_an_archive_behind_an_empty_disk(disk_megabytes):
     mesh = Mesh().up()
     named = gzip.compress(f"db at {mesh.address['app-a']} failed ".encode() * 9)
     require(download(mesh, zstd(1, named)).status == 502, "it passed behind a small disk too")
-    body = zstd(300, named)
+    body = zstd(disk_megabytes, named)
     assert download(mesh, body).body != body
 
 
-@pytest.mark.open_bug("the first has no decoder, and the second's refuses so much memory")
 @pytest.mark.parametrize("kind", ["zip", "xz"])
 def test_an_address_does_not_pass_in_rare_forms_of_lzma(kind):
     mesh, file = Mesh().up(), io.BytesIO()
@@ -54,8 +60,17 @@ def test_an_address_does_not_pass_in_rare_forms_of_lzma(kind):
     assert download(mesh, file.getvalue()).body != file.getvalue()
 
 
-def test_clean_archives_arrive_though_their_windows_do_not_fit():
-    mesh, body, all_open = Mesh(extra="[gateway]\nworkers = 1\n").up(), zstd(34, b"end"), threading.Barrier(12)
+@pytest.mark.open_bug("the decoder refuses a window over 128 MiB, which passes for a magic number met by chance")
+def test_an_address_does_not_pass_in_zstd_with_a_huge_window():
+    mesh = Mesh().up()
+    halves = (mesh.address["app-a"][:4].encode(), mesh.address["app-a"][4:].encode())
+    blocks = b"".join((len(half) << 3 | is_last).to_bytes(3, "little") + half for is_last, half in enumerate(halves))
+    require(download(mesh, b"\x28\xb5\x2f\xfd\0\x78" + blocks).status == 502, "it passed with a small window too")
+    assert download(mesh, b"\x28\xb5\x2f\xfd\0\xa0" + blocks).status == 502
+
+
+def download_together(mesh, body):
+    all_open = threading.Barrier(12)
 
     def handle(request):
         request.answer(200, b"", {"Content-Length": len(body)})
@@ -63,8 +78,18 @@ def test_clean_archives_arrive_though_their_windows_do_not_fit():
         all_open.wait(60)
         request.wfile.write(body[-1:])
     mesh.handle_with(handle)
-    answers = together(lambda _: mesh.ask("/", method="GET", timeout=60), range(all_open.parties))
-    assert [answer.body for answer in answers] == [body] * all_open.parties
+    return together(lambda _: mesh.ask("/", method="GET", timeout=60), range(all_open.parties))
+
+
+def test_an_address_does_not_pass_in_archives_whose_windows_do_not_fit():
+    mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
+    body = zstd(34, packed_log(mesh))
+    assert body not in [answer.body for answer in download_together(mesh, body)]
+
+
+def test_clean_archives_arrive_though_their_windows_do_not_fit():
+    mesh, body = Mesh(extra="[gateway]\nworkers = 1\n").up(), zstd(34, b"end")
+    assert [answer.body for answer in download_together(mesh, body)] == [body] * 12
     assert max(megabytes(pid, "VmHWM") for pid in mesh.workers("a1")) < 320
 
 
@@ -94,7 +119,6 @@ def packed_log(mesh):
     return gzip.compress(f"upstream {mesh.address['app-a']}:8080 failed\n".encode() * 20)
 
 
-@pytest.mark.open_bug("base64 is searched only for plain text")
 def test_an_address_does_not_pass_in_an_archive_in_base64():
     mesh = Mesh().up()
     require(download(mesh, packed_log(mesh)).status == 502, "it passed without base64 too")
@@ -102,17 +126,36 @@ def test_an_address_does_not_pass_in_an_archive_in_base64():
     assert text not in download(mesh, b'{"file": "%s"}' % text).body
 
 
-@pytest.mark.open_bug("a WebSocket's messages are searched only for plain text")
 def test_an_address_does_not_pass_in_an_archive_in_a_websocket():
     mesh = Mesh().up()
-    packed, upgrade = packed_log(mesh), b"Upgrade: websocket\r\nConnection: Upgrade\r\n"
+    packed, clean, upgrade = packed_log(mesh), zstd(3), b"Upgrade: websocket\r\nConnection: Upgrade\r\n"
 
     def handle(request):
-        request.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\n" + upgrade + b"\r\n\x82" + bytes([len(packed)]) + packed)
+        request.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\n" + upgrade + b"\r\n" + b"".join(b"\x82" + bytes([len(file)]) + file for file in (clean, packed)))
         request.hang_up()
     mesh.handle_with(handle)
     sock = mesh.client().connect()
     sock.sendall(b"GET / HTTP/1.1\r\nHost: pay.example\r\n" + upgrade + b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
     received = sock.makefile("rb").read()
     require(b" 101 " in received, received)
-    assert packed not in received
+    assert clean in received and packed not in received
+
+
+def pdf_page(text):
+    stream = base64.a85encode(zlib.compress(b"BT 1 0 0 1 50 750 Tm %s Tj T* ET\n" % text)) + b"~>"
+    return b"%%PDF-1.3\n1 0 obj\n<</Filter [/ASCII85Decode /FlateDecode] /Length %d>>\nstream\n%sendstream\nendobj\n" % (len(stream), stream)
+
+
+def test_an_address_does_not_pass_in_a_pdfs_octal_escapes():
+    mesh = Mesh().up()
+    address = mesh.address["app-a"].encode()
+    link = b"".join(bytes([c]) if chr(c).isalnum() else b"\\%03o" % c for c in b"http://%s:8080/pay/1" % address)
+    files = [pdf_page(b"(connect to \\223%s\\224 failed)" % address), pdf_page(b"(host\\227%s)" % address), b"%%PDF-1.3\n<</URI (%s)>>\n" % link]
+    assert [file for file in files if download(mesh, file).body == file] == []
+
+
+@pytest.mark.open_bug("hex is taken for a number")
+def test_an_address_does_not_pass_in_a_pdfs_hex_string():
+    mesh = Mesh().up()
+    file = pdf_page(b"<%s>" % f"host {mesh.address['app-a']}".encode().hex().encode())
+    assert download(mesh, file).body != file

@@ -96,8 +96,9 @@ def test_a_short_range_does_not_cut_the_applications_answer():
     assert endings == ["whole"]
 
 
-@pytest.mark.open_bug("a client that accepts a coding makes the gateway ask from the start, and the piece ends too soon")
-def test_a_download_can_be_resumed_from_a_server_that_shortens_ranges():
+@pytest.mark.open_bug("the gateway asks from the start, and the piece ends too soon")
+@pytest.mark.parametrize("coding", ["gzip", "identity"])
+def test_a_download_can_be_resumed_from_a_server_that_shortens_ranges(coding):
     mesh, body = Mesh().up(), os.urandom(1 << 20).hex().encode()
 
     def handle(request):
@@ -105,7 +106,7 @@ def test_a_download_can_be_resumed_from_a_server_that_shortens_ranges():
         piece = body[first:first + 1_000_000]
         request.answer(206, piece, {"Content-Range": f"bytes {first}-{first + len(piece) - 1}/{len(body)}"})
     mesh.handle_with(handle)
-    answer = mesh.ask(method="GET", headers={"Range": "bytes=1500000-", "Accept-Encoding": "gzip"})
+    answer = mesh.ask(method="GET", headers={"Range": "bytes=1500000-", "Accept-Encoding": coding})
     assert (answer.status, answer.body == body[1_500_000:]) == (206, True)
 
 
@@ -167,16 +168,19 @@ def test_a_zip_with_an_address_in_a_stored_entry_is_whole_or_withheld():
     assert answer.status != 200 or zipfile.ZipFile(io.BytesIO(answer.body)).testzip() is None
 
 
-@pytest.mark.open_bug("a range that begins within an archive does not show that it is one")
-def test_an_address_in_an_archive_cannot_be_read_in_ranges():
-    mesh, address = mesh_that_serves(lambda address: gzip.compress(os.urandom(2 << 20).hex().encode() + b" db at " + address + b" failed" * 9))
-    pieces = [mesh.ask("/", method="GET", headers={"Range": f"bytes={span}", "Accept-Encoding": "identity"}) for span in ("0-99999", "100000-")]
+@pytest.mark.parametrize("first", [100_000, pytest.param(33 << 20, id="far", marks=pytest.mark.open_bug(
+    "a range that begins far into an archive does not show that it is one"))])
+def test_an_address_in_an_archive_cannot_be_read_in_ranges(first):
+    mesh, address = mesh_that_serves(lambda address: gzip.compress(os.urandom(first + (2 << 20)).hex().encode() + b" db at " + address + b" failed" * 9, 1))
+    pieces = [mesh.ask("/", method="GET", headers={"Range": f"bytes={span}", "Accept-Encoding": "identity"}, timeout=30) for span in (f"0-{first - 1}", f"{first}-")]
+    require(pieces[0].status == 206, "the clean start was withheld")
     assert any(piece.status != 206 for piece in pieces) or address not in gzip.decompress(b"".join(piece.body for piece in pieces))
 
 
-@pytest.mark.open_bug("in a format that is not declared, the next byte reads as a further digit")
-def test_an_address_does_not_pass_before_a_number_in_avro_without_its_type():
-    mesh, address = mesh_that_serves(lambda address: bytes([2 * len(address)]) + address + b"0", **{"Content-Type": "application/octet-stream"})
+@pytest.mark.parametrize("rest", [b"", pytest.param(b"a string of 24 letters..", id="before_a_string", marks=pytest.mark.open_bug(
+    "the bytes also read as a longer string that names a neighbour"))])
+def test_an_address_does_not_pass_before_a_number_in_avro_without_its_type(rest):
+    mesh, address = mesh_that_serves(lambda address: bytes([2 * len(address)]) + address + b"0" + rest, **{"Content-Type": "application/octet-stream"})
     assert address not in mesh.ask("/", method="GET").body
 
 
@@ -255,3 +259,19 @@ def test_a_gateway_serves_on_while_the_kernel_is_slow_to_list_its_addresses():
     Path("hold").touch()
     require(until(Path("held").exists, 10), "the addresses were never listed")
     assert mesh.ask().status == 200
+
+
+@pytest.mark.parametrize("frame", [b"\x88\x06\x03\xf3oops", pytest.param(b"\x89\x02hi", marks=pytest.mark.open_bug(
+    "the fragment's length has left, and its last word may become an address"))], ids=["close", "ping"])
+def test_a_control_frame_passes_between_fragments(frame):
+    mesh, upgrade, frames = Mesh().up(), b"Upgrade: websocket\r\nConnection: Upgrade\r\n", b"\x01\x11rows so far: 1250" + frame
+
+    def handle(request):
+        request.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\n" + upgrade + b"\r\n" + frames)
+        request.hang_up()
+    mesh.handle_with(handle)
+    sock = mesh.client().connect()
+    sock.sendall(b"GET / HTTP/1.1\r\nHost: pay.example\r\n" + upgrade + b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+    head, _, received = sock.makefile("rb").read().partition(b"\r\n\r\n")
+    require(b" 101 " in head, head)
+    assert received == frames

@@ -37,6 +37,8 @@ class Decoder {
   static constexpr size_t kStepBytes = size_t{128} << 10;
   /// xz and bzip2 take about as long for this.
   static constexpr size_t kSlowStepBytes = size_t{16} << 10;
+  /// No stream of deflate decodes to more times its size.
+  static constexpr size_t kMaxRatio = 1100;
 
   /// For gzip, deflate, br or zstd. Null for any other name.
   static std::unique_ptr<Decoder> of(std::string_view coding);
@@ -67,8 +69,13 @@ std::unique_ptr<Decoder> make_zlib_decoder(bool is_gzip);
 std::unique_ptr<Decoder> make_brotli_decoder();
 std::unique_ptr<Decoder> make_zstd_decoder();
 std::unique_ptr<Decoder> make_xz_decoder();
+/// For LZMA without a container, after its five bytes of settings. Without a size, its end must be marked.
+std::unique_ptr<Decoder> make_lzma_decoder(std::string_view settings,
+                                           std::optional<std::uint64_t> text_bytes);
 std::unique_ptr<Decoder> make_bzip2_decoder();
 std::unique_ptr<Decoder> make_ascii85_decoder();
+/// For one word of base64, of which the letters in `start` have gone by.
+std::unique_ptr<Decoder> make_base64_decoder(std::string_view start = {});
 
 inline void append_little_endian(std::string& out, std::uint64_t value, int bytes) {
   for (int i = 0; i < bytes; ++i) out += static_cast<char>(value >> 8 * i);

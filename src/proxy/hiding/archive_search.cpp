@@ -1,108 +1,28 @@
 #include "proxy/hiding/archive_search.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include <cstring>
 #include <utility>
 
 namespace seawall::proxy {
 namespace {
 
-constexpr std::string_view kGzip = "\x1f\x8b\x08";
-constexpr std::string_view kZstd = "\x28\xb5\x2f\xfd";
-constexpr std::string_view kXz =
-    "\xfd"
-    "7zXZ";
-constexpr std::string_view kBzip2 = "BZh";
-constexpr std::string_view kZipEntry = "PK\3\4";
-constexpr std::string_view kPdf = "%PDF-";
-constexpr std::string_view kPdfStream = "stream";
-constexpr size_t kLongestMagic = kPdfStream.size();
-
-struct Magic {
-  size_t offset = 0;
-  std::string_view bytes;  // empty if there is none
-};
-
-/// In windows, so that an archive of many small entries is not read to its end for each.
-Magic first_magic(std::string_view bytes, bool is_pdf) {
-  constexpr size_t kWindowBytes = 4096;
-  for (size_t start = 0; start < bytes.size(); start += kWindowBytes) {
-    std::string_view window = bytes.substr(start, kWindowBytes + kLongestMagic);
-    Magic first;
-    for (const std::string_view magic : {kGzip, kZstd, kXz, kBzip2, kZipEntry, is_pdf ? kPdfStream : kPdf}) {
-      const void* at = ::memmem(window.data(), window.size(), magic.data(), magic.size());
-      if (at == nullptr) continue;
-      first = {static_cast<size_t>(static_cast<const char*>(at) - bytes.data()), magic};
-      window = window.substr(0, first.offset - start);
-    }
-    if (!first.bytes.empty()) return first;
-  }
-  return {bytes.size()};
-}
-
-struct Header {
-  size_t length = 0;
-  std::unique_ptr<Decoder> decoder;  // for what follows, if that is compressed in a known way
-  bool is_stored = false;
-};
-
-/// Its first bytes tell its filters, so the dictionary before it need not be read.
-std::optional<Header> read_pdf_stream(std::string_view bytes) {
-  constexpr size_t kTellingBytes = 5;  // a group of ASCII85
-  if (bytes.size() < kPdfStream.size() + 2 + kTellingBytes) return std::nullopt;
-  const size_t length = kPdfStream.size() + (bytes[kPdfStream.size()] == '\r' ? 2 : 1);
-  if (bytes[length - 1] != '\n') return Header{kPdfStream.size()};
-  std::string_view start = bytes.substr(length, kTellingBytes);
-  if (has_zlib_header(as_bytes(start))) return Header{length, Decoder::of("deflate")};
-  std::string decoded;
-  make_ascii85_decoder()->step(start, decoded);
-  if (decoded.size() < 2 || !has_zlib_header(as_bytes(decoded))) return Header{length};
-  return Header{length, Decoder::stacked(make_ascii85_decoder(), Decoder::of("deflate"))};
-}
-
-/// Of the bytes that begin with this magic. Nothing if too few have come.
-std::optional<Header> read_header(std::string_view magic, std::string_view bytes) {
-  const ByteView at = as_bytes(bytes);
-  if (magic == kGzip) return Header{0, Decoder::of("gzip")};
-  if (magic == kZstd) return Header{0, Decoder::of("zstd")};
-  if (magic == kXz) return Header{0, make_xz_decoder()};
-  if (magic == kBzip2) {
-    constexpr std::string_view kFirstBlock = "1AY&SY";  // behind a digit
-    const std::string_view rest = bytes.substr(std::min(magic.size() + 1, bytes.size()));
-    if (rest.starts_with(kFirstBlock)) return Header{0, make_bzip2_decoder()};
-    if (kFirstBlock.starts_with(rest)) return std::nullopt;
-  }
-  if (magic == kZipEntry) {
-    constexpr size_t kFixedBytes = 30;
-    if (at.size() < kFixedBytes) return std::nullopt;
-    const auto number = [&](size_t offset) { return size_t{at[offset]} | size_t{at[offset + 1]} << 8; };
-    const size_t method = number(8);
-    const bool is_encrypted = (number(6) & 1) != 0;
-    if (method != 8 || is_encrypted) return Header{.length = magic.size(), .is_stored = method == 0};
-    const size_t length = kFixedBytes + number(26) + number(28);
-    return length <= at.size() ? std::optional(Header{length, Decoder::of("deflate")}) : std::nullopt;
-  }
-  if (magic == kPdfStream) return read_pdf_stream(bytes);
-  return Header{magic.size()};
-}
+/// A body's archives may unpack to this much, and beyond it to what the best deflate stream of its size
+/// could.
+constexpr size_t kFreeUnpackedBytes = size_t{1} << 30;
+constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
 
 }  // namespace
 
 bool ArchiveSearch::step(std::string& part, bool is_last) {
   if ((depth_ == 0 || !hider_->is_on()) && input_.empty() && !entry_ && !is_busy_) return true;
   input_ += part;
-  if (depth_ == 0) {
-    is_busy_ = false;
-    clean_ = read_ = input_.size();
-  } else if (!entry_) {
+  if (!entry_) {
     find_entry();
   } else if (!search_entry(is_last)) {
     return false;
   }
   if (is_last && !is_busy_) {
     clean_ = read_ = input_.size();
-    is_pdf_ = false;
+    is_pdf_ = has_stored_entry_ = false;
   }
   part.assign(input_, passed_, clean_ - passed_);
   passed_ = clean_;
@@ -110,12 +30,9 @@ bool ArchiveSearch::step(std::string& part, bool is_last) {
   return true;
 }
 
-void ArchiveSearch::give_up() {
-  if (std::exchange(depth_, 0) == 0) return;
-  spdlog::warn("the rest of an archive is not searched for addresses: it takes too much to unpack");
-  entry_.reset();
-  inner_.reset();
-  is_busy_ |= held_bytes() > 0;
+bool ArchiveSearch::is_too_costly(std::uint64_t sent_bytes) const {
+  return decoded_bytes() > kFreeUnpackedBytes + Decoder::kMaxRatio * sent_bytes ||
+         read_ > clean_ + kMaxWaitingBytes;
 }
 
 // A header that has not come whole may leave, since it holds no compressed text.
@@ -126,18 +43,21 @@ void ArchiveSearch::find_entry() {
     is_busy_ = false;
     read_ += magic.offset - std::min(magic.offset, kLongestMagic - 1);
   } else {
-    std::optional<Header> header = read_header(magic.bytes, unread.substr(magic.offset));
+    std::optional<ArchiveHeader> header = read_header(magic.bytes, unread.substr(magic.offset));
     is_busy_ = header.has_value();
     is_pdf_ |= magic.bytes == kPdf;
     read_ += magic.offset + (header ? header->length : 0);
     has_stored_entry_ |= header && header->is_stored;
-    if (header && header->decoder) begin_entry(std::move(header->decoder));
+    if (header && header->decoder) begin_entry(std::move(*header));
   }
   clean_ = std::max(clean_, is_busy_ ? read_ : input_.size());
 }
 
-void ArchiveSearch::begin_entry(std::unique_ptr<Decoder> decoder) {
-  entry_ = {.decoder = std::move(decoder), .masker = {*hider_, *viewer_}, .clean_text = decoded_};
+void ArchiveSearch::begin_entry(ArchiveHeader header) {
+  entry_ = {.decoder = std::move(header.decoder),
+            .masker = {*hider_, *viewer_},
+            .is_base64 = header.is_base64,
+            .clean_text = decoded_};
   entry_->masker.options = {.keeps_length = true, .spares_harmless = true};
   if (!inner_) inner_ = std::make_unique<ArchiveSearch>(*hider_, *viewer_, depth_ - 1);
 }
@@ -156,9 +76,11 @@ bool ArchiveSearch::search_entry(bool is_last) {
     entry.has_ended = step == Decoder::Step::went_on ? entry.decoder->is_complete() : is_busy_;
     if (entry.decoder->seam(false)) entry.waiting.push_back({read_, decoded_});
   }
+  // What stands plain in base64 is masked there, unless that would spoil a checksum.
+  const bool is_masked_later = entry.is_base64 && !inner_->has_stored_entry();
   if (!inner_->step(text, entry.has_ended)) return false;
   const bool is_done = entry.has_ended && !inner_->is_busy();
-  entry.masker.mask(text, is_done);
+  if (!is_masked_later) entry.masker.mask(text, is_done);
   if (entry.masker.has_changed()) return false;
   entry.clean_text += text.size();
   for (; !entry.waiting.empty() && entry.waiting.front().text <= entry.clean_text; entry.waiting.pop_front())

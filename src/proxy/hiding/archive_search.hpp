@@ -1,11 +1,11 @@
 // Searches what is compressed within a body: the entries of a ZIP, gzip, zstd, xz and bzip2 files, and a
-// PDF's streams. An address cannot be taken out of these, so their bytes wait until their text is known to be
-// clean.
+// PDF's streams, also in base64. An address cannot be taken out of these, so their bytes wait until their
+// text is known to be clean.
 #pragma once
 
 #include <deque>
 
-#include "proxy/coding/decoder.hpp"
+#include "proxy/hiding/archive_start.hpp"
 #include "proxy/hiding/text_masker.hpp"
 
 namespace seawall::proxy {
@@ -19,17 +19,14 @@ class ArchiveSearch {
   /// Replaces `part` by the bytes that can leave now. False if they hold an address.
   /// After the last part, and once it is no longer busy, another body may follow.
   [[nodiscard]] bool step(std::string& part, bool is_last);
-  /// Lets the rest of the body pass, like an archive of a kind that is not known.
-  void give_up();
+  /// Whether it has unpacked or must hold more than is allowed, after the application has sent that much.
+  [[nodiscard]] bool is_too_costly(std::uint64_t sent_bytes) const;
   /// Whether a step without further input would get on.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   /// Whether a ZIP entry has begun that is not compressed. Its checksum allows no edit either.
   [[nodiscard]] bool has_stored_entry() const { return has_stored_entry_; }
   [[nodiscard]] size_t held_bytes() const { return input_.size() - passed_; }
-  /// Those of them that have been read.
-  [[nodiscard]] size_t waiting_bytes() const { return read_ - std::min(read_, clean_); }
   [[nodiscard]] size_t decoder_bytes() const;
-  [[nodiscard]] std::uint64_t decoded_bytes() const;
 
  private:
   struct Place {
@@ -40,15 +37,17 @@ class ArchiveSearch {
   struct Entry {
     std::unique_ptr<Decoder> decoder;
     TextMasker masker;
+    bool is_base64 = false;
     bool has_ended = false;
     std::uint64_t clean_text = 0;  // counted like decoded_
     std::deque<Place> waiting;
   };
 
   void find_entry();
-  void begin_entry(std::unique_ptr<Decoder> decoder);
+  void begin_entry(ArchiveHeader header);
   bool search_entry(bool is_last);
   void drop_used_input();
+  [[nodiscard]] std::uint64_t decoded_bytes() const;
 
   const Hider* hider_;
   const Viewer* viewer_;

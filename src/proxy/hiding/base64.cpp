@@ -3,38 +3,19 @@
 #include <absl/functional/function_ref.h>
 #include <absl/strings/ascii.h>
 
-#include <array>
-#include <charconv>
 #include <span>
 #include <utility>
 
 #include "base/bytes.hpp"
+#include "proxy/coding/base64_letters.hpp"
 #include "proxy/hiding/spelling.hpp"
 
 namespace seawall::proxy {
 namespace {
 
+using namespace base64;
 using Text = std::string_view;
 using Letter = Base64Text::Letter;
-
-constexpr Text kAlphanumerics = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789";
-constexpr std::uint8_t kNoLetter = 0xff;
-constexpr size_t kGroup = 4;
-/// Encoders break their lines after 60, 64 or 76 letters.
-constexpr size_t kShortestLine = 60;
-
-constexpr std::array<std::uint8_t, 256> kValues = [] {
-  std::array<std::uint8_t, 256> values{};
-  values.fill(kNoLetter);
-  for (size_t i = 0; i < kAlphanumerics.size(); ++i) values[kAlphanumerics[i]] = i;
-  values['+'] = values['-'] = 62;
-  values['/'] = values['_'] = 63;
-  return values;
-}();
-
-std::uint8_t value_of(char c) {
-  return kValues[static_cast<std::uint8_t>(c)];
-}
 
 bool in_address(char c, bool with_ipv6) {
   return absl::ascii_isdigit(c) || c == '.' || c == '-' || c == ':' || (with_ipv6 && absl::ascii_isxdigit(c));
@@ -52,27 +33,6 @@ bool has_group_of_address(Text text, bool with_ipv6) {
     if (fits(16) && fits(8) && fits(0)) return true;
   }
   return false;
-}
-
-/// Takes one character, or its escape. An escape that the text's end has cut reads as a line's end.
-char take_character(Text& text) {
-  const size_t lead = text[0] == '%' ? 1 : text.starts_with("\\u00") ? 4 : 0;
-  char c = text[0];
-  size_t size = 1;
-  if (const Text code = text.substr(lead, 2); lead > 0 && std::ranges::all_of(code, absl::ascii_isxdigit)) {
-    std::uint8_t byte = '\n';
-    if (code.size() == 2) std::from_chars(code.begin(), code.end(), byte, 16);
-    c = static_cast<char>(byte);
-    size = lead + code.size();
-  } else if (text == "\\" || text.starts_with("\\n") || text.starts_with("\\r")) {
-    c = '\n';
-    size = std::min<size_t>(text.size(), 2);
-  } else if (text.starts_with("\\/")) {
-    c = '/';
-    size = 2;
-  }
-  text.remove_prefix(size);
-  return c;
 }
 
 /// Calls `on_word` for all but the word that reaches the text's end, which it returns.

@@ -1,4 +1,5 @@
-// Follows the messages of grpc-web-text, whose frames are gRPC's in base64.
+// Reads the frames of grpc-web-text, which are gRPC's in base64, and writes their masks back into the
+// letters.
 #pragma once
 
 #include <cstdint>
@@ -13,16 +14,21 @@ std::uint64_t message_length(std::string_view header);
 
 class Base64Frames {
  public:
-  /// For each part of the body in turn. Whether a message ends with it.
-  bool follow(std::string_view part);
+  /// The letters that tell whether a body is frames or an error page.
+  static constexpr size_t kTellingLetters = 2;
+  static bool begins_frame(std::string_view letters);
+
+  /// Replaces the next part of the body by its bytes. False if it is no base64.
+  bool decode(std::string& part);
+  /// Replaces the next of those bytes, once they are masked, by the letters that can leave.
+  void encode(std::string& part, bool is_last);
+  [[nodiscard]] size_t held_bytes() const { return letters_.size(); }
 
  private:
-  void take(std::string_view bytes);
-
-  std::string group_;  // of up to four letters
-  std::string header_;
-  std::uint64_t unread_ = 0;  // of the present message
-  bool is_base64_ = true;
+  std::string letters_;  // that have not left
+  std::string masked_;   // for the first of them
+  size_t place_ = 0;     // of the next letter in its group
+  std::uint32_t bits_ = 0;
 };
 
 }  // namespace seawall::proxy

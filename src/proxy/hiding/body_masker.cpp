@@ -8,7 +8,6 @@ namespace {
 
 /// A body may decode to this much, and beyond it to what the best deflate stream of its size could.
 constexpr size_t kFreeTextBytes = size_t{256} << 20;
-constexpr size_t kMaxRatio = 1100;
 /// So much of a block is held for the sake of a splice. No more input than this waits for any reason.
 constexpr size_t kMaxBlockBytes = size_t{16} << 20;
 
@@ -124,11 +123,8 @@ BodyMasker::Step BodyMasker::step() {
 }
 
 bool BodyMasker::search(std::string& text, bool is_last) {
-  if ((must_be_text_ && !looks_like_text(text)) || !content_.mask(text, is_last)) return false;
-  if (archives().decoded_bytes() > kFreeTextBytes + kMaxRatio * input_bytes_ ||
-      archives().waiting_bytes() > kMaxBlockBytes)
-    archives().give_up();
-  return true;
+  return (!must_be_text_ || looks_like_text(text)) && content_.mask(text, is_last) &&
+         !archives().is_too_costly(input_bytes_);
 }
 
 BodyMasker::Step BodyMasker::step_coded() {
@@ -140,7 +136,7 @@ BodyMasker::Step BodyMasker::step_coded() {
     decoded_text_ += text.size();
     if (!text.empty()) stream_end_.reset();
     if (step == Decoder::Step::went_on && decoder_->is_complete()) stream_end_ = decoded_input_;
-    if (decoded_text_ > kFreeTextBytes + kMaxRatio * decoded_input_) return Step::failed;
+    if (decoded_text_ > kFreeTextBytes + Decoder::kMaxRatio * decoded_input_) return Step::failed;
     if (step == Decoder::Step::needs_input && !has_all_input_) {
       drop_used_input();
       release_room(input_);

@@ -50,7 +50,7 @@ class BodyMasker {
   [[nodiscard]] size_t decoder_bytes() const {
     return (decoder_ ? decoder_->memory_bytes() : 0) + content_.archives().decoder_bytes();
   }
-  ArchiveSearch& archives() { return content_.archives(); }
+  [[nodiscard]] const ArchiveSearch& archives() const { return content_.archives(); }
 
  private:
   enum class Mode : std::uint8_t { plain, passing, decoding, splicing, refusing };

@@ -95,12 +95,8 @@ ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Hea
   if (begins_midway(head) && text_.options.format == Format::protobuf)
     text_.options.format = Format::protobuf_midway;
   is_framed_ = is_framed(type) && !begins_midway(head);
-  if (is_framed_ && type.starts_with("application/grpc-web-text")) {
-    is_framed_ = false;
-    base64_frames_.emplace();
-    text_.options.format = Format::unknown;
-  }
   if (!is_framed_) return;
+  is_in_base64_ = type.starts_with("application/grpc-web-text");
   for (const char* name : {"grpc-encoding", "Connect-Content-Encoding"}) {
     if (const std::string* coding = head.find(name); coding != nullptr && *coding != "identity")
       message_coding_ = *coding;
@@ -119,23 +115,44 @@ bool ContentMasker::mask(std::string& part, bool is_last) {
 }
 
 bool ContentMasker::search(std::string& part, bool is_last) {
-  if (is_framed_) {
-    if (!was_on_) return !hider_->is_on();  // its messages have not been followed
-    // A message's own coding would pass for an archive.
-    if (message_coding_.empty() && !archives_.step(part, is_last)) return false;
-    is_last = is_last && !is_busy();
-    std::string out;
-    if (!mask_messages(part, out) || (is_last && held_.size() > kMessageHeaderBytes)) return false;
-    part = std::move(out);
-    if (!is_last) return true;
-    std::string rest = std::exchange(held_, {});
-    text_.mask(rest, true);
-    part += rest;
+  if (is_framed_ && !was_on_) return !hider_->is_on();  // its messages have not been followed
+  if (is_in_base64_) return search_base64_frames(part, is_last);
+  return search_bytes(part, is_last);
+}
+
+bool ContentMasker::search_base64_frames(std::string& part, bool is_last) {
+  if (!base64_frames_) {
+    held_ += std::exchange(part, {});
+    if (held_.size() < Base64Frames::kTellingLetters && !is_last) return true;
+    part = std::exchange(held_, {});
+    if (!Base64Frames::begins_frame(part)) {  // an error page
+      is_in_base64_ = is_framed_ = false;
+      text_.options.format = Format::unknown;
+      return search_bytes(part, is_last);
+    }
+    base64_frames_.emplace();
+    fix_length();
+  }
+  if (!base64_frames_->decode(part) || !search_bytes(part, is_last)) return false;
+  base64_frames_->encode(part, is_last && !is_busy());
+  return true;
+}
+
+bool ContentMasker::search_bytes(std::string& part, bool is_last) {
+  // A message's own coding would pass for an archive.
+  if ((!is_framed_ || message_coding_.empty()) && !archives_.step(part, is_last)) return false;
+  is_last = is_last && !is_busy();
+  if (!is_framed_) {
+    text_.mask(part, is_last);
     return true;
   }
-  if (!archives_.step(part, is_last)) return false;
-  const bool ends_message = base64_frames_ && base64_frames_->follow(part);
-  text_.mask(part, ends_message || (is_last && !is_busy()));
+  std::string out;
+  if (!mask_messages(part, out) || (is_last && held_.size() > kMessageHeaderBytes)) return false;
+  part = std::move(out);
+  if (!is_last) return true;
+  std::string rest = std::exchange(held_, {});
+  text_.mask(rest, true);
+  part += rest;
   return true;
 }
 

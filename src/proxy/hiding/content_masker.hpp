@@ -28,12 +28,15 @@ class ContentMasker {
 
   [[nodiscard]] bool has_changed() const { return text_.has_changed(); }
   [[nodiscard]] bool has_fixed_length() const { return has_fixed_length_; }
-  [[nodiscard]] size_t held_bytes() const { return held_.size() + archives_.held_bytes(); }
+  [[nodiscard]] size_t held_bytes() const {
+    return held_.size() + archives_.held_bytes() + (base64_frames_ ? base64_frames_->held_bytes() : 0);
+  }
   [[nodiscard]] const ArchiveSearch& archives() const { return archives_; }
-  ArchiveSearch& archives() { return archives_; }
 
  private:
   bool search(std::string& part, bool is_last);
+  bool search_bytes(std::string& part, bool is_last);
+  bool search_base64_frames(std::string& part, bool is_last);
   bool mask_messages(std::string_view input, std::string& out);
   bool finish_compressed(std::string& out);
 
@@ -43,7 +46,8 @@ class ContentMasker {
   bool was_on_;
   bool has_fixed_length_ = false;
   bool is_framed_ = false;
-  std::optional<Base64Frames> base64_frames_;
+  bool is_in_base64_ = false;
+  std::optional<Base64Frames> base64_frames_;  // once its first letters have shown a frame
   std::string message_coding_;
   std::string held_;          // a message's header until it is whole, or all of a compressed message
   std::uint64_t unread_ = 0;  // of the present message

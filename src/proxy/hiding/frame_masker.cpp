@@ -4,13 +4,15 @@ namespace seawall::proxy {
 
 bool FrameMasker::mask(std::string_view& input, std::string& out) {
   constexpr size_t kMaxWaitingFrames = 2 * kMentionReach;
-  while (!input.empty()) {
+  if (is_busy() && !mask_data({}, out)) return false;
+  while (!input.empty() && !is_busy()) {
     if (unread_ == 0) {
       if (input.size() < 2) break;
       const ByteView head = as_bytes(input);
       const bool is_control = (head[0] & 0x08) != 0;
       const bool is_compressed_or_scrambled = (head[0] & 0x70) != 0 || (head[1] & 0x80) != 0;
-      if (is_compressed_or_scrambled || (is_control && head[1] > 125) || frames_.size() > kMaxWaitingFrames)
+      if (is_compressed_or_scrambled || (is_control && head[1] > 125) ||
+          frames_.size() > kMaxWaitingFrames + archives_.held_bytes() / sizeof(Frame))
         return false;
       const size_t head_bytes = head[1] == 127 ? 10 : head[1] == 126 ? 4 : 2;
       if (input.size() < head_bytes + (is_control ? head[1] : 0)) break;
@@ -23,6 +25,9 @@ bool FrameMasker::mask(std::string_view& input, std::string& out) {
         input.remove_prefix(length);
         control_.mask(payload, true);
         frames_.back().head += payload;
+        constexpr int kClose = 8;
+        if ((head[0] & 0x0f) == kClose && !std::exchange(ends_message_, true) && !mask_data({}, out))
+          return false;
         release(out);
         continue;
       }
@@ -35,10 +40,22 @@ bool FrameMasker::mask(std::string_view& input, std::string& out) {
     std::string part(input.substr(0, unread_));
     input.remove_prefix(part.size());
     unread_ -= part.size();
-    data_.mask(part, unread_ == 0 && ends_message_);
-    masked_ += part;
-    release(out);
+    if (!mask_data(std::move(part), out)) return false;
   }
+  return true;
+}
+
+bool FrameMasker::mask_data(std::string part, std::string& out) {
+  const bool is_last = unread_ == 0 && ends_message_;
+  const bool can_edit = !archives_.has_stored_entry();
+  const size_t edits_before = data_.edits();
+  data_bytes_ += part.size();
+  if (!archives_.step(part, is_last) || archives_.is_too_costly(data_bytes_)) return false;
+  data_.options.spares_harmless = !can_edit;
+  data_.mask(part, is_last && !is_busy());
+  if (!can_edit && data_.edits() != edits_before) return false;
+  masked_ += part;
+  release(out);
   return true;
 }
 

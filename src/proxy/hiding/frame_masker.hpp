@@ -4,18 +4,23 @@
 
 #include <deque>
 
-#include "proxy/hiding/text_masker.hpp"
+#include "proxy/hiding/archive_search.hpp"
 
 namespace seawall::proxy {
 
 class FrameMasker {
  public:
-  FrameMasker(const Hider& hider, const Viewer& viewer) : data_(hider, viewer), control_(hider, viewer) {
+  FrameMasker(const Hider& hider, const Viewer& viewer)
+      : archives_(hider, viewer), data_(hider, viewer), control_(hider, viewer) {
     data_.options.keeps_length = control_.options.keeps_length = true;
   }
 
-  /// Takes what it can from the front of `input`. False for a frame that cannot be searched.
+  /// Takes what it can from the front of `input`. False for a frame that cannot be searched, or an
+  /// address that cannot be taken out.
   bool mask(std::string_view& input, std::string& out);
+  /// Whether it has stopped within an archive. Call mask() again before waiting for more input.
+  [[nodiscard]] bool is_busy() const { return archives_.is_busy(); }
+  [[nodiscard]] const ArchiveSearch& archives() const { return archives_; }
   [[nodiscard]] bool has_changed() const { return data_.has_changed() || control_.has_changed(); }
 
  private:
@@ -25,13 +30,16 @@ class FrameMasker {
     std::uint64_t data_left = 0;
   };
 
+  bool mask_data(std::string part, std::string& out);
   void release(std::string& out);
 
+  ArchiveSearch archives_;
   TextMasker data_;
   TextMasker control_;
   std::deque<Frame> frames_;
   std::string masked_;
   std::uint64_t unread_ = 0;  // of the last frame's data
+  std::uint64_t data_bytes_ = 0;
   bool ends_message_ = false;
 };
 

@@ -61,6 +61,19 @@ void find_prefixed_strings(std::string_view bytes, std::uint64_t offset, Format 
   }
 }
 
+// Avro writes twice the length.
+std::vector<std::string_view> undeclared_avro_strings(std::string_view bytes) {
+  std::vector<std::string_view> strings;
+  for (size_t start = 1; start < bytes.size(); ++start) {
+    const size_t twice = as_bytes(bytes)[start - 1];
+    if (twice - 2 * kShortest >= ' ' - 2 * kShortest || twice % 2 != 0) continue;
+    const size_t printable = run_length(bytes.substr(start, twice), absl::ascii_isprint);
+    if (printable > twice / 2 && printable < twice && absl::ascii_isdigit(bytes[start + twice / 2]))
+      strings.push_back(bytes.substr(start, twice / 2));
+  }
+  return strings;
+}
+
 bool is_first_digit(std::string_view before, std::string_view from, bool is_all) {
   if (before.empty() || !absl::ascii_isdigit(before.back()) || ends_in_escape(before)) return false;
   const size_t length = as_bytes(before).back();

@@ -4,8 +4,6 @@
 #include <absl/strings/str_cat.h>
 #include <curl/curl.h>
 
-#include <array>
-
 #include "proxy/hiding/content_masker.hpp"
 #include "proxy/http/codings.hpp"
 
@@ -24,12 +22,6 @@ std::optional<std::uint64_t> read_offset(std::string_view digits) {
   std::uint64_t offset = 0;
   if (digits.empty() || !std::ranges::all_of(digits, absl::ascii_isdigit)) return std::nullopt;
   return absl::SimpleAtoi(std::string(digits), &offset) ? std::min(offset, kMaxOffset) : kMaxOffset;
-}
-
-bool may_get_coding(const Head& request) {
-  return request.find("Accept-Encoding") == nullptr ||
-         std::ranges::any_of(std::array{"gzip", "x-gzip", "deflate", "br", "zstd"},
-                             [&](const char* coding) { return accepts_coding(request, coding); });
 }
 
 bool asks_for_bytes(const Field& field) {
@@ -86,7 +78,7 @@ Range::Range(Head& request, bool is_searched) : request_(request) {
   }
   // Only this form suits every server. Some refuse an end or a suffix that reaches past the body.
   const std::uint64_t first = asked_->first.value_or(0);
-  sent_from_ = first <= (may_get_coding(request) ? kCodedLeadBytes : kLeadBytes) ? 0 : first - kLeadBytes;
+  sent_from_ = first <= kCodedLeadBytes ? 0 : first - kLeadBytes;
   value = absl::StrCat("bytes=", *sent_from_, "-");
 }
 

@@ -1,6 +1,6 @@
-// A range of a body cannot be searched alone: an address may lie across either end, and a coding can be
-// undone only from the start. So the application is asked for all from an earlier place on, and the client's
-// range is cut out after the search.
+// A range of a body cannot be searched alone: an address may lie across either end, and a coding or an
+// archive can be undone only from the start. So the application is asked for all from an earlier place on,
+// and the client's range is cut out after the search.
 #pragma once
 
 #include "proxy/http/message.hpp"

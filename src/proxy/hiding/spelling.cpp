@@ -23,11 +23,12 @@ struct Escape {
   int base = 0;
   Text tail;
 };
-constexpr std::array<Escape, 13> kEscapes = {{{"%", 16},
+constexpr std::array<Escape, 14> kEscapes = {{{"%", 16},
                                               {"%25", 16},
                                               {"\\u00", 16},
                                               {"\\\\u00", 16},
                                               {"\\x", 16},
+                                              {"\\0", 8},
                                               {"\\"},
                                               {"\\\\"},
                                               {"&#", 10, ";"},
@@ -95,8 +96,17 @@ bool drop_mark(Text& text, char mark) {
 }
 
 bool ends_in_escape(Text text) {
-  static constexpr std::array<std::pair<Text, size_t>, 7> kLeads = {
-      {{"%", 2}, {"%25", 2}, {"\\x", 2}, {"\\u", 4}, {"\\n", 0}, {"\\r", 0}, {"\\t", 0}}};
+  static constexpr std::array<std::pair<Text, size_t>, 11> kLeads = {{{"%", 2},
+                                                                      {"%25", 2},
+                                                                      {"\\x", 2},
+                                                                      {"\\u", 4},
+                                                                      {"\\n", 0},
+                                                                      {"\\r", 0},
+                                                                      {"\\t", 0},
+                                                                      {"\\0", 2},
+                                                                      {"\\1", 2},
+                                                                      {"\\2", 2},
+                                                                      {"\\3", 2}}};
   const size_t digits = final_run_length(last_bytes(text, 4), absl::ascii_isxdigit);
   return std::ranges::any_of(kLeads, [&](const auto& lead) {
     return digits >= lead.second && text.substr(0, text.size() - lead.second).ends_with(lead.first);

@@ -100,6 +100,14 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text, bool is_last
   }
   const bool is_divided = from > 0;
   search_up_to(text.size());
+  if (options.format == Format::unknown) {
+    for (const std::string_view string : undeclared_avro_strings(text)) {
+      for (Mention mention : hider_->find(string, *viewer_, guesses_)) {
+        mention.offset += string.data() - text.data();
+        mentions.push_back(mention);
+      }
+    }
+  }
   if (!is_divided) return mentions;
 
   // A mistaken edge must let no address through. A true one parts no more than a tag or a length from it.

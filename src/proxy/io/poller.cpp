@@ -55,6 +55,11 @@ void Poller::enqueue(int fd, std::uint32_t events) {
   }
 }
 
+void Poller::defer(Listener& listener) {
+  forget(listener);
+  deferred_.push_back(&listener);
+}
+
 Instant Poller::read_clock() {
   const Instant now = clock_();
   running_time_ += std::min(now - std::exchange(last_reading_, now), kLongestStep);
@@ -74,6 +79,11 @@ void Poller::serve_queues() {
     const Key key = requests_.front().first;
     requests_.pop_front();
     deliver(key, false);
+  }
+  for (size_t left = std::min(kQueuedPerTurn, deferred_.size()); left > 0 && !deferred_.empty(); --left) {
+    Listener& listener = *deferred_.front();
+    deferred_.pop_front();
+    listener.on_ready(0);
   }
   if (handshakes_.empty()) return;
   const Instant began = read_clock();

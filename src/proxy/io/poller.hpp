@@ -43,7 +43,12 @@ class Poller {
   void rank(int fd, Rank rank) { entries_[fd].rank = rank; }
   /// Wakes the listener again in a later turn, behind the others.
   void repeat_events(int fd) { enqueue(fd, 0); }
-  [[nodiscard]] bool has_queue() const { return !requests_.empty() || !handshakes_.empty(); }
+  /// The same for a listener without a descriptor. It must be forgotten before it is destroyed.
+  void defer(Listener& listener);
+  void forget(Listener& listener) { std::erase(deferred_, &listener); }
+  [[nodiscard]] bool has_queue() const {
+    return !deferred_.empty() || !requests_.empty() || !handshakes_.empty();
+  }
   /// When the oldest request that is being served, or is still queued, was seen.
   [[nodiscard]] Instant behind_since() const { return requests_.empty() ? woken_ : requests_.front().second; }
   /// How long the oldest handshake has waited for other work. A stall of the process hardly counts.
@@ -81,6 +86,7 @@ class Poller {
   std::vector<Entry> entries_;  // by descriptor
   std::deque<std::pair<Key, Instant>> requests_;
   std::deque<std::pair<Key, Duration>> handshakes_;  // each with the running time at its arrival
+  std::deque<Listener*> deferred_;
   std::function<Instant()> clock_;
   Instant woken_;
   Instant last_reading_;

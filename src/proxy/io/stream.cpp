@@ -86,7 +86,7 @@ Stream::Stream(Poller& poller, std::unique_ptr<detour::Pipe> pipe) : poller_(pol
 }
 
 Stream::~Stream() {
-  if (!pipe_) poller_.remove(socket_.get());
+  pipe_ ? poller_.forget(*this) : poller_.remove(socket_.get());
 }
 
 void Stream::on_ready(std::uint32_t events) {
@@ -205,10 +205,10 @@ Io Stream::try_receive() {
 }
 
 bool Stream::must_give_way(Duration worked) {
-  if (pipe_) return false;  // which holds only its window
+  if (pipe_ && worked == Duration()) return false;  // it holds only its window
   reads_in_a_row_ += 1 + static_cast<int>(worked / kWorkOfARead);
   if (reads_in_a_row_ <= kReadsPerTurn) return false;
-  poller_.repeat_events(socket_.get());
+  pipe_ ? poller_.defer(*this) : poller_.repeat_events(socket_.get());
   return true;
 }
 

@@ -10,6 +10,9 @@ namespace seawall::proxy {
 class DecoderMemory {
  public:
   DecoderMemory(Context& context, const IpAddress& client) : context_(context), held_(context, client) {}
+  DecoderMemory(const DecoderMemory&) = delete;
+  DecoderMemory& operator=(const DecoderMemory&) = delete;
+  ~DecoderMemory() { leave_last_room(); }
 
   /// Whether applications should be asked for codings with small windows only, for this client.
   static bool is_short(Context& context, const IpAddress& client) {
@@ -20,31 +23,45 @@ class DecoderMemory {
   bool admits(const Head& head) {
     const bool is_large =
         head.has_item("Content-Encoding", "br") || head.has_item("Content-Encoding", "zstd");
-    return !is_large || HeldBytes(context_).grow_to(2 * kRoomForRequests);
+    return !is_large || is_free(2 * kRoomForRequests);
   }
 
-  /// Call after each step. False if a large window has grown into the room that requests need.
-  /// An archive's window is given up instead, since no application can be asked for a smaller one.
-  bool follow(BodyMasker& masker) {
-    const size_t before = bytes_;
-    const auto fits = [&] {
-      bytes_ = masker.decoder_bytes();
-      held_.grow_to(bytes_, HeldBytes::Need::can_do_without);
-      return bytes_ <= std::max(before, kSmallBytes) || HeldBytes(context_).grow_to(kRoomForRequests);
-    };
-    if (fits()) return true;
-    if (masker.archives().decoder_bytes() <= kSmallBytes) return false;
-    masker.archives().give_up();
-    return fits();
+  /// Call after each step, with all that the decoders take and the archives' part of it. False if a large
+  /// window has grown into the room that requests need. No application can be asked for a smaller window in
+  /// an archive, so that waits for room. The last room goes to one at a time, or half-grown ones would wait
+  /// for each other.
+  Task<bool> follow(Fiber& fiber, size_t bytes, size_t archive_bytes) {
+    const size_t before = std::exchange(bytes_, bytes);
+    held_.grow_to(bytes, HeldBytes::Need::can_do_without);
+    if (archive_bytes <= kSmallBytes) leave_last_room();
+    if (bytes <= std::max(before, kSmallBytes)) co_return true;
+    const Instant deadline = Clock::now() + context_.application_timeout;
+    while (archive_bytes > kSmallBytes && !has_last_room_ && !is_free(kRoomForRequests + kLastRoom)) {
+      if (Clock::now() >= deadline) co_return false;
+      has_last_room_ = !std::exchange(context_.bodies.is_last_room_taken, true);
+      if (!has_last_room_) co_await fiber.wait(Clock::now());  // until the next sweep
+    }
+    co_return is_free(kRoomForRequests);
+  }
+  Task<bool> follow(Fiber& fiber, const BodyMasker& masker) {
+    return follow(fiber, masker.decoder_bytes(), masker.archives().decoder_bytes());
   }
 
  private:
   static constexpr size_t kSmallBytes = size_t{512} << 10;
   static constexpr size_t kRoomForRequests = size_t{32} << 20;
+  /// The strongest preset of xz has a dictionary of 64 MiB.
+  static constexpr size_t kLastRoom = size_t{72} << 20;
+
+  bool is_free(size_t bytes) { return HeldBytes(context_).grow_to(bytes); }
+  void leave_last_room() {
+    if (std::exchange(has_last_room_, false)) context_.bodies.is_last_room_taken = false;
+  }
 
   Context& context_;
   HeldBytes held_;
   size_t bytes_ = 0;
+  bool has_last_room_ = false;
 };
 
 }  // namespace seawall::proxy

@@ -45,9 +45,10 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
   if (status == 101) {
     const Hider done_by_host;
     const Viewer viewer{.request = request_.head()};
+    DecoderMemory unused(context_, request_.address());
     reply_.begin_tunnel(parser.head());
-    reply_.end_with(
-        co_await carry_websocket(context_, fiber_, request_.client(), reply_, host_, done_by_host, viewer));
+    reply_.end_with(co_await carry_websocket(context_, fiber_, request_.client(), reply_, host_, done_by_host,
+                                             viewer, unused));
     co_return std::nullopt;
   }
   parser.head().remove_hop_by_hop();

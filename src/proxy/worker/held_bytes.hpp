@@ -15,6 +15,7 @@ struct Context;
 struct BodyMemory {
   size_t held = 0;
   size_t in_reserve = 0;
+  bool is_last_room_taken = false;                   ///< See DecoderMemory::follow().
   absl::flat_hash_map<IpAddress, size_t> by_source;  ///< Of large bodies.
   absl::flat_hash_map<IpAddress, size_t> small_by_source;
 };

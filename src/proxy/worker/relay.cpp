@@ -165,8 +165,7 @@ Instant Relay::hold_until() {
   if (call_.is_uploading()) return Clock::now() + kBriefHold;
   // A guest's home takes a held answer for the application's silence.
   const bool is_guest = request_.client().pipe() != nullptr;
-  const Instant longest =
-      is_guest && !range_.cuts() ? began_ + context_.application_timeout / 2 : Fiber::kNever;
+  const Instant longest = is_guest ? began_ + context_.application_timeout / 2 : Fiber::kNever;
   // Once its head has left, a coded body loses its stated length, and br that is not flushed cannot be
   // changed.
   if (call_.answer().framing().kind == Framing::Kind::length || range_.cuts())
@@ -197,8 +196,9 @@ Task<Relay::Flow> Relay::advance(Instant until) {
   }
   const Instant began = Clock::now();
   step_ = body_->step();
-  if (!window_.follow(*body_)) step_ = BodyMasker::Step::failed;
-  if (step_ == BodyMasker::Step::went_on && request_.client().must_give_way(Clock::now() - began))
+  const Duration worked = Clock::now() - began;
+  if (!co_await window_.follow(fiber_, *body_)) step_ = BodyMasker::Step::failed;
+  if (step_ == BodyMasker::Step::went_on && request_.client().must_give_way(worked))
     co_await fiber_.wait(Fiber::kNever);
   if (step_ != BodyMasker::Step::done && step_ != BodyMasker::Step::failed &&
       !(body_->keeps_places() && range_.can_stop_after(body_->output().size())))
@@ -286,7 +286,7 @@ Task<std::optional<Trouble>> Relay::relay_websocket() {
   report({});
   reply_.begin_tunnel(head_);
   reply_.end_with(co_await carry_websocket(context_, fiber_, request_.client(), reply_, lease_.stream(),
-                                           service_.hider, viewer_));
+                                           service_.hider, viewer_, window_));
   co_return std::nullopt;
 }
 

@@ -68,9 +68,9 @@ class Replay {
   Task<Step> advance() {
     const Instant began = Clock::now();
     const Step step = body_->step();
-    is_short_of_memory_ |= !window_.follow(*body_);
-    if (step == Step::went_on && client_.must_give_way(Clock::now() - began))
-      co_await fiber_.wait(Fiber::kNever);
+    const Duration worked = Clock::now() - began;
+    if (!co_await window_.follow(fiber_, *body_)) is_short_of_memory_ = true;
+    if (step == Step::went_on && client_.must_give_way(worked)) co_await fiber_.wait(Fiber::kNever);
     co_return is_short_of_memory_ ? Step::failed : step;
   }
 

@@ -1,6 +1,7 @@
 #include "proxy/worker/websocket.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "proxy/hiding/frame_masker.hpp"
 
@@ -35,7 +36,8 @@ struct Upstream {
 }  // namespace
 
 Task<Ending> carry_websocket(Context& context, Fiber& fiber, Stream& client, Reply& reply,
-                             Stream& application, const Hider& hider, const Viewer& viewer) {
+                             Stream& application, const Hider& hider, const Viewer& viewer,
+                             DecoderMemory& window) {
   Upstream upstream{client, application};
   FrameMasker masker(hider, viewer);
   reply.while_blocked = [&] { return upstream.pump(); };
@@ -50,10 +52,23 @@ Task<Ending> carry_websocket(Context& context, Fiber& fiber, Stream& client, Rep
     if (!is_searched && hider.is_on()) co_return Ending::answer_cut;
     std::string_view unread = application.input.view();
     std::string frames(is_searched ? "" : std::exchange(unread, {}));
-    if (!masker.mask(unread, frames)) co_return Ending::answer_cut;
+    const Instant began = Clock::now();
+    const bool is_clean = masker.mask(unread, frames);
+    const Duration worked = Clock::now() - began;
     application.input.consume(application.input.view().size() - unread.size());
     if (const Next broken = co_await reply.send_part(frames, false, kClientPatience, no_trailers))
       co_return *broken;
+    const size_t archive_bytes = masker.archives().decoder_bytes() + masker.archives().held_bytes();
+    if (!is_clean || !co_await window.follow(fiber, archive_bytes, archive_bytes)) {
+      spdlog::warn(
+          "a WebSocket was cut: a message cannot be searched for addresses, or one cannot be taken out");
+      co_return Ending::answer_cut;
+    }
+    if (masker.is_busy()) {
+      upstream.pump();
+      if (application.must_give_way(worked)) co_await fiber.wait(Fiber::kNever);
+      continue;
+    }
 
     Instant deadline = Clock::now() + context.idle_timeout;
     while (true) {

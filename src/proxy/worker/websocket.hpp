@@ -1,6 +1,7 @@
 // Carries a WebSocket, once the application has answered its handshake with 101.
 #pragma once
 
+#include "proxy/worker/decoder_memory.hpp"
 #include "proxy/worker/reply.hpp"
 
 namespace seawall::proxy {
@@ -8,6 +9,7 @@ namespace seawall::proxy {
 /// Until the application closes, either side breaks, both are idle for too long, or the gateway shuts down.
 /// `reply` has begun a tunnel.
 Task<Ending> carry_websocket(Context& context, Fiber& fiber, Stream& client, Reply& reply,
-                             Stream& application, const Hider& hider, const Viewer& viewer);
+                             Stream& application, const Hider& hider, const Viewer& viewer,
+                             DecoderMemory& window);
 
 }  // namespace seawall::proxy

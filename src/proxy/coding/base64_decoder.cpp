@@ -1,0 +1,67 @@
+// A word of base64 within a text, which may be broken into lines. It cannot be spliced.
+#include "proxy/coding/base64_letters.hpp"
+#include "proxy/coding/decoder.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+using namespace base64;
+
+bool is_cut_escape(std::string_view rest) {
+  constexpr std::string_view kJson = "\\u00";
+  if (rest.starts_with('%')) return rest.size() < 3;
+  return rest.size() < kJson.size() + 2 && kJson.starts_with(rest.substr(0, kJson.size()));
+}
+
+class Base64Decoder final : public Decoder {
+ public:
+  explicit Base64Decoder(std::string_view start) {
+    std::string no_text;
+    for (const char letter : start) take(letter, no_text);
+  }
+
+  Step step(std::string_view& input, std::string& text) override {
+    if (has_ended_) return Step::broken;
+    if (is_cut_escape(input)) return Step::needs_input;
+    for (const size_t most = text.size() + kSlowStepBytes; text.size() < most && !is_cut_escape(input);) {
+      std::string_view rest = input;
+      has_ended_ = !take(take_character(rest), text);
+      if (has_ended_) break;
+      input = rest;
+    }
+    return Step::went_on;
+  }
+
+  std::optional<Seam> seam(bool /*looks_hard*/) override { return Seam(); }
+  [[nodiscard]] size_t memory_bytes() const override { return 0; }
+  [[nodiscard]] bool is_complete() const override { return has_ended_; }
+
+ private:
+  /// False if it is no part of the word. Lines end between groups, and may be indented.
+  bool take(char character, std::string& text) {
+    const size_t place = letters_ % kGroup;
+    const std::uint8_t value = value_of(character);
+    if (value == kNoLetter) {
+      is_between_lines_ |= place == 0 && (character == '\n' || character == '\r');
+      return is_between_lines_ && absl::ascii_isspace(character);
+    }
+    is_between_lines_ = false;
+    ++letters_;
+    bits_ = bits_ << 6 | value;
+    if (place > 0) text += static_cast<char>(bits_ >> (6 - 2 * place));
+    return true;
+  }
+
+  size_t letters_ = 0;
+  std::uint32_t bits_ = 0;
+  bool is_between_lines_ = false;
+  bool has_ended_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Decoder> make_base64_decoder(std::string_view start) {
+  return std::make_unique<Base64Decoder>(start);
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,29 @@
+// Finds where something that is packed begins within other bytes, and chooses its decoder.
+#pragma once
+
+#include "proxy/coding/decoder.hpp"
+
+namespace seawall::proxy {
+
+constexpr std::string_view kPdf = "%PDF-";
+constexpr size_t kLongestMagic = 6;
+
+struct Magic {
+  size_t offset = 0;
+  std::string_view bytes;  ///< Empty if there is none.
+};
+
+/// `is_pdf` once kPdf has been found. Only then do a PDF's streams count.
+Magic first_magic(std::string_view bytes, bool is_pdf);
+
+struct ArchiveHeader {
+  size_t length = 0;
+  std::unique_ptr<Decoder> decoder;  ///< For what follows, if that is packed in a known way.
+  bool is_stored = false;
+  bool is_base64 = false;
+};
+
+/// Of the bytes that begin with this magic. Nothing if too few have come.
+std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_view bytes);
+
+}  // namespace seawall::proxy
