@@ -15,12 +15,9 @@ namespace {
 
 constexpr Duration kPeakLasts = 10s;
 
-void store(const Path& file, std::uint32_t count) {
-  try {
-    write_file(file, fmt::format("{}\n", count));
-  } catch (const std::exception& error) {
-    spdlog::warn("{}", error.what());
-  }
+bool store(const Path& file, std::uint32_t count) {
+  write_file(file, fmt::format("{}\n", count));
+  return true;
 }
 
 }  // namespace
@@ -46,19 +43,24 @@ void UnreadFile::save(Instant now) {
   if (is_saving_ || (peak_ <= saved_ && now < next_lowering_)) return;
   next_lowering_ = now + kPeakLasts;
   const std::uint32_t peak = std::exchange(peak_, 0);
-  if (std::exchange(saved_, peak) == peak) return;
+  if (peak == saved_) return;
   is_saving_ = true;
-  disk_->run(
-      [file = on_disk_, peak] {
-        store(file, peak);
-        return true;
-      },
-      [this](const Outcome<bool>&) { is_saving_ = false; });
+  disk_->run([file = on_disk_, peak] { return store(file, peak); },
+             [this, peak](const Outcome<bool>& outcome) {
+               is_saving_ = false;
+               if (!outcome.value && !has_failed_) spdlog::warn("{}", outcome.error);
+               has_failed_ = !outcome.value;
+               saved_ = has_failed_ ? 0 : peak;  // after a failure, the file may have either number
+             });
 }
 
 UnreadFile::~UnreadFile() {
   disk_.reset();
-  if (is_saving_ || *count_ != saved_) store(on_disk_, *count_);
+  try {
+    if (is_saving_ || has_failed_ || *count_ != saved_) store(on_disk_, *count_);
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());
+  }
   munmap(count_, sizeof *count_);
 }
 

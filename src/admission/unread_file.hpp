@@ -32,6 +32,7 @@ class UnreadFile {
   std::uint32_t peak_ = 0;  // since the last saving
   Instant next_lowering_;
   bool is_saving_ = false;
+  bool has_failed_ = false;
   std::optional<ThreadPool> disk_;
   Ticker saving_;
 };

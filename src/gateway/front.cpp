@@ -55,7 +55,8 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
                    handlers_.on_closed(connection);
                  }}),
       limbo_(node.loop(), crew_.setup(), admission::kCoolingTime, node.directories().runtime / "barred",
-             node.directories().state / "unconfirmed"),
+             // One copy outlasts a disk that is full or hangs, and the other a reboot.
+             {node.directories().runtime / "unconfirmed", node.directories().state / "unconfirmed"}),
       detours_(node, crew_),
       desk_(node.loop(), admission, ledger, limbo_, detours_,
             [this](proxy::WorkerId worker) { return crew_.outbox(worker); }),

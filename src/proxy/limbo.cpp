@@ -140,7 +140,7 @@ class Limbo::Prober {
 };
 
 Limbo::Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record,
-             const std::optional<Path>& orphans)
+             const std::vector<Path>& orphans)
     : loop_(loop),
       record_(std::move(record)),
       orphans_(loop, [this](const Endpoint& peer) { return probers_.contains(peer); }, orphans) {

@@ -29,9 +29,9 @@ class Limbo {
  public:
   /// Each application is barred until it has caught up with what it was sent before, and `cooling` has
   /// passed. `record` is a file that a reboot removes, where each run tells the next of barred applications.
-  /// `orphans` is one that a reboot keeps.
+  /// `orphans` are the files for Orphans.
   Limbo(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record = {},
-        const std::optional<Path>& orphans = {});
+        const std::vector<Path>& orphans = {});
   ~Limbo();
 
   /// Lets go of what is held for applications that have been removed.

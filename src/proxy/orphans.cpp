@@ -59,16 +59,17 @@ Duration fin_timeout() {
 }  // namespace
 
 Orphans::Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application,
-                 const std::optional<Path>& file)
+                 const std::vector<Path>& files)
     : is_application_(std::move(is_application)), next_look_(loop, [this](Instant now) { look(now); }) {
-  if (!file) return;
-  awaited_ = OrphanFile::read(*file);
+  for (const Path& file : files) {
+    awaited_.merge(OrphanFile::read(file));
+    files_.emplace_back(loop, file, std::bind_front(&Orphans::list_for_next_run, this));
+  }
   if (!awaited_.empty()) next_look_.set(Clock::now() + kPeriod);
-  file_.emplace(loop, *file, std::bind_front(&Orphans::list_for_next_run, this));
 }
 
 void Orphans::foresee(const Connection& connection, std::weak_ptr<void> permit) {
-  if (file_) foreseen_[connection] = std::move(permit);
+  if (!files_.empty()) foreseen_[connection] = std::move(permit);
 }
 
 Orphans::Connections Orphans::list_for_next_run(Instant now) {

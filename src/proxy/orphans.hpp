@@ -8,9 +8,9 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "base/address.hpp"
@@ -24,7 +24,8 @@ class Orphans {
  public:
   using Connection = OrphanFile::Connection;
 
-  Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application, const std::optional<Path>& file);
+  /// Each of the `files` is a whole copy, and none waits for another.
+  Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application, const std::vector<Path>& files);
 
   /// A worker's death would make an orphan of this connection, for as long as that permit is held.
   void foresee(const Connection& connection, std::weak_ptr<void> permit);
@@ -47,7 +48,7 @@ class Orphans {
   std::map<Connection, FarEnd> forgotten_;
   std::map<Connection, std::weak_ptr<void>> foreseen_;
   Timer next_look_;
-  std::optional<OrphanFile> file_;
+  std::list<OrphanFile> files_;
 };
 
 }  // namespace seawall::proxy

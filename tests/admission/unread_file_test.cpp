@@ -22,5 +22,18 @@ TEST(UnreadFile, AnOrderlyEndLeavesTheExactNumberForARunAfterAReboot) {
   EXPECT_EQ(UnreadFile(loop, folder.path() / "new memory", disk).get(), 3);
 }
 
+TEST(UnreadFile, IsWrittenOnceTheDiskTakesIt) {
+  Loop loop;
+  const TempDirectory folder;
+  const Path disk = folder.path() / "state" / "unread";
+  UnreadFile file(loop, folder.path() / "memory", disk);
+  file.set(40);
+  loop.run_for(500ms);
+  create_directory(disk.parent_path());
+  for (const Instant deadline = Clock::now() + 20s; !exists(disk) && Clock::now() < deadline;)
+    loop.run_for(10ms);
+  EXPECT_EQ(read_file(disk), "40\n");
+}
+
 }  // namespace
 }  // namespace seawall::admission

@@ -120,7 +120,7 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_froze
             require(until(lambda: ":8080" in sh("cat /run/a1/barred"), 10), "the server was not barred")
         mesh.kill("a1")
         if reboots:
-            sh("rm /run/a1/unread /run/a1/barred")
+            sh("rm -f /run/a1/unread /run/a1/barred /run/a1/unconfirmed")
         mesh.start("a1")
         time.sleep(12)
         server.thaw()
@@ -143,6 +143,27 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_
         server.thaw()
     assert fullest_second() <= CAP
     require(until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20), "permits stayed held")
+
+
+@pytest.mark.parametrize("reboots", [False, pytest.param(True, marks=pytest.mark.open_bug("nothing records the unread requests"))])
+def test_the_cap_holds_when_a_gateway_whose_disk_was_full_restarts_late(reboots):
+    mesh = Mesh(cap=CAP, own_applications=True, extra="[gateway.service.payments]\nexpect_continue = true\n")
+    sh("mount -t tmpfs -o size=256m tmpfs state-a1")
+    server = Server("forked")
+    mesh.up()
+    sh("sysctl net.ipv4.tcp_fin_timeout=1", "a1")
+    sh("cat /dev/zero > state-a1/filler || true")
+    with excess_demand(20):
+        time.sleep(3)
+        server.freeze()
+        time.sleep(2)
+        mesh.kill("a1")
+        sh("rm -f state-a1/filler" + " /run/a1/unread /run/a1/barred /run/a1/unconfirmed" * reboots)
+        time.sleep(2)
+        mesh.start("a1")
+        time.sleep(10)
+        server.thaw()
+    assert fullest_second() <= CAP
 
 
 def test_the_cap_holds_when_a_server_that_seems_to_have_lost_power_reads_on():
