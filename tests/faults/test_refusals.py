@@ -1,10 +1,12 @@
 """Who is refused, and when: limits that must hold, and refusals that are needless or late."""
+import signal
+import socket
 import threading
 import time
 
 import pytest
 
-from rig.client import Pool, request_bytes, tally
+from rig.client import Pool, request_bytes, tally, tls_context
 from rig.mesh import Mesh, Service
 from rig.network import drop
 from rig.shell import background, now, paced, require, together, until
@@ -25,6 +27,60 @@ def test_requests_are_refused_in_time_when_the_servers_lose_power():
     drop("app-a", "tcp dport 8080-8082")
     answers = paced(1, 10, lambda n: clients[n].ask(key=f"pay-{n}", timeout=30))
     assert max(answer.took for answer in answers) <= 2
+
+
+def test_a_newcomer_gets_its_answer_though_nothing_that_it_sends_after_its_request_arrives():
+    """As when its network loses its route. A refusal that has waited for a permit goes the same way."""
+    mesh = Mesh(services=[Service(port=443, tls="tls")]).up()
+    drop("client", "tcp dport 443 tcp flags == ack ip length < 100", "output")
+    client = mesh.client(tls=None)
+    raw = client.connect()
+    raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)  # so that the request goes with the handshake's end
+    client.sock = tls_context().wrap_socket(raw, server_hostname="pay.example")
+    assert client.ask("/pay?delay=4", timeout=15).status == 200
+    assert client.sock.session.has_ticket
+
+
+def test_a_newcomer_that_awaits_each_acknowledgement_is_not_held_up_after_its_handshake():
+    mesh = Mesh(services=[Service(port=443, tls="tls")]).up()
+
+    def wait_for_answer():
+        raw = mesh.client(tls=None).connect()
+        raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 0)
+        with tls_context().wrap_socket(raw, server_hostname="pay.example") as connection:
+            began = now()
+            connection.sendall(request_bytes())
+            require(connection.recv(4096).startswith(b"HTTP/1.1 200"), "it was not served")
+            return now() - began
+    assert until(lambda: wait_for_answer() < 0.03, 10)  # a delayed acknowledgement takes 0.04 s
+
+
+@pytest.mark.open_bug("a gateway cannot count the time that a request has spent at a site")
+def test_a_refusal_is_in_time_though_its_site_was_starved_for_a_moment():
+    mesh = Mesh(cap=20)
+    mesh.application().says_continue = False
+    client, *others = open_clients(mesh.up(), 21)
+    time.sleep(1)
+    for other in others:
+        background(other.ask, "/pay?delay=20")
+    time.sleep(4)
+    mesh.signal_all("s1", signal.SIGSTOP)
+    background(lambda: (time.sleep(0.8), mesh.signal_all("s1", signal.SIGCONT)))
+    answer = client.ask()
+    require(answer.status == 503, answer.label)
+    assert answer.took <= 2
+
+
+@pytest.mark.open_bug("the last sockets are kept for sources that hold few")
+def test_a_shared_address_is_served_by_a_gateway_with_few_requests_and_few_sockets_left():
+    mesh = Mesh(extra="[gateway]\nmax_connections = 200\n").up()
+    clients = [mesh.client("100.64.9.9") for _ in range(20)]
+    for client in clients * 3:
+        require(client.ask().status == 200, "a client was not served")
+    clients += open_clients(mesh, 173)
+    time.sleep(1)
+    require(mesh.ask().status == 200, "the gateway is full")
+    assert mesh.client("100.64.9.9").ask().status == 200
 
 
 def test_streams_that_their_clients_closed_give_up_their_places():

@@ -178,6 +178,8 @@ Task<Io> Stream::handshake(Instant deadline) {
     const int result = SSL_do_handshake(tls_for_io());
     if (result == 1) {
       SSL_free_buffers(tls_.get());  // OpenSSL would keep them until the first request
+      owes_ticket_ = SSL_is_server(tls_.get()) == 1 && SSL_version(tls_.get()) == TLS1_3_VERSION;
+      if (owes_ticket_) acknowledge_now();  // since nothing else answers the client's Finished
       break;
     }
     if (tls_failure(result) != Io::blocked) co_return Io::failed;
@@ -220,7 +222,11 @@ Task<Io> Stream::receive(Instant deadline) {
   }
 }
 
+// A session ticket goes with the first answer. Sent sooner and never acknowledged, it would close TCP's
+// window on that answer.
 Io Stream::try_send(std::string_view& bytes) {
+  const bool has_ticket =
+      !bytes.empty() && std::exchange(owes_ticket_, false) && SSL_new_session_ticket(tls_.get()) == 1;
   while (!bytes.empty()) {
     size_t count = 0;
     Io result = Io::done;
@@ -235,6 +241,7 @@ Io Stream::try_send(std::string_view& bytes) {
     if (result != Io::done) return result;
     bytes.remove_prefix(count);
   }
+  if (has_ticket) SSL_free_buffers(tls_.get());  // making it has set up one for reading
   return Io::done;
 }
 

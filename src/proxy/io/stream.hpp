@@ -137,6 +137,7 @@ class Stream final : Poller::Listener {
   bool failed_ = false;
   bool ranks_as_handshake_ = false;
   bool was_overdue_ = false;
+  bool owes_ticket_ = false;
   bool is_aborted_ = false;
   bool resets_on_close_ = false;
 };

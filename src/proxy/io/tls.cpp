@@ -179,7 +179,7 @@ TlsContext TlsContext::for_clients(std::string_view chain, std::string_view key,
   // A request carries its own length, so a bare FIN is a half-close here and cannot cut one unnoticed.
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
-  SSL_CTX_set_num_tickets(context, 1);
+  SSL_CTX_set_num_tickets(context, 0);  // Stream sends one with the first answer
   constexpr std::string_view kSessionScope = "seawall";
   SSL_CTX_set_session_id_context(context, as_bytes(kSessionScope).data(), kSessionScope.size());
   require_usable(SSL_CTX_set_tlsext_ticket_keys(context, ticket_key.data(), ticket_key.size()) == 1,
