@@ -91,6 +91,15 @@ std::string_view field_at(const Fields& fields, size_t column) {
   return column < fields.size() ? fields[column] : "";
 }
 
+/// As a spreadsheet's row does whose first cell is empty.
+bool begins_with_empty_cell(std::string_view row) {
+  return row.size() > 1 && row[0] == ';' && !absl::ascii_isspace(row[1]);
+}
+
+[[noreturn]] void fail_row_or_comment(const Row& row, std::string_view advice) {
+  throw InputError("line {}: this may be a row or a comment; {}", row.line, advice);
+}
+
 /// Those that the heading uses come first.
 Fields likely_separators(std::string_view heading) {
   Fields separators;
@@ -118,12 +127,10 @@ class TableReader {
   }
 
   std::vector<Prefix> finish(std::string_view file) && {
-    // Every row of a table with semicolons begins as a comment if its first column is empty.
-    const auto first = std::ranges::find_if(early_comments_, [](const Row& row) {
-      return row.text.size() > 1 && row.text[0] == ';' && absl::ascii_isdigit(row.text[1]);
-    });
-    if (first != early_comments_.end()) find_column(Row(*first));
+    find_column_in_comments();
     if (!column_ && !headings_.empty()) fail_entry(headings_.front().line, headings_.front().text);
+    if (extent_column_ && *extent_column_ >= std::max(width_, widest_row_))
+      throw InputError("the file has no column {}", *extent_column_ + 1);
     if (promised_addresses_ && *promised_addresses_ != count_addresses(prefixes_)) {
       fail_cut(fmt::format("its header promises {} unique addresses, and it has {}", *promised_addresses_,
                            count_addresses(prefixes_)));
@@ -148,6 +155,24 @@ class TableReader {
   }
 
  private:
+  /// Every row of a table with semicolons begins as a comment if its first column is empty. Only a heading
+  /// tells it from a list whose entries are all commented out.
+  void find_column_in_comments() {
+    const auto first = std::ranges::find_if(early_comments_, [](const Row& row) {
+      return begins_with_empty_cell(row.text) && absl::ascii_isdigit(row.text[1]);
+    });
+    if (first == early_comments_.end()) return;
+    const Row row = *first;
+    const size_t cells = split(row.text, ";").size();
+    const auto is_as_wide = [&](const Row& it) { return split(it.text, ";").size() >= cells; };
+    const bool has_heading = std::ranges::any_of(headings_, is_as_wide) ||
+                             std::any_of(early_comments_.begin(), first, [&](const Row& it) {
+                               return begins_with_empty_cell(it.text) && is_as_wide(it);
+                             });
+    if (find_column(row) && !has_heading && wanted_column_.empty())
+      fail_row_or_comment(row, "begin a comment with # and a space, or name the column with --column");
+  }
+
   void take_entry(const Row& row) {
     // A plain list may be indented, and have any separator before a remark.
     const bool is_plain = *column_ == 0 && (width_ == 1 || (wanted_column_.empty() && separator_ != "\t"));
@@ -155,6 +180,8 @@ class TableReader {
     last_entry_ = field_at(fields, *column_);
     const std::string entry_text = extent_column_ ? join_entry(last_entry_, field_at(fields, *extent_column_))
                                                   : std::string(last_entry_);
+    widest_row_ = std::max(widest_row_, fields.size());
+    if (extent_column_ && is_entry(last_entry_)) check_extent(row, fields);
     const std::vector<Prefix> entry = parse_list_entry(entry_text);
     if (entry.empty()) fail_entry(row.line, is_entry(last_entry_) ? entry_text : last_entry_);
     check_one_entry(row, fields);
@@ -166,9 +193,30 @@ class TableReader {
     ++entries_;
   }
 
+  void check_extent(const Row& row, const Fields& fields) const {
+    const std::string_view extent = field_at(fields, *extent_column_);
+    if (extent.empty() && separator_ == "\t") {
+      // Tabs that line a column up leave empty cells before it.
+      size_t next = *extent_column_;
+      while (next < fields.size() && fields[next].empty()) ++next;
+      if (is_entry(field_at(fields, next)) || is_network(last_entry_, field_at(fields, next))) {
+        throw InputError(
+            "line {}: column {} is empty, and a later one may be meant; put one tab between cells", row.line,
+            *extent_column_ + 1);
+      }
+    }
+    if (only_heading_shows_extent_ && !extent.empty() && !is_entry(extent) &&
+        !is_network(last_entry_, extent) && !is_single(last_entry_, extent)) {
+      throw InputError(
+          "line {0}: does {1} give the size of the network? Say --column {2}-{3} if so, or --column {2}-{2} "
+          "for single addresses",
+          row.line, quote(extent), *column_ + 1, *extent_column_ + 1);
+    }
+  }
+
   /// A spreadsheet's row begins as a comment does if its first cell is empty, or such as "#N/A".
   void take_unless_comment(const Row& row) {
-    if (*column_ == 0) return;
+    if (*column_ == 0) return check_comment(row);
     const std::string_view text = trim_start(row.text);
     const Fields fields = split(row.text, separator_);
     const std::string_view field = field_at(fields, *column_);
@@ -176,28 +224,26 @@ class TableReader {
     if (text.starts_with(separator_)) {
       // A row that was commented out has a cell more, and its addresses a column later.
       const bool is_wider = fields.size() > width_;
-      const bool is_later = find_entry(fields) == find_entry(split(first_row_, separator_)) + 1;
+      const bool is_later = find_entry(fields) == first_entry_column_ + 1;
       if (is_entry(field_at(fields, *column_ + 1))) {
-        if (is_entry(field) && is_wider != is_later) {
-          throw InputError(
-              "line {}: this may be a row or a comment; begin a comment with # and a space, and give every "
-              "row "
-              "all its cells",
-              row.line);
-        }
+        if (is_entry(field) && is_wider != is_later)
+          fail_row_or_comment(row, "begin a comment with # and a space, and give every row all its cells");
         if (is_wider) return;
       }
-      if (is_spaced && is_entry(field) && !absl::StrContains(view(first_row_), "; ")) {
-        throw InputError(
-            "line {}: this may be a row or a comment; begin a comment with #, and a row with no space",
-            row.line);
-      }
+      if (is_spaced && is_entry(field) && !absl::StrContains(view(first_row_), "; "))
+        fail_row_or_comment(row, "begin a comment with #, and a row with no space");
       if (is_entry(field) || (!is_spaced && resembles_entry(field))) take_entry(row);
     } else if (text.starts_with('#') && !is_spaced && is_entry(field)) {
-      throw InputError(
-          "line {}: this may be a row or a comment; put its first cell in quotes, or a space after the #",
-          row.line);
+      fail_row_or_comment(row, "put its first cell in quotes, or a space after the #");
     }
+  }
+
+  /// Where the first column holds the entries, a row may have left it empty and used another.
+  void check_comment(const Row& row) const {
+    if (separator_ != ";" || !wanted_column_.empty() || !begins_with_empty_cell(row.text)) return;
+    const Fields fields = split(row.text, separator_);
+    if (fields.size() <= width_ && find_entry(fields) < fields.size() && !has_remarks_)
+      fail_row_or_comment(row, "begin a comment with #, and keep the addresses in one column");
   }
 
   void note_comment(std::string_view comment) {
@@ -225,6 +271,7 @@ class TableReader {
       if (find_entry(fields) == fields.size()) continue;
       const Fields names = split(heading, separator_);
       width_ = names.size() > 1 ? names.size() : fields.size();
+      first_entry_column_ = find_entry(fields);
       choose_columns(fields, names);
       check_one_entry(row, fields);
     }
@@ -234,6 +281,7 @@ class TableReader {
       return false;
     }
     first_row_ = row.text;
+    has_remarks_ = absl::StrContains(view(row.text), " ;") || absl::StrContains(view(row.text), "\t;");
     for (const Row& title : headings_) {
       const Fields fields = split(title.text, *column_ == 0 ? kSeparators : separator_);
       if (*column_ < fields.size() && resembles_entry(fields[*column_]))
@@ -244,7 +292,7 @@ class TableReader {
   }
 
   void choose_columns(const Fields& fields, const Fields& names) {
-    column_ = wanted_column_.empty() ? find_entry(fields) : resolve_column(names, wanted_column_);
+    column_ = wanted_column_.empty() ? first_entry_column_ : resolve_column(names, wanted_column_);
     for (size_t dash = 0; !column_ && dash < wanted_column_.size(); ++dash) {
       if (wanted_column_[dash] != '-') continue;
       extent_column_ = resolve_column(names, wanted_column_.substr(dash + 1));
@@ -257,6 +305,7 @@ class TableReader {
     const bool by_heading =
         heads_extent(field_at(names, *column_ + 1)) && is_entry(join_entry(first, second));
     if (by_heading || (is_entry(second) && is_network(first, second))) extent_column_ = *column_ + 1;
+    only_heading_shows_extent_ = by_heading && second.empty();
   }
 
   static std::optional<size_t> resolve_column(const Fields& names, std::string_view wanted) {
@@ -283,6 +332,10 @@ class TableReader {
   std::vector<Row> early_comments_;  // until the column is known
   std::optional<size_t> column_;
   std::optional<size_t> extent_column_;  // of the last address, netmask or prefix length
+  bool only_heading_shows_extent_ = false;
+  bool has_remarks_ = false;       // as in "192.0.2.1 ; why", which no spreadsheet writes
+  size_t first_entry_column_ = 0;  // in the first row
+  size_t widest_row_ = 0;
   size_t rows_like_networks_ = 0;
   size_t rows_unlike_networks_ = 0;
   size_t width_ = 0;  // in cells, of the headings or else of the first row

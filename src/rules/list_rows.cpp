@@ -38,8 +38,11 @@ size_t Rows::row_length() const {
     const size_t end = behind_quoted(rest_, i);
     const bool has_more = end < rest_.size();
     if (may_be_comment) {
-      // A comment need not close its quotes, so only a field between two like separators counts.
-      if (has_more && rest_[end] == rest_[i - 1]) i = end - 1;
+      // A comment need not close its quotes, so only a field between two like separators counts,
+      // or the last of a row whose first is empty.
+      const bool ends_row = has_more ? rest_[end] == '\n' : end == rest_.size();
+      if ((has_more && rest_[end] == rest_[i - 1]) || (ends_row && rest_[0] == ';' && rest_[i - 1] == ';'))
+        i = end - 1;
     } else if (has_more ? absl::StrContains(",;\t|\n ", rest_[end]) : end == rest_.size()) {
       i = end - 1;
     } else {
