@@ -5,7 +5,7 @@
 | Form | State |
 | --- | --- |
 | A PDF whose streams have ASCII85 around deflate, as ReportLab's do by default | Fixed by a decoder for it. The property test in `Archives` has such streams |
-| A file in a message of gRPC or Connect | Fixed unless the messages have a coding of their own, which would pass for an archive. `Archives.AreSearchedWithinAMessageOfGrpc` |
+| A file in a message of gRPC or Connect | Fixed unless that message has a coding of its own, which would pass for an archive. `Archives.AreSearchedWithinAMessageOfGrpc` |
 | A file in base64 | Fixed. Each magic number has a spelling in base64, which begins an entry whose decoder reads one word. A plain address in that word is still masked, unless it lies in a stored entry. `in_an_archive_in_base64` and `Archives.AreSearchedInBase64HoweverThatIsWritten` |
 | A file in a WebSocket's message | Fixed. Its data go through the same search, in steps, and a find cuts the connection. `in_an_archive_in_a_websocket` and `Archives.AreSearchedInTheFramesOfAWebSocket` |
 

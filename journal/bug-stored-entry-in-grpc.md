@@ -6,4 +6,6 @@
 
 **Fix.** It now covers both, at the same cost: an address in any later message cuts the stream.
 
-**Test.** `Archives.AreWithheldIfAMaskWouldSpoilAStoredEntryInAMessageOfGrpc`.
+A second model tester found that a stream which named a coding was not searched for archives at all, even in its plain messages. Now only its compressed messages are left out.
+
+**Tests.** `Archives.AreSearchedInThePlainMessagesOfACompressedStream` and `Archives.AreWithheldIfAMaskWouldSpoilAStoredEntryInAMessageOfGrpc`.

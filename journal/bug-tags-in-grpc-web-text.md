@@ -1,6 +1,6 @@
 # In grpc-web-text, protobuf's tags and lengths were read as digits
 
-**Found by** a model tester. An address before field 6 or 7 left under a 200, and a customer's `10.0.0.4` before such a tag was masked for `10.0.0.40`.
+**Found by** a model tester. An address before field 6 or 7 left under a 200, and a customer's `10.0.0.4` before such a tag was masked for `10.0.0.40`. An address also left in a compressed message, and where a flush had put padding within it.
 
 **Cause.** The body was searched like any base64, whose bytes are taken for text.
 

@@ -275,3 +275,19 @@ def test_a_control_frame_passes_between_fragments(frame):
     head, _, received = sock.makefile("rb").read().partition(b"\r\n\r\n")
     require(b" 101 " in head, head)
     assert received == frames
+
+
+def test_an_address_cannot_be_read_in_a_range_that_passes_for_a_page():
+    mesh, place = Mesh().up(), 33 << 20
+    address = mesh.address["app-a"].encode()
+    file = b" " * place + address + b" " * 40000
+
+    def handle(request):
+        first = int(request.headers["Range"].removeprefix("bytes=").partition("-")[0])
+        request.answer(206, None, {"Content-Type": "application/json", "Content-Range": form.format(first, len(file) - 1, len(file))})
+        request.chunk(file[first:])
+        time.sleep(0.02)
+        request.chunk(b"")
+    mesh.handle_with(handle)
+    for form in ("{}-{}/{}", "{}-{} / {}", "octets {}-{}/{}"):
+        assert address[1:] not in mesh.ask("/export", method="GET", headers={"Range": f"bytes={place + 1 + 16384}-"}).body, form

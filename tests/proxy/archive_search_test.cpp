@@ -171,6 +171,25 @@ TEST_F(Archives, AreSearchedAndStringsMaskedInGrpcWebTextHoweverItIsCutAndPadded
   EXPECT_EQ(relayed("Access to 10.0.0.40 denied", 1, fields).output, "Access to 000.0.0.0 denied");
 }
 
+TEST_F(Archives, AreSearchedInThePlainMessagesOfACompressedStream) {
+  const auto frame = [](char flags, const std::string& data) {
+    return std::string{flags, 0, 0, 0, static_cast<char>(data.size())} + data;
+  };
+  const std::vector<Field> fields = {{"Content-Type", "application/grpc-web"}, {"grpc-encoding", "gzip"}};
+  const std::string neighbour = frame(1, coded("gzip",
+                                               "\n\x08"
+                                               "10.0.0.4"
+                                               "0\x07"));
+  const std::string clean = neighbour + frame(0, coded("gzip", "file")) + neighbour + neighbour;
+  const std::string text = std::string(60, 'x') + " 10.0.0.40";
+  for (size_t part_bytes = 1; part_bytes <= clean.size(); ++part_bytes) {
+    EXPECT_EQ(relayed(clean, part_bytes, fields).output, clean);
+    EXPECT_EQ(relayed(clean + frame(1, coded("gzip", text)), part_bytes, fields).step, Step::done);
+    for (const std::string& file : {coded("gzip", text), stored_zip_entry(text)})
+      EXPECT_EQ(relayed(clean + frame(0, file), part_bytes, fields).step, Step::failed);
+  }
+}
+
 TEST_F(Archives, LetOutNoPartOfAnAddress) {
   const std::string body = coded("gzip", std::string(300, 'x') + " db at 10.0.0.40 failed");
   for (size_t part_bytes = 1; part_bytes < body.size(); ++part_bytes) {

@@ -13,7 +13,10 @@ constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
 }  // namespace
 
 bool ArchiveSearch::step(std::string& part, bool is_last) {
-  if ((depth_ == 0 || !hider_->is_on()) && input_.empty() && !entry_ && !is_busy_) return true;
+  if ((depth_ == 0 || !hider_->is_on()) && input_.empty() && !entry_ && !is_busy_) {
+    left_out_.clear();
+    return true;
+  }
   input_ += part;
   if (!entry_) {
     find_entry();
@@ -30,6 +33,11 @@ bool ArchiveSearch::step(std::string& part, bool is_last) {
   return true;
 }
 
+void ArchiveSearch::leave_out(size_t offset, std::uint64_t length) {
+  const std::uint64_t from = dropped_ + input_.size() + offset;
+  left_out_.emplace_back(from, from + length);
+}
+
 bool ArchiveSearch::is_too_costly(std::uint64_t sent_bytes) const {
   return decoded_bytes() > kFreeUnpackedBytes + Decoder::kMaxRatio * sent_bytes ||
          read_ > clean_ + kMaxWaitingBytes;
@@ -39,9 +47,14 @@ bool ArchiveSearch::is_too_costly(std::uint64_t sent_bytes) const {
 void ArchiveSearch::find_entry() {
   const std::string_view unread = std::string_view(input_).substr(read_);
   const Magic magic = first_magic(unread, is_pdf_);
+  const std::uint64_t place = dropped_ + read_ + (magic.bytes.empty() ? 0 : magic.offset);
+  while (!left_out_.empty() && left_out_.front().second <= place) left_out_.pop_front();
   if (magic.bytes.empty()) {
     is_busy_ = false;
     read_ += magic.offset - std::min(magic.offset, kLongestMagic - 1);
+  } else if (!left_out_.empty() && left_out_.front().first <= place) {
+    is_busy_ = true;
+    read_ = std::min<std::uint64_t>(left_out_.front().second - dropped_, input_.size());
   } else {
     std::optional<ArchiveHeader> header = read_header(magic.bytes, unread.substr(magic.offset));
     is_busy_ = header.has_value();
@@ -94,6 +107,7 @@ void ArchiveSearch::drop_used_input() {
   const size_t used = std::min(passed_, read_);
   if (is_busy_ && used < input_.size() / 2) return;
   input_.erase(0, used);
+  dropped_ += used;
   if (input_.capacity() > 4 * input_.size()) input_.shrink_to_fit();
   for (size_t* offset : {&read_, &clean_, &passed_}) *offset -= used;
   if (!entry_) return;

@@ -19,6 +19,8 @@ class ArchiveSearch {
   /// Replaces `part` by the bytes that can leave now. False if they hold an address.
   /// After the last part, and once it is no longer busy, another body may follow.
   [[nodiscard]] bool step(std::string& part, bool is_last);
+  /// No archive is looked for in these bytes. `offset` is within the next part, and they may reach past it.
+  void leave_out(size_t offset, std::uint64_t length);
   /// Whether it has unpacked or must hold more than is allowed, after the application has sent that much.
   [[nodiscard]] bool is_too_costly(std::uint64_t sent_bytes) const;
   /// Whether a step without further input would get on.
@@ -59,6 +61,8 @@ class ArchiveSearch {
   bool is_busy_ = false;
   std::uint64_t decoded_ = 0;
 
+  std::deque<std::pair<std::uint64_t, std::uint64_t>> left_out_;  // from and to, counted like dropped_
+  std::uint64_t dropped_ = 0;                                     // the bytes before input_
   std::string input_;
   size_t read_ = 0;  // these three are offsets in input_
   size_t clean_ = 0;

@@ -15,6 +15,10 @@ constexpr std::uint8_t kKnownFlags = 0x83;
 /// Four times what gRPC's clients take by default.
 constexpr size_t kMaxCompressedMessageBytes = size_t{16} << 20;
 
+bool has_known_flags(char flags) {
+  return (flags & ~kKnownFlags & 0xff) == 0;
+}
+
 bool is_framed(std::string_view type) {
   return type.starts_with("application/grpc") || type.starts_with("application/connect+");
 }
@@ -139,8 +143,8 @@ bool ContentMasker::search_base64_frames(std::string& part, bool is_last) {
 }
 
 bool ContentMasker::search_bytes(std::string& part, bool is_last) {
-  // A message's own coding would pass for an archive.
-  if ((!is_framed_ || message_coding_.empty()) && !archives_.step(part, is_last)) return false;
+  if (is_framed_) leave_out_compressed(part);
+  if (!archives_.step(part, is_last)) return false;
   is_last = is_last && !is_busy();
   if (!is_framed_) {
     text_.mask(part, is_last);
@@ -156,10 +160,25 @@ bool ContentMasker::search_bytes(std::string& part, bool is_last) {
   return true;
 }
 
+// A message's own coding would pass for an archive.
+void ContentMasker::leave_out_compressed(std::string_view part) {
+  for (size_t at = 0; at < part.size();) {
+    const size_t passed = std::min<std::uint64_t>(unread_ahead_, part.size() - at);
+    at += passed;
+    unread_ahead_ -= passed;
+    if (at < part.size()) header_ahead_ += part[at++];
+    if (header_ahead_.size() < kMessageHeaderBytes) continue;
+    const std::string header = std::exchange(header_ahead_, {});
+    const bool is_frame = has_known_flags(header[0]);
+    unread_ahead_ = is_frame ? message_length(header) : UINT64_MAX;
+    if (is_frame && (header[0] & kCompressed) != 0) archives_.leave_out(at, unread_ahead_);
+  }
+}
+
 bool ContentMasker::mask_messages(std::string_view input, std::string& out) {
   while (!input.empty()) {
     if (unread_ == 0) {
-      if (held_.empty() && (input[0] & ~kKnownFlags & 0xff) != 0) {  // an error page
+      if (held_.empty() && !has_known_flags(input[0])) {  // an error page
         is_framed_ = false;
         text_.options.format = Format::unknown;
         std::string rest(input);

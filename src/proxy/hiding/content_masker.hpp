@@ -37,6 +37,7 @@ class ContentMasker {
   bool search(std::string& part, bool is_last);
   bool search_bytes(std::string& part, bool is_last);
   bool search_base64_frames(std::string& part, bool is_last);
+  void leave_out_compressed(std::string_view part);
   bool mask_messages(std::string_view input, std::string& out);
   bool finish_compressed(std::string& out);
 
@@ -51,6 +52,8 @@ class ContentMasker {
   std::string message_coding_;
   std::string held_;          // a message's header until it is whole, or all of a compressed message
   std::uint64_t unread_ = 0;  // of the present message
+  std::string header_ahead_;  // the same two before the search of archives, which holds bytes back
+  std::uint64_t unread_ahead_ = 0;
 };
 
 }  // namespace seawall::proxy

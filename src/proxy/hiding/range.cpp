@@ -100,7 +100,7 @@ void Range::tidy(Head& answer, std::optional<std::uint64_t> length) const {
   if (const std::string* field = answer.find("Content-Range")) {
     const bool has_unit = starts_ignoring_case(*field, "bytes");
     const size_t start = field->find_first_not_of("= ", has_unit ? 5 : 0);
-    if (start != std::string::npos && (has_unit || counts_bytes(answer, *field, length)))
+    if (start != std::string::npos && (has_unit || sent_from_ != 0U || counts_bytes(answer, *field, length)))
       answer.set("Content-Range", "bytes " + field->substr(start));
   } else if (length > 0U && codings_of(answer).empty()) {
     answer.set("Content-Range", absl::StrCat("bytes ", *sent_from_, "-", *sent_from_ + *length - 1, "/*"));
@@ -120,7 +120,7 @@ bool Range::on_head(Head& answer, std::optional<std::uint64_t> length) {
   if (answer.status != 206) return true;
   if (!asked_) return allows_range_ || !is_byte_range(answer);
   if (field == nullptr) return false;  // it is not the client's range, and cannot be cut to that
-  if (!starts_ignoring_case(*field, kUnit)) return !is_byte_range(answer);
+  if (!starts_ignoring_case(*field, kUnit)) return sent_from_ == 0U && !is_byte_range(answer);
   const std::string_view value = std::string_view(*field).substr(kUnit.size());
   const size_t slash = value.find('/');
   const std::optional<Asked> sent = parse(value.substr(0, slash));
