@@ -12,7 +12,8 @@ replacing the others may take a command.
 | Adopt before the command runs | Not built. A mistyped command would cost the rules |
 | Keep the adoption on the controller's disk | Not built. The former store may return, and confirm rules, while that controller is away |
 
-**Left.** A controller that has heard no gateway since its start confirms the command. It sees the same as in a first installation whose controllers start first, where an import must work. `restarted_alone` is expected to fail.
+**Left.** A controller that has heard no gateway since its start confirms the command. Its store sees the same as in a first installation whose controllers start first, where an import must work.
+The rule log's hold could tell them apart once a site has been heard, but that was not built. `restarted_alone` is expected to fail.
 The command is also lost if only a minority noted it, and all of those are away when the former store returns. Either way, sites give back their drains and pins.
 
 **Cost.** One write at the gateways before the first command's answer. On hold and without any gateway, commands get 503.

@@ -19,4 +19,7 @@ It did not show the tester's figures before the change either, so the bug counts
 
 With the [check of the whole store](bug-bad-bit-lifts-a-block.md) it took 13.8 and 16.9 s, against 14.5 and 16.0 s without, one run each. Beside other tests on the same cores, the case of three missed the 20 s.
 
+**A failed try.** The member that resumes got an election timeout of 0.5 s in place of 1.5 s. With three back, on a busy machine, that took 20.1, 19.7 and 16.0 s, against 19.5, 16.9 and 15.6 s without, in turns.
+It showed no gain, and that member would keep the short timeout on long paths, so it was undone.
+
 Letting a controller whose log matches keep its data would save the copies, but etcd ties a data directory to its member.

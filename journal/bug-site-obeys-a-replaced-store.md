@@ -8,5 +8,7 @@ that has gone for good, and the lower term the mesh's own store.
 **Partly mended.** Drains and pins bear [stamps](bug-pin-hides-a-lost-drain.md), so the replaced store can undo none. Only the planner's levers are left.
 The gateways know which store is witnessed, and sites could ask them. That was not built.
 
+**A failed try.** The site refused every term below the one on its disk. The open test passed, and both cases of the other history failed: the site no longer obeyed the mesh's own store.
+
 **Tests.** `SiteEndTest.KeepsAPinAgainstAReplacedStoreThatItAloneHears`. `KeepsItsPlanAgainstAReplacedStoreThatItAloneHears` is expected to fail, and
 `test_a_site_that_has_heard_a_stray_store_obeys_the_meshs_own_again` plays the other history.
