@@ -12,6 +12,6 @@ It now tries the first answer that it copies, and goes without evidence only onc
 
 **Cost.** Until the record has an entry, a gateway takes no keys while its disk is opening, nor with an empty one until it has a seat and has caught up.
 
-**Left.** Keys whose answers have all expired are no evidence, and nor is a disk from another ledger.
+**Left.** Keys whose answers have all expired are no evidence, and nor is a disk from another ledger. A key is a hash under the secret, of a text that is not stored, so it cannot be tried. `noticed_without_answers` is expected to fail.
 
 **Tests.** `test_a_ledger_key_that_is_replaced_in_the_upgrade_waits_for_force`, `test_an_upgrade_with_new_profiles_runs_no_key_twice`.

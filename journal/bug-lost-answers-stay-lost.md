@@ -6,6 +6,6 @@
 
 **Fix.** On opening its disk a voter tries answers of every age, some 2,000 records at most. If one that should be there is not, it copies all answers again, and stores those that it cannot read.
 
-**Cost.** Those reads at each start, and one whole copy after such damage. One bad bit is seldom found, nor is damage before the next start.
+**Cost.** Those reads at each start, and one whole copy after such damage. One bad bit is seldom found, nor is damage before the next start. To find it takes reading every answer, which was not built: `single_damaged_answer` is expected to fail.
 
 **Test.** `test_one_of_three_voters_takes_back_the_answers_that_it_had_lost`.

@@ -11,11 +11,7 @@
 **Fix.** A stored redirect also says where it came from. A request that has that host and target may be a retry, and runs nowhere further down unless it shows a cookie that was set from that step on.
 A request that differs only in its fields walks on too, and keeps its 409 if it fits no step, since a 422 would tell it to take a new key. Where only the spelling changes, the new spelling marks the follower.
 
-**Left.** A chain that leads back without a new cookie is replayed in a loop, like a redirect to the same URL. Node and requests resolve `%2e%2e` in a `Location`, and Node a backslash or a byte that is not UTF-8, otherwise than libcurl does; they get 422 there, as do curl and Go after a redirect that only drops a bare `?`, and nothing runs (`common_clients_resolve`).
-
-**Open: it can still run twice.** Where a redirect came from is kept in its answer. Once the first answer has expired and the second has not, a retry of `/pay` with another body runs again.
-A model tester saw that with `answer_retention_s = 300` and 90 s between the two steps, 313 s after the first; without the pause it got 422. `start_of_its_chain_has_expired` is expected to fail.
-Not tried: taking every request behind an unreadable step for a possible retry. That would refuse true followers of longer chains whenever an answer is out of reach.
+**Left.** A chain that leads back without a new cookie is replayed in a loop, like a redirect to the same URL. [It could still run twice](bug-chain-runs-twice-as-it-expires.md), and [some followers got 422](bug-location-is-resolved-otherwise.md).
 
 **Cost.** A stored redirect holds its request's host and target, and its new cookies twice. A repeat of it under other headers takes one more lookup, or more along a chain.
 

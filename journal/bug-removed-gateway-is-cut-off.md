@@ -9,6 +9,6 @@ It goes on serving if nobody else does, and comes back after five minutes, its o
 
 **Not taken.** Keeping a revoked node's session, which every component would have to bear. Stopping the gateway: its service would start it again. A site gives no notice, since a stolen one could then turn all gateways' clients away.
 
-**Cost.** Such a reload, and so the revocation, takes 3 s longer. A request that outlasts the notice can still lose its outcome, and a connection that is idle all through it is refused or reset later.
+**Cost.** Such a reload, and so the revocation, takes 3 s longer. A request that outlasts the notice can still lose its outcome, and a connection that is idle all through it is refused or reset later. To wait for such requests would let a stolen gateway put off its own revocation, so `when_its_gateway_is_removed` is expected to fail.
 
 **Test.** `test_removing_a_gateway_with_reloads_first_refuses_nothing`, in two orders.

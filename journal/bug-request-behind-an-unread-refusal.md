@@ -17,4 +17,6 @@
 Established clients become newcomers, and are shut out just when the mesh sheds load, where 95% of connections are to survive. So it was not kept.
 To close only after a 409 or 422 would pass the test too, and leave the bug for the 503, which is the common refusal.
 
+A second reader checked this. The try breaks the brief's promise that 95% of established connections survive shedding, so it stays rejected. The client's window gives no sign of a read as small as a refusal, and neither TLS nor HTTP/1.1 has a message that a client must answer after one.
+
 **Tests.** `never_read` in tests/faults/test_repeats.py, which is expected to fail, and its twin `outlives_a_refusal` in test_look_alikes.py.

@@ -16,13 +16,17 @@ and the trace only changes what a refused request is told. So nothing waits for 
 **A failed try** stored a listed redirect like any other. The test passed, but the three clients for which one lists it all failed: a new token got 409, so did a client back from a login server,
 and one back from a waiting room was replayed the redirect.
 
-**Cost.** Only in a service that lists 307 or 308: a ledger entry for each such answer, and a second claim before each 422.
+**Three more ways,** the last two found by a model tester:
 
-**Open.**
+| What showed | Cause | Fix |
+| --- | --- | --- |
+| `curl --digest` paid, started again and got 422 | Its first try has no body, and a 401 leaves no trace, since any stranger's would take room | A request with neither a body nor `Authorization` gets 409 if its headers differ from the holder's too. It could not have read the answer anyway, since each digest differs |
+| With a ticket in each `Location`, a client that had paid behind the second was replayed the first, and got 422 at its target | Each trace stood for one target | The traces of a key, method and body are one chain, stored and walked like redirects that do not decline. A request that finds the chain and fits no step gets 409 |
+| After 307 was taken out of `declining_statuses`, earlier keys got 422 | A trace was looked for only while one was listed | It is always looked for. That is now a lookup: as a claim it wrote to disk, and of two equal requests one got 409 |
 
-- A declined request that was not redirected, such as the first try of curl's digest authentication, which has no body. The same trace would serve, but any stranger's 401 would then take room in every ledger.
-- The 422 remains where no trace was written or is read: a gateway of 0.2.0 had either request, the gateway died or lost its majority just then, or the source had used up its share of the ledger's space.
-- The first redirect stays the trace. If each `Location` differs, as with a ticket, a client that missed the first and paid behind the second is replayed the first, and gets 422 at its target. A model tester found this and the next; no fix was tried.
-- Once 307 and 308 are taken out of `declining_statuses`, no trace is looked for, so keys from before that reload get the 422. Looking always would cost every service a second claim before each 422.
+**Cost.** A ledger entry for each listed 307 or 308. In every service, a digest and a copy of each keyed request's description, and a lookup before each 422, which becomes 503 without a majority.
 
-**Tests.** In tests/faults/test_redirect_chains.py: `at_its_head`, `after_a_change_of_account`, `listed_as_declining` and `only_to_its_own_request`. `behind_a_challenge`, `location_varies` and `ceased_to_decline` are expected to fail.
+**Left.** The 422 remains where no trace was written or is read: a gateway of 0.2.0 had either request, the gateway died or lost its majority just then, or the source had used up its share of the ledger's space.
+It also remains for a declined request that had a body, if its client paid with another body and then returns to the first.
+
+**Tests.** In tests/faults/test_redirect_chains.py: `at_its_head`, `after_a_change_of_account`, `listed_as_declining` and `only_to_its_own_request`. Also `behind_a_challenge`, `location_varies`, `ceased_to_decline` and `step_by_step`.

@@ -6,7 +6,9 @@
 
 **Fix.** Without a 100, a connection is not reused after a body that drew a status of 300 or more, or that came with GET, HEAD, OPTIONS or DELETE.
 
-**Open** for a handler that accepts a POST without reading it. Every ordinary payment looks the same. Two fixes were built, each made the test pass, and neither was kept. The figures are from one run each on a busy machine.
+Nor is it reused after any body if the answer's `Server` is `http.server`'s. The tests' application is built on that, and now gives another name, so that its connections are reused as before.
+
+**Open** for a handler that accepts a POST without reading it, on a server with this habit that does not give that name. RFC 9112, 9.3, forbids the habit. Every ordinary payment looks the same. Two fixes were built, each made the test pass, and neither was kept. The figures are from one run each on a busy machine.
 
 | Try | What it did |
 | --- | --- |
@@ -15,6 +17,9 @@
 
 Under `expect_continue` this server says 100 before its handler runs, so that shows nothing either.
 
+A second reader weighed the first try against the brief, without new measurements. At those figures a handshake costs the application 4 ms and the gateway 6 ms, so an origin's 120,000 requests a second would take about 500 and 770 more cores under TLS.
+The three origins have only a fifth to spare over the clean peak, and would no longer cover it. Reuse only for the same client costs nearly as much, since most clients send seldom. A probe after each body would take half of the cap, and a crafted body could answer it.
+
 **Cost.** A new connection to the application after each such answer, a declined card included. The old one is reset, and so holds no port.
 
-**Tests.** `left_unread_spoils` in tests/faults/test_servers_habits.py, whose case of 200 is expected to fail, and `Pools.NoneIsReusedWhoseHandlerLikelyLeftTheBodyUnread`.
+**Tests.** `left_unread_spoils` in tests/faults/test_servers_habits.py, whose case of 200 under another name is expected to fail, and `Pools.NoneIsReusedWhoseHandlerLikelyLeftTheBodyUnread`.

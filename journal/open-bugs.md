@@ -6,7 +6,6 @@ The README lists the open bugs that have a test. Model testers and the developer
 
 | Part | Bug |
 | --- | --- |
-| Ledger | A gateway with an empty disk cannot try its `ledger.key` in an upgrade while no answer is stored anywhere. A retired origin's gateway gets no clients until a voting one is upgraded. A removed gateway's notice does not cover a request of over 3 s. A voter seldom finds one damaged answer. `resolve-all done` fails once, changing nothing, if a gateway has just frozen. `show` calls a key unused if its account is typed in a form that no request can have |
 | Store | One panic of etcd is unexplained, and has not come again |
 | Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. Unfinished heads are not counted by source. By reading, a late restart may exceed the cap if the gateway's disk was full or frozen |
 | Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, and more |
@@ -23,6 +22,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 | A voter that was down keeps its keys past the retention | A wall clock that jumps would forget them early, and that charges twice |
 | A request that was sent when its gateway died stays lost until it is resolved | Only the application knows whether it ran |
 | A request that crosses an idle close gets no answer | HTTP/1.1 has no way to close without that race |
+| In an upgrade, a retired origin's gateway gets no clients until a voting one is upgraded | It has nothing to try its `ledger.key` on, and a wrong one runs every key again |
 | `key_held` during a partition | The other side cannot tell a sent claim from an unsent one |
 | A repeat under another token gets 409 | The stored answer may be another user's |
 | A dead gateway's share of the cap stays unused | It may be only frozen |

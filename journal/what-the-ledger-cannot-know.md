@@ -18,6 +18,15 @@ tests/faults/test_look_alikes.py plays the other history for those of test_repea
 | A copy of an export from just before a loss frees a charged key, if nothing has succeeded since | [A true export, after a request that never arrived](bug-copied-export-frees-charged-key.md) | `just_before_the_loss` |
 | A detour without a key gets 502 and never ran | [A host that is only frozen](bug-502-for-a-detour-that-never-ran.md) | `without_a_key` |
 
+A second reader looked for a sign that tells the pairs apart, and found none that is safe:
+
+| Test | Checked |
+| --- | --- |
+| `before_a_429`, `met_a_503` | The answer's delay, whether the body was read, and `Retry-After`. A limiter may be slow and read the body, and a proxy's page may be quick. Storing 429 would stop the second run, of a request that no client saw acknowledged, and fail every payment that meets a limiter |
+| `two_merchants` | A token's issuer and subject. Most tokens are opaque, and a gateway cannot verify the others. The client's address changes with a retry too |
+| `only_by_its_address` | Withholding the answer from another address, where no known credential is sent. That is possible, and runs nothing twice, but the twin then gets 409 for good after a NAT or a phone changes address. Clients behind one address would still share answers, so it is no cure |
+| `sites_are_new_too` | A mark in the profile, written at the first start. The test keeps `/etc`, but a machine that loses its disk loses that too, and gets a fresh copy. Refusing keys for a retention after every first start would be safe, and leave each new mesh without payments for an hour unless forced, which an operator would do in both cases |
+
 An answer over 1 MiB gets 409 on a repeat (`large_answer`). That is a stated limit, and nothing runs twice. Every voter stores every answer, so some limit must
 stay, and [a higher one](bug-large-answer-is-not-replayed.md) lets one client hold up others' payments.
 

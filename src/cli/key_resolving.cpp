@@ -106,18 +106,14 @@ std::vector<std::vector<Match>> identify(Context& context, const std::string& ap
 /// One run of resolve-all.
 class Bulk {
  public:
-  Bulk(Context& context, std::string api, const Path& file, const std::set<std::string>& stopped,
-       const std::set<std::string>& services)
-      : context_(context),
-        api_(std::move(api)),
-        file_(absolute(file)),
-        stopped_(stopped),
-        services_(services) {}
+  Bulk(Context& context, std::string api, const Path& file, const Assurances& assurances)
+      : context_(context), api_(std::move(api)), file_(absolute(file)), assurances_(assurances) {}
 
   void mark_done(const std::vector<std::string>& apis) {
     context_.call("POST", api_ + "/checked", {}, {{"file", file_}, {"begin", true}});
     successes_ = list_successes(context_, apis);
     read();
+    find_paths();
     std::set<std::string> ids = picked_.ids;
     ids.merge(std::set(picked_.named));
     Json absent = Json::array();
@@ -167,12 +163,25 @@ class Bulk {
     const std::string text = read_file(file_);
     lost_ = list_lost(context_, api_);
     try {
-      picked_ = pick_lost_keys(text, lost_, std::bind_front(identify, std::ref(context_), api_), services_,
-                               successes_);
+      picked_ = pick_lost_keys(text, lost_, std::bind_front(identify, std::ref(context_), api_),
+                               assurances_.services, successes_);
     } catch (const InputError& error) {
       throw InputError("{}: {}", file_, error.what());
     }
     for (const auto& [id, reason] : picked_.doubtful) refused_.push_back({{"id", id}, {"error", reason}});
+  }
+
+  /// Nothing says which paths are one route with other ids, so a request speaks for its very path alone.
+  void find_paths() {
+    for (const Json& entry : lost_) {
+      const std::string id = entry.at("id");
+      const bool has_prior = entry.value("prior_is_at_path", false) && !picked_.past_the_file.contains(id);
+      if (entry.contains("path") && (has_prior || picked_.named.contains(id))) paths_.insert(entry["path"]);
+    }
+    for (const Json& success : successes_) {
+      if (success.contains("path") && picked_.successes.contains(success.at("request")))
+        paths_.insert(success["path"]);
+    }
   }
 
   [[noreturn]] void fail_for_want_of_keys() const {
@@ -211,13 +220,16 @@ class Bulk {
           quoted(entry, "prior_key"));
     }
     for (const std::string& gateway : entry.value("may_be_sent_by", Cells())) {
-      if (!stopped_.contains(gateway))
+      if (!assurances_.stopped.contains(gateway))
         return fmt::format(
             "its gateway ({0}) is out of reach and may yet send it; if it has ended, add --stopped {0}",
             gateway);
     }
     if (entry.at("ended_unix_ms") > written_unix_ms_)
       return "it may have been running after the file was written; export again";
+    if (!assurances_.has_all_paths && !paths_.contains(entry.value("path", "")))
+      return "no row is known to be of its path; if the file covers every path of the service, add "
+             "--all-paths";
     return why_older_than_it_seems(entry);
   }
 
@@ -256,7 +268,8 @@ class Bulk {
   }
 
   void resolve(const std::string& outcome, const std::set<std::string>& ids) {
-    const Json body{{"outcome", outcome}, {"stopped", stopped_}, {"needs_check", picked_.is_whole_list}};
+    const Json body{
+        {"outcome", outcome}, {"stopped", assurances_.stopped}, {"needs_check", picked_.is_whole_list}};
     for (const Json& answer : post_all("/resolve-all", body, "ids", ids)) {
       resolved_ += answer.at("resolved").get<size_t>();
       refused_.insert(refused_.end(), answer.at("refused").begin(), answer["refused"].end());
@@ -285,13 +298,13 @@ class Bulk {
   Context& context_;
   std::string api_;
   std::string file_;
-  const std::set<std::string>& stopped_;
-  const std::set<std::string>& services_;
+  const Assurances& assurances_;
   std::string written_;  ///< In the form of a lost outcome's time.
   std::int64_t written_unix_ms_ = 0;
   Json lost_;
   Json successes_ = Json::array();
   PickedKeys picked_;
+  std::set<std::string> paths_;  ///< Those of which the file is shown to have requests.
   size_t resolved_ = 0;
   Json refused_ = Json::array();
 };
@@ -310,9 +323,8 @@ void show_lost(Context& context, const std::string& api) {
 }
 
 void resolve_all(Context& context, const std::vector<std::string>& apis, const std::string& outcome,
-                 const Path& file, const std::set<std::string>& stopped,
-                 const std::set<std::string>& services) {
-  Bulk bulk(context, apis.front(), file, stopped, services);
+                 const Path& file, const Assurances& assurances) {
+  Bulk bulk(context, apis.front(), file, assurances);
   outcome == "done" ? bulk.mark_done(apis) : bulk.free();
 }
 

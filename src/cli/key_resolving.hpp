@@ -9,11 +9,15 @@ namespace seawall::cli {
 
 void show_lost(Context& context, const std::string& api);
 
-/// `stopped` are gateways out of reach that the operator knows to have ended. `services` are those that the
-/// file is of, or none.
+/// What only the operator knows.
+struct Assurances {
+  std::set<std::string> stopped;   ///< Gateways out of reach that have ended.
+  std::set<std::string> services;  ///< Those that the file is of, or none.
+  bool has_all_paths = false;      ///< The file covers every path of its services.
+};
+
 /// `apis` are those of all gateways that can use the ledger. The first does the work.
 void resolve_all(Context& context, const std::vector<std::string>& apis, const std::string& outcome,
-                 const Path& file, const std::set<std::string>& stopped,
-                 const std::set<std::string>& services);
+                 const Path& file, const Assurances& assurances);
 
 }  // namespace seawall::cli

@@ -20,6 +20,7 @@ struct Options {
   std::vector<std::string> former_account;
   std::set<std::string> stopped;
   std::set<std::string> services;
+  bool has_all_paths = false;
   std::string outcome;
   std::string answer_file;
   std::string keys_file;
@@ -167,9 +168,10 @@ void add_lost_commands(CLI::App& group, Context& context, const std::shared_ptr<
   command->add_option("--service", options->services, "A service whose requests the file lists")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  command->add_flag("--all-paths", options->has_all_paths, "The export covers every path of its services");
   command->callback([&context, options] {
-    resolve_all(context, apis_at_gateways(context), options->outcome, options->keys_file, options->stopped,
-                options->services);
+    resolve_all(context, apis_at_gateways(context), options->outcome, options->keys_file,
+                {options->stopped, options->services, options->has_all_paths});
   });
 }
 

@@ -244,25 +244,12 @@ class Picker {
     }
   }
 
-  void find_prior_keys(const KeyExport& file) {
-    KeyTraces priors;
-    for (size_t index = 0; index < lost_.size(); ++index) {
-      if (!lost_[index].contains("prior_key")) continue;
-      priors.add(lost_[index]["prior_key"].get<std::string>(), index);
-      picked_.past_the_file.insert(id_of(index));
-    }
-    for (const ExportRow& row : std::views::reverse(file.rows())) {
-      if (picked_.past_the_file.empty()) return;
-      for (const size_t index : priors.find_in(row.text)) picked_.past_the_file.erase(id_of(index));
-    }
-  }
-
-  /// By the ledger's word, since another account's old request may have the same key.
-  void find_successes(const KeyExport& file, const Json& successes) {
+  /// Those that have the very key which an item has in that field.
+  static std::set<size_t> rows_with_keys(const KeyExport& file, const Json& items, const char* field) {
     std::set<std::string> keys;
-    for (const Json& success : successes) {
-      const std::string key = success.at("key");
-      keys.insert({key, '"' + key + '"'});  // the ledger drops the quotes that it was sent with
+    for (const Json& item : items) {
+      if (const std::string key = item.value(field, ""); !key.empty())
+        keys.insert({key, '"' + key + '"'});  // the ledger drops the quotes that it was sent with
     }
     std::set<size_t> chosen;
     for (size_t row = 0; row < file.rows().size() && !keys.empty(); ++row) {
@@ -270,6 +257,30 @@ class Picker {
         if (keys.contains(cells[0])) chosen.insert(row);
       }
     }
+    return chosen;
+  }
+
+  /// By their hashes, which cover the account, and serve even if the ledger has forgotten them since.
+  void find_prior_keys(const KeyExport& file) {
+    std::vector<Cells> readings;
+    for (const size_t row : rows_with_keys(file, lost_, "prior_key"))
+      std::ranges::move(file.readings(file.rows()[row]), back_inserter(readings));
+    std::set<std::string> hashes;
+    for (const std::vector<Match>& matches : identify_(readings, false)) {
+      for (const Match& match : matches) hashes.insert(match.hash);
+    }
+    for (const Json& entry : lost_) {
+      if (!entry.contains("prior_key")) continue;
+      const std::string start = entry.value("prior_hash", "");
+      const auto found = hashes.lower_bound(start);
+      if (start.empty() || found == hashes.end() || !found->starts_with(start))
+        picked_.past_the_file.insert(entry.at("id"));
+    }
+  }
+
+  /// By the ledger's word, since another account's old request may have the same key.
+  void find_successes(const KeyExport& file, const Json& successes) {
+    const std::set<size_t> chosen = rows_with_keys(file, successes, "key");
     for (const Row& row : look_up(file, chosen)) {
       for (const Match& match : row.matches) picked_.successes.insert(match.request);
     }

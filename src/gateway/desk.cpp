@@ -26,7 +26,8 @@ ledger::KeyedRequest keyed_request(const wire::Question& question) {
           .edition = keyed.edition(),
           .is_partial = question.long_body(),
           .earlier_credentials = {keyed.earlier_credentials().begin(), keyed.earlier_credentials().end()},
-          .cookies = keyed.cookies()};
+          .cookies = keyed.cookies(),
+          .may_seek_challenge = keyed.may_seek_challenge()};
 }
 
 Refusal refusal_for(ledger::Verdict verdict) {
@@ -80,7 +81,7 @@ void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
       admission_.screen(request, Instant(Duration(question.behind_since_ns())), ledger_lag);
   if (screened.is_refusal()) return refuse(id, refusal_for(screened), screened.move_client);
   Case& opened = cases_[id] = {request, screened, question.passage().hops(), question.has_keyed()};
-  if (!question.keyed().trace_key().empty()) {
+  if (question.has_keyed()) {
     opened.trace = std::make_unique<wire::Question>(question);
     opened.trace->mutable_keyed()->set_key(question.keyed().trace_key());
   }
@@ -108,14 +109,17 @@ void Desk::on_question(proxy::WorkerId worker, const wire::Question& question,
 void Desk::claim(CaseId id, const wire::Question& question) {
   ledger_.claim(keyed_request(question), lifetime_.guard([this, id](ledger::Decision decision) {
     const auto found = cases_.find(id);
-    if (decision.verdict == ledger::Verdict::mismatch && found != cases_.end() && found->second.trace)
-      return look_for_trace(id, *found->second.trace);
+    if (found == cases_.end()) return;
+    const wire::Question& trace = *found->second.trace;
+    if (decision.verdict == ledger::Verdict::mismatch ||
+        (decision.verdict == ledger::Verdict::in_use && trace.keyed().may_seek_challenge()))
+      return look_for_trace(id, trace, decision.verdict);
     on_claim(id, std::move(decision));
   }));
 }
 
 // A redirect that declines leaves the key to the request that follows it. A client that then starts again
-// must not be told to use a new key, so the redirect is kept under a key of its own.
+// must not be told to use a new key, so the redirects are kept as a chain under a key of their own.
 void Desk::keep_trace(const wire::Question& trace, const wire::Report& report) {
   ledger_.claim(keyed_request(trace), [report](ledger::Decision decision) {
     if (!decision.claim) return;
@@ -125,12 +129,12 @@ void Desk::keep_trace(const wire::Question& trace, const wire::Report& report) {
 }
 
 // A trace only changes what a request is told. It never lets one run.
-void Desk::look_for_trace(CaseId id, const wire::Question& trace) {
-  ledger_.claim(keyed_request(trace), lifetime_.guard([this, id](ledger::Decision decision) {
-    using enum ledger::Verdict;
-    const bool is_missing =
-        decision.verdict == proceed || decision.verdict == outcome_lost || decision.verdict == run_elsewhere;
-    on_claim(id, is_missing ? ledger::Decision{mismatch} : std::move(decision));
+void Desk::look_for_trace(CaseId id, const wire::Question& trace, ledger::Verdict otherwise) {
+  ledger::KeyedRequest request = keyed_request(trace);
+  request.only_looks = true;
+  ledger_.claim(request, lifetime_.guard([this, id, otherwise](ledger::Decision decision) {
+    if (decision.verdict == ledger::Verdict::mismatch) decision.verdict = otherwise;
+    on_claim(id, std::move(decision));
   }));
 }
 

@@ -57,7 +57,7 @@ class Desk {
     bool is_claiming = false;
     std::optional<ledger::Claim> claim;
     std::shared_ptr<admission::Permit> permit;  ///< Until the request is known to have been read.
-    /// The request under its `trace_key`, if it has one.
+    /// The request under its `trace_key`, if it is keyed.
     std::unique_ptr<proxy::wire::Question> trace;
   };
 
@@ -71,7 +71,7 @@ class Desk {
 
   void claim(CaseId id, const proxy::wire::Question& question);
   void keep_trace(const proxy::wire::Question& trace, const proxy::wire::Report& report);
-  void look_for_trace(CaseId id, const proxy::wire::Question& trace);
+  void look_for_trace(CaseId id, const proxy::wire::Question& trace, ledger::Verdict otherwise);
   void on_early_claim(CaseId id, ledger::Decision decision);
   void on_claim(CaseId id, ledger::Decision decision);
   void ask_permit(CaseId id, const Case& open_case);

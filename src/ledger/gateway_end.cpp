@@ -117,7 +117,9 @@ void GatewayEnd::claim(const KeyedRequest& request, OnVerdict on_verdict) {
       conclude(claim, Verdict::unavailable, {});
     }));
   }
-  Attempt attempt{.key = keyring_.key_of(request), .origin = edition->origin, .request = Request::claim};
+  Attempt attempt{.key = keyring_.key_of(request),
+                  .origin = edition->origin,
+                  .request = request.only_looks ? Request::look : Request::claim};
   attempt.set_binding(keyring_.binding_of(request));
   std::vector<std::string> earlier_bindings;
   for (const std::string_view credential : request.earlier_credentials) {
@@ -125,19 +127,18 @@ void GatewayEnd::claim(const KeyedRequest& request, OnVerdict on_verdict) {
     earlier.credential = credential;
     earlier_bindings.push_back(keyring_.binding_of(earlier));
   }
-  const std::string_view prior_key =
-      successes_.latest(Successes::path_of(request), now - node_.config().ledger.retention);
-  try_claim({.attempt = attempt,
-             .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr)),
-                                        prior_key),
-             .start = now,
-             .on_verdict = std::move(on_verdict),
-             .edition = edition,
-             // The rest of a long body goes to the application before it can be compared.
-             .is_repeatable = edition->repeat_lost && !request.is_partial,
-             .earlier_bindings = std::move(earlier_bindings),
-             .destination = {std::string(request.host), std::string(request.target),
-                             std::string(request.cookies)}});
+  try_claim(
+      {.attempt = attempt,
+       .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr)),
+                                  successes_.precedent_of(request, now - node_.config().ledger.retention)),
+       .start = now,
+       .on_verdict = std::move(on_verdict),
+       .edition = edition,
+       // The rest of a long body goes to the application before it can be compared.
+       .is_repeatable = edition->repeat_lost && !request.is_partial && !request.only_looks,
+       .earlier_bindings = std::move(earlier_bindings),
+       .destination = {std::string(request.host), std::string(request.target), std::string(request.cookies)},
+       .may_seek_challenge = request.may_seek_challenge});
 }
 
 std::string_view GatewayEnd::Case::binding_beside(const Attempt* rival) const {
@@ -173,14 +174,22 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
   }
   const auto is_alive = [this](std::uint64_t run) { return owners_.is_live(run); };
   const Attempt* rival = leading_attempt(finding.rivals);
+  if (claim.attempt.request == Request::look) {
+    if (rival == nullptr && finding.majority_heard) return conclude(claim, Verdict::mismatch, {});
+    if (claim.as_misfit == Verdict::mismatch) claim.as_misfit = Verdict::answer_withheld;
+  }
   const Verdict verdict = judge(finding, claim.attempt.key, claim.binding_beside(rival), keyring_, is_alive);
+  // Its client may have paid behind the challenge, and be starting again.
+  if (verdict == Verdict::mismatch && claim.may_seek_challenge &&
+      !Keyring::same_credential(rival->binding(), claim.attempt.binding()))
+    claim.as_misfit = Verdict::in_use;
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
     return repeat(std::move(claim), std::move(finding));
   const bool differs =
       verdict == Verdict::mismatch || verdict == Verdict::in_use || verdict == Verdict::answer_withheld;
   const bool may_follow = differs && claim.redirects.size() < kMaxRedirects;
   const std::optional<int> status = may_follow ? stored_status(finding) : std::nullopt;
-  const bool meets_redirect = read_redirect_ && is_redirect(status);
+  const bool meets_redirect = read_redirect_ && may_be_followed(status);
   // One voter's word is enough only for an answer that nobody can have set aside since.
   if (!finding.majority_heard &&
       (meets_redirect ||
@@ -191,7 +200,11 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
     return try_claim(std::move(claim));
   }
   if (meets_redirect) {
-    Redirect redirect = read_redirect_(stored_answer(finding).value(), claim.destination);
+    const std::string answer = stored_answer(finding).value();
+    Redirect redirect = read_redirect_(answer, claim.destination);
+    const auto& [host, target, cookies, may_be_retry] = claim.destination;
+    if (claim.in_doubt && read_redirect_(answer, {host, target, cookies}).is_followed)
+      claim.as_misfit = *claim.in_doubt;
     claim.destination.may_be_retry = redirect.may_be_retry;
     if (verdict != Verdict::mismatch) claim.as_misfit = verdict;
     if (redirect.is_followed) return follow_redirect(std::move(claim), finding.rivals, true);
@@ -202,16 +215,14 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
       (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
   if (may_follow && (meets_redirect || (verdict == Verdict::mismatch && !status)) && !may_be_stale &&
       finding.majority_heard)
-    return look_for_follower(std::move(claim), std::move(finding.rivals));
+    return look_for_follower(std::move(claim), std::move(finding.rivals), status.has_value());
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
-  inquiries_.ask(*rival, Clock::now(),
-                 [this, verdict, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
-                   using enum Inquiries::Outcome;
-                   if (outcome == settled && !std::exchange(claim.asked_again, true))
-                     return try_claim(std::move(claim));
-                   if (outcome == open) return conclude(claim, verdict, {});
-                   conclude(claim, outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
-                 });
+  inquiries_.ask(*rival, Clock::now(), [this, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
+    using enum Inquiries::Outcome;
+    if (outcome == settled && !std::exchange(claim.asked_again, true)) return try_claim(std::move(claim));
+    // Even one that differs must wait, since it may follow a redirect that is still being sent.
+    conclude(claim, outcome == open || outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
+  });
 }
 
 std::optional<std::string> GatewayEnd::stored_answer(const Finding& finding) const {
@@ -227,14 +238,26 @@ std::optional<int> GatewayEnd::stored_status(const Finding& finding) const {
 
 // The request may belong further down a chain of redirects. An answer that is no longer stored was a redirect
 // too if a request has followed it. That one may have run, and its client must not be told to use a new key.
-void GatewayEnd::look_for_follower(Case claim, Attempts rivals) {
+void GatewayEnd::look_for_follower(Case claim, Attempts rivals, bool is_readable) {
   const Key next = keyring_.key_after_redirect(claim.attempt.key);
   owner_.look_up(
       next,
-      [this, claim = std::move(claim), rivals = std::move(rivals)](const Finding& finding) mutable {
-        if (leading_attempt(finding.rivals) != nullptr)
-          return follow_redirect(std::move(claim), rivals, false);
-        conclude(claim, finding.majority_heard ? Verdict::mismatch : Verdict::unavailable, {});
+      [this, claim = std::move(claim), rivals = std::move(rivals),
+       is_readable](const Finding& finding) mutable {
+        const Attempt& step = *leading_attempt(rivals);
+        const bool may_come = step.state == State::answered_elsewhere;
+        if (leading_attempt(finding.rivals) == nullptr) {
+          if (!finding.majority_heard) return conclude(claim, Verdict::unavailable, {});
+          // Its client may have had a redirect that the voters have not.
+          if (step.is_open()) return conclude(claim, Verdict::outcome_lost, {});
+          return conclude(claim, may_come ? Verdict::running : Verdict::mismatch, {});
+        }
+        // Only its answer told where this step came from, so the request may be its retry, or may not.
+        if (!is_readable) {
+          claim.destination.may_be_retry = true;
+          claim.in_doubt = may_come ? Verdict::running : Verdict::answer_withheld;
+        }
+        follow_redirect(std::move(claim), rivals, false);
       },
       Clock::now());
   flush_.request();
@@ -246,7 +269,7 @@ void GatewayEnd::follow_redirect(Case claim, const Attempts& rivals, bool may_ru
   claim.attempt.key = keyring_.key_after_redirect(claim.attempt.key);
   claim.note = keyring_.seal_note(claim.attempt.key,
                                   {.service = note.service, .key = note.key, .account = note.account},
-                                  note.unix_s, note.prior_key);
+                                  note.unix_s, note.precedent);
   claim.asked_again = false;
   claim.may_run = may_run;
   claim.answers = Owner::Answers::of_any_voter;
@@ -271,7 +294,7 @@ void GatewayEnd::repeat(Case claim, Finding finding) {
 
 void GatewayEnd::conclude(const Case& claim, Verdict verdict, Finding finding) {
   if (verdict == Verdict::mismatch) verdict = claim.as_misfit;
-  ++verdicts_[static_cast<size_t>(verdict)];
+  if (claim.attempt.request != Request::look) ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
   if (finding.won) {
     // Only they lead to this key, so they must not expire before its claim, nor before its outcome.
@@ -307,7 +330,7 @@ void GatewayEnd::look_up_latest(const std::set<Key>& keys, std::function<void(co
     for (const auto& [key, finding] : own) {
       const Attempt* leading = leading_attempt(finding.rivals);
       if (leading == nullptr || leading->is_open()) continue;
-      if (const auto status = stored_status(finding); !status || is_redirect(status))
+      if (const auto status = stored_status(finding); !status || may_be_followed(status))
         next.insert(keyring_.key_after_redirect(key));
     }
     look_up_latest(next, [this, findings = own, on_findings](const Findings& later) mutable {

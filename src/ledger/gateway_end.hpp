@@ -73,6 +73,10 @@ class GatewayEnd {
     bool may_run = true;  ///< False behind a redirect that leads elsewhere.
     /// Its verdict if it fits no step of a chain. One that has a step's content must not take a new key.
     Verdict as_misfit = Verdict::mismatch;
+    /// Behind a step that cannot be read, its verdict if it may be that step's retry or a later one's
+    /// follower.
+    std::optional<Verdict> in_doubt;
+    bool may_seek_challenge = false;
 
     /// The rival's binding if this request would once have had it, and otherwise its own.
     [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;
@@ -82,7 +86,7 @@ class GatewayEnd {
   void weigh(Case claim, Finding finding);
   [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
   [[nodiscard]] std::optional<int> stored_status(const Finding& finding) const;
-  void look_for_follower(Case claim, Attempts rivals);
+  void look_for_follower(Case claim, Attempts rivals, bool is_readable);
   void follow_redirect(Case claim, const Attempts& rivals, bool may_run);
   void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);

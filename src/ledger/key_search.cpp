@@ -1,6 +1,8 @@
 #include "ledger/key_search.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
@@ -33,6 +35,44 @@ const config::Service& find_service(const config::MeshConfig& mesh, const std::s
   std::vector<std::string> names(mesh.services.size());
   std::ranges::transform(mesh.services, names.begin(), &config::Service::name);
   throw InputError("the service must be one of {}", fmt::join(names, ", "));
+}
+
+/// As RFC 2253 writes one, and not as `openssl x509 -subject` does by default.
+bool is_subject(const std::string& line) {
+  const std::vector<std::string> parts =
+      absl::StrSplit(absl::StrReplaceAll(line, {{R"(\\)", ""}, {R"(\,)", ""}}), ',');
+  return std::ranges::all_of(parts, [](const std::string& part) {
+    const size_t end = part.find_first_of("=/ ");
+    return end != 0 && end != std::string::npos && part[end] == '=' && !part.starts_with("subject=");
+  });
+}
+
+/// What a request with the typed parts would have. Any other text would name a key that is never used.
+std::string typed_account(const std::string& typed, const KeyScope& scope) {
+  const std::vector<std::string>& names = scope.account_fields;
+  std::vector<std::string> lines = absl::StrSplit(typed, '\n', absl::SkipWhitespace());
+  for (std::string& line : lines) absl::StripAsciiWhitespace(&line);
+  if (lines.empty()) return {};
+  if (!scope.has_accounts()) throw InputError("{} has no accounts, so leave --account out", scope.service);
+  // A certificate may have no subject, and then the first line is a header's.
+  const bool has_subject = scope.has_subject && is_subject(lines[0]);
+  if (scope.has_subject && !has_subject && (names.empty() || lines.size() > names.size()))
+    throw InputError(
+        "give the subject as `openssl x509 -subject -nameopt RFC2253` prints it, such as CN=shop,O=Acme");
+  AccountFields fields;
+  for (const std::string& line : std::span(lines).subspan(has_subject ? 1 : 0)) {
+    if (names.empty()) throw InputError("an account of {} is a subject alone", scope.service);
+    const auto name = std::ranges::find_if(names, [&](const std::string& one) {
+      return names.size() == 1 || absl::StartsWithIgnoreCase(line, one + ':');
+    });
+    if (name == names.end())
+      throw InputError("give each of the account's headers as `name: value`, with a name of {}",
+                       fmt::join(names, ", "));
+    const std::string value = line.substr(names.size() == 1 ? 0 : name->size() + 1);
+    const size_t start = line.size() - absl::StripLeadingAsciiWhitespace(value).size();
+    fields.emplace_back(*name, std::string_view(line).substr(start));
+  }
+  return account_text(has_subject ? lines[0] : "", fields, names.size());
 }
 
 /// The same request's account in the former scope, if that has no part which the present one lacks.
@@ -100,10 +140,7 @@ NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const 
   const std::string_view key = without_quotes(line);
   if (key.empty() || key.size() > kMaxKeyBytes) throw InputError("a key has 1 to {} bytes", kMaxKeyBytes);
   const std::optional<std::string> given = bytes_in(fields, "account");
-  std::string account = given.value_or("");
-  absl::StripAsciiWhitespace(&account);
-  if (!account.empty() && !scopes[0].has_accounts())
-    throw InputError("{} has no accounts, so leave --account out", scopes[0].service);
+  const std::string account = typed_account(given.value_or(""), scopes[0]);
   NamedKey named{{keyring.key_of({.service = scopes[0].service, .key = key, .account = account})},
                  !given && scopes[0].has_accounts()};
   if (scopes.size() == 1) return named;
@@ -112,7 +149,7 @@ NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const 
     throw InputError("{} has accounts: give --account, or --account '' for none", scopes[0].service);
   std::optional<std::string> earlier = bytes_in(fields, "former_account");
   named.is_former_shared = !earlier && had_wider_accounts(scopes);
-  if (!earlier) earlier = former_account(account, scopes[0], scopes[1]);
+  earlier = earlier ? typed_account(*earlier, scopes[1]) : former_account(account, scopes[0], scopes[1]);
   if (!earlier) {
     throw InputError(
         "{} also stores its keys under ({}): give --former-account, or --former-account '' for none",

@@ -1,5 +1,7 @@
 #include "ledger/keyring.hpp"
 
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include "base/error.hpp"
@@ -19,7 +21,8 @@ constexpr size_t kBindingBytes = kContentBytes + kHostBytes + kCredentialBytes +
 constexpr size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
 
 // A note is the low bytes of the nonce's counter, and then, encrypted, this and the three texts. The key is
-// the rest of its nonce. A prior key follows the account after a NUL, where 0.2.0 can bear it.
+// the rest of its nonce. The precedent follows the account as text, where 0.2.0 can bear it. Each after a
+// NUL: the prior key, its hash, and the path in hex, marked if that key had it too.
 struct NoteHead {
   std::uint32_t unix_s;
   std::uint16_t service_bytes;
@@ -27,6 +30,7 @@ struct NoteHead {
 };
 constexpr size_t kNoteCounterBytes = 8;
 constexpr size_t kNoteAccountBytes = 512;
+constexpr std::string_view kSamePathMark = "=";
 
 std::uint8_t* writable(std::string& text) {
   return reinterpret_cast<std::uint8_t*>(text.data());
@@ -104,6 +108,12 @@ bool Keyring::same_content(std::string_view binding, std::string_view other) {
   return binding.substr(0, size) == other.substr(0, size);
 }
 
+bool Keyring::same_credential(std::string_view binding, std::string_view other) {
+  constexpr size_t kStart = kContentBytes + kHostBytes;
+  return covers_all_fields(binding) && covers_all_fields(other) &&
+         binding.substr(kStart, kCredentialBytes) == other.substr(kStart, kCredentialBytes);
+}
+
 bool Keyring::has_account(std::string_view binding) {
   return covers_all_fields(binding) && binding.back() == 1;
 }
@@ -147,19 +157,21 @@ std::optional<std::string> Keyring::open(const Key& key, std::string_view bindin
 }
 
 std::string Keyring::seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s,
-                               std::string_view prior_key) {
+                               const Precedent& precedent) {
   sodium_increment(nonce_.data(), nonce_.size());
   auto nonce = nonce_;
   std::ranges::copy(key, nonce.begin() + kNoteCounterBytes);
   const std::string_view account = request.account.substr(0, kNoteAccountBytes);
+  const std::string tail =
+      fmt::format("{0}{1}{0}{2}{0}{3}{4:x}", '\0', precedent.prior_key, precedent.prior_hash,
+                  precedent.is_at_path ? kSamePathMark : "", precedent.path);
   std::string note;
   note.reserve(kNoteCounterBytes + sizeof(NoteHead) + request.service.size() + request.key.size() +
-               account.size() + 1 + prior_key.size() + kTagBytes);
+               account.size() + tail.size() + kTagBytes);
   note.append(as_text(nonce), 0, kNoteCounterBytes);
   put(note, NoteHead{unix_s, static_cast<std::uint16_t>(request.service.size()),
                      static_cast<std::uint16_t>(request.key.size())});
-  note.append(request.service).append(request.key).append(account);
-  if (!prior_key.empty()) note.append(1, '\0').append(prior_key);
+  note.append(request.service).append(request.key).append(account).append(tail);
   note.append(kTagBytes, '\0');
   std::uint8_t* text = writable(note) + kNoteCounterBytes;
   crypto_aead_xchacha20poly1305_ietf_encrypt(text, nullptr, text, note.size() - kNoteCounterBytes - kTagBytes,
@@ -184,7 +196,13 @@ std::optional<Keyring::Note> Keyring::open_note(const Key& key, std::string_view
   Note note{.unix_s = head.unix_s, .service = next(head.service_bytes), .key = next(head.key_bytes)};
   note.account = next(texts.find('\0'));
   next(1);
-  note.prior_key = texts;
+  note.precedent.prior_key = next(texts.find('\0'));
+  next(1);
+  note.precedent.prior_hash = next(texts.find('\0'));
+  next(1);
+  note.precedent.is_at_path = texts.starts_with(kSamePathMark);
+  if (note.precedent.is_at_path) next(kSamePathMark.size());
+  if (!absl::SimpleHexAtoi(std::string(texts), &note.precedent.path)) note.precedent.path = 0;
   return note;
 }
 

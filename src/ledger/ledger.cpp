@@ -76,7 +76,7 @@ void Claim::mark_unsent() {
 }
 
 void Claim::complete(std::optional<std::string_view> answer, int status) {
-  if (status / 100 == 2) holder_->note_success();
+  if (status / 100 == 2 || status == 302 || status == 303) holder_->note_success();
   holder_->settle(holder_->state_after(status, answer), answer.value_or(""));
 }
 
@@ -116,7 +116,7 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
 
 void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
   Successes::Request brief{Successes::path_of(request), std::string(request.key),
-                           std::string(request.service), Clock::now()};
+                           std::string(request.service), Clock::now(), gateway_->keyring().key_of(request)};
   gateway_->claim(request, [this, brief = std::move(brief), on_decision = std::move(on_decision)](
                                Verdict verdict, Finding finding) mutable {
     Decision decision{.verdict = verdict};

@@ -48,6 +48,10 @@ std::string request_of(const Attempt& attempt) {
   return fmt::format("{:016x}", stable_hash(Keyring::request_of(attempt.key, attempt.binding())));
 }
 
+std::string path_text(Successes::PathHash path) {
+  return fmt::format("{:016x}", path);
+}
+
 const Json& list_in(const Json& fields, const char* name, size_t limit = kMaxKeys) {
   static const Json none = Json::array();
   const Json& list = fields.contains(name) ? fields[name] : none;
@@ -93,7 +97,10 @@ Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const A
                  {"account", note->account}});
     if (is_shared(mesh, note->service)) lost["service_is_shared"] = true;
     if (is_from_wider_accounts(mesh, note->service)) lost["account_may_be_wider"] = true;
-    if (!note->prior_key.empty()) lost["prior_key"] = note->prior_key;
+    const auto& [path, prior_key, prior_hash, is_at_path] = note->precedent;
+    if (path != 0) lost["path"] = path_text(path);
+    if (!prior_key.empty())
+      lost.update({{"prior_key", prior_key}, {"prior_hash", prior_hash}, {"prior_is_at_path", is_at_path}});
   }
   return lost;
 }
@@ -130,6 +137,7 @@ void list_successes(const GatewayEnd& gateway, const http::Request& request, con
       successes.push_back({{"service", service},
                            {"key", sample.request.key},
                            {"request", request_of(sample.attempt)},
+                           {"path", path_text(sample.request.path)},
                            {"origin", gateway.name_of(sample.attempt.origin)},
                            {"began_ms_ago", (Clock::now() - sample.request.began) / 1ms}});
     }

@@ -37,6 +37,10 @@ struct KeyedRequest {
   /// What `credential` would have been under earlier settings, by which more fields had to be equal.
   std::vector<std::string_view> earlier_credentials;
   std::string_view cookies;  ///< Only for Destination.
+  /// It has neither a body nor a password, like a first try that only fetches a challenge.
+  bool may_seek_challenge = false;
+  /// It claims nothing. Its verdict is `mismatch` only if nothing holds the key.
+  bool only_looks = false;
 
   bool operator==(const KeyedRequest&) const = default;
 };
@@ -64,6 +68,11 @@ using ReadStatus = std::function<std::optional<int>(const std::string&)>;
 /// The client is to send the same request, with the same key, to another place.
 inline bool is_redirect(std::optional<int> status) {
   return status == 307 || status == 308;
+}
+
+/// After 301 and 302 clients send it again too, unless it is a POST.
+inline bool may_be_followed(std::optional<int> status) {
+  return status == 301 || status == 302 || is_redirect(status);
 }
 
 /// What can show that a request follows a redirect.

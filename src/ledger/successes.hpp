@@ -3,34 +3,32 @@
 // of every age are kept too: an export that has none from after a loss is older than that.
 #pragma once
 
-#include <absl/hash/hash.h>
-#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <map>
-#include <ranges>
 #include <string>
 #include <vector>
 
+#include "base/random.hpp"
 #include "base/time.hpp"
 #include "ledger/attempt.hpp"
-#include "ledger/request.hpp"
+#include "ledger/keyring.hpp"
 
 namespace seawall::ledger {
 
 class Successes {
  public:
-  struct PathHash {
-    std::uint64_t exact = 0;
-    std::uint64_t without_ids = 0;  ///< Any segment with a digit is taken for one.
-  };
+  /// Of a service, method and path. Every gateway has the same.
+  using PathHash = std::uint64_t;
 
   struct Request {
-    PathHash path;
+    PathHash path = 0;
     std::string key;
     std::string service;
     Instant began;
+    Key hash{};  ///< Of the key, with its service and account.
   };
 
   struct Sample {
@@ -42,13 +40,7 @@ class Successes {
 
   static PathHash path_of(const KeyedRequest& request) {
     const std::string_view path = request.target.substr(0, request.target.find('?'));
-    std::uint64_t without_ids = absl::HashOf(request.service, request.method);
-    for (const auto part : std::views::split(path, '/')) {
-      const std::string_view segment(part.begin(), part.end());
-      const bool is_id = std::ranges::any_of(segment, absl::ascii_isdigit);
-      without_ids = absl::HashOf(without_ids, is_id ? std::string_view() : segment);
-    }
-    return {absl::HashOf(request.service, request.method, path), without_ids};
+    return stable_hash(fmt::format("{} {} {}", request.service, request.method, path));
   }
 
   void add(Request request, const Attempt& attempt, Instant now) {
@@ -57,14 +49,18 @@ class Successes {
       samples.push_back({request, attempt, now});
       thin_out(samples, now);
     }
-    exact_[request.path.exact % kSlots] = {request.path.exact, request.key, now};
-    without_ids_[request.path.without_ids % kSlots] = {request.path.without_ids, std::move(request.key), now};
+    by_service_[request.service] =
+        by_path_[request.path % kSlots] = {request.path, std::move(request.key), request.hash, now};
   }
 
-  /// At that path, or else at one that differs only in ids. Empty if none is known since then.
-  [[nodiscard]] std::string_view latest(PathHash path, Instant since) const {
-    const std::string_view key = find(exact_, path.exact, since);
-    return key.empty() ? find(without_ids_, path.without_ids, since) : key;
+  /// The latest success since then at that request's path, or else in its service.
+  [[nodiscard]] Keyring::Precedent precedent_of(const KeyedRequest& request, Instant since) const {
+    const PathHash path = path_of(request);
+    const Slot& slot = by_path_[path % kSlots];
+    if (slot.path == path && slot.at >= since) return slot.as_precedent_at(path);
+    const auto other = by_service_.find(request.service);
+    if (other == by_service_.end() || other->second.at < since) return {path};
+    return other->second.as_precedent_at(path);
   }
 
   [[nodiscard]] const Samples& samples() const { return samples_; }
@@ -72,6 +68,7 @@ class Successes {
  private:
   static constexpr Duration kSampleGap = 250ms;
   static constexpr size_t kSlots = 1024;
+  static constexpr size_t kPriorHashBytes = 8;
 
   /// The gaps grow with age, to a quarter of it, so a year of them is under 200.
   static void thin_out(std::vector<Sample>& samples, Instant now) {
@@ -82,20 +79,20 @@ class Successes {
   }
 
   struct Slot {
-    std::uint64_t hash = 0;
+    PathHash path = 0;
     std::string key;
+    Key hash{};
     Instant at;
-  };
-  using Slots = std::array<Slot, kSlots>;  ///< Paths are the clients' choice, so one may displace another.
 
-  static std::string_view find(const Slots& slots, std::uint64_t hash, Instant since) {
-    const Slot& slot = slots[hash % kSlots];
-    return slot.hash == hash && slot.at >= since ? slot.key : std::string_view();
-  }
+    [[nodiscard]] Keyring::Precedent as_precedent_at(PathHash later) const {
+      return {later, key, absl::BytesToHexString(std::string(as_text(hash)).substr(0, kPriorHashBytes)),
+              path == later};
+    }
+  };
 
   Samples samples_;
-  Slots exact_;
-  Slots without_ids_;
+  std::array<Slot, kSlots> by_path_;  ///< Paths are the clients' choice, so one may displace another.
+  std::map<std::string, Slot, std::less<>> by_service_;
 };
 
 }  // namespace seawall::ledger

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from rig.application import pay
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.shell import require, sh, together, until
@@ -195,6 +196,21 @@ def test_one_of_three_voters_takes_back_the_answers_that_it_had_lost():
     assert all(client.ask(key=key).label == "200 replay" for key in keys)
 
 
+@pytest.mark.open_bug("a voter that starts tries only a sample of its answers")
+def test_one_of_three_voters_takes_back_a_single_damaged_answer():
+    mesh = Mesh(THREE, extra=QUICK_STOP).up()
+    keys = paid(mesh, 1, "/pay?size=12000", "big")
+    paid(mesh, 3000)
+    mesh.stop("a1")
+    journal = largest("a1", "journal")
+    flip(journal, next(at for at, blobs, _ in commits(journal) if blobs > 12000) + 6000)
+    mesh.start("a1")
+    mesh.await_ready()
+    client = mesh.client_of("a1")
+    mesh.kill("b1", "c1")
+    assert client.ask("/pay?size=12000", keys[0]).label == "200 replay"
+
+
 def test_a_damaged_answer_costs_a_lone_gateway_only_that_answer():
     mesh = Mesh(extra=QUICK_STOP).up()
     paid(mesh, 1, "/pay?size=12000", "big")
@@ -221,6 +237,24 @@ def test_a_payment_is_found_when_the_answer_of_its_redirect_is_gone():
     require(mesh.ask("/old?status=307&size=12000", "pay").label == "409 key_answer_withheld", "the answer is not gone")
     assert mesh.ask(key="pay").label in ("200 replay", "409 key_answer_withheld")  # the two may share a commit
     assert mesh.ask("/other", "pay").label == "422 key_mismatch"
+
+
+def test_a_changed_retry_does_not_run_when_the_first_answer_of_its_chain_is_gone():
+    mesh, first = Mesh(extra=QUICK_STOP).up(), "/pay?status=307&size=12000&to=/session"
+    require(mesh.ask(first, "pay").status == 307, "no redirect came")
+    paid(mesh, 10)
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(307 if request.key else 200, b"", {"Location": first})))
+    require(mesh.ask("/session", "pay").label == "307", "no second redirect came")
+    mesh.handle_with(pay)
+    paid(mesh, 10, prefix="later")
+    mesh.stop("a1")
+    journal = largest("a1", "journal")
+    flip(journal, next(at for at, blobs, _ in commits(journal) if blobs > 12000) + 6000)
+    mesh.start("a1")
+    require(until(lambda: mesh.ask(key="new").status == 200, 30), "the service did not resume")
+    require([mesh.ask(path, "pay").status for path in (first, "/session")] == [409, 307], "not just the first answer is gone")
+    assert mesh.ask(first, "pay", body=b"amount=500&try=2").label == "409 key_answer_withheld"
+    assert mesh.runs("pay") == 2
 
 
 def test_a_damaged_commit_costs_no_later_one():

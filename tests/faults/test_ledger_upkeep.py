@@ -61,6 +61,31 @@ def test_removing_a_gateway_with_reloads_first_refuses_nothing(pause, gateways_f
     assert not tally(answer for answer in list(answers) if answer.status in (409, 503))
 
 
+@pytest.mark.open_bug("the notice lasts 3 s, since a removal is also how a stolen gateway is shut out")
+def test_a_slow_request_keeps_its_outcome_when_its_gateway_is_removed():
+    mesh, answers = Mesh(four_gateways()).up(), []
+    client = mesh.client_of("a2")
+    background(lambda: answers.append(client.ask("/pay?delay=15", "pay", timeout=30)))
+    require(until(lambda: mesh.runs("pay"), 10), "the request did not arrive")
+    mesh.origins["a"].remove("a2")
+    mesh.init()
+    together(mesh.reload, mesh.nodes())
+    require(until(lambda: answers, 40), "the request did not end")
+    assert until(lambda: mesh.ask("/pay?delay=15", "pay").label == "200 replay", 5)
+
+
+@pytest.mark.open_bug("the file that makes the new gateway a voter also shuts out the only one that has the keys")
+def test_the_only_gateway_may_be_replaced_in_one_edit():
+    mesh = Mesh().up()
+    require(mesh.ask(key="old").status == 200, "the payment failed")
+    mesh.origins["a"] = ["a2"]
+    mesh.init()
+    mesh.start("a2")
+    require(until(lambda: mesh.local("a2"), 20), "a2 did not start")
+    mesh.reload()
+    assert until(lambda: mesh.ask(key="new", timeout=2).status == 200, 20)
+
+
 def test_a_gateway_takes_clients_again_once_a_wrong_file_is_put_right():
     mesh = Mesh().up()
     sh("cp -r etc-c-1 earlier")

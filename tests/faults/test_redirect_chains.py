@@ -1,10 +1,12 @@
 """A client that has followed a redirect, and starts again."""
 import itertools
+import threading
 import time
 
 import pytest
 
 from rig.application import pay
+from rig.client import request_bytes
 from rig.mesh import Mesh
 from rig.shell import require, until
 
@@ -54,7 +56,6 @@ def test_a_declining_redirect_is_replayed_only_to_its_own_request_once_the_key_i
     assert mesh.runs("pay") == 4
 
 
-@pytest.mark.open_bug("the first redirect stays the trace, although the client followed the second")
 def test_a_client_may_start_again_behind_a_declining_redirect_whose_location_varies():
     mesh, tickets = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up(), itertools.count()
 
@@ -67,10 +68,9 @@ def test_a_client_may_start_again_behind_a_declining_redirect_whose_location_var
     mesh.handle_with(lambda request: issue_ticket(request) if request.path == "/old" else pay(request))
     require(mesh.ask("/old", "pay").status == 307, "no redirect came")
     require(until(lambda: start().status == 200, 10), "the payment failed")
-    assert start().status != 422
+    assert start().label == "409 key_answer_withheld"
 
 
-@pytest.mark.open_bug("a trace is looked for only while a redirect is listed")
 def test_a_client_may_start_again_after_a_redirect_has_ceased_to_decline():
     mesh = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up()
     mesh.handle_with(moved)
@@ -79,17 +79,48 @@ def test_a_client_may_start_again_after_a_redirect_has_ceased_to_decline():
     mesh.init()
     mesh.reload()
     mesh.await_service()
-    assert mesh.ask("/old", "pay").status != 422
+    assert follow(mesh) == ["307 replay", "200 replay"]
 
 
-@pytest.mark.open_bug("only a redirect leaves a trace, since a stranger's 401 must take no room in the ledger")
 def test_a_client_may_start_again_behind_a_challenge():
     """As with curl --digest, whose first try has no body."""
     mesh = Mesh().up()
     mesh.handle_with(lambda request: pay(request) if request.headers["Authorization"] else request.answer(401 if request.key else 200))
     require(mesh.ask(key="pay", body=b"").status == 401, "no challenge came")
     require(mesh.ask(key="pay", headers={"Authorization": "Digest"}).status == 200, "the payment failed")
-    assert mesh.ask(key="pay", body=b"").status != 422
+    assert mesh.ask(key="pay", body=b"").label == "409 key_in_use"
+    assert mesh.ask(key="pay", body=b"", headers={"Authorization": "Digest"}).label == "422 key_mismatch"
+
+
+def test_a_chain_of_declining_redirects_is_replayed_step_by_step():
+    mesh, steps = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up(), ["/older?status=307&to=/old", "/old", "/pay"]
+    mesh.handle_with(moved)
+    require([mesh.ask(path, "pay").label for path in steps] == ["307", "307", "200"], "the payment failed")
+    assert until(lambda: [mesh.ask(path, "pay").label for path in steps] == ["307 replay", "307 replay", "200 replay"], 10)
+    assert mesh.runs("pay") == 3
+
+
+@pytest.mark.parametrize("is_killed, last", [(False, "200"), (True, "409 key_outcome_lost")])
+def test_the_follower_of_a_redirect_that_is_not_stored_is_not_told_to_use_a_new_key(is_killed, last):
+    mesh, may_end = Mesh().up(), threading.Event()
+
+    def redirect_slowly(request):
+        request.read_body()
+        request.answer(307, None, {"Location": "/pay"})
+        may_end.wait()
+        request.chunk(b"")
+    mesh.handle_with(lambda request: redirect_slowly(request) if request.path == "/old" else pay(request))
+    client = mesh.client()
+    require(client.ask().status == 200, "the service is down")
+    client.sock.sendall(request_bytes("/old", "pay"))
+    require(client.sock.recv(4096).split()[1] == b"307", "no redirect came")
+    assert mesh.ask(key="pay").label == "409 key_running"
+    if is_killed:
+        mesh.kill("a1")
+        mesh.start("a1")
+        mesh.await_service()
+    may_end.set()
+    assert until(lambda: mesh.ask(key="pay").label == last, 20)
 
 
 def test_a_redirect_may_be_followed_after_a_change_of_account():
@@ -102,6 +133,20 @@ def test_a_redirect_may_be_followed_after_a_change_of_account():
     mesh.await_service()
     require(mesh.ask(key="pay", headers=account).label == "200", "the payment failed")
     assert follow(mesh, headers=account) == ["307 replay", "200 replay"]
+
+
+@pytest.mark.open_bug("the present scope lacks the step that a gateway with the former settings has stored")
+def test_a_chain_that_crosses_a_change_of_account_may_be_followed():
+    mesh, account = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up(), {"X-Account": "shop"}
+    mesh.extra = '[gateway.service.payments]\naccount_header = "X-Account"\nformer_account_header = []\n'
+    mesh.init()
+    mesh.reload("c-1", "a1")
+    mesh.handle_with(moved)
+    for gateway, path in (("a1", "/older?status=307&to=/old"), ("b1", "/old")):
+        client = mesh.client_of(gateway)
+        require(until(lambda: client.ask(path, "pay", headers=account).status == 307, 10), "no redirect came")
+    mesh.reload()
+    assert until(lambda: mesh.ask(key="pay", headers=account).status == 200, 3)
 
 
 def test_a_follower_that_is_declined_many_times_runs_once_in_the_end():
@@ -143,7 +188,6 @@ def test_a_changed_retry_does_not_run_where_a_chain_leads_back_to_its_start():
 
 
 @pytest.mark.slow
-@pytest.mark.open_bug("where a redirect came from is kept in its answer, which expires before the next one's")
 def test_a_changed_retry_does_not_run_once_the_start_of_its_chain_has_expired():
     mesh, fillers = Mesh(extra="[ledger]\nanswer_retention_s = 300\n").up(), itertools.count()
     mesh.handle_with(lambda request: by_way_of_a_session(request) if request.key else pay(request))
@@ -160,6 +204,15 @@ def test_a_changed_retry_does_not_run_once_the_start_of_its_chain_has_expired():
     assert mesh.runs("pay") == 2
 
 
+def test_a_put_may_follow_a_302_to_another_target_alone():
+    mesh = Mesh().up()
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(302 if request.key else 200, b"", {"Location": "/pay", "Set-Cookie": "done=1"})))
+    assert [mesh.ask(path, "put", method="PUT").label for path in ("/old", "/pay") * 2] == ["302", "302", "302 replay", "302 replay"]
+    assert mesh.ask("/pay", "put", method="PUT", headers={"Cookie": "done=1"}).label == "409 key_in_use"
+    assert [mesh.ask(path, "post").label for path in ("/old", "/pay")] == ["302", "422 key_mismatch"]
+    assert (mesh.runs("put"), mesh.runs("post")) == (2, 1)
+
+
 def test_a_redirect_may_only_respell_its_target():
     mesh, first, tidy = Mesh().up(), "/pay?ids=1,2", "/pay?ids=1%2C2"
     mesh.handle_with(lambda request: (request.read_body(), request.answer(308, b"", {"Location": tidy})) if request.path == first else pay(request))
@@ -168,10 +221,10 @@ def test_a_redirect_may_only_respell_its_target():
     assert [mesh.ask(path, "pay").label for path in (tidy, first, tidy)] == ["200", "308 replay", "200 replay"]
 
 
-@pytest.mark.open_bug("the gateway resolves the Location otherwise than the client, and answers its follower with 422")
 @pytest.mark.parametrize("first, location, followed", [("/old", "/v1/%2e%2e/pay", "/pay"), ("/pay?", "/pay", "/pay")], ids=["dots", "bare_query"])
 def test_a_redirect_may_be_followed_as_common_clients_resolve_it(first, location, followed):
     mesh = Mesh().up()
     mesh.handle_with(lambda request: (request.read_body(), request.answer(308, b"", {"Location": location})) if request.path == first else pay(request))
     require(mesh.ask(first, "pay").status == 308, "no redirect came")
+    assert mesh.ask(first, "pay", body=b"amount=500&try=2").label == "422 key_mismatch"
     assert mesh.ask(followed, "pay").label == "200"

@@ -20,9 +20,9 @@ def export(*rows):
         csv.writer(file).writerows(rows)
 
 
-def recipe(mesh):
+def recipe(mesh, options=""):
     """The three lines as they stand. Returns their exit codes."""
-    return [mesh.ctl(f"ledger {words}").code for words in ("lost > lost.txt", "resolve-all done charged.csv", "resolve-all not-run lost.txt")]
+    return [mesh.ctl(f"ledger {words}").code for words in ("lost > lost.txt", f"resolve-all done charged.csv {options}", "resolve-all not-run lost.txt")]
 
 
 def states(mesh, keys, **settings):
@@ -127,6 +127,23 @@ def test_resolve_takes_effect_or_fails():
     assert [mesh.ctl(f"ledger show {words}").code for words in ("'paid '", "paid --account A")] == [2, 2]
     for words in ("proxied done", "proxied not-run", "alice not-run", "alice done --answer receipt", "paid done --answer receipt", "unheard-of not-run"):
         assert mesh.ctl(f"ledger resolve {words}").code == 2, words
+
+
+def test_show_takes_an_account_as_a_request_has_it_or_refuses():
+    mesh = Mesh(extra='[gateway.service.payments]\naccount_header = ["Platform", "Account"]\n').up()
+    require(mesh.ask(key="paid", headers={"Platform": "P", "Account": "A"}).status == 200, "the payment failed")
+    for words in ("'account: A' --account 'platform: P'", "Platform:P --account 'Account:  A'"):
+        assert mesh.must(f"ledger show paid --account {words}").startswith("answered")
+    assert [mesh.ctl(f"ledger show paid --account {words}").code for words in ("A --account P", "'shop: A'")] == [2, 2]
+
+
+@pytest.mark.open_bug("it asks every gateway for its successes, and to go on without one's could free a charged key")
+def test_the_recipe_works_just_after_a_gateway_has_frozen():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    mesh.lose(["charged"])
+    export(["charged", 500])
+    mesh.signal_all("c1", signal.SIGSTOP)
+    assert mesh.ctl("ledger resolve-all done charged.csv").code == 0
 
 
 def test_a_key_is_not_freed_while_a_silent_gateway_may_send_it():
@@ -437,11 +454,23 @@ def test_an_export_that_lacks_a_path_with_ids_frees_nothing_there():
     time.sleep(0.5)
     export(["paid", 500])
     assert recipe(mesh) == [0, 1, 1]
+    export(["captured", 500])
+    assert recipe(mesh, "--all-paths") == [0, 1, 1], "it lacks the last success"
     export(["captured", 500], ["paid", 500])
-    assert recipe(mesh) == [0, 0, 0]
+    assert recipe(mesh) == [0, 1, 1], "nothing shows that the two captures are one route"
+    assert recipe(mesh, "--all-paths") == [0, 0, 0]
 
 
-@pytest.mark.open_bug("only a segment with a digit is taken for an id, so no earlier success vouches for this path")
+def test_an_export_frees_nothing_at_a_path_where_nothing_has_succeeded():
+    mesh = Mesh().up()
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    require(mesh.ask("/refund?hang_up=1", "refunded").status == 502, "the outcome was not lost")
+    mesh.lose(["unpaid"])
+    export(["paid", 500])
+    recipe(mesh)
+    assert [entry["key"] for entry in mesh.json("ledger lost")["lost"]] == ["refunded"]
+
+
 def test_an_export_that_lacks_a_path_whose_ids_have_no_digit_frees_nothing_there():
     mesh = Mesh().up()
     require([mesh.ask(path, key).status for path, key in (("/shops/acme/capture", "captured"), ("/pay", "paid"))] == [200, 200], "no answers")
@@ -452,6 +481,26 @@ def test_an_export_that_lacks_a_path_whose_ids_have_no_digit_frees_nothing_there
     recipe(mesh)
     mesh.ask("/shops/zenith/capture?hang_up=1", "charged")
     assert mesh.runs("charged") == 1
+
+
+def test_a_look_alike_does_not_stand_for_the_last_success():
+    mesh, first, second = Mesh(extra=ACCOUNTS).up(), {"Account": "A"}, {"Account": "B"}
+    require([mesh.ask(key="1001", headers=account).status for account in (first, second)] == [200, 200], "the payments failed")
+    mesh.lose(["charged"], headers=second)
+    export(["1001", "A", 500], ["1001-capture", "B", 500], ["order-7", "B", 1001])
+    assert recipe(mesh) == [0, 1, 1]
+    export(["1001", "B", 500])
+    assert recipe(mesh) == [0, 0, 0]
+
+
+def test_an_old_export_frees_nothing_where_payments_are_answered_with_303():
+    mesh = Mesh().up()
+    mesh.lose(["monday"])
+    require(mesh.ask("/pay?status=303", "tuesday").status == 303, "the payment failed")
+    mesh.lose(["charged"])
+    export(["monday", 500])
+    recipe(mesh)
+    assert states(mesh, ["charged"]) == ["lost"]
 
 
 def test_a_long_account_is_listed_whole():

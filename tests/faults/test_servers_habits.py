@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from rig.application import pay
+from rig.application import Request, pay
 from rig.mesh import Mesh
 from rig.shell import background, paced, require, sh, spawn
 
@@ -61,9 +61,10 @@ def test_a_steady_client_does_not_starve_another_at_a_server_with_one_process():
     assert max(mesh.ask().took for _ in range(2)) < 2
 
 
-@pytest.mark.parametrize("status", [401, pytest.param(200, marks=pytest.mark.open_bug(
-    "nothing shows that a handler which accepted a POST has not read it"))])
-def test_a_body_that_was_left_unread_spoils_no_other_payment(status):
+@pytest.mark.parametrize("status, server", [(401, "rig"), (200, "BaseHTTP/0.6"), pytest.param(200, "rig", marks=pytest.mark.open_bug(
+    "nothing shows that a handler which accepted a POST has not read it, nor that this server does not skip it"))])
+def test_a_body_that_was_left_unread_spoils_no_other_payment(status, server, monkeypatch):
+    monkeypatch.setattr(Request, "server_version", server)
     mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
     mesh.handle_with(lambda request: pay(request) if request.path == "/pay" else request.answer(status))
     paced(10, 1, lambda _: mesh.ask())

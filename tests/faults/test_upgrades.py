@@ -100,6 +100,25 @@ def test_an_upgrade_with_new_profiles_runs_no_key_twice(emptied):
     assert until(lambda: "its ledger.key is not the one" in mesh.ctl("ledger status").text, 20)
 
 
+@pytest.mark.open_bug("0.2.0 kept no record of its secret, and without an answer there is nothing to try one on")
+def test_a_ledger_key_that_is_replaced_in_the_upgrade_is_noticed_without_answers():
+    mesh = make_mesh()
+    sh(f"tar -xf {RELEASED}/0.2.0.tar.xz")
+    journals = list(Path().glob("state-*/ledger/store/journal-*2"))
+    Path("profiles/.authority/ledger.key").write_text("5e" * 32)
+    mesh.init()
+    mesh.start(*mesh.gateways())
+    require(until(lambda: all(len(list(one.parent.glob("records-*"))) > 1 for one in journals), 30), "the keys were not archived")
+    require(until(lambda: all(map(mesh.local, mesh.gateways())), 30), "the gateways did not start")
+    mesh.kill(*mesh.gateways())
+    for journal in journals:
+        journal.write_bytes(b"")  # as when the answers have expired
+    mesh.router.start()
+    mesh.start(*mesh.nodes())
+    require(until(lambda: mesh.ask(timeout=2).status == 200, 60), "the service did not start")
+    assert not until(lambda: any(answer.status == 200 for answer in mesh.pay(PAID[:8])), 5)
+
+
 @pytest.mark.parametrize("damaged", [["a1"], ["a1", "b1", "c1"]], ids=["one", "all"])
 def test_damaged_stores_of_0_1_0_let_no_key_run_twice(damaged):
     mesh = make_mesh()

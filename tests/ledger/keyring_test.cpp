@@ -25,10 +25,12 @@ TEST(Keyring, ANoteKeepsTheLayoutThatOlderGatewaysRead) {
   using namespace std::string_literals;
   Keyring keyring({});
   const Key key{1};
-  const std::string sealed = keyring.seal_note(key, {.service = "api", .key = "k2", .account = "A"}, 7, "k1");
+  const Keyring::Precedent precedent{0xabc, "k1", "e5", true};
+  const std::string sealed =
+      keyring.seal_note(key, {.service = "api", .key = "k2", .account = "A"}, 7, precedent);
   const Keyring::Note note = keyring.open_note(key, sealed).value();
-  EXPECT_EQ(std::tie(note.service, note.key, note.account, note.prior_key),
-            std::tuple("api"s, "k2"s, "A"s, "k1"s));
+  EXPECT_EQ(std::tie(note.service, note.key, note.account, note.precedent),
+            std::tuple("api"s, "k2"s, "A"s, precedent));
 
   const std::array<std::uint8_t, 32> root{};
   std::array<std::uint8_t, 32> secret{};
@@ -40,7 +42,7 @@ TEST(Keyring, ANoteKeepsTheLayoutThatOlderGatewaysRead) {
       crypto_aead_xchacha20poly1305_ietf_decrypt(plain.data(), nullptr, nullptr, cipher.data(), cipher.size(),
                                                  nullptr, 0, as_bytes(nonce).data(), secret.data()),
       0);
-  EXPECT_EQ(as_text(plain), "\7\0\0\0\3\0\2\0apik2A\0k1"s);
+  EXPECT_EQ(as_text(plain), "\7\0\0\0\3\0\2\0apik2A\0k1\0e5\0=abc"s);
 }
 
 }  // namespace

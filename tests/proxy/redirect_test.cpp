@@ -28,6 +28,10 @@ TEST(Redirects, AreFollowedHoweverAClientWritesTheTarget) {
            {"../v2/./pay?b=2", "/v2/pay?b=2"},
            {"step/2", "/v1/step/2"},
            {"?a=2", "/v1/pay?a=2"},
+           {"/a/%2E%2e/pay", "/pay"},
+           {"/a/%2E%2e/pay", "/a/%2E%2e/pay"},
+           {R"(\pay?x=\)", R"(/pay?x=\)"},
+           {"/caf\xe9", "/caf%EF%BF%BD"},
            {"/a b?c=d e", "/a%20b?c=d%20e"},
            {"/%7euser/caf\xc3\xa9?x[]={1}", "/~user/caf%C3%A9?x%5B%5D=%7B1%7D"}}) {
     EXPECT_TRUE(leads(location, target)) << location;
@@ -37,7 +41,8 @@ TEST(Redirects, AreFollowedHoweverAClientWritesTheTarget) {
 }
 
 TEST(Redirects, ARetryFollowsNone) {
-  for (const char* location : {"", "#top", "?a=1", "pay?a=%31", "https://PAY.example/v1/pay?a=1", "http://["})
+  for (const char* location :
+       {"", "#top", "?a=1", "pay?a=%31", "x/%2e%2e/pay?a=1", "https://PAY.example/v1/pay?a=1", "http://["})
     EXPECT_FALSE(leads(location, "/v1/pay?a=1")) << location;
   EXPECT_FALSE(read({}, {"pay.example", "/v2/pay"}).is_followed);
 }

@@ -56,10 +56,9 @@ std::string host_of(const Head& request, const Sender& sender) {
   return host;
 }
 
-/// One for each request under a key.
+/// The same for every step of a chain, since a 307 or 308 changes neither the method nor the body.
 std::string trace_key(const wire::Question::Keyed& keyed) {
-  const std::string request =
-      absl::StrJoin({keyed.key(), keyed.method(), keyed.host(), keyed.target(), keyed.body_digest()}, "\n");
+  const std::string request = absl::StrJoin({keyed.key(), keyed.method(), keyed.body_digest()}, "\n");
   return "declined-redirect-" + absl::BytesToHexString(digest_of(request));
 }
 
@@ -127,9 +126,9 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
   keyed.set_target(request.target);
   keyed.set_cookies(cookies_of(request));
   keyed.set_body_digest(std::move(body_digest));
-  if (std::ranges::any_of(declining_, ledger::is_redirect) ||
-      std::ranges::any_of(declining_with_retry_after_, ledger::is_redirect))
-    keyed.set_trace_key(trace_key(keyed));
+  keyed.set_trace_key(trace_key(keyed));
+  static const std::string of_no_body = digest_of("");
+  keyed.set_may_seek_challenge(keyed.body_digest() == of_no_body && request.find("Authorization") == nullptr);
   return keyed;
 }
 

@@ -1,10 +1,12 @@
 #include "proxy/keys/redirect.hpp"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <curl/curl.h>
 
 #include <memory>
+#include <nlohmann/json.hpp>
 
 namespace seawall::proxy {
 namespace {
@@ -16,7 +18,7 @@ struct Place {
   std::string host;
   std::string path;
   std::string query;
-  std::string spelling;  ///< Of the path and query, with their escapes.
+  std::string spelling;  ///< Of the path and query, with their escapes and any bare '?'.
 
   [[nodiscard]] std::string target() const { return absl::StrCat(path, "?", query); }
 };
@@ -48,8 +50,18 @@ std::optional<Place> place_of(const std::string& host, const std::string& target
   if (!reference.empty() && !go_to(reference)) return std::nullopt;
   const std::string path = part_of(url.get(), CURLUPART_PATH);
   const std::string query = part_of(url.get(), CURLUPART_QUERY);
+  const bool has_query = (reference.empty() ? target : reference).find('?') != std::string::npos;
   return Place{absl::AsciiStrToLower(part_of(url.get(), CURLUPART_HOST)), unescaped(path), unescaped(query),
-               absl::StrCat(path, "?", query)};
+               absl::StrCat(path, has_query ? "?" : "", query)};
+}
+
+/// What makes libcurl go where a client that keeps to the WHATWG's standard does.
+std::string as_browsers_read(const std::string& location) {
+  using Json = nlohmann::json;
+  const std::string text = Json::parse(Json(location).dump(-1, ' ', false, Json::error_handler_t::replace));
+  const size_t path_end = std::min(text.find('?'), text.size());
+  return absl::StrReplaceAll(text.substr(0, path_end), {{"\\", "/"}, {"%2e", "."}, {"%2E", "."}}) +
+         text.substr(path_end);
 }
 
 /// `name=value` each, and of Set-Cookie its attributes behind that.
@@ -71,7 +83,10 @@ std::string cookies_of(const Head& request) {
 
 std::optional<wire::StoredAnswer::Onward> onward_of(const Head& request, const Head& answer) {
   const std::string* location = answer.find("Location");
-  if (!ledger::is_redirect(answer.status) || location == nullptr) return std::nullopt;
+  const bool always_repeats = ledger::is_redirect(answer.status);
+  if (!ledger::may_be_followed(answer.status) || (!always_repeats && request.method == "POST") ||
+      location == nullptr)
+    return std::nullopt;
   const auto from = place_of(*request.find("Host"), request.target);
   const auto to = place_of(*request.find("Host"), request.target, location);
   if (!from || !to) return std::nullopt;
@@ -79,9 +94,14 @@ std::optional<wire::StoredAnswer::Onward> onward_of(const Head& request, const H
   onward.set_target(to->target());
   onward.set_from_host(from->host);
   onward.set_from_target(from->target());
+  const std::string reading = as_browsers_read(*location);
+  if (const auto other = place_of(*request.find("Host"), request.target, &reading);
+      other && other->target() != to->target() && other->target() != from->target())
+    onward.set_browser_target(other->target());
   const std::vector<std::string> had = pairs_of(cookies_of(request));
   for (const Field& field : answer.fields) {
-    if (!field.is("Set-Cookie")) continue;
+    // A handler that has acted often sends 302 to its own page, with a cookie. That must let no retry run.
+    if (!field.is("Set-Cookie") || !always_repeats) continue;
     const std::string cookie = pairs_of(field.value).front();
     if (!cookie.empty() && std::ranges::count(had, cookie) == 0) onward.add_new_cookies(cookie);
   }
@@ -112,8 +132,9 @@ ledger::Redirect weigh_follower(const wire::StoredAnswer::Onward& onward,
   const bool shows_change = onward.host().empty()
                                 ? onward.target() != onward.from_target() || is_respelled || has_cookie
                                 : place->host == onward.host();
-  return {.is_followed = place->target() == onward.target() && shows_change && !may_be_retry,
-          .may_be_retry = may_be_retry};
+  const bool is_there =
+      (place->target() == onward.target() && shows_change) || place->target() == onward.browser_target();
+  return {.is_followed = is_there && !may_be_retry, .may_be_retry = may_be_retry};
 }
 
 }  // namespace seawall::proxy

@@ -1,4 +1,4 @@
-// Tells the request that follows a stored 307 or 308 from a retry. Both have the key of the redirected
+// Tells the request that follows a stored redirect from a retry. Both have the key of the redirected
 // request.
 #pragma once
 

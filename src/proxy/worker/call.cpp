@@ -30,6 +30,12 @@ bool has_use_for_body(const Head& request) {
          request.method != "DELETE";
 }
 
+/// Python's http.server skips no body that its handler has left unread.
+bool is_known_to_leave_bodies(const Head& answer) {
+  const std::string* server = answer.find("Server");
+  return server != nullptr && (server->starts_with("BaseHTTP/") || server->starts_with("SimpleHTTP/"));
+}
+
 std::optional<Duration> announced_idle_timeout(const Head& head) {
   const std::string* keep_alive = head.find("Keep-Alive");
   if (keep_alive == nullptr) return std::nullopt;
@@ -123,8 +129,10 @@ void Call::on_final_head() {
   idle_timeout_ = announced_idle_timeout(head);
   // A server that fails, or refuses an upgrade, may close without saying so. Some take a body that their
   // handler has left unread for the next request, as may one that answers in place of saying 100.
-  const bool may_leave_body = !request_.start_of_body().empty() && !has_continued_ &&
-                              (expects_continue_ || head.status >= 300 || !has_use_for_body(request_.head()));
+  const bool may_not_have_read =
+      !has_continued_ && (expects_continue_ || head.status >= 300 || !has_use_for_body(request_.head()));
+  const bool may_leave_body =
+      !request_.start_of_body().empty() && (may_not_have_read || is_known_to_leave_bodies(head));
   may_reuse_ = head.status >= 200 && head.status < 500 && !request_.is_long() &&
                request_.start_of_body().size() <= kMostBodyForReuse && !asks_for_websocket(request_.head()) &&
                !may_leave_body && !may_have_stray_body(request_.head(), head);

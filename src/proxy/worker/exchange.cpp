@@ -262,7 +262,8 @@ bool Exchange::withholds(const Head& head) const {
 // A redirect is stored all the same, or its follower would take the key, and a retry be told to use a new
 // one.
 void Exchange::on_answer(const Answer* copy) {
-  if (leaves_trace_) return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest()));
+  if (leaves_trace_)
+    return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
   if (!keyed_) return ticket_.report_answered(status_, std::nullopt);
   if (relay_->answers_whole_request() || (copy != nullptr && onward_of(request_.head(), copy->head)))
     return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));

@@ -29,6 +29,7 @@ class Receipt(NamedTuple):
 class Request(BaseHTTPRequestHandler):
     """What an application's `handle` gets. It calls answer(), or writes to `wfile` itself."""
     protocol_version = "HTTP/1.1"
+    server_version = "rig"  # under its own name, no connection would carry a second body
     disable_nagle_algorithm = True
 
     def serve(self):
