@@ -34,7 +34,9 @@ void Sockets::close(ConnectionId connection) {
 bool Sockets::has_enough(SourceId source, double free) const {
   const auto found = holdings_.find(source);
   constexpr std::uint32_t kMany = 8;  // any newcomer may lose one or two
-  return found != holdings_.end() && (found->second.leaving >= kMany || found->second.count > free);
+  constexpr double kHeldForEachFree = 3;
+  return found != holdings_.end() &&
+         (found->second.leaving >= kMany || found->second.count > kHeldForEachFree * free);
 }
 
 bool Sockets::must_hurry() const {

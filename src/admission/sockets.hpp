@@ -24,7 +24,8 @@ class Sockets {
   [[nodiscard]] size_t count() const { return open_.size() + leaving_.size(); }
   /// Those of them that have been evicted, and have yet to close.
   [[nodiscard]] size_t leaving() const { return leaving_.size(); }
-  /// Whether it should have no more while room is short: it is losing many, or holds more than are `free`.
+  /// Whether it should have no more while room is short: it is losing many, or holds far more than are
+  /// `free`.
   [[nodiscard]] bool has_enough(SourceId source, double free) const;
   /// Whether one that has just been evicted cannot be left to finish: too many are leaving.
   [[nodiscard]] bool must_hurry() const;

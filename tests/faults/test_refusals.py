@@ -71,15 +71,15 @@ def test_a_refusal_is_in_time_though_its_site_was_starved_for_a_moment():
     assert answer.took <= 2
 
 
-@pytest.mark.open_bug("the last sockets are kept for sources that hold few")
-def test_a_shared_address_is_served_by_a_gateway_with_few_requests_and_few_sockets_left():
+@pytest.mark.parametrize("held", [12, pytest.param(30, marks=pytest.mark.open_bug("the last sockets are kept for sources that hold few"))])
+def test_a_shared_address_is_served_by_a_gateway_with_few_requests_and_few_sockets_left(held):
     mesh = Mesh(extra="[gateway]\nmax_connections = 200\n").up()
-    clients = [mesh.client("100.64.9.9") for _ in range(20)]
+    clients = [mesh.client("100.64.9.9") for _ in range(held)]
     for client in clients * 3:
         require(client.ask().status == 200, "a client was not served")
-    clients += open_clients(mesh, 173)
+    clients += open_clients(mesh, 193 - held)
     time.sleep(1)
-    require(mesh.ask().status == 200, "the gateway is full")
+    require(mesh.local("a1")["proxy"]["connections"] == 193, "some were evicted")
     assert mesh.client("100.64.9.9").ask().status == 200
 
 
