@@ -7,7 +7,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 | Part | Bug |
 | --- | --- |
 | Store | One panic of etcd is unexplained, and has not come again |
-| Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. Unfinished heads are not counted by source. By reading, a late restart may exceed the cap if the gateway's disk was full or frozen |
+| Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. On full cores, [resets came late](bug-recovery-on-full-cores.md) after an outage |
 | Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, and more |
 | Sites | [Some cards](what-a-site-cannot-know.md) hide headers from the filter. A test needs such a card |
 
