@@ -244,7 +244,13 @@ std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story
     const auto repeats = [&](const ClientPacket* earlier) {
       return holds(*earlier, packet->sequence + packet->bytes - 1);
     };
-    const bool is_news = packet->bytes > 0 && std::ranges::none_of(arrived, repeats);
+    // TCP may join a lost segment to one that arrived.
+    const auto brought_its_start = [&](const ClientPacket* earlier) {
+      return earlier->at < packet->at && earlier->fate == history::Fate::delivered &&
+             holds(*earlier, packet->sequence);
+    };
+    const bool is_news = packet->bytes > 0 && (std::ranges::none_of(arrived, repeats) ||
+                                               std::ranges::none_of(story.packets, brought_its_start));
     if (packet->fate != history::Fate::delivered ||
         !run.health.sites.at(packet->site).working.covers(packet->at, until)) {
       if (is_news) whole.reset();

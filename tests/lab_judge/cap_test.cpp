@@ -206,6 +206,22 @@ TEST(Cap, TheTimeForARefusalRunsFromTheEndOfALoss) {
   }
 }
 
+TEST(Cap, TwoSegmentsSentAgainAsOneGiveMoreTimeOnlyIfTheFirstWasLost) {
+  using enum history::Fate;
+  for (const auto& [first_at_s, first_fate, wait_s, late] : {std::tuple{20.1, lost, 4.0, 0},
+                                                             {20.1, lost, 4.1, 1},
+                                                             {20.1, delivered, 4.0, 1},
+                                                             {19.0, delivered, 4.0, 1}}) {
+    Story story = full_origins();
+    story.segment(first_at_s, first_fate, 80);
+    story.segment(20.2, delivered, 300, 80);
+    story.segment(22, delivered, 380);
+    story.refused(20, wait_s);
+    story.close(120);
+    EXPECT_EQ(story.judge().promises->cap.violations, late) << first_at_s << " " << wait_s;
+  }
+}
+
 TEST(Cap, ALostAckGivesARefusalNoMoreTime) {
   Story story = full_origins();
   story.packet(21, 0, history::Fate::lost);

@@ -48,9 +48,10 @@ class Story {
     add(history::ClientPacket{at(at_s), connection_.client, site, fate});
   }
 
-  /// Of the connection's first bytes, to site 0.
-  void segment(double at_s, history::Fate fate, std::uint16_t bytes) {
+  /// To site 0.
+  void segment(double at_s, history::Fate fate, std::uint16_t bytes, std::uint32_t sequence = 0) {
     history::ClientPacket packet{at(at_s), connection_.client, 0, fate};
+    packet.sequence = sequence;
     packet.bytes = bytes;
     add(packet);
   }
