@@ -91,6 +91,20 @@ def test_a_client_that_paces_its_upload_past_its_own_timeout_is_reset():
     assert impatient == "reset"
 
 
+@pytest.mark.open_bug("until it gives up, it sends what a patient client does, whose payment must survive")
+def test_a_client_that_gives_up_before_the_application_answers_is_reset():
+    mesh = Mesh().up()
+    patient, impatient, may_answer = mesh.client(), mesh.client(), threading.Event()
+    mesh.handle_with(lambda request: (request.read_body(), may_answer.wait(60), request.answer()))
+    patient.connect().sendall(request_bytes(key="patient"))
+    impatient.connect().sendall(request_bytes(key="impatient"))
+    require(until(lambda: mesh.runs("patient") and mesh.runs("impatient"), 10), "a request did not arrive")
+    was_reset = until(impatient.was_closed, 4)
+    may_answer.set()
+    require(is_answered(patient), "the slow payment was lost")
+    assert was_reset
+
+
 def assert_outlives_loss_with_ip_recverr(seconds):
     mesh = Mesh().up()
     client = mesh.client()
