@@ -19,7 +19,7 @@ with full links and impatient clients report more of them. A hopeless connection
 
 ## What is left in the lab
 
-These runs had a deadline of 20 s.
+[The shipped scenarios](bug-timeouts-in-three-scenarios.md) were traced later. These runs had a deadline of 20 s.
 `moves` with `--policy static --seed 43 --scale 4000` and 15 sites kept all 765 moved connections, with no hang by either count. With requests of 30 KB, on three cores that were
 short of CPU, 709 of 759 survived. That run had one late reset, which was this deadline, and 63 timeouts. Of those:
 
