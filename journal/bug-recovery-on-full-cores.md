@@ -6,7 +6,8 @@
 | --- | --- |
 | `controller-lost` | 9 spans with the cap unused, 81 late refusals. Invalid |
 | The same, with [the ticket's fix](bug-ticket-holds-up-the-first-answer.md) | 5 spans at 78 to 91%, 69 late refusals, 1 late receipt, 2 needless refusals. Also 40 late resets, which break promise 5 |
-| `rule-failures` | 3 spans at 91 to 94.5%, 5 refusals after 2.0 to 2.2 s. Invalid |
+| `rule-failures` | 3 spans at 91 to 94.5%, 5 refusals after 2.0 to 2.2 s. Invalid, and promises 2 and 5 broke too |
+| The same, with that fix | 1 span at 92.6%, 1 refusal after 2.07 s |
 | Both with 8 sites and 2,000 rule changes a second, which leaves CPU | 6 and 4 refusals after 6 to 12 s, which were the ticket's |
 | The same, with that fix | None |
 
