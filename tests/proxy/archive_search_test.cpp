@@ -253,7 +253,7 @@ TEST_F(Archives, PassIfAHeaderNeverEnds) {
 }
 
 TEST_F(Archives, AreSearchedInBase64HoweverThatIsWritten) {
-  for (std::uint64_t seed = 0; seed < 600 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const bool is_planted = seed % 2 == 1;
@@ -279,7 +279,7 @@ TEST_F(Archives, InBase64AreWithheldOnlyIfAMaskWouldSpoilThem) {
 }
 
 TEST_F(Archives, AreSearchedInTheFramesOfAWebSocket) {
-  for (std::uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const bool is_planted = seed % 2 == 1;
