@@ -19,7 +19,8 @@ if(SEAWALL_SANITIZE)
   add_link_options(-fsanitize=${SEAWALL_SANITIZE})
 endif()
 
+# Paths are hashed relative to the checkout, so that all checkouts on a machine share their objects.
 find_program(CCACHE ccache)
 if(CCACHE)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
 endif()
