@@ -1,18 +1,30 @@
-"""Gives each test an empty machine, and turns `open_bug` into an expected failure."""
+"""Gives each test an empty machine, and turns the bounded shortfall of an `open_bug` into an expected failure."""
 import os
 import resource
 import sys
 
 import pytest
 
+from rig.open_bug import Record
 from rig.shell import SetUpFailed, run, sh
 
 
-def pytest_collection_modifyitems(items):
-    # Only a failed assertion is excused, so a broken set-up still fails. A race that is missed passes.
-    for item in items:
-        if mark := item.get_closest_marker("open_bug"):
-            item.add_marker(pytest.mark.xfail(reason=mark.args[0], raises=AssertionError, strict=False))
+def pytest_runtest_setup(item):
+    Record.is_marked = bool(item.get_closest_marker("open_bug"))
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_runtest_call(item):
+    """Runs after a test that has not failed. If its bug did not show, as when a race is missed, it passes."""
+    if Record.shortfalls:
+        pytest.xfail(f"{item.get_closest_marker('open_bug').args[0]}: {'; '.join(Record.shortfalls)}")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_pyfunc_call(pyfuncitem):
+    yield
+    if Record.is_marked and not Record.is_bounded:
+        pyfuncitem.add_marker(pytest.mark.xfail(reason="an open bug without a bound", raises=AssertionError))
 
 
 @pytest.fixture(autouse=True)
@@ -30,8 +42,6 @@ def pytest_runtest_makereport(item, call):
     report = (yield).get_result()
     if report.failed:
         report.sections.append(("logs", run("tail -n 15 *.log | cut -c1-240").text))
-    elif hasattr(report, "wasxfail") and call.excinfo:
-        report.wasxfail += ": " + str(call.excinfo.value).partition("\n")[0]
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
