@@ -48,6 +48,8 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             declined = "x-decline" in fields and random.random() < 0.6
             if declined:
                 status, extra = int(fields["x-decline"]), "Retry-After: 1\r\nX-Declined: yes\r\n"
+                if status != 401:  # which frees its key by definition
+                    extra += "Seawall-Not-Run: true\r\n"
             elif "x-look-alike" in fields:
                 status, answer = int(fields["x-look-alike"]), LOOK_ALIKES
             elif "x-leak" in fields:

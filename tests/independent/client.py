@@ -13,8 +13,8 @@ import zlib
 from pathlib import Path
 from typing import Any, Coroutine
 
-from common import (DOOMED, PLAIN_NETWORKS, PLAIN_PORT, SERVICE, STEPS_PER_S, TIMEOUTS, TLS_PORT, Log, Record, digest,
-                    fields_of, filler, planned)
+from common import (DOOMED, PLAIN_NETWORKS, PLAIN_PORT, SERVICE, STEPS_PER_S, TIMEOUTS, TLS_PORT, Log, Record, configured,
+                    digest, fields_of, filler, planned)
 from tap import Tap
 
 NETWORK = int(sys.argv[2])
@@ -27,6 +27,7 @@ GARBLED = (ValueError, IndexError, EOFError, zlib.error, gzip.BadGzipFile, async
 log = Log(sys.argv[1], f"client-{NETWORK}")
 END = log.plan["end"]
 PORT = PLAIN_PORT if NETWORK in PLAIN_NETWORKS else TLS_PORT
+HAS_ACCOUNTS = "account_header" in configured(log.plan["schedule"], "secure" if PORT == TLS_PORT else "plain")
 tls = ssl.create_default_context(cafile=os.environ["SEAWALL_CA"]) if PORT == TLS_PORT else None
 tap = Tap(log, NETWORK, ADDRESS, PORT)
 dice = random.Random(NETWORK)
@@ -197,7 +198,7 @@ async def rush(start: float, end: float, rate: float, *networks: float) -> None:
 async def shared(second: int) -> None:
     """Several networks race with one key, some giving up early; others repeat it later, one with another body."""
     request = new_request(id=f"shared-{PORT}-{second}", keyed=True, delay=second % 3 * 0.1, up=500, down=900, leak=None,
-                          fields={})
+                          fields={} if second % 7 else {"X-Look-Alike": 429})  # which runs, and must not run again
     turn = (second + log.plan["networks"].index(NETWORK)) % 10
     moment = second / 2 + [0, 0, 0, 8, 25, 60, 12, END, END, END][turn]
     request["up"] += 2 * (turn == 6)
@@ -215,7 +216,7 @@ async def borrow(moment: float) -> None:
     if await once(first, "lender"):
         await asyncio.sleep(dice.uniform(0, min(30, max(0, END - log.now()))))
         await once({**first, "stranger": True, "fields": {credential: "second", "X-Account": "a"}}, "stranger")
-        if PORT == TLS_PORT:  # Only that service tells accounts apart.
+        if HAS_ACCOUNTS:
             await once({**first, "id": first["id"] + "-b", "fields": {credential: "first", "X-Account": "b"}}, "lender")
         await once(first, "lender")
 

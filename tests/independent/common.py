@@ -16,8 +16,8 @@ HIDDEN = APPLICATIONS + GATEWAYS
 STEPS_PER_S = 2
 PROBED, DOOMED, WINDOW, CONTROL = 20000, 10000, 100, 19000
 
-# The lines of a schedule that this check's clients and applications play, and the lab knows nothing of.
-OWN_LINES = ("burst", "rush", "slow", "freeze", "dead", "nginx", "freeze_workers")
+# The lines of a schedule that this check plays itself, and the lab knows nothing of.
+OWN_LINES = ("burst", "rush", "slow", "freeze", "dead", "nginx", "freeze_workers", "service")
 TIMEOUTS = ("TimeoutError", "over")  # The client gave up on a request, or the run ended while it waited.
 
 Record = dict[str, Any]
@@ -27,6 +27,11 @@ def planned(plan: Record, action: str) -> list[list[float]]:
     """The numbers of each such line: its start, its end, and the rest."""
     return [[float(start), float(start) + float(seconds), *map(float, rest)]
             for start, _, seconds, *rest in (row for row in plan["schedule"] if row[1] == action)]
+
+
+def configured(schedule: list[list[str]], service: str) -> dict[str, str]:
+    """The settings of that service that the schedule takes from their defaults."""
+    return dict(word.split("=") for row in schedule if row[1:3] == ["service", service] for word in row[3:])
 
 
 class Log:

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 from typing import Any, Callable
 
-from common import APPLICATIONS, CAP, GATEWAYS, OWN_LINES, PLAIN_PORT, SERVICE, TLS_PORT, Log
+from common import APPLICATIONS, CAP, GATEWAYS, OWN_LINES, PLAIN_PORT, SERVICE, TLS_PORT, Log, configured
 
 HERE = Path(__file__).resolve().parent
 PLACES = [[40.0, -95.0], [50.0, 10.0], [22.0, 110.0]]
@@ -58,13 +58,13 @@ def background(work: Callable[..., None], *arguments: Any) -> threading.Thread:
     return thread
 
 
-def settings() -> str:
+def settings(rows: list[list[str]]) -> str:
     """The lab's own service, which only it uses, and two more in front of application.py."""
     tls = "certificate = '/run/lab/mesh/service.pem'\nkey = '/run/lab/mesh/service.key'\n"
     text = "".join(f"[[service]]\nname = '{name}'\naddress = '{SERVICE}'\nport = {port}\n{keys}"
                    for name, port, keys in (("payments", 443, tls), ("secure", TLS_PORT, tls), ("plain", PLAIN_PORT, "")))
-    both = "expect_continue = true\ndeclining_statuses = [307, 401, 429, '503 with Retry-After']\n"
-    text += f"[gateway.service.secure]\naccount_header = 'X-Account'\n{both}[gateway.service.plain]\n{both}"
+    for name in ("secure", "plain"):
+        text += f"[gateway.service.{name}]\n" + "".join(f"{key} = {value}\n" for key, value in configured(rows, name).items())
     for i, address in enumerate(APPLICATIONS):
         text += (f"[[origin]]\nname = 'origin-{i}'\ncap_rps = {CAP}\nlocation = {PLACES[i]}\n"
                  f"applications = {{ payments = ['{address}:8080'], secure = ['{address}:9090'], "
@@ -181,7 +181,7 @@ def main() -> None:
     rows = [line.split() for line in options.schedule.read_text().splitlines() if line and line[0] != "#"]
     if not (options.disks and OUT.exists()):
         OUT.mkdir(parents=True)
-        (OUT / "settings.toml").write_text(settings())
+        (OUT / "settings.toml").write_text(settings(rows))
         (OUT / "scenario.toml").write_text(f"name = '{options.schedule.stem}'\n")
         (OUT / "plan.json").write_text(json.dumps({
             "zero": time.monotonic() + options.start - time.time(), "end": float(rows[-1][0]), "networks": NETWORKS,
