@@ -10,6 +10,8 @@
 
 namespace seawall::store {
 
+class Digest;
+
 class EtcdStore final : public Store {
  public:
   explicit EtcdStore(node::Node& node, Force force = Force::no);
@@ -43,6 +45,7 @@ class EtcdStore final : public Store {
   ThreadPool writers_;  // apart from the readers, so that neither can starve the other
   Member member_;
   std::optional<Term> term_;
+  std::shared_ptr<Digest> digest_;  // of that term
   bool is_claiming_ = false;
   bool has_joiner_ = false;
   std::vector<Unsent> unsent_;  // The next leader would act on what is in etcd, safe or not.
