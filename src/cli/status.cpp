@@ -98,6 +98,25 @@ Table describe_differences(const Json& mesh, const char* key, const char* headin
   return rows;
 }
 
+Table describe_futile_retries(const Json& mesh) {
+  Table lines;
+  for (const Json& node : nodes_of(mesh)) {
+    if (!node.at("up").get<bool>()) continue;
+    for (const Json recent = field(node, "/futile_retries", Json::object());
+         const auto& entry : recent.items()) {
+      lines.push_back({fmt::format("{} replayed a stored {} to a retry {} s ago ({} since it started)",
+                                   node.at("name").get<std::string>(), entry.key(),
+                                   count(entry.value(), "/last_age_s"), count(entry.value(), "/replays"))});
+    }
+  }
+  if (lines.empty()) return lines;
+  lines.push_back({"Such retries cannot succeed. Have the application or its rate limiter add the header"});
+  lines.push_back(
+      {"`Seawall-Not-Run: true` when it refuses a request without acting on it; see docs/keys.md."});
+  lines.push_back({"`seawall ledger resolve KEY not-run` frees a key whose answer is stored already."});
+  return lines;
+}
+
 void print_mesh(const Json& mesh) {
   Table sites{{"SITE", "STATE", "BGP UP", "ANNOUNCED", "GBIT/S", "MPPS", "FULL", "RULES", "VERSION"}};
   for (const Json& site : mesh.at("sites")) sites.push_back(describe_site(site));
@@ -124,8 +143,9 @@ void print_mesh(const Json& mesh) {
   fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), headline);
   Table obstacles;
   for (const std::string& obstacle : obstacles_in(mesh, 5s)) obstacles.push_back({obstacle});
-  for (const auto& table : {sites, gateways, controllers, describe_differences(mesh, "config", "CONFIG"),
-                            describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), obstacles}) {
+  for (const auto& table :
+       {sites, gateways, controllers, describe_differences(mesh, "config", "CONFIG"),
+        describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_futile_retries(mesh), obstacles}) {
     if (table.empty()) continue;
     fmt::print("\n");
     print_table(table);

@@ -2,6 +2,7 @@
 
 #include "flows/gateway_end.hpp"
 #include "gateway/front.hpp"
+#include "gateway/futile_retries.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "rollout/gateway_end.hpp"
 #include "store/gateway_end.hpp"
@@ -31,6 +32,7 @@ class Gateway {
         // By this path, a worker is the same program as its parent even after an upgrade has replaced the
         // file.
         front_(node_, admission_, ledger_, {"/proc/self/exe", kWorkerCommand}, front_handlers()),
+        futile_retries_(node_, [this] { return front_.crew().counters(); }),
         farewell_(node_.loop(), [this](Instant) { say_farewell(); }) {
     node_.add_status("flows", [this] { return tunnels_.status(); });
     node_.add_metrics([this](node::Metrics& metrics) { tunnels_.collect(metrics); });
@@ -93,6 +95,7 @@ class Gateway {
   store::GatewayEnd store_witness_;
   flows::GatewayEnd tunnels_;
   Front front_;
+  FutileRetries futile_retries_;
   Timer farewell_;
   std::function<void()> done_;
   Instant drained_;

@@ -66,7 +66,7 @@ constexpr bool is_orderly(Ending ending) {
 /// All counters in one array, so that they cross from a worker and add up in one line.
 class Counters {
  public:
-  static constexpr size_t kFirstRefusal = 8;
+  static constexpr size_t kFirstRefusal = 10;
 
   /// Answers of the application, by the first digit of their status.
   std::uint64_t& answers(int status_class) { return values[status_class - 2]; }
@@ -77,6 +77,10 @@ class Counters {
   std::uint64_t& guests() { return values[6]; }
   /// Detours from which neither an answer nor a refusal came back.
   std::uint64_t& lost_detours() { return values[7]; }
+  /// Replays of a status that asks for a retry. Null for any other status.
+  std::uint64_t* futile_retries(int status) {
+    return status == 429 ? &values[8] : status == 503 ? &values[9] : nullptr;
+  }
   std::uint64_t& refusals(Refusal refusal) { return values[kFirstRefusal + static_cast<size_t>(refusal)]; }
   std::uint64_t& endings(Ending ending) {
     return values[kFirstRefusal + kRefusalCount + static_cast<size_t>(ending)];

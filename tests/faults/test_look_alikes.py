@@ -16,9 +16,7 @@ def answering(status, headers):
 
 def test_what_an_application_may_have_meant():
     mesh = Mesh().up()
-    # before_a_429: the same answer comes from a limiter, and nothing was charged.
-    assert [mesh.ask("/pay?status=429", "limited").label for _ in range(2)] == ["429", "429"]
-    # met_a_503 and to_the_same_url: the same answers come after a charge.
+    # to_the_same_url, and a 503 without Seawall-Not-Run: the same answers come after a charge.
     for status, headers in ((503, {"Retry-After": "1"}), (307, {"Location": "/pay"})):
         key = f"charged-{status}"
         mesh.handle_with(answering(status, headers))

@@ -152,7 +152,7 @@ def test_a_chain_that_crosses_a_change_of_account_may_be_followed():
 def test_a_follower_that_is_declined_many_times_runs_once_in_the_end():
     mesh = Mesh().up()
     require(mesh.ask("/old?status=307", "pay").status == 307, "no redirect came")
-    mesh.handle_with(lambda request: (request.read_body(), request.answer(429 if request.key else 200)))
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(429 if request.key else 200, b"", {"Seawall-Not-Run": "true"})))
     assert {mesh.ask(key="pay").label for _ in range(80)} == {"429"}
     mesh.handle_with(pay)
     assert [mesh.ask(path, "pay").label for path in ("/pay", "/old?status=307", "/pay")] == ["200", "307 replay", "200 replay"]

@@ -16,7 +16,7 @@ THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 def test_a_payment_that_ran_before_a_declining_status_does_not_run_again():
     mesh = Mesh().up()
     mesh.handle_with(lambda request: (request.read_body(), request.answer(int(request.key or 200), b"", {"Retry-After": "1", "Location": "/receipt"})))
-    for status in ("307", "308", "408", "503"):
+    for status in ("307", "308", "408", "429", "503"):
         assert [mesh.ask(key=status).label for _ in range(2)] == [status, f"{status} replay"]
         assert mesh.runs(status) == 1
 
@@ -38,10 +38,9 @@ def test_a_client_may_follow_a_redirect_to_the_same_url():
     assert mesh.ask(key="pay").label == "200"
 
 
-@pytest.mark.open_bug("nothing tells such a 503 from a proxy's error page for a payment that ran")
-def test_a_payment_that_met_a_503_with_retry_after_runs_on_its_retry():
+def test_a_payment_that_met_a_503_marked_as_not_run_runs_on_its_retry():
     mesh = Mesh().up()
-    mesh.handle_with(lambda request: (request.read_body(), request.answer(503 if request.key else 200, b"", {"Retry-After": "1"})))
+    mesh.handle_with(lambda request: (request.read_body(), request.answer(503 if request.key else 200, b"", {"Retry-After": "1", "Seawall-Not-Run": "true"})))
     require(mesh.ask(key="pay").label == "503", "the application did not decline")
     mesh.handle_with(pay)
     assert mesh.ask(key="pay").label == "200"
@@ -109,7 +108,6 @@ def test_a_long_upload_may_follow_a_redirect_that_left_it_unread():
     assert until(lambda: mesh.ask(key="pay", body=body).status == 200, 10)
 
 
-@pytest.mark.open_bug("nothing tells such a 429 from one that came instead of the payment, whose retry must run")
 def test_a_payment_that_ran_before_a_429_does_not_run_again():
     mesh = Mesh().up()
     for _ in range(2):
@@ -119,7 +117,7 @@ def test_a_payment_that_ran_before_a_429_does_not_run_again():
 
 def test_no_status_frees_a_key_if_none_is_listed():
     mesh = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = []\n").up()
-    assert [mesh.ask("/pay?status=429", "pay").label for _ in range(2)] == ["429", "429 replay"]
+    assert [mesh.ask("/pay?status=401", "pay").label for _ in range(2)] == ["401", "401 replay"]
 
 
 @pytest.mark.parametrize("status", [409, 500])

@@ -11,6 +11,7 @@ using testing::HasSubstr;
 const std::string kKey = "Idempotency-Key: order-1001\r\n";
 const std::string kToken = "Authorization: Bearer t1\r\n";
 const std::string kKeyAndToken = kKey + kToken;
+const std::string kNotRun = "Seawall-Not-Run: true\r\n";
 
 std::string post(std::string_view fields, std::string_view body = "5 EUR", std::string_view host = "a") {
   return fmt::format("POST /charge HTTP/1.1\r\nHost: {}\r\n{}Content-Length: {}\r\n\r\n{}", host, fields,
@@ -127,7 +128,7 @@ TEST_F(Keys, ARetryIsKnownAtEveryStepOfAChangeOfAccountHeader) {
   ASSERT_EQ(ask(0, charge("before")), "answered");
   for (const int gateway : {1, 2}) ASSERT_EQ(reload(gateway, "former_account_header = []\n"), 0);
   EXPECT_EQ(ask(1, charge("before")), "replayed");
-  answer_once(answer_text(429, "no"));
+  answer_once(answer_text(429, "no", kNotRun));
   ASSERT_EQ(fetch(1, charge("during")).value().head.status, 429);
   ASSERT_EQ(ask(1, charge("during")), "answered");
   EXPECT_EQ(ask(0, charge("during")), "replayed");
@@ -152,7 +153,7 @@ TEST_F(Keys, ARetryIsKnownAtEveryStepOfAChangeOfAccountHeader) {
 
 TEST_F(Keys, ADeclinedRequestLeavesItsKeyUnused) {
   start();
-  for (const int status : {401, 407, 421, 425, 429}) {
+  for (const int status : {401, 407, 421, 425}) {
     answer_once(answer_text(status, "no"));
     const std::string own_key = key(std::to_string(status));
     ASSERT_EQ(fetch(0, post(own_key + kToken)).value().head.status, status);
@@ -164,10 +165,39 @@ TEST_F(Keys, ADeclinedRequestLeavesItsKeyUnused) {
 
 TEST_F(Keys, AnAnswerThatMayHideAChargeIsStored) {
   start();
-  for (const int status : {303, 307, 308, 402, 408, 409, 500, 502, 503, 504}) {
+  for (const int status : {303, 307, 308, 402, 408, 409, 429, 500, 502, 503, 504}) {
     answer_once(answer_text(status, "no", "Retry-After: 1\r\n"));
     ASSERT_EQ(ask(0, post(key(std::to_string(status)))), "answered");
     EXPECT_EQ(ask(1, post(key(std::to_string(status)))), "replayed") << status;
+  }
+}
+
+TEST_F(Keys, AHeaderLeavesTheKeyUnusedWithAnyStatus) {
+  start_with("declining_statuses = []\n");
+  for (const int status : {200, 303, 307, 400, 429, 500, 503}) {
+    answer_once(answer_text(status, "no", kNotRun));
+    const std::string request = post(key(std::to_string(status)));
+    EXPECT_NE(fetch(0, request).value().head.find("Seawall-Not-Run"), nullptr);
+    EXPECT_EQ(fetch(1, request).value().body, "charged") << status;
+    EXPECT_EQ(ask(2, request), "replayed") << status;
+  }
+}
+
+TEST_F(Keys, OnlyAPlainYesInThatHeaderLeavesTheKeyUnused) {
+  start();
+  for (const auto& [value, repeat] :
+       std::vector<std::pair<std::string, std::string>>{{"1", "answered"},
+                                                        {"True", "answered"},
+                                                        {"true\r\nSeawall-Not-Run: yes", "answered"},
+                                                        {"false", "replayed"},
+                                                        {"0", "replayed"},
+                                                        {"", "replayed"},
+                                                        {"undefined", "replayed"},
+                                                        {"true\r\nSeawall-Not-Run: false", "replayed"}}) {
+    answer_once(answer_text(429, "", "seawall-not-run: " + value + "\r\n"));
+    const std::string request = post(key(std::to_string(runs())));
+    ASSERT_EQ(ask(0, request), "answered");
+    EXPECT_EQ(ask(1, request), repeat) << value;
   }
 }
 
@@ -188,7 +218,7 @@ TEST_F(Keys, AServiceMayNameItsDecliningStatuses) {
 TEST_F(Keys, CurlRetriesAfterA429) {
   start();
   ASSERT_EQ(ask(0, post(kKey)), "answered");
-  answer_once(answer_text(429, ""));
+  answer_once(answer_text(429, "", kNotRun));
   EXPECT_EQ(curl({"--retry", "3"}), "charged");
 }
 

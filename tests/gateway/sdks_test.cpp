@@ -12,6 +12,7 @@ using proxy::Answer;
 const std::vector<std::string> kPayments = {"plain",   "429",         "503",       "token",
                                             "timeout", "origin-dies", "afterwards"};
 const std::string kLost = "origin-dies";
+const std::string kNotRun = "Seawall-Not-Run: true\r\n";
 
 class PaymentsApi {
  public:
@@ -27,8 +28,8 @@ class PaymentsApi {
     const bool is_first = ++tries_[name] == 1;
     if (is_first && name == "token") expired_token_ = token;
     if (name == "token" && token == expired_token_) return send(peer, 401, error);
-    if (is_first && name == "429") return send(peer, 429, error, "Stripe-Should-Retry: true\r\n");
-    if (is_first && name == "503") return send(peer, 503, error, "Retry-After: 1\r\n");
+    if (is_first && name == "429") return send(peer, 429, error, kNotRun + "Stripe-Should-Retry: true\r\n");
+    if (is_first && name == "503") return send(peer, 503, error, kNotRun + "Retry-After: 1\r\n");
     const std::string id = fmt::format("{}-{}", name, ++charges_[name]);
     lock.unlock();
     if (is_first && name == "timeout") await_retry();
@@ -83,7 +84,7 @@ TEST_P(Sdks, WithoutSeawallEveryPaymentSucceedsAndSomeAreChargedTwice) {
 }
 
 TEST_P(Sdks, ThroughSeawallEachIsChargedOnceAndSucceedsUnlessItsOutcomeWasLost) {
-  start(1000, "[gateway.service.api]\ndeclining_statuses = [401, 429, '503 with Retry-After']\n");
+  start();
   std::atomic<int> arrivals = 0;
   std::atomic<bool> is_doomed = false;
   std::atomic<bool> is_dead = false;

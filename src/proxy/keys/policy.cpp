@@ -1,6 +1,7 @@
 #include "proxy/keys/policy.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
@@ -23,8 +24,9 @@ constexpr auto names(Names... each) {
 
 constexpr auto kSafeMethods = names("GET", "HEAD", "OPTIONS", "TRACE", "QUERY");
 /// Not those that ordinary software gives after a handler has begun: 307 and 308 from the handler itself, 408
-/// from a timeout around it, and 503, even with Retry-After, from a proxy's error page.
-constexpr std::array kUsuallyDeclining = {401, 407, 421, 425, 429};
+/// from a timeout around it, 429 from a service that it calls, and 503 from a proxy's error page.
+constexpr std::array kUsuallyDeclining = {401, 407, 421, 425};
+constexpr std::string_view kNotRunField = "Seawall-Not-Run";
 
 // Any field may say who is asking, so all must be equal but these, which differ between the tries of real
 // clients. A name that is missing here withholds an answer; a name too many could hand one to a stranger.
@@ -60,6 +62,15 @@ std::string host_of(const Head& request, const Sender& sender) {
 std::string trace_key(const wire::Question::Keyed& keyed) {
   const std::string request = absl::StrJoin({keyed.key(), keyed.method(), keyed.body_digest()}, "\n");
   return "declined-redirect-" + absl::BytesToHexString(digest_of(request));
+}
+
+/// Several layers may each add the field, and all must agree.
+bool says_not_run(const Head& answer) {
+  const std::vector<std::string_view> values = answer.items(kNotRunField);
+  return !values.empty() && std::ranges::all_of(values, [](std::string_view value) {
+    bool is_true = false;
+    return absl::SimpleAtob({value.data(), value.size()}, &is_true) && is_true;
+  });
 }
 
 template <class Range>
@@ -172,7 +183,7 @@ bool KeyPolicy::may_vary(const Field& field, Names unlisted) const {
 }
 
 bool KeyPolicy::declines(const Head& answer) const {
-  return std::ranges::count(declining_, answer.status) > 0 ||
+  return says_not_run(answer) || std::ranges::count(declining_, answer.status) > 0 ||
          (std::ranges::count(declining_with_retry_after_, answer.status) > 0 &&
           answer.find("Retry-After") != nullptr);
 }

@@ -43,6 +43,7 @@ class Replay {
       co_return Trouble{Refusal::key_answer_withheld};
     }
     ++context_.counters.replays();
+    if (std::uint64_t* futile = context_.counters.futile_retries(answer_.head.status)) ++*futile;
     if (step != Step::done) co_return co_await send_in_parts();
     prepare_head();
     answer_.body = std::move(body_->output());
