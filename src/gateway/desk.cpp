@@ -39,6 +39,7 @@ Refusal refusal_for(ledger::Verdict verdict) {
     case ledger::Verdict::outcome_lost:
       return Refusal::key_outcome_lost;
     case ledger::Verdict::answer_withheld:
+    case ledger::Verdict::off_chain:
       return Refusal::key_answer_withheld;
     case ledger::Verdict::in_use:
       return Refusal::key_in_use;
@@ -111,21 +112,11 @@ void Desk::claim(CaseId id, const wire::Question& question) {
     const auto found = cases_.find(id);
     if (found == cases_.end()) return;
     const wire::Question& trace = *found->second.trace;
-    if (decision.verdict == ledger::Verdict::mismatch ||
+    if (decision.verdict == ledger::Verdict::mismatch || decision.verdict == ledger::Verdict::off_chain ||
         (decision.verdict == ledger::Verdict::in_use && trace.keyed().may_seek_challenge()))
       return look_for_trace(id, trace, decision.verdict);
     on_claim(id, std::move(decision));
   }));
-}
-
-// A redirect that declines leaves the key to the request that follows it. A client that then starts again
-// must not be told to use a new key, so the redirects are kept as a chain under a key of their own.
-void Desk::keep_trace(const wire::Question& trace, const wire::Report& report) {
-  ledger_.claim(keyed_request(trace), [report](ledger::Decision decision) {
-    if (!decision.claim) return;
-    decision.claim->mark_sent();
-    decision.claim->complete(report.answer(), report.status());
-  });
 }
 
 // A trace only changes what a request is told. It never lets one run.
@@ -278,14 +269,16 @@ void Desk::on_report(proxy::WorkerId worker, const wire::Report& report) {
   std::shared_ptr<admission::Permit> permit = std::move(found->second.permit);
   if (report.outcome() == wire::Report::RECEIVED || report.outcome() == wire::Report::ANSWERED)
     limbo_.on_read(application);
-  if (report.key_unused() && found->second.claim)
+  if (report.key_unused() && found->second.claim) {
+    if (ledger::sends_elsewhere(report.status()))
+      found->second.redirect = std::make_unique<RedirectTrace>(ledger_, keyed_request(*found->second.trace));
     std::exchange(found->second.claim, std::nullopt)->mark_unsent();
+  }
   if (report.outcome() == wire::Report::RECEIVED) return;
   std::optional<ledger::Claim> claim = std::move(found->second.claim);
   const admission::SourceId source = found->second.request.source;
-  if (found->second.trace && report.key_unused() && report.has_answer() &&
-      admission_.may_store(source, report.answer().size()))
-    keep_trace(*found->second.trace, report);
+  if (found->second.redirect && report.has_answer() && admission_.may_store(source, report.answer().size()))
+    found->second.redirect->set_answer(report.answer());
   cases_.erase(found);
   if (report.outcome() == wire::Report::UNSENT) {
     on_ended(worker, report.ticket());

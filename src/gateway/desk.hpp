@@ -11,6 +11,7 @@
 
 #include "admission/admission.hpp"
 #include "gateway/detours.hpp"
+#include "gateway/redirect_trace.hpp"
 #include "ledger/ledger.hpp"
 #include "proxy/crew.hpp"
 #include "proxy/limbo.hpp"
@@ -59,6 +60,7 @@ class Desk {
     std::shared_ptr<admission::Permit> permit;  ///< Until the request is known to have been read.
     /// The request under its `trace_key`, if it is keyed.
     std::unique_ptr<proxy::wire::Question> trace;
+    std::unique_ptr<RedirectTrace> redirect;
   };
 
   using Deadline = std::pair<Instant, CaseId>;
@@ -70,7 +72,6 @@ class Desk {
   };
 
   void claim(CaseId id, const proxy::wire::Question& question);
-  void keep_trace(const proxy::wire::Question& trace, const proxy::wire::Report& report);
   void look_for_trace(CaseId id, const proxy::wire::Question& trace, ledger::Verdict otherwise);
   void on_early_claim(CaseId id, ledger::Decision decision);
   void on_claim(CaseId id, ledger::Decision decision);

@@ -8,8 +8,6 @@ namespace seawall::ledger {
 
 /// Under load, all of this long goes to each voter as one message.
 constexpr Duration kFlushPeriod = 1ms;
-/// Under one key. Each costs its successors a round trip.
-constexpr size_t kMaxRedirects = 8;
 constexpr const char* kUnknownGateway = "unknown";
 
 GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect read_redirect)
@@ -137,7 +135,7 @@ void GatewayEnd::claim(const KeyedRequest& request, OnVerdict on_verdict) {
        // The rest of a long body goes to the application before it can be compared.
        .is_repeatable = edition->repeat_lost && !request.is_partial && !request.only_looks,
        .earlier_bindings = std::move(earlier_bindings),
-       .destination = {std::string(request.host), std::string(request.target), std::string(request.cookies)},
+       .walk = {{std::string(request.host), std::string(request.target), std::string(request.cookies)}},
        .may_seek_challenge = request.may_seek_challenge});
 }
 
@@ -168,7 +166,7 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
     if (finding.won) settle(*finding.won, State::released);
     return conclude(claim, Verdict::unavailable, {});
   }
-  if (finding.won && !claim.may_run && claim.attempt.request == Request::claim) {
+  if (finding.won && !claim.walk.may_run && claim.attempt.request == Request::claim) {
     settle(*finding.won, State::released);
     return conclude(claim, Verdict::mismatch, {});
   }
@@ -176,46 +174,31 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
   const Attempt* rival = leading_attempt(finding.rivals);
   if (claim.attempt.request == Request::look) {
     if (rival == nullptr && finding.majority_heard) return conclude(claim, Verdict::mismatch, {});
-    if (claim.as_misfit == Verdict::mismatch) claim.as_misfit = Verdict::answer_withheld;
+    if (claim.walk.as_misfit == Verdict::mismatch) claim.walk.as_misfit = Verdict::off_chain;
   }
   const Verdict verdict = judge(finding, claim.attempt.key, claim.binding_beside(rival), keyring_, is_alive);
   // Its client may have paid behind the challenge, and be starting again.
   if (verdict == Verdict::mismatch && claim.may_seek_challenge &&
       !Keyring::same_credential(rival->binding(), claim.attempt.binding()))
-    claim.as_misfit = Verdict::in_use;
+    claim.walk.as_misfit = Verdict::in_use;
   if (verdict == Verdict::outcome_lost && claim.is_repeatable)
     return repeat(std::move(claim), std::move(finding));
-  const bool differs =
-      verdict == Verdict::mismatch || verdict == Verdict::in_use || verdict == Verdict::answer_withheld;
-  const bool may_follow = differs && claim.redirects.size() < kMaxRedirects;
-  const std::optional<int> status = may_follow ? stored_status(finding) : std::nullopt;
-  const bool meets_redirect = read_redirect_ && may_be_followed(status);
+  const bool may_be_stale =
+      (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
+  Move move = differs_from_step(verdict) ? walk_on(claim.walk, verdict, finding, may_be_stale) : Move();
   // One voter's word is enough only for an answer that nobody can have set aside since.
-  if (!finding.majority_heard &&
-      (meets_redirect ||
-       (verdict == Verdict::replay &&
-        (rival->is_supplied() || (read_status_ && is_failure(read_status_(finding.answer))))))) {
+  if (move.kind == Move::Kind::ask_majority ||
+      (!finding.majority_heard && verdict == Verdict::replay &&
+       (rival->is_supplied() || (read_status_ && is_failure(read_status_(finding.answer)))))) {
     if (claim.answers == Owner::Answers::of_a_majority) return conclude(claim, Verdict::unavailable, {});
     claim.answers = Owner::Answers::of_a_majority;
     return try_claim(std::move(claim));
   }
-  if (meets_redirect) {
-    const std::string answer = stored_answer(finding).value();
-    Redirect redirect = read_redirect_(answer, claim.destination);
-    const auto& [host, target, cookies, may_be_retry] = claim.destination;
-    if (claim.in_doubt && read_redirect_(answer, {host, target, cookies}).is_followed)
-      claim.as_misfit = *claim.in_doubt;
-    claim.destination.may_be_retry = redirect.may_be_retry;
-    if (verdict != Verdict::mismatch) claim.as_misfit = verdict;
-    if (redirect.is_followed) return follow_redirect(std::move(claim), finding.rivals, true);
-    if (verdict != Verdict::mismatch && !redirect.for_anyone.empty())
-      return conclude(claim, Verdict::replay, {.answer = std::move(redirect.for_anyone)});
-  }
-  const bool may_be_stale =
-      (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
-  if (may_follow && (meets_redirect || (verdict == Verdict::mismatch && !status)) && !may_be_stale &&
-      finding.majority_heard)
-    return look_for_follower(std::move(claim), std::move(finding.rivals), status.has_value());
+  if (move.kind == Move::Kind::follow) return follow_redirect(std::move(claim), finding.rivals);
+  if (move.kind == Move::Kind::replay)
+    return conclude(claim, Verdict::replay, {.answer = std::move(move.answer)});
+  if (move.kind == Move::Kind::look_further)
+    return look_for_follower(std::move(claim), finding.rivals, stored_status(finding).has_value());
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
   inquiries_.ask(*rival, Clock::now(), [this, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
     using enum Inquiries::Outcome;
@@ -223,6 +206,14 @@ void GatewayEnd::weigh(Case claim, Finding finding) {
     // Even one that differs must wait, since it may follow a redirect that is still being sent.
     conclude(claim, outcome == open || outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
   });
+}
+
+Move GatewayEnd::walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const {
+  const auto read_redirect = [&](const Destination& destination) {
+    return read_redirect_(stored_answer(finding).value(), destination);
+  };
+  return judge_step(walk,
+                    {verdict, stored_status(finding), is_running, finding.majority_heard, read_redirect});
 }
 
 std::optional<std::string> GatewayEnd::stored_answer(const Finding& finding) const {
@@ -236,42 +227,32 @@ std::optional<int> GatewayEnd::stored_status(const Finding& finding) const {
   return answer ? read_status_(*answer) : std::nullopt;
 }
 
-// The request may belong further down a chain of redirects. An answer that is no longer stored was a redirect
-// too if a request has followed it. That one may have run, and its client must not be told to use a new key.
+// The request may belong further down a chain of redirects.
 void GatewayEnd::look_for_follower(Case claim, Attempts rivals, bool is_readable) {
   const Key next = keyring_.key_after_redirect(claim.attempt.key);
   owner_.look_up(
       next,
       [this, claim = std::move(claim), rivals = std::move(rivals),
        is_readable](const Finding& finding) mutable {
-        const Attempt& step = *leading_attempt(rivals);
-        const bool may_come = step.state == State::answered_elsewhere;
-        if (leading_attempt(finding.rivals) == nullptr) {
-          if (!finding.majority_heard) return conclude(claim, Verdict::unavailable, {});
-          // Its client may have had a redirect that the voters have not.
-          if (step.is_open()) return conclude(claim, Verdict::outcome_lost, {});
-          return conclude(claim, may_come ? Verdict::running : Verdict::mismatch, {});
-        }
-        // Only its answer told where this step came from, so the request may be its retry, or may not.
-        if (!is_readable) {
-          claim.destination.may_be_retry = true;
-          claim.in_doubt = may_come ? Verdict::running : Verdict::answer_withheld;
-        }
-        follow_redirect(std::move(claim), rivals, false);
+        const State state = leading_attempt(rivals)->state;
+        if (leading_attempt(finding.rivals) == nullptr)
+          return conclude(
+              claim, finding.majority_heard ? verdict_at_end(claim.walk, state) : Verdict::unavailable, {});
+        pass_step(claim.walk, state, is_readable);
+        follow_redirect(std::move(claim), rivals);
       },
       Clock::now());
   flush_.request();
 }
 
 // The application may have acted before it redirected, so that request keeps its key and its answer.
-void GatewayEnd::follow_redirect(Case claim, const Attempts& rivals, bool may_run) {
+void GatewayEnd::follow_redirect(Case claim, const Attempts& rivals) {
   const Keyring::Note note = keyring_.open_note(claim.attempt.key, claim.note).value();
   claim.attempt.key = keyring_.key_after_redirect(claim.attempt.key);
   claim.note = keyring_.seal_note(claim.attempt.key,
                                   {.service = note.service, .key = note.key, .account = note.account},
                                   note.unix_s, note.precedent);
   claim.asked_again = false;
-  claim.may_run = may_run;
   claim.answers = Owner::Answers::of_any_voter;
   claim.redirects.push_back(successor_of(rivals));
   try_claim(std::move(claim));
@@ -293,7 +274,7 @@ void GatewayEnd::repeat(Case claim, Finding finding) {
 }
 
 void GatewayEnd::conclude(const Case& claim, Verdict verdict, Finding finding) {
-  if (verdict == Verdict::mismatch) verdict = claim.as_misfit;
+  if (verdict == Verdict::mismatch) verdict = claim.walk.as_misfit;
   if (claim.attempt.request != Request::look) ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
   if (finding.won) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/availability.hpp"
+#include "ledger/chain.hpp"
 #include "ledger/inquiries.hpp"
 #include "ledger/key_editions.hpp"
 #include "ledger/key_owners.hpp"
@@ -69,13 +70,7 @@ class GatewayEnd {
     std::vector<Attempt> redirects;
     Owner::Answers answers = Owner::Answers::of_any_voter;
     std::vector<std::string> earlier_bindings;
-    Destination destination;
-    bool may_run = true;  ///< False behind a redirect that leads elsewhere.
-    /// Its verdict if it fits no step of a chain. One that has a step's content must not take a new key.
-    Verdict as_misfit = Verdict::mismatch;
-    /// Behind a step that cannot be read, its verdict if it may be that step's retry or a later one's
-    /// follower.
-    std::optional<Verdict> in_doubt;
+    Walk walk;
     bool may_seek_challenge = false;
 
     /// The rival's binding if this request would once have had it, and otherwise its own.
@@ -84,10 +79,11 @@ class GatewayEnd {
 
   void try_claim(Case claim);
   void weigh(Case claim, Finding finding);
+  Move walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const;
   [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
   [[nodiscard]] std::optional<int> stored_status(const Finding& finding) const;
   void look_for_follower(Case claim, Attempts rivals, bool is_readable);
-  void follow_redirect(Case claim, const Attempts& rivals, bool may_run);
+  void follow_redirect(Case claim, const Attempts& rivals);
   void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void configure();

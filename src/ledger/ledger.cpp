@@ -105,6 +105,7 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
     // So does a mere repeat for a moment, and its gateway may die in that.
     const bool earlier_knows_more =
         present->claim || present->verdict == Verdict::mismatch ||
+        (present->verdict == Verdict::off_chain && earlier->verdict != Verdict::mismatch) ||
         (earlier->verdict == Verdict::replay && present->verdict != Verdict::replay);
     if (earlier_knows_more && !earlier->claim) return on_decision(std::move(*earlier));
     if (present->claim) present->claim->join(std::move(*earlier->claim));

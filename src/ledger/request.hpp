@@ -57,8 +57,9 @@ enum class Verdict : std::uint8_t {
   in_use,           ///< 409: a request with another credential was answered, and nothing says whose it was.
   run_elsewhere,    ///< The outcome is lost, but the origin that had the request knows its key and can repeat
                     ///< it.
+  off_chain,        ///< 409: as `mismatch`, but the other request may have redirected this one's client.
 };
-constexpr size_t kVerdictCount = 10;
+constexpr size_t kVerdictCount = 11;
 
 std::string_view to_string(Verdict verdict);
 
@@ -73,6 +74,11 @@ inline bool is_redirect(std::optional<int> status) {
 /// After 301 and 302 clients send it again too, unless it is a POST.
 inline bool may_be_followed(std::optional<int> status) {
   return status == 301 || status == 302 || is_redirect(status);
+}
+
+/// Some clients, such as `curl -L -X POST`, keep the method and the key even after a 303.
+inline bool sends_elsewhere(std::optional<int> status) {
+  return status == 303 || may_be_followed(status);
 }
 
 /// What can show that a request follows a redirect.

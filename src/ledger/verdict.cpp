@@ -4,8 +4,8 @@ namespace seawall::ledger {
 
 std::string_view to_string(Verdict verdict) {
   constexpr std::array<std::string_view, kVerdictCount> kNames{
-      "proceed",         "replay",   "running",     "held",   "outcome_lost",
-      "answer_withheld", "mismatch", "unavailable", "in_use", "run_elsewhere"};
+      "proceed",  "replay",      "running", "held",          "outcome_lost", "answer_withheld",
+      "mismatch", "unavailable", "in_use",  "run_elsewhere", "off_chain"};
   return kNames[static_cast<size_t>(verdict)];
 }
 

@@ -35,7 +35,8 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
      "not."},
     {"key_answer_withheld", 409, false,
      "The service answered an earlier request with this key, and this attempt was not carried out. "
-     "To read that answer, if it was kept, repeat the original headers, even if their token has expired."},
+     "To read that answer, if it was kept, repeat that request with its original headers, even if their "
+     "token has expired."},
     {"key_in_use", 409, false,
      "This key is taken by an earlier request that is not known to have had the same headers. "
      "This attempt was not carried out. If that request was yours, repeat its original headers. "

@@ -135,8 +135,8 @@ def test_a_redirect_may_be_followed_after_a_change_of_account():
     assert follow(mesh, headers=account) == ["307 replay", "200 replay"]
 
 
-@pytest.mark.open_bug("the present scope lacks the step that a gateway with the former settings has stored")
-def test_a_chain_that_crosses_a_change_of_account_may_be_followed():
+def behind_a_chain_across_a_change_of_account():
+    """Gives a function that sends the last request."""
     mesh, account = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up(), {"X-Account": "shop"}
     mesh.extra = '[gateway.service.payments]\naccount_header = "X-Account"\nformer_account_header = []\n'
     mesh.init()
@@ -146,7 +146,17 @@ def test_a_chain_that_crosses_a_change_of_account_may_be_followed():
         client = mesh.client_of(gateway)
         require(until(lambda: client.ask(path, "pay", headers=account).status == 307, 10), "no redirect came")
     mesh.reload()
-    assert until(lambda: mesh.ask(key="pay", headers=account).status == 200, 3)
+    return lambda: mesh.ask(key="pay", headers=account)
+
+
+def test_a_change_of_account_within_a_chain_advises_no_new_key():
+    assert behind_a_chain_across_a_change_of_account()().status in (200, 409)
+
+
+@pytest.mark.open_bug("the present scope lacks the step that a gateway with the former settings has stored")
+def test_a_chain_that_crosses_a_change_of_account_may_be_followed():
+    ask = behind_a_chain_across_a_change_of_account()
+    assert until(lambda: ask().status == 200, 3)
 
 
 def test_a_follower_that_is_declined_many_times_runs_once_in_the_end():
@@ -182,7 +192,7 @@ def test_a_chain_may_lead_back_to_its_start_with_a_cookie():
 
 def test_a_changed_retry_does_not_run_where_a_chain_leads_back_to_its_start():
     mesh = at_the_end_of_a_round_trip()
-    assert mesh.ask(key="pay", body=b"amount=500&try=2").label == "422 key_mismatch"
+    assert mesh.ask(key="pay", body=b"amount=500&try=2").label == "409 key_answer_withheld"
     assert mesh.ask(key="pay", headers={"Authorization": "new"}).label == "409 key_in_use"
     assert mesh.runs("pay") == 2
 
@@ -209,7 +219,7 @@ def test_a_put_may_follow_a_302_to_another_target_alone():
     mesh.handle_with(lambda request: (request.read_body(), request.answer(302 if request.key else 200, b"", {"Location": "/pay", "Set-Cookie": "done=1"})))
     assert [mesh.ask(path, "put", method="PUT").label for path in ("/old", "/pay") * 2] == ["302", "302", "302 replay", "302 replay"]
     assert mesh.ask("/pay", "put", method="PUT", headers={"Cookie": "done=1"}).label == "409 key_in_use"
-    assert [mesh.ask(path, "post").label for path in ("/old", "/pay")] == ["302", "422 key_mismatch"]
+    assert [mesh.ask(path, "post").label for path in ("/old", "/pay")] == ["302", "409 key_answer_withheld"]
     assert (mesh.runs("put"), mesh.runs("post")) == (2, 1)
 
 
@@ -217,7 +227,7 @@ def test_a_redirect_may_only_respell_its_target():
     mesh, first, tidy = Mesh().up(), "/pay?ids=1,2", "/pay?ids=1%2C2"
     mesh.handle_with(lambda request: (request.read_body(), request.answer(308, b"", {"Location": tidy})) if request.path == first else pay(request))
     require(mesh.ask(first, "pay").status == 308, "no redirect came")
-    assert mesh.ask(first, "pay", body=b"amount=500&try=2").label == "422 key_mismatch"
+    assert mesh.ask(first, "pay", body=b"amount=500&try=2").label == "409 key_answer_withheld"
     assert [mesh.ask(path, "pay").label for path in (tidy, first, tidy)] == ["200", "308 replay", "200 replay"]
 
 
@@ -226,5 +236,28 @@ def test_a_redirect_may_be_followed_as_common_clients_resolve_it(first, location
     mesh = Mesh().up()
     mesh.handle_with(lambda request: (request.read_body(), request.answer(308, b"", {"Location": location})) if request.path == first else pay(request))
     require(mesh.ask(first, "pay").status == 308, "no redirect came")
-    assert mesh.ask(first, "pay", body=b"amount=500&try=2").label == "422 key_mismatch"
+    assert mesh.ask(first, "pay", body=b"amount=500&try=2").label == "409 key_answer_withheld"
     assert mesh.ask(followed, "pay").label == "200"
+
+
+def test_no_client_that_was_redirected_after_a_charge_is_told_to_use_a_new_key():
+    mesh = Mesh().up()
+    first_steps = {"by way of another server": "/pay?status=307&to=https://bank.example/confirm",
+                   "too long to store": "/pay?status=307&size=1500000&to=/receipt",
+                   "as curl -L -X POST follows a 302": "/pay?status=302",
+                   "and a 303": "/pay?status=303"}
+    for key, path in first_steps.items():
+        require(mesh.ask(path, key).status // 100 == 3, "no redirect came")
+    assert {key: mesh.ask("/receipt", key).label for key in first_steps} == dict.fromkeys(first_steps, "409 key_answer_withheld")
+    assert {mesh.runs(key) for key in first_steps} == {1}
+
+
+@pytest.mark.parametrize("status, body, again", [(302, b"", "302 replay"), (307, None, "409 key_answer_withheld")], ids=["302", "cut"])
+def test_a_client_may_start_again_behind_a_redirect_marked_as_not_run(status, body, again):
+    def redirect(request):
+        request.read_body()
+        request.answer(status, body, {"Location": "/pay", "Seawall-Not-Run": "true", "Connection": "close"})
+    mesh = Mesh().up()
+    mesh.handle_with(lambda request: redirect(request) if request.path == "/old" else pay(request))
+    require(follow(mesh, method="PUT")[1] == "200", "the payment failed")
+    assert follow(mesh, method="PUT") == [again, "200 replay"]

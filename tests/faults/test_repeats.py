@@ -25,7 +25,7 @@ def test_each_request_in_a_chain_of_redirects_runs_once():
     mesh, chain = Mesh(THREE).up(), ["/pay?status=308&to=/v2/pay%3Fstatus=307%26to=../receipt", "/v2/pay?status=307&to=../receipt", "/receipt"]
     assert [mesh.ask(path, "pay").label for path in chain] == ["308", "307", "200"]
     assert [mesh.ask(path, "pay").label for path in chain] == ["308 replay", "307 replay", "200 replay"]
-    assert mesh.ask("/other", "pay").label == "422 key_mismatch"
+    assert mesh.ask("/other", "pay").label == "409 key_answer_withheld"
     assert mesh.runs("pay") == 3
 
 
@@ -61,8 +61,8 @@ def test_a_client_may_refresh_its_token_behind_a_redirect():
 def test_a_changed_retry_of_a_redirected_request_does_not_run():
     mesh = Mesh().up()
     require(mesh.ask("/pay?status=307", "pay", body=b"amount=500&try=1").status == 307, "no redirect came")
-    assert mesh.ask("/pay?status=307", "pay", body=b"amount=500&try=2").label == "422 key_mismatch"
-    assert mesh.ask("/pay?status=307&try=3", "pay").label == "422 key_mismatch"
+    assert mesh.ask("/pay?status=307", "pay", body=b"amount=500&try=2").label == "409 key_answer_withheld"
+    assert mesh.ask("/pay?status=307&try=3", "pay").label == "409 key_answer_withheld"
     assert [mesh.ask(key="pay").label for _ in range(2)] == ["200", "200 replay"]
     assert mesh.runs("pay") == 2
 
@@ -70,7 +70,7 @@ def test_a_changed_retry_of_a_redirected_request_does_not_run():
 def test_a_changed_retry_does_not_take_the_place_of_a_later_step():
     mesh, first = Mesh().up(), "/old?status=307&to=/new%3Fstatus=307"
     require([mesh.ask(path, "pay").status for path in (first, "/new?status=307")] == [307, 307], "no redirects came")
-    assert [mesh.ask(path, "pay", body=b"try=2").label for path in (first, "/new?status=307")] == ["422 key_mismatch"] * 2
+    assert [mesh.ask(path, "pay", body=b"try=2").label for path in (first, "/new?status=307")] == ["409 key_answer_withheld"] * 2
     assert mesh.ask(key="pay").label == "200"
 
 

@@ -148,7 +148,9 @@ class Mesh {
   struct Gateway {
     explicit Gateway(const node::Directories& directories)
         : node(config::Role::gateway, directories),
-          ledger(node, [](const http::Response& response) { return response.body; }) {}
+          ledger(
+              node, [](const http::Response& response) { return response.body; },
+              [](const std::string&) { return 200; }) {}
     node::Node node;
     Ledger ledger;
   };

@@ -175,7 +175,7 @@ Task<Next> Exchange::forward() {
     relay_ = &relay;
     trouble = co_await relay.run(*this);
     relay_ = nullptr;
-    if (trouble && relay.upload_was_cut()) ticket_.leave_key_unused();
+    if (trouble && relay.upload_was_cut()) ticket_.leave_key_unused(status_);
     is_delivered = trouble && relay.delivered_request();
   }
   if (trouble && !ticket_.is_known_read()) {
@@ -245,8 +245,8 @@ bool Exchange::on_head(const Head& head, bool ends_at_once) {
   status_ = head.status;
   if (keyed_ && service_->keys.declines(head)) {
     keyed_ = false;
-    leaves_trace_ = ledger::is_redirect(status_);
-    ticket_.leave_key_unused();
+    leaves_trace_ = ledger::sends_elsewhere(status_);
+    ticket_.leave_key_unused(status_);
   }
   if (!ends_at_once) ticket_.report_received();
   return keyed_ || leaves_trace_;
@@ -269,7 +269,7 @@ void Exchange::on_answer(const Answer* copy) {
     return ticket_.report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
   const bool rejects = status_ / 100 == 4 || ledger::is_redirect(status_);
   if (!rejects && !relay_->upload_was_cut()) return ticket_.close();
-  ticket_.leave_key_unused();
+  ticket_.leave_key_unused(status_);
   ticket_.report_answered(status_, std::nullopt);
 }
 

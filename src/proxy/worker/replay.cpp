@@ -133,8 +133,10 @@ Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const 
     if (tail) request.hash_tail_up_to(tail->covered_bytes);
     if (const auto trouble = co_await request.skip_tail()) co_return trouble;
   }
-  if (tail && !tail->fits(request.tail_digest().value_or(TailDigest())))
-    co_return Trouble{Refusal::key_mismatch};
+  if (tail && !tail->fits(request.tail_digest().value_or(TailDigest()))) {
+    const bool was_redirected = answer && ledger::sends_elsewhere(answer->head.status);
+    co_return Trouble{was_redirected ? Refusal::key_answer_withheld : Refusal::key_mismatch};
+  }
   // An answer that an operator supplied has no digest of the tail, and this may be another request.
   if (!answer || (request.is_long() && !tail)) co_return Trouble{Refusal::key_answer_withheld};
   const Viewer viewer{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home};

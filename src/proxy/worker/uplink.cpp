@@ -32,7 +32,8 @@ wire::Report& Uplink::report(std::uint64_t ticket, wire::Report::Outcome outcome
 wire::Question& Ticket::ask() {
   if (!std::exchange(owes_report_, false)) number_ = uplink_.new_ticket();
   ruling_.Clear();
-  key_unused_ = is_known_read_ = false;
+  key_unused_by_.reset();
+  is_known_read_ = false;
   sent_to_.clear();
   uplink_.waiting_[number_] = this;
   wire::Question& question = *uplink_.outbox().add_questions();
@@ -48,7 +49,8 @@ Task<const wire::Ruling*> Ticket::ruling() {
 
 wire::Report& Ticket::report(wire::Report::Outcome outcome) {
   wire::Report& report = uplink_.report(number_, outcome);
-  report.set_key_unused(key_unused_);
+  report.set_key_unused(key_unused_by_.has_value());
+  report.set_status(key_unused_by_.value_or(0));
   report.set_application(sent_to_);
   return report;
 }

@@ -64,8 +64,8 @@ class Ticket {
   /// The application has said nothing for a while. Name this end of the connection if all of the request has
   /// arrived.
   void report_silence(const std::optional<Endpoint>& own_end);
-  /// The next report also frees the key.
-  void leave_key_unused() { key_unused_ = true; }
+  /// The next report also frees the key. `status` is the answer's, or 0 without one.
+  void leave_key_unused(int status) { key_unused_by_ = status; }
   /// The application has sent an interim answer, with all of the request at hand.
   void report_continued();
   /// It has read the request, or never will.
@@ -91,8 +91,8 @@ class Ticket {
   wire::Ruling ruling_;
   bool owes_report_ = false;
   bool in_flight_ = false;
-  bool key_unused_ = false;
   bool is_known_read_ = false;
+  std::optional<int> key_unused_by_;
   std::string sent_to_;  // empty until then
 };
 
