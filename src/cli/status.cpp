@@ -143,6 +143,11 @@ void print_mesh(const Json& mesh) {
   fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), headline);
   Table obstacles;
   for (const std::string& obstacle : obstacles_in(mesh, 5s)) obstacles.push_back({obstacle});
+  for (const Json& node : nodes_of(mesh)) {
+    if (!node.at("up").get<bool>()) continue;
+    for (const std::string& trial : field(node, "/proxy/failed_trials", std::vector<std::string>()))
+      obstacles.push_back({fmt::format("{}: {}", node.at("name").get<std::string>(), trial)});
+  }
   for (const auto& table :
        {sites, gateways, controllers, describe_differences(mesh, "config", "CONFIG"),
         describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_futile_retries(mesh), obstacles}) {
