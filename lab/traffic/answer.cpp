@@ -29,7 +29,8 @@ struct Form {
 /// By Style.
 constexpr auto kForms = std::to_array<Form>({
     {},
-    {kDeclinedStatus, "Too Many Requests", "Content-Type: text/plain\r\nRetry-After: 1\r\n"},
+    {kDeclinedStatus, "Too Many Requests",
+     "Content-Type: text/plain\r\nRetry-After: 1\r\nSeawall-Not-Run: true\r\n"},
     {.status = 303, .reason = "See Other", .leak = Leakiness::redirect},
     {.leak = Leakiness::header},
     {500, "Internal Server Error", "Content-Type: text/html\r\n", Leakiness::error_page},

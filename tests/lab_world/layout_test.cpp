@@ -30,6 +30,11 @@ TEST(Description, GivesTheProductTheScenariosMeshAtScale) {
   EXPECT_NEAR(mpps, 1.35, 1e-4);
 }
 
+TEST(Description, LeavesTheServicesSettingsAtTheirDefaults) {
+  const SmallWorld world("", {"origins.says_continue=true", "origins.declined_share=0.1"});
+  EXPECT_EQ(describe_mesh(world.layout).find("[gateway"), std::string::npos);
+}
+
 TEST(Description, LeavesTlsOutIfClientsUseNone) {
   const SmallWorld world("", {"clients.tls=false"});
   EXPECT_FALSE(config::parse_mesh_config(describe_mesh(world.layout), "mesh.toml").services.at(0).tls);

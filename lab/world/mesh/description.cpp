@@ -96,7 +96,6 @@ std::string describe_mesh(const Layout& layout, const std::set<StationIndex>& re
     if (station.role == Role::application) text += describe_origin(layout, station, removed);
     if (station.role == Role::controller) text += member("controller", station) + located(station.location);
   }
-  if (layout.scenario.origins.says_continue) text += "\n[gateway.service.payments]\nexpect_continue = true\n";
   return text;
 }
 
