@@ -39,9 +39,16 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
     writers.add(writer)
     try:
         while True:
-            fields = fields_of(await reader.readuntil(b"\r\n\r\n"))
+            head = await reader.readuntil(b"\r\n\r\n")
+            fields = fields_of(head)
             log("arrival", origin=ORIGIN, t=float(fields["x-read-at"]) - WALL_ZERO if "x-read-at" in fields else log.now())
+            if head.lower().count(b"\ncontent-length:") > 1:
+                writer.write(b"HTTP/1.1 400 X\r\nConnection: close\r\n\r\n")
+                return writer.close()
             body = await reader.readexactly(int(fields.get("content-length", 0)))
+            if head.startswith(b"OPTIONS "):  # A gateway tries whether connections may be reused.
+                writer.write(b"HTTP/1.1 404 X\r\nContent-Length: 0\r\n\r\n")
+                continue
             peer = fields.get("x-peer") or writer.get_extra_info("peername")[0]
             nonce = os.urandom(8).hex()
             status, extra, answer = 200, "", filler(nonce, int(fields["x-size"]))

@@ -196,9 +196,11 @@ async def rush(start: float, end: float, rate: float, *networks: float) -> None:
 
 
 async def shared(second: int) -> None:
-    """Several networks race with one key, some giving up early; others repeat it later, one with another body."""
+    """One merchant races a key from several networks, some giving up early; others repeat it later, one with another body."""
     request = new_request(id=f"shared-{PORT}-{second}", keyed=True, delay=second % 3 * 0.1, up=500, down=900, leak=None,
-                          fields={} if second % 7 else {"X-Look-Alike": 429})  # which runs, and must not run again
+                          fields={"Authorization": "shared"})
+    if second % 7 == 0:
+        request["fields"]["X-Look-Alike"] = 429  # It has run by then, and must not run again.
     turn = (second + log.plan["networks"].index(NETWORK)) % 10
     moment = second / 2 + [0, 0, 0, 8, 25, 60, 12, END, END, END][turn]
     request["up"] += 2 * (turn == 6)
