@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "tests/support/open_bug.hpp"
 #include "tests/support/paths.hpp"
 
 namespace seawall::admission {
@@ -39,7 +40,7 @@ INSTANTIATE_TEST_SUITE_P(Meshes, AtEachShape,
                          });
 
 TEST_P(AtEachShape, NoLullLeavesTheCapUnusedAndNoRequestWaitsLong) {
-  OpenBug bug;
+  test::OpenBug bug("newcomers are let in by an average, and some then find no room");
   for (int seed = 1; seed <= GetParam().seeds; ++seed) {
     Crowd crowd(scenario_with(seed, R"(event = [{ at_s = 10, do = "demand", rps = 450000, )"
                                     R"(connections = 5000000, ramp_s = 5, for_s = 40 }])"),
@@ -51,15 +52,14 @@ TEST_P(AtEachShape, NoLullLeavesTheCapUnusedAndNoRequestWaitsLong) {
     crowd.run_for(40s);
     EXPECT_GT(crowd.worst_use(), 0.95) << seed;
     EXPECT_LT(crowd.worst_use(), 1) << seed;
-    EXPECT_LT(crowd.first_refused, GetParam().most_after_handshake * crowd.clean->turned_away) << seed;
-    EXPECT_GT(crowd.all.share(), crowd.best_score() - GetParam().most_under_best) << seed;
-    EXPECT_LE(crowd.clean->longest_wait, 1600ms) << seed;
     EXPECT_EQ(crowd.clean_banned(), 0) << seed;
-    bug.expect_at_most("503s for each reset", crowd.first_refused / crowd.clean->turned_away, 0.01);
-    bug.expect_at_most("gap to the best score", crowd.best_score() - crowd.all.share(), 0.07);
-    bug.expect_at_most("longest wait", to_seconds(crowd.clean->longest_wait), 1.5);
+    SCOPED_TRACE(seed);
+    bug.expect_at_most("503s for each reset", crowd.first_refused / crowd.clean->turned_away, 0.01,
+                       GetParam().most_after_handshake);
+    bug.expect_at_most("gap to the best score", crowd.best_score() - crowd.all.share(), 0.07,
+                       GetParam().most_under_best);
+    bug.expect_at_most("longest wait", to_seconds(crowd.clean->longest_wait), 1.5, 1.6);
   }
-  bug.report();
 }
 
 double refusals(const Crowd& crowd) {
@@ -96,17 +96,16 @@ TEST(UnevenOrigins, NobodyIsRefusedThoughEveryClientIsAtOneOrigin) {
 }
 
 TEST(UnevenOrigins, ABurstAtOneIsServedWhileTheOthersHaveRoom) {
-  OpenBug bug;
+  test::OpenBug bug("a burst is refused where a longer wait would serve it");
   for (int seed = 1; seed <= 6; ++seed) {
     Crowd crowd(scenario_of(seed, "clients = { rps = 180000 }"), {.detours = true});
     crowd.run_for(5s);
     crowd.hold_up(0, 6s);
     crowd.run_for(20s);
     // Some 360 requests arrive at once, which is over the caps for that second, and none may wait for long.
-    EXPECT_LT(refusals(crowd), 20) << seed;
-    bug.expect_at_most("refusals", refusals(crowd), 0);
+    SCOPED_TRACE(seed);
+    bug.expect_at_most("refusals", refusals(crowd), 0, 19);
   }
-  bug.report();
 }
 
 TEST(ExcessDemand, ADrainingGatewaysShareIsUsedByItsSibling) {

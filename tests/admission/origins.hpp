@@ -20,20 +20,6 @@ struct Tally {
   Duration longest_wait{};
 };
 
-/// Bounds that an open bug breaks. Call report() last: a test that has missed one counts as skipped.
-class OpenBug {
- public:
-  void expect_at_most(std::string_view what, double value, double bound) {
-    if (value > bound) misses_ += fmt::format(" {}: {:.4g} over {:.4g};", what, value, bound);
-  }
-  void report() const {
-    if (!misses_.empty()) GTEST_SKIP() << "expected to fail:" << misses_;
-  }
-
- private:
-  std::string misses_;
-};
-
 struct Layout {
   int origins = 1;
   int gateways = 1;  ///< At each origin.

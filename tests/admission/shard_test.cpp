@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/admission/origins.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::admission {
 namespace {
@@ -30,7 +31,7 @@ INSTANTIATE_TEST_SUITE_P(Caps, AtEachSize, testing::Values(Size{120, 1, 200s}, S
                          [](const auto& size) { return std::to_string(size.param.cap); });
 
 TEST_P(AtEachSize, NobodyIsRefusedBelowNinetyPercentHoweverSkewed) {
-  OpenBug bug;
+  test::OpenBug bug("at the small cap, chance takes single seconds over it");
   for (const double skew : {0.5, 0.6, 0.75, 0.9}) {
     Origins origins(layout(2));
     for (const double level : {0.4, 0.6, 0.8}) {
@@ -44,18 +45,17 @@ TEST_P(AtEachSize, NobodyIsRefusedBelowNinetyPercentHoweverSkewed) {
     origins.time.run_for(span + 3s);
     double late = 0;
     for (const auto& tally : tallies) {
-      // At the small cap, chance takes single seconds over it.
-      EXPECT_LE(tally->refused + tally->turned_away, cap < 1000 ? 0.001 * cap * to_seconds(span) : 0) << skew;
-      bug.expect_at_most("refusals", tally->refused + tally->turned_away, 0);
+      SCOPED_TRACE(skew);
+      bug.expect_at_most("refusals", tally->refused + tally->turned_away, 0,
+                         cap < 1000 ? 0.001 * cap * to_seconds(span) : 0);
       late += tally->late;
     }
     EXPECT_LT(late, 0.02 * cap * to_seconds(span)) << skew;
   }
-  bug.report();
 }
 
 TEST_P(AtEachSize, ExcessDemandUsesTheCapWhateverTheApplicationsSpeed) {
-  OpenBug bug;
+  test::OpenBug bug("at the small cap, chance takes the lender's demand under its share for seconds");
   for (const auto [skew, service] : {std::pair{0.5, 2ms}, {0.65, 150ms}, {0.9, 2000ms}}) {
     Origins origins(layout(2));
     origins.service_time = [service](const Request&) { return service; };
@@ -65,24 +65,19 @@ TEST_P(AtEachSize, ExcessDemandUsesTheCapWhateverTheApplicationsSpeed) {
     int closed_s = 0;
     for (; origins.time.now() < settled + span; origins.time.run_for(1s))
       closed_s += origins.gateways[0]->supervisor.door().closed() ? 1 : 0;
-    EXPECT_GT(closed_s, 0.9 * (span / 1s)) << skew;
-    // At the small cap, chance takes the lender's demand under its share for seconds at a time.
-    EXPECT_GT(origins.least_rate(0, settled, origins.time.now()),
-              (cap < 1000 && skew > 0.5 ? 0.93 : 0.95) * cap)
-        << skew;
     EXPECT_LE(origins.peak_receipts(0), cap) << skew;
-    EXPECT_LT(first->late + second->late, 0.1 * first->granted) << skew;
     EXPECT_LE(first->longest_wait, 1500ms) << skew;
-    bug.expect_at_most("cap unused", 1 - origins.least_rate(0, settled, origins.time.now()) / cap, 0.05);
-    bug.expect_at_most("door open", 1 - closed_s / to_seconds(span), 0.05);
-    bug.expect_at_most("late", (first->late + second->late) / first->granted, 0.05);
+    SCOPED_TRACE(skew);
+    bug.expect_at_most("cap unused", 1 - origins.least_rate(0, settled, origins.time.now()) / cap, 0.05,
+                       cap < 1000 && skew > 0.5 ? 0.07 : 0.05);
+    bug.expect_at_most("door open", 1 - closed_s / to_seconds(span), 0.05, 0.1);
+    bug.expect_at_most("late", (first->late + second->late) / first->granted, 0.05, 0.1);
 
     origins.offer(0, 0.4 * cap, 5s);
     origins.offer(1, 0.4 * cap, 5s);
     origins.time.run_for(4s);
     EXPECT_FALSE(origins.gateways[0]->supervisor.door().closed()) << skew;
   }
-  bug.report();
 }
 
 TEST_P(AtEachSize, NewcomersAreRefusedAtTheDoorAndOpenConnectionsAreNot) {
@@ -93,13 +88,10 @@ TEST_P(AtEachSize, NewcomersAreRefusedAtTheDoorAndOpenConnectionsAreNot) {
   const auto fresh = origins.offer(0, cap, span, {.first = true});
   const auto established = origins.offer(0, 0.7 * cap, span);
   origins.time.run_for(span);
-  EXPECT_LT(established->refused, 0.01 * established->granted);
   EXPECT_GT(established->granted + fresh->granted, 0.95 * cap * to_seconds(span));
-  EXPECT_LT(fresh->refused, 0.1 * fresh->turned_away);
-  OpenBug bug;
-  bug.expect_at_most("503s on open connections", established->refused / established->granted, 0.002);
-  bug.expect_at_most("503s for each reset", fresh->refused / fresh->turned_away, 0.01);
-  bug.report();
+  test::OpenBug bug("newcomers are let in by an average, and some then find no room");
+  bug.expect_at_most("503s on open connections", established->refused / established->granted, 0.002, 0.01);
+  bug.expect_at_most("503s for each reset", fresh->refused / fresh->turned_away, 0.01, 0.1);
 }
 
 TEST_P(AtEachSize, TheHeaviestSourceGivesWayAndGetsWhatIsLeft) {
@@ -148,9 +140,9 @@ TEST(Uploads, SlowOnesFromSeveralSourcesLeaveTheCapToOthers) {
   const auto payments = origins.offer(0, 850, 30s);
   origins.time.run_for(32s);
   EXPECT_LE(origins.peak_receipts(0) + shard.unread(), 1000);
-  OpenBug bug;
-  bug.expect_at_most("refusals", payments->refused, 0);
-  bug.report();
+  test::OpenBug bug("each source's slow uploads may hold a tenth of the permits");
+  // They leave 780 permits for 850 a second.
+  bug.expect_at_most("refusals", payments->refused, 0, 1.2 * 70 * 30);
 }
 
 TEST(Uploads, OnlyUnfinishedOnesCountAgainstTheirSource) {

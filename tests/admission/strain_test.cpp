@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/admission/origins.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::admission {
 namespace {
@@ -55,9 +56,8 @@ TEST_F(SlowGateway, KeepsAnsweringUnderThreeTimesItsCapacityAndRecovers) {
 
 TEST_F(SlowGateway, RefusesInTimeFromTheStartOfAnOverload) {
   run(3000, 20s);
-  OpenBug bug;
-  bug.expect_at_most("longest wait", to_seconds(longest_lag), 2);
-  bug.report();
+  test::OpenBug bug("refusals take time too, and the door closes only once there is a backlog");
+  bug.expect_at_most("longest wait", to_seconds(longest_lag), 2, 3.5);
 }
 
 TEST_F(SlowGateway, OpensItsDoorSoonAfterAnOverloadIfFewAreKnocking) {
@@ -65,9 +65,8 @@ TEST_F(SlowGateway, OpensItsDoorSoonAfterAnOverloadIfFewAreKnocking) {
   const Instant ended = origins.time.now();
   while (supervisor.door().closed() && origins.time.now() < ended + 20s) run(100, 100ms);
   EXPECT_FALSE(supervisor.door().closed());
-  OpenBug bug;
-  bug.expect_at_most("seconds shut", to_seconds(origins.time.now() - ended), 2);
-  bug.report();
+  test::OpenBug bug("the door widens by 6% a tick, which takes over 5 s");
+  bug.expect_at_most("seconds shut", to_seconds(origins.time.now() - ended), 2, 6.5);
 }
 
 TEST_F(SlowGateway, TakesABurstOfHandshakesThatItCanFinishWithinTwoSeconds) {
@@ -78,9 +77,8 @@ TEST_F(SlowGateway, TakesABurstOfHandshakesThatItCanFinishWithinTwoSeconds) {
     shard.admit_connection({client}, false, origins.time.now()) ? void(backlog += 2ms) : void(++reset);
   }
   EXPECT_GE(backlog, 1s);
-  OpenBug bug;
-  bug.expect_at_most("resets", reset, 0);
-  bug.report();
+  test::OpenBug bug("handshakes are refused once the backlog is a second, which is 500 of them");
+  bug.expect_at_most("resets", reset, 0, 250);
 }
 
 TEST_F(SlowGateway, ShutsItsDoorOnABacklogOfHandshakesThoughNoRequestComesThrough) {

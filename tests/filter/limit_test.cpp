@@ -1,9 +1,11 @@
 // The limits that a site applies by itself, on a virtual clock.
 #include <deque>
+#include <thread>
 
 #include "base/random.hpp"
 #include "filter/strain.hpp"
 #include "tests/filter/rig.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::filter {
 namespace {
@@ -102,7 +104,10 @@ TEST(Strays, AreShownThoughAFloodOfForgedDataSurroundsThem) {
     for (uint32_t network = 1; network < 200; ++network) is_shown(kClient + (network << 8));
     shown += is_shown(kClient) ? 1 : 0;
   }
-  if (shown < 3) GTEST_SKIP() << "expected to fail: a reset takes three sightings, and there were " << shown;
+  test::OpenBug bug("forged data uses up the sightings, and a reset takes three");
+  bug.expect_at_most("sightings missed", 3 - shown, 0, 3);
+  std::this_thread::sleep_for(1s);
+  EXPECT_TRUE(is_shown(kClient)) << "after the flood";
 }
 
 TEST(Strays, DrawOnTheAnswersThatTheirNetworkMayHave) {
@@ -193,7 +198,13 @@ TEST_F(Limits, AClientConnectsThoughAFloodFromItsNetworkRepeatsItsSyns) {
     passed_in(backoff, flood);
     std::erase_if(waiting, [&](const Flow& flow) { return rig.verdict(syn(flow)) == Verdict::syn_answered; });
   }
-  if (!waiting.empty()) GTEST_SKIP() << "expected to fail: " << waiting.size() << " of 40 are locked out";
+  test::OpenBug bug("a forged SYN that is repeated looks like a client's");
+  bug.expect_at_most("locked out", waiting.size(), 0, 40);
+  EXPECT_EQ(rig.verdict(syn({kClient + 256, kService, 1, 443})), Verdict::syn_answered)
+      << "in another network";
+  passed_in(2s, [] { return syn({kClient + 256, kService, 1, 443}); });
+  for (const Flow& flow : waiting)
+    EXPECT_EQ(rig.verdict(syn(flow)), Verdict::syn_answered) << "after the flood";
 }
 
 TEST_F(Limits, ForgedSegmentsDoNotUseUpAClientsShare) {

@@ -1,6 +1,7 @@
 // Admission with real workers, probes and applications. tests/admission has its logic, on virtual time.
 #include "base/random.hpp"
 #include "tests/gateway/origins.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::test {
 namespace {
@@ -247,8 +248,9 @@ TEST_F(LongPolls, ThatAreReadGiveTheirPermitsBack) {
 
 TEST_F(LongPolls, AtASilentApplicationGiveTheirPermitsBack) {
   poll();
-  if (application.receipts().size() < 220)
-    GTEST_SKIP() << "expected to fail: nothing tells these requests from those of a frozen application";
+  test::OpenBug bug("nothing tells these requests from those of a frozen application");
+  // They may hold three quarters of the permits, less those of health checks.
+  bug.expect_at_most("polls refused", 220 - application.receipts().size(), 0, 80);
   EXPECT_EQ(ask_from(0, kPost), "answered");
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "proxy/worker/decoder_memory.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -56,8 +57,11 @@ TEST(HeldBytes, OneSourcesStreamsThatBeginTogetherLeaveRoomForTheDecodersOfOther
   while (windows.size() < streams.size())
     windows.emplace_back(context, hog).grow_to(size_t{4} << 20, HeldBytes::Need::can_do_without);
 
-  if (!DecoderMemory(context, IpAddress::from_v4(2)).admits(head))
-    GTEST_SKIP() << "expected to fail: a window is counted only once it has grown";
+  const IpAddress other = IpAddress::from_v4(2);
+  EXPECT_TRUE(HeldBytes(context, other).grow_to(30'000));
+  while (!windows.empty() && !DecoderMemory(context, other).admits(head)) windows.pop_back();
+  test::OpenBug bug("a window is counted only once it has grown");
+  bug.expect_at_most("streams that must end first", streams.size() - windows.size(), 0, 2);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -82,8 +83,13 @@ TEST_F(UnreadAnswers, WhatArrivesAtAnIdleSocketCountsAgainstItsSource) {
   memory.measure();
   for (Tcp::socket& client : clients) client.send(boost::asio::buffer(std::string(30'000, 'x')));
   memory.measure();
-  if (!memory.has_too_much(hog))
-    GTEST_SKIP() << "expected to fail: an idle socket is not measured once it is empty";
+  size_t woken = 0;
+  for (; woken < sockets.size() && !memory.has_too_much(hog); ++woken) {
+    memory.watch(sockets[woken].native_handle(), SocketMemory::Peer::client, hog);
+    memory.measure();
+  }
+  test::OpenBug bug("an idle socket is not measured once it is empty");
+  bug.expect_at_most("sockets that must wake first", woken, 0, 67);  // which hold half of the budget
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::rules {
 namespace {
@@ -162,11 +163,13 @@ TEST(ListFile, ARowThatPartlyLooksLikeACommentIsRead) {
        }) {
     try {
       EXPECT_EQ(read(file), "192.0.2.1/32") << file;
-    } catch (const InputError&) {
+    } catch (const InputError& error) {
+      EXPECT_THAT(error.what(), HasSubstr("line ")) << file;
       ++refused;
     }
   }
-  if (refused > 0) GTEST_SKIP() << "expected to fail: what follows # or ; may be a comment";
+  test::OpenBug bug("what follows # or ; may be a comment");
+  bug.expect_at_most("files refused", refused, 0, 2);
 }
 
 TEST(ListFile, ARangeBecomesTheFewestPrefixes) {
