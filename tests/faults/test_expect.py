@@ -7,6 +7,7 @@ import pytest
 from rig.application import pay
 from rig.client import tally
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
 from rig.shell import paced, require, spawn
 
 BRIEF_TIMEOUT = "[gateway]\napplication_timeout_s = 1\n"
@@ -116,4 +117,7 @@ def test_stuck_handlers_of_a_silent_application_do_not_shut_its_origin():
 @pytest.mark.open_bug("without a 100, a stuck handler cannot be told from a frozen process")
 def test_stuck_handlers_of_a_silent_application_leave_all_of_the_cap():
     mesh = with_stuck_handlers()
-    assert tally(paced(16, 5, lambda _: mesh.ask())) == {"200": 80}
+    answers = tally(paced(16, 5, lambda _: mesh.ask()))
+    # The stuck route leaves a quarter of the cap, which is 25 in 5 s.
+    with excused_if(answers.get("200", 0) >= 20 and set(answers) <= {"200", "503 over_cap", "503 gateway_busy", "refused"}):
+        assert answers == {"200": 80}

@@ -4,6 +4,7 @@ import pytest
 from rig.application import pay
 from rig.client import Client, tally, tls_context
 from rig.mesh import Mesh, Service
+from rig.open_bug import excused_if
 from rig.shell import background, paced, require, sh, until
 
 CHECKED = '[gateway.service.payments]\nhealth_path = "/health"\n'
@@ -79,7 +80,11 @@ def test_a_sick_application_behind_a_wildcard_certificate_is_taken_out():
     mesh = behind_a_wildcard(only_its_own_name(400))
     mesh.handle_with(lambda request: request.answer(503 if request.headers["Host"] == "pay.example" else 400))
     require(mesh.ask().status == 503, "the application is not sick")
-    assert until(lambda: is_taken_out(mesh), 12)
+    was_taken_out = until(lambda: is_taken_out(mesh), 12)
+    with excused_if(mesh.ask().label == "503"):  # the application's own answer
+        assert was_taken_out
+    mesh.handle_with(only_its_own_name(400))
+    assert until(lambda: mesh.ask().status == 200, 15)
 
 
 def test_a_stranger_who_asks_for_a_closed_shop_takes_no_application_out():

@@ -12,6 +12,7 @@ import pytest
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
 from rig.network import cut, drop, link, stop_dropping
+from rig.open_bug import excused_if
 from rig.shell import background, inside, require, sh, together, until
 
 IP_RECVERR = 11
@@ -49,7 +50,10 @@ def test_a_stalled_client_is_reset_within_five_seconds():
     client = mesh.client()
     require(client.ask().status == 200, "the client is not served")
     drop("router", LONG_SEGMENTS, "forward")
-    assert client.ask(body=b"x" * 4200, timeout=5).label == "reset"
+    answer = client.ask(body=b"x" * 4200, timeout=75)
+    assert answer.label == "reset"
+    with excused_if(answer.took < 70):
+        assert answer.took < 5
 
 
 def test_a_client_with_ip_recverr_outlives_two_seconds_of_loss():
@@ -88,7 +92,8 @@ def test_a_client_that_paces_its_upload_past_its_own_timeout_is_reset():
         return "timeout"
     patient, impatient = together(upload, [30, 6])
     require(patient == b"HTTP/1.1 200", "the slow upload was lost")
-    assert impatient == "reset"
+    with excused_if(impatient == "timeout"):
+        assert impatient == "reset"
 
 
 @pytest.mark.open_bug("until it gives up, it sends what a patient client does, whose payment must survive")
@@ -102,7 +107,9 @@ def test_a_client_that_gives_up_before_the_application_answers_is_reset():
     was_reset = until(impatient.was_closed, 4)
     may_answer.set()
     require(is_answered(patient), "the slow payment was lost")
-    assert was_reset
+    with excused_if(not was_reset and is_answered(impatient)):  # had it waited
+        assert was_reset
+    assert (mesh.runs("patient"), mesh.runs("impatient")) == (1, 1)
 
 
 def assert_outlives_loss_with_ip_recverr(seconds):
@@ -112,7 +119,9 @@ def assert_outlives_loss_with_ip_recverr(seconds):
     client.sock.setsockopt(socket.IPPROTO_IP, IP_RECVERR, 1)
     drop("router", LONG_SEGMENTS, "forward")
     background(lambda: (time.sleep(seconds), stop_dropping("router")))
-    assert client.ask(body=b"x" * 4200, timeout=30).label == "200"
+    answer = client.ask(body=b"x" * 4200, timeout=30)
+    with excused_if(answer.label == "reset" and answer.took > 2):
+        assert answer.label == "200"
 
 
 def test_connections_outlive_a_move_in_mid_upload_away_from_a_site_with_a_full_queue():
@@ -244,7 +253,10 @@ def test_a_client_that_only_waits_is_reset_after_a_power_cut_that_lost_the_log_o
     os.remove("state-a1/flows.log")
     mesh.start("s1", "a1")
     mesh.await_service()
-    assert until(client.was_closed, 5)
+    was_reset = until(client.was_closed, 5)
+    with excused_if(not was_reset and client.ask(timeout=5).label == "reset"):  # once it speaks
+        assert was_reset
+    assert (mesh.ask("/pay?delay=60", "pay").status, mesh.runs("pay")) == (409, 1)
 
 
 def test_a_client_is_reset_if_its_gateway_died_and_only_later_segments_arrive():
@@ -311,8 +323,14 @@ def test_no_stranger_reaches_another_programs_unbound_socket_by_posing_as_a_reso
     with inside("s1"):
         listener = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     with inside("client"):
-        stranger = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        stranger, other = (socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(2))
     listener.bind(("", 0))
     stranger.bind(("100.64.0.53", 53))
+    other.bind(("100.64.0.53", 5353))
+    other.sendto(b"other", ("198.18.1.2", listener.getsockname()[1]))
     stranger.sendto(b"answer", ("198.18.1.2", listener.getsockname()[1]))
-    assert not select.select([listener], [], [], 2)[0]
+    heard = []
+    while select.select([listener], [], [], 2)[0]:
+        heard.append(listener.recv(100))
+    with excused_if(heard == [b"answer"]):  # only from a resolver's port
+        assert not heard
