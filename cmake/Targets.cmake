@@ -52,8 +52,20 @@ function(seawall_embed target symbol file)
   target_sources(${target} PRIVATE ${source})
 endfunction()
 
-# A GoogleTest program of every .cpp in this folder. Tests that start the built programs pass SYSTEM:
-# they run one at a time, and not in the sanitizer build.
+# A system test starts the built programs. Each runs under tests/sealed on two cores of its own, and not in the
+# sanitizer build. CTest starts the tests of highest COST first.
+set(SEAWALL_SEALED ${PROJECT_SOURCE_DIR}/tests/sealed)
+set(SEAWALL_SYSTEM_TEST LABELS system PROCESSORS 2 PROCESSOR_AFFINITY TRUE COST 100)
+
+# Checks models/NAME.pml.
+function(seawall_model_test name timeout)
+  if(NOT SEAWALL_SANITIZE)
+    add_test(NAME ${name}_model COMMAND ${PROJECT_SOURCE_DIR}/models/check ${PROJECT_SOURCE_DIR}/models/${name}.pml)
+    set_tests_properties(${name}_model PROPERTIES LABELS unit PROCESSOR_AFFINITY TRUE COST 200 TIMEOUT ${timeout})
+  endif()
+endfunction()
+
+# A GoogleTest program of every .cpp in this folder. SYSTEM makes them system tests.
 function(seawall_tests name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "SYSTEM" "" "")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
@@ -61,7 +73,8 @@ function(seawall_tests name)
   target_link_libraries(${name} PRIVATE ${arg_UNPARSED_ARGUMENTS} test_support GTest::gmock GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   if(arg_SYSTEM)
-    set(properties LABELS system RUN_SERIAL TRUE TIMEOUT 600)
+    set(properties ${SEAWALL_SYSTEM_TEST} TIMEOUT 600)
+    set_target_properties(${name} PROPERTIES CROSSCOMPILING_EMULATOR ${SEAWALL_SEALED})
   else()
     set(properties LABELS unit TIMEOUT 300)
   endif()

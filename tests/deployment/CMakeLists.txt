@@ -1,5 +1,5 @@
 if(NOT SEAWALL_SANITIZE)
   add_test(NAME deployment_guide COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/follow-guide ${PROJECT_BINARY_DIR})
-  set_tests_properties(deployment_guide PROPERTIES LABELS system RUN_SERIAL TRUE TIMEOUT 900)
+  set_tests_properties(deployment_guide PROPERTIES ${SEAWALL_SYSTEM_TEST} COST 1000 TIMEOUT 900)
   add_test(NAME lacking_features COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/lack-features ${PROJECT_BINARY_DIR})
 endif()

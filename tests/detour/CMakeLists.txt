@@ -1,5 +1,2 @@
 seawall_tests(detour_tests detour)
-if(NOT SEAWALL_SANITIZE)
-  add_test(NAME detour_model COMMAND ${PROJECT_SOURCE_DIR}/models/check ${PROJECT_SOURCE_DIR}/models/detour.pml)
-  set_tests_properties(detour_model PROPERTIES LABELS unit TIMEOUT 300)
-endif()
+seawall_model_test(detour 300)

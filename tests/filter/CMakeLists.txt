@@ -1,1 +1,5 @@
 seawall_tests(filter_tests filter af_xdp)
+if(NOT SEAWALL_SANITIZE)
+  add_test(NAME filter_on_debians_kernel COMMAND ${PROJECT_SOURCE_DIR}/scripts/test-filter-on-kernel)
+  set_tests_properties(filter_on_debians_kernel PROPERTIES ${SEAWALL_SYSTEM_TEST} COST 1000 TIMEOUT 1200)
+endif()

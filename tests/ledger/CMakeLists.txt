@@ -1,5 +1,2 @@
 seawall_tests(ledger_tests ledger admission)
-if(NOT SEAWALL_SANITIZE)
-  add_test(NAME claim_model COMMAND ${PROJECT_SOURCE_DIR}/models/check ${PROJECT_SOURCE_DIR}/models/claim.pml)
-  set_tests_properties(claim_model PROPERTIES LABELS unit TIMEOUT 300)
-endif()
+seawall_model_test(claim 300)

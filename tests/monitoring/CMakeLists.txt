@@ -1,5 +1,5 @@
 if(NOT SEAWALL_SANITIZE)
   add_test(NAME alert_rules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
-  add_test(NAME watching_an_attack COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/watch-an-attack ${PROJECT_BINARY_DIR}/bin)
-  set_tests_properties(watching_an_attack PROPERTIES LABELS system RUN_SERIAL TRUE TIMEOUT 600)
+  add_test(NAME watching_an_attack COMMAND ${SEAWALL_SEALED} ${CMAKE_CURRENT_SOURCE_DIR}/watch-an-attack ${PROJECT_BINARY_DIR}/bin)
+  set_tests_properties(watching_an_attack PROPERTIES ${SEAWALL_SYSTEM_TEST} TIMEOUT 600)
 endif()

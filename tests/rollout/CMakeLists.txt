@@ -1,5 +1,2 @@
 seawall_tests(rollout_tests rollout)
-if(NOT SEAWALL_SANITIZE)
-  add_test(NAME lease_model COMMAND ${PROJECT_SOURCE_DIR}/models/check ${PROJECT_SOURCE_DIR}/models/lease.pml)
-  set_tests_properties(lease_model PROPERTIES LABELS unit TIMEOUT 300)
-endif()
+seawall_model_test(lease 300)

@@ -1,5 +1,2 @@
 seawall_tests(store_tests store)
-if(NOT SEAWALL_SANITIZE)
-  add_test(NAME resume_model COMMAND ${PROJECT_SOURCE_DIR}/models/check ${PROJECT_SOURCE_DIR}/models/resume.pml)
-  set_tests_properties(resume_model PROPERTIES LABELS unit TIMEOUT 900)
-endif()
+seawall_model_test(resume 900)
