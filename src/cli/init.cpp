@@ -5,8 +5,34 @@
 #include "identity/profile.hpp"
 #include "identity/provision.hpp"
 #include "ledger/keyring.hpp"
+#include "proxy/hiding/hider.hpp"
 
 namespace seawall::cli {
+namespace {
+
+bool is_public(IpAddress address) {
+  if (Prefix::parse("::ffff:0:0/96").value().contains(address))
+    address = IpAddress::from_bytes(address.bytes().last(4));
+  const bool is_this_host = std::ranges::max(address.bytes()) == 0;
+  return !is_this_host && !proxy::is_private(address);
+}
+
+/// No search of answers finds every form of an address, so an application should have none worth finding.
+void check_applications_are_private(const config::Origin& origin) {
+  for (const auto& [service, applications] : origin.applications) {
+    for (const auto& [address, port] : applications) {
+      if (!is_public(address) || std::ranges::count(origin.public_applications, address) > 0) continue;
+      throw InputError(
+          "the origin {0} has an application of {1} at the public address {2}. An answer could give it away, "
+          "and it "
+          "could then be flooded directly. Move it to a private address, or accept that risk with "
+          "public_applications = [\"{2}\"] in that [[origin]]",
+          origin.name, service, address.to_string());
+    }
+  }
+}
+
+}  // namespace
 
 void add_init_command(CLI::App& app, Context& context) {
   struct Options {
@@ -27,6 +53,7 @@ void add_init_command(CLI::App& app, Context& context) {
     const std::string text = read_file(options->description);
     const config::MeshConfig mesh = config::parse_mesh_config(text, options->description);
     for (const config::Service& service : mesh.services) gateway::check_key_headers(mesh, service);
+    for (const config::Origin& origin : mesh.origins) check_applications_are_private(origin);
     if (const Path key = options->out / identity::kAuthorityFolder / identity::files::kLedgerKey; exists(key))
       ledger::Keyring::load(key);
     const auto result = identity::provision_from(text, options->description, options->out,
@@ -42,8 +69,9 @@ void add_init_command(CLI::App& app, Context& context) {
                      options->out.string(), result.fingerprint);
           if (result.is_new_mesh)
             fmt::print(
-                "This is a new mesh, with its own authority. To change a running one, give its folder as "
-                "--out.\n");
+                "This is a new mesh, with its own authority. Run `seawall found` once its controllers are "
+                "up.\n"
+                "To change a running mesh instead, give its folder as --out.\n");
           if (!result.issued.empty()) fmt::print("New certificates: {}\n", fmt::join(result.issued, ", "));
           if (!result.revoked.empty()) fmt::print("Revoked: {}\n", fmt::join(result.revoked, ", "));
           fmt::print("Copy each node's profile to its /etc/seawall, then start or reload the node.\n");

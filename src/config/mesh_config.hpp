@@ -88,6 +88,7 @@ struct Origin {
   std::uint32_t cap_rps = 0;
   std::map<std::string, std::vector<Endpoint>> applications;  ///< By service name.
   std::vector<Gateway> gateways;
+  std::vector<IpAddress> public_applications;  ///< `seawall init` takes no other public address for one.
 };
 
 struct Controller : Member {};

@@ -223,6 +223,8 @@ class MeshParser {
       if (pool.list().empty()) pool.fail("needs at least one address and port");
     }
     applications.finish();
+    for (const TomlValue& address : table.list("public_applications"))
+      origin.public_applications.push_back(address.address());
     origin.gateways = read_tables(table, "gateway", [&](TomlTable& entry) {
       Gateway gateway{read_member(entry, Role::gateway), origin.name};
       gateway.location = origin.location;

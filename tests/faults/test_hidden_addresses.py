@@ -1,6 +1,7 @@
 """Which addresses are hidden, as hosts and the mesh change."""
 import json
 import time
+from pathlib import Path
 
 import pytest
 
@@ -73,12 +74,32 @@ def test_a_lost_inner_link_does_not_make_the_outside_address_guessable():
 def test_a_gateway_hides_the_public_address_from_which_another_reaches_the_application():
     mesh = Mesh({"a": ["a1", "a2"]}, own_applications=True)
     outer = mesh.address["app-a"]
-    mesh.edit = lambda text: text.replace(f"{outer}:", "192.0.2.40:")
+    mesh.edit = lambda text: text.replace(f"{outer}:", "192.0.2.40:").replace("cap_rps", 'public_applications = ["192.0.2.40"]\ncap_rps')
     for host, last in (("app-a", 40), ("a1", 21), ("a2", 22)):
         sh(f"ip address add 192.0.2.{last}/24 dev back", host)
     Application("app-a", "192.0.2.40", 8080, "a", mesh.receipts).handle = lambda request: request.answer(200, b"192.0.2.21 192.0.2.22")
     mesh.up()
     assert until(lambda: {mesh.ask(method="GET").body for _ in range(10)} == {b"0.0.0.0 0.0.0.0"}, 10)
+
+
+def test_init_refuses_a_public_application_unless_that_address_is_waived():
+    mesh = Mesh(own_applications=True)
+
+    def init(host, waived=()):
+        mesh.edit = lambda text: text.replace(f"{mesh.address['app-a']}:", f"{host}:").replace(
+            "cap_rps", f"public_applications = {json.dumps(waived)}\ncap_rps" if waived else "cap_rps")
+        return mesh.try_init()
+    public = ["192.0.2.40", "172.32.0.1", "[2001:db8::40]", "[::ffff:192.0.2.40]"]
+    for host in public:
+        for code, said in (init(host), init(host, ["192.0.2.41"])):
+            assert code != 0 and f'public_applications = ["{host.strip("[]")}"]' in said
+    code, said = init("app.example")
+    assert code != 0 and "an address and port" in said
+    assert not Path("profiles").exists()
+    for host in public:
+        assert init(host, [host.strip("[]")])[0] == 0
+    for host in ("127.0.0.1", "0.0.0.0", "100.64.0.1", "172.31.0.1", "[::1]", "[fd00::40]", "[::ffff:10.0.0.40]"):
+        assert init(host)[0] == 0
 
 
 def test_a_longer_address_in_a_string_of_c_is_left_alone():
