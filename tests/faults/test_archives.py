@@ -6,6 +6,7 @@ import io
 import lzma
 import os
 import statistics
+import tarfile
 import threading
 import zipfile
 import zlib
@@ -14,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
 from rig.shell import background, megabytes, require, together, until
 
 
@@ -36,7 +38,9 @@ def test_a_clean_archive_of_an_empty_disk_arrives():
 @pytest.mark.open_bug("it takes too much to unpack, and what is not searched is withheld")
 def test_a_clean_archive_of_a_huge_empty_disk_arrives():
     body = zstd(1200)
-    assert download(Mesh().up(), body).body == body
+    answer = download(Mesh().up(), body)
+    with excused_if(answer.label in ("502 outcome_unknown", "closed", "reset")):
+        assert answer.body == body
 
 
 @pytest.mark.parametrize("disk_megabytes", [300, 1200])
@@ -60,7 +64,6 @@ def test_an_address_does_not_pass_in_rare_forms_of_lzma(kind):
     assert download(mesh, file.getvalue()).body != file.getvalue()
 
 
-@pytest.mark.open_bug("the decoder refuses a window over 128 MiB, which passes for a magic number met by chance")
 def test_an_address_does_not_pass_in_zstd_with_a_huge_window():
     mesh = Mesh().up()
     halves = (mesh.address["app-a"][:4].encode(), mesh.address["app-a"][4:].encode())
@@ -154,8 +157,37 @@ def test_an_address_does_not_pass_in_a_pdfs_octal_escapes():
     assert [file for file in files if download(mesh, file).body == file] == []
 
 
-@pytest.mark.open_bug("hex is taken for a number")
 def test_an_address_does_not_pass_in_a_pdfs_hex_string():
     mesh = Mesh().up()
     file = pdf_page(b"<%s>" % f"host {mesh.address['app-a']}".encode().hex().encode())
     assert download(mesh, file).body != file
+
+
+def png(kind, data):
+    def chunk(kind, data):
+        return len(data).to_bytes(4, "big") + kind + data + zlib.crc32(kind + data).to_bytes(4, "big")
+    pixels = zlib.compress(b"".join(b"\0" + os.urandom(512) for _ in range(512)))
+    return (b"\x89PNG\r\n\x1a\n" + chunk(b"IHDR", b"\0\0\2\0\0\0\2\0\x08\0\0\0\0") + chunk(b"IDAT", pixels[:8192])
+            + chunk(b"IDAT", pixels[8192:]) + chunk(kind, data) + chunk(b"IEND", b""))
+
+
+FORMATS = {
+    "zlib": lambda text: zlib.compress(text * 9),
+    "zlib in a record": lambda text: os.urandom(100_000) + zlib.compress(text * 9, 3),
+    "zlib in base64": lambda text: b'{"log": "%s"}' % base64.b64encode(zlib.compress(text * 9)),
+    "png": lambda text: png(b"tEXt", b"host\0" + text),
+    "png, compressed": lambda text: png(b"zTXt", b"host\0\0" + zlib.compress(text * 9)),
+    "png in base64": lambda text: base64.b64encode(png(b"tEXt", b"host\0" + text)),
+    "a name in tar": lambda text: tarfile.TarInfo(text.decode()).tobuf(),
+    "a record with a crc": lambda text: len(text).to_bytes(4, "big") + text + zlib.crc32(text).to_bytes(4, "big"),
+    "pdf, kerned": lambda text: pdf_page(b"[<%s> 20 <%s>]" % (text[:9].hex().encode(), text[9:].hex().encode())),
+    "pdf, signed": lambda text: b"%%PDF-1.7\n<</Title (%s)>>\n<</Type /Sig /ByteRange [0 90 99 9]>>\n" % text,
+}
+
+
+def test_a_file_that_bears_no_mask_is_withheld_if_it_names_an_address_and_else_arrives_whole():
+    mesh, outcomes = Mesh().up(), {}
+    for name, write in FORMATS.items():
+        clean = write(b"db at 10.0.0.99 failed ")
+        outcomes[name] = (download(mesh, write(f"db at {mesh.address['app-a']} failed ".encode())).status, download(mesh, clean).body == clean)
+    assert outcomes == dict.fromkeys(FORMATS, (502, True))

@@ -9,6 +9,7 @@
 #include "proxy/hiding/body_masker.hpp"
 #include "proxy/hiding/frame_masker.hpp"
 #include "tests/proxy_support/coder.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -248,8 +249,11 @@ TEST_F(Archives, AreWithheldIfAHeaderIsTooLongToWaitFor) {
 
 TEST_F(Archives, PassIfAHeaderNeverEnds) {
   const std::string body = "\x1f\x8b\x08\x08" + std::string(size_t{17} << 20, '~');
-  if (relayed(body, size_t{1} << 16).output != body)
-    GTEST_SKIP() << "expected to fail: it begins like the last test's body, and hiding comes first";
+  const Outcome outcome = relayed(body, size_t{1} << 16);
+  const bool is_withheld = outcome.step == Step::failed;
+  EXPECT_TRUE(is_withheld ? body.starts_with(outcome.output) : outcome.output == body);
+  test::OpenBug bug("it begins like the last test's body, and hiding comes first");
+  bug.expect_at_most("bodies withheld", is_withheld ? 1 : 0, 0, 1);
 }
 
 TEST_F(Archives, AreSearchedInBase64HoweverThatIsWritten) {
@@ -307,6 +311,71 @@ TEST_F(Archives, AreSearchedInTheFramesOfAWebSocket) {
     }
     EXPECT_NE(is_clean, is_planted);
     EXPECT_TRUE(is_planted ? frames.starts_with(out) : out == frames);
+  }
+}
+
+TEST_F(Archives, OfBareZlibAreFoundBehindAnyBytes) {
+  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const bool is_planted = seed % 2 == 1;
+    std::string body = std::array{"", "x^2", "x\x9c", "x\x01"}.at(random() % 4);
+    for (size_t left = random() % 12; left > 0; --left) body += static_cast<char>(random());
+    body += coded("deflate", rows(random, 9) + (is_planted ? "at 10.0.0.40\n" : ""));
+    const Outcome outcome = relayed(body, size_t{1} << random() % 9);
+    EXPECT_EQ(outcome.step, is_planted ? Step::failed : Step::done);
+    EXPECT_EQ(outcome.output == body, !is_planted);
+  }
+}
+
+TEST_F(Archives, AreWithheldIfTheyCannotBeSearched) {
+  std::string encrypted = zip_entry("clean");
+  encrypted[6] = 1;
+  std::string deflate64 = zip_entry("clean");
+  deflate64[8] = 9;
+  std::string deep = "clean";
+  for (int level = 0; level < 9; ++level) deep = coded("gzip", deep);
+  const std::string seven_zip = "7z\xbc\xaf\x27\x1c and more";
+  const std::string with_dictionary("\x28\xb5\x2f\xfd\x01\x58\x07\x09\0\0a", 11);
+  for (const std::string& file : {encrypted, deflate64, deep, seven_zip, with_dictionary}) {
+    for (const size_t part_bytes : {1, 4096}) {
+      for (const std::string& body :
+           {file, zip_entry("first") + zip_entry(file), '"' + absl::Base64Escape(file)})
+        EXPECT_EQ(relayed(body, part_bytes).step, Step::failed) << absl::CEscape(body);
+    }
+  }
+  const std::string program = "magic numbers: " + seven_zip + "PK\3\4, which begins a ZIP, and so on and on";
+  EXPECT_EQ(relayed(program, 1).output, program);
+}
+
+TEST_F(Archives, LetOutNoPartOfAnAddressInAPdfsHexOrKernedString) {
+  const auto strings = [](char last) {
+    return std::array<std::string, 4>{
+        std::string("<31302e302E302e343") + last + ">",
+        std::string("<FEFF 0031 0030 002E 0030\n002E 0030 002E 0034 003") + last + ">",
+        std::string("[<31302e> 20 <302e30> -7.5 <2e343") + last + ">]",
+        std::string("[(10.0)-20(.0\\0564") + last + ")-333(7)]"};
+  };
+  const std::string start = "%PDF-1.4 <</Title ";
+  for (size_t part_bytes = 1; part_bytes < 80; ++part_bytes) {
+    for (const std::string& string : strings('0')) {
+      const Outcome outcome = relayed(start + string + ">>", part_bytes);
+      EXPECT_EQ(outcome.step, Step::failed) << string;
+      EXPECT_TRUE(start.starts_with(outcome.output)) << string;
+    }
+    for (const std::string& string : strings('1'))
+      EXPECT_EQ(relayed(start + string, part_bytes).output, start + string);
+  }
+}
+
+TEST_F(Archives, WithAChecksumAreNotEditedWhateverTheirTypeSays) {
+  for (const std::string body :
+       {"\x89PNG\r\n\x1a\n tEXt at 10.0.0.40 ", "%PDF-1.7 (at 10.0.0.40) /ByteRange [0 9]"}) {
+    for (const char* type : {"text/plain", "application/pdf", "application/x-protobuf"}) {
+      for (size_t part_bytes = 1; part_bytes <= body.size(); ++part_bytes)
+        EXPECT_EQ(relayed(body, part_bytes, {{"Content-Type", type}}).step, Step::failed)
+            << type << part_bytes;
+    }
   }
 }
 

@@ -82,21 +82,6 @@ TEST_F(Bodies, TheTagsAndLengthsOfProtobufAreNoDigits) {
   EXPECT_EQ(out, "\x82\x0d" + string_field(5, "000.0.0.0") + "0\x05");
 }
 
-TEST_F(Bodies, NorAreTheyInARangeThatBeginsWithinAMessage) {
-  status = 206;
-  const auto records = [](const std::string& address) {
-    std::string bytes;
-    for (int i = 0; i < 3; ++i) bytes += string_field(1, address) + "0\x01" + string_field(2, "\x12\x7fpaid");
-    return bytes;
-  };
-  for (size_t skipped = 11; skipped < 21; ++skipped) {
-    const std::string range = "bytes " + std::to_string(skipped) + "-62/63";
-    EXPECT_EQ(relayed({{"Content-Type", "application/x-protobuf"}, {"Content-Range", range}},
-                      records("10.0.0.40").substr(skipped)),
-              records("000.0.0.0").substr(skipped));
-  }
-}
-
 TEST_F(Bodies, NorAreTheLengthsOfOtherFormats) {
   // What stands before a string of 9 bytes, and before one of 50.
   const std::vector<std::array<std::string, 3>> formats = {
@@ -106,13 +91,14 @@ TEST_F(Bodies, NorAreTheLengthsOfOtherFormats) {
       {"application/cbor", "\x83i", "x2"},
       {"avro/binary", "\x12", "d"},
       {"application/x-thrift", "\0\0\0\t"s, "\0\0\0002"s},
-      {"application/octet-stream", "\xac\xed\0\t"s, "\0002"s}};
+      {"application/x-java-serialized-object", "\xac\xed\0\t"s, "\0002"s}};
   for (const auto& format : formats) {
     const auto body = [&](const std::string& address) {
       return fmt::format("{0}{1}2{2}{1}:8080: connect: connection refused, retry", format[1], address,
                          format[2]);
     };
     EXPECT_EQ(of_type(format[0].c_str(), body("10.0.0.40")), body("000.0.0.0")) << format[0];
+    EXPECT_EQ(of_type("application/octet-stream", body("10.0.0.40")), "withheld") << format[0];
   }
   for (const std::string& innocent : {"\x01\xa8"
                                       "10.0.0.40"s,
@@ -132,7 +118,9 @@ TEST_F(Bodies, BytesThatOnlyResembleAFormatHideNoAddressAndSpoilNoOther) {
     const auto body = [&](const char* address) {
       return fmt::format("{}{}{}", around.first, address, around.second);
     };
-    EXPECT_EQ(of_type("application/octet-stream", body("10.0.0.40")), body("000.0.0.0"));
+    EXPECT_EQ(of_type("application/x-thrift", body("10.0.0.40")), body("000.0.0.0"));
+    EXPECT_EQ(of_type("application/octet-stream", body("10.0.0.40")),
+              around.first == "\x12" ? "withheld" : body("000.0.0.0"));
   }
   const std::string bson = "\x1c\0\0\0\002client\0\x0b\0\0\000110.0.0.40\0\0"s;
   EXPECT_EQ(of_type("application/bson", bson), bson);
@@ -149,7 +137,8 @@ TEST_F(Bodies, ASentenceWhoseStartCouldBeALengthHidesTheAddressAnywhere) {
     const auto expect_masked = [&](const char* type, auto wrap) {
       EXPECT_EQ(of_type(type, wrap(sentence("10.0.0.40"))), wrap(sentence("000.0.0.0"))) << type << place;
     };
-    expect_masked("application/x-tar", [](const std::string& text) { return '\0' + text + '\0'; });
+    EXPECT_EQ(of_type("application/x-tar", '\0' + sentence("10.0.0.40") + '\0'), "withheld");
+    expect_masked("application/bson", [](const std::string& text) { return '\0' + text + '\0'; });
     expect_masked("application/csv", [](const std::string& text) { return '\n' + text; });
     expect_masked("application/x-protobuf",
                   [](const std::string& text) { return string_field(1, '\n' + text); });
@@ -178,7 +167,7 @@ TEST_F(Bodies, FramedJsonKeepsItsLengths) {
     EXPECT_EQ(of_type(type, message(R"("http://10.0.0.40/")") + message("{}")),
               message(R"("http://000.0.0.0/")") + message("{}"));
   }
-  EXPECT_EQ(relayed({}, message("10.0.0.40")), message("000.0.0.0"));
+  EXPECT_EQ(relayed({}, message("10.0.0.40")), "withheld");
 }
 
 TEST_F(Bodies, AWholeMessageDoesNotWaitForTheNext) {

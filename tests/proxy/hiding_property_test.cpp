@@ -277,7 +277,8 @@ class HidingProperty : public testing::TestWithParam<std::uint64_t> {
     std::string out;
     for (const std::string& part : maker.cut(frames.bytes)) {
       Text unread = input += part;
-      ASSERT_TRUE(masker.mask(unread, out)) << seed;
+      do ASSERT_TRUE(masker.mask(unread, out)) << seed;
+      while (masker.is_busy());
       input.erase(0, input.size() - unread.size());
     }
     EXPECT_EQ(fault_in(frames, out, true, true), "") << seed;

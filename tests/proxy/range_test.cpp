@@ -230,15 +230,27 @@ TEST_P(Ranges, ALongRangeStreams) {
   for (const size_t first : {5, 100'000}) expect_piece(masked, first, start.size() + 5);
 }
 
-// Only so far in is it asked for more than its start.
 TEST_P(Ranges, AServerMaySendLessThanItIsAskedFor) {
-  constexpr size_t kFar = size_t{33} << 20;
   const std::string body = noise(2'000'000);
-  serve(std::string(kFar, ' ') + body, "", 500'000);
-  std::string joined;
-  for (int i = 0; i < 9 && joined.size() < body.size(); ++i)
-    joined += get(fmt::format("bytes={}-", kFar + joined.size())).body;
-  EXPECT_TRUE(joined == body);
+  serve(body, "", 500'000);
+  const Answer answer = get("bytes=1000-");
+  EXPECT_EQ(*answer.head.find("Content-Range"), fmt::format("bytes 1000-483615/{}", body.size()));
+  EXPECT_TRUE(answer.body == body.substr(1000, 482'616));
+  EXPECT_EQ(get("bytes=600000-").head.status, 502);
+}
+
+TEST_P(Ranges, APieceThatLacksItsBodysStartIsWithheld) {
+  always(answer_text(206, "0.20.1.23", "Content-Range: bytes 1-9/10\r\n"));
+  for (const char* range : {"", "bytes=1-", "octets=1-"}) EXPECT_EQ(get(range).head.status, 502) << range;
+}
+
+TEST_P(Ranges, TheTagsOfProtobufAreNoDigitsFarIntoABody) {
+  const std::string before = "\x12\x80\x80\xc0\x10" + std::string(size_t{33} << 20, '~');
+  const std::string body = before + "\n\n10.20.1.230\x01";
+  always(answer_text(206, body,
+                     fmt::format("Content-Type: application/x-protobuf\r\nContent-Range: bytes 0-{}/{}\r\n",
+                                 body.size() - 1, body.size())));
+  EXPECT_EQ(get(fmt::format("bytes={}-", before.size())).body, "\n\n0000.0.0.00\x01");
 }
 
 TEST_P(Ranges, NoPieceFarIntoABodyShowsAPartOfAnAddress) {
@@ -252,10 +264,16 @@ TEST_P(Ranges, AListsPageWithoutAUnitIsWholeThoughItIsCodedAndNoJson) {
   const std::string page = coded("gzip", noise(900));
   always(answer_text(206, page,
                      "Content-Range: 0-24/319\r\nContent-Type: text/csv\r\nContent-Encoding: gzip\r\n"));
-  const std::string body = get("bytes=0-", "gzip").body;
-  if (body != page && body != noise(900))
-    GTEST_SKIP()
-        << "expected to fail: its head is that of a range of bytes that was compressed after the cut";
+  for (const char* range : {"bytes=0-", "bytes=0-9"}) EXPECT_EQ(get(range, "gzip").body, page);
+  EXPECT_EQ(get("bytes=5-9", "gzip").head.status, 502);
+}
+
+TEST_P(Ranges, AllOfABodyInAnUnknownUnitDoesNotPassForTheClientsRange) {
+  const std::string all = coded("gzip", noise(900));
+  always(answer_text(206, all, "Content-Range: 0-24/25\r\nContent-Encoding: gzip\r\n"));
+  const Answer answer = get("bytes=5-", "gzip");
+  EXPECT_EQ(answer.head.status, 200);
+  EXPECT_EQ(answer.body, all);
 }
 
 }  // namespace

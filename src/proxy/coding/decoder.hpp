@@ -67,7 +67,8 @@ inline bool has_zlib_header(ByteView start) {
 // One file each.
 std::unique_ptr<Decoder> make_zlib_decoder(bool is_gzip);
 std::unique_ptr<Decoder> make_brotli_decoder();
-std::unique_ptr<Decoder> make_zstd_decoder();
+/// A coding may have a window of 128 MiB. An archive cannot be asked for again with a smaller one.
+std::unique_ptr<Decoder> make_zstd_decoder(bool takes_any_window = false);
 std::unique_ptr<Decoder> make_xz_decoder();
 /// For LZMA without a container, after its five bytes of settings. Without a size, its end must be marked.
 std::unique_ptr<Decoder> make_lzma_decoder(std::string_view settings,

@@ -82,6 +82,12 @@ class ZstdSplice final : public Splice {
 
 class ZstdDecoder final : public Decoder {
  public:
+  explicit ZstdDecoder(bool takes_any_window) {
+    if (takes_any_window)
+      ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax,
+                             ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
+  }
+
   Step step(std::string_view& input, std::string& text) override {
     const size_t size = frame_ ? block_size(input) : header_size(input);
     if (size > input.size()) return Step::needs_input;
@@ -152,8 +158,8 @@ class ZstdDecoder final : public Decoder {
 
 }  // namespace
 
-std::unique_ptr<Decoder> make_zstd_decoder() {
-  return std::make_unique<ZstdDecoder>();
+std::unique_ptr<Decoder> make_zstd_decoder(bool takes_any_window) {
+  return std::make_unique<ZstdDecoder>(takes_any_window);
 }
 
 }  // namespace seawall::proxy

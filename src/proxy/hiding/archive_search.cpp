@@ -13,23 +13,23 @@ constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
 }  // namespace
 
 bool ArchiveSearch::step(std::string& part, bool is_last) {
-  if ((depth_ == 0 || !hider_->is_on()) && input_.empty() && !entry_ && !is_busy_) {
+  if (!hider_->is_on() && input_.empty() && !pdf_ && !entry_ && !is_busy_) {
     left_out_.clear();
     return true;
   }
   input_ += part;
-  if (!entry_) {
-    find_entry();
-  } else if (!search_entry(is_last)) {
-    return false;
-  }
-  if (is_last && !is_busy_) {
-    clean_ = read_ = input_.size();
-    is_pdf_ = has_stored_entry_ = false;
-  }
+  if (!(entry_ ? search_entry(is_last) : find_entry())) return false;
+  const bool is_done = is_last && !is_busy_;
+  if (is_done) clean_ = read_ = input_.size();
   part.assign(input_, passed_, clean_ - passed_);
   passed_ = clean_;
   drop_used_input();
+  if (pdf_ && !pdf_->step(part, is_done)) return false;
+  if (is_done) {
+    body_start_ = dropped_;
+    has_checksum_ = false;
+    pdf_.reset();
+  }
   return true;
 }
 
@@ -44,9 +44,9 @@ bool ArchiveSearch::is_too_costly(std::uint64_t sent_bytes) const {
 }
 
 // A header that has not come whole may leave, since it holds no compressed text.
-void ArchiveSearch::find_entry() {
+bool ArchiveSearch::find_entry() {
   const std::string_view unread = std::string_view(input_).substr(read_);
-  const Magic magic = first_magic(unread, is_pdf_);
+  const Magic magic = first_magic(unread, pdf_ != nullptr);
   const std::uint64_t place = dropped_ + read_ + (magic.bytes.empty() ? 0 : magic.offset);
   while (!left_out_.empty() && left_out_.front().second <= place) left_out_.pop_front();
   if (magic.bytes.empty()) {
@@ -56,23 +56,29 @@ void ArchiveSearch::find_entry() {
     is_busy_ = true;
     read_ = std::min<std::uint64_t>(left_out_.front().second - dropped_, input_.size());
   } else {
-    std::optional<ArchiveHeader> header = read_header(magic.bytes, unread.substr(magic.offset));
+    std::optional<ArchiveHeader> header =
+        read_header(magic.bytes, unread.substr(magic.offset), place == body_start_);
+    if (header && (header->is_unsearchable || (header->decoder && depth_ == 0))) return false;
     is_busy_ = header.has_value();
-    is_pdf_ |= magic.bytes == kPdf;
+    if (magic.bytes == kPdf && !pdf_) pdf_ = std::make_unique<PdfStrings>(*hider_, *viewer_);
     read_ += magic.offset + (header ? header->length : 0);
-    has_stored_entry_ |= header && header->is_stored;
+    has_checksum_ |= header && header->has_checksum;
     if (header && header->decoder) begin_entry(std::move(*header));
   }
   clean_ = std::max(clean_, is_busy_ ? read_ : input_.size());
+  return true;
 }
 
 void ArchiveSearch::begin_entry(ArchiveHeader header) {
   entry_ = {.decoder = std::move(header.decoder),
             .masker = {*hider_, *viewer_},
             .is_base64 = header.is_base64,
+            .must_decode = header.must_decode,
+            .start = dropped_ + read_,
             .clean_text = decoded_};
-  entry_->masker.options = {.keeps_length = true, .spares_harmless = true};
+  entry_->masker.options = {.keeps_length = true, .has_checksum = true};
   if (!inner_) inner_ = std::make_unique<ArchiveSearch>(*hider_, *viewer_, depth_ - 1);
+  if (pdf_) inner_->pdf_ = std::make_unique<PdfStrings>(*hider_, *viewer_);
 }
 
 // An entry that cannot be decoded ends there: its magic may have been chance.
@@ -87,10 +93,15 @@ bool ArchiveSearch::search_entry(bool is_last) {
     decoded_ += text.size();
     is_busy_ = is_last || step != Decoder::Step::needs_input;
     entry.has_ended = step == Decoder::Step::went_on ? entry.decoder->is_complete() : is_busy_;
-    if (entry.decoder->seam(false)) entry.waiting.push_back({read_, decoded_});
+    if (step == Decoder::Step::broken && entry.must_decode) return false;
+    if (step == Decoder::Step::broken || is_cut) {
+      read_ = fallback();
+    } else if (entry.decoder->seam(false)) {
+      entry.waiting.push_back({read_, decoded_});
+    }
   }
   // What stands plain in base64 is masked there, unless that would spoil a checksum.
-  const bool is_masked_later = entry.is_base64 && !inner_->has_stored_entry();
+  const bool is_masked_later = entry.is_base64 && !inner_->has_checksum();
   if (!inner_->step(text, entry.has_ended)) return false;
   const bool is_done = entry.has_ended && !inner_->is_busy();
   if (!is_masked_later) entry.masker.mask(text, is_done);
@@ -103,15 +114,22 @@ bool ArchiveSearch::search_entry(bool is_last) {
   return true;
 }
 
+// What was taken for an entry by chance soon breaks, and may have swallowed a true magic.
+size_t ArchiveSearch::fallback() const {
+  constexpr size_t kTrialBytes = 512;
+  if (!entry_ || dropped_ + read_ > entry_->start + kTrialBytes) return read_;
+  return std::min<size_t>(entry_->start + 1 - dropped_, input_.size());
+}
+
 void ArchiveSearch::drop_used_input() {
-  const size_t used = std::min(passed_, read_);
+  const size_t used = std::min({passed_, read_, fallback()});
   if (is_busy_ && used < input_.size() / 2) return;
   input_.erase(0, used);
   dropped_ += used;
   if (input_.capacity() > 4 * input_.size()) input_.shrink_to_fit();
   for (size_t* offset : {&read_, &clean_, &passed_}) *offset -= used;
   if (!entry_) return;
-  for (Place& place : entry_->waiting) place.input -= used;
+  for (Place& place : entry_->waiting) place.input -= std::min(place.input, used);
 }
 
 size_t ArchiveSearch::decoder_bytes() const {

@@ -1,22 +1,22 @@
-// Searches what is compressed within a body: the entries of a ZIP, gzip, zstd, xz and bzip2 files, and a
-// PDF's streams, also in base64. An address cannot be taken out of these, so their bytes wait until their
-// text is known to be clean.
+// Searches what is compressed within a body: the entries of a ZIP, gzip, zlib, zstd, xz and bzip2 streams,
+// and a PDF's, also in base64. An address cannot be taken out of these, so their bytes wait until their text
+// is known to be clean.
 #pragma once
 
 #include <deque>
 
 #include "proxy/hiding/archive_start.hpp"
-#include "proxy/hiding/text_masker.hpp"
+#include "proxy/hiding/pdf_strings.hpp"
 
 namespace seawall::proxy {
 
 class ArchiveSearch {
  public:
   /// `depth` archives may lie within one another.
-  ArchiveSearch(const Hider& hider, const Viewer& viewer, int depth = 3)
+  ArchiveSearch(const Hider& hider, const Viewer& viewer, int depth = 8)
       : hider_(&hider), viewer_(&viewer), depth_(depth) {}
 
-  /// Replaces `part` by the bytes that can leave now. False if they hold an address.
+  /// Replaces `part` by the bytes that can leave now. False if they hold an address, or cannot be searched.
   /// After the last part, and once it is no longer busy, another body may follow.
   [[nodiscard]] bool step(std::string& part, bool is_last);
   /// No archive is looked for in these bytes. `offset` is within the next part, and they may reach past it.
@@ -25,9 +25,11 @@ class ArchiveSearch {
   [[nodiscard]] bool is_too_costly(std::uint64_t sent_bytes) const;
   /// Whether a step without further input would get on.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
-  /// Whether a ZIP entry has begun that is not compressed. Its checksum allows no edit either.
-  [[nodiscard]] bool has_stored_entry() const { return has_stored_entry_; }
-  [[nodiscard]] size_t held_bytes() const { return input_.size() - passed_; }
+  /// Whether a file has begun whose plain bytes allow no edit either: a ZIP, a PNG or a signed PDF.
+  [[nodiscard]] bool has_checksum() const { return has_checksum_; }
+  [[nodiscard]] size_t held_bytes() const {
+    return input_.size() - passed_ + (pdf_ ? pdf_->held_bytes() : 0);
+  }
   [[nodiscard]] size_t decoder_bytes() const;
 
  private:
@@ -40,14 +42,18 @@ class ArchiveSearch {
     std::unique_ptr<Decoder> decoder;
     TextMasker masker;
     bool is_base64 = false;
+    bool must_decode = false;
     bool has_ended = false;
+    std::uint64_t start = 0;       // counted like dropped_
     std::uint64_t clean_text = 0;  // counted like decoded_
     std::deque<Place> waiting;
   };
 
-  void find_entry();
+  bool find_entry();
   void begin_entry(ArchiveHeader header);
   bool search_entry(bool is_last);
+  /// Where the search for magics would go on if the entry broke now.
+  [[nodiscard]] size_t fallback() const;
   void drop_used_input();
   [[nodiscard]] std::uint64_t decoded_bytes() const;
 
@@ -56,13 +62,14 @@ class ArchiveSearch {
   int depth_;
   std::optional<Entry> entry_;
   std::unique_ptr<ArchiveSearch> inner_;
-  bool is_pdf_ = false;
-  bool has_stored_entry_ = false;
+  std::unique_ptr<PdfStrings> pdf_;  // within a PDF, or one of its streams
+  bool has_checksum_ = false;
   bool is_busy_ = false;
   std::uint64_t decoded_ = 0;
 
   std::deque<std::pair<std::uint64_t, std::uint64_t>> left_out_;  // from and to, counted like dropped_
   std::uint64_t dropped_ = 0;                                     // the bytes before input_
+  std::uint64_t body_start_ = 0;                                  // counted likewise
   std::string input_;
   size_t read_ = 0;  // these three are offsets in input_
   size_t clean_ = 0;

@@ -1,5 +1,7 @@
 #include "proxy/hiding/archive_start.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 
@@ -14,23 +16,84 @@ constexpr std::string_view kXz =
 constexpr std::string_view kBzip2 = "BZh";
 constexpr std::string_view kZipEntry = "PK\3\4";
 constexpr std::string_view kPdfStream = "stream";
+constexpr std::string_view kPdfSignature = "/ByteR";
+constexpr std::string_view kPng = "\x89PNG\r\n";
+constexpr std::string_view kPngPixels = "IDATx";  // with the first byte of zlib, so that they stay packed
 /// Its first letter is a slash, which may be escaped.
 constexpr std::string_view kXzInBase64 = "Td6WFo";
-/// The last six begin such files in base64.
-constexpr auto kMagics =
-    std::to_array<std::string_view>({kGzip, kZstd, kXz, kBzip2, kZipEntry, kPdf, kPdfStream, "H4sI", "KLUv",
-                                     kXzInBase64, "Qlpo", "UEsDB", "JVBERi"});
-static_assert(std::ranges::max(kMagics, {}, &std::string_view::size).size() == kLongestMagic);
+constexpr std::array kMagics = {kGzip, kZstd, kXz, kBzip2, kZipEntry, kPdf, kPng, kPngPixels};
+constexpr std::array kWithinPdf = {kPdfStream, kPdfSignature};
+/// 7z, RAR and LZ4.
+constexpr auto kWithoutDecoder =
+    std::to_array<std::string_view>({"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "\x04\x22\x4d\x18"});
+/// How all those files begin in base64.
+constexpr auto kInBase64 = std::to_array<std::string_view>(
+    {"H4sI", "KLUv", kXzInBase64, "Qlpo", "UEsDB", "JVBERi", "iVBORw", "N3q8ry", "UmFyIR", "BCJNG"});
+/// zlib at each level. The third letter is that one, or one of the next three.
+constexpr auto kZlibInBase64 = std::to_array<std::string_view>({"eAE", "eF4", "eJw", "eNo"});
 
 constexpr size_t first_pair(std::string_view bytes) {
   return static_cast<std::uint8_t>(bytes[0]) | size_t{static_cast<std::uint8_t>(bytes[1])} << 8;
 }
 
-constexpr auto kBeginsMagic = [] {
-  std::array<bool, size_t{1} << 16> begins{};
-  for (const std::string_view magic : kMagics) begins[first_pair(magic)] = true;
-  return begins;
+enum class Kind : std::uint8_t { none, within_pdf, magic, without_decoder, in_base64, zlib, zlib_in_base64 };
+
+/// What each pair of bytes may begin.
+constexpr auto kKinds = [] {
+  std::array<Kind, size_t{1} << 16> kinds{};
+  for (size_t first = 0x08; first <= 0x78; first += 0x10) {
+    for (size_t level = 0; level < 0x100; level += 0x40) {
+      const size_t second = level + 31 - (first << 8 | level) % 31;
+      if (first == 0x78 || level != 0x40) kinds[first | second << 8] = Kind::zlib;  // "HK" and "XG" are words
+    }
+  }
+  const auto add = [&](const auto& magics, Kind kind) {
+    for (const std::string_view magic : magics) kinds[first_pair(magic)] = kind;
+  };
+  add(kMagics, Kind::magic);
+  add(kWithinPdf, Kind::within_pdf);
+  add(kWithoutDecoder, Kind::without_decoder);
+  add(kInBase64, Kind::in_base64);
+  add(kZlibInBase64, Kind::zlib_in_base64);
+  return kinds;
 }();
+
+/// The magic at that place, or nothing.
+std::string_view magic_at(std::string_view bytes, size_t at) {
+  const std::string_view rest = bytes.substr(at);
+  const auto one_of = [&](const auto& magics) {
+    const auto found =
+        std::ranges::find_if(magics, [&](std::string_view magic) { return rest.starts_with(magic); });
+    return found == magics.end() ? std::string_view() : *found;
+  };
+  const auto begins_word = [&](std::string_view magic) {
+    return rest.size() > 2 && first_pair(rest) == first_pair(magic) && rest[2] >= magic[2] &&
+           rest[2] < magic[2] + 4 && (at == 0 || !absl::ascii_isalnum(bytes[at - 1]));
+  };
+  switch (kKinds[first_pair(rest)]) {
+    case Kind::within_pdf:
+      return one_of(kWithinPdf);
+    case Kind::without_decoder:
+      return one_of(kWithoutDecoder);
+    case Kind::in_base64:
+      return one_of(kInBase64);
+    case Kind::zlib:
+      return rest.substr(0, 2);
+    case Kind::zlib_in_base64:
+      return rest.substr(0, std::ranges::any_of(kZlibInBase64, begins_word) ? 3 : 0);
+    default:
+      return one_of(kMagics);
+  }
+}
+
+/// Text may hold its two bytes, as in "x^2", but compressed bytes do not go on as text for long.
+std::optional<ArchiveHeader> read_zlib(std::string_view bytes) {
+  constexpr size_t kTellingBytes = 16;
+  const auto is_text = [](char c) { return absl::ascii_isprint(c) || absl::ascii_isspace(c); };
+  if (!std::ranges::all_of(bytes.substr(0, kTellingBytes), is_text))
+    return ArchiveHeader{0, Decoder::of("deflate")};
+  return bytes.size() < kTellingBytes ? std::nullopt : std::optional(ArchiveHeader{1});
+}
 
 /// Its first bytes tell its filters, so the dictionary before it need not be read.
 std::optional<ArchiveHeader> read_pdf_stream(std::string_view bytes) {
@@ -48,16 +111,24 @@ std::optional<ArchiveHeader> read_pdf_stream(std::string_view bytes) {
 
 std::optional<ArchiveHeader> read_zip_entry(std::string_view bytes) {
   constexpr size_t kFixedBytes = 30;
+  constexpr size_t kStored = 0;
   constexpr size_t kDeflate = 8;
   constexpr size_t kLzma = 14;
+  constexpr std::array<size_t, 3> kWithOwnMagic = {12, 93, 95};  // bzip2, zstd and xz
   const ByteView at = as_bytes(bytes);
   if (at.size() < kFixedBytes) return std::nullopt;
   const auto number = [&](size_t offset) { return size_t{at[offset]} | size_t{at[offset + 1]} << 8; };
   const size_t method = number(8);
   const bool is_encrypted = (number(6) & 1) != 0;
-  // The other known methods have magic numbers of their own.
-  if ((method != kDeflate && method != kLzma) || is_encrypted)
-    return ArchiveHeader{.length = kZipEntry.size(), .is_stored = method == 0};
+  // Programs hold its magic as a constant, but not with a version, a method and a name behind it.
+  const bool is_sure = number(4) < 100 && method < 100 && number(26) > 0 && number(26) < 4096;
+  if (is_encrypted || (method != kDeflate && method != kLzma)) {
+    const bool is_readable =
+        !is_encrypted && (method == kStored || std::ranges::count(kWithOwnMagic, method) > 0);
+    return ArchiveHeader{.length = kZipEntry.size(),
+                         .has_checksum = method == kStored,
+                         .is_unsearchable = is_sure && !is_readable};
+  }
   constexpr size_t kSettingsBytes = 5;  // LZMA's, behind its version and their length
   const size_t length = kFixedBytes + number(26) + number(28) + (method == kLzma ? 4 + kSettingsBytes : 0);
   if (length > at.size()) return std::nullopt;
@@ -71,20 +142,25 @@ std::optional<ArchiveHeader> read_zip_entry(std::string_view bytes) {
 }  // namespace
 
 Magic first_magic(std::string_view bytes, bool is_pdf) {
-  for (std::string_view rest = bytes; rest.size() > 1; rest.remove_prefix(1)) {
-    if (!kBeginsMagic[first_pair(rest)]) continue;
-    for (const std::string_view magic : kMagics) {
-      if (rest.starts_with(magic) && magic != (is_pdf ? kPdf : kPdfStream))
-        return {bytes.size() - rest.size(), magic};
-    }
+  const Kind least = is_pdf ? Kind::within_pdf : Kind::magic;
+  const auto may_begin = [&](const char& byte) { return kKinds[first_pair({&byte, 2})] >= least; };
+  const char* const last = bytes.end() - (bytes.empty() ? 0 : 1);
+  for (const char* at = bytes.begin(); (at = std::find_if(at, last, may_begin)) != last; ++at) {
+    const size_t offset = at - bytes.begin();
+    if (const std::string_view magic = magic_at(bytes, offset); !magic.empty()) return {offset, magic};
   }
   return {bytes.size()};
 }
 
-std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_view bytes) {
+std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_view bytes, bool is_start) {
+  const Kind kind = kKinds[first_pair(magic)];
+  if (kind == Kind::in_base64 || kind == Kind::zlib_in_base64)
+    return ArchiveHeader{.decoder = make_base64_decoder(magic == kXzInBase64 ? "/" : ""), .is_base64 = true};
+  if (kind == Kind::zlib) return read_zlib(bytes);
   if (magic == kGzip) return ArchiveHeader{0, Decoder::of("gzip")};
-  if (magic == kZstd) return ArchiveHeader{0, Decoder::of("zstd")};
-  if (magic == kXz) return ArchiveHeader{0, make_xz_decoder()};
+  if (magic == kZstd)
+    return ArchiveHeader{.decoder = make_zstd_decoder(/*takes_any_window=*/true), .must_decode = is_start};
+  if (magic == kXz) return ArchiveHeader{.decoder = make_xz_decoder(), .must_decode = is_start};
   if (magic == kBzip2) {
     constexpr std::string_view kFirstBlock = "1AY&SY";  // behind a digit
     const std::string_view rest = bytes.substr(std::min(magic.size() + 1, bytes.size()));
@@ -93,8 +169,9 @@ std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_vie
   }
   if (magic == kZipEntry) return read_zip_entry(bytes);
   if (magic == kPdfStream) return read_pdf_stream(bytes);
-  if (magic == kPdf || magic == kBzip2) return ArchiveHeader{magic.size()};
-  return ArchiveHeader{.decoder = make_base64_decoder(magic == kXzInBase64 ? "/" : ""), .is_base64 = true};
+  return ArchiveHeader{.length = magic.size(),
+                       .has_checksum = magic == kPng || magic == kPdfSignature,
+                       .is_unsearchable = kind == Kind::without_decoder && is_start};
 }
 
 }  // namespace seawall::proxy

@@ -1,4 +1,5 @@
 // Finds where something that is packed begins within other bytes, and chooses its decoder.
+// The list of formats is frozen: see journal/hiding-withholds-what-it-cannot-search.md.
 #pragma once
 
 #include "proxy/coding/decoder.hpp"
@@ -19,11 +20,14 @@ Magic first_magic(std::string_view bytes, bool is_pdf);
 struct ArchiveHeader {
   size_t length = 0;
   std::unique_ptr<Decoder> decoder;  ///< For what follows, if that is packed in a known way.
-  bool is_stored = false;
+  bool has_checksum = false;         ///< What follows allows no edit, though it is not compressed.
+  bool is_unsearchable = false;
+  bool must_decode = false;  ///< Its magic is no chance, so a client may read what breaks this decoder.
   bool is_base64 = false;
 };
 
-/// Of the bytes that begin with this magic. Nothing if too few have come.
-std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_view bytes);
+/// Of the bytes that begin with this magic. Nothing if too few have come. `is_start` if they begin their
+/// file.
+std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_view bytes, bool is_start);
 
 }  // namespace seawall::proxy

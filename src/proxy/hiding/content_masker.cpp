@@ -44,6 +44,15 @@ Format format_of(std::string_view type) {
   return is_plain_grpc || contains_ignoring_case(type, "proto") ? Format::protobuf : Format::unknown;
 }
 
+/// Only the binary formats that are known to have none are edited.
+bool may_have_checksum(std::string_view type) {
+  static constexpr std::array<std::string_view, 6> kWithout = {"thrift", "bson",  "java-serialized",
+                                                               "/pdf",   "/jpeg", "/gif"};
+  return !is_framed(type) && std::ranges::none_of(kWithout, [&](std::string_view name) {
+    return contains_ignoring_case(type, name);
+  });
+}
+
 /// Whether a client may join it to a range of the same body, and so relies on every byte's place.
 bool may_meet_range(const Head& request, const Head& answer) {
   if (is_byte_range(answer)) return true;
@@ -89,15 +98,12 @@ ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Hea
     : hider_(&hider), archives_(hider, viewer), text_(hider, viewer), was_on_(hider.is_on()) {
   if (may_meet_range(viewer.request, head)) fix_length();
   const std::string* field = head.find("Content-Type");
-  if (field == nullptr) {
-    text_.options.format = Format::unknown;
-    return;
-  }
-  const std::string type = absl::AsciiStrToLower(field->substr(0, field->find_first_of("; \t,")));
-  text_.options = {.keeps_length = has_fixed_length_ || !is_text(type), .format = format_of(type)};
-  // Tags and frames can be followed only from the start.
-  if (begins_midway(head) && text_.options.format == Format::protobuf)
-    text_.options.format = Format::protobuf_midway;
+  const std::string type =
+      field == nullptr ? "" : absl::AsciiStrToLower(field->substr(0, field->find_first_of("; \t,")));
+  const Format format = format_of(type);
+  text_.options = {.keeps_length = has_fixed_length_ || (field != nullptr && format != Format::text),
+                   .format = format,
+                   .may_have_checksum = format == Format::unknown && may_have_checksum(type)};
   is_framed_ = is_framed(type) && !begins_midway(head);
   if (!is_framed_) return;
   is_in_base64_ = type.starts_with("application/grpc-web-text");
@@ -112,10 +118,8 @@ void ContentMasker::fix_length() {
 }
 
 bool ContentMasker::mask(std::string& part, bool is_last) {
-  const bool can_edit = !archives_.has_stored_entry();
-  const size_t edits_before = text_.edits();
-  text_.options.spares_harmless = !can_edit;
-  return search(part, is_last) && (can_edit || text_.edits() == edits_before);
+  text_.options.has_checksum = archives_.has_checksum();
+  return search(part, is_last) && !text_.is_spoiled();
 }
 
 bool ContentMasker::search(std::string& part, bool is_last) {

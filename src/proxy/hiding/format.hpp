@@ -7,7 +7,7 @@
 
 namespace seawall::proxy {
 
-enum class Format : std::uint8_t { text, unknown, protobuf, protobuf_midway, message_pack, cbor, avro };
+enum class Format : std::uint8_t { text, unknown, protobuf, message_pack, cbor, avro };
 
 /// Where a string of a binary format begins or ends.
 struct Edge {

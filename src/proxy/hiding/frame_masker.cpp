@@ -32,8 +32,10 @@ bool FrameMasker::mask(std::string_view& input, std::string& out) {
         continue;
       }
       constexpr int kText = 1;
-      if (const int opcode = head[0] & 0x0f; opcode != 0)
+      if (const int opcode = head[0] & 0x0f; opcode != 0) {
         data_.options.format = opcode == kText ? Format::text : Format::unknown;
+        data_.options.may_have_checksum = opcode != kText;
+      }
       unread_ = length;
       ends_message_ = (head[0] & 0x80) != 0;
     }
@@ -47,13 +49,11 @@ bool FrameMasker::mask(std::string_view& input, std::string& out) {
 
 bool FrameMasker::mask_data(std::string part, std::string& out) {
   const bool is_last = unread_ == 0 && ends_message_;
-  const bool can_edit = !archives_.has_stored_entry();
-  const size_t edits_before = data_.edits();
+  data_.options.has_checksum = archives_.has_checksum();
   data_bytes_ += part.size();
   if (!archives_.step(part, is_last) || archives_.is_too_costly(data_bytes_)) return false;
-  data_.options.spares_harmless = !can_edit;
   data_.mask(part, is_last && !is_busy());
-  if (!can_edit && data_.edits() != edits_before) return false;
+  if (data_.is_spoiled()) return false;
   masked_ += part;
   release(out);
   return true;

@@ -18,8 +18,6 @@ struct Prefix {
 
 Prefix read_prefix(std::uint8_t before, std::uint8_t byte, Format format) {
   if (before == 0) return {byte, byte < ' '};
-  if (format == Format::protobuf_midway && (before & 7) == 2 && (byte < ' ' || before < ' '))
-    return {byte, byte < ' '};
   if (format == Format::message_pack && before == 0xd9) return {byte, true};
   if (format == Format::message_pack && byte >> 5 == 5) return {byte & 0x1fU, before < 0x80};  // unless UTF-8
   if (format == Format::cbor && before == 0x78) return {byte};
@@ -61,15 +59,23 @@ void find_prefixed_strings(std::string_view bytes, std::uint64_t offset, Format 
   }
 }
 
-// Avro writes twice the length.
-std::vector<std::string_view> undeclared_avro_strings(std::string_view bytes) {
+// Avro writes twice the length. The lengths of the other two are bytes that text has too.
+std::vector<std::string_view> undeclared_strings(std::string_view bytes) {
+  constexpr size_t kLongestQuad = 15;
+  constexpr int kMessagePackString = 5;
+  constexpr int kCborString = 3;
+  const auto in_quad = [](char c) { return absl::ascii_isdigit(c) || c == '.'; };
   std::vector<std::string_view> strings;
   for (size_t start = 1; start < bytes.size(); ++start) {
-    const size_t twice = as_bytes(bytes)[start - 1];
-    if (twice - 2 * kShortest >= ' ' - 2 * kShortest || twice % 2 != 0) continue;
-    const size_t printable = run_length(bytes.substr(start, twice), absl::ascii_isprint);
-    if (printable > twice / 2 && printable < twice && absl::ascii_isdigit(bytes[start + twice / 2]))
-      strings.push_back(bytes.substr(start, twice / 2));
+    const size_t prefix = as_bytes(bytes)[start - 1];
+    const bool is_avro = prefix < ' ' && prefix % 2 == 0;
+    const size_t length = is_avro ? prefix / 2 : prefix & 0x1f;
+    if (start + length >= bytes.size() || !absl::ascii_isdigit(bytes[start + length])) continue;
+    if (length < kShortest || length > kLongestQuad) continue;
+    if (!is_avro && prefix >> 5 != kMessagePackString && prefix >> 5 != kCborString) continue;
+    const std::string_view string = bytes.substr(start, length);
+    if (is_avro ? std::ranges::all_of(string, absl::ascii_isprint) : std::ranges::all_of(string, in_quad))
+      strings.push_back(string);
   }
   return strings;
 }

@@ -10,9 +10,8 @@ namespace seawall::proxy {
 void find_prefixed_strings(std::string_view bytes, std::uint64_t offset, Format format,
                            std::vector<Edge>& edges);
 
-/// The short strings of Avro that a digit follows, where their lengths fit no format that states them
-/// plainly.
-std::vector<std::string_view> undeclared_avro_strings(std::string_view bytes);
+/// What would be short strings in Avro, MessagePack or CBOR, before a byte that reads as a further digit.
+std::vector<std::string_view> undeclared_strings(std::string_view bytes);
 
 /// Whether `before` ends in a digit that cannot be the length of a text in `from`. `is_all` if nothing
 /// follows.

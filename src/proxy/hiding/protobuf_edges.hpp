@@ -18,6 +18,10 @@ class ProtobufEdges {
   void read(std::string_view bytes, std::vector<Edge>& edges);
   /// How far the bytes can be a protocol buffer.
   [[nodiscard]] std::uint64_t plausible_bytes() const { return plausible_bytes_; }
+  /// Whether they are one, if no more follow.
+  [[nodiscard]] bool is_whole() const {
+    return levels_.size() == 1 && expects_ == Expects::tag && shift_ == 0 && at_ >= skip_to_;
+  }
 
  private:
   enum class Expects : std::uint8_t { tag, number, length };

@@ -10,12 +10,13 @@
 namespace seawall::proxy {
 namespace {
 
-/// A small body is then always asked for whole, since its masks may change its length.
-constexpr std::uint64_t kLeadBytes = kSmallBodyBytes;
+/// So much is dropped from the end of a piece that may end within an address.
+constexpr std::uint64_t kMarginBytes = 16384;
 /// So much is read behind the client's range, if that lets the connection be used again.
 constexpr std::uint64_t kTailBytes = std::uint64_t{256} << 10;
-/// No client can have the application send more than this for nothing.
-constexpr std::uint64_t kCodedLeadBytes = std::uint64_t{32} << 20;
+/// What lies before a range costs its client nothing, so only a few at a time may skip more than this.
+constexpr std::uint64_t kFarBytes = std::uint64_t{32} << 20;
+constexpr int kMaxFarRanges = 8;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 62;
 
 std::optional<std::uint64_t> read_offset(std::string_view digits) {
@@ -52,6 +53,12 @@ void forget_digests(std::vector<Field>& fields) {
                 [](const Field& field) { return field.is("Content-MD5") || field.is("Content-Digest"); });
 }
 
+void make_whole(Head& answer) {
+  answer.status = 200;
+  answer.reason = "OK";
+  answer.remove("Content-Range");
+}
+
 }  // namespace
 
 std::optional<Range::Asked> Range::parse(std::string_view bounds) {
@@ -63,9 +70,10 @@ std::optional<Range::Asked> Range::parse(std::string_view bounds) {
   return is_valid ? std::optional(asked) : std::nullopt;
 }
 
-Range::Range(Head& request, bool is_searched) : request_(request) {
+Range::Range(Head& request, bool is_searched, int& far_ranges)
+    : request_(request), far_ranges_(far_ranges), is_searched_(is_searched && request.method != "HEAD") {
   const auto count = std::ranges::count_if(request.fields, asks_for_bytes);
-  if (!is_searched || count == 0 || request.method == "HEAD") return;
+  if (!is_searched_ || count == 0) return;
   allows_range_ = false;
   if (request.method != "GET" && request.method != "POST") return;  // the field may say where to write
   own_fields_ = request.fields;
@@ -77,33 +85,25 @@ Range::Range(Head& request, bool is_searched) : request_(request) {
     return;
   }
   // Only this form suits every server. Some refuse an end or a suffix that reaches past the body.
-  const std::uint64_t first = asked_->first.value_or(0);
-  sent_from_ = first <= kCodedLeadBytes ? 0 : first - kLeadBytes;
-  value = absl::StrCat("bytes=", *sent_from_, "-");
+  value = "bytes=0-";
 }
 
 Range::~Range() {
+  end_skipping();
   if (own_fields_) request_.fields = std::move(*own_fields_);
 }
 
-// A list's page is written so too, whatever unit was asked for.
-bool Range::counts_bytes(const Head& answer, std::string_view field, std::optional<std::uint64_t> length) {
-  const std::optional<Asked> sent = parse(field.substr(0, field.find('/')));
-  if (!sent || !sent->first || !sent->last) return false;
-  if (length && codings_of(answer).empty()) return *length <= *sent->last - *sent->first + 1;
-  const std::string* type = answer.find("Content-Type");
-  return type == nullptr || !contains_ignoring_case(*type, "json");
-}
-
+// A list's page is written without a unit too, whatever was asked for. Only the body's length shows bytes.
 void Range::tidy(Head& answer, std::optional<std::uint64_t> length) const {
-  if (!sent_from_ || answer.status != 206) return;
-  if (const std::string* field = answer.find("Content-Range")) {
-    const bool has_unit = starts_ignoring_case(*field, "bytes");
-    const size_t start = field->find_first_not_of("= ", has_unit ? 5 : 0);
-    if (start != std::string::npos && (has_unit || sent_from_ != 0U || counts_bytes(answer, *field, length)))
-      answer.set("Content-Range", "bytes " + field->substr(start));
+  if (!asked_ || answer.status != 206) return;
+  const std::string* field = answer.find("Content-Range");
+  if (field != nullptr && starts_ignoring_case(*field, "bytes")) {
+    answer.set("Content-Range",
+               "bytes " + field->substr(std::min(field->find_first_not_of("= ", 5), field->size())));
   } else if (length > 0U && codings_of(answer).empty()) {
-    answer.set("Content-Range", absl::StrCat("bytes ", *sent_from_, "-", *sent_from_ + *length - 1, "/*"));
+    const std::string measured = absl::StrCat("0-", *length - 1, "/");
+    if (field == nullptr || field->starts_with(measured))
+      answer.set("Content-Range", "bytes " + (field == nullptr ? measured + "*" : *field));
   }
 }
 
@@ -118,71 +118,92 @@ bool Range::on_head(Head& answer, std::optional<std::uint64_t> length) {
   constexpr std::string_view kUnit = "bytes ";
   const std::string* field = answer.find("Content-Range");
   if (answer.status != 206) return true;
+  if (is_searched_ && begins_midway(answer)) return false;
   if (!asked_) return allows_range_ || !is_byte_range(answer);
   if (field == nullptr) return false;  // it is not the client's range, and cannot be cut to that
-  if (!starts_ignoring_case(*field, kUnit)) return sent_from_ == 0U && !is_byte_range(answer);
+  if (!starts_ignoring_case(*field, kUnit)) return on_unknown_unit(answer, *field);
   const std::string_view value = std::string_view(*field).substr(kUnit.size());
   const size_t slash = value.find('/');
   const std::optional<Asked> sent = parse(value.substr(0, slash));
   if (!sent || !sent->first || !sent->last) return false;
   total_ = read_offset(value.substr(slash + 1));
   // Some state the end, and not the last byte.
-  const bool states_end = sent->last == total_ && length != *sent->last + 1 - *sent->first;
-  piece_ = {*sent->first, *sent->last + (states_end ? 0 : 1)};
-  at_ = piece_->begin;
-  is_whole_ = piece_->begin == 0 && piece_->end == total_;
+  const bool states_end = sent->last == total_ && length != *sent->last + 1;
+  sent_bytes_ = *sent->last + (states_end ? 0 : 1);
+  is_whole_ = *sent_bytes_ == total_;
   const bool has_doubtful_offsets = !length && needs_length(answer);
-  must_decode_ = !codings_of(answer).empty() && length != piece_->end - piece_->begin;
+  must_decode_ = !codings_of(answer).empty() && length != *sent_bytes_;
   if (is_whole_ || must_decode_) {
-    answer.status = 200;
-    answer.reason = "OK";
-    answer.remove("Content-Range");
+    make_whole(answer);
     answer.set("Accept-Ranges", "bytes");
     is_whole_ ? answer.set("Content-Length", std::to_string(*total_)) : answer.remove("Content-Length");
   }
-  if (has_doubtful_offsets || (is_whole_ && is_too_far())) {
+  if (has_doubtful_offsets || !begin_skipping()) {
     give_up();
     must_decode_ = false;
     return is_whole_;
   }
   // A server may send less than it was asked for. Its piece may then end within an address.
-  if (const Span span = wanted(); piece_->end < total_ && span.begin + kLeadBytes < piece_->end)
-    piece_->end -= kLeadBytes;
-  return wanted().begin < wanted().end || piece_->end == total_;
+  if (const Span span = wanted(); *sent_bytes_ < total_ && span.begin + kMarginBytes < *sent_bytes_)
+    *sent_bytes_ -= kMarginBytes;
+  return wanted().begin < wanted().end || *sent_bytes_ == total_;
+}
+
+// It is never cut. Without a unit it may be bytes after all, which must not pass for the client's own.
+bool Range::on_unknown_unit(Head& answer, std::string_view field) const {
+  const size_t slash = field.find('/');
+  if (field.empty() || absl::ascii_isalpha(field[0]) || (asked_->first == 0U && !asked_->last)) return true;
+  const std::optional<Asked> sent = parse(field.substr(0, slash));
+  const bool is_all =
+      sent && sent->first == 0U && sent->last && *sent->last + 1 == read_offset(field.substr(slash + 1));
+  if (is_all) make_whole(answer);
+  return is_all || asked_->first == 0U;
 }
 
 // Some servers answer so to a range that covers the body, and would have sent the client's own.
 void Range::on_whole_body(const Head& answer, std::uint64_t length) {
-  if (sent_from_ != 0U || length == 0 || request_.method != "GET" ||
-      !answer.has_item("Accept-Ranges", "bytes") || !can_be_joined(request_, answer))
+  if (!asked_ || length == 0 || request_.method != "GET" || !answer.has_item("Accept-Ranges", "bytes") ||
+      !can_be_joined(request_, answer))
     return;
-  piece_ = {0, length};
+  sent_bytes_ = length;
   total_ = length;
   is_whole_ = true;
-  if (const auto [begin, end] = wanted(); end - begin == length || is_too_far()) give_up();
+  if (const auto [begin, end] = wanted(); end - begin == length || !begin_skipping()) give_up();
 }
 
-bool Range::is_too_far() const {
-  return wanted().begin > kCodedLeadBytes;
+bool Range::begin_skipping() {
+  if (wanted().begin <= kFarBytes) return true;
+  is_counted_ = far_ranges_ < kMaxFarRanges;
+  if (is_counted_) ++far_ranges_;
+  return is_counted_;
+}
+
+void Range::end_skipping() {
+  if (std::exchange(is_counted_, false)) --far_ranges_;
+}
+
+void Range::give_up() {
+  sent_bytes_.reset();
+  end_skipping();
 }
 
 bool Range::can_stop_after(size_t bytes) const {
-  return ends_within(bytes) && at_ + bytes + kTailBytes < piece_->end;
+  return ends_within(bytes) && at_ + bytes + kTailBytes < *sent_bytes_;
 }
 
 Range::Span Range::wanted() const {
   const auto [first, last] = *asked_;
-  const std::uint64_t size = total_.value_or(piece_->end);
+  const std::uint64_t size = total_.value_or(*sent_bytes_);
   const Span span =
       first ? Span{*first, last.value_or(kMaxOffset) + 1} : Span{size - std::min(size, *last), size};
-  const std::uint64_t end = std::min(span.end, piece_->end);
-  return {std::min(std::max(span.begin, piece_->begin), end), end};
+  const std::uint64_t end = std::min(span.end, *sent_bytes_);
+  return {std::min(span.begin, end), end};
 }
 
 std::uint64_t Range::describe(Head& answer) const {
   const auto [begin, end] = wanted();
   const std::string total = total_ ? std::to_string(*total_) : "*";
-  if (begin != piece_->begin || end != total_) forget_digests(answer.fields);
+  if (begin != 0 || end != total_) forget_digests(answer.fields);
   if (begin == end) {
     answer.status = 416;
     answer.reason = "Range Not Satisfiable";
@@ -199,12 +220,13 @@ std::uint64_t Range::describe(Head& answer) const {
 void Range::cut(std::string& part) {
   const auto [begin, end] = wanted();
   const std::uint64_t start = std::exchange(at_, at_ + part.size());
+  if (at_ >= begin) end_skipping();
   part.resize(std::clamp(end, start, at_) - start);
   part.erase(0, std::clamp(begin, start, at_) - start);
 }
 
 void Range::cut(Answer& answer, bool is_all) {
-  if (is_all && is_whole_) total_ = piece_->end = answer.body.size();
+  if (is_all && is_whole_) total_ = *sent_bytes_ = answer.body.size();
   describe(answer.head);
   cut(answer.body);
   forget_digests(answer.trailers);

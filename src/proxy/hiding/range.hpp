@@ -1,6 +1,6 @@
 // A range of a body cannot be searched alone: an address may lie across either end, and a coding or an
-// archive can be undone only from the start. So the application is asked for all from an earlier place on,
-// and the client's range is cut out after the search.
+// archive can be undone only from the start. So the application is asked for all of the body, and
+// the client's range is cut out after the search.
 #pragma once
 
 #include "proxy/http/message.hpp"
@@ -9,8 +9,9 @@ namespace seawall::proxy {
 
 class Range {
  public:
-  /// If `is_searched`, the request asks for the wider range for as long as this lives.
-  Range(Head& request, bool is_searched);
+  /// If `is_searched`, the request asks for the wider range for as long as this lives. `far_ranges` counts
+  /// those of a worker that are reading through much of a body to reach their start.
+  Range(Head& request, bool is_searched, int& far_ranges);
   Range(const Range&) = delete;
   Range& operator=(const Range&) = delete;
   ~Range();
@@ -25,13 +26,13 @@ class Range {
   /// Whether the application has compressed the range after cutting it, so that its offsets are the text's.
   [[nodiscard]] bool must_decode() const { return must_decode_; }
   /// Whether the client gets only a part of what the application sends.
-  [[nodiscard]] bool cuts() const { return piece_.has_value(); }
+  [[nodiscard]] bool cuts() const { return sent_bytes_.has_value(); }
   /// Whether that many more bytes of the searched body would include the end of that part.
   [[nodiscard]] bool ends_within(size_t bytes) const { return cuts() && at_ + bytes >= wanted().end; }
   /// Whether they would, and the rest is too long to be read for the connection's sake.
   [[nodiscard]] bool can_stop_after(size_t bytes) const;
   /// The client gets the whole body after all, as it may.
-  void give_up() { piece_.reset(); }
+  void give_up();
 
   /// Makes the head fit the client's range, and returns the length of that.
   std::uint64_t describe(Head& answer) const;
@@ -53,20 +54,23 @@ class Range {
   };
 
   static std::optional<Asked> parse(std::string_view bounds);
-  /// Of a Content-Range that names no unit.
-  static bool counts_bytes(const Head& answer, std::string_view field, std::optional<std::uint64_t> length);
+  [[nodiscard]] bool on_unknown_unit(Head& answer, std::string_view field) const;
   void on_whole_body(const Head& answer, std::uint64_t length);
   [[nodiscard]] Span wanted() const;
-  [[nodiscard]] bool is_too_far() const;
+  /// False if the client's range begins far in, and too many others do.
+  [[nodiscard]] bool begin_skipping();
+  void end_skipping();
 
   Head& request_;
+  int& far_ranges_;
+  bool is_counted_ = false;  // among those
+  bool is_searched_;
   std::optional<std::vector<Field>> own_fields_;  // the request's, if they were changed
   std::optional<Asked> asked_;
-  std::optional<std::uint64_t> sent_from_;  // what the application is asked for
   bool allows_range_ = true;
   bool must_decode_ = false;
   bool is_whole_ = false;
-  std::optional<Span> piece_;  // what the application sends
+  std::optional<std::uint64_t> sent_bytes_;  // by the application
   std::optional<std::uint64_t> total_;
   std::uint64_t at_ = 0;
 };

@@ -29,6 +29,7 @@ void TextMasker::mask(std::string& part, bool is_last) {
   if (!hider_->is_on() && carried_.empty()) return;
   survey(part);
   part.insert(0, carried_);
+  if (options.may_have_checksum && start_ == 0) is_wide_ = begins_wide(part);
   const size_t from = context_bytes_;
   const bool with_ipv6 = hider_->with_ipv6(*viewer_);
   const size_t waiting =
@@ -43,6 +44,7 @@ void TextMasker::mask(std::string& part, bool is_last) {
     copied = edit.offset + edit.length;
     ++edits_;
   }
+  is_spoiled_ |= may_be_damaged(is_last);
   cut = std::max(cut, copied);
   context_bytes_ = is_last ? 0 : std::min(cut, kContextBytes);
   carried_.assign(part, cut - context_bytes_);
@@ -51,6 +53,8 @@ void TextMasker::mask(std::string& part, bool is_last) {
   start_ = is_last ? 0 : start_ + cut - context_bytes_;
   std::erase_if(edges_, [&](const Edge& edge) { return is_last || edge.offset <= start_; });
   if (!is_last) return;
+  earlier_edits_ = edits_;
+  is_ambiguous_ = false;
   first_binary_ = UINT64_MAX;
   protobuf_.reset();
 }
@@ -63,7 +67,8 @@ void TextMasker::mask(std::vector<Field>& fields) {
 }
 
 void TextMasker::survey(std::string_view part) {
-  if (!options.keeps_length && !options.is_field && first_binary_ == UINT64_MAX) {
+  if ((options.may_have_checksum || (!options.keeps_length && !options.is_field)) &&
+      first_binary_ == UINT64_MAX) {
     if (const size_t at = find_binary(part); at != std::string_view::npos)
       first_binary_ = start_ + carried_.size() + at;
   }
@@ -101,11 +106,10 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text, bool is_last
   const bool is_divided = from > 0;
   search_up_to(text.size());
   if (options.format == Format::unknown) {
-    for (const std::string_view string : undeclared_avro_strings(text)) {
-      for (Mention mention : hider_->find(string, *viewer_, guesses_)) {
-        mention.offset += string.data() - text.data();
-        mentions.push_back(mention);
-      }
+    for (const std::string_view string : undeclared_strings(text)) {
+      for (const Mention& mention : hider_->find(string, *viewer_, guesses_))
+        is_ambiguous_ |=
+            mention.offset + mention.length == string.size() && !is_harmless(mention) && !spares(mention);
     }
   }
   if (!is_divided) return mentions;
@@ -126,9 +130,21 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text, bool is_last
   return mentions;
 }
 
+bool TextMasker::is_unknown_binary() const {
+  return options.may_have_checksum && first_binary_ != UINT64_MAX && !is_wide_;
+}
+
+bool TextMasker::may_be_damaged(bool is_last) const {
+  const bool is_edited = edits_ > earlier_edits_;
+  if (is_edited && options.has_checksum) return true;
+  const bool is_protobuf =
+      protobuf_ && (is_last ? protobuf_->is_whole() : protobuf_->plausible_bytes() == UINT64_MAX);
+  return !is_protobuf && (is_ambiguous_ || (is_edited && is_unknown_binary()));
+}
+
 bool TextMasker::spares(const Mention& mention) const {
   return (mention.may_be_identifier && !options.is_field) ||
-         (options.spares_harmless && is_harmless(mention));
+         ((options.has_checksum || is_unknown_binary()) && is_harmless(mention));
 }
 
 std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size_t from, bool is_last) {

@@ -19,8 +19,10 @@ class TextMasker {
     Format format = Format::text;  ///< Change it only between texts.
     /// Servers name themselves in fields, so there a name such as web-10-1-2-3 is taken for a host's.
     bool is_field = false;
-    /// Where an edit would cost the whole answer, an address that tells nobody anything is left.
-    bool spares_harmless = false;
+    /// An edit then spoils the text, so an address that tells nobody anything is left.
+    bool has_checksum = false;
+    /// Its type does not say. It is taken to have one unless it turns out to be text or a protocol buffer.
+    bool may_have_checksum = false;
   };
 
   TextMasker(const Hider& hider, const Viewer& viewer) : hider_(&hider), viewer_(&viewer) {}
@@ -30,6 +32,8 @@ class TextMasker {
   void mask(std::string& part, bool is_last);
   void mask(std::vector<Field>& fields);
   [[nodiscard]] bool has_changed() const { return edits_ > 0; }
+  /// Whether a text names an address that cannot safely be masked. The part must then not leave.
+  [[nodiscard]] bool is_spoiled() const { return is_spoiled_; }
   [[nodiscard]] size_t edits() const { return edits_; }
 
   Options options;
@@ -45,6 +49,8 @@ class TextMasker {
   void survey(std::string_view part);
   /// Within strings, where the format has any. They may overlap, and are in no order.
   std::vector<Mention> find_narrow(std::string_view text, bool is_last);
+  [[nodiscard]] bool is_unknown_binary() const;
+  [[nodiscard]] bool may_be_damaged(bool is_last) const;
   [[nodiscard]] bool spares(const Mention& mention) const;
   /// For mentions that begin at `from` or later, in order.
   std::vector<Edit> find_edits(std::string_view text, size_t from, bool is_last);
@@ -63,6 +69,10 @@ class TextMasker {
   std::vector<Edge> edges_;
   std::optional<ProtobufEdges> protobuf_;
   size_t edits_ = 0;
+  size_t earlier_edits_ = 0;  // in the texts before this one
+  bool is_wide_ = false;
+  bool is_ambiguous_ = false;  // something reads both as an address and as its neighbour
+  bool is_spoiled_ = false;
 };
 
 }  // namespace seawall::proxy

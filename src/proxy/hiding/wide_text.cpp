@@ -54,4 +54,9 @@ std::vector<WideText> read_wide(std::string_view bytes, std::uint64_t offset, bo
   return texts;
 }
 
+bool begins_wide(std::string_view bytes) {
+  return bytes.starts_with("\xff\xfe") || bytes.starts_with("\xfe\xff") ||
+         has_wide_word<2>(bytes.substr(0, 6));
+}
+
 }  // namespace seawall::proxy

@@ -19,4 +19,7 @@ struct WideText {
 /// whole text. `in_any_place` is for a binary format, whose strings need not be aligned.
 std::vector<WideText> read_wide(std::string_view bytes, std::uint64_t offset, bool in_any_place);
 
+/// Whether they begin as a text in UTF-16 does.
+bool begins_wide(std::string_view bytes);
+
 }  // namespace seawall::proxy

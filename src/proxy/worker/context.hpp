@@ -53,6 +53,7 @@ struct Context {
   BodyMemory bodies;
   SocketMemory sockets;
   absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source.
+  int far_ranges = 0;                                 ///< See Range.
 };
 
 }  // namespace seawall::proxy

@@ -53,7 +53,7 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       reply_(reply),
       viewer_{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home},
       field_masker_(service.hider, viewer_),
-      range_(request.head(), service.hider.is_on()),
+      range_(request.head(), service.hider.is_on(), context.far_ranges),
       call_(context, fiber, lease.stream(), searchable(request, context, service),
             service.pool.expects_continue() && !request.is_long() && !asks_for_websocket(request.head())),
       held_(context, request.address()),
