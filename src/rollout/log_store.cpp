@@ -269,7 +269,10 @@ void LogWriter::take_snapshot_pages(store::Write& write) {
 
 void LogWriter::send(store::Write write) {
   // This write may take effect and never count, so it erases only what an earlier one has replaced for good.
-  if (stored_.sequence() > 0) write.range_erases.push_back(versions(kStates, 0, stored_.sequence()));
+  // No two writes erase the same key, or the store would have the second wait for the first.
+  if (const std::uint64_t erased = std::exchange(erased_before_state_, stored_.sequence());
+      erased < stored_.sequence())
+    write.range_erases.push_back(versions(kStates, erased, stored_.sequence()));
   if (std::exchange(erased_before_snapshot_, stored_.snapshot()) != stored_.snapshot()) {
     write.range_erases.push_back(versions(kSnapshots, 0, stored_.snapshot()));
     write.range_erases.push_back(versions(kLog, 0, stored_.snapshot() + 1));

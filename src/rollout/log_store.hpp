@@ -108,6 +108,7 @@ class LogWriter {
   DeltaPtr snapshot_;
   size_t next_snapshot_page_ = 0;
   std::uint64_t last_snapshot_write_ = 0;
+  std::uint64_t erased_before_state_ = 0;
   std::uint64_t erased_before_snapshot_ = 0;
   Lifetime lifetime_;
 };

@@ -34,6 +34,17 @@ std::string bytes(const Json& object, const char* key) {
   return decoded;
 }
 
+Json range_of(const std::string& prefix) {
+  return {{"key", base64(prefix.empty() ? std::string{'\0'} : prefix)},
+          {"range_end", base64(end_of(prefix))}};
+}
+
+std::vector<Entry> to_entries(Json range) {
+  std::vector<Entry> entries;
+  for (const Json& entry : range["kvs"]) entries.push_back({bytes(entry, "key"), bytes(entry, "value")});
+  return entries;
+}
+
 /// A member that has never run has no name yet, so its URL is what identifies it.
 std::vector<EtcdMember> to_members(const Json& answer) {
   std::vector<EtcdMember> members;
@@ -76,24 +87,29 @@ MemberStatus EtcdClient::status() const {
 }
 
 std::vector<Entry> EtcdClient::read(const std::string& prefix) const {
-  return std::move(read_together({prefix}).at(0));
+  return to_entries(post("kv/range", range_of(prefix), kQuorumTimeout));
 }
 
 std::vector<std::vector<Entry>> EtcdClient::read_together(const std::vector<std::string>& prefixes) const {
+  // A transaction that might write goes through the log, though this branch is never taken. Once this member
+  // has applied it, its own copy has every write that committed before.
+  const Json erase{{"request_delete_range", {{"key", base64("/")}}}};
+  const Json barrier = post("kv/txn", {{"failure", Json::array({erase})}}, kQuorumTimeout).at("header");
+
   Json operations = Json::array();
   for (const std::string& prefix : prefixes) {
-    const Json range{{"key", base64(prefix.empty() ? std::string{'\0'} : prefix)},
-                     {"range_end", base64(end_of(prefix))}};
+    Json range = range_of(prefix);
+    range["serializable"] = true;
     operations.push_back({{"request_range", range}});
   }
   Json answer = post("kv/txn", {{"success", std::move(operations)}},
                      std::ranges::count(prefixes, "") > 0 ? kWholeStoreTimeout : kQuorumTimeout);
+  if (number(answer.at("header"), "member_id") != number(barrier, "member_id") ||
+      number(answer.at("header"), "revision") < number(barrier, "revision"))
+    throw Error("etcd started again during a read");
   std::vector<std::vector<Entry>> ranges;
-  for (Json& response : answer.at("responses")) {
-    std::vector<Entry>& entries = ranges.emplace_back();
-    for (const Json& entry : response.at("response_range")["kvs"])
-      entries.push_back({bytes(entry, "key"), bytes(entry, "value")});
-  }
+  for (Json& response : answer.at("responses"))
+    ranges.push_back(to_entries(std::move(response.at("response_range"))));
   return ranges;
 }
 
@@ -124,7 +140,6 @@ void EtcdClient::free_space() const {
          kRewriteTimeout);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): another member has compacted as far.
   }
-  post("maintenance/defragment", Json::object(), kRewriteTimeout);
   for (Json alarm :
        post("maintenance/alarm", {{"action", "GET"}}, kQuorumTimeout).value("alarms", Json::array())) {
     alarm["action"] = "DEACTIVATE";

@@ -17,8 +17,8 @@ struct MemberStatus {
   std::uint64_t revision = 0;
   LogPosition committed;  ///< It covers every write that this member has confirmed.
   bool is_learner = false;
-  bool is_full =
-      false;  ///< A member has passed its quota, and etcd takes no writes until that alarm is cleared.
+  /// The store passed the quota that earlier releases set, and takes no writes until that alarm is cleared.
+  bool is_full = false;
 };
 
 struct EtcdMember {
@@ -36,13 +36,15 @@ class EtcdClient {
   explicit EtcdClient(Path socket) : socket_(std::move(socket)) {}
 
   [[nodiscard]] MemberStatus status() const;
+  /// etcd's own quorum read, which writes nothing. It shows that etcd answers, but before 3.4.42 it can be
+  /// stale.
   [[nodiscard]] std::vector<Entry> read(const std::string& prefix) const;
-  /// The entries under each prefix, as of one moment.
+  /// The entries under each prefix, as of one moment after this call began. It costs an entry in etcd's log.
   [[nodiscard]] std::vector<std::vector<Entry>> read_together(const std::vector<std::string>& prefixes) const;
   /// Applies `write` if `guard` holds its value, or does not exist and that value is empty.
   [[nodiscard]] bool write_if(const Entry& guard, const Write& write) const;
   void compact(std::uint64_t revision) const;
-  /// Shrinks this member's file to what is live, and clears the quota's alarms.
+  /// Drops old revisions, and clears the quota's alarms. The file keeps its size, and its pages are reused.
   void free_space() const;
 
   [[nodiscard]] std::vector<EtcdMember> members() const;

@@ -43,9 +43,10 @@ nlohmann::json settings_for(const EtcdLaunch& launch) {
       // One setting, as 3.4 and as later versions name it. Each ignores the other name.
       {"SnapshotCatchUpEntries", kWritesKept},
       {"experimental-snapshot-catch-up-entries", kWritesKept},
-      {"max-txn-ops", 2048},  // A Write, and its checksums.
+      {"max-txn-ops", 2048},  // A Write, its checksums, and a part of the digest.
       {"max-request-bytes", kMaxWriteBytes + (1 << 20)},
-      {"quota-backend-bytes", std::uint64_t{8} << 30},
+      // No quota. Only defragmenting would get a file back under it, which can damage a member before 3.4.38.
+      {"quota-backend-bytes", -1},
       {"logger", "zap"},
       {"log-level", "error"},
   };

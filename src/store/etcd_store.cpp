@@ -14,23 +14,25 @@ Entry guard_for(Term term) {
   return {kTermKey, std::to_string(term.value)};
 }
 
-/// Throws Error unless the write has committed.
-Mark commit(const EtcdClient& etcd, Epoch epoch, const Entry& guard, Term term, const Write& write) {
-  if (!etcd.write_if(guard, write)) throw Error("another controller has taken a term");
-  return {epoch, term, etcd.status().committed};
-}
+struct Lead {
+  Mark mark;
+  std::shared_ptr<Digest> digest;  ///< Null if this copy of the store is damaged.
+};
 
 /// Terms start from the epoch's time and then rise by one, so those of an abandoned store stay below those of
 /// the store that replaced it.
-Mark take_next_term(const EtcdClient& etcd, Epoch epoch, Term witnessed) {
+Lead take_next_term(const EtcdClient& etcd, Epoch epoch, Term witnessed) {
   const Reading held = read_checked(etcd, kTermKey);
   const Entry before = held.entries.empty() ? Entry{kTermKey, ""} : held.entries.front();
   const Term next =
       std::max({Term{std::stoull("0" + before.value)}.next(), witnessed.next(), Term{epoch.resumed_ms}});
-  const Write write{.puts = {guard_for(next)}};
-  const Mark mark = commit(etcd, epoch, before, next, held.has_checksums ? with_checksums(write) : write);
-  if (!held.has_checksums) renew_checksums(etcd, guard_for(next));
-  return mark;
+  std::shared_ptr<Digest> digest = begin_term(etcd, held.format, before, guard_for(next));
+  return {{epoch, next, etcd.status().committed}, std::move(digest)};
+}
+
+/// Unless the copy in which the damage was found has been replaced since.
+void give_up_copy(Member& member, MemberId id, const std::string& damaged_key) {
+  if (member.serving_status() && member.serving_status()->id == id) member.give_up_damaged_data(damaged_key);
 }
 
 }  // namespace
@@ -82,16 +84,20 @@ void EtcdStore::claim_term() {
   const auto take = [etcd = member_.client(), epoch = member_.epoch(), witnessed = member_.witnessed_term()] {
     return take_next_term(etcd, epoch, witnessed);
   };
-  writers_.run(take, [this, began = Clock::now()](const Outcome<Mark>& mark) {
-    if (!mark.value) {
-      is_claiming_ = false;
-      return spdlog::warn("cannot take the lead: {}", mark.error);
-    }
-    confirm(*mark.value, Stake::term, began, [this, term = mark.value->term](bool counts) {
-      is_claiming_ = false;
-      if (counts) set_term(term);
-    });
-  });
+  writers_.run(take,
+               [this, began = Clock::now(), id = member_.serving_status()->id](const Outcome<Lead>& lead) {
+                 if (!lead.value || !lead.value->digest) {
+                   is_claiming_ = false;
+                   if (lead.value) return give_up_copy(member_, id, kDigestFolder);
+                   return spdlog::warn("cannot take the lead: {}", lead.error);
+                 }
+                 confirm(lead.value->mark, Stake::term, began, [this, lead = *lead.value](bool counts) {
+                   is_claiming_ = false;
+                   if (!counts) return;
+                   digest_ = lead.digest;
+                   set_term(lead.mark.term);
+                 });
+               });
 }
 
 void EtcdStore::confirm(Mark mark, Stake stake, Instant began, std::function<void(bool)> done) {
@@ -125,7 +131,7 @@ void EtcdStore::keep_house(std::uint64_t revision) {
 }
 
 void EtcdStore::free_space() {
-  spdlog::warn("etcd has passed its quota; freeing space");
+  spdlog::warn("etcd's alarm for its quota is raised; clearing it");
   next_freeing_ = Instant::max();
   const auto free = [etcd = member_.client()] {
     etcd.free_space();
@@ -143,8 +149,7 @@ void EtcdStore::read(const std::string& prefix, std::function<void(std::optional
                [this, id = member_.serving_status()->id, done = std::move(done)](Outcome<Reading> reading) {
                  if (!reading.value) return done(std::nullopt);
                  if (!reading.value->damaged_key) return done(std::move(reading.value->entries));
-                 if (member_.serving_status() && member_.serving_status()->id == id)
-                   member_.give_up_damaged_data(*reading.value->damaged_key);
+                 give_up_copy(member_, id, *reading.value->damaged_key);
                  done(std::nullopt);
                });
 }
@@ -169,8 +174,10 @@ void EtcdStore::send_writes() {
       done(counts);
     };
     writers_.run(
-        [etcd = member_.client(), epoch = member_.epoch(), term, write = std::move(write)]() mutable {
-          return commit(etcd, epoch, guard_for(term), term, with_checksums(std::move(write)));
+        [etcd = member_.client(), epoch = member_.epoch(), digest = digest_, term,
+         write = std::move(write)]() mutable {
+          write_checked(etcd, *digest, guard_for(term), std::move(write));
+          return Mark{epoch, term, etcd.status().committed};
         },
         [this, term, finish, began = Clock::now()](const Outcome<Mark>& mark) {
           if (mark.value && term_ == term) return confirm(*mark.value, Stake::data, began, finish);

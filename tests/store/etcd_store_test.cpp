@@ -134,12 +134,13 @@ class EtcdStoreTest : public testing::Test {
     }
   }
 
-  double heap_bytes(int index) {
-    constexpr std::string_view kMetric = "\ngo_memstats_heap_alloc_bytes ";
+  double metric(int index, const std::string& name) {
+    const std::string label = "\n" + name + " ";
     const std::string text =
         http::Client(socket_of(index)).send({.method = "GET", .path = "/metrics"}, 10s).body;
-    return std::stod(text.substr(text.find(kMetric) + kMetric.size()));
+    return std::stod(text.substr(text.find(label) + label.size()));
   }
+  double heap_bytes(int index) { return metric(index, "go_memstats_heap_alloc_bytes"); }
 
   test::LoopbackMesh mesh;
   int count;
@@ -173,8 +174,37 @@ TEST_F(EtcdStoreTest, AReadShowsAKeyThatHasGoneWithItsChecksum) {
   put("/gone/1", "value");
   const EtcdClient etcd(socket_of(leader()));
   ASSERT_TRUE(call([&] { return etcd.write_if({"/none", ""}, with_checksums({.erases = {"/gone/1"}})); }));
-  if (!call([&] { return read_checked(etcd, ""); }).damaged_key)
-    GTEST_SKIP() << "expected to fail: nothing counts the keys";
+  EXPECT_TRUE(call([&] { return read_checked(etcd, ""); }).damaged_key);
+
+  const Entry term = call([&] { return etcd.read(kTermKey); }).at(0);
+  EXPECT_FALSE(call([&] { return begin_term(etcd, Format::digest, term, term); }));
+  ASSERT_TRUE(call([&] { return etcd.write_if(term, with_checksums({.erases = {kTermKey}})); }));
+  EXPECT_TRUE(call([&] { return read_checked(etcd, ""); }).damaged_key);
+}
+
+TEST_F(EtcdStoreTest, AStoreWithChecksumsAloneGetsADigest) {
+  put("/k/1", "old");
+  const EtcdClient etcd(socket_of(leader()));
+  const Entry term = call([&] { return etcd.read(kTermKey); }).at(0);
+  const Write undigested{.puts = {{kTermKey, std::to_string(std::stoull(term.value) + 1)}, {"/k/2", "er"}},
+                         .range_erases = {{kDigestFolder, end_of(kDigestFolder)}}};
+  ASSERT_TRUE(call([&] { return etcd.write_if(term, with_checksums(undigested)); }));
+  const Reading before = call([&] { return read_checked(etcd, ""); });
+  EXPECT_TRUE(before.format == Format::checksums && !before.damaged_key);
+
+  put("/k/3", "!");
+  EXPECT_EQ(get(leader(), "/k/"), "older!");
+  const Reading after = call([&] { return read_checked(etcd, ""); });
+  EXPECT_TRUE(after.format == Format::digest && !after.damaged_key);
+}
+
+TEST_F(EtcdStoreTest, AReadCommitsAnEntryInTheLogAndChangesNothing) {
+  const int reader = leader();
+  const EtcdClient etcd(socket_of(reader));
+  const MemberStatus before = etcd.status();
+  for (int i = 0; i < 10; ++i) ASSERT_EQ(get(reader, "/k"), "");
+  EXPECT_GE(etcd.status().committed.index, before.committed.index + 10);
+  EXPECT_EQ(etcd.status().revision, before.revision);
 }
 
 TEST_F(EtcdStoreTest, WhatALeaderWroteWithoutChecksumsIsNoDamage) {
@@ -190,7 +220,7 @@ TEST_F(EtcdStoreTest, WhatALeaderWroteWithoutChecksumsIsNoDamage) {
   put("/k/3", "er");
   EXPECT_EQ(get(reader, "/k/"), "newer");
   const Reading whole = call([&] { return read_checked(etcd, ""); });
-  EXPECT_TRUE(whole.has_checksums && !whole.damaged_key);
+  EXPECT_TRUE(whole.format == Format::digest && !whole.damaged_key);
 }
 
 TEST_F(EtcdStoreTest, AFrozenLeaderIsReplacedAndFenced) {
@@ -308,6 +338,8 @@ TEST_F(EtcdStoreTest, TheQuotasAlarmClearsByItself) {
   ASSERT_EQ(raised.get().status, 200);
   put("/k", "written");
   EXPECT_EQ(get(leader(), "/k"), "written");
+  for (const int index : {0, 1, 2})
+    EXPECT_EQ(metric(index, "etcd_disk_backend_defrag_duration_seconds_count"), 0);
 }
 
 TEST_F(EtcdStoreTest, AWebProxyInTheEnvironmentIsIgnored) {
