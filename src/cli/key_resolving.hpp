@@ -4,20 +4,14 @@
 #include <set>
 
 #include "cli/context.hpp"
+#include "cli/outcome_list.hpp"
 
 namespace seawall::cli {
 
-void show_lost(Context& context, const std::string& api);
+void show_lost(Context& context, const std::string& api, bool as_csv);
 
-/// What only the operator knows.
-struct Assurances {
-  std::set<std::string> stopped;   ///< Gateways out of reach that have ended.
-  std::set<std::string> services;  ///< Those that the file is of, or none.
-  bool has_all_paths = false;      ///< The file covers every path of its services.
-};
-
-/// `apis` are those of all gateways that can use the ledger. The first does the work.
-void resolve_all(Context& context, const std::vector<std::string>& apis, const std::string& outcome,
-                 const Path& file, const Assurances& assurances);
+/// `stopped` are gateways out of reach that the operator knows to have ended.
+void resolve_all(Context& context, const std::string& api, std::vector<ListedOutcome> outcomes,
+                 const std::set<std::string>& stopped);
 
 }  // namespace seawall::cli

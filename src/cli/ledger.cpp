@@ -19,11 +19,10 @@ struct Options {
   std::vector<std::string> account;
   std::vector<std::string> former_account;
   std::set<std::string> stopped;
-  std::set<std::string> services;
-  bool has_all_paths = false;
+  bool as_csv = false;
   std::string outcome;
   std::string answer_file;
-  std::string keys_file;
+  std::string list_file;
   int answer_status = 200;
   std::string answer_type = "application/json";
   std::string origin;
@@ -87,22 +86,16 @@ void show_ledger(Context& context, Json ledger) {
   context.print(ledger, [&] { print_ledger(ledger); });
 }
 
-std::vector<std::string> apis_at_gateways(Context& context) {
+std::string api_at_a_gateway(Context& context) {
   // A gateway serves before it has probed the voters and told the controller.
   constexpr Duration kReportLag = 3s;
   for (const Instant deadline = Clock::now() + kReportLag; Clock::now() < deadline;
        std::this_thread::sleep_for(200ms)) {
-    std::vector<std::string> apis;
     for (const auto& [name, section] : node_sections(context.call("GET", "/v1/status"), true)) {
-      if (section.value("available", false)) apis.push_back(fmt::format("/v1/nodes/{}/v1/ledger", name));
+      if (section.value("available", false)) return fmt::format("/v1/nodes/{}/v1/ledger", name);
     }
-    if (!apis.empty()) return apis;
   }
   throw Error("no gateway can use the ledger; see `seawall ledger status`");
-}
-
-std::string api_at_a_gateway(Context& context) {
-  return apis_at_gateways(context).front();
 }
 
 void print_key(const Context& context, const Json& key) {
@@ -144,34 +137,47 @@ void resolve(Context& context, const Options& options) {
   print_key(context, context.call("POST", api + "/resolve", {}, body));
 }
 
-void add_outcome_option(CLI::App& command, Options& options) {
-  command.add_option("outcome", options.outcome, "not-run frees the key; done keeps it used")
-      ->required()
-      ->transform(CLI::IsMember({"not-run", "done"}, CLI::ignore_case));
+void add_stopped_option(CLI::App& command, Options& options) {
   command
       .add_option("--stopped", options.stopped, "A gateway out of reach that you have made sure has ended")
       ->type_name("NAME")
       ->allow_extra_args(false);
 }
 
+std::vector<ListedOutcome> read_list(const std::string& file) {
+  const std::string text = read_file(file);
+  try {
+    return read_outcome_list(text);
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", file, error.what());
+  }
+}
+
 void add_lost_commands(CLI::App& group, Context& context, const std::shared_ptr<Options>& options) {
-  group.add_subcommand("lost", "List the keys whose outcome was lost")->callback([&context] {
-    show_lost(context, api_at_a_gateway(context));
-  });
+  group.add_subcommand("lost", "List the keys whose outcome was lost")
+      ->callback([&context, options] { show_lost(context, api_at_a_gateway(context), options->as_csv); })
+      ->add_flag("--csv", options->as_csv, "As a list to fill in for resolve-all");
   CLI::App* command = group.add_subcommand("resolve-all", "Say what became of many lost outcomes at once");
-  add_outcome_option(*command, *options);
   command
-      ->add_option("file", options->keys_file,
-                   "CSV with a key and its account in each row, or lines of `lost`")
+      ->add_option("file", options->list_file, "The list from `lost --csv`, with done or not-run as outcomes")
       ->type_name("FILE")
       ->required();
-  command->add_option("--service", options->services, "A service whose requests the file lists")
-      ->type_name("NAME")
-      ->allow_extra_args(false);
-  command->add_flag("--all-paths", options->has_all_paths, "The export covers every path of its services");
-  command->callback([&context, options] {
-    resolve_all(context, apis_at_gateways(context), options->outcome, options->keys_file,
-                {options->stopped, options->services, options->has_all_paths});
+  add_stopped_option(*command, *options);
+  // Hidden, and only there to be refused.
+  const std::array removed{command->add_option("--service")->take_all()->group(""),
+                           command->add_flag("--all-paths")->group(""),
+                           command->add_option("export")->group("")};
+  command->callback([&context, options, removed] {
+    if (!std::ranges::all_of(removed, &CLI::Option::empty)) {
+      throw InputError(
+          "resolve-all no longer takes an outcome, an export, --service or --all-paths, since a key that an "
+          "export "
+          "lacks may have been charged. Run `seawall ledger lost --csv > lost.csv`, fill in its outcome "
+          "column, "
+          "and run `seawall ledger resolve-all lost.csv`");
+    }
+    std::vector<ListedOutcome> outcomes = read_list(options->list_file);
+    resolve_all(context, api_at_a_gateway(context), std::move(outcomes), options->stopped);
   });
 }
 
@@ -197,7 +203,10 @@ void add_key_commands(CLI::App& group, Context& context, const std::shared_ptr<O
 
   CLI::App* command = add(
       "resolve", "Say what became of a request whose outcome was lost, or whose stored answer is an error");
-  add_outcome_option(*command, *options);
+  command->add_option("outcome", options->outcome, "not-run frees the key; done keeps it used")
+      ->required()
+      ->transform(CLI::IsMember({"not-run", "done"}, CLI::ignore_case));
+  add_stopped_option(*command, *options);
   CLI::Option* answer =
       command->add_option("--answer", options->answer_file, "With done: the body that repeats get")
           ->type_name("FILE");

@@ -6,9 +6,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
-#include <cmath>
-#include <set>
-
 #include "base/error.hpp"
 #include "ledger/key_account.hpp"
 
@@ -16,9 +13,6 @@ namespace seawall::ledger {
 namespace {
 
 using config::KeyScope;
-
-/// For a row in one scope. The cells of a wide row that would make more are not tried.
-constexpr double kMaxAccounts = 1024;
 
 std::string_view without_quotes(std::string_view key) {
   return key.size() > 1 && key.starts_with('"') && key.ends_with('"') ? key.substr(1, key.size() - 2) : key;
@@ -95,34 +89,13 @@ std::optional<std::string> former_account(const std::string& account, const KeyS
                       former.account_fields.size());
 }
 
-std::set<std::string> accounts_from(std::span<const std::string> cells, const KeyScope& scope) {
-  const size_t parts = scope.account_fields.size() + (scope.has_subject ? 1 : 0);
-  size_t choices = cells.size() + 1;  // the last is to leave the part out
-  while (std::pow(choices, parts) > kMaxAccounts) --choices;
-  std::set<std::string> accounts;
-  for (size_t number = 0; number < static_cast<size_t>(std::pow(choices, parts)); ++number) {
-    size_t digits = number;
-    const auto choose = [&] {
-      const size_t index = std::exchange(digits, digits / choices) % choices;
-      return index + 1 < choices ? &cells[index] : nullptr;
-    };
-    const std::string* subject = scope.has_subject ? choose() : nullptr;
-    AccountFields fields;
-    for (const std::string& name : scope.account_fields) {
-      if (const std::string* value = choose()) fields.emplace_back(name, *value);
-    }
-    accounts.insert(account_text(subject != nullptr ? *subject : "", fields, scope.account_fields.size()));
-  }
-  return accounts;
-}
-
-}  // namespace
-
 std::string from_base64(const std::string& text) {
   std::string bytes;
   if (!absl::Base64Unescape(text, &bytes)) throw InputError("{:.40?} is not base64", text);
   return bytes;
 }
+
+}  // namespace
 
 std::optional<std::string> bytes_in(const http::Json& fields, const std::string& name) {
   if (fields.contains(name + "_base64")) return from_base64(fields[name + "_base64"]);
@@ -163,23 +136,6 @@ NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const 
 bool had_wider_accounts(const std::vector<KeyScope>& scopes) {
   return (scopes.front().has_subject && !scopes.back().has_subject) ||
          !std::ranges::includes(scopes.back().account_fields, scopes.front().account_fields);
-}
-
-std::vector<Candidate> candidates_for(const config::MeshConfig& mesh, const Keyring& keyring,
-                                      const std::vector<std::string>& cells) {
-  std::vector<Candidate> candidates;
-  const std::string_view key = cells.empty() ? "" : without_quotes(cells[0]);
-  if (key.empty() || key.size() > kMaxKeyBytes) return candidates;
-  for (const config::Service& service : mesh.services) {
-    const std::vector<KeyScope> scopes = config::key_scopes(mesh, service);
-    for (const KeyScope& scope : scopes) {
-      for (const std::string& account : accounts_from(std::span(cells).subspan(1), scope)) {
-        candidates.push_back({keyring.key_of({.service = scope.service, .key = key, .account = account}),
-                              {service.name, scopes.back().service}});
-      }
-    }
-  }
-  return candidates;
 }
 
 }  // namespace seawall::ledger

@@ -9,7 +9,6 @@ namespace seawall::ledger {
 
 /// The field NAME, or NAME_base64, since JSON carries only UTF-8. Throws InputError.
 std::optional<std::string> bytes_in(const http::Json& fields, const std::string& name);
-std::string from_base64(const std::string& text);
 
 struct NamedKey {
   std::vector<Key> keys;       ///< In the present scope, and in the former one if that makes another.
@@ -23,15 +22,5 @@ NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const 
 
 /// Whether several of the service's accounts were one by its former_ lines.
 bool had_wider_accounts(const std::vector<config::KeyScope>& scopes);
-
-struct Candidate {
-  Key key;
-  std::vector<std::string> services;  ///< The name that its service has, and the former one.
-};
-
-/// Every key that a row of an export may mean: its first cell in each scope of each service, with any of the
-/// other cells for each part of the account.
-std::vector<Candidate> candidates_for(const config::MeshConfig& mesh, const Keyring& keyring,
-                                      const std::vector<std::string>& cells);
 
 }  // namespace seawall::ledger

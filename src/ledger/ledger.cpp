@@ -7,8 +7,8 @@ namespace seawall::ledger {
 
 class Claim::Holder {
  public:
-  Holder(std::weak_ptr<GatewayEnd> gateway, Ticket ticket, Successes::Request request)
-      : gateway_(std::move(gateway)), ticket_(std::move(ticket)), request_(std::move(request)) {}
+  Holder(std::weak_ptr<GatewayEnd> gateway, Ticket ticket)
+      : gateway_(std::move(gateway)), ticket_(std::move(ticket)) {}
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
   ~Holder() { settle(sent ? State::lost : State::released); }
@@ -17,11 +17,6 @@ class Claim::Holder {
   void settle(State state, std::string_view answer = {}) {
     if (const auto gateway = std::exchange(gateway_, {}).lock()) gateway->settle(ticket_, state, answer);
     if (twin) twin->settle(state, answer);
-  }
-
-  void note_success() {
-    if (const auto gateway = gateway_.lock()) gateway->note_success(std::move(request_), ticket_.attempt);
-    if (twin) twin->note_success();
   }
 
   void mark_sent() {
@@ -54,7 +49,6 @@ class Claim::Holder {
  private:
   std::weak_ptr<GatewayEnd> gateway_;
   Ticket ticket_;
-  Successes::Request request_;
 };
 
 Claim::Claim(std::unique_ptr<Holder> holder) : holder_(std::move(holder)) {}
@@ -76,15 +70,14 @@ void Claim::mark_unsent() {
 }
 
 void Claim::complete(std::optional<std::string_view> answer, int status) {
-  if (status / 100 == 2 || status == 302 || status == 303) holder_->note_success();
   holder_->settle(holder_->state_after(status, answer), answer.value_or(""));
 }
 
 Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status,
                ReadRedirect read_redirect)
     : gateway_(std::make_shared<GatewayEnd>(node, read_status, std::move(read_redirect))) {
-  add_key_api(node, *gateway_, std::move(encode_answer), std::move(read_status));
-  add_lost_api(node, *gateway_);
+  add_key_api(node, *gateway_, encode_answer, std::move(read_status));
+  add_lost_api(node, *gateway_, std::move(encode_answer));
 }
 
 Ledger::~Ledger() = default;
@@ -116,14 +109,10 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
 }
 
 void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
-  Successes::Request brief{Successes::path_of(request), std::string(request.key),
-                           std::string(request.service), Clock::now(), gateway_->keyring().key_of(request)};
-  gateway_->claim(request, [this, brief = std::move(brief), on_decision = std::move(on_decision)](
-                               Verdict verdict, Finding finding) mutable {
+  gateway_->claim(request, [this, on_decision = std::move(on_decision)](Verdict verdict, Finding finding) {
     Decision decision{.verdict = verdict};
     if (finding.won)
-      decision.claim.emplace(
-          std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won), std::move(brief)));
+      decision.claim.emplace(std::make_unique<Claim::Holder>(gateway_, std::move(*finding.won)));
     if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
     if (verdict == Verdict::run_elsewhere)
       decision.origin = gateway_->name_of(leading_attempt(finding.rivals)->origin);

@@ -1,16 +1,15 @@
 #pragma once
 
 #include "ledger/gateway_end.hpp"
+#include "ledger/ledger.hpp"
 
 namespace seawall::ledger {
 
-/// The calls on many keys, below /v1/ledger at a gateway: only gateways can hash a key or read a claim's
-/// note.
+/// The calls on many keys, below /v1/ledger at a gateway: only gateways can read a claim's note.
 ///
-///   GET  lost          lists the lost outcomes
-///   POST identify      finds the keys that the rows of an export mean
-///   POST checked       records what an export has shown of the lost outcomes that it does not name
-///   POST resolve-all   resolves them
-void add_lost_api(node::Node& node, GatewayEnd& gateway);
+///   GET  lost          lists the lost outcomes, each with an id
+///   POST resolve-all   gives `ids` an `outcome`, and those in `answers` an answer; with `dry_run`, it only
+///                      checks their form
+void add_lost_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer);
 
 }  // namespace seawall::ledger

@@ -7,17 +7,29 @@
 
 #include <algorithm>
 
+#include "base/csv.hpp"
 #include "base/error.hpp"
 #include "rules/list_entry.hpp"
 #include "rules/list_json.hpp"
-#include "rules/list_rows.hpp"
 #include "rules/text.hpp"
 #include "rules/words.hpp"
 
 namespace seawall::rules {
 namespace {
 
+using csv::begins_as_comment;
+using csv::kSeparators;
+using csv::Row;
+using Fields = std::vector<std::string_view>;
+
 constexpr size_t kMaxHeadingRows = 10;
+
+/// Each field loses its spaces, quotes and # comment.
+Fields split(std::string_view row, std::string_view separators) {
+  Fields fields = csv::split(row, separators);
+  for (std::string_view& field : fields) field = trim(csv::inside(field.substr(0, field.find('#'))));
+  return fields;
+}
 
 bool is_entry(std::string_view field) {
   return !parse_list_entry(field).empty();
@@ -350,7 +362,7 @@ class TableReader {
 
 std::vector<Prefix> parse_table(std::string_view file, std::string_view column) {
   TableReader reader(column);
-  Rows rows(file);
+  csv::Rows rows(file, csv::Comments::allowed);
   while (const auto row = rows.next()) reader.take(*row);
   return std::move(reader).finish(file);
 }

@@ -1,28 +1,36 @@
-"""The operator's commands for lost outcomes, above all the manual's three lines."""
+"""The operator's commands for lost outcomes."""
 import csv
+import json
 import os
 import signal
-import threading
-import time
 from pathlib import Path
 
-import pytest
-
 from rig.mesh import Mesh, Service
-from rig.network import cut, drop, heal
+from rig.network import drop
 from rig.shell import background, require, sh, until
 
 ACCOUNTS = '[gateway.service.payments]\naccount_header = "Account"\n'
 
 
-def export(*rows):
-    with open("charged.csv", "w", newline="") as file:
-        csv.writer(file).writerows(rows)
+def lost_list(mesh):
+    mesh.must("ledger lost --csv > lost.csv")
+    with open("lost.csv", newline="") as file:
+        return list(csv.DictReader(file))
 
 
-def recipe(mesh, options=""):
-    """The three lines as they stand. Returns their exit codes."""
-    return [mesh.ctl(f"ledger {words}").code for words in ("lost > lost.txt", f"resolve-all done charged.csv {options}", "resolve-all not-run lost.txt")]
+def save(rows, fill):
+    """`fill` gives a row's outcome, or its cells, by its key."""
+    with open("filled.csv", "w", newline="") as file:
+        writer = csv.DictWriter(file, rows[0].keys())
+        writer.writeheader()
+        for row in rows:
+            cells = fill(json.loads(row["key"]))
+            writer.writerow(row | (cells if isinstance(cells, dict) else {"outcome": cells}))
+
+
+def resolve_all(mesh, outcomes, options=""):
+    save(lost_list(mesh), outcomes.get)
+    return mesh.ctl(f"ledger resolve-all filled.csv {options}")
 
 
 def states(mesh, keys, **settings):
@@ -31,66 +39,82 @@ def states(mesh, keys, **settings):
     return [names.get(answer.label, answer.label) for answer in mesh.pay(keys, **settings)]
 
 
-def test_the_recipe_reads_csv_and_frees_only_what_has_no_trace():
-    mesh = Mesh().up()
-    charged = ['"8e03978e-40d5"', "invoice 2027-0042", "merchant-7|order-1001", "m7;1002", "m7,1003"]
-    respelled = {"E621E1F8-C36C": "e621e1f8-c36c", "m\xfcller": "mueller"}
-    mesh.lose([*charged, *respelled, "unpaid"])
-    export(["idempotency_key", "amount"], *([key, 500] for key in [*charged, *respelled.values()]))
-    codes = recipe(mesh)
-    assert states(mesh, [*charged, *respelled, "unpaid"]) == ["done"] * 5 + ["lost", "lost", "freed"]
-    assert codes == [0, 1, 1]
+def test_each_key_gets_the_outcome_of_its_row_and_the_rest_stay_lost():
+    mesh, receipt = Mesh().up(), '{"paid": "\xa312",\n "to": "a;b"}'
+    charged, unpaid = ["invoice 2027-0042", "merchant-7|order-1001", "m7;1002", 'm7,"1003', "m\xfcller"], ["=1+1", "#7", "1879012345678901234"]
+    mesh.lose([*charged, *unpaid, "blank", "deleted", "answered"])
+    rows = lost_list(mesh)
+    assert all(row["key"].startswith('"') for row in rows), "a spreadsheet would take it for a formula or a number"
+    outcomes = dict.fromkeys(charged[:-1] + ["m\ufffdller"], "done") | dict.fromkeys(unpaid, "not-run")
+    outcomes["answered"] = {"outcome": "done", "answer_status": 201, "answer": receipt}
+    save([row for row in rows if "deleted" not in row["key"]], outcomes.get)
+    assert mesh.json("ledger resolve-all filled.csv") == {"resolved": 9, "unchanged": 0, "refused": [], "still_lost": 2}
+    assert mesh.json("ledger resolve-all filled.csv") == {"resolved": 0, "unchanged": 9, "refused": [], "still_lost": 2}
+    assert states(mesh, [*charged, *unpaid, "blank", "deleted"]) == ["done"] * 5 + ["freed"] * 3 + ["lost"] * 2
+    replay = mesh.ask(key="answered")
+    assert (replay.label, replay.body) == ("201 replay", receipt.encode())
 
 
-def test_nothing_is_freed_after_a_second_line_that_failed():
+def test_the_manuals_script_resolves_each_key_of_its_own_account():
+    mesh, manual = Mesh(extra=ACCOUNTS).up(), (Path(__file__).parents[2] / "docs/lost-outcomes.md").read_text()
+    for account in "AB":
+        mesh.lose(["order-1", "order-2"], headers={"Account": account})
+    Path("records.json").write_text(json.dumps({"A": {"order-1": "done"}, "B": {"order-1": "not-run", "order-2": "done"}}))
+    Path("fill.py").write_text(manual.partition("```python\n")[2].partition("```")[0])
+    mesh.must("ledger lost --json > lost.json")
+    sh("python3 fill.py > filled.csv")
+    mesh.must("ledger resolve-all filled.csv")
+    assert [states(mesh, ["order-1", "order-2"], headers={"Account": account}) for account in "AB"] == [["done", "lost"], ["freed", "done"]]
+
+
+def test_a_bad_list_changes_nothing():
+    mesh, keys = Mesh().up(), [f"pay-{n}" for n in range(1100)]
+    mesh.lose(keys)
+    *good, last = [row["id"] for row in lost_list(mesh)]
+    head = "id,outcome,answer_status,answer_type,answer\n" + "".join(f"{one},done\n" for one in good)
+    for row in (f"{last},paid", f"{last[:-1]},done", f"{good[0]},not-run", f"{last},not-run,,,receipt", f'{last},done,,,"cut sh',
+                f"{last},done,99,,receipt", f'{last},done,,"a\nSet-Cookie: b",receipt', f"{last},done,,,{'x' * (2 << 20)}"):
+        Path("filled.csv").write_text(head + row)
+        assert mesh.ctl("ledger resolve-all filled.csv").code == 2, row[:100]
+    assert len(lost_list(mesh)) == len(keys)
+
+
+def test_a_copy_of_an_export_from_just_before_the_loss_frees_nothing():
     mesh = Mesh().up()
-    mesh.lose(["charged", "unpaid"])
     require(mesh.ask(key="paid").status == 200, "the payment failed")
-    export(["paid", 500])
-    mesh.must("ledger lost > lost.txt")
-    assert mesh.ctl("ledger resolve-all done charged.csv").code == 0
-    for content in (None, b"", b"ch_1,500\n", "charged,500\n".encode("utf-16"), b'paid,500\n"charg', b"paid,500\ncharg"):
-        os.remove("charged.csv") if content is None else Path("charged.csv").write_bytes(content)
-        assert recipe(mesh) == [0, 2, 1], content
-    assert states(mesh, ["charged", "unpaid"]) == ["lost", "lost"]
-
-
-def test_an_export_frees_nothing_that_is_newer_or_of_another_service():
-    mesh = Mesh(services=[Service(), Service("refunds", 81)]).up()
+    Path("charged.csv").write_text("paid,500\n")
     mesh.lose(["charged"])
-    require(mesh.client(service=1).ask("/pay?hang_up=1", "refund").status == 502, "the outcome was not lost")
-    export(["charged", 500])
-    time.sleep(1.1)
-    mesh.lose(["late"])
-    recipe(mesh)
-    assert sorted(entry["key"] for entry in mesh.json("ledger lost")["lost"]) == ["late", "refund"]
+    os.utime("charged.csv")
+    mesh.must("ledger lost > lost.txt")
+    results = [mesh.ctl(f"ledger resolve-all {words}")
+               for words in ("done charged.csv", "not-run lost.txt", "charged.csv --all-paths", "--service payments charged.csv")]
+    assert states(mesh, ["charged"]) == ["lost"]
+    assert all(result.code == 2 and "ledger lost --csv" in result.text for result in results), results
 
 
-def test_a_row_resolves_only_the_key_of_its_own_account():
-    mesh = Mesh(extra=ACCOUNTS).up()
-    require(mesh.ask(key="order-1", headers={"Account": "A"}).status == 200, "the payment failed")
-    mesh.lose(["order-1", "order-2", "order-3"], headers={"Account": "B"})
-    export(["order-1", "A", 500], ["order-2", "B", 500], ["order-3", "merchant 17", 500])
-    recipe(mesh)
-    assert states(mesh, ["order-1", "order-2", "order-3"], headers={"Account": "B"}) == ["freed", "done", "lost"]
-    assert mesh.ctl("ledger show order-2").code == 2, "without the account it would seem unused"
-
-
-def test_an_old_list_does_not_free_a_later_attempt():
+def test_an_old_list_does_not_resolve_a_later_attempt():
     mesh = Mesh().up()
-    mesh.lose(["pay", "other"])
-    export(["other", 500])
-    Path("keys.txt").write_text("pay\n")
-    require(recipe(mesh) == [0, 0, 0], "the recipe failed")
-    Path("picked.txt").write_text(Path("lost.txt").read_text().partition("\n")[2])
-    time.sleep(1.1)
     mesh.lose(["pay"])
-    for file in ("lost.txt", "picked.txt", "keys.txt"):
-        assert mesh.ctl(f"ledger resolve-all not-run {file}").code != 0, file
+    old = lost_list(mesh)
+    require(resolve_all(mesh, {"pay": "not-run"}).code == 0, "the key was not freed")
+    mesh.lose(["pay"])
+    for outcome in ("not-run", "done"):
+        save(old, {"pay": outcome}.get)
+        result = mesh.ctl("ledger resolve-all filled.csv")
+        assert result.code == 1 and "line 2: this id is not" in result.text
     assert states(mesh, ["pay"]) == ["lost"]
-    mesh.must("ledger lost | tail -n +2 > picked.txt")
-    assert mesh.ctl("ledger resolve-all not-run picked.txt").code == 0
+    assert resolve_all(mesh, {"pay": "not-run"}).code == 0
     assert states(mesh, ["pay"]) == ["freed"]
+    assert mesh.ctl("ledger resolve-all filled.csv").code == 1
+    assert states(mesh, ["pay"]) == ["200 replay"]
+
+
+def test_a_list_frees_no_key_that_it_cannot_show():
+    mesh, account = Mesh(extra=ACCOUNTS).up(), {"Account": "merchant-" * 60}
+    mesh.lose(["m\xfcller"], headers={"Account": "A"})
+    mesh.lose(["pay"], headers=account)
+    assert resolve_all(mesh, {"m\ufffdller": "not-run", "pay": "not-run"}).code == 1
+    assert len(lost_list(mesh)) == 2
 
 
 def test_the_commands_cover_a_former_scope():
@@ -105,8 +129,10 @@ def test_the_commands_cover_a_former_scope():
     assert mesh.must("ledger show paid --account A").startswith("answered")
     for key in ("before-0 --former-account ''", "after-0"):
         assert mesh.ctl(f"ledger resolve {key} not-run --account A --service api").code == 0
-    export(["paid", "A"], ["before-1", "A"], ["after-1", "A"])
-    assert recipe(mesh) == [0, 0, 0]
+    twins = [row["id"] for row in lost_list(mesh) if "after-1" in row["key"]]
+    Path("filled.csv").write_text("id,outcome\n{},done\n{},not-run\n".format(*twins))
+    assert mesh.ctl("ledger resolve-all filled.csv").code == 2
+    assert resolve_all(mesh, {"before-1": "done", "after-1": "done", "before-2": "not-run", "after-2": "not-run"}).code == 0
     for when in ("before", "after"):
         assert states(mesh, [f"{when}-{n}" for n in range(3)], **account) == ["freed", "done", "freed"]
 
@@ -137,33 +163,33 @@ def test_show_takes_an_account_as_a_request_has_it_or_refuses():
     assert [mesh.ctl(f"ledger show paid --account {words}").code for words in ("A --account P", "'shop: A'")] == [2, 2]
 
 
-@pytest.mark.open_bug("it asks every gateway for its successes, and to go on without one's could free a charged key")
-def test_the_recipe_works_just_after_a_gateway_has_frozen():
+def test_a_list_is_resolved_just_after_a_gateway_has_frozen():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
     mesh.lose(["charged"])
-    export(["charged", 500])
     mesh.signal_all("c1", signal.SIGSTOP)
-    assert mesh.ctl("ledger resolve-all done charged.csv").code == 0
+    assert resolve_all(mesh, {"charged": "done"}).code == 0
 
 
 def test_a_key_is_not_freed_while_a_silent_gateway_may_send_it():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
     require(mesh.ask(key="paid").status == 200, "the payment failed")
-    for key in ("pay-1", "pay-2"):
+    for key in ("pay-1", "pay-2", "pay-3"):
         background(mesh.client_of("c1").ask, "/pay?delay=100", key)
-    require(until(lambda: mesh.runs("pay-1") and mesh.runs("pay-2"), 10), "the requests did not arrive")
+    require(until(lambda: mesh.runs("pay-1") and mesh.runs("pay-2") and mesh.runs("pay-3"), 10), "the requests did not arrive")
     mesh.signal_all("c1", signal.SIGSTOP)
-    require(until(lambda: mesh.ctl("ledger lost").text.count("pay-") == 2, 40), "the outcomes are not lost")
-    export(["paid", 500])
-    assert recipe(mesh) == [0, 1, 1]
+    require(until(lambda: mesh.ctl("ledger lost").text.count("pay-") == 3, 40), "the outcomes are not lost")
+    assert "--stopped c1" in resolve_all(mesh, {"pay-2": "not-run"}).text
     assert "--stopped c1" in mesh.ctl("ledger resolve pay-1 not-run").text
-    assert mesh.ctl("ledger lost").text.count("pay-") == 2
+    assert mesh.ctl("ledger lost").text.count("pay-") == 3
+    os.rename("filled.csv", "early.csv")
     mesh.kill("c1")
+    assert resolve_all(mesh, {"pay-3": "not-run"}, "--stopped c1").code == 0
     assert mesh.ctl("ledger resolve pay-1 not-run --stopped c1").code == 0
     mesh.start("c1")
     mesh.await_ready()
-    assert recipe(mesh) == [0, 0, 0]
-    assert states(mesh, ["pay-1", "pay-2"]) == ["freed", "freed"]
+    assert "list it anew" in mesh.ctl("ledger resolve-all early.csv").text, "c1 might have woken and sent it before it ended"
+    assert resolve_all(mesh, {"pay-2": "not-run"}).code == 0
+    assert states(mesh, ["pay-1", "pay-2", "pay-3"]) == ["freed"] * 3
 
 
 def test_a_gateway_that_has_not_heard_of_a_new_one_calls_its_requests_running():
@@ -180,133 +206,6 @@ def test_a_gateway_that_has_not_heard_of_a_new_one_calls_its_requests_running():
     assert "still running at d1" in mesh.ctl("ledger resolve pay not-run").text
 
 
-def test_a_key_that_two_services_use_does_not_make_one_export_stand_for_both():
-    mesh = Mesh(services=[Service(), Service("refunds", 81)]).up()
-    for key in ("order-17", "refund-5"):
-        require(mesh.client(service=1).ask("/pay?hang_up=1", key).status == 502, "the outcome was not lost")
-    mesh.lose(["order-900", "unpaid"])
-    export(["order-17", 500], ["order-900", 500])  # the first is a payment that the ledger has forgotten
-    assert recipe(mesh) == [0, 2, 1]
-    assert len(mesh.json("ledger lost")["lost"]) == 4
-    mesh.ctl("ledger resolve-all done charged.csv --service payments")
-    mesh.ctl("ledger resolve-all not-run lost.txt")
-    assert states(mesh, ["order-900", "unpaid"]) == ["done", "freed"]
-    assert sorted(entry["key"] for entry in mesh.json("ledger lost")["lost"]) == ["order-17", "refund-5"]
-
-
-@pytest.mark.parametrize("gateway, is_killed", [("a1", False), ("c1", False), ("a1", True), ("c1", True)])
-def test_an_export_frees_nothing_that_was_running_when_it_was_made(gateway, is_killed):
-    """The commands ask a1, which knows of its own requests and of others' in different ways."""
-    mesh, exported = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up(), threading.Event()
-    require(mesh.ask(key="paid").status == 200, "the payment failed")
-    client = mesh.client_of(gateway)
-    mesh.handle_with(lambda request: (request.read_body(), (exported.wait(), request.hang_up()) if request.key else request.answer()))
-    background(client.ask, "/pay", "slow")
-    require(until(lambda: mesh.runs("slow"), 10), "the request did not arrive")
-    export(["paid", 500])
-    time.sleep(1)
-    if is_killed:
-        mesh.kill(gateway)
-        mesh.start(gateway)
-        mesh.await_ready()
-    exported.set()
-    require(until(lambda: "slow" in mesh.ctl("ledger lost").text, 20), "the outcome is not lost")
-    time.sleep(0.5)
-    assert recipe(mesh) == [0, 1, 1]
-    export(["paid", 500])
-    assert recipe(mesh) == [0, 0, 0]
-
-
-def test_an_export_that_lacks_an_origin_frees_nothing_there():
-    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
-    paid, client = [f"paid-{n}" for n in range(30)], mesh.client_of("a1")
-    require(all(client.ask(key=key).status == 200 for key in paid), "the payments failed")
-    for gateway, key in (("a1", "unpaid"), ("c1", "charged")):
-        require(mesh.client_of(gateway).ask("/pay?hang_up=1", key).status == 502, "the outcome was not lost")
-    time.sleep(0.5)
-    export(*([key, 500] for key in paid))
-    recipe(mesh)
-    assert [entry["key"] for entry in mesh.json("ledger lost")["lost"]] == ["charged"]
-
-
-def test_a_key_that_a_spreadsheet_has_rewritten_stays_lost():
-    mesh = Mesh().up()
-    saved = {"1879012345678901234": "1879012345678900000", "7-2031": "Jul-31", "2027-01-07 05:21:09": "1/7/2027 5:21", "1001.10": "1001.1",
-             "123456e7": "1.23E+12", "-Xq3ab": "#NAME?", "merchant-7-subscription-renewal": "merchant-7-subscription-re..."}
-    mesh.lose(["charged", "2027-0042", *saved])
-    export(*([key, 500] for key in ["charged", *saved.values()]))
-    recipe(mesh)
-    assert states(mesh, ["charged", "2027-0042", *saved]) == ["done", "freed"] + ["lost"] * len(saved)
-
-
-def test_a_fresh_copy_of_an_old_export_frees_nothing():
-    mesh = Mesh().up()
-    require(all(mesh.ask(key=key).status == 200 for key in ("monday", "tuesday")), "the payments failed")
-    mesh.lose(["charged", "unpaid"])
-    export(["monday", 500])
-    assert recipe(mesh) == [0, 1, 1]
-    assert states(mesh, ["charged", "unpaid"]) == ["lost", "lost"]
-    export(["monday", 500], ["tuesday", 500], ["charged", 500])
-    assert recipe(mesh) == [0, 0, 0]
-    assert states(mesh, ["charged", "unpaid"]) == ["done", "freed"]
-
-
-def test_a_short_export_that_lacks_an_origin_frees_nothing_there():
-    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
-    for gateway, key in (("a1", "unpaid"), ("c1", "charged")):
-        client = mesh.client_of(gateway)
-        require(client.ask(key=f"paid-at-{gateway}").status == 200, "the payment failed")
-        require(client.ask("/pay?hang_up=1", key).status == 502, "the outcome was not lost")
-    time.sleep(0.5)
-    export(["paid-at-a1", 500])
-    recipe(mesh)
-    assert [entry["key"] for entry in mesh.json("ledger lost")["lost"]] == ["charged"]
-
-
-def test_a_key_that_is_cut_short_or_respelled_stays_lost():
-    mesh = Mesh().up()
-    saved = {"order-1234567": "order-12", "tom&jerry": "tom&amp;jerry", "refund-7": "726566756E642D37"}
-    mesh.lose(["charged", "unpaid", *saved])
-    export(*([key, 500] for key in ["charged", *saved.values()]))
-    recipe(mesh)
-    assert states(mesh, ["charged", "unpaid", *saved]) == ["done", "freed"] + ["lost"] * len(saved)
-
-
-def test_an_export_frees_nothing_whose_end_the_asked_gateway_has_missed():
-    mesh, exported = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up(), threading.Event()
-    require(mesh.ask(key="paid").status == 200, "the payment failed")
-    client = mesh.client_of("c1")
-    mesh.handle_with(lambda request: (request.read_body(), (exported.wait(), request.hang_up()) if request.key else request.answer()))
-    background(lambda: client.ask("/pay", "slow", timeout=30))
-    require(until(lambda: mesh.runs("slow"), 10), "the request did not arrive")
-    time.sleep(1.1)
-    export(["paid", 500])
-    cut("a1")
-    time.sleep(3)
-    exported.set()
-    time.sleep(1)
-    heal("a1")
-    mesh.await_ready()
-    require(until(lambda: "slow" in mesh.ctl("ledger lost").text, 20), "the outcome is not lost")
-    recipe(mesh)
-    assert "slow" in mesh.ctl("ledger lost").text
-
-
-def test_an_export_frees_nothing_of_a_service_that_took_the_name_of_its_own():
-    mesh = Mesh(services=[Service("api")]).up()
-    mesh.services, mesh.extra = [Service("api-v1"), Service("api", 81)], '[gateway.service.api-v1]\nformer_name = "api"\n'
-    mesh.init()
-    mesh.reload()
-    mesh.await_service()
-    mesh.lose(["charged-at-v1"])
-    require(mesh.client(service=1).ask("/pay?hang_up=1", "charged-at-v2").status == 502, "the outcome was not lost")
-    time.sleep(1.1)
-    export(["charged-at-v1", 500])
-    for words in ("lost > lost.txt", "resolve-all done charged.csv --service api-v1", "resolve-all not-run lost.txt"):
-        mesh.ctl(f"ledger {words}")
-    assert [entry["key"] for entry in mesh.json("ledger lost")["lost"]] == ["charged-at-v2"]
-
-
 def test_a_gateway_that_is_cut_off_does_not_replay_an_error_that_was_set_aside():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
     near, far = mesh.client_of("a1"), mesh.client_of("c1")
@@ -316,34 +215,6 @@ def test_a_gateway_that_is_cut_off_does_not_replay_an_error_that_was_set_aside()
     require(until(lambda: mesh.ctl("ledger resolve pay not-run").code == 0, 10), "the key was not freed")
     require(until(lambda: near.ask(key="pay").status == 200, 10), "the retry did not run")
     assert far.ask(key="pay").label in ("503 ledger_unavailable", "200 replay")
-
-
-def test_an_export_frees_nothing_that_was_running_although_many_were_lost_after_it():
-    mesh, ends = Mesh().up(), {"slow": threading.Event(), "last": threading.Event()}
-    require(mesh.ask(key="paid").status == 200, "the payment failed")
-    mesh.handle_with(lambda request: (request.read_body(), request.key in ends and ends[request.key].wait(),
-                                      request.hang_up() if request.key else request.answer()))
-
-    def begin(key):
-        background(mesh.ask, "/pay", key)
-        require(until(lambda: mesh.runs(key), 10), "the request did not arrive")
-
-    def lose(keys):
-        client = mesh.client()
-        require(all(client.ask(key=key).status == 502 for key in keys), "an outcome was not lost")
-    begin("slow")
-    time.sleep(1.1)
-    export(["paid", 500])
-    time.sleep(1.1)
-    ends["slow"].set()
-    require(until(lambda: "slow" in mesh.ctl("ledger lost").text, 10), "the outcome is not lost")
-    lose(f"other-{n}" for n in range(1100))
-    begin("last")
-    lose(["overtakes-1", "overtakes-2"])
-    ends["last"].set()
-    time.sleep(0.5)
-    recipe(mesh)
-    assert "slow" in mesh.ctl("ledger lost").text
 
 
 def test_a_supplied_answer_goes_to_no_other_long_request():
@@ -362,9 +233,8 @@ def test_resolve_frees_no_other_accounts_key_from_before_a_change():
     mesh.reload()
     mesh.await_service()
     mesh.ctl("ledger resolve order-1 not-run --account B")
-    export(["order-1", "B"])
-    mesh.ctl("ledger resolve-all not-run charged.csv")
-    mesh.ctl("ledger resolve order-1 done --answer charged.csv --account B")
+    assert "every account" in lost_list(mesh)[0]["note"]
+    mesh.ctl("ledger resolve order-1 done --answer lost.csv --account B")
     assert mesh.ask(key="order-1", **account).label == "409 key_outcome_lost"
     assert mesh.runs("order-1") == 1
 
@@ -384,6 +254,7 @@ def test_a_frozen_gateway_must_be_declared_stopped_even_after_it_is_removed():
     mesh.await_ready()
     require(until(lambda: mesh.ctl("ledger show pay").text.startswith("lost"), 30), "the key is not lost")
     assert "--stopped" in mesh.ctl("ledger resolve pay not-run").text
+    assert "--stopped" in resolve_all(mesh, {"pay": "not-run"}).text
     mesh.kill("a2")
     assert mesh.ctl("ledger resolve pay not-run --stopped unknown").code == 0
 
@@ -402,141 +273,10 @@ def test_a_resolve_that_is_read_late_frees_no_later_attempt():
     assert not until(lambda: mesh.ctl("ledger show pay").text.startswith("unused"), 3)
 
 
-def test_an_old_export_with_only_lost_keys_frees_nothing():
-    mesh = Mesh().up()
-    mesh.lose(["monday"])
-    require(mesh.ask(key="tuesday").status == 200, "the payment failed")
-    mesh.lose(["charged"])
-    export(["monday", 500])
-    recipe(mesh)
-    assert states(mesh, ["monday", "charged"]) == ["done", "lost"]
-
-
-@pytest.mark.open_bug("until another request succeeds, that copy has the bytes and the time of an export that is made after a request that never ran")
-def test_a_copy_of_an_export_from_just_before_the_loss_frees_nothing():
-    mesh = Mesh().up()
-    require(mesh.ask(key="paid").status == 200, "the payment failed")
-    export(["paid", 500])
-    mesh.lose(["charged"])
-    os.utime("charged.csv")
-    recipe(mesh)
-    assert states(mesh, ["charged"]) == ["lost"]
-
-
-def test_a_copy_of_an_export_frees_nothing_once_a_later_payment_has_succeeded():
-    mesh, first, second = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, extra=ACCOUNTS).up(), {"Account": "A"}, {"Account": "B"}
-    require(mesh.client_of("c1").ask(key="order-1", headers=first).status == 200, "the payment failed")
-    mesh.lose(["charged", "unpaid"], headers=first)
-    time.sleep(1.5)
-    require(mesh.client_of("c1").ask(key="order-1", headers=second).status == 200, "the payment failed")
-    export(["order-1", "A"])
-    assert recipe(mesh) == [0, 1, 1]
-    assert states(mesh, ["charged", "unpaid"], headers=first) == ["lost", "lost"]
-    export(["order-1", "A"], ["charged", "A"], ["order-1", "B"])
-    assert recipe(mesh) == [0, 0, 0]
-    assert states(mesh, ["charged", "unpaid"], headers=first) == ["done", "freed"]
-
-
-def test_a_later_payment_dates_an_export_although_its_key_is_quoted():
-    mesh = Mesh().up()
-    mesh.lose(['"unpaid"'])
-    require(mesh.ask(key='"later"').status == 200, "the payment failed")
-    export(['"later"', 500])
-    assert recipe(mesh) == [0, 0, 0]
-    assert states(mesh, ['"unpaid"']) == ["freed"]
-
-
-def test_an_export_that_lacks_a_path_with_ids_frees_nothing_there():
-    mesh = Mesh().up()
-    require([mesh.ask(path, key).status for path, key in (("/orders/16/capture", "captured"), ("/pay", "paid"))] == [200, 200], "no answers")
-    require(mesh.ask("/orders/17/capture?hang_up=1", "unpaid").status == 502, "the outcome was not lost")
-    require(until(lambda: "unpaid" in mesh.ctl("ledger lost").text, 10), "the outcome is not listed")
-    time.sleep(0.5)
-    export(["paid", 500])
-    assert recipe(mesh) == [0, 1, 1]
-    export(["captured", 500])
-    assert recipe(mesh, "--all-paths") == [0, 1, 1], "it lacks the last success"
-    export(["captured", 500], ["paid", 500])
-    assert recipe(mesh) == [0, 1, 1], "nothing shows that the two captures are one route"
-    assert recipe(mesh, "--all-paths") == [0, 0, 0]
-
-
-def test_an_export_frees_nothing_at_a_path_where_nothing_has_succeeded():
-    mesh = Mesh().up()
-    require(mesh.ask(key="paid").status == 200, "the payment failed")
-    require(mesh.ask("/refund?hang_up=1", "refunded").status == 502, "the outcome was not lost")
-    mesh.lose(["unpaid"])
-    export(["paid", 500])
-    recipe(mesh)
-    assert [entry["key"] for entry in mesh.json("ledger lost")["lost"]] == ["refunded"]
-
-
-def test_an_export_that_lacks_a_path_whose_ids_have_no_digit_frees_nothing_there():
-    mesh = Mesh().up()
-    require([mesh.ask(path, key).status for path, key in (("/shops/acme/capture", "captured"), ("/pay", "paid"))] == [200, 200], "no answers")
-    require(mesh.ask("/shops/zenith/capture?hang_up=1", "charged").status == 502, "the outcome was not lost")
-    require(until(lambda: "charged" in mesh.ctl("ledger lost").text, 10), "the outcome is not listed")
-    time.sleep(0.5)
-    export(["paid", 500])
-    recipe(mesh)
-    mesh.ask("/shops/zenith/capture?hang_up=1", "charged")
-    assert mesh.runs("charged") == 1
-
-
-def test_a_look_alike_does_not_stand_for_the_last_success():
-    mesh, first, second = Mesh(extra=ACCOUNTS).up(), {"Account": "A"}, {"Account": "B"}
-    require([mesh.ask(key="1001", headers=account).status for account in (first, second)] == [200, 200], "the payments failed")
-    mesh.lose(["charged"], headers=second)
-    export(["1001", "A", 500], ["1001-capture", "B", 500], ["order-7", "B", 1001])
-    assert recipe(mesh) == [0, 1, 1]
-    export(["1001", "B", 500])
-    assert recipe(mesh) == [0, 0, 0]
-
-
-def test_an_old_export_frees_nothing_where_payments_are_answered_with_303():
-    mesh = Mesh().up()
-    mesh.lose(["monday"])
-    require(mesh.ask("/pay?status=303", "tuesday").status == 303, "the payment failed")
-    mesh.lose(["charged"])
-    export(["monday", 500])
-    recipe(mesh)
-    assert states(mesh, ["charged"]) == ["lost"]
-
-
 def test_a_long_account_is_listed_whole():
     mesh, account = Mesh(extra=ACCOUNTS).up(), "merchant-" * 20
-    require(mesh.ask(key="paid", headers={"Account": account}).status == 200, "the payment failed")
     mesh.lose(["pay"], headers={"Account": account})
-    assert [(entry["account"], entry["prior_key"]) for entry in mesh.json("ledger lost")["lost"]] == [(account, "paid")]
-
-
-CLOCK_AHEAD = """
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec* time) {
-  const int result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME) time->tv_sec += 600;
-  return result;
-}
-"""
-
-
-def test_an_old_export_frees_nothing_when_the_operators_clock_is_ahead():
-    mesh = Mesh().up()
-    Path("ahead.c").write_text(CLOCK_AHEAD)
-    sh("cc -shared -fPIC -o ahead.so ahead.c")
-    mesh.program = f"env LD_PRELOAD=./ahead.so {mesh.program}"
-
-    def export_ahead():
-        export(["paid", 500])
-        os.utime("charged.csv", (time.time() + 600,) * 2)
-    require(mesh.ask(key="paid").status == 200, "the payment failed")
-    export_ahead()
-    mesh.lose(["pay"])
-    assert recipe(mesh) == [0, 1, 1]
-    export_ahead()
-    assert recipe(mesh) == [0, 0, 0]
+    assert [entry["account"] for entry in mesh.json("ledger lost")["lost"]] == [account]
 
 
 def test_the_commands_find_a_request_that_followed_a_redirect():
@@ -545,8 +285,7 @@ def test_the_commands_find_a_request_that_followed_a_redirect():
     mesh.lose(keys)
     assert mesh.must("ledger show by-hand").startswith("lost")
     mesh.must("ledger resolve by-hand not-run")
-    export(["charged", 500])
-    assert recipe(mesh) == [0, 0, 0]
+    assert resolve_all(mesh, {"charged": "done", "unpaid": "not-run"}).code == 0
     assert {mesh.ask("/old?status=307", key).label for key in keys} == {"307 replay"}
     assert states(mesh, keys) == ["done", "freed", "freed"]
 

@@ -1,12 +1,16 @@
-#include "rules/list_rows.hpp"
+#include "base/csv.hpp"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "rules/words.hpp"
 
-namespace seawall::rules {
+namespace seawall::csv {
 namespace {
+
+constexpr std::string_view kSpaces = " \t\n\v\f\r";
 
 /// The place behind the quote that closes the one at `opening`, or npos.
 size_t behind_quoted(std::string_view text, size_t opening) {
@@ -25,7 +29,7 @@ std::optional<Row> Rows::next() {
   line_ += 1 + std::ranges::count(text, '\n');
   rest_.remove_prefix(std::min(length + 1, rest_.size()));
   text.remove_prefix(std::min(text.size(), text.find_first_not_of(' ')));
-  return Row{line, trim_end(text)};
+  return Row{line, text.substr(0, text.find_last_not_of(kSpaces) + 1)};
 }
 
 size_t Rows::row_length() const {
@@ -37,7 +41,7 @@ size_t Rows::row_length() const {
     if (rest_[i] != '"' || !starts_field) continue;
     const size_t end = behind_quoted(rest_, i);
     const bool has_more = end < rest_.size();
-    if (may_be_comment) {
+    if (has_comments_ && may_be_comment) {
       // A comment need not close its quotes, so only a field between two like separators counts,
       // or the last of a row whose first is empty.
       const bool ends_row = has_more ? rest_[end] == '\n' : end == rest_.size();
@@ -52,21 +56,35 @@ size_t Rows::row_length() const {
   return rest_.size();
 }
 
-Fields split(std::string_view row, std::string_view separators) {
-  Fields fields;
+std::vector<std::string_view> split(std::string_view row, std::string_view separators) {
+  std::vector<std::string_view> cells;
   bool quoted = false;
   size_t start = 0;
   for (size_t i = 0; i <= row.size(); ++i) {
     if (i < row.size() && row[i] == '"') quoted = !quoted;
     if (i < row.size() && (quoted || separators.find(row[i]) == std::string_view::npos)) continue;
-    std::string_view field = row.substr(start, i - start);
-    field = trim(field.substr(0, field.find('#')));
-    if (field.size() >= 2 && field.front() == '"' && field.back() == '"')
-      field = field.substr(1, field.size() - 2);
-    fields.push_back(trim(field));
+    cells.push_back(row.substr(start, i - start));
     start = i + 1;
   }
-  return fields;
+  return cells;
 }
 
-}  // namespace seawall::rules
+std::string_view inside(std::string_view cell) {
+  cell.remove_prefix(std::min(cell.size(), cell.find_first_not_of(kSpaces)));
+  cell = cell.substr(0, cell.find_last_not_of(kSpaces) + 1);
+  return cell.size() >= 2 && cell.front() == '"' && cell.back() == '"' ? cell.substr(1, cell.size() - 2)
+                                                                       : cell;
+}
+
+std::string unquote(std::string_view cell) {
+  const std::string_view text = inside(cell);
+  const bool had_quotes = std::string_view(cell.begin(), text.begin()).ends_with('"');
+  return had_quotes ? absl::StrReplaceAll(std::string(text), {{R"("")", R"(")"}}) : std::string(text);
+}
+
+std::string quote(const std::string& text) {
+  if (text.find_first_of(",;\t|\"\r\n") == std::string::npos) return text;
+  return '"' + absl::StrReplaceAll(text, {{R"(")", R"("")"}}) + '"';
+}
+
+}  // namespace seawall::csv
