@@ -1,5 +1,7 @@
 # A command to a new, empty store was confirmed and then lost
 
+**Superseded:** [only an operator founds a store](founding.md).
+
 **Found by** the developers, by reading. A controller was replaced by mistake, and confirmed `steering freeze` while the gateway was down. It restarted, the former controller returned, and the mode was `auto`.
 
 **Cause.** A command [adopts the new store](bug-stray-founding-empties-the-store.md), but its answer did not wait until a gateway had noted that.

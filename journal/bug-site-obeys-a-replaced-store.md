@@ -1,4 +1,6 @@
-# A site that hears only a replaced store takes its plan (open)
+# A site that hears only a replaced store takes its plan
+
+**Superseded:** [only an operator founds a store](founding.md).
 
 **Found by** the developers, by reading. It needs a forced store, the abandoned one still running, and a site that has restarted or has not heard the new leader for 10 s.
 

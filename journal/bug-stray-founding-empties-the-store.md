@@ -1,5 +1,7 @@
 # A controller that had run alone emptied the store
 
+**Superseded:** [only an operator founds a store](founding.md).
+
 **Found by** a model tester. To move a lone controller, the operator first wrote the new one in place of the old, started it, and then put both in `mesh.toml`. The old one dropped the only copy of the rules.
 
 **Cause.** The new one had founded an empty store, and a later founding outranked all.

@@ -1,5 +1,7 @@
 # A gateway that had lost its disk made an empty store win
 
+**Superseded:** [only an operator founds a store](founding.md).
+
 **Found by** a model tester. A controller was replaced by mistake, a gateway lost its disk meanwhile, and the controller came back. Its rules went to `etcd.replaced`, and the log stayed on hold.
 
 **Cause.** A gateway without a [former mark](bug-stray-founding-empties-the-store.md) looked like one that had heard of the adoption.

@@ -10,6 +10,8 @@
  * absent to the others while it runs, which covers pauses and partitions. One disk may go back to an earlier state,
  * once, and forget its promise: a controller's or a gateway's. Beside that, one gateway's may be emptied.
  *
+ * The store has been founded, and is not founded or forced again: only an operator does either, and accepts the loss.
+ *
  * Time is used thus:
  *   - A write witnessed promptly is witnessed before a controller that restarted since it began asks for testimony.
  *   - A member that is still alone in its epoch gives up once the others are absent or have promised a later one.

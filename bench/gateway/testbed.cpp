@@ -132,6 +132,8 @@ void Testbed::start_seawall(const Path& program, Mesh mesh) {
                     folder / "run" / name, role}};
   };
   start("controller", origin_, node("controller", "controller"));
+  // A release before 0.4.0, which may be measured for comparison, refuses the command and needs none.
+  origin_.visit([&] { run(node("admin", "found")); });
   for (int origin = 0; origin < mesh.origins; ++origin) {
     const NetworkNamespace& network = add_origin(origin, mesh.claim * (origin + 1) / 2);
     for (int gateway = 0; gateway < mesh.gateways; ++gateway) {

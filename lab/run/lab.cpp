@@ -180,6 +180,7 @@ void Lab::start_mesh() {
     for (const Instant end = Clock::now() + 1s; Clock::now() < end;) tick();
     return world_.end_start_up();
   }
+  if (options_.placement.machine == 0) world_.console().run({"found"});
   wait_for(
       [&] {
         const auto silent = silent_sites();

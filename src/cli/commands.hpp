@@ -10,6 +10,7 @@ namespace seawall::cli {
 
 void add_init_command(CLI::App& app, Context& context);
 void add_daemon_commands(CLI::App& app, Context& context);
+void add_found_command(CLI::App& app, Context& context);
 void add_restart_command(CLI::App& app, Context& context);
 void add_status_command(CLI::App& app, Context& context);
 void add_rules_commands(CLI::App& app, Context& context);

@@ -61,6 +61,7 @@ int main(int argc, char** argv) {
       "Every command takes --json and --config. The exit code is 1 for a failure, and 2 for bad input.");
   cli::add_init_command(app, context);
   cli::add_daemon_commands(app, context);
+  cli::add_found_command(app, context);
   cli::add_status_command(app, context);
   cli::add_rules_commands(app, context);
   cli::add_restart_command(app, context);

@@ -2,15 +2,12 @@
 
 #include "base/error.hpp"
 #include "rules/backup.hpp"
+#include "store/founding.hpp"
 
 namespace seawall::controller {
 namespace {
 
 constexpr std::string_view kNodesPrefix = "/v1/nodes/";
-constexpr const char* kNotAdopted =
-    "the command has run, but this store is new, and the gateways did not confirm that it replaces the "
-    "former "
-    "one; bring them back, and repeat the command";
 
 void pass_to_node(node::Node& node, http::Request request, const http::Respond& respond) {
   const size_t end = std::min(request.path.find('/', kNodesPrefix.size()), request.path.size());
@@ -33,7 +30,8 @@ http::Response expand(http::Response response) {
 }
 
 bool is_answered_here(std::string_view path) {
-  return !path.starts_with("/v1/") || path == "/v1/status" || path == "/v1/node" || path == "/v1/reload";
+  return !path.starts_with("/v1/") || path == "/v1/status" || path == "/v1/node" || path == "/v1/reload" ||
+         path == store::kFoundingPath;
 }
 
 }  // namespace
@@ -48,17 +46,11 @@ void route_calls(node::Node& node, store::Store& store) {
         respond(http::Response::error(503, store::kUnsafeToWrite));
         return true;
       }
-      // The rule log adopts it once it can acknowledge.
-      const bool adopts = request.method != "GET" && !request.path.starts_with("/v1/rules");
-      node.call_api(*leader, request, [&store, adopts, respond](http::Response response) {
-        if (!adopts || response.status / 100 != 2) return respond(expand(std::move(response)));
-        store.adopt_founding([respond, response](bool is_adopted) {
-          respond(is_adopted ? response : http::Response::error(503, kNotAdopted));
-        });
-      });
+      node.call_api(*leader, request,
+                    [respond](http::Response response) { respond(expand(std::move(response))); });
     } else {
-      respond(
-          http::Response::error(503, "the controllers have no leader; `seawall status` shows which are up"));
+      respond(http::Response::error(503,
+                                    "the controllers have no leader; `seawall status` shows what they lack"));
     }
     return true;
   });

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "config/key_scope.hpp"
+#include "identity/founding_permit.hpp"
 #include "identity/profile.hpp"
 
 namespace seawall::identity {
@@ -113,6 +114,7 @@ class Authority {
     make_authority({mesh, "authority", mesh}).write(folder_ / "ca");
     make_secret(files::kLedgerKey);
     write_file(folder_ / files::kRevoked, "");
+    FoundingPermit(folder_.parent_path()).issue();
   }
 
   /// A new secret or an empty list in place of a lost one would be handed to nodes that have the old.

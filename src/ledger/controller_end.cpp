@@ -124,6 +124,9 @@ PlacementInputs ControllerEnd::inputs() const {
   for (const auto& [ledger, reach] : ledgers_) {
     if (is_recent(reach, node_.config().ledger.retention)) inputs.ledgers.insert(ledger);
   }
+  // The store that this one replaces may have had a ledger, of which no disk is left.
+  if (station_.roster().histories().empty() && store_.epoch().replaces_another())
+    inputs.ledgers.insert(store_.epoch().founded_ms);
   for (const auto& [node, heard] : heard_) {
     if (station_.reachable(node) && Clock::now() - heard.at < kReportLifetime)
       inputs.healths[node] = heard.health;

@@ -121,7 +121,6 @@ void ControllerLogic::judge_claims(Instant now) {
     if (claims_.are_enough()) leader_->note_checked();
     return;
   }
-  surroundings_.store.adopt_founding([](bool) {});  // The marks of later writes carry it.
   // A site that followed an abandoned store needs a snapshot above its number. Each gets one such in a term.
   for (const NodeId site : setup_.sites) {
     const Version highest = claims_.highest_at(site);

@@ -45,6 +45,11 @@ Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Dur
     if (!witnessed) return Entrance::wait;
     if (lacks_writes(longest)) return Entrance::outdated;
   }
+  if (longest.disk == Extent{}) {
+    if (!std::ranges::all_of(all, &Standing::is_blank)) return Entrance::wait;
+    if (proposes) return Entrance::resume;
+    return count(Phase::proposing) == 0 ? Entrance::found : Entrance::wait;
+  }
   if (longest.controller == own.controller) return proposes ? Entrance::resume : Entrance::propose;
 
   // Those with longer logs may never propose. If they do not promise either, they count as absent.
@@ -54,14 +59,6 @@ Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Dur
       count(Phase::proposing) == 0 && stalled >= kElectionGrace + static_cast<int>(ahead) * kTurn;
   return has_turn && present.size() - ahead >= majority && witnessed && !lacks_writes(own) ? Entrance::propose
                                                                                            : Entrance::wait;
-}
-
-bool is_stray(Epoch epoch, std::span<const Standing> all, Epoch witnessed) {
-  return !epoch.is_forced && !epoch.follows_forcing && epoch.founded_ms > witnessed.founded_ms &&
-         std::ranges::any_of(all, [&](const Standing& one) {
-           return one.phase != Phase::absent && one.promised.founded_ms == witnessed.founded_ms &&
-                  one.disk != Extent{};
-         });
 }
 
 }  // namespace seawall::store

@@ -37,11 +37,19 @@ struct Standing {
   std::optional<Extent> disk;
   Epoch promised;
   bool is_foreign = false;  ///< Its data was written under another authority.
+
+  [[nodiscard]] bool has_store() const {
+    const bool runs_etcd = phase != Phase::absent && phase != Phase::waiting && phase != Phase::proposing;
+    return runs_etcd || disk > Extent{};
+  }
+  /// A disk that cannot be read is not blank.
+  [[nodiscard]] bool is_blank() const { return disk && !has_store(); }
 };
 
 enum class Entrance : std::uint8_t {
   wait,
   outdated,  ///< Wait, because an absent controller has more than any that is present.
+  found,     ///< Every disk is blank. Propose, but only on the operator's order (founding.hpp).
   propose,
   resume,
   rejoin,
@@ -51,10 +59,5 @@ enum class Entrance : std::uint8_t {
 /// none serving. `witnessed` is the gateways' testimony, if there is one.
 Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Duration stalled,
                          std::optional<Extent> witnessed);
-
-/// Whether `epoch` is of a store that was founded beside the real one: later than the `witnessed` one, which
-/// a present controller still holds. A founding that is not forced takes every disk to be empty, so this one
-/// was made under another list of controllers, and outranks nothing.
-bool is_stray(Epoch epoch, std::span<const Standing> all, Epoch witnessed);
 
 }  // namespace seawall::store

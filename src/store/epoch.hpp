@@ -15,8 +15,10 @@ struct Epoch {
   std::uint64_t resumed_ms = 0;
   config::NodeId by;
   bool is_forced = false;
-  bool follows_forcing = false;  ///< It resumes a store that began with a forced epoch.
+  bool follows_forcing = false;  ///< Its store was forced, founded by force, or another authority's.
 
+  /// Whether the mesh may have had a store before this one, with writes that this one lacks.
+  [[nodiscard]] bool replaces_another() const { return is_forced || follows_forcing; }
   auto operator<=>(const Epoch&) const = default;
 };
 

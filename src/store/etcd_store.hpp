@@ -19,9 +19,9 @@ class EtcdStore final : public Store {
   void on_leadership(std::function<void(std::optional<Term>)> handler) override;
   [[nodiscard]] std::optional<Term> term() const override { return term_; }
   [[nodiscard]] Term first_term() const override { return {member_.epoch().resumed_ms}; }
+  [[nodiscard]] Epoch epoch() const override { return member_.epoch(); }
   [[nodiscard]] std::optional<config::NodeId> leader() const override { return member_.leader(); }
   void read(const std::string& prefix, std::function<void(std::optional<std::vector<Entry>>)> done) override;
-  void adopt_founding(std::function<void(bool)> done) override { member_.adopt_founding(std::move(done)); }
   [[nodiscard]] bool takes_writes() const override { return member_.can_confirm(); }
   void write(Term term, Write write, std::function<void(bool committed)> done) override;
 

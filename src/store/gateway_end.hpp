@@ -8,18 +8,6 @@
 
 namespace seawall::store {
 
-/// What a gateway keeps.
-struct KeptMarks {
-  Mark newest;
-  Mark former;  ///< As in Witnesses::hear(), as is the next.
-  bool is_first = false;
-
-  /// Takes a leader's mark, unless it is behind.
-  void take(Mark mark);
-  void adopt(std::uint64_t founded_ms);
-  bool operator==(const KeptMarks&) const = default;
-};
-
 class GatewayEnd {
  public:
   explicit GatewayEnd(node::Node& node);
@@ -37,8 +25,8 @@ class GatewayEnd {
   mesh::Mesh& mesh_;
   Path file_;
   std::uint64_t authority_;
-  KeptMarks saved_;
-  KeptMarks kept_;
+  Mark saved_;
+  Mark kept_;
   Question brought_newest_;
   bool is_saving_ = false;
   bool is_failing_ = false;

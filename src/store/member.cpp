@@ -20,7 +20,6 @@ constexpr Duration kForcingTime = 10s;
 constexpr Duration kLongestStart = 120s;
 /// A controller whose etcd does not start from its disk seems absent for this long, so that another may try.
 constexpr Duration kSilence = 15s;
-constexpr Duration kAdoptionPatience = 3s;
 constexpr Duration kProbeInterval = 1s;
 /// Longer than etcd takes to give up on one read.
 constexpr Duration kProbePatience = 10s;
@@ -50,6 +49,7 @@ Member::Member(node::Node& node, Force force)
       prober_(node.loop(), 1),
       bridge_(node, sockets_),
       own_{node.self().id, Phase::waiting, disk_.extent(), disk_.promised(), disk_.is_foreign()},
+      founding_(node),
       last_unstalled_(Clock::now()),
       ticker_(node.loop(), kStepInterval, [this](Instant now) { step(now); }) {
   node.mesh().on_receive(mesh::Topic::store, std::bind_front(&Member::receive, this));
@@ -79,27 +79,6 @@ void Member::witness(Mark mark, Stake stake, Instant began, std::function<void(P
   const Instant now = Clock::now();
   witnesses_.await(mark, began, now, std::move(done), stake);
   ask_gateways(now);
-}
-
-void Member::adopt_founding(std::function<void(bool)> done) {
-  const Instant now = Clock::now();
-  if (status_ && witnesses_.adopted() != epoch().founded_ms) {
-    witnesses_.adopt(epoch().founded_ms);
-    ask_gateways(now);
-  }
-  if (!witnesses_.may_give_way(epoch())) return done(true);
-  adoptions_.push_back({epoch(), now + kAdoptionPatience, std::move(done)});
-}
-
-void Member::settle_adoptions(Instant now) {
-  for (Adoption& one : std::exchange(adoptions_, {})) {
-    const bool is_settled = !witnesses_.may_give_way(one.epoch);
-    if (is_settled || now > one.until) {
-      one.done(is_settled && one.epoch.founded_ms == witnesses_.adopted());
-    } else {
-      adoptions_.push_back(std::move(one));
-    }
-  }
 }
 
 void Member::give_up_damaged_data(const std::string& key) {
@@ -138,8 +117,7 @@ std::string_view Member::describe() const {
 void Member::receive(const mesh::Peer& from, ByteView payload) {
   if (from.role == config::Role::gateway) {
     if (const auto answer = mesh::decode<wire::MarkExchange>(payload))
-      witnesses_.hear(from.id, from_wire(answer->mark()), Instant(answer->asked_ns() * 1ns), Clock::now(),
-                      from_wire(answer->former()), answer->is_first());
+      witnesses_.hear(from.id, from_wire(answer->mark()), Instant(answer->asked_ns() * 1ns), Clock::now());
   }
   if (from.role != config::Role::controller) return;
   const auto envelope = mesh::decode<wire::Envelope>(payload);
@@ -177,23 +155,12 @@ void Member::send_beacons() {
 }
 
 void Member::ask_gateways(Instant now) {
-  std::set<std::uint64_t> held;
-  for (const Standing& one : heard_standings(now)) {
-    if (one.promised != Epoch{} && one.disk != Extent{} && !one.is_foreign)
-      held.insert(one.promised.founded_ms);
-  }
-  witnesses_.set_held(std::move(held));
   wire::MarkExchange question;
-  question.set_adopted_founding(witnesses_.adopted());
   question.set_asked_ns(now.time_since_epoch() / 1ns);
-  const std::string bare = question.SerializeAsString();
-  // A stray store's mark would make it the witnessed one, so a gateway gets none until it has shown its own.
-  const auto witnessed = witnesses_.newest_epoch();
-  const bool strays = witnessed && is_stray(epoch(), heard_standings(now), *witnessed);
   // A former leader's mark would pass for proof at a gateway that has lost its disk.
-  if (leads_etcd() && witnesses_.committed().epoch == epoch() && !strays)
+  if (leads_etcd() && witnesses_.committed().epoch == epoch())
     *question.mutable_mark() = to_wire(witnesses_.committed());
-  const std::string marked = question.SerializeAsString();
+  const std::string payload = question.SerializeAsString();
   std::vector<config::NodeId> gateways;
   size_t reachable = 0;
   for (const config::Gateway* gateway : node_.config().gateways()) {
@@ -201,8 +168,7 @@ void Member::ask_gateways(Instant now) {
     const mesh::Peer* peer = node_.mesh().find_peer(gateway->id);
     if (peer == nullptr) continue;
     reachable += peer->reachable ? 1 : 0;
-    node_.mesh().send_datagram(gateway->id, mesh::Topic::store,
-                               as_bytes(witnesses_.has_heard(gateway->id) ? marked : bare));
+    node_.mesh().send_datagram(gateway->id, mesh::Topic::store, as_bytes(payload));
   }
   witnesses_.set_gateways(std::move(gateways));
   witnesses_.set_controllers(node_.config().controllers.size());
@@ -210,20 +176,6 @@ void Member::ask_gateways(Instant now) {
 }
 
 std::vector<Standing> Member::standings(Instant now) const {
-  const std::vector<Standing> heard = heard_standings(now);
-  std::optional<Epoch> witnessed = witnesses_.newest_epoch();
-  // The gateways get time to answer.
-  if (!witnessed && now < started_ + Witnesses::kSettling && own_.disk != Extent{}) witnessed = epoch();
-  std::vector<Standing> all = heard;
-  for (Standing& one : all) {
-    if (witnessed && one.promised.founded_ms != epoch().founded_ms &&
-        is_stray(one.promised, heard, *witnessed))
-      one = {one.controller};
-  }
-  return all;
-}
-
-std::vector<Standing> Member::heard_standings(Instant now) const {
   std::vector<Standing> all;
   for (const config::Controller& controller : node_.config().controllers) {
     const auto heard = heard_.find(controller.id);
@@ -259,7 +211,7 @@ void Member::step(Instant now) {
   attempt([&] { advance(now); });
   send_beacons();
   ask_gateways(now);
-  settle_adoptions(now);
+  founding_.update(founding_view(now));
 }
 
 void Member::attempt(const std::function<void()>& action) {
@@ -307,7 +259,6 @@ void Member::advance(Instant now) {
     promise(forced);
     return resume(now);
   }
-  give_way_if_stray(now);
   enter(now);
   if (etcd_ && leads_etcd() && now >= next_tending_) tend_members(now);
   if (etcd_ && !is_busy_) inspect(now);
@@ -330,15 +281,16 @@ void Member::watch_etcd(Instant now) {
   stop_etcd();
 }
 
-void Member::give_way_if_stray(Instant now) {
-  // One that serves never stalls, so any fresh testimony will do.
-  const auto witnessed =
-      witnesses_.sure_epoch(status_ ? now - Witnesses::kSettling - kBeaconLifetime : last_unstalled_);
-  if (!witnessed || !is_stray(epoch(), standings(now), *witnessed)) return;
-  spdlog::warn("this disk's store was founded beside the one that the gateways know, and gives way");
-  stop_etcd();
-  disk_.clear();
-  promise({});
+Founding::View Member::founding_view(Instant now) const {
+  const std::vector<Standing> all = standings(now);
+  Founding::View view{.has_store = std::ranges::any_of(all, &Standing::has_store),
+                      .is_serving = std::ranges::count(all, Phase::serving, &Standing::phase) > 0,
+                      .are_all_blank = std::ranges::all_of(all, &Standing::is_blank),
+                      .is_remembered = witnesses_.newest_epoch().has_value()};
+  for (const config::Controller& controller : node_.config().controllers) {
+    if (absent_.contains(controller.id)) view.absent.push_back(controller.name);
+  }
+  return view;
 }
 
 Epoch Member::latest_epoch() const {
@@ -352,7 +304,7 @@ Epoch Member::next_epoch(bool founds) const {
   const std::uint64_t time =
       std::max<std::uint64_t>(std::max<std::int64_t>(unix_ms, 0), epoch().resumed_ms + 1);
   if (founds) return {time, time, own_.controller};
-  return {epoch().founded_ms, time, own_.controller, false, epoch().is_forced || epoch().follows_forcing};
+  return {epoch().founded_ms, time, own_.controller, false, epoch().replaces_another()};
 }
 
 void Member::promise(Epoch epoch) {
@@ -373,11 +325,17 @@ void Member::enter(Instant now) {
       if (!was_outdated)
         spdlog::error("only an absent controller has the store's last writes; waiting for it");
       return;
-    case Entrance::propose:
+    case Entrance::found:
+    case Entrance::propose: {
+      const bool founds = entrance == Entrance::found;
+      if (founds && !founding_.order()) return;
       if (now < silent_until_ && node_.config().controllers.size() > 1) return;
-      promise(next_epoch(own_.disk == Extent{}));
+      Epoch next = next_epoch(founds);
+      next.follows_forcing |= founds ? founding_.order() == Founding::Order::replacement : own_.is_foreign;
+      promise(next);
       own_.phase = Phase::proposing;
       return;
+    }
     case Entrance::resume: {
       const size_t all = node_.config().controllers.size();
       spdlog::info(own_.disk == Extent{}

@@ -11,6 +11,7 @@
 #include "store/entrance.hpp"
 #include "store/etcd_client.hpp"
 #include "store/etcd_command.hpp"
+#include "store/founding.hpp"
 #include "store/pulse.hpp"
 #include "store/witnesses.hpp"
 
@@ -41,8 +42,6 @@ class Member {
   }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
   void witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done);
-  /// See Store::adopt_founding().
-  void adopt_founding(std::function<void(bool)> done);
   /// Goes on as a controller that has lost its disk.
   void give_up_damaged_data(const std::string& key);
   void abandon_writes() { witnesses_.abandon(); }
@@ -58,11 +57,6 @@ class Member {
     Standing standing;
     Instant at;
   };
-  struct Adoption {
-    Epoch epoch;
-    Instant until;
-    std::function<void(bool)> done;
-  };
   /// What one look at a running member found.
   struct Inspection {
     std::optional<MemberStatus> status;
@@ -74,19 +68,16 @@ class Member {
   };
 
   [[nodiscard]] EtcdClient client_of(const std::string& controller) const;
-  /// Those of a stray store count as absent.
   [[nodiscard]] std::vector<Standing> standings(Instant now) const;
-  [[nodiscard]] std::vector<Standing> heard_standings(Instant now) const;
+  [[nodiscard]] Founding::View founding_view(Instant now) const;
   [[nodiscard]] std::optional<EtcdClient> serving_peer(Instant now) const;
   void receive(const mesh::Peer& from, ByteView payload);
   void send_beacons();
   void ask_gateways(Instant now);
-  void settle_adoptions(Instant now);
   void follow_absences(Instant now);
   void step(Instant now);
   void advance(Instant now);
   void watch_etcd(Instant now);
-  void give_way_if_stray(Instant now);
   [[nodiscard]] Epoch latest_epoch() const;
   [[nodiscard]] Epoch next_epoch(bool founds) const;
   void promise(Epoch epoch);
@@ -119,12 +110,11 @@ class Member {
   std::vector<EtcdMember> members_;
   std::map<config::NodeId, Heard> heard_;
   Witnesses witnesses_;
-  std::vector<Adoption> adoptions_;
+  Founding founding_;
   Term joiners_term_;
   std::set<config::NodeId> absent_;
   bool awaits_joiners_ = false;  // to the epoch that it started
   bool is_outdated_ = false;
-  Instant started_ = Clock::now();
   Instant last_unstalled_;
   Instant next_probe_;
   Instant hung_from_ = Instant::max();  // unless a probe is answered by then

@@ -9,6 +9,7 @@
 
 #include "base/tagged.hpp"
 #include "config/mesh_config.hpp"
+#include "store/epoch.hpp"
 
 namespace seawall::store {
 
@@ -45,6 +46,7 @@ class Store {
   [[nodiscard]] virtual std::optional<Term> term() const = 0;
   /// No term is lower since the store last started from a disk, which may have been old or empty.
   [[nodiscard]] virtual Term first_term() const { return {}; }
+  [[nodiscard]] virtual Epoch epoch() const { return {}; }
   /// Who leads, as far as this controller knows.
   [[nodiscard]] virtual std::optional<config::NodeId> leader() const = 0;
 
@@ -52,10 +54,6 @@ class Store {
   /// began. Nothing if no quorum answered. Any controller may read.
   virtual void read(const std::string& prefix,
                     std::function<void(std::optional<std::vector<Entry>>)> done) = 0;
-
-  /// A store that was founded in place of another gives way if that comes back, until this is called. Call it
-  /// for anything that would then be missed. `done` hears whether the gateways took note in time.
-  virtual void adopt_founding(std::function<void(bool)> done) { done(true); }
 
   /// False while too few gateways and controllers are there for a write to be safe. Writes then wait.
   [[nodiscard]] virtual bool takes_writes() const { return true; }

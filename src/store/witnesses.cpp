@@ -6,13 +6,10 @@
 
 namespace seawall::store {
 
-void Witnesses::hear(config::NodeId gateway, Mark mark, Instant asked, Instant now, Mark former,
-                     bool is_first) {
-  const Answer answer{asked, mark, former, is_first};
+void Witnesses::hear(config::NodeId gateway, Mark mark, Instant asked, Instant now) {
+  const Answer answer{asked, mark};
   Answer& latest = answers_.try_emplace(gateway, answer).first->second;
   latest = std::max(latest, answer);
-  // This gateway cannot go back. The others must not either, or controllers that miss it would disagree.
-  if (former == Mark{} && !is_first) adopted_ = std::max(adopted_, mark.epoch.founded_ms);
   settle(now);
 }
 
@@ -73,36 +70,12 @@ void Witnesses::settle(Instant now) {
   }
 }
 
-std::vector<Witnesses::Answer> Witnesses::answers_as_given() const {
+std::vector<Witnesses::Answer> Witnesses::answers() const {
   std::vector<Answer> all;
   for (const config::NodeId gateway : gateways_) {
     if (const auto answer = answers_.find(gateway); answer != answers_.end()) all.push_back(answer->second);
   }
   return all;
-}
-
-std::vector<Witnesses::Answer> Witnesses::answers() const {
-  std::vector<Answer> all = answers_as_given();
-  for (auto& [asked, mark, former, is_first] : all) {
-    if (mark.epoch.founded_ms == adopted_) continue;
-    if (former != Mark{} && held_.contains(former.epoch.founded_ms)) mark = former;
-    if (is_first && !held_.empty() && *held_.begin() < mark.epoch.founded_ms) mark = {};
-  }
-  return all;
-}
-
-bool Witnesses::may_give_way(Epoch epoch) const {
-  if (epoch.is_forced || epoch.follows_forcing) return false;
-  size_t adopters = 0;
-  bool has_former = false;
-  for (const auto& [asked, mark, former, is_first] : answers_as_given()) {
-    has_former |= mark != Mark{} && mark.epoch.founded_ms < epoch.founded_ms;
-    if (mark == Mark{} || mark.epoch.founded_ms != epoch.founded_ms) continue;
-    has_former |= former != Mark{};
-    adopters += former == Mark{} && !is_first ? 1 : 0;
-  }
-  // An operator may need a command to replace the gateways that are gone.
-  return has_former && adopters < std::max<size_t>(1, std::min(reachable_, half()));
 }
 
 Term Witnesses::highest_term() const {
@@ -117,20 +90,12 @@ std::optional<Epoch> Witnesses::newest_epoch() const {
   return newest == Mark{} ? std::nullopt : std::optional(newest.epoch);
 }
 
-bool Witnesses::is_majority(const std::vector<Answer>& answers, Instant stalled_since) const {
-  const size_t count = std::ranges::count_if(answers, [&](const Answer& answer) {
-    return answer.mark != Mark{} && answer.asked >= stalled_since + kSettling;
-  });
-  return 2 * count > gateways_.size();
-}
-
-std::optional<Epoch> Witnesses::sure_epoch(Instant stalled_since) const {
-  return is_majority(answers_as_given(), stalled_since) ? newest_epoch() : std::nullopt;
-}
-
 std::optional<Extent> Witnesses::testimony(Instant stalled_since) const {
   const std::vector<Answer> all = answers();
-  if (!is_majority(all, stalled_since)) return std::nullopt;
+  const size_t fresh = std::ranges::count_if(all, [&](const Answer& answer) {
+    return answer.mark != Mark{} && answer.asked >= stalled_since + kSettling;
+  });
+  if (2 * fresh <= gateways_.size()) return std::nullopt;
   const Mark newest = std::ranges::max(all, {}, &Answer::mark).mark;
   return Extent{newest.epoch, newest.log};
 }

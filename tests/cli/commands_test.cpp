@@ -66,7 +66,9 @@ TEST_F(Commands, AControllerReloadsItselfAndNeedsNoLeaderForThat) {
     return reload.output.find("no daemon answers") == std::string::npos;
   }));
   EXPECT_THAT(reload.output, HasSubstr("controller-1 has config"));
-  EXPECT_THAT(as("admin", {"status"}).output, HasSubstr("controller-1 lacks a quorum"));
+  EXPECT_THAT(as("admin", {"status"}).output,
+              HasSubstr("controller-1 lacks a store, and waits for controller-0 and controller-2, which may "
+                        "hold one; a quorum"));
 }
 
 }  // namespace

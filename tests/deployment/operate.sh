@@ -202,6 +202,9 @@ lose_the_store() {
   version=$(rules_version)
 
   on lon sh -c 'systemctl stop seawall-forced && rm -r /var/lib/seawall/* && systemctl start seawall-controller'
+  wait_until "status asks for a founding" eval 'operator status | grep "seawall found --force"'
+  refused "founded before" operator found
+  follow "the operator's machine, to found again" 1 lon
   wait_until "status asks for a restore" eval 'operator status | grep "lon lacks the rules"'
   follow "the operator's machine, to restore" 1 lon
   (($(rules_version) > version))

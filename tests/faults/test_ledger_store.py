@@ -149,12 +149,12 @@ def test_a_wholly_new_set_of_nodes_runs_no_key_twice():
     mesh.origins, mesh.controllers = {"a": ["a2"]}, ["c-2"]
     mesh.init()
     mesh.start("a2", "c-2")
+    mesh.found_again()
     mesh.reload("s1")
     require(until(lambda: mesh.ctl("rules resume").code == 0, 30), "the rules did not resume")
     assert_refused_until_forced(mesh, keys)
 
 
-@pytest.mark.open_bug("no disk is left that could tell this mesh from a first installation")
 def test_a_mesh_whose_sites_are_new_too_runs_no_key_twice():
     mesh = Mesh().up()
     keys = paid(mesh, 1)
@@ -162,6 +162,7 @@ def test_a_mesh_whose_sites_are_new_too_runs_no_key_twice():
     mesh.stop("s1")
     sh("rm -r state-*")
     mesh.start(*mesh.nodes())
+    mesh.found_again()
     require(until(lambda: mesh.ask().status == 200, 30), "the service did not start")
     assert not until(lambda: mesh.ask(key=keys[0]).status == 200, 5)
 

@@ -94,6 +94,7 @@ def test_a_drained_site_stays_drained_when_the_controllers_disks_are_lost():
     require(until(lambda: 1 not in mesh.router.routes(), 20), "the site did not withdraw")
     mesh.kill("c-1", wipe=True)
     mesh.start("c-1")
+    mesh.found_again()
     assert not until(lambda: 1 in mesh.router.routes(), 20)
     assert mesh.json("steering")["sites"][0]["drained"]
     mesh.must("undrain s1")
@@ -108,6 +109,7 @@ def test_a_site_that_was_down_when_the_controllers_disks_were_lost_keeps_its_pin
     mesh.kill("s1")
     mesh.kill("c-1", wipe=True)
     mesh.start("c-1")
+    mesh.found_again()
     require(until(lambda: mesh.ctl("steering").code == 0, 60), "nobody leads")
     mesh.start("s1")
     assert until(lambda: first_link(mesh)["lever"] == "prepend-2", 20)
@@ -174,6 +176,7 @@ def test_an_import_replaces_no_later_pin_of_a_site_that_is_down():
     mesh.kill("s2")
     mesh.kill("c-1", wipe=True)
     mesh.start("c-1")
+    mesh.found_again()
     command(mesh, "steering import plan.json", [1])
     mesh.start("s2")
     assert until(lambda: mesh.json("steering")["sites"][1]["links"][0]["lever"] == "withdraw", 20)

@@ -59,7 +59,8 @@ def run_in_place_of_the_controller(mesh, newcomers):
     mesh.controllers = newcomers
     mesh.init()
     mesh.start(*newcomers)
-    require(until(mesh.leader, 30), "they found no store")
+    require(until(lambda: all(map(mesh.local, newcomers)), 30), "they do not start")
+    assert not until(mesh.leader, 5)
 
 
 @pytest.mark.parametrize("newcomers, restarts", [(["c-2"], False), (["c-2"], True), (["c-2", "c-3"], False)],
@@ -94,19 +95,18 @@ def test_a_new_controller_that_still_runs_by_itself_does_not_empty_the_store():
     mesh.reload("c-2", "c-1")
     require(until(lambda: "store" in mesh.local("c-1", "/v1/nodes/c-2/v1/node"), 20), "the controllers do not meet")
     mesh.reload("a1", "s1")
-    require(until(lambda: list(Path().glob("state-c-*/etcd.replaced")) and all_serve(mesh), 60), "neither store gives way")
+    assert until(lambda: all_serve(mesh), 60)
     assert "192.0.2.1" in listed(mesh)
     assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
 
 
 @pytest.mark.parametrize("joins", [False, True], ids=["removed", "wiped_and_joined"])
-def test_a_site_that_has_heard_a_stray_store_obeys_the_meshs_own_again(joins):
+def test_a_site_that_has_heard_only_a_blank_controller_obeys_the_meshs_own_again(joins):
     mesh = Mesh().up()
     mesh.must("rules add drop 192.0.2.1")
     run_in_place_of_the_controller(mesh, ["c-2"])
-    obeyed = mesh.log("s1").count("obeying orders")
     mesh.reload("s1")
-    require(until(lambda: mesh.log("s1").count("obeying orders") > obeyed, 30), "the site does not hear the stray")
+    require(until(lambda: mesh.local("c-2", "/v1/nodes/s1/v1/node"), 30), "the site does not hear it")
     mesh.kill("c-2", wipe=True)
 
     mesh.controllers = ["c-1", *["c-2"] * joins]
@@ -153,7 +153,7 @@ def replace_the_controller_and_bring_it_back(meanwhile, origins=None):
     mesh.stop("c-1")
     run_in_place_of_the_controller(mesh, ["c-2"])
     mesh.reload(*mesh.gateways(), "s1")
-    require(until(lambda: is_on_hold(mesh), 30), "the log was not put on hold")
+    assert until(lambda: "found --force" in mesh.ctl("status").text, 30)
     meanwhile(mesh)
 
     mesh.controllers = ["c-1", "c-2"]
@@ -167,7 +167,7 @@ def replace_the_controller_and_bring_it_back(meanwhile, origins=None):
 
 def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back():
     def fail_to_write_and_restart(mesh):
-        require(mesh.ctl("rules add drop 192.0.2.9").code != 0, "a write was acknowledged on hold")
+        require(mesh.ctl("rules add drop 192.0.2.9").code != 0, "a write was acknowledged without a store")
         mesh.restart("a1")
     mesh = replace_the_controller_and_bring_it_back(fail_to_write_and_restart)
     assert "192.0.2.1" in listed(mesh)
@@ -181,7 +181,7 @@ def test_a_controller_that_was_replaced_by_mistake_serves_although_a_gateway_tha
     def wipe_a_gateway_and_kill_it(mesh):
         mesh.kill("c1", wipe=True)
         mesh.start("c1")
-        require(until(Path("state-c1/store-mark").exists, 30), "the gateway witnesses nothing")
+        require(until(lambda: mesh.local("c-2", "/v1/nodes/c1/v1/node"), 30), "the gateway does not start")
         time.sleep(1)  # for its answer
         mesh.kill("c1")
         require(until(lambda: not mesh.pids("c1"), 20), "the gateway lives on")
@@ -195,7 +195,7 @@ def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back_althoug
     def wipe_a_gateway(mesh):
         mesh.kill("c1", wipe=True)
         mesh.start("c1")
-        require(until(Path("state-c1/store-mark").exists, 30), "the gateway witnesses nothing")
+        require(until(lambda: mesh.local("c-2", "/v1/nodes/c1/v1/node"), 30), "the gateway does not start")
         time.sleep(1)  # for its answer
     mesh = replace_the_controller_and_bring_it_back(wipe_a_gateway, origins)
     assert "192.0.2.1" in listed(mesh)
@@ -203,12 +203,12 @@ def test_a_controller_that_was_replaced_by_mistake_brings_its_rules_back_althoug
     assert until(lambda: writes(mesh, "drop 192.0.2.2"), 40)
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=pytest.mark.open_bug(
-    "a controller that has heard no gateway since its start cannot know of a former store"))], ids=["running", "restarted_alone"])
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted_alone"])
 def test_a_command_to_an_empty_store_is_refused_or_kept_when_the_former_returns(restarts):
     answers = []
 
     def freeze_unheard(mesh):
+        mesh.found_again()
         require(until(lambda: mesh.ctl("steering").code == 0, 20), "nobody steers")
         time.sleep(1)  # for the gateway's answer
         mesh.kill("a1")
@@ -225,6 +225,7 @@ def test_a_command_to_an_empty_store_is_refused_or_kept_when_the_former_returns(
 
 def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
     def freeze(mesh):
+        mesh.found_again()
         require(until(lambda: mesh.ctl("steering freeze").code == 0, 20), "the command is refused")
     mesh = replace_the_controller_and_bring_it_back(freeze)
     assert until(lambda: "frozen" in mesh.ctl("steering").text, 20)
@@ -297,6 +298,8 @@ def test_a_lone_controller_with_a_bad_bit_goes_on_hold_and_can_be_restored_or_fo
     mesh.kill("c-1")
     database.write_bytes(database.read_bytes().replace(b"partners-old", b"partners-olf"))
     mesh.start("c-1")
+    assert until(lambda: "found --force" in mesh.ctl("status").text, 60)
+    mesh.found_again()
     assert until(lambda: is_on_hold(mesh), 60)
     assert not mesh.router.answers_syn(1, "192.0.2.1")
     mesh.must("rules restore rules.txt")
@@ -328,6 +331,7 @@ def test_a_lost_store_is_noticed_although_it_has_reached_the_last_version_of_0_2
     mesh.kill("c-1", wipe=True)
     Path("state-a1/rules-version").write_text(f"{version}\n")  # as 0.2.0 wrote it
     mesh.start("c-1")
+    mesh.found_again()
     require(until(lambda: mesh.ctl("rules list").code == 0, 30), "no controller leads")
     while mesh.json("rules add drop 192.0.2.2 --no-wait")["version"] < version:
         pass

@@ -32,6 +32,7 @@ def is_on_hold(mesh):
 def lose_the_store(mesh):
     mesh.kill(*mesh.controllers, wipe=True)
     mesh.start(*mesh.controllers)
+    mesh.found_again()
     require(until(lambda: is_on_hold(mesh), 60), "the log was not put on hold")
 
 
@@ -162,6 +163,7 @@ def test_one_of_two_gateways_with_an_empty_disk_does_not_clear_an_empty_store():
     mesh.kill("c-1", "a1", wipe=True)
     require(until(lambda: not mesh.router.routes(), 20), "the route stays")
     mesh.start("c-1", "a1", "s1")
+    mesh.found_again()
     require(until(lambda: mesh.local("c-1").get("rules"), 30), "no controller leads")
     assert not until(mesh.router.routes, 8)
     assert mesh.ctl("rules backup rules.txt").code != 0
@@ -231,6 +233,7 @@ def test_a_store_that_has_lost_its_rules_or_may_have_gives_no_backup():
     drop("c-1", "meta l4proto udp")
     mesh.kill("c-1", wipe=True)
     mesh.start("c-1")
+    mesh.found_again()
     require(until(lambda: mesh.local("c-1").get("rules"), 30), "no controller leads")
     assert [mesh.ctl(words).code for words in backups] == [1, 1]
     stop_dropping("c-1")
@@ -293,6 +296,7 @@ def test_a_gateway_that_returns_with_the_roster_of_a_lost_store_undoes_no_retire
     mesh.kill("c1")
     mesh.kill("c-1", wipe=True)
     mesh.start("c-1", "a1", "b1")
+    mesh.found_again()
     run_ledger("retire c --force")
     mesh.start("c1")
     assert not until(lambda: ledger().get("retired", ["c"]) != ["c"], 8)

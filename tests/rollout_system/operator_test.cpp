@@ -24,6 +24,7 @@ using testing::Not;
 class OperatorTest : public testing::Test {
  protected:
   void SetUp() override {
+    succeeds({"found"});
     ASSERT_TRUE(
         eventually([&] { return output({"rules", "wait", "2", "--timeout", "1"}).starts_with("version"); }));
   }

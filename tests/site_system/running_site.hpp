@@ -33,6 +33,7 @@ class RunningSite : public testing::Test {
     start(controller, "controller");
     start(gateway, "gateway");
     start(site, "site");
+    neighbour.site.visit([&] { run_checked({mesh->command("admin", {"found"})}); });
   }
 
   bool is_served() {

@@ -25,6 +25,7 @@ class SiteEndTest : public testing::Test {
     orders.set_format(kWireFormat);
     orders.set_generation(generation);
     orders.set_term(term);
+    orders.set_founded_ms(founded_ms);
     orders.set_names_every_link(term != 0);
     if (pinned_in_term) (*orders.mutable_stamps())["transit"].set_term(*pinned_in_term);
     (*orders.mutable_levers())["transit"] = static_cast<std::uint32_t>(lever);
@@ -38,6 +39,7 @@ class SiteEndTest : public testing::Test {
   node::Node gateway{config::Role::gateway, files.directories("gateway-0")};
   std::optional<StandInSite> site{std::in_place, files, "site-0"};
   std::vector<wire::Report> reports;
+  std::uint64_t founded_ms = 0;
 };
 
 TEST_F(SiteEndTest, ObeysOnlyNewerOrdersFromAController) {
@@ -56,8 +58,6 @@ TEST_F(SiteEndTest, IgnoresTheLeaderOfAStoreThatWasReplaced) {
   order(controller, 5, Lever::withdraw, 200);
   order(controller, 6, Lever::announce, 100);
   EXPECT_FALSE(site->announcement.announced);
-  order(controller, 6, Lever::announce);
-  EXPECT_TRUE(site->announcement.announced) << "a leader on 0.2.0 names no term";
 }
 
 TEST_F(SiteEndTest, KeepsAPinAgainstAReplacedStoreThatItAloneHears) {
@@ -77,8 +77,20 @@ TEST_F(SiteEndTest, KeepsItsPlanAgainstAReplacedStoreThatItAloneHears) {
   reports.clear();
   ASSERT_TRUE(run_until([&] { return !reports.empty() && !reports.back().confirmed(); }));
   order(controller, 6, Lever::announce, 100);
-  if (site->announcement.announced)
-    GTEST_SKIP() << "expected to fail: the later term may have been a stray's";
+  EXPECT_FALSE(site->announcement.announced);
+}
+
+TEST_F(SiteEndTest, ObeysTheLaterFoundingWhateverTheTerms) {
+  founded_ms = 10;
+  order(controller, 5, Lever::announce, 200);
+  founded_ms = 20;
+  order(controller, 6, Lever::withdraw, 100);
+  EXPECT_FALSE(site->announcement.announced);
+  EXPECT_TRUE(site->node.status().at("lacks").empty());
+  founded_ms = 10;
+  order(controller, 7, Lever::announce, 300);
+  EXPECT_FALSE(site->announcement.announced);
+  EXPECT_EQ(site->node.status().at("lacks").size(), 1);
 }
 
 TEST_F(SiteEndTest, KeepsItsOrdersAndItsFenceThroughARestart) {

@@ -23,6 +23,8 @@ class OperatorTest : public testing::Test {
     for (int index = 0; index < 3; ++index) sites[index].emplace(files, fmt::format("site-{}", index));
   }
 
+  void SetUp() override { ASSERT_EQ(seawall({"found"}).exit_code, 0); }
+
   bool run_until(const std::function<bool()>& done) {
     return test::run_until({&sites[0]->node, &sites[1]->node, &sites[2]->node, &gateway}, done);
   }

@@ -26,9 +26,18 @@ Entrance choose(const std::vector<Standing>& all, std::optional<Extent> witnesse
 }
 
 TEST(Entrance, FoundsOnlyWhenEveryDiskIsEmpty) {
-  EXPECT_EQ(choose({waiting(3, 0), waiting(2, 0), waiting(1, 0)}), Entrance::propose);
+  EXPECT_EQ(choose({waiting(3, 0), waiting(2, 0), waiting(1, 0)}), Entrance::found);
+  EXPECT_EQ(choose({waiting(1, 0), waiting(2, 0), waiting(3, 0)}, up_to(9), 60s), Entrance::found);
+  EXPECT_EQ(choose({waiting(3, 0), waiting(2, 0), {{1}, Phase::waiting}}), Entrance::wait);
   EXPECT_EQ(choose({waiting(3, 0), waiting(2, 0), waiting(1, 9)}), Entrance::wait);
   EXPECT_EQ(choose({waiting(3, 0), waiting(2, 0), {{1}}}), Entrance::wait);
+}
+
+TEST(Entrance, OneFoundingDoesNotOutbidAnother) {
+  const Epoch first{5, 5, {1}};
+  const Standing founder = promising(first, waiting(1, 0), Phase::proposing);
+  EXPECT_EQ(choose({promising(first, waiting(2, 0)), founder}), Entrance::wait);
+  EXPECT_EQ(choose({founder, promising(first, waiting(2, 0))}), Entrance::resume);
 }
 
 TEST(Entrance, AForeignDiskOutranksOnlyAnEmptyOne) {
@@ -77,15 +86,6 @@ TEST(Entrance, ALongerLogThatNeverProposesIsPassedOverOnTheGatewaysWord) {
   EXPECT_EQ(choose(all, up_to(51), 60s), Entrance::wait);
   EXPECT_EQ(choose(all, {}, 60s), Entrance::wait);
   EXPECT_EQ(choose({all[1], all[0], all[2]}, up_to(40), 60s), Entrance::wait);
-}
-
-TEST(Entrance, ALaterFoundingIsStrayOnlyBesideTheWitnessedStore) {
-  const Epoch real{1, 9, {1}};
-  const Epoch later{5, 5, {2}};
-  EXPECT_TRUE(is_stray(later, std::vector{waiting(1, 99, real)}, real));
-  EXPECT_FALSE(is_stray(later, std::vector{promising(real, waiting(1, 0))}, real));
-  EXPECT_FALSE(is_stray(later, std::vector{waiting(1, 99, real)}, later));
-  EXPECT_FALSE(is_stray({5, 5, {2}, true}, std::vector{waiting(1, 99, real)}, real));
 }
 
 TEST(Entrance, AnAbandonedStoreNeverWins) {

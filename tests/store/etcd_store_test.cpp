@@ -38,6 +38,12 @@ class EtcdStoreTest : public testing::Test {
 
   void SetUp() override {
     for (int index = 0; index < count; ++index) start(index);
+    const http::Request found{
+        .method = "POST", .path = kFoundingPath, .body = R"({"new_mesh": true})", .may_write = true};
+    ASSERT_TRUE(run_until([&] {
+      running[0]->node.api().dispatch(found, [](const http::Response&) {});
+      return running[0]->store.epoch() != Epoch{};
+    }));
     ASSERT_TRUE(all_serve());
   }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/random.hpp"
-#include "store/gateway_end.hpp"
 #include "tests/store/turns.hpp"
 
 namespace seawall::store {
@@ -19,35 +18,6 @@ Mark mark_at(std::uint64_t index, std::uint64_t term = 1) {
 
 Extent extent_of(Mark mark) {
   return {mark.epoch, mark.log};
-}
-
-TEST(KeptMarks, GoBackToAFormerFoundingUntilTheNewOneIsAdoptedOrForced) {
-  const Mark old{{1, 1}, {1}, {1, 9}};
-  const Mark back{{1, 7}, {7}, {2, 10}};
-  const Mark empty{{5, 5}, {5}, {1, 2}};
-  const auto after = [&](Mark founded, std::uint64_t adopted) {
-    KeptMarks kept{old};
-    kept.take(founded);
-    kept.adopt(adopted);
-    kept.take(back);
-    return kept.newest.epoch.founded_ms;
-  };
-  EXPECT_EQ(after(empty, 0), 1);
-  EXPECT_EQ(after(empty, 1), 1);
-  EXPECT_EQ(after(empty, 5), 5);
-  EXPECT_EQ(after({{5, 5, {}, true}, {5}, {1, 2}}, 0), 5);
-}
-
-TEST(KeptMarks, OfAnEmptyDiskGoBackToAnyEarlierFoundingUntilTheFirstIsAdopted) {
-  for (const std::uint64_t adopted : {0, 5}) {
-    KeptMarks kept;
-    kept.take({{5, 5}, {5}, {1, 2}});
-    kept.take({});
-    kept.adopt(adopted);
-    EXPECT_EQ(kept.is_first, adopted == 0);
-    kept.take({{1, 7}, {7}, {2, 10}});
-    EXPECT_EQ(kept.newest.epoch.founded_ms, adopted == 0 ? 1 : 5);
-  }
 }
 
 Witnesses witnesses_of(std::uint32_t gateways, Instant now) {
@@ -141,23 +111,6 @@ TEST_F(WitnessesTest, AnotherStoresMarkWitnessesNothing) {
   write(mark_at(7));
   for (const std::uint32_t gateway : {1, 2, 3, 4}) hear(gateway, {{5, 5}, {5}, {1, 9}});
   EXPECT_FALSE(proof);
-}
-
-TEST_F(WitnessesTest, AFoundingGivesWayUntilHalfOfTheGatewaysHaveAdoptedIt) {
-  const Mark old{{1, 1}, {1}, {1, 9}};
-  const Mark empty{{5, 5}, {5}, {1, 2}};
-  witnesses.hear({1}, empty, now, now, {}, true);
-  witnesses.set_held({1, 5});
-  EXPECT_FALSE(witnesses.newest_epoch());
-  for (const std::uint32_t gateway : {2, 3, 4}) witnesses.hear({gateway}, empty, now, now, old);
-  EXPECT_EQ(witnesses.newest_epoch(), old.epoch);
-  for (const std::uint32_t gateway : {1, 2}) {
-    EXPECT_TRUE(witnesses.may_give_way(empty.epoch));
-    now += 1s;
-    hear(gateway, empty);
-    EXPECT_EQ(witnesses.newest_epoch(), empty.epoch);
-  }
-  EXPECT_FALSE(witnesses.may_give_way(empty.epoch));
 }
 
 /// A leader writes until everything loses power. One disk then goes back, and a minority stays away.

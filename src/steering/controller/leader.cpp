@@ -81,6 +81,7 @@ bool is_outdated(const wire::Orders& orders, const Helm& helm, SiteIndex site) {
 Leader::Leader(Services& services, store::Term term, const nlohmann::json& stored)
     : services_(services),
       term_(term),
+      founded_ms_(services.store.epoch().founded_ms),
       layout_(std::make_shared<Layout>(services.node.config().sites)),
       planning_(std::in_place) {
   const Instant now = Clock::now();
@@ -240,6 +241,7 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   orders.set_format(kWireFormat);
   orders.set_generation(generation_);
   orders.set_term(term_.value);
+  orders.set_founded_ms(founded_ms_);
   orders.set_names_every_link(true);
   orders.set_drained(is_told_to_drain(*helm_, site));
   orders.set_awaited_gateway(awaited_gateway(*helm_, site));

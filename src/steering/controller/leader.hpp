@@ -54,6 +54,7 @@ class Leader {
 
   Services& services_;
   store::Term term_;
+  std::uint64_t founded_ms_;
   store::Term imported_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Helm> helm_;

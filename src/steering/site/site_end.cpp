@@ -12,7 +12,7 @@ namespace seawall::steering {
 namespace {
 
 constexpr Duration kWaitForOrders = 2s;
-constexpr Duration kLeaderPatience = 10s;
+constexpr Duration kRefusalShown = 3s;   // A leader repeats refused orders every second.
 constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
 
 bool is_drained(const wire::Orders& orders, const config::MeshConfig& config) {
@@ -34,6 +34,10 @@ bool lacks_commands(const wire::Orders& orders, const wire::Orders& heard) {
     const auto& [subject, stamp] = entry;
     return (subject == kDrain || orders.levers().contains(subject)) && stamp_of(stamps, subject) < stamp;
   });
+}
+
+std::pair<std::uint64_t, std::uint64_t> rank_of(const wire::Orders& orders) {
+  return {orders.founded_ms(), orders.term()};
 }
 
 std::uint64_t owner_of(const node::Node& node) {
@@ -108,19 +112,16 @@ void SiteEnd::load_orders() {
   obey();
 }
 
-// A stray store's term may be the highest, and must not silence the mesh's own store once the stray has gone.
-bool SiteEnd::still_hears_leader() const {
-  const mesh::Peer* peer = node_.mesh().find_peer(leader_.id);
-  return peer != nullptr && peer->run == leader_.run && Clock::now() - peer->last_heard < kLeaderPatience;
-}
-
 void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
   auto orders = decode_orders(payload);
   if (from.role != config::Role::controller || !orders) return;
-  if (orders->term() != 0) {
-    if (orders->term() < leader_term_ && still_hears_leader()) return;
-    leader_term_ = orders->term();
-    leader_ = from;
+  if (orders->founded_ms() < orders_.founded_ms()) refusing_until_ = Clock::now() + kRefusalShown;
+  if (rank_of(*orders) < rank_of(orders_)) return;
+  if (rank_of(*orders) > rank_of(orders_)) {
+    orders_.set_format(kWireFormat);
+    orders_.set_founded_ms(orders->founded_ms());
+    orders_.set_term(orders->term());
+    save_orders();
   }
   const bool changed = !same_orders(*orders, orders_);
   if (orders->generation() < orders_.generation() + changed) return;
@@ -224,6 +225,8 @@ wire::Report SiteEnd::report() const {
 }
 
 void SiteEnd::publish() {
+  node_.add_need("orders from the newest store that it has heard; if that is gone, force the one that leads",
+                 [this] { return Clock::now() >= refusing_until_; });
   node_.add_status("steering", [this] {
     http::Json links = http::Json::array();
     for (size_t index = 0; index < loads_.size(); ++index) {

@@ -44,7 +44,6 @@ class SiteEnd {
  private:
   [[nodiscard]] const config::Site& self() const { return *node_.config().find_site(node_.self().id); }
   void load_orders();
-  [[nodiscard]] bool still_hears_leader() const;
   void take_orders(const mesh::Peer& from, ByteView payload);
   void save_orders();
   void obey();
@@ -58,11 +57,10 @@ class SiteEnd {
   Hooks hooks_;
   Path orders_file_;
   wire::Orders orders_;
-  mesh::Peer leader_;  // As it was when it last named a term.
-  std::uint64_t leader_term_ = 0;
   announce::Announcements inherited_;
   asio::thread_pool saver_{1};  // A stalled disk must not stall the site.
   bool confirmed_ = false;
+  Instant refusing_until_;  // It has lately had orders from a store that was replaced.
   Instant started_ = Clock::now();
 
   LoadMeter meter_;

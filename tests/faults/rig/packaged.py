@@ -71,3 +71,4 @@ class PackagedMesh(Mesh):
                 self.boot(name)
                 self.install(name)
             self.must_shell(name, f"systemctl enable --now {self.unit(name)}")
+        self.found_if_new()
