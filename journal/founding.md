@@ -49,3 +49,9 @@ of founding and term on its disk. If a forced store is thrown away after a site 
 
 **Tests.** tests/faults/test_founding.py, `restarted_alone`, `sites_are_new_too`, `SiteEndTest.KeepsItsPlanAgainstAReplacedStore...` and `ObeysTheLaterFounding...`.
 `models/resume.pml` starts from a founded store, and needed no change.
+
+## Mistakes that tests caught
+
+- The order was dropped on hearing of any later epoch, so a gateway's old mark cancelled a forced founding.
+- A site that had refused one order of a replaced store said so for ever.
+- The lost ledger was named by the founding's time, which is zero for a disk of another authority. The ledger took zero for its own, and ran a key again.

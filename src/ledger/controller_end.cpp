@@ -126,7 +126,7 @@ PlacementInputs ControllerEnd::inputs() const {
   }
   // The store that this one replaces may have had a ledger, of which no disk is left.
   if (station_.roster().histories().empty() && store_.epoch().replaces_another())
-    inputs.ledgers.insert(store_.epoch().founded_ms);
+    inputs.ledgers.insert(store_.epoch().resumed_ms);  // Any id but zero will do.
   for (const auto& [node, heard] : heard_) {
     if (station_.reachable(node) && Clock::now() - heard.at < kReportLifetime)
       inputs.healths[node] = heard.health;
