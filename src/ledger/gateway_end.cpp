@@ -125,18 +125,16 @@ void GatewayEnd::claim(const KeyedRequest& request, OnVerdict on_verdict) {
     earlier.credential = credential;
     earlier_bindings.push_back(keyring_.binding_of(earlier));
   }
-  try_claim(
-      {.attempt = attempt,
-       .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr)),
-                                  successes_.precedent_of(request, now - node_.config().ledger.retention)),
-       .start = now,
-       .on_verdict = std::move(on_verdict),
-       .edition = edition,
-       // The rest of a long body goes to the application before it can be compared.
-       .is_repeatable = edition->repeat_lost && !request.is_partial && !request.only_looks,
-       .earlier_bindings = std::move(earlier_bindings),
-       .walk = {{std::string(request.host), std::string(request.target), std::string(request.cookies)}},
-       .may_seek_challenge = request.may_seek_challenge});
+  try_claim({.attempt = attempt,
+             .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr))),
+             .start = now,
+             .on_verdict = std::move(on_verdict),
+             .edition = edition,
+             // The rest of a long body goes to the application before it can be compared.
+             .is_repeatable = edition->repeat_lost && !request.is_partial && !request.only_looks,
+             .earlier_bindings = std::move(earlier_bindings),
+             .walk = {{std::string(request.host), std::string(request.target), std::string(request.cookies)}},
+             .may_seek_challenge = request.may_seek_challenge});
 }
 
 std::string_view GatewayEnd::Case::binding_beside(const Attempt* rival) const {
@@ -249,9 +247,8 @@ void GatewayEnd::look_for_follower(Case claim, Attempts rivals, bool is_readable
 void GatewayEnd::follow_redirect(Case claim, const Attempts& rivals) {
   const Keyring::Note note = keyring_.open_note(claim.attempt.key, claim.note).value();
   claim.attempt.key = keyring_.key_after_redirect(claim.attempt.key);
-  claim.note = keyring_.seal_note(claim.attempt.key,
-                                  {.service = note.service, .key = note.key, .account = note.account},
-                                  note.unix_s, note.precedent);
+  claim.note = keyring_.seal_note(
+      claim.attempt.key, {.service = note.service, .key = note.key, .account = note.account}, note.unix_s);
   claim.asked_again = false;
   claim.answers = Owner::Answers::of_any_voter;
   claim.redirects.push_back(successor_of(rivals));
@@ -329,7 +326,6 @@ void GatewayEnd::look_up_latest(const std::set<Key>& keys, std::function<void(co
 void GatewayEnd::settle(const Ticket& ticket, State state, std::string_view answer) {
   const std::string sealed =
       state == State::answered ? keyring_.seal(ticket.attempt.key, ticket.attempt.binding(), answer) : "";
-  if (state == State::lost) owners_.note_loss(ticket.attempt.number);
   owner_.settle(ticket, state, sealed);
   // A copy that is freed makes room for the next follower's, and only a new one starts a new retention.
   for (Attempt redirect : ticket.redirects) {
@@ -356,7 +352,7 @@ void GatewayEnd::survey(const std::optional<Key>& after, size_t limit, Surveys::
 
 void GatewayEnd::receive(NodeId from, const Envelope& envelope) {
   if (envelope.kind == Kind::inquiry) inquiries_.receive(from, as_bytes(envelope.body));
-  if (envelope.kind == Kind::sightings) owners_.receive(from, envelope.body);
+  if (envelope.kind == Kind::sightings) owners_.receive(envelope.body);
   if (envelope.kind == Kind::survey_reply) surveys_.receive(from, envelope.body);
   if (envelope.kind != Kind::reply) return;
   owner_.handle_reply(from, envelope.body, Clock::now());
@@ -391,14 +387,6 @@ std::set<std::string> GatewayEnd::silent_owners(const Attempts& attempts) const 
     }
   }
   return names;
-}
-
-Instant GatewayEnd::end_of(const Attempts& attempts) const {
-  Instant end;
-  for (const Attempt& attempt : attempts) {
-    if (attempt.is_open()) end = std::max(end, owners_.end_of(attempt));
-  }
-  return end;
 }
 
 std::string GatewayEnd::who_may_send(const Attempts& attempts, const std::set<std::string>& stopped) const {

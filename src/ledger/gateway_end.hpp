@@ -6,7 +6,6 @@
 #include "ledger/inquiries.hpp"
 #include "ledger/key_editions.hpp"
 #include "ledger/key_owners.hpp"
-#include "ledger/successes.hpp"
 #include "ledger/surveys.hpp"
 #include "ledger/unsent.hpp"
 #include "ledger/verdict.hpp"
@@ -33,13 +32,9 @@ class GatewayEnd {
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
   void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
-  void note_success(Successes::Request request, const Attempt& attempt) {
-    successes_.add(std::move(request), attempt, Clock::now());
-  }
   void resign() { station_.resign(); }
 
   [[nodiscard]] const Owner& owner() const { return owner_; }
-  [[nodiscard]] const Successes& successes() const { return successes_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
   [[nodiscard]] bool available() const {
     return availability_.available() && editions_.objection().empty() && !editions_.is_in_doubt();
@@ -53,8 +48,6 @@ class GatewayEnd {
   /// empty.
   [[nodiscard]] std::string who_may_send(const Attempts& attempts,
                                          const std::set<std::string>& stopped) const;
-  /// About when the last of the lost attempts stopped running.
-  [[nodiscard]] Instant end_of(const Attempts& attempts) const;
   /// Empty if the mesh has no such origin any more.
   [[nodiscard]] std::string name_of(OriginId origin) const;
 
@@ -108,7 +101,6 @@ class GatewayEnd {
   Inquiries inquiries_;
   KeyOwners owners_{node_, station_};
   Surveys surveys_{station_};
-  Successes successes_;
   Instant started_ = Clock::now();
   Batcher flush_;
   Ticker ticker_;

@@ -9,43 +9,21 @@ constexpr Duration kReportPeriod = 1s;
 constexpr Duration kLongestSilence = 10s;
 /// A run that has ended is told of for so long, to a gateway that was cut off at the time.
 constexpr Duration kRemembered = 1h;
-constexpr size_t kMaxLosses = 1024;  // of one run
-
-void add_loss(KeyOwners::Run& run, std::uint64_t number, Instant time) {
-  run.losses.erase(run.losses.lower_bound(number), run.losses.end());
-  run.losses[number] = time;
-  if (run.losses.size() <= kMaxLosses) return;
-  // The two oldest become one, with the later time.
-  const auto second = std::next(run.losses.begin());
-  run.losses.begin()->second = second->second;
-  run.losses.erase(second);
-}
 
 }  // namespace
 
 void KeyOwners::handle_session() {
   next_report_ = {};
-  // Word of any of its losses may have gone with the last session.
-  if (!runs_[node_.mesh().run().value].losses.empty()) unreported_loss_ = 0;
   tick(Clock::now());
 }
 
-void KeyOwners::receive(NodeId from, std::string_view body) {
-  if (const mesh::Peer* sender = node_.mesh().find_peer(from))
-    runs_[sender->run.value].reported = Clock::now();
+void KeyOwners::receive(std::string_view body) {
   const Sightings sightings = parse<Sightings>(body).value_or(Sightings());
   for (const Sightings::Run& seen : sightings.runs()) {
     Run& run = runs_[seen.run()];
     run.gateway = seen.gateway();
     run.heard = std::max(run.heard, Clock::now() - seen.silent_ms() * 1ms);
   }
-  if (const Sightings::Loss& loss = sightings.loss(); sightings.has_loss())
-    add_loss(runs_[loss.run()], loss.number(), Clock::now() - loss.age_ms() * 1ms);
-}
-
-void KeyOwners::note_loss(std::uint64_t number) {
-  add_loss(runs_[node_.mesh().run().value], number, Clock::now());
-  unreported_loss_ = std::min(unreported_loss_.value_or(number), number);
 }
 
 void KeyOwners::tick(Instant now) {
@@ -67,7 +45,7 @@ void KeyOwners::tick(Instant now) {
     if (peer != by_name.end() && peer->second->run.value != number)
       run.successor_heard = peer->second->last_heard;
   }
-  if (now < next_report_ && !unreported_loss_) return;
+  if (now < next_report_) return;
   next_report_ = now + kReportPeriod;
   for (const auto& [number, run] : runs_) {
     if (run.seen == Instant() || now - run.seen > kRemembered) continue;
@@ -76,16 +54,10 @@ void KeyOwners::tick(Instant now) {
     seen.set_gateway(run.gateway);
     seen.set_silent_ms(std::max(now - run.seen, Duration()) / 1ms);
   }
-  if (const auto number = std::exchange(unreported_loss_, {})) {
-    Sightings::Loss& loss = *sightings.mutable_loss();
-    loss.set_run(node_.mesh().run().value);
-    loss.set_number(*number);
-    loss.set_age_ms(std::max(now - runs_[loss.run()].losses.rbegin()->second, Duration()) / 1ms);
-  }
   peers.pop_back();
   const std::string message = wrap(Kind::sightings, sightings);
   for (const mesh::Peer& peer : peers) {
-    if (peer.reachable || sightings.has_loss()) station_.send(peer.id, message);
+    if (peer.reachable) station_.send(peer.id, message);
   }
 }
 
@@ -109,16 +81,6 @@ bool KeyOwners::is_live(std::uint64_t run) const {
 const KeyOwners::Run* KeyOwners::find(std::uint64_t run) const {
   const auto found = runs_.find(run);
   return found == runs_.end() ? nullptr : &found->second;
-}
-
-Instant KeyOwners::end_of(const Attempt& attempt) const {
-  const Run* run = find(attempt.owner_run);
-  if (run == nullptr) return started_;
-  const bool has_all_losses =
-      attempt.owner_run == node_.mesh().run().value || Clock::now() - run->reported < 2 * kReportPeriod;
-  if (attempt.state == State::claimed || !has_all_losses) return std::max(run->heard, started_);
-  const auto later = run->losses.upper_bound(attempt.number);
-  return later != run->losses.begin() ? std::prev(later)->second : started_;
 }
 
 }  // namespace seawall::ledger

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "ledger/attempt.hpp"
 #include "ledger/station.hpp"
@@ -19,9 +18,6 @@ class KeyOwners {
     Instant seen;   ///< By this gateway itself. Only that is passed on, since each trip makes it later.
     Instant heard;  ///< By anybody.
     Instant successor_heard;
-    Instant reported;  ///< When its own word last came, with all its losses until then.
-    /// By attempt: it and later ones may have been running until then, and no longer.
-    std::map<std::uint64_t, Instant> losses;
 
     /// Its gateway has started again.
     [[nodiscard]] bool is_over() const { return successor_heard > heard; }
@@ -30,10 +26,8 @@ class KeyOwners {
   KeyOwners(node::Node& node, Station& station) : node_(node), station_(station) {}
 
   void handle_session();
-  void receive(NodeId from, std::string_view body);
+  void receive(std::string_view body);
   void tick(Instant now);
-  /// Of an attempt of this run.
-  void note_loss(std::uint64_t number);
 
   /// The names of the gateways, by run. A run that nobody has heard for as long as a session lasts is left
   /// out.
@@ -41,16 +35,12 @@ class KeyOwners {
   [[nodiscard]] bool is_live(std::uint64_t run) const;
   /// Null if this gateway has never heard of it.
   [[nodiscard]] const Run* find(std::uint64_t run) const;
-  /// About when an attempt whose outcome is lost stopped running. In doubt, later.
-  [[nodiscard]] Instant end_of(const Attempt& attempt) const;
 
  private:
   node::Node& node_;
   Station& station_;
   std::map<std::uint64_t, Run> runs_;
   Instant next_report_;
-  Instant started_ = Clock::now();
-  std::optional<std::uint64_t> unreported_loss_;
 };
 
 }  // namespace seawall::ledger

@@ -1,6 +1,5 @@
 #include "ledger/keyring.hpp"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <sodium.h>
 
@@ -21,8 +20,7 @@ constexpr size_t kBindingBytes = kContentBytes + kHostBytes + kCredentialBytes +
 constexpr size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
 
 // A note is the low bytes of the nonce's counter, and then, encrypted, this and the three texts. The key is
-// the rest of its nonce. The precedent follows the account as text, where 0.2.0 can bear it. Each after a
-// NUL: the prior key, its hash, and the path in hex, marked if that key had it too.
+// the rest of its nonce. 0.3.0 put a NUL and more text after the account, which is ignored.
 struct NoteHead {
   std::uint32_t unix_s;
   std::uint16_t service_bytes;
@@ -30,7 +28,6 @@ struct NoteHead {
 };
 constexpr size_t kNoteCounterBytes = 8;
 constexpr size_t kNoteAccountBytes = 512;
-constexpr std::string_view kSamePathMark = "=";
 
 std::uint8_t* writable(std::string& text) {
   return reinterpret_cast<std::uint8_t*>(text.data());
@@ -156,22 +153,18 @@ std::optional<std::string> Keyring::open(const Key& key, std::string_view bindin
   return opens(false) ? std::optional(std::move(answer)) : std::nullopt;
 }
 
-std::string Keyring::seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s,
-                               const Precedent& precedent) {
+std::string Keyring::seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s) {
   sodium_increment(nonce_.data(), nonce_.size());
   auto nonce = nonce_;
   std::ranges::copy(key, nonce.begin() + kNoteCounterBytes);
   const std::string_view account = request.account.substr(0, kNoteAccountBytes);
-  const std::string tail =
-      fmt::format("{0}{1}{0}{2}{0}{3}{4:x}", '\0', precedent.prior_key, precedent.prior_hash,
-                  precedent.is_at_path ? kSamePathMark : "", precedent.path);
   std::string note;
   note.reserve(kNoteCounterBytes + sizeof(NoteHead) + request.service.size() + request.key.size() +
-               account.size() + tail.size() + kTagBytes);
+               account.size() + kTagBytes);
   note.append(as_text(nonce), 0, kNoteCounterBytes);
   put(note, NoteHead{unix_s, static_cast<std::uint16_t>(request.service.size()),
                      static_cast<std::uint16_t>(request.key.size())});
-  note.append(request.service).append(request.key).append(account).append(tail);
+  note.append(request.service).append(request.key).append(account);
   note.append(kTagBytes, '\0');
   std::uint8_t* text = writable(note) + kNoteCounterBytes;
   crypto_aead_xchacha20poly1305_ietf_encrypt(text, nullptr, text, note.size() - kNoteCounterBytes - kTagBytes,
@@ -195,14 +188,6 @@ std::optional<Keyring::Note> Keyring::open_note(const Key& key, std::string_view
   };
   Note note{.unix_s = head.unix_s, .service = next(head.service_bytes), .key = next(head.key_bytes)};
   note.account = next(texts.find('\0'));
-  next(1);
-  note.precedent.prior_key = next(texts.find('\0'));
-  next(1);
-  note.precedent.prior_hash = next(texts.find('\0'));
-  next(1);
-  note.precedent.is_at_path = texts.starts_with(kSamePathMark);
-  if (note.precedent.is_at_path) next(kSamePathMark.size());
-  if (!absl::SimpleHexAtoi(std::string(texts), &note.precedent.path)) note.precedent.path = 0;
   return note;
 }
 

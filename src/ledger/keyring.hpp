@@ -42,25 +42,14 @@ class Keyring {
   [[nodiscard]] std::optional<std::string> open(const Key& key, std::string_view binding,
                                                 std::string_view sealed) const;
 
-  /// What shows whether an export would have had a request.
-  struct Precedent {
-    std::uint64_t path = 0;   ///< The request's own, as Successes hashes it. 0 in a note of 0.2.0.
-    std::string prior_key;    ///< Of a success before it, or empty.
-    std::string prior_hash;   ///< The start of what key_of() gave for it, in hex.
-    bool is_at_path = false;  ///< That success had the same path.
-
-    bool operator==(const Precedent&) const = default;
-  };
   /// What an operator needs to find a request in the application's records. It goes with every claim.
   struct Note {
     std::uint32_t unix_s = 0;
     std::string service;
     std::string key;
     std::string account;  ///< Its first 512 bytes.
-    Precedent precedent;
   };
-  std::string seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s,
-                        const Precedent& precedent);
+  std::string seal_note(const Key& key, const KeyedRequest& request, std::uint32_t unix_s);
   [[nodiscard]] std::optional<Note> open_note(const Key& key, std::string_view sealed) const;
 
  private:

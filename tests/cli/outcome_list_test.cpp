@@ -19,8 +19,7 @@ std::vector<ListedOutcome> read(const std::string& text) {
 TEST(OutcomeList, ReadsAFileAsPeopleAndSpreadsheetsSaveIt) {
   for (const char* text :
        {"id,outcome\n$A,done\n$B,not-run\n$C,\n",
-        "\xef\xbb\xbfsep=;\r\nLost, May;;\r\n;;\r\n;ID;Outcome\r\n;$A;Done\r\n;$B;Not run\r\n;$C\r\n;Total: "
-        "3;",
+        "\xef\xbb\xbfsep=;\r\nA, B;;\r\n;;\r\n;ID;Outcome\r\n;$A;Done\r\n;$B;Not run\r\n;$C\r\n;Sum: 3;",
         "outcome\tkey\tid\rdone\t#1,2\t$A\rNOT_RUN\t\t$B\r\t\t$C\r",
         "\"id\",\"note\",\"outcome\"\n\"$A\",\"see \"\"x\"\",\n$C,,not-run\",\"done\"\n$B,,not-run,,\n",
         "id | outcome\n$A | done\u00a0\nid | outcome\n$A | done\n $B | not-run \n",

@@ -21,16 +21,14 @@ TEST(Keyring, EntriesOfTheFirstReleaseHaveNoTwins) {
   EXPECT_NE(Keyring::request_of({1}, binding), Keyring::request_of({2}, binding));
 }
 
-TEST(Keyring, ANoteKeepsTheLayoutThatOlderGatewaysRead) {
+TEST(Keyring, ANoteOpensWithoutWhatAnEarlierReleasePutAfterTheAccount) {
   using namespace std::string_literals;
   Keyring keyring({});
   const Key key{1};
-  const Keyring::Precedent precedent{0xabc, "k1", "e5", true};
   const std::string sealed =
-      keyring.seal_note(key, {.service = "api", .key = "k2", .account = "A"}, 7, precedent);
+      keyring.seal_note(key, {.service = "api", .key = "k2", .account = "A\0k1\0e5\0=abc"s}, 7);
   const Keyring::Note note = keyring.open_note(key, sealed).value();
-  EXPECT_EQ(std::tie(note.service, note.key, note.account, note.precedent),
-            std::tuple("api"s, "k2"s, "A"s, precedent));
+  EXPECT_EQ(std::tie(note.service, note.key, note.account), std::tuple("api"s, "k2"s, "A"s));
 
   const std::array<std::uint8_t, 32> root{};
   std::array<std::uint8_t, 32> secret{};

@@ -228,7 +228,7 @@ void Cluster::claim(size_t gateway, const std::string& key, Request request, Ins
   };
   Process& process = *processes_[gateway];
   process.keys_seen.insert(key);
-  process.owner->claim(attempt, keyring_.seal_note(attempt.key, {.key = key}, 0, {}), on_finding, time.now());
+  process.owner->claim(attempt, keyring_.seal_note(attempt.key, {.key = key}, 0), on_finding, time.now());
   process.owner->flush();
 }
 
