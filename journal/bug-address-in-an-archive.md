@@ -1,5 +1,7 @@
 # An origin's address left in archives
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 **Found by** reading; 0.2.0 listed it as a limit. A ZIP, a `.gz` file or a spreadsheet that named the application passed as it was.
 
 **Cause.** Only the codings that HTTP declares were undone.

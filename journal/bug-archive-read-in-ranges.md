@@ -1,5 +1,7 @@
 # An address in an archive could be read in ranges
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 **Found by** the developers, when they added [the search of archives](bug-address-in-an-archive.md). A client that accepted no coding fetched the clean start of a `.gz` file, and then the rest, which does not show that it is an archive.
 
 **Cause.** Only a client that accepted a coding made the gateway ask from the body's start.

@@ -1,5 +1,7 @@
 # An address left in archives that lay within other forms
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 **Found by** a model tester.
 
 | Form | State |

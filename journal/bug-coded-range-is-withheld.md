@@ -1,5 +1,7 @@
 # Ranges leaked addresses, and did not fit their bodies
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 **Found by** model testers. Three faults had one cause:
 
 - an address could be read in ranges that were each too short to hold it;

@@ -1,5 +1,7 @@
 # A guessed edge let an address out, or spoiled a similar one
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 **Found by** a model tester, before release. Text served as `application/octet-stream`, Thrift's compact protocol and Avro without its type leaked the address.
 `10.0.0.145` in Avro was masked where `10.0.0.14` is hidden. Release 0.2.0 had all of these right.
 

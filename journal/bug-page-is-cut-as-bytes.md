@@ -1,5 +1,7 @@
 # A list's page was cut as if its rows were bytes
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 **Found by** a model tester, before release, who checked [the cutting of loosely written ranges](bug-loose-range-leaves-uncut.md).
 
 **How it showed.** A client sent `Range: bytes=0-`, as download tools may for any URL, and the application answered 206 with `Content-Range: 0-24/319` and 25 rows. The client got the first 25 bytes, and no error.

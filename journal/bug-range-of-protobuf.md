@@ -1,5 +1,7 @@
 # A range of a protocol buffer showed what the whole body hid
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 **Found by** a model tester. An address before the tag of field 6, which reads as a further digit, left in every range that began past 16 KiB.
 
 **Cause.** The tags were followed from the start of the piece, which lay within a message.

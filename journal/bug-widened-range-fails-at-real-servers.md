@@ -1,5 +1,7 @@
 # The widened range failed at real servers
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 **Found by** a model tester, who asked twelve kinds of server for about 190 ranges each, directly and through the mesh. nginx and Go's plain file server were right.
 The gateway [widens a range](bug-coded-range-is-withheld.md) in order to search it, and its tests had used only a server that follows the standard.
 

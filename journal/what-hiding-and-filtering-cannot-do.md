@@ -1,5 +1,7 @@
 # What hiding and filtering cannot do
 
+Partly superseded by [Hiding withholds what it cannot search](hiding-withholds-what-it-cannot-search.md).
+
 These were looked at again in search of a fix.
 
 | Limit | Why it stays |

@@ -172,7 +172,7 @@ TEST_F(Archives, AreSearchedAndStringsMaskedInGrpcWebTextHoweverItIsCutAndPadded
   EXPECT_EQ(relayed("Access to 10.0.0.40 denied", 1, fields).output, "Access to 000.0.0.0 denied");
 }
 
-TEST_F(Archives, AreSearchedInThePlainMessagesOfACompressedStream) {
+TEST_F(Archives, AreSearchedInEveryMessageOfACompressedStream) {
   const auto frame = [](char flags, const std::string& data) {
     return std::string{flags, 0, 0, 0, static_cast<char>(data.size())} + data;
   };
@@ -186,8 +186,10 @@ TEST_F(Archives, AreSearchedInThePlainMessagesOfACompressedStream) {
   for (size_t part_bytes = 1; part_bytes <= clean.size(); ++part_bytes) {
     EXPECT_EQ(relayed(clean, part_bytes, fields).output, clean);
     EXPECT_EQ(relayed(clean + frame(1, coded("gzip", text)), part_bytes, fields).step, Step::done);
-    for (const std::string& file : {coded("gzip", text), stored_zip_entry(text)})
+    for (const std::string& file : {coded("gzip", text), stored_zip_entry(text)}) {
       EXPECT_EQ(relayed(clean + frame(0, file), part_bytes, fields).step, Step::failed);
+      EXPECT_EQ(relayed(clean + frame(1, coded("gzip", file)), part_bytes, fields).step, Step::failed);
+    }
   }
 }
 
@@ -369,8 +371,8 @@ TEST_F(Archives, LetOutNoPartOfAnAddressInAPdfsHexOrKernedString) {
 }
 
 TEST_F(Archives, WithAChecksumAreNotEditedWhateverTheirTypeSays) {
-  for (const std::string body :
-       {"\x89PNG\r\n\x1a\n tEXt at 10.0.0.40 ", "%PDF-1.7 (at 10.0.0.40) /ByteRange [0 9]"}) {
+  for (const std::string body : {"\x89PNG\r\n\x1a\n tEXt at 10.0.0.40 ", "Obj\1 snappy at 10.0.0.40 ",
+                                 "%PDF-1.7 (at 10.0.0.40) /ByteRange [0 9]"}) {
     for (const char* type : {"text/plain", "application/pdf", "application/x-protobuf"}) {
       for (size_t part_bytes = 1; part_bytes <= body.size(); ++part_bytes)
         EXPECT_EQ(relayed(body, part_bytes, {{"Content-Type", type}}).step, Step::failed)

@@ -25,12 +25,13 @@ class ArchiveSearch {
   [[nodiscard]] bool is_too_costly(std::uint64_t sent_bytes) const;
   /// Whether a step without further input would get on.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
-  /// Whether a file has begun whose plain bytes allow no edit either: a ZIP, a PNG or a signed PDF.
+  /// Whether a file has begun whose plain bytes allow no edit either, such as a PNG or a signed PDF.
   [[nodiscard]] bool has_checksum() const { return has_checksum_; }
   [[nodiscard]] size_t held_bytes() const {
     return input_.size() - passed_ + (pdf_ ? pdf_->held_bytes() : 0);
   }
   [[nodiscard]] size_t decoder_bytes() const;
+  [[nodiscard]] std::uint64_t decoded_bytes() const;
 
  private:
   struct Place {
@@ -55,7 +56,6 @@ class ArchiveSearch {
   /// Where the search for magics would go on if the entry broke now.
   [[nodiscard]] size_t fallback() const;
   void drop_used_input();
-  [[nodiscard]] std::uint64_t decoded_bytes() const;
 
   const Hider* hider_;
   const Viewer* viewer_;

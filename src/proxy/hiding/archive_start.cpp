@@ -19,14 +19,15 @@ constexpr std::string_view kPdfStream = "stream";
 constexpr std::string_view kPdfSignature = "/ByteR";
 constexpr std::string_view kPng = "\x89PNG\r\n";
 constexpr std::string_view kPngPixels = "IDATx";  // with the first byte of zlib, so that they stay packed
+constexpr std::string_view kAvroFile = "Obj\1";
 /// Its first letter is a slash, which may be escaped.
 constexpr std::string_view kXzInBase64 = "Td6WFo";
-constexpr std::array kMagics = {kGzip, kZstd, kXz, kBzip2, kZipEntry, kPdf, kPng, kPngPixels};
+constexpr std::array kMagics = {kGzip, kZstd, kXz, kBzip2, kZipEntry, kPdf, kPng, kPngPixels, kAvroFile};
 constexpr std::array kWithinPdf = {kPdfStream, kPdfSignature};
 /// 7z, RAR and LZ4.
 constexpr auto kWithoutDecoder =
     std::to_array<std::string_view>({"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "\x04\x22\x4d\x18"});
-/// How all those files begin in base64.
+/// How such files begin in base64.
 constexpr auto kInBase64 = std::to_array<std::string_view>(
     {"H4sI", "KLUv", kXzInBase64, "Qlpo", "UEsDB", "JVBERi", "iVBORw", "N3q8ry", "UmFyIR", "BCJNG"});
 /// zlib at each level. The third letter is that one, or one of the next three.
@@ -170,7 +171,8 @@ std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_vie
   if (magic == kZipEntry) return read_zip_entry(bytes);
   if (magic == kPdfStream) return read_pdf_stream(bytes);
   return ArchiveHeader{.length = magic.size(),
-                       .has_checksum = magic == kPng || magic == kPdfSignature,
+                       .has_checksum = magic == kPng || magic == kAvroFile || magic == kPdfSignature ||
+                                       kind == Kind::without_decoder,
                        .is_unsearchable = kind == Kind::without_decoder && is_start};
 }
 

@@ -95,7 +95,11 @@ bool begins_midway(const Head& answer) {
 }
 
 ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head)
-    : hider_(&hider), archives_(hider, viewer), text_(hider, viewer), was_on_(hider.is_on()) {
+    : hider_(&hider),
+      viewer_(&viewer),
+      archives_(hider, viewer),
+      text_(hider, viewer),
+      was_on_(hider.is_on()) {
   if (may_meet_range(viewer.request, head)) fix_length();
   const std::string* field = head.find("Content-Type");
   const std::string type =
@@ -222,7 +226,7 @@ bool ContentMasker::finish_compressed(std::string& out) {
   while (decoder->step(input, text) == Decoder::Step::went_on) {
     if (text.size() > kMaxCompressedMessageBytes) return false;
   }
-  if (!decoder->is_complete() || !input.empty()) return false;
+  if (!decoder->is_complete() || !input.empty() || !search_archives_in(text)) return false;
   const size_t edits_before = text_.edits();
   masked_in_parts(text_, decoder->take_aside());
   text = masked_in_parts(text_, text);
@@ -234,6 +238,17 @@ bool ContentMasker::finish_compressed(std::string& out) {
   append_little_endian(out, __builtin_bswap32(text.size()), 4);
   out += text;
   return !has_fixed_length_;
+}
+
+// In one go, like the rest of a compressed message, and so within the same limit.
+bool ContentMasker::search_archives_in(std::string message) {
+  ArchiveSearch archives(*hider_, *viewer_);
+  do {
+    if (!archives.step(message, true) || archives.decoded_bytes() > kMaxCompressedMessageBytes) return false;
+    text_.options.has_checksum |= archives.has_checksum();
+    message.clear();
+  } while (archives.is_busy());
+  return true;
 }
 
 }  // namespace seawall::proxy

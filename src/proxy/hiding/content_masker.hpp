@@ -40,8 +40,10 @@ class ContentMasker {
   void leave_out_compressed(std::string_view part);
   bool mask_messages(std::string_view input, std::string& out);
   bool finish_compressed(std::string& out);
+  bool search_archives_in(std::string message);
 
   const Hider* hider_;
+  const Viewer* viewer_;
   ArchiveSearch archives_;
   TextMasker text_;
   bool was_on_;
