@@ -24,7 +24,7 @@ In the tables, a path is one in the dependency's own tree. A number in the verdi
 | A learner can always be added | `maxLearners` in `etcdserver/api/membership/cluster.go` | **Fault 2** |
 | A `unix://` URL is dialled as written | `pkg/transport/transport.go` | **Fault 3** |
 | Each write fits a request of 9 MiB | `maxWALEntrySizeLimit` in `wal/decoder.go` | The rule log's do. The limit cannot be raised much: a record of 10 MiB is unreadable at the next start. Steering is **open** |
-| A read is confirmed by a quorum | `Range` in `etcdserver/v3_server.go` | Holds |
+| A read is confirmed by a quorum | `Range` in `etcdserver/v3_server.go` | We thought so. [It does not hold before 3.4.42](not-trusting-etcds-reads.md) |
 | A large read passes the JSON gateway | `registerGateway` in `embed/serve.go` | Holds, to 2 GiB |
 | A write that timed out may still happen | `ReqTimeout` in `etcdserver/config.go`: 8 s here | Holds. Any failure ends the term, and the next term's key fences the write |
 | A transaction has few enough operations, and no key twice | `etcdserver/api/v3rpc/key.go` | Holds. The rule log's simulated store checks both |

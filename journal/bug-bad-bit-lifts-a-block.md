@@ -1,5 +1,7 @@
 # One bad bit in a controller's database lifted a block
 
+**Superseded** in part: [a digest](a-digest-of-the-store.md) now shows keys that vanish with their checksums.
+
 **Found by** a model tester, who flipped a bit in the name of one version's page at the last leader, and restarted everything. The rule was gone, and nothing said so.
 
 **Cause.** etcd's database has no checksums, a version without pages passes for an empty one, and the sound controllers copied the disk that resumed.

@@ -1,5 +1,7 @@
 # Freeing keys in bulk
 
+**Superseded** by [resolving by an explicit list](resolving-by-an-explicit-list.md).
+
 Marking a key done by mistake costs a 409. Freeing one by mistake charges twice. So the two need different evidence.
 
 **Done** needs the ledger's word: a row's key and cells hash to exactly one request that it holds. The gateway does the hashing, so accounts, scopes

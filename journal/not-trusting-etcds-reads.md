@@ -1,0 +1,41 @@
+# Not trusting etcd's reads, or its defragmenting
+
+**Problem.** Debian 12 has etcd 3.4.23. Its source has three faults that later releases fix. We read the code and the fixes, and reproduced none.
+
+| Fault | Fixed in |
+| --- | --- |
+| `requestCurrentIndex` repeats a slow read under the same id. Late acknowledgements of the first try then release other reads at a deposed leader (etcd's issue 20418) | 3.4.42 |
+| It may take a read's index although the leader has changed meanwhile | 3.4.42 |
+| Defragmenting takes no lock against a snapshot that replaces the same file | 3.4.38 |
+
+**What we read.**
+
+| Read | If it were stale | Now |
+| --- | --- | --- |
+| The term, to confirm a write that was witnessed late | A write counts although the store has resumed without it | Through the log |
+| The rule log's state, for leases | A deposed leader vouches for old rules | Through the log |
+| A new leader's rules, plan and roster; undo; the checks for damage | These follow a write at the same member, or need only be consistent | Through the log, as there is one way to read |
+| The last term, before taking the next | The write that follows compares it | Through the log |
+| The probe for a hung disk | Its content is not used | As before |
+| Members and status | They were always local. A change of members goes through the log, by id | As before |
+
+**Reads.** A transaction with a delete in a branch that is never taken goes through the log and changes nothing. A local read follows it. Putting the read in that
+transaction would save a local call, but a read of the whole store would then hold up every write, and have 8 s to finish.
+
+Three controllers, 80 ms apart, on three cores; 0.3.0 and this change in turn, three times each:
+
+| | 0.3.0 | Now |
+| --- | --- | --- |
+| `rules add`, six at a time: median | 0.94 to 0.98 s | 0.96 to 0.99 s |
+| The same: slowest | 1.12 to 1.24 s | 1.12 to 1.16 s |
+| Syncs a second at an idle controller | 0.4 | 13.9 |
+| CPU of the three etcds, in percent of a core | 23 to 25 | 28 to 33 |
+
+**The controllers' leases now wait for their disks.** With every sync of etcd delayed by 1 s, the site kept its lease, since gateways give leases too. With two of three
+gateways killed as well, it lapsed again and again at a delay of 0.3 s. 0.3.0 held at 0.3 s, and lapsed at 0.6 s. Each is one run of 15 s. A lapse withdraws the site, and we take that over a wrong lease.
+Asking a majority of members directly who leads would need no disk. That was not built: it would be a quorum read of our own, with a proof to match.
+
+**Defragmenting** served only to get a file back under the quota. Doing it at the leader alone is not safe, since that may be deposed meanwhile, and doing it offline needs another program.
+So there is no quota. Old revisions go every 10 s and their pages are reused, so the file stays at its largest size, as it did below 8 GiB before. An alarm from an earlier release is still cleared.
+
+**Tests.** `EtcdStoreTest.AReadCommitsAnEntryInTheLogAndChangesNothing`, and `TheQuotasAlarmClearsByItself`, which also counts defragmentations. They test what we ask of etcd, and not its races.
