@@ -99,6 +99,14 @@ KeySettings read_keys(TomlTable& table, const Service& service) {
       }
     }
   }
+  if (const auto list = table.find("credential_headers")) {
+    std::set<std::string> named;  // a secret key or an account can be a credential too
+    keys.credential_fields = read_field_names(*list, named);
+    for (const std::string& name : keys.varying_fields) {
+      if (named.contains(absl::AsciiStrToLower(name)))
+        list->fail(fmt::format("cannot hold {}, which is in varying_headers and so is not compared", name));
+    }
+  }
   if (const auto list = table.find("declining_statuses")) keys.declining = read_declining(*list);
   return keys;
 }

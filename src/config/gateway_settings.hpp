@@ -32,6 +32,7 @@ struct KeySettings {
   std::vector<std::string> key_fields;                     ///< If any, they replace the usual ones.
   std::optional<std::vector<std::string>> account_fields;  ///< They replace GatewaySettings::account_header.
   std::vector<std::string> varying_fields;                 ///< Besides the usual ones.
+  std::vector<std::string> credential_fields;              ///< Likewise.
   std::optional<DecliningStatuses> declining;
   /// What earlier keys were stored under. While any is set, each key is claimed there as well.
   std::optional<std::vector<std::string>> former_account_fields;

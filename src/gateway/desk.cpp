@@ -13,6 +13,10 @@ constexpr Duration kSlackAfterContinue = 20ms;
 
 ledger::KeyedRequest keyed_request(const wire::Question& question) {
   const wire::Question::Keyed& keyed = question.keyed();
+  std::vector<ledger::Scope> shared_scopes;
+  for (const wire::Question::Scope& scope : keyed.shared_scopes())
+    shared_scopes.push_back(
+        {scope.service().empty() ? question.service() : scope.service(), scope.account()});
   return {.service = question.service(),
           .key = keyed.key(),
           .account = keyed.account(),
@@ -27,7 +31,8 @@ ledger::KeyedRequest keyed_request(const wire::Question& question) {
           .is_partial = question.long_body(),
           .earlier_credentials = {keyed.earlier_credentials().begin(), keyed.earlier_credentials().end()},
           .cookies = keyed.cookies(),
-          .may_seek_challenge = keyed.may_seek_challenge()};
+          .may_seek_challenge = keyed.may_seek_challenge(),
+          .shared_scopes = std::move(shared_scopes)};
 }
 
 Refusal refusal_for(ledger::Verdict verdict) {

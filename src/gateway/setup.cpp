@@ -27,6 +27,7 @@ void add_key_settings(wire::KeySettings& out, const config::KeySettings& keys,
   out.set_ledger_off(!keys.ledger);
   out.mutable_key_fields()->Assign(keys.key_fields.begin(), keys.key_fields.end());
   out.mutable_varying_fields()->Assign(keys.varying_fields.begin(), keys.varying_fields.end());
+  out.mutable_credential_fields()->Assign(keys.credential_fields.begin(), keys.credential_fields.end());
   for (const std::string& name : scopes.front().account_fields) out.add_account_fields(name);
   out.set_ignores_subject(!scopes.front().has_subject);
   if (scopes.size() > 1) {

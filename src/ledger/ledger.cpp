@@ -1,9 +1,43 @@
 #include "ledger/ledger.hpp"
 
+#include "ledger/kept_request.hpp"
 #include "ledger/key_api.hpp"
 #include "ledger/lost_api.hpp"
 
 namespace seawall::ledger {
+namespace {
+
+/// One request's decisions in two scopes. A claim that is not passed on is released.
+Decision combine(Decision present, Decision earlier) {
+  // A request that followed a redirect from before the change holds the key itself in the present scope.
+  // So does a mere repeat for a moment, and its gateway may die in that.
+  const bool earlier_knows_more =
+      present.claim || present.verdict == Verdict::mismatch ||
+      (present.verdict == Verdict::off_chain && earlier.verdict != Verdict::mismatch) ||
+      (earlier.verdict == Verdict::replay && present.verdict != Verdict::replay);
+  if (earlier_knows_more && !earlier.claim) return earlier;
+  if (present.claim) present.claim->join(std::move(*earlier.claim));
+  return present;
+}
+
+/// One request's decisions, the present scope's first. A shared scope that lacks the key gives none.
+struct Decisions {
+  std::vector<std::optional<Decision>> by_scope;
+  std::function<void(Decision)> on_all;
+  size_t heard = 0;
+
+  void add(size_t index, std::optional<Decision> decision) {
+    by_scope[index] = std::move(decision);
+    if (++heard < by_scope.size()) return;
+    Decision all = std::move(*by_scope.front());
+    for (std::optional<Decision>& earlier : std::span(by_scope).subspan(1)) {
+      if (earlier) all = combine(std::move(all), std::move(*earlier));
+    }
+    on_all(std::move(all));
+  }
+};
+
+}  // namespace
 
 class Claim::Holder {
  public:
@@ -30,13 +64,14 @@ class Claim::Holder {
     return gateway && gateway->owner().can_release(ticket_) && (!twin || twin->can_release());
   }
 
+  [[nodiscard]] bool is_repeat() const {
+    return ticket_.attempt.request == Request::repeat || (twin && twin->is_repeat());
+  }
+
   /// A 409 to the repeat of a lost request says that the first is still running, and a 5xx may not be the
   /// application's. Neither tells what became of the first, so its key stays lost.
   [[nodiscard]] State state_after(int status, std::optional<std::string_view> answer) const {
-    const auto is_repeat = [](const Holder* one) {
-      return one != nullptr && one->ticket_.attempt.request == Request::repeat;
-    };
-    if (is_repeat(this) || is_repeat(twin.get())) {
+    if (is_repeat()) {
       if (status == 409) return State::released;
       if (status >= 500) return State::lost;
     }
@@ -44,7 +79,7 @@ class Claim::Holder {
   }
 
   bool sent = false;
-  std::unique_ptr<Holder> twin;  ///< The same key in its former scope, which ends as this one does.
+  std::unique_ptr<Holder> twin;  ///< The same key in another scope, which ends as this one does.
 
  private:
   std::weak_ptr<GatewayEnd> gateway_;
@@ -57,6 +92,7 @@ Claim& Claim::operator=(Claim&&) noexcept = default;
 Claim::~Claim() = default;
 
 void Claim::join(Claim former) {
+  former.holder_->twin = std::move(holder_->twin);
   holder_->twin = std::move(former.holder_);
 }
 bool Claim::can_release() const {
@@ -83,29 +119,36 @@ Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_sta
 Ledger::~Ledger() = default;
 
 void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
-  KeyedRequest former = request;
-  former.service = request.former_service;
-  former.account = request.former_account;
-  if (former.service.empty() || former == request) return claim_one(request, std::move(on_decision));
-
-  // Both at once, so that the change costs no round trip. A claim that is not passed on is released.
-  const auto decisions = std::make_shared<std::array<std::optional<Decision>, 2>>();
-  const auto gather = [decisions, on_decision = std::move(on_decision)](size_t index, Decision decision) {
-    (*decisions)[index] = std::move(decision);
-    if (!(*decisions)[1 - index]) return;
-    auto [present, earlier] = std::exchange(*decisions, {});
-    // A request that followed a redirect from before the change holds the key itself in the present scope.
-    // So does a mere repeat for a moment, and its gateway may die in that.
-    const bool earlier_knows_more =
-        present->claim || present->verdict == Verdict::mismatch ||
-        (present->verdict == Verdict::off_chain && earlier->verdict != Verdict::mismatch) ||
-        (earlier->verdict == Verdict::replay && present->verdict != Verdict::replay);
-    if (earlier_knows_more && !earlier->claim) return on_decision(std::move(*earlier));
-    if (present->claim) present->claim->join(std::move(*earlier->claim));
-    on_decision(std::move(*present));
+  if (request.former_service.empty() && request.shared_scopes.empty())
+    return claim_one(request, std::move(on_decision));
+  std::vector<Scope> scopes{{request.service, request.account}};
+  const auto add_scope = [&](const Scope& scope) {
+    if (!scope.service.empty() && std::ranges::count(scopes, scope) == 0) scopes.push_back(scope);
   };
-  claim_one(request, std::bind_front(gather, 0));
-  claim_one(former, std::bind_front(gather, 1));
+  add_scope({request.former_service, request.former_account});
+  const size_t own_scopes = scopes.size();
+  std::ranges::for_each(request.shared_scopes, add_scope);
+
+  // All at once, so that they cost no round trip.
+  const auto decisions = std::make_shared<Decisions>(std::vector<std::optional<Decision>>(scopes.size()),
+                                                     std::move(on_decision));
+  for (size_t i = 0; i < scopes.size(); ++i) {
+    KeyedRequest scoped = request;
+    scoped.service = scopes[i].service;
+    scoped.account = scopes[i].account;
+    const auto gather = std::bind_front(&Decisions::add, decisions, i);
+    i < own_scopes ? claim_one(scoped, gather) : claim_if_used(scoped, gather);
+  }
+}
+
+void Ledger::claim_if_used(KeyedRequest request, std::function<void(std::optional<Decision>)> on_decision) {
+  const auto kept = std::make_shared<KeptRequest>(request);
+  request.only_looks = true;
+  claim_one(request, [this, kept, on_decision = std::move(on_decision)](Decision found) {
+    if (found.verdict == Verdict::mismatch) return on_decision(std::nullopt);
+    if (found.verdict == Verdict::unavailable) return on_decision(std::move(found));
+    claim_one(kept->get(), on_decision);
+  });
 }
 
 void Ledger::claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision) {

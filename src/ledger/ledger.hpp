@@ -78,6 +78,8 @@ class Ledger {
 
  private:
   void claim_one(const KeyedRequest& request, std::function<void(Decision)> on_decision);
+  /// Gives nothing if no attempt holds the key.
+  void claim_if_used(KeyedRequest request, std::function<void(std::optional<Decision>)> on_decision);
 
   std::shared_ptr<GatewayEnd> gateway_;
 };

@@ -14,11 +14,19 @@ constexpr size_t kMaxKeyBytes = 255;
 /// A longer answer reaches its client but is not stored; a repeat gets Verdict::answer_withheld.
 constexpr size_t kMaxAnswerBytes = size_t{1} << 20;
 
+/// A set of keys.
+struct Scope {
+  std::string_view service;
+  std::string_view account;
+
+  bool operator==(const Scope&) const = default;
+};
+
 /// The views need only last for the call. None of this is stored in the clear.
 struct KeyedRequest {
   std::string_view service;
   std::string_view key;  ///< The Idempotency-Key, without surrounding quotes.
-  /// Whose key it is, in a form that outlives a token: the client certificate's subject, or the value of the
+  /// Whose key it is, in a form that outlives a token: the client certificate's names, or the value of the
   /// header that `account_header` names. If empty, all clients of the service share one set of keys.
   std::string_view account;
   /// All that may show who is asking, which is nearly every field, or a digest of that. It does not make a
@@ -41,6 +49,9 @@ struct KeyedRequest {
   bool may_seek_challenge = false;
   /// It claims nothing. Its verdict is `mismatch` only if nothing holds the key.
   bool only_looks = false;
+  /// Where releases up to 0.3.0 stored this client's keys among other clients'. The key is claimed in such a
+  /// scope only if it is in use there.
+  std::vector<Scope> shared_scopes;
 
   bool operator==(const KeyedRequest&) const = default;
 };

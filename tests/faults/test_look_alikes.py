@@ -28,8 +28,6 @@ def test_what_an_application_may_have_meant():
 
 def test_who_a_client_may_have_been():
     mesh = Mesh().up()
-    # only_by_its_address: one client, whose NAT has two addresses.
-    assert [mesh.client(source).ask(key="order-1001").label for source in ("100.80.0.71", "100.80.0.72")] == ["200", "200 replay"]
     # two_merchants: one merchant, who has refreshed its token.
     for name in ("first", "second"):
         mesh.ask(key="order-1002", headers={"Authorization": f"Bearer {name}"})

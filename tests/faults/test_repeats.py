@@ -5,7 +5,7 @@ import time
 import pytest
 
 from rig.application import pay
-from rig.client import request_bytes, tally
+from rig.client import ANONYMOUS, request_bytes, tally
 from rig.mesh import Mesh
 from rig.network import cut, heal
 from rig.shell import background, require, together, until
@@ -163,11 +163,10 @@ def test_two_merchants_may_use_the_same_key():
     assert tally(answers) == {"200": 2}
 
 
-@pytest.mark.open_bug("without a credential, another client's equal request looks like a retry from another address")
 def test_a_client_that_is_known_only_by_its_address_gets_no_others_answer():
     mesh = Mesh().up()
-    require(mesh.client("100.80.0.71").ask(key="order-1001").status == 200, "the payment failed")
-    assert mesh.client("100.80.0.72").ask(key="order-1001").label != "200 replay"
+    require(mesh.client("100.80.0.71").ask(key="order-1001", headers=ANONYMOUS).status == 200, "the payment failed")
+    assert mesh.client("100.80.0.72").ask(key="order-1001", headers=ANONYMOUS).label == "409 key_in_use"
 
 
 def detour_past(mesh, fault, is_keyed=True):

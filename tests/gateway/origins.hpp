@@ -143,7 +143,8 @@ class Origins : public testing::Test {
       if (pollfd door{front_door.fd(), POLLIN}; poll(&door, 1, 0) == 1) {
         UniqueFd socket = front_door.accept();
         fcntl(socket.get(), F_SETFL, O_NONBLOCK);
-        if (const auto gateway = route()) hand_over(std::move(socket), *gateway);
+        if (const auto gateway = route())
+          hand_over(std::move(socket), *gateway, client_roams ? connections : 0);
       }
       return result.wait_for(0s) == std::future_status::ready;
     };
@@ -159,6 +160,7 @@ class Origins : public testing::Test {
   std::vector<std::unique_ptr<Gateway>> gateways;
   std::vector<node::Node*> nodes;
   std::uint64_t connections = 0;
+  bool client_roams = false;  ///< Each connection of run_client() comes from a new address.
 };
 
 }  // namespace seawall::test

@@ -85,6 +85,7 @@ TEST_P(Sdks, WithoutSeawallEveryPaymentSucceedsAndSomeAreChargedTwice) {
 
 TEST_P(Sdks, ThroughSeawallEachIsChargedOnceAndSucceedsUnlessItsOutcomeWasLost) {
   start();
+  client_roams = true;
   std::atomic<int> arrivals = 0;
   std::atomic<bool> is_doomed = false;
   std::atomic<bool> is_dead = false;

@@ -11,6 +11,7 @@
 #include "base/address.hpp"
 #include "base/error.hpp"
 #include "proxy/io/certificates.hpp"
+#include "proxy/io/client_names.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -235,6 +236,7 @@ std::optional<ClientCertificate> client_certificate(const SSL* session) {
   return ClientCertificate{.subject = written_by([&](BIO* out) {
                              X509_NAME_print_ex(out, X509_get_subject_name(certificate), 0, XN_FLAG_RFC2253);
                            }),
+                           .names = identifying_names(certificate),
                            .der = written_by([&](BIO* out) { i2d_X509_bio(out, certificate); }),
                            .chain = written_by([&](BIO* out) {
                                       PEM_write_bio_X509(out, certificate);

@@ -49,6 +49,7 @@ class TlsContext {
 
 struct ClientCertificate {
   std::string subject;  ///< As RFC 2253 writes it.
+  std::string names;    ///< identifying_names()
   std::string der;
   std::string chain;  ///< PEM: itself, and the issuers that came with it.
 };

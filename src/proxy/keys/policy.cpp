@@ -11,6 +11,7 @@
 #include "config/gateway_settings.hpp"
 #include "ledger/key_account.hpp"
 #include "ledger/request.hpp"
+#include "proxy/keys/credentials.hpp"
 #include "proxy/keys/digests.hpp"
 #include "proxy/keys/redirect.hpp"
 
@@ -80,14 +81,13 @@ auto to_vector(const Range& range) {
 
 }  // namespace
 
-std::string KeyPolicy::AccountRule::of(const Head& request, const Sender& sender) const {
+std::string KeyPolicy::AccountRule::of(const Head& request, const std::string& holder) const {
   ledger::AccountFields found;
   for (const Field& field : request.fields) {
     const auto name = std::ranges::find_if(fields, [&](const std::string& one) { return field.is(one); });
     if (name != fields.end()) found.emplace_back(*name, field.value);
   }
-  const bool has_subject = sender.certificate && !ignores_subject;
-  return ledger::account_text(has_subject ? sender.certificate->subject : "", found, fields.size());
+  return ledger::account_text(ignores_subject ? "" : holder, found, fields.size());
 }
 
 KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
@@ -97,6 +97,7 @@ KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
       former_account_{to_vector(settings.former().account_fields()), settings.former().ignores_subject()},
       edition_(settings.edition()),
       varying_fields_(to_vector(settings.varying_fields())),
+      credential_fields_(to_vector(settings.credential_fields())),
       declining_(to_vector(settings.declining().always())),
       declining_with_retry_after_(to_vector(settings.declining().with_retry_after())) {
   if (key_fields_.empty()) key_fields_.assign(config::kUsualKeyFields.begin(), config::kUsualKeyFields.end());
@@ -125,13 +126,8 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
   wire::Question::Keyed keyed;
   keyed.set_key(std::string(without_quotes(*request.find(name))));
   keyed.set_edition(edition_);
-  keyed.set_account(account_.of(request, sender));
-  if (!former_service_.empty()) {
-    keyed.set_former_service(former_service_);
-    keyed.set_former_account(former_account_.of(request, sender));
-  }
-  keyed.set_credential(digest_of_fields(request, name, {}));
-  for (std::string& digest : earlier_digests(request, name)) keyed.add_earlier_credentials(std::move(digest));
+  set_accounts(keyed, request, sender);
+  set_credentials(keyed, request, sender, name);
   keyed.set_method(request.method);
   keyed.set_host(host_of(request, sender));
   keyed.set_target(request.target);
@@ -141,6 +137,56 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
   static const std::string of_no_body = digest_of("");
   keyed.set_may_seek_challenge(keyed.body_digest() == of_no_body && request.find("Authorization") == nullptr);
   return keyed;
+}
+
+void KeyPolicy::set_accounts(wire::Question::Keyed& keyed, const Head& request, const Sender& sender) const {
+  static const ClientCertificate no_certificate;
+  const ClientCertificate& certificate = sender.certificate ? *sender.certificate : no_certificate;
+  const bool has_both = !certificate.subject.empty() && !certificate.names.empty();
+  const std::string holder = absl::StrCat(certificate.subject, has_both ? "," : "", certificate.names);
+  keyed.set_account(account_.of(request, holder));
+  if (!former_service_.empty()) {
+    keyed.set_former_service(former_service_);
+    keyed.set_former_account(former_account_.of(request, holder));
+  }
+  if (certificate.names.empty()) return;
+  keyed.add_shared_scopes()->set_account(account_.of(request, certificate.subject));
+  if (former_service_.empty()) return;
+  wire::Question::Scope& former = *keyed.add_shared_scopes();
+  former.set_service(former_service_);
+  former.set_account(former_account_.of(request, certificate.subject));
+}
+
+// Where nothing else says who the client is, its address must be equal too.
+void KeyPolicy::set_credentials(wire::Question::Keyed& keyed, const Head& request, const Sender& sender,
+                                std::string_view key_field) const {
+  keyed.set_credential(digest_of_fields(request, key_field, {}));
+  for (std::string& digest : earlier_digests(request, key_field))
+    keyed.add_earlier_credentials(std::move(digest));
+  const auto has_credential = [&](const auto& is_named) {
+    return std::ranges::any_of(request.fields, [&](const Field& field) {
+      return is_named(field) && holds_token(field) && (field.is(key_field) || !may_vary(field, {}));
+    });
+  };
+  if (sender.certificate || has_credential(is_usual_credential)) return;
+
+  const bool has_own_credential = has_credential([this](const Field& field) {
+    return std::ranges::any_of(credential_fields_, [&](const std::string& name) { return field.is(name); });
+  });
+  const bool has_account = !keyed.account().empty();
+  const bool had_account = former_service_.empty() ? has_account : !keyed.former_account().empty();
+  const std::string_view address = as_text(sender.address.bytes());
+  if (!has_own_credential && !has_account && !had_account) {
+    keyed.mutable_credential()->append(address);
+    for (std::string& earlier : *keyed.mutable_earlier_credentials()) earlier.append(address);
+    return;
+  }
+  // Only the settings make this client known, and another try may meet a gateway that has others.
+  for (int i = keyed.earlier_credentials_size() - 1; i >= 0; --i)
+    keyed.add_earlier_credentials(std::string(keyed.earlier_credentials(i)).append(address));
+  std::string other = std::string(keyed.credential()).append(address);
+  if (!has_own_credential && has_account != had_account) keyed.mutable_credential()->swap(other);
+  keyed.add_earlier_credentials(std::move(other));
 }
 
 // The first attempt may be from before any of the service's own varying fields were listed.

@@ -32,11 +32,16 @@ class KeyPolicy {
     std::vector<std::string> fields;
     bool ignores_subject = false;
 
-    [[nodiscard]] std::string of(const Head& request, const Sender& sender) const;
+    /// `holder` names the client's certificate, or is empty.
+    [[nodiscard]] std::string of(const Head& request, const std::string& holder) const;
   };
 
   /// The first of the key fields that the request has, or null if it does not concern the ledger.
   [[nodiscard]] const std::string* key_field(const Head& request) const;
+  void set_accounts(wire::Question::Keyed& keyed, const Head& request, const Sender& sender) const;
+  /// After set_accounts().
+  void set_credentials(wire::Question::Keyed& keyed, const Head& request, const Sender& sender,
+                       std::string_view key_field) const;
   [[nodiscard]] std::vector<std::string> earlier_digests(const Head& request,
                                                          std::string_view key_field) const;
   /// Both go by the service's varying fields less `unlisted`.
@@ -50,6 +55,7 @@ class KeyPolicy {
   AccountRule former_account_;
   std::uint64_t edition_;
   std::vector<std::string> varying_fields_;
+  std::vector<std::string> credential_fields_;
   std::vector<int> declining_;
   std::vector<int> declining_with_retry_after_;
 };

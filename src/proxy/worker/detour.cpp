@@ -14,6 +14,7 @@ detour::wire::Opening opening_for(const Service& service, const wire::Ruling::De
   opening.set_uses_tls(sender.uses_tls);
   if (sender.certificate) {
     opening.set_certificate_subject(sender.certificate->subject);
+    opening.set_certificate_names(sender.certificate->names);
     opening.set_certificate_chain(sender.certificate->chain);
   }
   for (const IpAddress& address : service.hider.hidden()) {

@@ -22,7 +22,8 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
   ++context.counters.guests();
   Sender sender{IpAddress::from_bytes(as_bytes(opening.client_address())), service->endpoint,
                 opening.uses_tls()};
-  if (opening.has_certificate_subject()) sender.certificate = {.subject = opening.certificate_subject()};
+  if (opening.has_certificate_subject())
+    sender.certificate = {.subject = opening.certificate_subject(), .names = opening.certificate_names()};
   for (const std::string& bytes : opening.hidden_addresses()) {
     const IpAddress address = IpAddress::from_bytes(as_bytes(bytes));
     if (!service->hider.hides(address)) sender.hidden_at_home.push_back(address);

@@ -13,6 +13,7 @@ from .shell import inside, now
 
 http.client._MAXHEADERS = 1000
 turns = itertools.count()
+ANONYMOUS = {"X-API-Key": None}
 
 
 class Answer(NamedTuple):
@@ -46,9 +47,15 @@ def tls_context(trusted="tls", identity=None):
     return context
 
 
+def fields_of(key, headers):
+    """A keyed request has a credential, so that it can be repeated from any address. A header of None is left out."""
+    fields = ({"Idempotency-Key": key, "X-API-Key": "merchant"} if key else {}) | dict(headers)
+    return {name: value for name, value in fields.items() if value is not None}
+
+
 def request_bytes(path="/pay", key=None, body=b"amount=500", method="POST", headers=()):
     """For pipelining, and for sending a request in parts."""
-    fields = {"Host": "pay.example", "Content-Length": len(body)} | ({"Idempotency-Key": key} if key else {}) | dict(headers)
+    fields = {"Host": "pay.example", "Content-Length": len(body)} | fields_of(key, headers)
     return "".join([f"{method} {path} HTTP/1.1\r\n", *(f"{name}: {value}\r\n" for name, value in fields.items()), "\r\n"]).encode("latin1") + body
 
 
@@ -89,7 +96,7 @@ class Client:
         try:
             link.sock = self.sock or self.connect(timeout)
             link.sock.settimeout(timeout)
-            link.request(method, path, None if method in ("GET", "HEAD") else body, ({"Idempotency-Key": key} if key else {}) | dict(headers))
+            link.request(method, path, None if method in ("GET", "HEAD") else body, fields_of(key, headers))
             answer = link.getresponse()
             body = answer.read()
             self.sock = link.sock

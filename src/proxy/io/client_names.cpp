@@ -1,0 +1,68 @@
+#include "proxy/io/client_names.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+#include <openssl/x509v3.h>
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/address.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+/// Only the first kind that a certificate has counts, so that a renewal may change the others.
+enum class Kind : std::uint8_t { spiffe_id, uri, email, dns, other, ip };
+
+std::string_view bytes_of(const ASN1_STRING* text) {
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
+          static_cast<size_t>(ASN1_STRING_length(text))};
+}
+
+/// No name may pass for two, or for a name and a header.
+std::string escaped(const ASN1_STRING* name) {
+  std::string text;
+  for (const char c : bytes_of(name)) {
+    const bool is_plain = absl::ascii_isgraph(c) && c != ',' && c != '\\';
+    text += is_plain ? std::string(1, c) : fmt::format("\\{:02X}", static_cast<std::uint8_t>(c));
+  }
+  return text;
+}
+
+std::pair<Kind, std::string> describe(const GENERAL_NAME* name) {
+  if (name->type == GEN_URI) {
+    const std::string uri = escaped(name->d.uniformResourceIdentifier);
+    return {uri.starts_with("spiffe://") ? Kind::spiffe_id : Kind::uri, "URI=" + uri};
+  }
+  if (name->type == GEN_EMAIL) return {Kind::email, "email=" + escaped(name->d.rfc822Name)};
+  if (name->type == GEN_DNS) return {Kind::dns, "DNS=" + absl::AsciiStrToLower(escaped(name->d.dNSName))};
+  if (name->type == GEN_IPADD) {
+    if (const std::string_view bytes = bytes_of(name->d.iPAddress); bytes.size() == 4 || bytes.size() == 16)
+      return {Kind::ip, "IP=" + IpAddress::from_bytes(as_bytes(bytes)).to_string()};
+  }
+  std::string der(std::max(i2d_GENERAL_NAME(name, nullptr), 0), '\0');
+  auto* out = reinterpret_cast<unsigned char*>(der.data());
+  i2d_GENERAL_NAME(name, &out);
+  return {Kind::other, "other=" + absl::BytesToHexString(der)};
+}
+
+}  // namespace
+
+std::string identifying_names(const X509* certificate) {
+  const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  const bool has_subject = X509_NAME_entry_count(X509_get_subject_name(certificate)) > 0;
+  std::map<Kind, std::set<std::string>> by_kind;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    auto [kind, text] = describe(sk_GENERAL_NAME_value(names.get(), i));
+    if (!has_subject || kind == Kind::spiffe_id) by_kind[kind].insert(std::move(text));
+  }
+  return by_kind.empty() ? "" : absl::StrJoin(by_kind.begin()->second, ",");
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,25 @@
+#include "proxy/keys/credentials.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace seawall::proxy {
+
+// A name that is missing here withholds an answer from a client whose address has changed; a name too many
+// could hand one to a stranger. Strangers' cookies are often equal, as a load balancer's are.
+bool is_usual_credential(const Field& field) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"Authorization", "Signature", "X-API-Key", "API-Key", "APIKey", "X-Auth-Token", "X-Access-Token"});
+  return std::ranges::any_of(kNames, [&](std::string_view name) { return field.is(name); });
+}
+
+bool holds_token(const Field& field) {
+  static constexpr auto kPlaceholders = std::to_array<std::string_view>(
+      {"", "Bearer", "Basic", "Token", "null", "undefined", "none", "nil", "anonymous", "Og==" /* ":" */});
+  const std::string_view last_word =
+      std::string_view(field.value).substr(field.value.find_last_of(" \t") + 1);
+  return std::ranges::none_of(kPlaceholders,
+                              [&](std::string_view word) { return same_ignoring_case(word, last_word); });
+}
+
+}  // namespace seawall::proxy
