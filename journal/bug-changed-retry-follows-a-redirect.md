@@ -1,5 +1,7 @@
 # A changed retry of a redirected request ran again
 
+**Superseded in part:** [a request behind a redirect now gets 409 where this says 422](bug-chain-advises-a-new-key.md).
+
 **Found by** a model tester. An application charged and answered 307. The client never got that, and retried with a new timestamp in its body. It was charged twice.
 
 **Cause.** The ledger took any different request with that key for the one that follows the redirect. A claim has one hash of target and body together, so it could not see which of them differed.

@@ -1,5 +1,7 @@
 # A payment that ran before a declining status ran again
 
+**Superseded in part:** [a 429 is now stored, and a header frees a key](saying-not-run.md).
+
 **Found by** reading, and shown by an application that charges and then answers 307, 408 or 503.
 
 **Cause.** Nine statuses freed the key by default. Each was weighed again: does anything ordinary send it after the handler has begun?

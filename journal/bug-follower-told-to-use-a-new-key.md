@@ -1,5 +1,7 @@
 # The retry of a paid request was told to use a new key
 
+**Superseded in part:** [a request behind a redirect now gets 409 where this says 422](bug-chain-advises-a-new-key.md).
+
 **Found by** a model tester. A payment followed a 307. Once that answer had expired or was damaged, the payment's retry got 422 `key_mismatch`, whose advice charges twice. Release 0.2.0 gives the answer or 409.
 
 **Cause.** Only the stored answer said that the first request had been redirected.

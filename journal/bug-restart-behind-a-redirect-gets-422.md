@@ -1,5 +1,7 @@
 # A client that had paid behind a redirect, and started again, was told to use a new key
 
+**Superseded in part:** [a request behind a redirect now gets 409 where this says 422](bug-chain-advises-a-new-key.md).
+
 **Found by** two model testers, with `curl -L`. Nothing ran twice, but a client that obeys that 422 pays again.
 
 **Cause.** Where the redirect was not stored, its follower took the key itself, and the first request then looked like another. There were three ways to that.

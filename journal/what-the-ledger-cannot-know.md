@@ -6,12 +6,9 @@ tests/faults/test_look_alikes.py plays the other history for those of test_repea
 | Open | The case that looks the same | Test |
 | --- | --- | --- |
 | Two merchants send one key and one body under two tokens, and the second gets 409 | One merchant retries with a refreshed token. Running it charges twice. `account_header` says which header tells them apart | `two_merchants` |
-| A client that is known only by its address reads another's answer, if key, body and headers are all equal | A retry that leaves by another NAT address, which must get the answer | `only_by_its_address` |
 | A request runs behind a refusal that its client never read | One that is sent after reading the refusal. TCP acknowledges both alike. [Closing after every refusal](bug-request-behind-an-unread-refusal.md) ends it, and most connections too | `never_read` |
 | A key that was claimed and not sent stays lost after a power cut | One that was sent just before the cut. A durable mark of "sent" would double each request's wait, and the same gap would follow that mark. [Claiming later](bug-unsent-keys-after-a-power-cut.md) only narrows it | `after_a_power_cut` |
 | Two voters stop together, one reboots, and their range waits for the other | [One that is back on an old disk](bug-two-voters-stop-together.md) | `majority_of_origins` |
-| A payment runs again after a 429 that followed it | [A 429 that came instead](bug-declining-statuses.md) | `before_a_429` |
-| A retry gets a stored 503 with `Retry-After` | [A proxy's error page for a charge that timed out](bug-declining-statuses.md) | `met_a_503` |
 | A client that follows a redirect to the same URL, with no new cookie, gets the redirect again | A retry after a lost redirect, from a handler that had charged | `to_the_same_url` |
 | A client that starts again under a new token gets 409 for its redirect | A stranger with that key and body, where the redirect came after a charge. Running it charges twice, and its `Location` may be the other's receipt | `token_behind_a_redirect` |
 | A mesh with no disk left runs old keys again | A first installation, which must take keys. Profiles, disks and the request are equal in both, and `init` cannot know whether its profiles were ever started | `sites_are_new_too` |
@@ -26,6 +23,8 @@ A second reader looked for a sign that tells the pairs apart, and found none tha
 | `two_merchants` | A token's issuer and subject. Most tokens are opaque, and a gateway cannot verify the others. The client's address changes with a retry too |
 | `only_by_its_address` | Withholding the answer from another address, where no known credential is sent. That is possible, and runs nothing twice, but the twin then gets 409 for good after a NAT or a phone changes address. Clients behind one address would still share answers, so it is no cure |
 | `sites_are_new_too` | A mark in the profile, written at the first start. The test keeps `/etc`, but a machine that loses its disk loses that too, and gets a fresh copy. Refusing keys for a retention after every first start would be safe, and leave each new mesh without payments for an hour unless forced, which an operator would do in both cases |
+
+The verdicts on a 429 or 503 and on the address are superseded: [the application now says what it did](saying-not-run.md), and [the address is compared](telling-clients-apart.md).
 
 An answer over 1 MiB gets 409 on a repeat (`large_answer`). That is a stated limit, and nothing runs twice. Every voter stores every answer, so some limit must
 stay, and [a higher one](bug-large-answer-is-not-replayed.md) lets one client hold up others' payments.

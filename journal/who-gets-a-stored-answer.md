@@ -1,5 +1,7 @@
 # Who gets a stored answer, and which answers are stored
 
+**Superseded in part** by [saying that a request did not run](saying-not-run.md) and [telling clients apart](telling-clients-apart.md).
+
 ## The problem
 
 The first release replayed an answer to any repeat with the same key, content and credentials. It took a header for a credential

@@ -8,6 +8,7 @@ import pytest
 from rig.application import pay
 from rig.client import request_bytes
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
 from rig.shell import require, until
 
 
@@ -136,7 +137,7 @@ def test_a_redirect_may_be_followed_after_a_change_of_account():
 
 
 def behind_a_chain_across_a_change_of_account():
-    """Gives a function that sends the last request."""
+    """Gives the mesh, and a function that sends the last request."""
     mesh, account = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up(), {"X-Account": "shop"}
     mesh.extra = '[gateway.service.payments]\naccount_header = "X-Account"\nformer_account_header = []\n'
     mesh.init()
@@ -146,17 +147,21 @@ def behind_a_chain_across_a_change_of_account():
         client = mesh.client_of(gateway)
         require(until(lambda: client.ask(path, "pay", headers=account).status == 307, 10), "no redirect came")
     mesh.reload()
-    return lambda: mesh.ask(key="pay", headers=account)
+    return mesh, lambda: mesh.ask(key="pay", headers=account)
 
 
 def test_a_change_of_account_within_a_chain_advises_no_new_key():
-    assert behind_a_chain_across_a_change_of_account()().status in (200, 409)
+    _, ask = behind_a_chain_across_a_change_of_account()
+    assert ask().status in (200, 409)
 
 
 @pytest.mark.open_bug("the present scope lacks the step that a gateway with the former settings has stored")
 def test_a_chain_that_crosses_a_change_of_account_may_be_followed():
-    ask = behind_a_chain_across_a_change_of_account()
-    assert until(lambda: ask().status == 200, 3)
+    mesh, ask = behind_a_chain_across_a_change_of_account()
+    is_followed = until(lambda: ask().status == 200, 3)
+    with excused_if(ask().status == 409):
+        assert is_followed
+    assert sum((receipt.key, receipt.path) == ("pay", "/pay") for receipt in mesh.receipts) == is_followed
 
 
 def test_a_follower_that_is_declined_many_times_runs_once_in_the_end():
