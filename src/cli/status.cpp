@@ -113,7 +113,7 @@ Table describe_futile_retries(const Json& mesh) {
   lines.push_back({"Such retries cannot succeed. Have the application or its rate limiter add the header"});
   lines.push_back(
       {"`Seawall-Not-Run: true` when it refuses a request without acting on it; see docs/keys.md."});
-  lines.push_back({"`seawall ledger resolve KEY not-run` frees a key whose answer is stored already."});
+  lines.push_back({"If one that is stored did not run, `seawall ledger resolve KEY not-run` frees its key."});
   return lines;
 }
 
