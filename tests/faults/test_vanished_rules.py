@@ -21,5 +21,7 @@ def test_a_rule_that_vanishes_with_its_checksum_is_still_enforced():
         erase(f"{folder}rules/log/{version:020}")
     mesh.kill("c-1")
     mesh.start("c-1")
+    assert until(lambda: "found --force" in mesh.ctl("status").text, 60)
+    mesh.found_again()
     assert until(lambda: is_on_hold(mesh), 60)
     assert not mesh.router.answers_syn(1, "192.0.2.1")
