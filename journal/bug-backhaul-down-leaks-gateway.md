@@ -1,5 +1,7 @@
 # A site whose backhaul went down sent the gateways' addresses to its transit
 
+*The fix below is superseded by [rules in the kernel](keeping-to-the-backhaul.md), which also close what it left open.*
+
 **Found by** a model tester. 146 sealed packets for a gateway reached the transit's router in 4 s.
 
 **Cause.** The interface's routes went with it, and the host's default route took over.

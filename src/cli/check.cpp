@@ -96,7 +96,7 @@ std::vector<Finding> check_machine(const Context& context) {
   add(check_ledger(mesh, self->id, measure_ledger_room(context.directories.state)));
   if (self->role == config::Role::controller) add({check_installed("etcd", "etcd-server")});
   if (self->role == config::Role::site) {
-    add({check_installed("bird", "bird2")});
+    add({check_installed("bird", "bird2"), check_installed("nft", "nftables")});
     add(check_passwords(*mesh.find_site(self->id)));
     add(filter::check_site(mesh, *mesh.find_site(self->id), daemon_answers(context)));
   }

@@ -22,11 +22,6 @@ UdpMesh::UdpMesh(Loop& loop, const identity::Profile& profile)
                              .request_poll = [this] { poll_soon(); }}),
       timer_(loop, [this](Instant) { poll(); }),
       watch_(loop, socket_.fd(), [this] { receive(); }) {
-  if (const config::Site* site = profile.mesh.find_site(config::node_id(profile.self.name))) {
-    std::vector<std::string> uplinks(site->neighbours.size());
-    std::ranges::transform(site->neighbours, uplinks.begin(), &config::Neighbour::interface);
-    socket_.keep_to({local_endpoint(profile).address, std::move(uplinks)});
-  }
   poll_soon();
 }
 

@@ -32,38 +32,25 @@ struct SegmentSize {
 };
 static_assert(offsetof(SegmentSize<int>, bytes) == CMSG_LEN(0));
 
-/// The control message that holds an IPv4 packet to an interface.
-struct Way {
-  size_t length = CMSG_LEN(sizeof(in_pktinfo));
-  int level = IPPROTO_IP;
-  int type = IP_PKTINFO;
-  in_pktinfo info{};
-};
-static_assert(sizeof(Way) == CMSG_SPACE(sizeof(in_pktinfo)));
-
 template <class Size>
 struct Envelope {
   SocketAddress address;
-  Way way;  // Left out unless it names an interface.
   SegmentSize<Size> segment;
 
   mmsghdr describe(size_t address_size, std::span<iovec> data, bool with_segment_size) {
-    const bool with_way = way.info.ipi_ifindex != 0;
-    return {.msg_hdr = {
-                .msg_name = address.data(),
-                .msg_namelen = static_cast<socklen_t>(address_size),
-                .msg_iov = data.data(),
-                .msg_iovlen = data.size(),
-                .msg_control = with_way ? static_cast<void*>(&way) : &segment,
-                .msg_controllen = (with_way ? sizeof way : 0) + (with_segment_size ? sizeof segment : 0)}};
+    return {.msg_hdr = {.msg_name = address.data(),
+                        .msg_namelen = static_cast<socklen_t>(address_size),
+                        .msg_iov = data.data(),
+                        .msg_iovlen = data.size(),
+                        .msg_control = &segment,
+                        .msg_controllen = with_segment_size ? sizeof segment : 0}};
   }
 };
 
 }  // namespace
 
 UdpSocket::UdpSocket(const Endpoint& local)
-    : source_(local.address.is_v4() ? local.address.v4() : 0),
-      incoming_(std::make_unique_for_overwrite<std::uint8_t[]>(kReceiveBatch * kSlotBytes)) {
+    : incoming_(std::make_unique_for_overwrite<std::uint8_t[]>(kReceiveBatch * kSlotBytes)) {
   const auto address = to_asio<SocketAddress>(local);
   fd_.reset(check_errno(::socket(address.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                         "open a UDP socket"));
@@ -104,11 +91,6 @@ size_t UdpSocket::train_length(size_t first) const {
 }
 
 void UdpSocket::flush() {
-  if (backhaul_) {
-    const Instant now = Clock::now();
-    for (Queued& packet : queued_) packet.interface = backhaul_->way_to(packet.to.address, now);
-    std::erase_if(queued_, [](const Queued& packet) { return !packet.interface; });
-  }
   std::ranges::sort(queued_, {}, [](const Queued& packet) { return std::tie(packet.to, packet.offset); });
   std::array<iovec, kSendBatch> data;
   for (size_t i = 0; i < queued_.size(); ++i) data[i] = {&outgoing_[queued_[i].offset], queued_[i].size};
@@ -121,8 +103,6 @@ void UdpSocket::flush() {
       const size_t length = train_length(next);
       auto& envelope = envelopes[count];
       envelope = {to_asio<SocketAddress>(queued_[next].to),
-                  {.info = {.ipi_ifindex = static_cast<int>(queued_[next].interface.value_or(0)),
-                            .ipi_spec_dst = {htonl(source_)}}},
                   {.bytes = static_cast<std::uint16_t>(queued_[next].size)}};
       messages[count] = envelope.describe(envelope.address.size(), {&data[next], length}, length > 1);
       next += length;

@@ -8,7 +8,6 @@
 #include "base/address.hpp"
 #include "base/time.hpp"
 #include "base/unique_fd.hpp"
-#include "mesh/backhaul.hpp"
 
 namespace seawall::mesh {
 
@@ -19,9 +18,6 @@ class UdpSocket {
   explicit UdpSocket(const Endpoint& local);
 
   [[nodiscard]] int fd() const { return fd_.get(); }
-
-  /// From now on, packets leave only by the ways that it allows.
-  void keep_to(Backhaul backhaul) { backhaul_ = std::move(backhaul); }
 
   /// Copies the packet. It leaves at the next flush(), or sooner if many are waiting.
   void queue(const Endpoint& to, ByteView packet);
@@ -38,7 +34,6 @@ class UdpSocket {
     Endpoint to;
     size_t offset;
     size_t size;
-    std::optional<std::uint32_t> interface = 0;  // As Backhaul::way_to() gives it.
   };
 
   /// Returns whether more may be waiting.
@@ -46,8 +41,6 @@ class UdpSocket {
   [[nodiscard]] size_t train_length(size_t first) const;
 
   UniqueFd fd_;
-  std::uint32_t source_;
-  std::optional<Backhaul> backhaul_;
   std::vector<Queued> queued_;
   Bytes outgoing_;
   std::unique_ptr<std::uint8_t[]> incoming_;

@@ -1,1 +1,1 @@
-seawall_library(site admission announce filter flows ledger node rollout steering)
+seawall_library(site admission announce filter flows ledger netlink node rollout steering)

@@ -9,6 +9,7 @@
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
 #include "ledger/keeper.hpp"
+#include "site/backhaul_guard.hpp"
 #include "site/carrier.hpp"
 #include "site/handover.hpp"
 #include "steering/site/site_end.hpp"
@@ -260,6 +261,7 @@ class Site {
 
   std::unique_ptr<UnderstudyProcess> understudy_;
   node::Node node_;
+  BackhaulGuard backhaul_guard_{node_};
   Path program_;
   Carrier carrier_;
   announce::Announcer announcer_;

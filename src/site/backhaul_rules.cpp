@@ -1,0 +1,120 @@
+#include "site/backhaul_rules.hpp"
+
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "netlink/netlink.hpp"
+#include "site/routes.hpp"
+
+namespace seawall::site {
+namespace {
+
+// The priority puts the chain behind source NAT. BGP must pass even if an application's private address is
+// also in use on an uplink.
+constexpr std::string_view kScript = R"(table inet seawall {{
+  set hidden4 {{ type ipv4_addr; }}
+  set hidden6 {{ type ipv6_addr; }}
+  set routed4 {{ type ipv4_addr . ifname; }}
+  set routed6 {{ type ipv6_addr . ifname; }}
+  set bgp4 {{ type ipv4_addr . ipv4_addr; }}
+  set bgp6 {{ type ipv6_addr . ipv6_addr; }}
+  set backhaul {{ type ifname; }}
+  set uplinks {{ type ifname; }}
+  chain leaving {{ type filter hook postrouting priority 300; }}
+}}
+flush table inet seawall
+flush set inet seawall routed4
+flush set inet seawall routed6
+flush set inet seawall bgp4
+flush set inet seawall bgp6
+flush set inet seawall backhaul
+flush set inet seawall uplinks
+table inet seawall {{
+  chain leaving {{
+    {}accept
+    ip saddr . ip daddr @bgp4 accept
+    ip daddr @hidden4 ip daddr . oifname != @routed4 counter drop
+    ip saddr @hidden4 oifname @uplinks counter drop
+    ip6 saddr . ip6 daddr @bgp6 accept
+    ip6 daddr @hidden6 ip6 daddr . oifname != @routed6 counter drop
+    ip6 saddr @hidden6 oifname @uplinks counter drop
+  }}
+}}
+)";
+
+std::string quote(const std::string& interface) {
+  if (interface.find_first_of("\"*\\") != std::string::npos)
+    throw Error("nftables cannot name the interface {}; rename it", interface);
+  return '"' + interface + '"';
+}
+
+std::string element(std::string_view set, std::string_view value) {
+  return fmt::format("add element inet seawall {} {{ {} }}\n", set, value);
+}
+
+std::string element(const std::string& set, const IpAddress& address, const std::string& rest = "") {
+  return element(set + (address.is_v4() ? '4' : '6'), address.to_string() + rest);
+}
+
+}  // namespace
+
+Backhaul::Backhaul(const config::MeshConfig& mesh, const config::Site& self) : site(self) {
+  for (const config::Member* member : mesh.members()) {
+    if (member->role != config::Role::site) nodes.insert(member->address);
+  }
+  hidden = nodes;
+  for (const config::Origin& origin : mesh.origins) {
+    for (const auto& [service, applications] : origin.applications) {
+      for (const Endpoint& application : applications) hidden.insert(application.address);
+    }
+  }
+  for (const config::Neighbour& neighbour : site.neighbours) hidden.erase(neighbour.local_address);
+  hidden.erase(site.address);
+}
+
+BackhaulRules make_rules(const Backhaul& backhaul) {
+  std::map<IpAddress, Interfaces> holders = list_addresses();
+  std::string elements;
+  Interfaces uplinks;
+  for (const config::Neighbour& neighbour : backhaul.site.neighbours) {
+    uplinks.insert(neighbour.interface);
+    uplinks.merge(Interfaces(holders[neighbour.local_address]));  // which may be a VLAN of that interface
+    elements += element("bgp", neighbour.local_address, " . " + neighbour.address.to_string());
+  }
+  Interfaces own = holders[backhaul.site.address];
+  own.insert("lo");
+  const bool is_public = std::ranges::any_of(own, [&](const auto& name) { return uplinks.contains(name); });
+  for (const std::string& name : uplinks) elements += element("uplinks", quote(name));
+  for (const std::string& name : own) elements += element("backhaul", quote(name));
+
+  BackhaulRules rules;
+  for (const IpAddress& address : backhaul.hidden) {
+    elements += element("hidden", address);
+    const Route route = find_route(backhaul.site.address, address);
+    bool is_cut_off = !is_public && !route.interfaces.empty() && backhaul.nodes.contains(address);
+    for (const std::string& name : route.interfaces) {
+      const int shortest_prefix = own.contains(name) ? 0 : uplinks.contains(name) ? address.bit_count() : 1;
+      if (route.prefix_length < shortest_prefix) continue;
+      is_cut_off = false;
+      if (!own.contains(name)) elements += element("routed", address, " . " + quote(name));
+    }
+    if (is_cut_off) rules.cut_off.insert(address);
+  }
+  rules.script = fmt::format(kScript, is_public ? "" : "oifname @backhaul ") + elements;
+  return rules;
+}
+
+bool has_backhaul_rules() {
+  netlink::Request request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETRULE, NLM_F_DUMP,
+                           nfgenmsg{.nfgen_family = NFPROTO_INET});
+  request.add(NFTA_RULE_TABLE, as_bytes("seawall"));
+  bool has_any = false;
+  request.send(NETLINK_NETFILTER, [&](const nlmsghdr&) { has_any = true; });
+  return has_any;
+}
+
+}  // namespace seawall::site
