@@ -1,4 +1,6 @@
-# A late restart broke the cap if the gateway's disk had been full (fixed, but for a reboot)
+# A late restart broke the cap if the gateway's disk had been full
+
+*The reboot that this entry leaves open is fixed by [copies at other nodes](unconfirmed-requests-across-a-reboot.md), which need no sync before a request.*
 
 **Found by** the developers, by reading [the fix for a late restart](bug-cap-after-a-late-restart.md).
 

@@ -252,14 +252,19 @@ void Admission::request(const Request& request, Decision screened,
   gate_->schedule();
 }
 
-std::vector<std::shared_ptr<Permit>> Admission::inherit(size_t service) {
+std::vector<std::shared_ptr<Permit>> Admission::inherit(size_t service, size_t count) {
   const Request request{.service = service, .exempt = true};
-  std::vector<std::shared_ptr<Permit>> permits(gate_->unread_file->get());
+  std::vector<std::shared_ptr<Permit>> permits(count);
   for (auto& permit : permits) {
     gate_->shard.take_permit(request);
     permit = std::make_shared<Permit>(gate_, request);
   }
+  gate_->record_unread();
   return permits;
+}
+
+const UnreadFile& Admission::unread_file() const {
+  return gate_->unread_file.value();
 }
 
 void Admission::bequeath() {

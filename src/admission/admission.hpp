@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "admission/request.hpp"
+#include "admission/unread_file.hpp"
 #include "flows/room.hpp"
 
 namespace seawall::node {
@@ -86,9 +87,11 @@ class Admission {
   /// For a request that screen() let go, when it is ready to be sent. Calls back exactly once, possibly
   /// before it returns. If the client has left, return the permit unused.
   void request(const Request& request, Decision screened, std::function<void(Decision, Grant)> on_decision);
-  /// A permit for each request that the previous run left unread. Call it once, before any request. They
-  /// count towards `service`.
-  std::vector<std::shared_ptr<Permit>> inherit(size_t service);
+  /// Permits for requests that an earlier run left unread, even if none is free. They count towards
+  /// `service`.
+  std::vector<std::shared_ptr<Permit>> inherit(size_t service, size_t count);
+  /// Until the first permit is taken, it has the previous run's number.
+  [[nodiscard]] const UnreadFile& unread_file() const;
   /// Leaves those that are unread now to the next run, as a crash would, whatever becomes of their permits.
   void bequeath();
   /// Whether the ledger should keep an answer of this size, beside its key.

@@ -39,9 +39,21 @@ class Notary {
   Ticker teller_;
 };
 
+void hold_unread_records(mesh::Mesh& mesh) {
+  const auto records = std::make_shared<std::map<config::NodeId, std::string>>();
+  mesh.on_receive(mesh::Topic::unread, [records](const mesh::Peer& from, ByteView sealed) {
+    if (from.role == config::Role::gateway) (*records)[from.id] = as_text(sealed);
+  });
+  mesh.on_session([records, &mesh](const mesh::Peer& peer) {
+    if (peer.role == config::Role::gateway)
+      mesh.send_message(peer.id, mesh::Topic::unread, as_bytes((*records)[peer.id]));
+  });
+}
+
 }  // namespace
 
 void add_notary(node::Node& node) {
+  if (node.self().role != config::Role::gateway) hold_unread_records(node.mesh());
   node.mesh().on_receive(mesh::Topic::stakes,
                          std::bind_front(&Notary::on_message, std::make_shared<Notary>(node)));
 }

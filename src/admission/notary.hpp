@@ -1,4 +1,5 @@
 // Every node's part in the cap: it records the gateways' stakes, and tells each what the others hold.
+// Sites and controllers also hold copies for gateway/unread_copies.hpp.
 #pragma once
 
 namespace seawall::node {

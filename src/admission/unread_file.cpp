@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/error.hpp"
+#include "base/random.hpp"
 #include "base/unique_fd.hpp"
 
 namespace seawall::admission {
@@ -30,16 +31,17 @@ UnreadFile::UnreadFile(Loop& loop, const Path& in_memory, Path on_disk)
   const bool has_rebooted = !std::filesystem::exists(in_memory);
   const UniqueFd descriptor(open(in_memory.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   check_errno(descriptor.get(), "open " + in_memory.string());
-  errno = posix_fallocate(descriptor.get(), 0, sizeof *count_);
+  errno = posix_fallocate(descriptor.get(), 0, sizeof(Memory));
   check_errno(errno == 0 ? 0 : -1, "write " + in_memory.string());
-  void* memory = mmap(nullptr, sizeof *count_, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
+  void* memory = mmap(nullptr, sizeof(Memory), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
   check_errno(memory == MAP_FAILED ? -1 : 0, "map " + in_memory.string());
-  count_ = static_cast<std::uint32_t*>(memory);
-  if (has_rebooted) *count_ = saved_;
+  memory_ = static_cast<Memory*>(memory);
+  if (has_rebooted) memory_->count = saved_;
+  if (memory_->version == 0) *memory_ = {memory_->count, 1, static_cast<std::uint32_t>(secret_number())};
 }
 
 void UnreadFile::save(Instant now) {
-  peak_ = std::max(peak_, *count_);
+  peak_ = std::max(peak_, memory_->count);
   if (is_saving_ || (peak_ <= saved_ && now < next_lowering_)) return;
   next_lowering_ = now + kPeakLasts;
   const std::uint32_t peak = std::exchange(peak_, 0);
@@ -57,11 +59,11 @@ void UnreadFile::save(Instant now) {
 UnreadFile::~UnreadFile() {
   disk_.reset();
   try {
-    if (is_saving_ || has_failed_ || *count_ != saved_) store(on_disk_, *count_);
+    if (is_saving_ || has_failed_ || memory_->count != saved_) store(on_disk_, memory_->count);
   } catch (const std::exception& error) {
     spdlog::warn("{}", error.what());
   }
-  munmap(count_, sizeof *count_);
+  munmap(memory_, sizeof(Memory));
 }
 
 }  // namespace seawall::admission

@@ -18,15 +18,24 @@ class UnreadFile {
   ~UnreadFile();
 
   /// 0 if there are no files.
-  [[nodiscard]] std::uint32_t get() const { return *count_; }
+  [[nodiscard]] std::uint32_t get() const { return memory_->count; }
   /// It costs no system call, and outlives a crash of this process.
-  void set(std::uint32_t count) { *count_ = count; }
+  void set(std::uint32_t count) { memory_->count = count; }
+  /// A random number that lasts as long as the copy in memory.
+  [[nodiscard]] std::uint32_t boot() const { return memory_->boot; }
 
  private:
+  /// A file of 0.3.0 ends after `count`.
+  struct Memory {
+    std::uint32_t count;
+    std::uint32_t version;
+    std::uint32_t boot;
+  };
+
   /// No request waits for this.
   void save(Instant now);
 
-  std::uint32_t* count_;
+  Memory* memory_;
   Path on_disk_;
   std::uint32_t saved_ = 0;
   std::uint32_t peak_ = 0;  // since the last saving

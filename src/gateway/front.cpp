@@ -70,8 +70,6 @@ Front::Front(node::Node& node, admission::Admission& admission, ledger::Ledger& 
       }) {
   admission.set_handlers({.on_ban = std::bind_front(&Front::ban, this),
                           .on_eviction = std::bind_front(&proxy::Crew::evict, &crew_)});
-  const auto inherited = admission.inherit(admission.number_of("(previous run)"));
-  limbo_.inherit({inherited.begin(), inherited.end()});
   check_health(crew_.setup());
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   node.before_reload([this] { check_replacements(crew_.setup(), make_setup(node_)); });

@@ -6,6 +6,7 @@
 #include "gateway/drain.hpp"
 #include "gateway/known_addresses.hpp"
 #include "gateway/regulars.hpp"
+#include "gateway/unread_copies.hpp"
 #include "node/node.hpp"
 #include "proxy/health.hpp"
 
@@ -59,6 +60,7 @@ class Front {
   KnownAddresses known_addresses_;
   proxy::Crew crew_;
   proxy::Limbo limbo_;
+  UnreadCopies unread_copies_{node_, admission_, limbo_};
   std::optional<proxy::HealthChecks> health_;
   Detours detours_;
   Desk desk_;

@@ -8,7 +8,7 @@ namespace seawall::mesh {
 namespace {
 
 constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
-constexpr std::uint8_t kTopicLimit = 32;
+constexpr std::uint8_t kTopicLimit = 64;
 
 /// A client that has backed off may send only one more packet, so the backhaul must not lose it.
 constexpr double kTolerableTunnelLoss = 0.001;

@@ -27,6 +27,7 @@ enum class Topic : std::uint8_t {
   ledger_log = 29,    ///< Pages of a voter's log, which must not stand in the way of claims.
   notice = 30,  ///< To a gateway that the sender is about to shut out, since its mesh.toml no longer has it.
   addresses = 31,  ///< The gateways' addresses that applications can learn.
+  unread = 36,     ///< The record of a gateway's unconfirmed requests, which outlasts its reboot.
 };
 
 }  // namespace seawall::mesh

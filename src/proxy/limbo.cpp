@@ -194,6 +194,17 @@ void Limbo::inherit(const std::vector<SharedPermit>& permits) {
   }
 }
 
+void Limbo::inherit_from_earlier_boot(const std::vector<SharedPermit>& permits,
+                                      Orphans::Connections connections) {
+  orphans_.await(std::move(connections));
+  const std::set<SharedPermit> held(orphans_.held().begin(), orphans_.held().end());
+  for (const SharedPermit& permit : permits) {
+    if (!held.contains(permit)) orphans_.hold(permit);
+    for (const auto& [application, prober] : probers_) prober->hold(permit);
+    for (auto& [application, suspects] : suspects_) suspects.insert(permit);
+  }
+}
+
 void Limbo::on_barring(const std::set<Endpoint>& barred, const std::function<WeakPermits()>& in_use) {
   std::erase_if(suspects_, [&](const auto& entry) { return !barred.contains(entry.first); });
   for (const Endpoint& application : barred) {

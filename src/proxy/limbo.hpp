@@ -43,6 +43,10 @@ class Limbo {
   void hold_for_all(const SharedPermit& permit);
   /// For the requests of the previous run. Call it right after the start.
   void inherit(const std::vector<SharedPermit>& permits);
+  /// For requests of which another node tells, at any time. Some of the permits may be held already.
+  void inherit_from_earlier_boot(const std::vector<SharedPermit>& permits, Orphans::Connections connections);
+  /// `listener` hears what a next run would have to watch, four times a second.
+  void on_listing(Orphans::Listener listener) { orphans_.on_listing(std::move(listener)); }
 
   /// Call it before the workers are told that these are barred. Of the permits that `in_use` lists and those
   /// held here, only the present ones can then belong to such an application.

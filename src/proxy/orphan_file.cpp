@@ -43,22 +43,17 @@ OrphanFile::Connections OrphanFile::read(const Path& file) {
   return connections;
 }
 
-OrphanFile::OrphanFile(Loop& loop, Path file, std::function<Connections(Instant)> list)
-    : file_(std::move(file)),
-      list_(std::move(list)),
-      saved_(read(file_)),
-      disk_(loop, 1),
-      saving_(loop, 250ms, [this](Instant now) { save(now); }) {}
+OrphanFile::OrphanFile(Loop& loop, Path file)
+    : file_(std::move(file)), saved_(std::make_shared<Connections>(read(file_))), disk_(loop, 1) {}
 
-void OrphanFile::save(Instant now) {
-  Connections connections = list_(now);
+void OrphanFile::save(std::shared_ptr<const Connections> connections) {
   const auto is_alike = [](const auto& present, const auto& saved) {
     return present.first == saved.first && present.second < saved.second + kTimeSlack;
   };
-  if (is_saving_ || (!has_failed_ && std::ranges::equal(connections, saved_, is_alike))) return;
+  if (is_saving_ || (!has_failed_ && std::ranges::equal(*connections, *saved_, is_alike))) return;
   saved_ = std::move(connections);
   is_saving_ = true;
-  disk_.run([file = file_, connections = saved_] { return write(file, connections); },
+  disk_.run([file = file_, connections = saved_] { return write(file, *connections); },
             [this](const Outcome<bool>& outcome) {
               is_saving_ = false;
               if (!outcome.value && !has_failed_) spdlog::warn("{}", outcome.error);

@@ -2,9 +2,8 @@
 // has forgotten them.
 #pragma once
 
-#include <functional>
 #include <map>
-#include <optional>
+#include <memory>
 
 #include "base/address.hpp"
 #include "base/files.hpp"
@@ -22,19 +21,17 @@ class OrphanFile {
   /// After a reboot, all their times have passed.
   static Connections read(const Path& file);
 
-  /// Asks `list` four times a second. No request waits for the disk.
-  OrphanFile(Loop& loop, Path file, std::function<Connections(Instant)> list);
+  OrphanFile(Loop& loop, Path file);
+
+  /// Does not wait for the disk. Call it often, since it does nothing while an earlier write is under way.
+  void save(std::shared_ptr<const Connections> connections);
 
  private:
-  void save(Instant now);
-
   Path file_;
-  std::function<Connections(Instant)> list_;
-  Connections saved_;
+  std::shared_ptr<const Connections> saved_;
   bool is_saving_ = false;
   bool has_failed_ = false;
   ThreadPool disk_;
-  Ticker saving_;
 };
 
 }  // namespace seawall::proxy

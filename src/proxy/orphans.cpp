@@ -1,22 +1,21 @@
 #include "proxy/orphans.hpp"
 
 #include <linux/inet_diag.h>
-#include <linux/netlink.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include <fstream>
 
 #include "base/error.hpp"
-#include "base/unique_fd.hpp"
+#include "netlink/netlink.hpp"
 
 namespace seawall::proxy {
 namespace {
 
 constexpr Duration kPeriod = 500ms;
+constexpr Duration kListingPeriod = 250ms;
 constexpr Duration kTimerSlack = 50ms;
 /// The requests of a worker's last 0.25 to 0.5 s leave no orphan. At a process that has been frozen for
 /// longer, those that do stand for them.
@@ -24,30 +23,16 @@ constexpr size_t kPermitsForEachOrphan = 4;
 
 /// The TCP connections of this family that this host has closed, and their peers have not.
 std::vector<inet_diag_msg> half_closed(std::uint8_t family) {
-  constexpr const char* kWhat = "list this host's TCP connections";
-  const UniqueFd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  check_errno(kernel.get(), kWhat);
-  const struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } request{{.nlmsg_len = sizeof request,
-             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
-             .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
-            {.sdiag_family = family,
-             .sdiag_protocol = IPPROTO_TCP,
-             .idiag_states = 1U << TCP_FIN_WAIT1 | 1U << TCP_FIN_WAIT2}};
-  check_errno(send(kernel.get(), &request, sizeof request, 0), kWhat);
+  const inet_diag_req_v2 question{.sdiag_family = family,
+                                  .sdiag_protocol = IPPROTO_TCP,
+                                  .idiag_states = 1U << TCP_FIN_WAIT1 | 1U << TCP_FIN_WAIT2};
   std::vector<inet_diag_msg> connections;
-  std::vector<nlmsghdr> buffer(2048);
-  while (true) {
-    ssize_t left = recv(kernel.get(), buffer.data(), buffer.size() * sizeof(nlmsghdr), 0);
-    check_errno(left, kWhat);
-    for (nlmsghdr* message = buffer.data(); NLMSG_OK(message, left); message = NLMSG_NEXT(message, left)) {
-      if (message->nlmsg_type == NLMSG_DONE) return connections;
-      if (message->nlmsg_type == NLMSG_ERROR) throw Error("cannot {}: the kernel lacks tcp_diag", kWhat);
-      connections.push_back(*static_cast<const inet_diag_msg*>(NLMSG_DATA(message)));
-    }
-  }
+  const auto take = [&](const nlmsghdr& reply) {
+    connections.push_back(netlink::body_of<inet_diag_msg>(reply));
+  };
+  if (!netlink::Request(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP, question).send(NETLINK_SOCK_DIAG, take))
+    throw Error("cannot list this host's TCP connections: the kernel lacks tcp_diag");
+  return connections;
 }
 
 Duration fin_timeout() {
@@ -60,11 +45,17 @@ Duration fin_timeout() {
 
 Orphans::Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application,
                  const std::vector<Path>& files)
-    : is_application_(std::move(is_application)), next_look_(loop, [this](Instant now) { look(now); }) {
+    : is_application_(std::move(is_application)),
+      next_look_(loop, [this](Instant now) { look(now); }),
+      listing_(loop, kListingPeriod, [this](Instant now) { list_for_next_run(now); }) {
   for (const Path& file : files) {
-    awaited_.merge(OrphanFile::read(file));
-    files_.emplace_back(loop, file, std::bind_front(&Orphans::list_for_next_run, this));
+    await(OrphanFile::read(file));
+    files_.emplace_back(loop, file);
   }
+}
+
+void Orphans::await(Connections connections) {
+  awaited_.merge(connections);
   if (!awaited_.empty()) next_look_.set(Clock::now() + kPeriod);
 }
 
@@ -72,13 +63,15 @@ void Orphans::foresee(const Connection& connection, std::weak_ptr<void> permit) 
   if (!files_.empty()) foreseen_[connection] = std::move(permit);
 }
 
-Orphans::Connections Orphans::list_for_next_run(Instant now) {
+void Orphans::list_for_next_run(Instant now) {
   std::erase_if(foreseen_, [](const auto& one) { return one.second.expired(); });
   Connections connections = awaited_;
   for (const auto& [connection, far_end] : forgotten_) connections.emplace(connection, Instant());
   const Instant expiry = foreseen_.empty() ? now : now + fin_timeout();
   for (const auto& [connection, permit] : foreseen_) connections.emplace(connection, expiry);
-  return connections;
+  const auto shared = std::make_shared<const Connections>(std::move(connections));
+  for (OrphanFile& file : files_) file.save(shared);
+  if (listener_) listener_(*shared);
 }
 
 void Orphans::hold(std::shared_ptr<void> permit) {

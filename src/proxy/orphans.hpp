@@ -4,7 +4,7 @@
 // not reset it. The kernel then keeps that connection until the application speaks or closes, or for
 // net.ipv4.tcp_fin_timeout. So it shows a request that lies unread at one frozen process of a running server.
 // Once the kernel has given one up, the application's end is watched instead. So it is for those that
-// the kernel gave up before this run began, which the previous one has left in a file.
+// the kernel gave up before this run began, which the previous one has left in a file or with other nodes.
 #pragma once
 
 #include <functional>
@@ -23,6 +23,8 @@ namespace seawall::proxy {
 class Orphans {
  public:
   using Connection = OrphanFile::Connection;
+  using Connections = OrphanFile::Connections;
+  using Listener = std::function<void(const Connections&)>;
 
   /// Each of the `files` is a whole copy, and none waits for another.
   Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application, const std::vector<Path>& files);
@@ -34,12 +36,14 @@ class Orphans {
   void hold(std::shared_ptr<void> permit);
   [[nodiscard]] const std::vector<std::shared_ptr<void>>& held() const { return held_; }
 
- private:
-  using Connections = OrphanFile::Connections;
+  /// Watches these too, which an earlier run has left.
+  void await(Connections connections);
+  void on_listing(Listener listener) { listener_ = std::move(listener); }
 
+ private:
   [[nodiscard]] Connections list(Instant now) const;
   void look(Instant now);
-  Connections list_for_next_run(Instant now);
+  void list_for_next_run(Instant now);
 
   std::function<bool(const Endpoint&)> is_application_;
   std::vector<std::shared_ptr<void>> held_;
@@ -49,6 +53,8 @@ class Orphans {
   std::map<Connection, std::weak_ptr<void>> foreseen_;
   Timer next_look_;
   std::list<OrphanFile> files_;
+  Listener listener_;
+  Ticker listing_;
 };
 
 }  // namespace seawall::proxy

@@ -22,6 +22,19 @@ TEST(UnreadFile, AnOrderlyEndLeavesTheExactNumberForARunAfterAReboot) {
   EXPECT_EQ(UnreadFile(loop, folder.path() / "new memory", disk).get(), 3);
 }
 
+TEST(UnreadFile, KeepsTheNumberOfAnEarlierReleaseAndOneBootUntilItsMemoryIsLost) {
+  const TempDirectory folder;
+  const Path memory = folder.path() / "memory";
+  const Path disk = folder.path() / "disk";
+  Loop loop;
+  write_file(memory, {"\7\0\0\0", 4});
+  const std::uint32_t boot = UnreadFile(loop, memory, disk).boot();
+  EXPECT_EQ(UnreadFile(loop, memory, disk).get(), 7);
+  EXPECT_EQ(UnreadFile(loop, memory, disk).boot(), boot);
+  remove(memory);
+  EXPECT_NE(UnreadFile(loop, memory, disk).boot(), boot);
+}
+
 TEST(UnreadFile, IsWrittenOnceTheDiskTakesIt) {
   Loop loop;
   const TempDirectory folder;

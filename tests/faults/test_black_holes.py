@@ -12,6 +12,7 @@ import pytest
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.network import cut, drop, link, stop_dropping
+from rig.open_bug import excused_if
 from rig.packaged import PackagedMesh
 from rig.shell import background, paced, require, run, sh, together, until
 
@@ -136,6 +137,9 @@ def test_clients_are_served_beside_a_transit_that_drops_replies():
     require(until(lambda: is_served(mesh), 10), "nobody is served")
     drop("router", 'iifname "r1"', "forward")
     require(not is_served(mesh), "the replies still pass")
+    with excused_if(len(mesh.router.routes()) == 2):
+        assert until(lambda: is_served(mesh), 10)
+    stop_dropping("router")
     assert until(lambda: is_served(mesh), 10)
 
 

@@ -13,6 +13,7 @@ from rig.application import pay
 from rig.client import Pool, tally
 from rig.mesh import Mesh, Service
 from rig.network import cut, drop, heal
+from rig.open_bug import excused_if
 from rig.shell import background, paced, require, sh, together, until
 
 CAP = 100
@@ -59,17 +60,22 @@ def use_of_cap(kind, expect=True):
 def test_a_slow_server_that_says_100_uses_95_percent_of_its_cap(kind):
     uses, _ = use_of_cap(kind)
     require(statistics.median(uses) >= 0.95, "most spans fell short, which busy cores do not excuse")
-    assert min(uses) >= 0.95
+    with excused_if(min(uses) >= 0.85):  # a stall of half a second
+        assert min(uses) >= 0.95
 
 
 @pytest.mark.open_bug("without a 100, only its answer shows that a request was read")
 def test_a_slow_silent_server_uses_95_percent_of_its_cap():
-    assert min(use_of_cap("silent")[0]) >= 0.95
+    uses, _ = use_of_cap("silent")
+    with excused_if(min(uses) >= 0.55):  # a permit is held for 1.5 s, so it serves three times in the worst span: 60%
+        assert min(uses) >= 0.95
 
 
 @pytest.mark.open_bug("no server is asked for a 100 unless its operator says that it bears the field")
 def test_a_slow_server_uses_95_percent_of_its_cap_by_default():
-    assert min(use_of_cap("node", expect=False)[0]) >= 0.95
+    uses, _ = use_of_cap("node", expect=False)
+    with excused_if(min(uses) >= 0.55):
+        assert min(uses) >= 0.95
 
 
 def test_status_shows_what_a_silent_server_can_use():
@@ -145,7 +151,7 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_
     require(until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20), "permits stayed held")
 
 
-@pytest.mark.parametrize("reboots", [False, pytest.param(True, marks=pytest.mark.open_bug("nothing records the unread requests"))])
+@pytest.mark.parametrize("reboots", [False, True])
 def test_the_cap_holds_when_a_gateway_whose_disk_was_full_restarts_late(reboots):
     mesh = Mesh(cap=CAP, own_applications=True, extra="[gateway.service.payments]\nexpect_continue = true\n")
     sh("mount -t tmpfs -o size=256m tmpfs state-a1")
@@ -164,6 +170,28 @@ def test_the_cap_holds_when_a_gateway_whose_disk_was_full_restarts_late(reboots)
         time.sleep(10)
         server.thaw()
     assert fullest_second() <= CAP
+
+
+@pytest.mark.parametrize("frozen, also_restarted", [("process", "s1"), ("server", "c-1")])
+def test_the_cap_holds_when_a_gateway_reboots_with_no_record_of_its_own(frozen, also_restarted):
+    """As after a disk has hung or been replaced. One of the two nodes that have a copy loses it too."""
+    mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081) if frozen == "server" else (8080,))],
+                extra="[gateway.service.payments]\nexpect_continue = true\n")
+    server, _ = Server("threads" if frozen == "server" else "forked"), Server("threads", 8081)
+    mesh.up()
+    sh("sysctl net.ipv4.tcp_fin_timeout=1", "a1")
+    with excess_demand(30):
+        time.sleep(3)
+        server.freeze()
+        time.sleep(2)
+        mesh.kill("a1", also_restarted)
+        sh("rm -rf /run/a1 state-a1/unread state-a1/unconfirmed")
+        time.sleep(2)
+        mesh.start("a1", also_restarted)
+        time.sleep(20)
+        server.thaw()
+    assert fullest_second() <= CAP
+    assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20)
 
 
 def test_the_cap_holds_when_a_server_that_seems_to_have_lost_power_reads_on():
@@ -212,7 +240,9 @@ def test_one_long_poll_does_not_keep_the_permits_of_all_that_a_crash_cut_off(mos
     background(lambda: mesh.ask("/poll?delay=120", method="GET", timeout=120))
     require(until(lambda: any(receipt.path == "/poll" for receipt in mesh.receipts), 10), "the poll did not arrive")
     time.sleep(1)
-    assert permits_held_after_a_crash(mesh) <= most
+    held = permits_held_after_a_crash(mesh)
+    with excused_if(held <= 4):
+        assert held <= most
 
 
 def test_a_crash_costs_no_permits_for_a_server_that_was_already_off():

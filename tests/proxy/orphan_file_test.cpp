@@ -15,7 +15,8 @@ TEST(OrphanFile, KeepsTheKernelsTimesOnlyUntilAReboot) {
   const OrphanFile::Connections connections{{connection, Instant(90s)}};
   EXPECT_TRUE(OrphanFile::read(path).empty());
   Loop loop;
-  const OrphanFile file(loop, path, [&](Instant) { return OrphanFile::Connections(connections); });
+  OrphanFile file(loop, path);
+  file.save(std::make_shared<OrphanFile::Connections>(connections));
   for (const Instant deadline = Clock::now() + 30s; !exists(path) && Clock::now() < deadline;)
     loop.run_for(10ms);
   ASSERT_EQ(OrphanFile::read(path), connections);
@@ -31,9 +32,10 @@ TEST(OrphanFile, IsWrittenOnceTheDiskTakesIt) {
       {{Endpoint::parse("10.0.0.1:40000").value(), Endpoint::parse("10.0.0.2:8080").value()}, Instant(90s)}};
   Loop loop;
   int rounds = 0;
-  const OrphanFile file(loop, path, [&](Instant) {
+  OrphanFile file(loop, path);
+  const Ticker saving(loop, 250ms, [&](Instant) {
     if (++rounds == 2) create_directory(path.parent_path());
-    return OrphanFile::Connections(connections);
+    file.save(std::make_shared<OrphanFile::Connections>(connections));
   });
   for (const Instant deadline = Clock::now() + 30s; !exists(path) && Clock::now() < deadline;)
     loop.run_for(10ms);
