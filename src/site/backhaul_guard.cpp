@@ -11,6 +11,15 @@ namespace {
 constexpr Duration kPeriod = 200ms;
 constexpr const char* kScriptName = "backhaul.nft";
 
+Backhaul backhaul_of(const node::Node& node) {
+  return {node.config(), *node.config().find_site(node.self().id)};
+}
+
+void run_script(const Path& file, const std::string& script) {
+  write_file(file, script, 0600);
+  run_checked({{"nft", "-f", file}});
+}
+
 void log_if_new(std::string& last_error, const std::string& error) {
   if (std::exchange(last_error, error) != error && !error.empty()) spdlog::error("{}", error);
 }
@@ -19,7 +28,6 @@ void log_if_new(std::string& last_error, const std::string& error) {
 
 BackhaulGuard::BackhaulGuard(node::Node& node)
     : node_(node),
-      script_file_(node.directories().runtime / kScriptName),
       changes_(NETLINK_ROUTE, {RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV6_IFADDR, RTNLGRP_IPV4_ROUTE,
                                RTNLGRP_IPV6_ROUTE, RTNLGRP_IPV4_RULE, RTNLGRP_IPV6_RULE, RTNLGRP_NEXTHOP}),
       threads_(node.loop(), 2),
@@ -30,7 +38,7 @@ BackhaulGuard::BackhaulGuard(node::Node& node)
   node.before_reload([this] {
     const std::scoped_lock lock(mutex_);
     is_stale_ = true;
-    install({node_.config(), *node_.config().find_site(node_.self().id)});
+    install(backhaul_of(node_));
   });
   node.on_reload([this] { follow_config(); });
   node.add_need("the nftables rules that keep the mesh's addresses off its uplinks",
@@ -39,7 +47,7 @@ BackhaulGuard::BackhaulGuard(node::Node& node)
 
 void BackhaulGuard::follow_config() {
   const std::scoped_lock lock(mutex_);
-  install(backhaul_.emplace(node_.config(), *node_.config().find_site(node_.self().id)));
+  install(backhaul_.emplace(backhaul_of(node_)));
 }
 
 void BackhaulGuard::follow_kernel() {
@@ -62,10 +70,7 @@ void BackhaulGuard::follow_kernel() {
 
 void BackhaulGuard::install(const Backhaul& backhaul) {
   BackhaulRules rules = make_rules(backhaul);
-  if (rules.script != installed_.script) {
-    write_file(script_file_, rules.script, 0600);
-    run_checked({{"nft", "-f", script_file_}});
-  }
+  if (rules.script != installed_.script) run_script(node_.directories().runtime / kScriptName, rules.script);
   for (const IpAddress& address : rules.cut_off) {
     if (installed_.cut_off.contains(address)) continue;
     spdlog::error("sending nothing to {}: its route may lead outside; add a route over the backhaul",
@@ -86,6 +91,10 @@ void BackhaulGuard::save(const std::string& script) {
         log_if_new(disk_error_, written.error);
         saved_ = written.value.value_or("");
       });
+}
+
+void extend_backhaul_rules(const node::Node& node) {
+  run_script(node.directories().runtime / "understudy.nft", make_rules(backhaul_of(node)).elements);
 }
 
 }  // namespace seawall::site

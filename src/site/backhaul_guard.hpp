@@ -26,7 +26,6 @@ class BackhaulGuard {
   void save(const std::string& script);
 
   node::Node& node_;
-  Path script_file_;
 
   std::mutex mutex_;  // for these four
   std::optional<Backhaul> backhaul_;
@@ -42,5 +41,8 @@ class BackhaulGuard {
   ThreadPool threads_;  // one may wait for the kernel's routing lock, and one for the disk
   Ticker ticker_;
 };
+
+/// For an understudy, whose mesh.toml may have nodes that the daemon's lacks.
+void extend_backhaul_rules(const node::Node& node);
 
 }  // namespace seawall::site

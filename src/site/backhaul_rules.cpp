@@ -105,6 +105,7 @@ BackhaulRules make_rules(const Backhaul& backhaul) {
     if (is_cut_off) rules.cut_off.insert(address);
   }
   rules.script = fmt::format(kScript, is_public ? "" : "oifname @backhaul ") + elements;
+  rules.elements = std::move(elements);
   return rules;
 }
 

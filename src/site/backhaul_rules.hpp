@@ -26,6 +26,8 @@ struct Backhaul {
 struct BackhaulRules {
   /// For `nft -f`, which applies it whole or not at all. An address that was hidden before stays so.
   std::string script;
+  /// The part of it that only adds to the sets.
+  std::string elements;
   /// The nodes to which only a forbidden route leads.
   std::set<IpAddress> cut_off;
 };

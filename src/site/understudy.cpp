@@ -1,5 +1,6 @@
 // The process that carries a site's traffic while its daemon replaces itself. See handover.hpp.
 #include "announce/bird_config.hpp"
+#include "site/backhaul_guard.hpp"
 #include "site/baton.hpp"
 #include "site/carrier.hpp"
 #include "site/site.hpp"
@@ -22,6 +23,7 @@ class Understudy {
         reporter_(node_.loop(), 1s, [this](Instant now) { report_load(now); }) {
     const config::Site& site = carrier_.self();
     announce::check_passwords(site);  // for the successor
+    extend_backhaul_rules(node_);
     // It cannot see the BGP sessions, so each reply leaves by the link on which its request came.
     carrier_.uplinks().update(site,
                               std::vector(site.neighbours.size(), announce::Session{.established = true}));

@@ -8,7 +8,7 @@ import pytest
 
 from rig.mesh import Mesh
 from rig.packaged import PackagedMesh
-from rig.shell import inside, require, run, sh, until
+from rig.shell import inside, sh, until
 
 
 def watch_transit():
@@ -74,6 +74,18 @@ def test_a_reload_hides_a_new_gateway_and_keeps_hiding_a_former_one():
     assert leaked() == 0
 
 
+def test_a_restart_into_a_new_profile_hides_its_new_gateway():
+    mesh = Mesh().up()
+    watch_transit()
+    mesh.origins = {"a": ["a1", "a2"]}
+    mesh.address["a2"] = "10.0.0.200"
+    sh("ip route add 10.0.0.128/25 via 198.18.1.1", "s1")
+    mesh.init()
+    mesh.install("s1")
+    mesh.must("restart s1")
+    assert leaked() == 0
+
+
 def test_a_site_puts_its_rules_back_after_a_firewall_has_flushed_them():
     mesh = Mesh().up()
     watch_transit()
@@ -109,4 +121,4 @@ def test_the_package_hides_the_gateways_from_boot_until_it_is_removed():
         send("a1", mesh.address["s1"])
         assert leaked() == 0
         mesh.must_shell("s1", "dpkg --remove seawall")
-        require(run("nft list tables", "s1") == (0, ""), "the rules outlived the package")
+        assert not sh("nft list tables", "s1")
