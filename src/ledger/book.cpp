@@ -41,8 +41,12 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
   if (!starts.empty() && starts.rbegin()->run() == earlier.run() && store.end() >= earlier.position()) {
     run_ = earlier.run();
   } else {
-    if (starts.size() >= kMaxRunStarts) starts.erase(starts.begin());
     *starts.Add() = end();
+  }
+  if (head_.first_run() == 0) head_.set_first_run(starts[0].run());
+  if (starts.size() > kMaxRunStarts) {
+    starts.erase(starts.begin());
+    head_.set_dropped_runs(head_.dropped_runs() + 1);
   }
   find_open_keys();
 }
@@ -242,7 +246,8 @@ void Book::set_progress(Head::Progress progress) {
   head_changed_ = true;
 }
 
-void Book::disown_past() {
+void Book::disown_past(const Reach& known) {
+  head_.set_dropped_runs(std::max(head_.dropped_runs(), known.dropped_runs()) + head_.run_starts_size());
   head_.clear_progress();
   head_.clear_run_starts();
   head_changed_ = true;
@@ -303,18 +308,21 @@ Mark Book::end() const {
 Reach Book::reach() const {
   Reach reach;
   for (const Mark& start : head_.run_starts()) reach.add_runs(start.run());
-  reach.set_end(store_.end());
+  reach.set_end(committed_end_);
+  reach.set_first_run(head_.first_run());
+  reach.set_dropped_runs(head_.dropped_runs());
   return reach;
 }
 
-// The two logs are one up to the end of the last run that both have. With none, this is another disk.
+// The two logs are one up to the end of the last run that both have. With none, the other has dropped
+// all of this one's runs, or this has dropped the other's, or is another disk.
 bool Book::falls_short_of(const Reach& reach) const {
   Position end = store_.end();
   for (const Mark& start : std::views::reverse(head_.run_starts())) {
     if (std::ranges::count(reach.runs(), start.run()) > 0) return end < reach.end();
     end = start.position();
   }
-  return false;
+  return reach.first_run() == head_.first_run() && reach.dropped_runs() > head_.dropped_runs();
 }
 
 // If this disk is an old copy, it ends the mark's run early, and later runs have used the positions since.

@@ -73,7 +73,8 @@ class Book {
   [[nodiscard]] const Head::Progress& progress() const { return head_.progress(); }
   void set_progress(Head::Progress progress);
   /// It keeps what it has, and stands for nothing until it has read the other voters' logs again.
-  void disown_past();
+  /// `known` is the reach that showed it to be an old copy, if one did.
+  void disown_past(const Reach& known = {});
   /// The store of the first release was damaged, so some of its keys are not here.
   void note_failed_import();
   [[nodiscard]] bool import_failed() const { return head_.import_failed(); }
@@ -85,7 +86,7 @@ class Book {
   /// Those that wrote this log. None once there have been too many to keep.
   [[nodiscard]] std::vector<std::uint64_t> runs() const;
   [[nodiscard]] Mark end() const;
-  /// How far the log has got. Call it when the book has just been committed.
+  /// How far the log had got at the last commit.
   [[nodiscard]] Reach reach() const;
   /// Whether this is an old copy of a log that had got so far.
   [[nodiscard]] bool falls_short_of(const Reach& reach) const;

@@ -69,7 +69,7 @@ void ControllerEnd::receive(NodeId from, const Envelope& envelope) {
 
 void ControllerEnd::note_ledgers(const Reaches& kept) {
   for (const Reach& reach : kept.reaches()) {
-    if (reach.ledger() != 0 && reach.unix_s() > ledgers_[reach.ledger()].unix_s())
+    if (reach.ledger() != 0 && reach.end() > 0 && reach.unix_s() > ledgers_[reach.ledger()].unix_s())
       ledgers_[reach.ledger()] = reach;
   }
 }

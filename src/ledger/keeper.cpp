@@ -12,15 +12,6 @@ using config::Role;
 
 constexpr Duration kSavePeriod = 1s;
 
-/// The keys are safe without this file, so a node carries on.
-void write_or_warn(const Path& file, const Reaches& reaches) {
-  try {
-    write_file(file, reaches.SerializeAsString());
-  } catch (const std::exception& error) {
-    spdlog::warn("{}", error.what());
-  }
-}
-
 }  // namespace
 
 Keeper::Keeper(node::Node& node)
@@ -31,21 +22,27 @@ Keeper::Keeper(node::Node& node)
       ticker_(node.loop(), kSavePeriod, [this](Instant) { save(); }) {
   const auto stored = parse<Reaches>(std::filesystem::exists(file_) ? read_file(file_) : "");
   if (!stored || stored->authority() != authority_) return;
-  for (const Reach& reach : stored->reaches()) reaches_[reach.gateway()] = reach;
+  for (const Reach& reach : stored->reaches()) reaches_[reach.voter()] = reach;
 }
 
 Keeper::~Keeper() {
   saver_.reset();
-  if (has_news_ || is_saving_) write_or_warn(file_, all());
+  try {
+    if (has_news_ || is_saving_) write_file(file_, all().SerializeAsString());
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());
+  }
 }
 
-void Keeper::receive(config::NodeId gateway, std::string_view body) {
+void Keeper::receive(config::NodeId voter, std::string_view body) {
   auto reach = parse<Reach>(body);
   if (!reach) return;
-  reach->set_gateway(gateway.value);
+  reach->set_voter(voter.value);
   reach->set_unix_s(std::time(nullptr));
-  reaches_[gateway.value] = std::move(*reach);
+  if (reach->wants_receipt()) owed_[voter] = reach->serial();
+  reaches_[voter.value] = std::move(*reach);
   has_news_ = true;
+  if (!owed_.empty()) save();
 }
 
 std::string Keeper::message() const {
@@ -55,8 +52,8 @@ std::string Keeper::message() const {
 Reaches Keeper::all() const {
   Reaches all;
   all.set_authority(authority_);
-  for (const auto& [gateway, reach] : reaches_) {
-    if (node_.config().find_gateway(config::NodeId{gateway}) != nullptr ||
+  for (const auto& [voter, reach] : reaches_) {
+    if (node_.config().find_member(config::NodeId{voter}) != nullptr ||
         is_recent(reach, node_.config().ledger.retention))
       *all.add_reaches() = reach;
   }
@@ -67,16 +64,26 @@ void Keeper::save() {
   if (is_saving_ || !std::exchange(has_news_, false)) return;
   is_saving_ = true;
   const auto write = [file = file_, reaches = all()] {
-    write_or_warn(file, reaches);
+    write_file(file, reaches.SerializeAsString());
     return true;
   };
-  saver_->run(write, [this](const Outcome<bool>&) { is_saving_ = false; });
+  saver_->run(write, [this, owed = std::exchange(owed_, {})](const Outcome<bool>& saved) {
+    is_saving_ = false;
+    if (std::exchange(error_, saved.error) != saved.error && !saved.value) spdlog::warn("{}", error_);
+    has_news_ |= !saved.value;
+    for (const auto& [voter, serial] : owed) {
+      std::string receipt = header_for(Kind::receipt);
+      put(receipt, serial);
+      if (saved.value) node_.mesh().send_message(voter, mesh::Topic::ledger, as_bytes(receipt));
+    }
+    if (!owed_.empty()) save();
+  });
 }
 
 SiteKeeper::SiteKeeper(node::Node& site) : keeper_(site) {
   site.mesh().on_receive(mesh::Topic::ledger, [this](const mesh::Peer& from, ByteView bytes) {
     const auto envelope = unwrap(as_text(bytes));
-    if (from.role == Role::gateway && envelope && envelope->kind == Kind::reach)
+    if (from.role != Role::site && envelope && envelope->kind == Kind::reach)
       keeper_.receive(from.id, envelope->body);
   });
   site.mesh().on_session([this, &site](const mesh::Peer& peer) {

@@ -1,6 +1,7 @@
 // No disk can tell that it has been put back to a snapshot, and no new set of nodes that there was a ledger
-// before it. So gateways tell the controllers and the sites how far their logs have got, and those hand it
+// before it. So voters tell the controllers and the sites how far their logs have got, and those hand it
 // back at the start of each session: before the roster that would let a voter vote, and before any client.
+// receipts.hpp is the voters' end.
 #pragma once
 
 #include <map>
@@ -16,8 +17,9 @@ class Keeper {
   explicit Keeper(node::Node& node);
   ~Keeper();
 
-  /// Takes the body of a gateway's Kind::reach.
-  void receive(config::NodeId gateway, std::string_view body);
+  /// Takes the body of a Kind::reach. One that wants a receipt is stored at once, and any other within a
+  /// second.
+  void receive(config::NodeId voter, std::string_view body);
   [[nodiscard]] Reaches all() const;
   /// The same, wrapped.
   [[nodiscard]] std::string message() const;
@@ -28,7 +30,10 @@ class Keeper {
   node::Node& node_;
   Path file_;
   std::uint64_t authority_;
-  std::map<std::uint32_t, Reach> reaches_;  ///< By gateway.
+  std::map<std::uint32_t, Reach> reaches_;  ///< By voter.
+  std::map<config::NodeId, std::uint64_t>
+      owed_;           ///< The serials that want a receipt and are not being saved.
+  std::string error_;  ///< Of the last save.
   bool has_news_ = false;
   bool is_saving_ = false;
   std::optional<ThreadPool> saver_;

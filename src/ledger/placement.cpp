@@ -60,6 +60,9 @@ class Placer {
   }
 
  private:
+  /// A loss is possible while a disk has yet to be checked against its keepers.
+  enum class Loss : std::uint8_t { certain, possible };
+
   struct Voter {
     const Health* health = nullptr;
     RangeSet whole;
@@ -145,10 +148,11 @@ class Placer {
   }
 
   /// Voters that have restarted know a term between them only if fewer than a quorum have lost its votes.
-  [[nodiscard]] bool has_lost_a_quorum(const History& history, const Witnesses& witnesses) const {
+  [[nodiscard]] bool has_lost_a_quorum(const History& history, const Witnesses& witnesses, Loss loss) const {
     const auto has_lost_votes = [&](const Member& member) {
       const auto voter = voters_.find(member.node);
       if (member.run == 0 || voter == voters_.end()) return false;
+      if (loss == Loss::possible && !voter->second.health->awaited_keepers().empty()) return true;
       const auto& runs = voter->second.health->runs();
       return !runs.empty() && std::ranges::count(runs, member.run) == 0;
     };
@@ -181,7 +185,9 @@ class Placer {
     }
     History extended = history;
     extended.terms.push_back(wanted);
-    const bool is_known = extended.past_is_known_to(witnesses) && !has_lost_a_quorum(history, witnesses);
+    const bool may_be_known =
+        extended.past_is_known_to(witnesses) && !has_lost_a_quorum(history, witnesses, Loss::certain);
+    const bool is_known = may_be_known && !has_lost_a_quorum(history, witnesses, Loss::possible);
     const bool differs = wanted.members != history.open().members || wanted.quorum != history.open().quorum;
     if (has_quorum && is_known) {
       if (differs || !history.decides(witnesses)) history = std::move(extended);
@@ -192,6 +198,7 @@ class Placer {
     } else if (!history.decides(witnesses)) {
       ++result_.stuck_ranges;
       result_.lost[range] = has_quorum && unheard.empty();
+      is_loss_certain_ |= result_.lost[range] && !may_be_known;
       awaited_.merge(unheard);
     }
     result_.moving_ranges += history.terms.size() > 1 ? 1 : 0;
@@ -218,9 +225,10 @@ class Placer {
     for (const NodeId node : awaited_) names.insert(name_of(node));
     if (result_.lost.any()) {
       result_.obstacle = fmt::format(
-          "too many disks have lost keys, so {} of {} ranges refuse requests for one retention, or until "
+          "{}, so {} of {} ranges refuse requests for one retention, or until "
           "`seawall ledger force-change` lets retries with those keys run again",
-          result_.lost.count(), kRangeCount);
+          is_loss_certain_ ? "too many disks have lost keys" : describe_unchecked(), result_.lost.count(),
+          kRangeCount);
     } else if (names.empty()) {
       result_.obstacle = "too few seats have a voter that can take keys";
     } else if (is_first) {
@@ -228,6 +236,18 @@ class Placer {
     } else {
       result_.obstacle = fmt::format("some keys may be known only to {}", fmt::join(names, " and "));
     }
+  }
+
+  [[nodiscard]] std::string describe_unchecked() const {
+    std::set<std::string> keepers;
+    std::set<std::string> voters;
+    for (const auto& [node, voter] : voters_) {
+      const auto& awaited = voter.health->awaited_keepers();
+      keepers.insert(awaited.begin(), awaited.end());
+      if (!awaited.empty()) voters.insert(name_of(node));
+    }
+    return fmt::format("the disk of {} may be an old copy until it has heard from {}",
+                       fmt::join(voters, " and "), fmt::join(keepers, " and "));
   }
 
   [[nodiscard]] std::string name_of(NodeId node) const {
@@ -270,6 +290,7 @@ class Placer {
   std::uint64_t last_version_;
   std::map<NodeId, Voter> voters_;
   std::set<NodeId> awaited_;
+  bool is_loss_certain_ = false;
   Roster next_;
   Placement result_;
 };

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/ip/udp.hpp>
+
+#include "base/asio_address.hpp"
 #include "ledger/health.hpp"
 #include "ledger/roster.hpp"
 
@@ -9,6 +12,10 @@ namespace seawall::ledger {
 namespace {
 
 using config::Role;
+
+constexpr const char* kNoKeeper =
+    "a controller or a site that can store how far its ledger has got, so its votes for new keys do not "
+    "count";
 
 Path roster_file(const node::Node& node) {
   return node.directories().state / "ledger-roster";
@@ -27,6 +34,28 @@ std::optional<Roster> decode_from_disk(std::string_view bytes, std::uint64_t aut
   return hash == (stable_hash(bytes) ^ authority) ? decode_stored(bytes) : std::nullopt;
 }
 
+std::optional<Duration> round_trip_to(const mesh::Peer* peer) {
+  if (peer == nullptr) return std::nullopt;
+  return peer->reachable ? peer->round_trip : Duration::max();
+}
+
+/// Unlike getifaddrs(), this never waits for the kernel's routing lock.
+bool is_on_this_host(const IpAddress& address) {
+  const auto endpoint = to_asio<asio::ip::udp::endpoint>({address, 0});
+  const UniqueFd probe(::socket(endpoint.protocol().family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return probe && ::bind(probe.get(), endpoint.data(), endpoint.size()) == 0;
+}
+
+Receipts::Nodes nodes_in(const config::MeshConfig& mesh) {
+  Receipts::Nodes nodes;
+  for (const config::Member* member : mesh.members()) {
+    if (member->role == Role::controller) nodes.controllers.insert(member->id);
+    if (member->role == Role::site) nodes.sites.insert(member->id);
+    if (is_on_this_host(member->address)) nodes.local.insert(member->id);
+  }
+  return nodes;
+}
+
 std::string_view state_of(const VoterThread::Status& voter) {
   if (!voter.disk_error.empty()) return "disk failed";
   if (voter.is_opening) return "opening";
@@ -41,13 +70,17 @@ Station::Station(node::Node& node, Handlers handlers)
     : node_(node),
       handlers_(std::move(handlers)),
       authority_(node.authority()),
+      receipts_(node.self().id, secret_number(),
+                {.round_trip = [&node](NodeId id) { return round_trip_to(node.mesh().find_peer(id)); },
+                 .send = std::bind_front(&Station::send, this)}),
       reporter_(node.loop(), 100ms, [this](Instant now) { report(now); }) {
   load_roster();
   if (node.self().role == Role::controller) keeper_.emplace(node);
   for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log}) {
     node.mesh().on_receive(topic, [this](const mesh::Peer& from, ByteView bytes) {
       const auto envelope = unwrap(as_text(bytes));
-      const bool is_from_keeper = from.role == Role::site && envelope && envelope->kind == Kind::reaches;
+      const bool is_from_keeper = from.role == Role::site && envelope &&
+                                  (envelope->kind == Kind::reaches || envelope->kind == Kind::receipt);
       if (from.role == Role::gateway || from.role == Role::controller || is_from_keeper)
         receive(from.id, as_text(bytes));
     });
@@ -57,6 +90,7 @@ Station::Station(node::Node& node, Handlers handlers)
     const http::Json voter = status();
     return voter["voter"] == "no seat" || (voter["voter"] == "voting" && voter["has_all_answers"]);
   });
+  node.add_need(kNoKeeper, [this] { return !receipts_.is_overdue(Clock::now()); });
   node.on_reload([this] { seat_voter(); });
   // Its ranges then move while it still votes.
   node.on_shutdown([this](const std::function<void()>& done) {
@@ -94,11 +128,14 @@ void Station::receive(NodeId from, std::string_view bytes) {
   const Kind kind = envelope->kind;
   if (kind == Kind::batch || kind == Kind::pull || kind == Kind::page || kind == Kind::survey) {
     if (voter_) voter_->deliver(from, bytes);
-  } else if (kind == Kind::reaches && !keeper_) {
-    voter_->deliver(from, bytes);
+  } else if (kind == Kind::reaches) {
+    if (voter_) voter_->deliver(from, bytes);
+    if (!voter_) early_reaches_[from] = bytes;
+    if (keeper_) handlers_.on_message(from, *envelope);
   } else if (kind == Kind::reach) {
-    if (!keeper_ && from == node_.self().id) tell_keepers(bytes);
-    if (keeper_ && from != node_.self().id) keeper_->receive(from, envelope->body);
+    if (keeper_) keeper_->receive(from, envelope->body);
+  } else if (kind == Kind::receipt) {
+    receipts_.handle_receipt(from, envelope->body);
   } else if (kind == Kind::roster) {
     if (const auto roster = parse<Roster>(envelope->body)) follow(*roster);
   } else if (handlers_.on_message) {
@@ -108,19 +145,12 @@ void Station::receive(NodeId from, std::string_view bytes) {
 
 void Station::handle_session(const mesh::Peer& peer) {
   if (keeper_ && peer.role != Role::site) send(peer.id, keeper_->message());
-  if (!reach_.empty() && peer.role != Role::gateway) send(peer.id, reach_);
+  receipts_.handle_session(peer.id);
   if (peer.role == Role::site) return;
   send(peer.id, wrap(Kind::roster, roster_));
   next_report_ = {};
   if (voter_) voter_->deliver(peer.id, {});
   if (handlers_.on_session) handlers_.on_session(peer.id);
-}
-
-void Station::tell_keepers(std::string_view reach) {
-  reach_ = reach;
-  for (const Role role : {Role::controller, Role::site}) {
-    for (const mesh::Peer& peer : node_.mesh().peers(role)) send(peer.id, reach_);
-  }
 }
 
 // Everyone hands it on before acting on it. So it is ahead of every ask and vote that needs it, and a
@@ -155,11 +185,11 @@ void Station::seat_voter() {
                          Seats(with_nodes_of(wish, roster_)).nodes().contains(self) ||
                          Seats(roster_).nodes().contains(self) || Layout(roster_).all_voters().contains(self);
   if (is_needed && !voter_) {
-    const auto send_all = lifetime_.guard([this](const Letters& letters) {
-      for (const auto& [to, bytes] : letters) send(to, bytes);
-    });
+    const auto send_all =
+        lifetime_.guard([this](Letters letters) { receipts_.send(std::move(letters), Clock::now()); });
     const auto send_from_loop = [&loop = node_.loop(), send_all](Letters letters) {
-      post(loop, std::bind_front(send_all, std::move(letters)));
+      seawall::post(loop,
+                    [send = send_all, letters = std::move(letters)]() mutable { send(std::move(letters)); });
     };
     const bool has_copies = Seats(roster_.version() > 0 ? roster_ : unproven_).count() > 1;
     BookmarkFile bookmark(node_.directories().runtime / "ledger-bookmark");
@@ -167,14 +197,23 @@ void Station::seat_voter() {
     if (bookmark.last().roster_version > roster_.version()) bookmark.write({});
     voter_.emplace(self, node_.directories().state / "ledger", has_copies, settings, send_from_loop,
                    std::move(bookmark));
+    if (keeper_) voter_->deliver(self, keeper_->message());
+    for (const auto& [keeper, reaches] : std::exchange(early_reaches_, {})) voter_->deliver(keeper, reaches);
   }
   if (!voter_) return;
-  voter_->configure(settings);
+  receipts_.configure(nodes_in(node_.config()), Layout(roster_));
+  voter_->configure(settings, receipts_.are_needed());
   voter_->deliver(self, wrap(Kind::roster, roster_));
 }
 
 void Station::report(Instant now) {
-  Health fields = health_of(voter_status().value_or(VoterThread::Status()), wish_, is_stopping_);
+  const VoterThread::Status voter = voter_status().value_or(VoterThread::Status());
+  receipts_.tick(voter, now);
+  Health fields = health_of(voter, wish_, is_stopping_);
+  for (const NodeId keeper : receipts_.awaited(voter)) {
+    if (const config::Member* member = node_.config().find_member(keeper))
+      fields.add_awaited_keepers(member->name);
+  }
   if (has_resigned_) fields.clear_is_stopping();
   if (handlers_.on_report) handlers_.on_report(fields);
   std::string health = wrap(Kind::health, fields);
@@ -198,6 +237,7 @@ http::Json Station::status() const {
                     {"bytes", voter.size_bytes},
                     {"ranges", voter.ranges.count()},
                     {"has_all_answers", voter.run != 0 && voter.lacking_answers.none()}};
+  if (receipts_.is_overdue(Clock::now())) status["error"] = fmt::format("it lacks {}", kNoKeeper);
   if (!voter.disk_error.empty()) status["error"] = voter.disk_error;
   for (const NodeId id : voter.awaited) status["waits_for"].push_back(name_in(roster_, id));
   return status;

@@ -4,6 +4,7 @@
 
 #include "base/thread_pool.hpp"
 #include "ledger/keeper.hpp"
+#include "ledger/receipts.hpp"
 #include "ledger/voter_thread.hpp"
 #include "node/node.hpp"
 
@@ -37,7 +38,6 @@ class Station {
  private:
   void receive(NodeId from, std::string_view bytes);
   void handle_session(const mesh::Peer& peer);
-  void tell_keepers(std::string_view reach);
   void load_roster();
   void seat_voter();
   void report(Instant now);
@@ -46,8 +46,9 @@ class Station {
   node::Node& node_;
   Handlers handlers_;
   std::uint64_t authority_;
-  std::optional<Keeper> keeper_;  ///< At a controller.
-  std::string reach_;             ///< At a gateway, its last word to the keepers.
+  std::optional<Keeper> keeper_;                 ///< At a controller.
+  std::map<NodeId, std::string> early_reaches_;  ///< From keepers, while this controller has no voter.
+  Receipts receipts_;
   Roster roster_;
   /// The one on its disk, if an earlier release wrote that. It counts once a peer shows whose ledger it is
   /// of.

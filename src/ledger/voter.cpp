@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kReopenPause = 1s;
+/// As a keeper. What takes the place of a failed disk may be an old copy.
+constexpr NodeId kOwnMemory{0};
 constexpr int kPrefetchDistance = 8;
 constexpr std::uint32_t kMaxSurveyKeys = 10'000;
 
@@ -48,6 +50,7 @@ Voter::Voter(NodeId self, std::uint64_t seed, storage::Store& store, Settings se
 
 Letters Voter::step(const Letters& inputs, Instant now) {
   next_step_ = now + kTick;
+  has_claimed_ = false;
   take_reaches(inputs);
   try {
     if (!run_ && now >= next_open_) {
@@ -62,6 +65,7 @@ Letters Voter::step(const Letters& inputs, Instant now) {
     if (run_) check_reaches();
     if (run_) return work(inputs, now);
   } catch (const DiskError& error) {
+    if (run_) unchecked_.try_emplace(kOwnMemory, run_->book.reach());
     run_.reset();
     disk_error_ = error.what();
     if (!failing_since_) failing_since_ = now;
@@ -76,8 +80,9 @@ void Voter::take_reaches(const Letters& inputs) {
     const auto kept =
         envelope && envelope->kind == Kind::reaches ? parse<Reaches>(envelope->body) : std::nullopt;
     if (!kept) continue;
+    unchecked_.try_emplace(from);
     for (const Reach& reach : kept->reaches()) {
-      if (reach.gateway() == self_.value) unchecked_[from] = reach;
+      if (reach.voter() == self_.value) unchecked_[from] = reach;
     }
   }
 }
@@ -85,13 +90,13 @@ void Voter::take_reaches(const Letters& inputs) {
 // The next run has no past, so the controller sees a disk that has lost its votes.
 void Voter::check_reaches() {
   const auto is_beyond = [&](const auto& kept) { return run_->book.falls_short_of(kept.second); };
-  if (std::ranges::any_of(unchecked_, is_beyond)) {
-    run_->book.disown_past();
+  if (const auto beyond = std::ranges::find_if(unchecked_, is_beyond); beyond != unchecked_.end()) {
+    run_->book.disown_past(beyond->second);
     run_->book.commit();
     run_.reset();
     spdlog::error("the ledger's disk is an old copy, which lacks keys that it once had");
   }
-  unchecked_.clear();
+  for (auto& [keeper, reach] : std::exchange(unchecked_, {})) kept_[keeper] = std::move(reach);
 }
 
 // Pages are made after the commit, and name the term that we are in by then. So a vote is either in the log
@@ -176,10 +181,9 @@ void Voter::take_roster(std::string_view body) {
   if (!roster || roster->version() <= roster_version_) return;
   roster_version_ = roster->version();
   layout_ = Layout(*roster);
-  is_only_copy_ = std::ranges::any_of(layout_.samples(), [&](Range range) {
+  store_.set_only_copy(std::ranges::any_of(layout_.samples(), [&](Range range) {
     return layout_.open_term(range).quorum == 1 && layout_.lists(self_, range);
-  });
-  store_.set_only_copy(is_only_copy_);
+  }));
   if (!run_) return;
   run_->follower.set_layout(layout_);
   // Its clock stood while it was away, and the outcomes of its open claims aged at the others.
@@ -277,6 +281,7 @@ Vote::Kind Voter::decide(const Item& ask, const Attempts& rivals, bool is_over) 
   claim.state = State::claimed;
   claim.time_s = 0;
   run_->book.apply(claim, ask.blob, Via::owner);
+  has_claimed_ = true;
   return Vote::Kind::yes;
 }
 
@@ -308,6 +313,7 @@ Voter::Status Voter::status() const {
   const Follower& follower = run_->follower;
   status.run = run_->self.run;
   status.runs = run_->book.runs();
+  status.kept = kept_;
   status.import_failed = run_->book.import_failed();
   status.ledger = follower.ledger();
   status.ranges = follower.ranges();

@@ -45,6 +45,8 @@ class Voter {
     std::uint64_t ledger = 0;     ///< Whose terms those are.
     std::vector<NodeId> awaited;  ///< Whose logs it has yet to read.
     std::uint64_t copied_records = 0;
+    /// The keepers against whose word its log has been checked. That is empty if they had none.
+    std::map<NodeId, Reach> kept;
     /// The last answer on its disk when that was opened, or else the first that it copied. Or null.
     std::shared_ptr<const Book::Specimen> specimen;
     /// The keys of its ranges that have an open attempt, by the owner's run. Under 0 are those known as lost.
@@ -67,8 +69,8 @@ class Voter {
   /// How far its log had got at the last step, if its disk is open and it has a roster.
   [[nodiscard]] std::optional<Reach> reach() const;
   [[nodiscard]] Bookmark bookmark() const;
-  /// Whether some range has no other voter.
-  [[nodiscard]] bool is_only_copy() const { return is_only_copy_; }
+  /// Whether the last step voted for a claim.
+  [[nodiscard]] bool has_claimed() const { return has_claimed_; }
 
  private:
   /// What lasts while the disk works. One that failed may come back with less, so each opening is a new run.
@@ -100,9 +102,10 @@ class Voter {
   Settings settings_;
   std::uint64_t roster_version_ = 0;
   Layout layout_;
-  bool is_only_copy_ = false;
+  bool has_claimed_ = false;
   std::uint64_t aged_until_;           ///< It has heard of its absences that began by this version.
   std::map<NodeId, Reach> unchecked_;  ///< What keepers have said of this node's log.
+  std::map<NodeId, Reach> kept_;
 
   std::optional<Run> run_;
   std::optional<Instant> failing_since_;

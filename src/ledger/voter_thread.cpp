@@ -12,8 +12,7 @@ namespace seawall::ledger {
 constexpr Duration kCommitPeriod = 2ms;
 constexpr Duration kStatusPeriod = 200ms;
 constexpr Duration kStall = 3s;
-/// The least time between two words to the keepers, from the only copy of some keys and from any other.
-constexpr Duration kLoneReachPeriod = 20ms;
+/// The least time between two words to the keepers, from a voter that needs no receipts.
 constexpr Duration kReachPeriod = 10s;
 
 VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
@@ -40,9 +39,10 @@ void VoterThread::deliver(NodeId from, std::string_view message) {
   arrived_.notify_one();
 }
 
-void VoterThread::configure(config::LedgerSettings settings) {
+void VoterThread::configure(config::LedgerSettings settings, bool needs_receipts) {
   const std::lock_guard lock(mutex_);
   settings_ = settings;
+  needs_receipts_ = needs_receipts;
 }
 
 VoterThread::Status VoterThread::status() const {
@@ -58,11 +58,12 @@ VoterThread::Status VoterThread::status() const {
 void VoterThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "ledger");
   Letters arrivals;
+  bool needs_receipts = false;
   Cadence commits(kCommitPeriod);
   while (!stop.stop_requested() || !arrivals.empty()) {
     Letters letters = voter_.step(std::exchange(arrivals, {}), Clock::now());
     bookmark_.write(voter_.bookmark());
-    tell_reach(letters, Clock::now());
+    tell_reach(letters, needs_receipts, Clock::now());
     if (!letters.empty()) send_(std::move(letters));
     if (Clock::now() >= published_ + kStatusPeriod) publish_status();
 
@@ -70,17 +71,21 @@ void VoterThread::run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     arrived_.wait_until(lock, stop, voter_.next_step(), [this] { return !inbox_.empty(); });
     arrivals.swap(inbox_);
+    needs_receipts = needs_receipts_;
     voter_.set_retention(settings_.retention, settings_.answer_retention);
     commits.beat(Clock::now());
   }
 }
 
-// It leaves ahead of the votes that it covers, and so ahead of their requests.
-void VoterThread::tell_reach(Letters& letters, Instant now) {
-  const bool is_due = now - told_at_ >= (voter_.is_only_copy() ? kLoneReachPeriod : kReachPeriod);
-  const auto reach = is_due ? voter_.reach() : std::nullopt;
-  if (!reach || std::exchange(told_end_, reach->end()) == reach->end()) return;
-  told_at_ = now;
+void VoterThread::tell_reach(Letters& letters, bool needs_receipts, Instant now) {
+  const std::pair place(voter_.bookmark().run, voter_.bookmark().end);
+  const bool wants_receipt = needs_receipts && voter_.has_claimed();
+  const bool is_due = wants_receipt || (place != told_ && (needs_receipts || now - told_at_ >= kReachPeriod));
+  auto reach = is_due ? voter_.reach() : std::nullopt;
+  if (!reach) return;
+  reach->set_wants_receipt(wants_receipt);
+  told_ = place;
+  if (reach->end() > 0) told_at_ = now;  // a ledger's first key is told at once
   letters.insert(letters.begin(), {self_, wrap(Kind::reach, *reach)});
 }
 

@@ -19,32 +19,35 @@ class VoterThread {
     bool is_opening = true;  ///< Its first step may take long.
   };
 
-  /// `send` is called on the thread. A letter to itself may be a Kind::reach, which is for the keepers.
+  /// `send` is called on the thread. The first letter may be a Kind::reach, which is for the keepers.
   /// `has_copies` says that other voters share the keys of a store in format 1 or 2.
   VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
               std::function<void(Letters)> send, BookmarkFile bookmark = {});
 
   void deliver(NodeId from, std::string_view message);
-  void configure(config::LedgerSettings settings);
+  /// With `needs_receipts`, every commit has a reach, which wants a receipt if the voter has voted for a
+  /// claim.
+  void configure(config::LedgerSettings settings, bool needs_receipts);
   [[nodiscard]] Status status() const;
 
  private:
   void run(const std::stop_token& stop);
   void publish_status();
-  void tell_reach(Letters& letters, Instant now);
+  void tell_reach(Letters& letters, bool needs_receipts, Instant now);
 
   NodeId self_;
   std::unique_ptr<storage::Store> store_;
   BookmarkFile bookmark_;
   Voter voter_;
   std::function<void(Letters)> send_;
-  std::uint64_t told_end_ = 0;
+  std::pair<std::uint64_t, std::uint64_t> told_;  ///< The run, and the log's end.
   Instant told_at_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any arrived_;
   Letters inbox_;  ///< Bounded by the owners' outboxes, and by the rate of its own pulls.
   config::LedgerSettings settings_;
+  bool needs_receipts_ = false;
   Status status_;
   Instant published_;
   std::jthread thread_;

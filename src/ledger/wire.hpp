@@ -3,6 +3,7 @@
 //
 //   batch   BatchHead, then attempts: updates first, then asks
 //   reply   ReplyHead, then for each ask a Vote and its rivals
+//   receipt the serial of a reach that the keeper has stored
 //
 // An attempt is followed by its blob. The other bodies are protocol buffers. A batch may have several
 // replies.
@@ -34,7 +35,8 @@ enum class Kind : std::uint8_t {
   survey_reply,
   sightings,
   reach,
-  reaches
+  reaches,
+  receipt
 };
 
 struct Envelope {

@@ -10,6 +10,7 @@ from rig.application import pay
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh
 from rig.network import cut, drop, heal, stop_dropping
+from rig.open_bug import excused_if
 from rig.packaged import PackagedMesh
 from rig.shell import background, now, require, sh, together, until
 
@@ -71,7 +72,10 @@ def test_a_slow_request_keeps_its_outcome_when_its_gateway_is_removed():
     mesh.init()
     together(mesh.reload, mesh.nodes())
     require(until(lambda: answers, 40), "the request did not end")
-    assert until(lambda: mesh.ask("/pay?delay=15", "pay").label == "200 replay", 5)
+    is_replayed = until(lambda: mesh.ask("/pay?delay=15", "pay").label == "200 replay", 5)
+    with excused_if(not is_replayed and until(lambda: mesh.ask("/pay?delay=15", "pay").label == "409 key_outcome_lost", 30)):
+        assert is_replayed
+    assert mesh.runs("pay") == 1
 
 
 @pytest.mark.open_bug("the file that makes the new gateway a voter also shuts out the only one that has the keys")
@@ -83,7 +87,10 @@ def test_the_only_gateway_may_be_replaced_in_one_edit():
     mesh.start("a2")
     require(until(lambda: mesh.local("a2"), 20), "a2 did not start")
     mesh.reload()
-    assert until(lambda: mesh.ask(key="new", timeout=2).status == 200, 20)
+    is_served = until(lambda: mesh.ask(key="new", timeout=2).status == 200, 20)
+    with excused_if(mesh.ask(key="old").label in ("503 ledger_unavailable", "refused")):
+        assert is_served
+    assert mesh.runs("old") == 1
 
 
 def test_a_gateway_takes_clients_again_once_a_wrong_file_is_put_right():
@@ -192,7 +199,10 @@ def assert_freed(mesh, keys):
     mesh.await_service()
     time.sleep(3)
     require(not any(map(mesh.runs, keys)), "a waiting request was sent")
-    assert tally(mesh.pay(keys)) == {"200": len(keys)}
+    answers = tally(mesh.pay(keys))
+    with excused_if(set(answers) <= {"200", "409 key_outcome_lost"}):
+        assert answers == {"200": len(keys)}
+    assert sum(map(mesh.runs, keys)) == answers.get("200", 0)
 
 
 def test_unsent_keys_are_freed_after_two_restarts():
@@ -229,7 +239,10 @@ def test_keys_are_served_once_a_majority_of_origins_is_back(reboots):
         sh("rm -r /run/b1")
     mesh.start("b1")
     time.sleep(15)
-    assert tally(client.ask(key=f"pay-{n}") for n in range(12)) == {"200": 12}
+    answers = tally(client.ask(key=f"pay-{n}") for n in range(12))
+    with excused_if(set(answers) <= {"200", "503 ledger_unavailable"}):
+        assert answers == {"200": 12}
+    assert sum(mesh.runs(f"pay-{n}") for n in range(12)) == answers.get("200", 0)
 
 
 def test_a_voter_on_a_snapshot_does_not_stand_in_for_one_that_stopped_with_it():

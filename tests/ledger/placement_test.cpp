@@ -175,6 +175,20 @@ TEST(Placement, LostRangesResumeWhenTheirKeysWouldHaveExpired) {
   EXPECT_TRUE(clock.expired(placing.roster, 1h, start + 62min).none());
 }
 
+TEST(Placement, AnUncheckedDiskCountsAsLostOnlyWhereItIsAQuorum) {
+  for (const int origins : {1, 3}) {
+    Placing placing(origins, 1);
+    placing.start(0);
+    placing.healths[{0}].add_awaited_keepers("ams");
+    EXPECT_EQ(placing.settle().starts_with("the disk of g0 may be an old copy until it has heard from ams"),
+              origins == 1);
+    EXPECT_EQ(placing.ranges_of(0).none(), origins == 1);
+    placing.expired.set();
+    placing.step();
+    EXPECT_TRUE(placing.ranges_of(0).all());
+  }
+}
+
 TEST(Placement, ADrainingGatewayVotesAgainIfAnotherOriginIsLost) {
   Placing placing(3, 1);
   placing.healths[{0}].set_willing(false);

@@ -52,7 +52,7 @@ class LoneVoter {
   }
 
   void hear(Reach reach) {
-    reach.set_gateway(kSelf.value);
+    reach.set_voter(kSelf.value);
     Reaches kept;
     *kept.add_reaches() = std::move(reach);
     voter_->step({{NodeId{1}, wrap(Kind::reaches, kept)}}, now);
