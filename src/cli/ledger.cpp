@@ -92,7 +92,8 @@ std::string api_at_a_gateway(Context& context) {
   for (const Instant deadline = Clock::now() + kReportLag; Clock::now() < deadline;
        std::this_thread::sleep_for(200ms)) {
     for (const auto& [name, section] : node_sections(context.call("GET", "/v1/status"), true)) {
-      if (section.value("available", false)) return fmt::format("/v1/nodes/{}/v1/ledger", name);
+      if (section.value("available", false) || section.value("lacks_proof", false))
+        return fmt::format("/v1/nodes/{}/v1/ledger", name);
     }
   }
   throw Error("no gateway can use the ledger; see `seawall ledger status`");

@@ -35,6 +35,7 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
   if (store.has_lost_keys()) disown_past();
   running_since_ = now - std::chrono::milliseconds(head_.running_ms());
   set_time(now);
+  newest_s_ = now_s_ + kIdleHeadPeriod / 1s;  // the head's time may be behind the records'
   committed_end_ = end_at_head_ = store.end();
 
   auto& starts = *head_.mutable_run_starts();
@@ -112,6 +113,7 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   } else if (!had_answer) {
     changed->blob = store_.append_blob(blob);
   }
+  newest_s_ = std::max(newest_s_, changed->time_s);
   note_stamp(changed->stamp, store_.end());
   store_loaded();
 }
@@ -353,20 +355,24 @@ void Book::read(Position from, size_t limit, std::vector<std::optional<Attempt>>
 }
 
 std::optional<Book::Specimen> Book::specimen() {
-  constexpr Position kRecords = 4096;
-  std::optional<Attempt> last;
-  std::vector<std::optional<Attempt>> records;
-  Position next = std::max(store_.begin(), store_.end() - std::min(store_.end(), kRecords));
-  for (; next < store_.end(); next += records.size()) {
-    read(next, kRecords, records);
-    for (const auto& record : records) {
-      if (record && record->state == State::answered) last = record;
+  constexpr Position kLastRecords = 4096;
+  const auto specimen_of = [this](const Attempt& stored) {
+    const bool is_kept =
+        stored.blob < storage::kFiller && stored.blob >= store_.blobs_begin() && for_sending(stored);
+    const auto bytes = is_kept ? blob(stored) : std::nullopt;
+    return bytes ? std::optional(Specimen{stored, std::string(*bytes)}) : std::nullopt;
+  };
+  for (Position back = 1; back <= store_.end() - store_.begin();
+       back += back < kLastRecords ? 1 : back / 16) {
+    if (auto found = specimen_of(std::bit_cast<Attempt>(store_.read(store_.end() - back, 1).front())))
+      return found;
+  }
+  for (const auto& [key, open] : open_) {
+    for (const Attempt& attempt : open.note != storage::kNoBlob ? load(key) : Attempts()) {
+      if (auto found = specimen_of(attempt)) return found;
     }
   }
-  const auto sent = last ? for_sending(*last) : std::nullopt;
-  const auto answer = sent ? blob(*last) : std::nullopt;
-  if (!answer) return std::nullopt;
-  return Specimen{*sent, std::string(*answer), progress().ledger()};
+  return std::nullopt;
 }
 
 bool Book::misses_answers() {

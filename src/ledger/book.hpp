@@ -34,11 +34,10 @@ class Book {
     storage::BlobId note = storage::kNoBlob;
   };
 
-  /// A stored answer, by which a gateway can tell whether its secret is the one that made the keys.
+  /// A stored answer or note, by which a gateway can tell whether its secret is the one that made the keys.
   struct Specimen {
-    Attempt attempt;  ///< In the form of a message.
-    std::string answer;
-    std::uint64_t ledger = 0;
+    Attempt attempt;
+    std::string blob;
   };
 
   /// It goes on with the run of `earlier` instead, if that wrote the log last and the log has got so far.
@@ -95,7 +94,8 @@ class Book {
   /// The records from there on: some, unless that is the end. Those that are lost are empty. Call it when the
   /// book has just been committed.
   void read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out);
-  /// The last answer, if one is near the log's end. Call it when the book has just been committed.
+  /// The newest that it finds. It tries the last records, a sample of the rest, and the open keys. Call it
+  /// when the book has just been committed.
   std::optional<Specimen> specimen();
   /// Whether an answer that should be there cannot be read. It tries some of every age, so it finds a file
   /// that has gone, and seldom one bad bit. Call it when the book has just been opened.
@@ -106,6 +106,10 @@ class Book {
   [[nodiscard]] std::optional<Attempt> for_sending(Attempt stored) const;
 
   [[nodiscard]] const absl::flat_hash_map<Key, Open>& open_keys() const { return open_; }
+  /// False only if all have expired. That is known at most a retention after it was opened or took the last.
+  [[nodiscard]] bool holds_keys() const {
+    return store_.begin() < store_.end() && !has_expired(now_s_ - newest_s_);
+  }
   [[nodiscard]] double records_per_s() const { return records_per_s_; }
 
  private:
@@ -127,6 +131,7 @@ class Book {
   Instant running_since_;  ///< When it would have started, had it never stopped.
   Duration running_{};
   std::int32_t now_s_ = 0;
+  std::int32_t newest_s_ = 0;  ///< No attempt has changed since.
 
   Position committed_end_ = 0;
   Position end_at_head_ = 0;

@@ -15,15 +15,6 @@ constexpr Duration kReportLifetime = 3s;
 /// A controller that has just started gives the nodes this long to report, and to tell it of a newer roster.
 constexpr Duration kSettling = 2s;
 
-std::vector<KeyUse> key_uses_in(const Healths& healths, bool force = false) {
-  std::vector<KeyUse> uses;
-  for (const auto& [node, health] : healths) {
-    if (force || !health.doubts_key_uses())
-      uses.insert(uses.end(), health.key_uses().begin(), health.key_uses().end());
-  }
-  return uses;
-}
-
 /// A store that was lost may have written rosters that only absent nodes have. Counting on from the time at
 /// which this one started outranks them. Four a second since 2026 fit a term's number until 2057.
 std::uint64_t least_version_of(const store::Store& store) {
@@ -85,8 +76,9 @@ void ControllerEnd::tick(Instant now) {
 
   std::string summary = fmt::format("{} {} {} {}", station_.roster().version(), hash_of(known.wish),
                                     known.expired.count(), known.ledgers.size());
-  known.key_record = registrar_.review(station_.roster().key_record(), key_uses_in(known.healths),
-                                       node_.config().ledger.retention, last_.stuck_ranges == 0, now);
+  known.key_record =
+      registrar_.review(station_.roster().key_record(), key_uses_in(known.healths, station_.roster()),
+                        node_.config().ledger.retention, last_.stuck_ranges == 0, now);
   summary += known.key_record->SerializeAsString();
   for (const auto& [node, health] : known.healths)
     summary += std::to_string(node.value) + health.SerializeAsString();
@@ -187,7 +179,8 @@ void ControllerEnd::force_change(const http::Request& request, const http::Respo
 void ControllerEnd::force_keys(const http::Request& request, const http::Respond& respond) {
   if (!is_ready()) return respond(Response::error(503, kNotReady));
   PlacementInputs change = inputs_for_order();
-  change.key_record = Registrar::force(station_.roster().key_record(), key_uses_in(change.healths, true));
+  change.key_record =
+      Registrar::force(station_.roster().key_record(), key_uses_in(change.healths, station_.roster(), true));
   Placement placement = place_ranges(station_.roster(), change);
   if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
   spdlog::warn("{} gives up the keys that no gateway can look up any more", request.user);

@@ -57,7 +57,10 @@ GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect re
   node.add_need(
       "former_ lines for keys that the ledger still holds, so it refuses keyed requests (see `seawall ledger "
       "status`)",
-      [this] { return editions_.objection().empty() || editions_.has_other_secret(); });
+      [this] { return editions_.objection().empty() || editions_.has_other_secret() || doubts_secret(); });
+  node.add_need(
+      "proof of its ledger.key, so it refuses keyed requests (see `seawall ledger status`)",
+      [this] { return !doubts_secret() || editions_.has_other_secret() || !availability_.available(); });
   node.add_status("ledger", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
@@ -78,18 +81,28 @@ void GatewayEnd::check_secret() {
   using enum KeyEditions::Evidence;
   if (!station_.roster().key_record().entries().empty()) return;
   const VoterThread::Status voter = *station_.voter_status();
-  if (voter.is_opening) return;
   const Book::Specimen* specimen = voter.specimen.get();
-  // The answers that it has yet to copy may be the only evidence.
-  if (specimen == nullptr && (voter.ranges.none() || voter.lacking_answers.any()))
-    return editions_.weigh(awaited);
-  if (specimen == nullptr ||
-      keyring_.open(specimen->attempt.key, specimen->attempt.binding(), specimen->answer) ||
-      Clock::now() - started_ + specimen->attempt.time_s * 1s > node_.config().ledger.retention)
-    return editions_.weigh(none_against);
   const std::uint64_t ledger = station_.roster().ledger();
-  if (ledger == 0) return editions_.weigh(awaited);
-  editions_.weigh(specimen->ledger == 0 || specimen->ledger == ledger ? against : none_against);
+  const bool opens = specimen != nullptr &&
+                     (keyring_.open(specimen->attempt.key, specimen->attempt.binding(), specimen->blob) ||
+                      keyring_.open_note(specimen->attempt.key, specimen->blob));
+  if (opens || (ledger != 0 && voter.found_ledger != 0 && voter.found_ledger != ledger))
+    return editions_.weigh(enough);
+  if (ledger == 0 || !voter.holds_keys) return editions_.weigh(awaited);
+  if (specimen != nullptr) return editions_.weigh(against);
+  // The answers that it has yet to copy may be the only evidence.
+  if (voter.ranges.any() && voter.lacking_answers.none()) editions_.weigh(lacking);
+}
+
+// The request may be a retry, and only the right secret would find its key.
+void GatewayEnd::seek_evidence(const KeyedRequest& request) {
+  constexpr size_t kMaxLookUps = 1000;
+  if (!editions_.is_in_doubt() || owner_.pending() >= kMaxLookUps) return;
+  const auto on_finding = [this](const Finding& finding) {
+    if (!finding.rivals.empty()) note_found_key();
+  };
+  owner_.look_up(keyring_.key_of(request), on_finding, Clock::now());
+  flush_.request();
 }
 
 bool GatewayEnd::reaches_most_seats() const {
@@ -111,6 +124,7 @@ void GatewayEnd::claim(const KeyedRequest& request, OnVerdict on_verdict) {
   const Instant now = Clock::now();
   const KeyEditions::Edition* edition = editions_.admit(request, now);
   if (edition == nullptr) {
+    seek_evidence(request);
     return post(node_.loop(), lifetime_.guard([this, claim = Case{.on_verdict = std::move(on_verdict)}] {
       conclude(claim, Verdict::unavailable, {});
     }));
@@ -434,6 +448,7 @@ http::Json GatewayEnd::status() const {
     status["state"] = "refuses keys";
     status.emplace("error", editions_.objection());
   }
+  if (editions_.lacks_evidence()) status["lacks_proof"] = true;
   status["lost_outcomes"] = lost_outcomes();
   status["claims"] = verdicts_[static_cast<size_t>(Verdict::proceed)];
   status["claim_seconds"] = to_seconds(claim_time_);

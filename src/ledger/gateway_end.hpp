@@ -32,10 +32,13 @@ class GatewayEnd {
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
   void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
+  /// A key that it has made from text is in the ledger, which proves its secret.
+  void note_found_key() { editions_.note_found_key(); }
   void resign() { station_.resign(); }
 
   [[nodiscard]] const Owner& owner() const { return owner_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
+  [[nodiscard]] bool doubts_secret() const { return editions_.is_in_doubt(); }
   [[nodiscard]] bool available() const {
     return availability_.available() && editions_.objection().empty() && !editions_.is_in_doubt();
   }
@@ -82,6 +85,7 @@ class GatewayEnd {
   void configure();
   void check_reload() const;
   void check_secret();
+  void seek_evidence(const KeyedRequest& request);
   [[nodiscard]] bool reaches_most_seats() const;
   void follow_roster();
   void receive(NodeId from, const Envelope& envelope);
@@ -101,7 +105,6 @@ class GatewayEnd {
   Inquiries inquiries_;
   KeyOwners owners_{node_, station_};
   Surveys surveys_{station_};
-  Instant started_ = Clock::now();
   Batcher flush_;
   Ticker ticker_;
   Lifetime lifetime_;

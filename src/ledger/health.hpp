@@ -12,6 +12,7 @@ inline Health health_of(const Voter::Status& voter, std::uint64_t wish, bool is_
   health.set_is_stopping(!voter.full && is_stopping);
   health.mutable_runs()->Assign(voter.runs.begin(), voter.runs.end());
   health.set_import_failed(voter.import_failed);
+  health.set_holds_keys(voter.holds_keys);
   health.set_wish(wish);
   health.set_ledger(voter.ledger);
   for (const TermNumber complete : voter.complete) health.add_complete(complete.value);

@@ -13,6 +13,8 @@ using http::Response;
 
 constexpr std::string_view kNoAccount =
     "no request without an account holds this key; give --account, or --account '' for none";
+constexpr std::string_view kUnprovenSecret =
+    "this key is not found, but ledger.key may not be the one that it was stored with";
 constexpr std::string_view kChanged =
     "the key has been resolved or tried again since this command began; see `seawall ledger show`";
 constexpr std::string_view kAnyAccount =
@@ -68,6 +70,7 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
                              Views views;
                              for (const Key& key : named.keys) {
                                const KeyView view(gateway, read_status, key, findings.at(key));
+                               if (!findings.at(key).rivals.empty()) gateway.note_found_key();
                                if (!view.is_unused()) views.push_back(view);
                              }
                              on_views(views);
@@ -75,8 +78,10 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
   };
   auto on_show = [&node, &gateway, look_up](const http::Request& request, const http::Respond& respond) {
     const NamedKey named = find_key(node.config(), gateway.keyring(), request.query);
-    look_up(named, [named, names_attempts = request.query.contains("attempts"), respond](const Views& views) {
+    look_up(named, [&gateway, named, names_attempts = request.query.contains("attempts"),
+                    respond](const Views& views) {
       if (views.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
+      if (views.empty() && gateway.doubts_secret()) return respond(Response::error(409, kUnprovenSecret));
       const Response state = describe(views);
       respond(names_attempts && state.status == 200 ? Response::json({{"attempts", attempts_in(views)}})
                                                     : state);

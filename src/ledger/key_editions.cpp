@@ -10,6 +10,11 @@ namespace seawall::ledger {
 
 /// Long enough for a report to tell of a single request.
 constexpr Duration kUseSpan = 1s;
+constexpr const char* kNoEvidence =
+    "this gateway refuses keyed requests, as nothing shows that the keys from before the upgrade were stored "
+    "with its ledger.key. To prove it, run `seawall ledger show` on one of them. Or wait until they have "
+    "expired, or run `seawall ledger force-keys`, which lets their retries run again if ledger.key has "
+    "changed";
 
 KeyUse KeyEditions::use_of(const config::MeshConfig& mesh, const config::Service& service) const {
   KeyUse use;
@@ -49,9 +54,7 @@ void KeyEditions::follow(const KeyRecord& record) {
 }
 
 void KeyEditions::weigh(Evidence evidence) {
-  // Having had all answers once is enough. Each change of voters makes it look for more.
-  if (evidence == Evidence::awaited && evidence_ == Evidence::none_against) return;
-  if (std::exchange(evidence_, evidence) != evidence) review();
+  if (evidence_ != Evidence::enough && std::exchange(evidence_, evidence) != evidence) review();
 }
 
 void KeyEditions::review() {
@@ -64,6 +67,7 @@ void KeyEditions::review() {
                    describe_conflict(conflict != nullptr ? conflict->use() : KeyUse(), edition.use);
     }
   }
+  if (lacks_evidence()) objection_ = kNoEvidence;
   if (objection_ == earlier) return;
   objection_.empty() ? spdlog::info("this gateway takes keyed requests again")
                      : spdlog::error("{}", objection_);
@@ -89,7 +93,8 @@ std::vector<KeyUse> KeyEditions::in_use(Instant now) const {
 }
 
 bool KeyEditions::has_other_secret() const {
-  return !objection_.empty() && (is_in_doubt() || record_.entries(0).use().secret() != secret_);
+  return !objection_.empty() && !lacks_evidence() &&
+         (is_in_doubt() || record_.entries(0).use().secret() != secret_);
 }
 
 }  // namespace seawall::ledger

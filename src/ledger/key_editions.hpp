@@ -24,9 +24,14 @@ class KeyEditions {
     Instant in_use_until;
   };
 
-  /// What this gateway's disk says of its secret. It counts only while the record is empty, as it is after an
+  /// What this gateway knows of its secret. It counts only while the record is empty, as it is after an
   /// upgrade.
-  enum class Evidence : std::uint8_t { awaited, against, none_against };
+  enum class Evidence : std::uint8_t {
+    awaited,
+    lacking,  ///< There are keys, and nothing to try it on.
+    against,
+    enough,
+  };
 
   explicit KeyEditions(std::uint64_t secret) : secret_(secret) {}
 
@@ -34,16 +39,22 @@ class KeyEditions {
   void check(const config::MeshConfig& mesh) const;
   void configure(const config::MeshConfig& mesh, const std::string& origin);
   void follow(const KeyRecord& record);
+  /// Evidence that is enough stays so.
   void weigh(Evidence evidence);
+  /// One key that is found does not outweigh an answer that the secret cannot open.
+  void note_found_key() {
+    if (evidence_ != Evidence::against) weigh(Evidence::enough);
+  }
 
   /// Null if the request must be refused. An edition is never deleted.
   const Edition* admit(const KeyedRequest& request, Instant now);
   [[nodiscard]] std::vector<KeyUse> in_use(Instant now) const;
 
-  /// Its secret must not enter the record unless an operator forces it.
+  /// Its secret enters the record only if the ledger has no keys, or an operator forces it.
   [[nodiscard]] bool is_in_doubt() const {
-    return !editions_.empty() && record_.entries().empty() && evidence_ != Evidence::none_against;
+    return !editions_.empty() && record_.entries().empty() && evidence_ != Evidence::enough;
   }
+  [[nodiscard]] bool lacks_evidence() const { return is_in_doubt() && evidence_ == Evidence::lacking; }
   [[nodiscard]] bool has_other_secret() const;
   /// Why requests are refused under the present settings, or empty.
   [[nodiscard]] const std::string& objection() const { return objection_; }

@@ -28,7 +28,28 @@ void add_unrecorded_pasts(KeyRecord& record, int first_newcomer) {
   }
 }
 
+/// Whether each range has a voter that has copied all its keys, and has none.
+bool is_empty(const Healths& healths, const Layout& layout) {
+  RangeSet empty;
+  for (const auto& [node, health] : healths) {
+    if (!health.holds_keys())
+      empty |= decode_ranges(health.whole_ranges()) & layout.ranges_of({node, health.run()});
+  }
+  return empty.all();
+}
+
 }  // namespace
+
+std::vector<KeyUse> key_uses_in(const Healths& healths, const Roster& roster, bool force) {
+  const bool takes_any =
+      force || (roster.key_record().entries().empty() && is_empty(healths, Layout(roster)));
+  std::vector<KeyUse> uses;
+  for (const auto& [node, health] : healths) {
+    if (takes_any || !health.doubts_key_uses())
+      uses.insert(uses.end(), health.key_uses().begin(), health.key_uses().end());
+  }
+  return uses;
+}
 
 KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& reported, Duration retention,
                             bool ledger_runs, Instant now) {

@@ -7,8 +7,13 @@
 
 #include "base/time.hpp"
 #include "ledger/key_use.hpp"
+#include "ledger/placement.hpp"
 
 namespace seawall::ledger {
+
+/// The uses that the gateways report. Those of one that doubts its secret count only by force, or if there is
+/// no key that it could miss.
+std::vector<KeyUse> key_uses_in(const Healths& healths, const Roster& roster, bool force = false);
 
 class Registrar {
  public:

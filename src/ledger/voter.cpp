@@ -58,6 +58,7 @@ Letters Voter::step(const Letters& inputs, Instant now) {
       run_.emplace(Member{self_, runs_()}, store_, settings_, now);
       settings_.earlier = {};
       settings_.on_open(run_->book);
+      found_ledger_ = run_->book.holds_keys() ? run_->book.progress().ledger() : 0;
       if (auto specimen = run_->book.specimen())
         specimen_ = std::make_shared<Book::Specimen>(std::move(*specimen));
       run_->follower.set_layout(layout_);
@@ -158,9 +159,8 @@ void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Inst
     for_each_item(page->attempts(), [&](const Item& item) {
       run_->book.apply(item.attempt, item.blob, Via::log);
       ++copied_records_;
-      if (!specimen_ && item.attempt.state == State::answered)
-        specimen_ = std::make_shared<Book::Specimen>(
-            Book::Specimen{item.attempt, std::string(item.blob), layout_.ledger()});
+      if (!specimen_ && !item.blob.empty())
+        specimen_ = std::make_shared<Book::Specimen>(Book::Specimen{item.attempt, std::string(item.blob)});
       // It costs a read, so a voter checks its own only if it has lost some, or will have the last copy.
       if (item.attempt.state == State::answered &&
           (run_->misses_answers || layout_.open_term(range_of(item.attempt.key)).quorum == 1))
@@ -314,6 +314,8 @@ Voter::Status Voter::status() const {
   status.run = run_->self.run;
   status.runs = run_->book.runs();
   status.kept = kept_;
+  status.holds_keys = run_->book.holds_keys();
+  status.found_ledger = found_ledger_;
   status.import_failed = run_->book.import_failed();
   status.ledger = follower.ledger();
   status.ranges = follower.ranges();

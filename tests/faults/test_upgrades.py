@@ -1,6 +1,6 @@
 """What each release stored opens whole. `released/` has the disks of a mesh that ran that release.
 
-To add one: SEAWALL_BIN=/its/bin tests/faults/run test_upgrades.py::record -o python_functions=record
+To add one: PYTEST_ADDOPTS="-o python_functions=record" SEAWALL_BIN=/its/bin tests/faults/run test_upgrades.py::record
 """
 import json
 import time
@@ -13,6 +13,7 @@ from rig.network import link
 from rig.shell import require, sh, until
 
 RELEASED = Path(__file__).parent / "released"
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0"]
 PAID = [f"paid-{n}" for n in range(100)]
 LOST = [f"lost-{n}" for n in range(10)]
 BLOCKED = "100.80.0.77"
@@ -48,7 +49,7 @@ def steering_of(mesh):
     return steering["mode"], [site["name"] for site in steering["sites"] if site["drained"]]
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_the_disks_of_a_release_open_whole(version):
     mesh = make_mesh()
     sh(f"tar -xf {RELEASED}/{version}.tar.xz")
@@ -71,7 +72,7 @@ def test_the_disks_of_a_release_open_whole(version):
     assert until(lambda: steering_of(mesh) == ("advise", ["s2"]), 10)
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_a_ledger_key_that_is_replaced_in_the_upgrade_waits_for_force(version):
     mesh = make_mesh()
     sh(f"tar -xf {RELEASED}/{version}.tar.xz")
@@ -100,12 +101,13 @@ def test_an_upgrade_with_new_profiles_runs_no_key_twice(emptied):
     assert until(lambda: "its ledger.key is not the one" in mesh.ctl("ledger status").text, 20)
 
 
-@pytest.mark.open_bug("0.2.0 kept no record of its secret, and without an answer there is nothing to try one on")
-def test_a_ledger_key_that_is_replaced_in_the_upgrade_is_noticed_without_answers():
+def upgraded_without_answers(secret=None, has_note=False):
+    """The first journal has one claim's note, and the second all other notes and answers."""
     mesh = make_mesh()
     sh(f"tar -xf {RELEASED}/0.2.0.tar.xz")
-    journals = list(Path().glob("state-*/ledger/store/journal-*2"))
-    Path("profiles/.authority/ledger.key").write_text("5e" * 32)
+    journals = list(Path().glob("state-*/ledger/store/journal-*" + ("2" if has_note else "[12]")))
+    if secret:
+        Path("profiles/.authority/ledger.key").write_text(secret)
     mesh.init()
     mesh.start(*mesh.gateways())
     require(until(lambda: all(len(list(one.parent.glob("records-*"))) > 1 for one in journals), 30), "the keys were not archived")
@@ -116,7 +118,49 @@ def test_a_ledger_key_that_is_replaced_in_the_upgrade_is_noticed_without_answers
     mesh.router.start()
     mesh.start(*mesh.nodes())
     require(until(lambda: mesh.ask(timeout=2).status == 200, 60), "the service did not start")
+    return mesh
+
+
+def test_a_ledger_key_that_is_replaced_in_the_upgrade_is_noticed_without_answers():
+    mesh = upgraded_without_answers("5e" * 32)
     assert not until(lambda: any(answer.status == 200 for answer in mesh.pay(PAID[:8])), 5)
+    assert until(lambda: mesh.ctl("ledger status").text.count("nothing shows") == 3, 20)
+    assert "proof of its ledger.key" in mesh.ctl("status").text
+    assert "may not be the one" in mesh.ctl(f"ledger show {PAID[0]}").text
+    assert mesh.ask(key="new").label == "503 ledger_unavailable"
+    mesh.must("ledger force-keys")
+    assert until(lambda: mesh.ask(key="new").status == 200, 20)
+
+
+def test_a_claims_note_tells_whether_the_ledger_key_was_replaced_in_an_upgrade():
+    mesh = upgraded_without_answers("5e" * 32, has_note=True)
+    assert not until(lambda: any(answer.status == 200 for answer in mesh.pay(PAID[:8])), 5)
+    assert until(lambda: "its ledger.key is not the one" in mesh.ctl("ledger status").text, 20)
+    mesh.kill(*mesh.gateways())
+    for name in mesh.gateways():
+        sh(f"tar -xOf {RELEASED}/0.2.0.tar.xz profiles/{name}/ledger.key > etc-{name}/ledger.key")
+    mesh.start(*mesh.gateways())
+    assert until(lambda: mesh.ask(key="new", timeout=4).status == 200, 30)
+
+
+@pytest.mark.parametrize("proof", ["retry", "show"])
+def test_a_stored_key_proves_the_ledger_key_in_an_upgrade_without_answers(proof):
+    mesh = upgraded_without_answers()
+    assert until(lambda: mesh.ctl("ledger status").text.count("nothing shows") == 3, 20)
+    mesh.ask(key=PAID[0]) if proof == "retry" else mesh.must(f"ledger show {PAID[0]}")
+    assert mesh.ctl("status --wait 20").code == 0
+    assert mesh.ask(key="new").status == 200
+    assert {answer.status for answer in mesh.pay(PAID[:8])} == {409}
+
+
+@pytest.mark.slow
+def test_an_upgrade_without_answers_takes_keys_once_the_old_ones_have_expired():
+    mesh = upgraded_without_answers("5e" * 32)
+    mesh.extra = "[ledger]\nretention_s = 300\n"
+    mesh.init()
+    mesh.reload()
+    assert not until(lambda: mesh.ask(key="new").status == 200, 200, 2)
+    assert until(lambda: mesh.ask(key="new").status == 200, 150, 2)
 
 
 @pytest.mark.parametrize("damaged", [["a1"], ["a1", "b1", "c1"]], ids=["one", "all"])
@@ -138,7 +182,7 @@ def test_damaged_stores_of_0_1_0_let_no_key_run_twice(damaged):
         assert {answer.status for answer in mesh.pay(PAID)} == {409}
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_the_backups_of_a_release_restore_whole(version):
     mesh = make_mesh().up()
     sh(f"tar -xf {RELEASED}/{version}.tar.xz rules.txt plan.json")

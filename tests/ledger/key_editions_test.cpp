@@ -5,7 +5,7 @@
 namespace seawall::ledger {
 namespace {
 
-TEST(KeyEditions, CatchingUpOnceIsEnough) {
+TEST(KeyEditions, TakeKeysOnlyOnceThereIsEnoughEvidence) {
   using enum KeyEditions::Evidence;
   config::MeshConfig mesh;
   mesh.services.emplace_back().name = "payments";
@@ -16,10 +16,12 @@ TEST(KeyEditions, CatchingUpOnceIsEnough) {
     return editions.admit({.service = "payments"}, Instant()) != nullptr;
   };
   EXPECT_FALSE(admits_after(awaited));
-  EXPECT_TRUE(admits_after(none_against));
-  EXPECT_TRUE(admits_after(awaited));
+  EXPECT_FALSE(admits_after(lacking));
   EXPECT_FALSE(admits_after(against));
+  editions.note_found_key();
   EXPECT_FALSE(admits_after(awaited));
+  EXPECT_TRUE(admits_after(enough));
+  EXPECT_TRUE(admits_after(awaited));
 }
 
 }  // namespace
