@@ -15,6 +15,6 @@ Each voter reports the runs that wrote its disk, and a term of which a quorum's 
 **Sibling.** After a power cut, damage to a lone gateway's very last commit passed for a torn write, since `last-commit` was not synced. A voter with a quorum of one
 now syncs it before it answers, which is a second sync in each commit (`Voter.AloneItTellsDamage…`).
 
-**Not fixed.** A lone gateway that is given an old copy of its disk, made during the run that it was last seated in, cannot know it. That needs a second disk.
+**Not fixed.** A lone gateway that is given an old copy of its disk, made during the run that it was last seated in, cannot know it. That needs a second disk, which [receipts](receipts-for-a-lone-disk.md) now bring.
 
 **Tests.** `Placement.RangesWhoseDisksAreLost…`, `CopyingEarlierTerms…`, `LostRangesResume…`; tests/faults/test_ledger_store.py: `a_lone_gateway_that_has_lost_its_disk`.

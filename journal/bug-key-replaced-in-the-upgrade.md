@@ -1,5 +1,7 @@
 # A `ledger.key` that was replaced during the upgrade ran every paid key again
 
+Superseded in part by [proving the key](proving-the-ledger-key.md).
+
 **Found by** a model tester: 40 of 40, with no refusal.
 
 **Cause.** Earlier releases kept no record of the secret, so the first that a gateway reported got in.

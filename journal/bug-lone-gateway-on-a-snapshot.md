@@ -1,5 +1,7 @@
 # A lone gateway on a snapshot of its disk ran keys twice
 
+Superseded in part by [receipts](receipts-for-a-lone-disk.md).
+
 **Found by** a model tester. The state directory was copied while the gateway ran, and put back after 50 more payments. All 50 ran again, with no warning.
 
 **Cause.** A lost or old disk was told by the runs that it lacks. A copy made since the last start lacks none, and nobody else knew how far the log had got.
