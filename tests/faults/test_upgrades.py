@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from rig.client import ANONYMOUS
 from rig.mesh import Mesh
 from rig.network import link
 from rig.shell import require, sh, until
@@ -55,7 +56,13 @@ def test_the_disks_of_a_release_open_whole(version):
     sh(f"tar -xf {RELEASED}/{version}.tar.xz")
     mesh.up()
 
-    repeats = mesh.pay(PAID)
+    # These were paid without a credential, and no release up to 0.3.0 recorded an address.
+    assert {answer.label for answer in mesh.pay(PAID, headers=ANONYMOUS)} == {"409 key_in_use"}
+    mesh.extra = '[gateway.service.payments]\ncredential_headers = "Idempotency-Key"\n'
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    repeats = mesh.pay(PAID, headers=ANONYMOUS)
     if version == "0.1.0":  # its answers do not record who asked
         assert {answer.status for answer in repeats} == {409}
     else:
