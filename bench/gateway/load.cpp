@@ -62,13 +62,14 @@ struct Served {
   }
 
   Task<> serve() {
-    for (Parser request = Parser::for_request(); co_await read_message(stream, request);
-         request = Parser::for_request()) {
+    Parser request = Parser::for_request();
+    for (; co_await read_message(stream, request); request = Parser::for_request()) {
       std::string bytes;
-      const size_t size = std::stoul(request.head().target.substr(1));
+      const size_t size = request.head().method == "POST" ? std::stoul(request.head().target.substr(1)) : 0;
       write_answer(bytes, proxy::make_answer(200, "application/json", padded(request.body(), size)), "POST");
       if (co_await stream.send(bytes, 1min) != Io::done) break;
     }
+    if (request.failed()) co_await stream.send("HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n", 1min);
     over = true;
   }
 

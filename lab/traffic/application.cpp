@@ -79,6 +79,8 @@ class Application::Connection final : public Poller::Watcher {
         if (!receive()) return false;
       }
     } catch (const Error&) {
+      unsent_ = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+      send_some(socket_.get(), unsent_);
       return false;
     }
     const HttpMessage request = reader_.take();

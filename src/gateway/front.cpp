@@ -122,14 +122,16 @@ void Front::reload() {
 
 void Front::check_health(const wire::Setup& setup) {
   if (health_) return health_->reconfigure(setup);
-  health_.emplace(node_.loop(), setup, limbo_, [this](std::function<void(proxy::SharedPermit)> decide) {
+  const auto ask_permit = [this](std::function<void(proxy::SharedPermit)> decide) {
     // It belongs to no service, so that no service's own limits hold it back.
     const admission::Request request{.service = admission_.number_of("(checks)"), .exempt = true};
     admission_.request(request, {.deadline = Clock::now() + admission::kLongWait},
                        [decide = std::move(decide)](admission::Decision, admission::Grant grant) {
                          decide(std::move(grant.permit));
                        });
-  });
+  };
+  health_.emplace(node_.loop(), setup, limbo_, ask_permit,
+                  std::bind_front(&proxy::Crew::tell_of_trial, &crew_));
 }
 
 bool Front::admit(const IpAddress& client, size_t service) {
@@ -175,6 +177,7 @@ void Front::on_message(proxy::WorkerId worker, const wire::FromWorker& message) 
     if (admission_.has_room(admission_.number_of(forecast.service()))) desk_.on_forecast(worker, forecast);
   }
   for (const detour::wire::Parcel& parcel : message.parcels()) detours_.send(worker, parcel);
+  for (const wire::BodyTrial& wanted : message.wanted_trials()) health_->request_trial(wanted);
   for (const wire::Silence& silence : message.silences()) desk_.on_silence(worker, silence);
   for (const wire::Report& report : message.reports()) desk_.on_report(worker, report);
   for (const std::uint64_t ticket : message.uploaded()) desk_.on_uploaded(worker, ticket);
@@ -319,6 +322,7 @@ http::Json Front::status() const {
       {"workers", crew_.pids().size()},
       {"applications", findings.size()},
       {"healthy_applications", std::ranges::count(findings, true, &proxy::HealthChecks::Finding::healthy)},
+      {"failed_trials", health_->failed_trials()},
       {"draining", drain_.has_value()},
       {"under_siege", admission_.under_attack()},
       {"bans", bans_}};
@@ -349,6 +353,13 @@ void Front::collect(node::Metrics& metrics) const {
     metrics.gauge("proxy_application_healthy", "Whether an application passes its health check.",
                   finding.healthy,
                   {{"service", finding.service}, {"application", finding.application.to_string()}});
+    if (!finding.trial) continue;
+    metrics.gauge("proxy_application_reusable",
+                  "Whether an application passed its last trial for reusing connections.",
+                  finding.trial == proxy::TrialResult::passed,
+                  {{"service", finding.service},
+                   {"application", finding.application.to_string()},
+                   {"result", std::string(to_string(*finding.trial))}});
   }
   proxy::Counters counters = crew_.counters();
   metrics.counter("proxy_replays_total", "Repeats that got a stored answer.", counters.replays());

@@ -176,6 +176,10 @@ void Crew::tell_of_backlog(const Endpoint& application) {
     outbox(*member).add_backlogged_applications(application.to_string());
 }
 
+void Crew::tell_of_trial(const wire::BodyTrial& trial) {
+  for (const auto& [id, member] : members_) *outbox(*member).add_body_trials() = trial;
+}
+
 void Crew::ban(const IpAddress& source) {
   for (const auto& [id, member] : members_) {
     outbox(*member).add_banned_addresses(source.bytes().data(), source.bytes().size());

@@ -49,6 +49,7 @@ class Crew {
   void ban(const IpAddress& source);
   /// Each worker closes one idle connection to that application.
   void tell_of_backlog(const Endpoint& application);
+  void tell_of_trial(const wire::BodyTrial& trial);
   /// Has its worker close it, once a request that has arrived has its answer.
   void evict(std::uint64_t connection, bool must_hurry = false);
 

@@ -4,14 +4,13 @@
 
 #include <set>
 
-#include "proxy/http/parser.hpp"
 #include "proxy/io/certificates.hpp"
 
 namespace seawall::proxy {
 namespace {
 
 constexpr Duration kPeriod = 1s;
-constexpr Duration kTimeout = 3s;
+constexpr Duration kLongestTrialPause = 30s;
 constexpr int kFailuresThatSicken = 2;
 
 /// The Host of a check. Many applications serve only their own names, so unless the operator has set one,
@@ -112,54 +111,62 @@ class HostChoice {
   std::set<std::string> failing_;  // names whose last answer was a 5xx
 };
 
-void read_past_interim_answers(Parser& answer, Stream& stream) {
-  while (!stream.input.empty()) {
-    stream.input.consume(answer.feed(stream.input.view()));
-    if (!answer.done() || answer.head().status >= 200) return;
-    answer = Parser::for_answer("GET");
-  }
+std::vector<Field> check_fields(const HostChoice& host) {
+  std::vector<Field> fields{{"Host", host.name()}, {"User-Agent", "seawall-health"}};
+  if (host.says_https()) fields.push_back({"X-Forwarded-Proto", "https"});
+  return fields;
 }
 
 std::string check_request(const std::string& path, const HostChoice& host) {
-  Head head{.method = "GET",
-            .target = path,
-            .fields = {{"Host", host.name()}, {"User-Agent", "seawall-health"}, {"Connection", "close"}}};
-  if (host.says_https()) head.set("X-Forwarded-Proto", "https");
+  Head head{.method = "GET", .target = path, .fields = check_fields(host)};
+  head.set("Connection", "close");
   std::string bytes;
   write_head(bytes, head, {});
   return bytes;
 }
 
+std::string describe_trial(const HealthChecks::Finding& finding) {
+  return fmt::format("the application of {} at {} {} the trial for reusing connections: it {}",
+                     finding.service, finding.application.to_string(),
+                     finding.trial == TrialResult::passed ? "passes" : "fails",
+                     explain(finding.trial.value()));
+}
+
 }  // namespace
 
-struct HealthChecks::Target : std::enable_shared_from_this<Target> {
+struct HealthChecks::Target {
+  Target(CheckContext& context, Finding start, std::shared_ptr<const std::optional<TlsContext>> service_tls)
+      : finding(std::move(start)),
+        tls(std::move(service_tls)),
+        checks(context, finding.application, *tls ? &**tls : nullptr),
+        trials(context, finding.application, *tls ? &**tls : nullptr) {}
+
   Finding finding;
   int failures = 0;
   std::string path;  // empty if connecting is enough
   std::optional<HostChoice> host;
-  std::shared_ptr<const std::optional<TlsContext>> tls;  // the service's
-  std::string manner;                                    // all that decides how it is checked
-  std::optional<SharedPermit> permit;                    // once the cap has ruled
-  SharedPermit unanswered;                               // from the sending of a GET until its answer
-  std::optional<Instant> connecting_since;
-  Fiber fiber;
-  std::shared_ptr<Stream> stream;
-  Task<> task;
+  std::shared_ptr<const std::optional<TlsContext>> tls;
+  std::string manner;  // all that decides how it is checked
+  bool wants_trial = false;
+  CheckConnection checks;
+  CheckConnection trials;
+  Task<> checking;
+  Task<> trying;
 };
 
-HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, AskPermit ask_permit)
-    : limbo_(limbo),
-      ask_permit_(std::move(ask_permit)),
-      watch_(loop, poller_.fd(), [this] { poller_.poll({}); }),
+HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, Limbo& limbo, AskPermit ask_permit,
+                           OnTrial on_trial)
+    : context_{.limbo = limbo, .ask_permit = std::move(ask_permit), .poller = Poller()},
+      on_trial_(std::move(on_trial)),
+      watch_(loop, context_.poller.fd(), [this] { context_.poller.poll({}); }),
       ticker_(loop, 100ms, [this](Instant now) {
-        poller_.poll({});  // first, so that a pause of this process is not blamed on an application
+        context_.poller.poll({});  // first, so that a pause of this process is not blamed on an application
         for (const auto& target : targets_) {
-          if (target->connecting_since && now - *target->connecting_since > kPeriod)
-            limbo_.on_silence(target->finding.application);
-          target->fiber.wake_if_due(now);
+          target->checks.tick(now);
+          target->trials.tick(now);
         }
-        std::erase_if(permits_, [](const auto& permit) { return permit.expired(); });
-        abandoned_.sweep();
+        std::erase_if(context_.permits, [](const auto& permit) { return permit.expired(); });
+        context_.abandoned.sweep();
       }) {
   reconfigure(setup);
 }
@@ -168,7 +175,10 @@ HealthChecks::~HealthChecks() = default;
 
 void HealthChecks::reconfigure(const wire::Setup& setup) {
   const auto before = std::exchange(targets_, {});
-  for (const auto& target : before) abandon_unanswered(*target);
+  for (const auto& target : before) {
+    target->checks.close();
+    target->trials.close();
+  }
   for (const wire::Service& service : setup.services()) {
     // Both are slow to make.
     const auto tls = std::make_shared<const std::optional<TlsContext>>(application_tls(service));
@@ -177,8 +187,8 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
         fmt::format("{} {} {} {}", service.health_path(), service.health_host(), service.application_name(),
                     std::hash<std::string>()(service.application_ca()));
     for (const std::string& application : service.applications()) {
-      Target& target = *targets_.emplace_back(std::make_shared<Target>());
-      target.finding = {service.name(), Endpoint::parse(application).value()};
+      Target& target = *targets_.emplace_back(std::make_unique<Target>(
+          context_, Finding{service.name(), Endpoint::parse(application).value()}, tls));
       target.host = host;
       for (const auto& old : before) {
         if (old->finding.service != service.name() || old->finding.application != target.finding.application)
@@ -186,27 +196,18 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
         target.finding.healthy = old->finding.healthy;
         target.finding.has_passed = old->finding.has_passed && old->manner == manner;
         target.finding.source = old->finding.source;
+        target.finding.trial = old->finding.trial;
         target.failures = old->failures;
         target.host->resume(*old->host);
       }
-      target.tls = tls;
       target.manner = manner;
       target.path = service.health_path();
-      target.task = watch(target);
-      target.task.start();
+      target.checking = watch(target);
+      target.checking.start();
+      target.trying = run_trials(target);
+      target.trying.start();
     }
   }
-}
-
-void HealthChecks::abandon_unanswered(Target& target) {
-  const auto stream = std::exchange(target.stream, nullptr);
-  const SharedPermit permit = std::exchange(target.unanswered, nullptr);
-  if (!permit || stream->was_ended_by_peer()) return;
-  const auto on_end = [this, stream, permit, application = target.finding.application](bool is_settled) {
-    if (!is_settled) limbo_.hold(permit, application);
-  };
-  limbo_.on_silence(target.finding.application);
-  stream->is_acknowledged() ? abandoned_.watch(*stream, on_end) : on_end(false);
 }
 
 Task<> HealthChecks::watch(Target& target) {
@@ -217,54 +218,72 @@ Task<> HealthChecks::watch(Target& target) {
       failures = *passed ? 0 : std::min(failures + 1, kFailuresThatSicken);
       target.finding.has_passed |= *passed;
     }
-    target.permit.reset();
-    abandon_unanswered(target);
+    target.checks.close();
     Finding& finding = target.finding;
     if (const bool healthy = failures < kFailuresThatSicken;
         healthy != std::exchange(finding.healthy, healthy)) {
       spdlog::warn("the application of {} at {} is {}", finding.service, finding.application.to_string(),
                    healthy ? "healthy again" : "failing its health check");
     }
-    while (co_await target.fiber.wait(next)) {
+    while (co_await target.checks.fiber().wait(next)) {
     }
   }
 }
 
 Task<std::optional<bool>> HealthChecks::check(Target& target) {
-  if (!target.path.empty()) {
-    if (limbo_.bars(target.finding.application)) co_return std::nullopt;
-    ask_permit_([weak = target.weak_from_this()](SharedPermit permit) {
-      const auto asker = weak.lock();
-      if (!asker) return;
-      asker->permit = std::move(permit);
-      asker->fiber.wake();
-    });
-    while (!target.permit) co_await target.fiber.wait(Fiber::kNever);
-    if (*target.permit == nullptr || limbo_.bars(target.finding.application)) co_return std::nullopt;
-    permits_.insert(*target.permit);
+  CheckConnection& connection = target.checks;
+  if (!target.path.empty() && !co_await connection.take_permit()) co_return std::nullopt;
+  if (!co_await connection.connect()) co_return false;
+  target.finding.source = connection.stream().own_end().address;
+  if (target.path.empty()) co_return true;
+  if (co_await connection.begin_request(check_request(target.path, *target.host)) != Io::done)
+    co_return false;
+  const Io result = co_await connection.read_answer(Clock::now() + kCheckTimeout, false);
+  co_return target.host->judge(result == Io::done ? connection.answer().head().status : 0);
+}
+
+void HealthChecks::request_trial(const wire::BodyTrial& wanted) {
+  const auto application = Endpoint::parse(wanted.application());
+  for (const auto& target : targets_) {
+    if (target->finding.application == application && target->finding.service == wanted.service() &&
+        !std::exchange(target->wants_trial, true))
+      target->trials.fiber().wake();
   }
-  target.connecting_since = Clock::now();
-  const auto& stream = target.stream =
-      co_await connect_to(poller_, target.fiber, target.finding.application,
-                          *target.tls ? &**target.tls : nullptr, Clock::now() + kTimeout);
-  target.connecting_since.reset();
-  if (stream) target.finding.source = stream->own_end().address;
-  if (!stream || target.path.empty()) co_return stream != nullptr;
-  target.unanswered = *target.permit;
-  stream->reset_on_close(true);
-  const std::string request = check_request(target.path, *target.host);
-  if (co_await stream->send(request, kTimeout) != Io::done) co_return false;
-  Parser answer = Parser::for_answer("GET");
-  const Instant deadline = Clock::now() + kTimeout;
-  while (answer.state() == Parser::State::in_head && Clock::now() < deadline &&
-         co_await stream->receive(deadline) == Io::done) {
-    read_past_interim_answers(answer, *stream);
+}
+
+Task<> HealthChecks::run_trials(Target& target) {
+  Fiber& fiber = target.trials.fiber();
+  for (Duration pause = kPeriod;; pause = std::min(2 * pause, kLongestTrialPause)) {
+    while (!target.wants_trial) co_await fiber.wait(Fiber::kNever);
+    const TrialResult result = co_await try_unread_body(target.trials, check_fields(*target.host));
+    target.wants_trial = false;
+    note_trial(target.finding, result);
+    if (result == TrialResult::passed) pause = kPeriod;
+    const Instant next = Clock::now() + pause;
+    while (co_await fiber.wait(next)) {
+    }
   }
-  if (answer.state() != Parser::State::in_head) {
-    target.unanswered.reset();
-    stream->reset_on_close(false);
+}
+
+void HealthChecks::note_trial(Finding& finding, TrialResult result) {
+  if (std::exchange(finding.trial, result).value_or(TrialResult::passed) != result)
+    spdlog::warn("{}", describe_trial(finding));
+  // An earlier pass is left to expire. To end it now would add to the load of a server that is only busy.
+  if (result == TrialResult::unanswered) return;
+  wire::BodyTrial trial;
+  trial.set_service(finding.service);
+  trial.set_application(finding.application.to_string());
+  if (result == TrialResult::passed) trial.set_passed_at_ns(Clock::now().time_since_epoch().count());
+  on_trial_(trial);
+}
+
+std::vector<std::string> HealthChecks::failed_trials() const {
+  std::vector<std::string> sentences;
+  for (const auto& target : targets_) {
+    if (target->finding.trial.value_or(TrialResult::passed) != TrialResult::passed)
+      sentences.push_back(describe_trial(target->finding));
   }
-  co_return target.host->judge(answer.failed() ? 0 : answer.head().status);
+  return sentences;
 }
 
 std::vector<HealthChecks::Finding> HealthChecks::findings() const {
@@ -272,7 +291,7 @@ std::vector<HealthChecks::Finding> HealthChecks::findings() const {
   findings.reserve(targets_.size());
   for (const auto& target : targets_) {
     Finding& finding = findings.emplace_back(target->finding);
-    finding.barred = limbo_.bars(finding.application);
+    finding.barred = context_.limbo.bars(finding.application);
     finding.healthy &= !finding.barred;
   }
   return findings;

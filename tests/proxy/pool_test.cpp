@@ -38,6 +38,14 @@ class Pools : public testing::Test {
     return rig.connect().ask(request(method, "pay")).value().head.status;
   }
 
+  void tell_of_trial() {
+    proxy::wire::BodyTrial trial;
+    trial.set_service("pay");
+    trial.set_application(application.endpoint().to_string());
+    if (passes_trials) trial.set_passed_at_ns(Clock::now().time_since_epoch().count());
+    rig.with_crew([&](proxy::Crew& crew) { crew.tell_of_trial(trial); });
+  }
+
   /// Whether a payment gets the connection on which `asked` got `answer`.
   bool is_reused_after(const std::string& asked, const std::string& answer) {
     const auto answered_on = std::make_shared<std::atomic<Peer*>>();
@@ -47,9 +55,12 @@ class Pools : public testing::Test {
       *answered_on = &peer;
       return peer.send(answer);
     });
+    tell_of_trial();
     EXPECT_TRUE(rig.connect().ask(request("POST", "pay")));
     std::this_thread::sleep_for(250ms);  // which shows that the application keeps connections open
+    tell_of_trial();
     EXPECT_TRUE(rig.connect().ask(asked));
+    tell_of_trial();
     return rig.connect().ask(request("POST", "pay")).value().body == "same";
   }
 
@@ -61,6 +72,7 @@ class Pools : public testing::Test {
     return all;
   }
 
+  bool passes_trials = true;
   Application application;
   Rig rig{plain_setup({application.endpoint()})};
 };
@@ -93,7 +105,10 @@ TEST_F(Pools, AServerThatClosesSoonAfterEachAnswerStrandsNoRequest) {
     return false;
   });
   Peer client = rig.connect();
-  for (int i = 0; i < 50; ++i) ASSERT_EQ(client.ask(request("POST", "pay")).value().head.status, 200);
+  for (int i = 0; i < 50; ++i) {
+    tell_of_trial();
+    ASSERT_EQ(client.ask(request("POST", "pay")).value().head.status, 200);
+  }
 }
 
 TEST_F(Pools, AReloadPutsNoServerOnTrialAgain) {
@@ -121,10 +136,22 @@ TEST_F(Pools, ACutUploadEndsInAResetWhichNoServerTakesForItsEnd) {
   }
 }
 
-TEST_F(Pools, NoneIsReusedWhoseHandlerLikelyLeftTheBodyUnread) {
-  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(401, "")));
-  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(307, "")));
-  EXPECT_FALSE(is_reused_after(request("GET", "body"), answer_text(200, "")));
+TEST_F(Pools, OneIsReusedAfterABodyOnlyWhileItsServerPassesTheTrial) {
+  for (const int status : {200, 307, 401, 402}) {
+    for (const bool passes : {true, false}) {
+      passes_trials = passes;
+      EXPECT_EQ(is_reused_after(request("POST", "body"), answer_text(status, "")), passes) << status;
+    }
+  }
+  EXPECT_TRUE(is_reused_after(request("GET"), answer_text(200, "")));
+}
+
+TEST_F(Pools, NoneIsReusedAfterABodyOfWhichTheTrialShowsNothing) {
+  const std::string only_trailers =
+      "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX-Sum: 0\r\n\r\n";
+  for (const std::string& asked : {request("GET", "body"), request("POST", "GET /other HTTP/1.1\r\nX: "),
+                                   request("POST", std::string(70'000, 'x')), only_trailers})
+    EXPECT_FALSE(is_reused_after(asked, answer_text(200, ""))) << asked.substr(0, 80);
 }
 
 TEST_F(Pools, NoneIsReusedWhoseServerMayNotExpectTheBody) {
@@ -192,11 +219,13 @@ TEST_F(Pools, AServerWithNaglesAlgorithmIsNotHeldUpAfterIts100) {
     setsockopt(peer.fd(), IPPROTO_TCP, TCP_NODELAY, &off, sizeof off);
     return peer.send(answer_text(200, "paid"));
   });
+  tell_of_trial();
   Peer client = rig.connect();
   ASSERT_TRUE(client.ask(request("POST", "pay")));
   std::this_thread::sleep_for(250ms);
   Duration fastest = Duration::max();
   for (int i = 0; i < 60; ++i) {
+    tell_of_trial();
     const Instant began = Clock::now();
     ASSERT_TRUE(client.ask(request("POST", "pay")));
     if (i >= 30) fastest = std::min(fastest, Clock::now() - began);  // a new connection acknowledges at once

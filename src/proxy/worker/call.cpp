@@ -25,17 +25,6 @@ bool may_have_stray_body(const Head& request, const Head& answer) {
   return length == nullptr || *length != "0" || answer.find("Transfer-Encoding") != nullptr;
 }
 
-bool has_use_for_body(const Head& request) {
-  return request.method != "GET" && request.method != "HEAD" && request.method != "OPTIONS" &&
-         request.method != "DELETE";
-}
-
-/// Python's http.server skips no body that its handler has left unread.
-bool is_known_to_leave_bodies(const Head& answer) {
-  const std::string* server = answer.find("Server");
-  return server != nullptr && (server->starts_with("BaseHTTP/") || server->starts_with("SimpleHTTP/"));
-}
-
 std::optional<Duration> announced_idle_timeout(const Head& head) {
   const std::string* keep_alive = head.find("Keep-Alive");
   if (keep_alive == nullptr) return std::nullopt;
@@ -120,6 +109,16 @@ void Call::on_application_gave_up() {
   upload_was_cut_ |= awaits_client() && Clock::now() - last_sent_ >= kStall;
 }
 
+// A server that skipped the trial's body may still not skip chunks, a long body, one that it expects no GET
+// to have, or one for which it has not said 100. A body with a request line is never risked, since an
+// untried server at the same address would give the next client a success for it.
+bool Call::is_body_safe_to_leave() const {
+  const std::string& method = request_.head().method;
+  return framing_.kind == Framing::Kind::length && framing_.length <= kMostBodyForReuse && method != "GET" &&
+         method != "HEAD" && (has_continued_ || !expects_continue_) &&
+         request_.start_of_body().find("HTTP/") == std::string::npos;
+}
+
 void Call::on_final_head() {
   const Head& head = answer_.head();
   final_status_ = head.status;
@@ -127,15 +126,11 @@ void Call::on_final_head() {
   answered_ = Clock::now();
   if (head.status >= 400) on_application_gave_up();
   idle_timeout_ = announced_idle_timeout(head);
-  // A server that fails, or refuses an upgrade, may close without saying so. Some take a body that their
-  // handler has left unread for the next request, as may one that answers in place of saying 100.
-  const bool may_not_have_read =
-      !has_continued_ && (expects_continue_ || head.status >= 300 || !has_use_for_body(request_.head()));
-  const bool may_leave_body =
-      !request_.start_of_body().empty() && (may_not_have_read || is_known_to_leave_bodies(head));
-  may_reuse_ = head.status >= 200 && head.status < 500 && !request_.is_long() &&
-               request_.start_of_body().size() <= kMostBodyForReuse && !asks_for_websocket(request_.head()) &&
-               !may_leave_body && !may_have_stray_body(request_.head(), head);
+  const bool had_body = framing_.kind == Framing::Kind::chunked || !request_.start_of_body().empty();
+  const bool may_keep = on_answer && on_answer(answered_, had_body);
+  // A server that fails, or refuses an upgrade, may close without saying so.
+  may_reuse_ = may_keep && head.status >= 200 && head.status < 500 && !asks_for_websocket(request_.head()) &&
+               (!had_body || is_body_safe_to_leave()) && !may_have_stray_body(request_.head(), head);
   if (sent_whole_) choose_ending();
 }
 

@@ -40,6 +40,8 @@ class Call {
   std::function<void()> on_silence;
   /// Called once the end of a long body has been sent.
   std::function<void()> on_uploaded;
+  /// Called at the answer's final head, with its time. Returns whether the connection may be kept.
+  std::function<bool(Instant, bool had_body)> on_answer;
   /// Called as soon as the exchange is over and has left the connection clean, with the time of the answer's
   /// head and the idle timeout that it announced. The call no longer touches the stream.
   std::function<void(Instant, std::optional<Duration>)> on_reusable;
@@ -48,6 +50,7 @@ class Call {
   void take_tail();
   [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty(); }
   void on_application_gave_up();
+  [[nodiscard]] bool is_body_safe_to_leave() const;
   void on_final_head();
   void choose_ending();
   Io try_read();

@@ -32,8 +32,8 @@ Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint 
   co_return stream;
 }
 
-Pool::Lease::Lease(Member& member, std::unique_ptr<Stream> stream)
-    : member_(member), stream_(std::move(stream)) {
+Pool::Lease::Lease(Pool& pool, Member& member, Link link)
+    : pool_(pool), member_(member), link_(std::move(link)) {
   ++member_.busy;
 }
 
@@ -41,12 +41,21 @@ Pool::Lease::~Lease() {
   --member_.busy;
 }
 
+// After a pass that is out of date the connection still rests, unused, so that the next one overlaps it.
+bool Pool::Lease::on_answer(Instant now, bool had_body) {
+  member_.body_reuse.on_alive(link_.opened, now);
+  link_.had_body = had_body;
+  if (had_body && member_.body_reuse.count_body(now)) pool_.request_trial(member_.endpoint);
+  return !had_body || member_.body_reuse.has_passed();
+}
+
 void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeout) {
-  if (member_.is_retired || (!member_.keeps_connections && !member_.resting.empty())) return stream_.reset();
-  if (Clock::now() < std::exchange(member_.owes_close_until, {})) return stream_.reset();
-  stream_->attach(nullptr);
+  if (member_.is_retired || (!member_.keeps_connections && !member_.resting.empty()))
+    return link_.stream.reset();
+  if (Clock::now() < std::exchange(member_.owes_close_until, {})) return link_.stream.reset();
+  link_.stream->attach(nullptr);
   const Duration rest = idle_timeout ? std::min(kMaxRest, *idle_timeout / 2) : kMaxRest;
-  member_.resting.push_back({std::move(stream_), Clock::now(), answered + rest});
+  member_.resting.push_back({std::move(link_), Clock::now(), answered + rest});
 }
 
 Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
@@ -75,21 +84,25 @@ Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried)
 void Pool::end_trial(Member& member, Instant now) {
   if (member.keeps_connections || member.resting.empty() || now - member.resting.front().since < kTrial)
     return;
-  member.keeps_connections = member.resting.front().stream->is_quiet();
+  member.keeps_connections = member.resting.front().link.stream->is_quiet();
   member.resting.clear();
 }
 
-std::unique_ptr<Stream> Pool::take_resting(Member& member, Instant now) {
+Pool::Link Pool::take_resting(Member& member, Instant now) {
   end_trial(member, now);
   while (member.keeps_connections && !member.resting.empty()) {
     Resting last = std::move(member.resting.back());
     member.resting.pop_back();
     if (now >= last.usable_until) continue;
-    if (last.stream->is_quiet()) return std::move(last.stream);
+    if (last.link.stream->is_quiet()) {
+      member.body_reuse.on_alive(last.link.opened, now);
+      if (last.link.had_body && !member.body_reuse.is_allowed(now)) continue;
+      return std::move(last.link);
+    }
     member.keeps_connections = false;  // and the others may be about to be closed too
     member.resting.clear();
   }
-  return nullptr;
+  return {};
 }
 
 Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
@@ -98,21 +111,22 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
     const Instant now = Clock::now();
     Member& member = choose(now, tried);
     if (member.health == Health::barred) co_return;
-    std::unique_ptr<Stream> stream = take_resting(member, now);
-    if (!stream && connections() < max_connections_ && (tried.empty() || now < deadline)) {
+    Link link = take_resting(member, now);
+    if (!link.stream && connections() < max_connections_ && (tried.empty() || now < deadline)) {
       // Those that are as likely to answer share the time.
       const auto rivals = std::ranges::count_if(members_, [&](const Member& other) {
         return other.health == member.health && std::ranges::count(tried, &other) == 0;
       });
       const Duration attempt = (deadline - now) / std::min<std::int64_t>(rivals, kMaxAttempts - tried.size());
-      const Lease while_connecting(member, nullptr);
-      stream = co_await connect_to(poller_, fiber, member.endpoint, tls_ ? &*tls_ : nullptr,
-                                   now + std::max(attempt, kShortestAttempt));
+      const Lease while_connecting(*this, member, {});
+      link.opened = now;
+      link.stream = co_await connect_to(poller_, fiber, member.endpoint, tls_ ? &*tls_ : nullptr,
+                                        now + std::max(attempt, kShortestAttempt));
     }
-    if (stream) {
-      stream->attach(&fiber);
-      stream->reset_on_close(true);
-      lease.emplace(member, std::move(stream));
+    if (link.stream) {
+      link.stream->attach(&fiber);
+      link.stream->reset_on_close(true);
+      lease.emplace(*this, member, std::move(link));
       co_return;
     }
     member.avoid_until = Clock::now() + kAvoidAfterFailure;
@@ -122,8 +136,11 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
 
 void Pool::succeed(Pool& old) {
   for (Member& before : old.members_) {
-    for (Member& member : members_)
-      member.keeps_connections |= member.endpoint == before.endpoint && before.keeps_connections;
+    for (Member& member : members_) {
+      if (member.endpoint != before.endpoint) continue;
+      member.keeps_connections = before.keeps_connections;
+      member.body_reuse = before.body_reuse;
+    }
     before.is_retired = true;
     before.resting.clear();
   }
@@ -141,6 +158,15 @@ void Pool::give_up_one(const Endpoint& application) {
     } else {
       member.resting.pop_front();
     }
+  }
+}
+
+void Pool::on_trial(const wire::BodyTrial& trial) {
+  const auto application = Endpoint::parse(trial.application());
+  const Instant at(Duration(trial.passed_at_ns()));
+  for (Member& member : members_) {
+    if (member.endpoint == application)
+      member.body_reuse.on_trial(trial.has_passed_at_ns() ? std::optional(at) : std::nullopt);
   }
 }
 

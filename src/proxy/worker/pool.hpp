@@ -3,7 +3,7 @@
 // A request that is written to a connection just as the application closes it has an unknown outcome, and is
 // never resent. So a connection rests for at most a second, which is less than servers' idle timeouts, and is
 // checked again at the moment it is taken. Some servers close after every answer without saying so, so none
-// is reused until one has stayed open for a while.
+// is reused until one has stayed open for a while. After a request with a body, BodyReuse decides too.
 //
 // Unless its user says otherwise, a connection ends in a reset, also when the process dies. After an orderly
 // close the kernel would go on sending a request that had been given up.
@@ -17,6 +17,8 @@
 
 #include "base/address.hpp"
 #include "proxy/io/stream.hpp"
+#include "proxy/worker.pb.h"
+#include "proxy/worker/body_reuse.hpp"
 
 namespace seawall::proxy {
 
@@ -27,6 +29,11 @@ Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint 
 
 class Pool {
   struct Member;
+  struct Link {
+    std::unique_ptr<Stream> stream;
+    Instant opened;
+    bool had_body = false;  // with its last request
+  };
 
  public:
   enum class Health : std::uint8_t { well, sick, barred };
@@ -34,20 +41,24 @@ class Pool {
   /// The use of one connection for one request. Unless it is given back, the connection closes.
   class Lease {
    public:
-    Lease(Member& member, std::unique_ptr<Stream> stream);
-    Lease(Lease&& other) noexcept : Lease(other.member_, std::move(other.stream_)) {}
+    Lease(Pool& pool, Member& member, Link link);
+    Lease(Lease&& other) noexcept : Lease(other.pool_, other.member_, std::move(other.link_)) {}
     Lease& operator=(Lease&&) = delete;
     ~Lease();
 
-    Stream& stream() { return *stream_; }
+    Stream& stream() { return *link_.stream; }
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
+    /// Call it at an answer's final head. Returns false if the connection will be closed for having had a
+    /// body.
+    bool on_answer(Instant now, bool had_body);
     /// After a whole exchange, whose answer began at `answered`. `idle_timeout` is what the application's
     /// Keep-Alive field says, if anything.
     void give_back(Instant answered, std::optional<Duration> idle_timeout);
 
    private:
+    Pool& pool_;
     Member& member_;
-    std::unique_ptr<Stream> stream_;
+    Link link_;
   };
 
   Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
@@ -64,15 +75,19 @@ class Pool {
   /// Closes one connection to it, as soon as one is idle. A server with a process for each can then take
   /// another.
   void give_up_one(const Endpoint& application);
+  void on_trial(const wire::BodyTrial& trial);
   void close_stale(Instant now);
   /// Whether the operator has said that the applications bear `Expect: 100-continue`.
   [[nodiscard]] bool expects_continue() const { return expects_continue_; }
   [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
   [[nodiscard]] bool is_mostly_used() const { return 4 * connections() > 3 * max_connections_; }
 
+  /// Its result is to be given to on_trial().
+  std::function<void(const Endpoint& application)> request_trial;
+
  private:
   struct Resting {
-    std::unique_ptr<Stream> stream;
+    Link link;
     Instant since;
     Instant usable_until;
   };
@@ -81,6 +96,7 @@ class Pool {
     Health health = Health::well;
     bool keeps_connections = false;
     bool is_retired = false;
+    BodyReuse body_reuse;
     Instant owes_close_until;
     Instant avoid_until;
     size_t busy = 0;
@@ -90,7 +106,7 @@ class Pool {
   Member& choose(Instant now, const std::vector<const Member*>& tried);
   [[nodiscard]] size_t connections() const;
   static void end_trial(Member& member, Instant now);
-  static std::unique_ptr<Stream> take_resting(Member& member, Instant now);
+  static Link take_resting(Member& member, Instant now);
 
   Poller& poller_;
   std::optional<TlsContext> tls_;

@@ -63,6 +63,7 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
   watched_socket_ = lease.stream().socket();
   context.sockets.watch(watched_socket_, SocketMemory::Peer::application, source_of(request.address()),
                         request.route());
+  call_.on_answer = [this](Instant now, bool had_body) { return lease_.on_answer(now, had_body); };
   call_.on_reusable = [this](Instant answered, std::optional<Duration> idle_timeout) {
     context_.sockets.forget(std::exchange(watched_socket_, -1));
     lease_.give_back(answered, idle_timeout);

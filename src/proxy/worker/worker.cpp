@@ -87,6 +87,10 @@ void Worker::on_message(std::string_view bytes) {
     for (const auto& [name, service] : services_)
       service->pool.give_up_one(Endpoint::parse(application).value());
   }
+  for (const wire::BodyTrial& trial : inbox_.body_trials()) {
+    if (const auto service = services_.find(trial.service()); service != services_.end())
+      service->second->pool.on_trial(trial);
+  }
   for (const std::string& address : inbox_.banned_addresses()) {
     newly_banned_.insert(IpAddress::from_bytes(as_bytes(address)));
   }
@@ -117,6 +121,12 @@ void Worker::set_up(const wire::Setup& setup) {
                                   Pool(context_.poller, applications, application_tls(service),
                                        connections_each, service.expect_continue()),
                                   KeyPolicy(service.keys()));
+    services_[service.name()]->pool.request_trial = [this,
+                                                     name = service.name()](const Endpoint& application) {
+      wire::BodyTrial& wanted = *context_.uplink.outbox().add_wanted_trials();
+      wanted.set_service(name);
+      wanted.set_application(application.to_string());
+    };
     versions_.emplace_back(services_[service.name()], applications);
     for (const auto& [name, old] : before) {
       if (!succeeds(service, *old)) continue;
