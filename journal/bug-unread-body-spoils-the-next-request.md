@@ -1,5 +1,7 @@
 # A body that a handler left unread spoiled another client's payment
 
+**Superseded** by [the trial of unread bodies](trial-of-unread-bodies.md), which also closes what is called open here.
+
 **Found by** a model tester. Python's `http.server` refused a stranger's POST with 401 and did not read its body. The next payment on that connection got 501, which was stored. Where the body was itself a request, the payment got the answer to that.
 
 **Cause.** Such a server takes the unread bytes for the next request. The gateway guarded against that only under `expect_continue`, which is no longer the default. uWSGI, gunicorn, uvicorn and three others do not have this habit.
