@@ -19,6 +19,8 @@ The guess also cost sound servers a connection for each declined card.
 
 The trial uses OPTIONS on a path of its own, so it runs no payment. It shares `CheckConnection` with health checks, and so their rules for permits.
 A worker asks for it after 20 bodies. Trials on a timer would take from small caps, and fill idle applications' logs, for no gain.
+At first one could follow another after 1 s. In the lab's `quiet` at 1:4000, whose workers often have no connection, that made 33 trials for about 3,700 requests.
+Now the next waits 10 s, unless 200 bodies have come meanwhile.
 
 ## A replaced server
 

@@ -10,7 +10,9 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kPeriod = 1s;
-constexpr Duration kLongestTrialPause = 30s;
+/// Trials take from the cap. They come this seldom, unless workers ask so often that the share is small.
+constexpr Duration kTrialPeriod = 10s;
+constexpr int kRequestsThatHastenTrial = 10;
 constexpr int kFailuresThatSicken = 2;
 
 /// The Host of a check. Many applications serve only their own names, so unless the operator has set one,
@@ -146,8 +148,8 @@ struct HealthChecks::Target {
   std::string path;  // empty if connecting is enough
   std::optional<HostChoice> host;
   std::shared_ptr<const std::optional<TlsContext>> tls;
-  std::string manner;  // all that decides how it is checked
-  bool wants_trial = false;
+  std::string manner;      // all that decides how it is checked
+  int trial_requests = 0;  // since the last trial
   CheckConnection checks;
   CheckConnection trials;
   Task<> checking;
@@ -245,22 +247,22 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
 void HealthChecks::request_trial(const wire::BodyTrial& wanted) {
   const auto application = Endpoint::parse(wanted.application());
   for (const auto& target : targets_) {
-    if (target->finding.application == application && target->finding.service == wanted.service() &&
-        !std::exchange(target->wants_trial, true))
-      target->trials.fiber().wake();
+    if (target->finding.application != application || target->finding.service != wanted.service()) continue;
+    ++target->trial_requests;
+    target->trials.fiber().wake();
   }
 }
 
 Task<> HealthChecks::run_trials(Target& target) {
   Fiber& fiber = target.trials.fiber();
-  for (Duration pause = kPeriod;; pause = std::min(2 * pause, kLongestTrialPause)) {
-    while (!target.wants_trial) co_await fiber.wait(Fiber::kNever);
+  while (true) {
+    while (target.trial_requests == 0) co_await fiber.wait(Fiber::kNever);
     const TrialResult result = co_await try_unread_body(target.trials, check_fields(*target.host));
-    target.wants_trial = false;
+    target.trial_requests = 0;
     note_trial(target.finding, result);
-    if (result == TrialResult::passed) pause = kPeriod;
-    const Instant next = Clock::now() + pause;
-    while (co_await fiber.wait(next)) {
+    const Instant ended = Clock::now();
+    while (co_await fiber.wait(ended +
+                               (target.trial_requests < kRequestsThatHastenTrial ? kTrialPeriod : kPeriod))) {
     }
   }
 }

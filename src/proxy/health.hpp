@@ -33,7 +33,7 @@ class HealthChecks {
   /// What is known of an application that stays is kept.
   void reconfigure(const wire::Setup& setup);
 
-  /// Runs it soon, or later while trials fail. `on_trial` hears of it, unless it goes unanswered.
+  /// Runs it at once, unless one has run lately. `on_trial` hears of it, unless it goes unanswered.
   void request_trial(const wire::BodyTrial& wanted);
 
   [[nodiscard]] std::vector<Finding> findings() const;
