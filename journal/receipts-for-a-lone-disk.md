@@ -37,7 +37,8 @@ are its host's. Holding the claim at its owner would have missed a retired origi
 | The same, 16 clients | 39, 47, 42 | 65, 68, 70 |
 
 That is one round trip and the keeper's write, however many claims share the commit. The write replaces a file, with two syncs; writing in place would save one, and was not tried.
-A mesh of three origins holds no vote and asks for no receipt.
+A mesh of three origins holds no vote and asks for no receipt. Over six runs each, its medians with one client were 3.1 to 6.3 ms before and 3.0 to 6.7 after.
+With 16 they were 6.3 to 26.6 and 8.1 to 30.1, and worse in four pairs of six; that needs an idle machine to settle.
 
 **Left.** Containers or virtual machines that share a disk are not seen to. A keeper that is restored or emptied with the gateway knows nothing.
 
