@@ -16,15 +16,10 @@ def pytest_runtest_setup(item):
 @pytest.hookimpl(trylast=True)
 def pytest_runtest_call(item):
     """Runs after a test that has not failed. If its bug did not show, as when a race is missed, it passes."""
+    if Record.is_marked and not Record.is_bounded:
+        pytest.fail("an open bug needs a bound: put its assert under excused_if()", pytrace=False)
     if Record.shortfalls:
         pytest.xfail(f"{item.get_closest_marker('open_bug').args[0]}: {'; '.join(Record.shortfalls)}")
-
-
-@pytest.hookimpl(hookwrapper=True)
-def pytest_pyfunc_call(pyfuncitem):
-    yield
-    if Record.is_marked and not Record.is_bounded:
-        pyfuncitem.add_marker(pytest.mark.xfail(reason="an open bug without a bound", raises=AssertionError))
 
 
 @pytest.fixture(autouse=True)

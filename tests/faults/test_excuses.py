@@ -14,6 +14,8 @@ CASES = {
     "not_shown": (MARK, ["with excused_if(False): assert 1 == 1"], "passed"),
     "past_its_bound": (MARK, ["with excused_if(False): assert 3 == 1"], "failed"),
     "a_later_assertion": (MARK, [SHORTFALL, "assert False"], "failed"),
+    "an_earlier_assertion": (MARK, ["assert False", SHORTFALL], "failed"),
+    "no_bound": (MARK, ["assert True"], "failed"),
     "an_error": (MARK, ["with excused_if(True): raise OSError"], "failed"),
     "no_mark": ("", [SHORTFALL], "failed"),
 }
