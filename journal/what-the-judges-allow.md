@@ -53,7 +53,7 @@ The tables below hold what still stands. A verdict of "kept" means kept under th
 | The origin's address as `169083159`, `0x0a140117`, `[10, 20, 1, 23]` or `order-10-20-1-23` must pass *unmasked* | tests/proxy/hider_test.cpp; docs/gateway.md | No, as written: promise 4 says "in binary or as text". It pulls against "an answer that names no such address is unchanged" |
 | The SDK script retries `key_running` without bound | tests/sdks/pay.mjs | No promise of the five is touched, but the promise about unmodified SDKs and dead origins is not what it shows |
 | The upload limit is tested without detours | tests/gateway/admission_test.cpp | Harmless |
-| The lab's application says `100 Continue` by default, and "cap left unused" is declared expected without it | lab/scenario/scenario.hpp; lab/traffic/application.cpp; docs/promises.md; tests/independent/README.md | No. The text holds for any application with answers up to 2 s. The judge still reports it, but default runs no longer meet it |
+| The lab's application says `100 Continue` by default, and "cap left unused" is declared expected without it | lab/scenario/scenario.hpp; lab/traffic/application.cpp; docs/promises.md; tests/independent/README.md | No. The text holds for any application with answers up to 2 s. The judge still reports it, but default runs no longer meet it. Superseded: [they do again](checks-on-defaults.md) |
 
 ## A second reading
 
@@ -65,7 +65,7 @@ A model tester who wrote none of these changes compared each with what it replac
 | Their written histories | Two had come to check only the figure `hung`. They check the verdict again. The three with new sequence numbers expect what they did |
 | The rig of flows acknowledges at once | Yes. No assertion changed. It had missed `converses`, so the test still failed now and then |
 | docs/promises.md | The definitions are stricter. Of the two new sentences, the override was in 0.2.0's manual. The one on applications that do not say 100 admits a failure, which the judge still reports |
-| tests/independent | The judge is unchanged. **But it no longer runs on defaults:** `expect_continue` and `declining_statuses` are set to behave as in 0.2.0, and its README expects an unused cap under slow bursts |
+| tests/independent | The judge is unchanged. **But it no longer runs on defaults:** `expect_continue` and `declining_statuses` are set to behave as in 0.2.0, and its README expects an unused cap under slow bursts. Superseded: [it does again](checks-on-defaults.md) |
 | `Standstills` | **No.** They hold the deadline as closely as before, but it is 20 s where it was 4.1, and the test of trickles went with its rule. That is [the product's choice](survival-before-the-reset.md), so no test can undo it. The 5 s remain in the judge, and in a fault test that is expected to fail |
 | `Entrance`, `Resumption` | Yes. The one controller that resumes must have the longest log, where any of a majority would do |
 | `WritesDoNotWaitForGatewaysThatAreDown`, and three tests of `EtcdStoreTest` that gained gateways | Stricter on safety, **not on availability:** two of three controllers now confirm no write without the gateways. New tests pin that |
