@@ -30,7 +30,7 @@ samples of Thrift did, and is then masked. A JWT is still masked, which spoils i
 | Always search from the start | A short request draws a file of any size from the application |
 | That, but only eight at a worker may be skipping over 32 MiB, and the rest get the whole body. **Kept** | An attacker can keep eight such reads going at each worker. A download in many pieces takes quadratic time. A server that shortens ranges gives 502 past its first piece, now also past 32 MiB |
 
-Only the last was built. It also lets a coded download be resumed anywhere and a long file's end come alone, and it removed the reading of protobuf from the middle.
+Only the last was built; [far-ranges-remember-what-was-clean.md](far-ranges-remember-what-was-clean.md) has since lowered its cost. It also lets a coded download be resumed anywhere and a long file's end come alone, and it removed the reading of protobuf from the middle.
 A `Content-Range` without a unit counts bytes only if the body's length shows it; the guess by `Content-Type` is gone.
 
 ## Bare zlib and zstd

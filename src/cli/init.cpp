@@ -24,8 +24,7 @@ void check_applications_are_private(const config::Origin& origin) {
       if (!is_public(address) || std::ranges::count(origin.public_applications, address) > 0) continue;
       throw InputError(
           "the origin {0} has an application of {1} at the public address {2}. An answer could give it away, "
-          "and it "
-          "could then be flooded directly. Move it to a private address, or accept that risk with "
+          "and it could then be flooded directly. Move it to a private address, or accept that risk with "
           "public_applications = [\"{2}\"] in that [[origin]]",
           origin.name, service, address.to_string());
     }

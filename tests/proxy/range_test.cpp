@@ -6,6 +6,7 @@
 #include "base/random.hpp"
 #include "tests/proxy/worker_fixture.hpp"
 #include "tests/proxy_support/coder.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::test {
 namespace {
@@ -236,7 +237,22 @@ TEST_P(Ranges, AServerMaySendLessThanItIsAskedFor) {
   const Answer answer = get("bytes=1000-");
   EXPECT_EQ(*answer.head.find("Content-Range"), fmt::format("bytes 1000-483615/{}", body.size()));
   EXPECT_TRUE(answer.body == body.substr(1000, 482'616));
-  EXPECT_EQ(get("bytes=600000-").head.status, 502);
+}
+
+TEST_P(Ranges, AServerMaySendLessThanItIsAskedForFarIntoABody) {
+  constexpr size_t kFar = size_t{33} << 20;
+  const std::string body = noise(2'000'000);
+  serve(std::string(kFar, ' ') + body, "", 500'000);
+  std::string joined;
+  int withheld = 0;
+  for (int i = 0; i < 9 && joined.size() < body.size() && withheld == 0; ++i) {
+    const Answer answer = get(fmt::format("bytes={}-", kFar + joined.size()));
+    if (answer.head.status == 502) ++withheld;
+    if (answer.head.status == 206) joined += answer.body;
+  }
+  EXPECT_TRUE(withheld > 0 ? body.starts_with(joined) : joined == body);
+  OpenBug bug("the search needs the body's start, and no request is sent twice");
+  bug.expect_at_most("pieces withheld", withheld, 0, 1);
 }
 
 TEST_P(Ranges, APieceThatLacksItsBodysStartIsWithheld) {

@@ -17,6 +17,8 @@ constexpr std::uint64_t kTailBytes = std::uint64_t{256} << 10;
 /// What lies before a range costs its client nothing, so only a few at a time may skip more than this.
 constexpr std::uint64_t kFarBytes = std::uint64_t{32} << 20;
 constexpr int kMaxFarRanges = 8;
+/// None may skip more than this of what has not been searched before.
+constexpr std::uint64_t kMaxSkippedBytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 62;
 
 std::optional<std::uint64_t> read_offset(std::string_view digits) {
@@ -70,8 +72,8 @@ std::optional<Range::Asked> Range::parse(std::string_view bounds) {
   return is_valid ? std::optional(asked) : std::nullopt;
 }
 
-Range::Range(Head& request, bool is_searched, int& far_ranges)
-    : request_(request), far_ranges_(far_ranges), is_searched_(is_searched && request.method != "HEAD") {
+Range::Range(Head& request, const Hider& hider, const Viewer& viewer, FarRanges& far_ranges)
+    : request_(request), far_ranges_(far_ranges), is_searched_(hider.is_on() && request.method != "HEAD") {
   const auto count = std::ranges::count_if(request.fields, asks_for_bytes);
   if (!is_searched_ || count == 0) return;
   allows_range_ = false;
@@ -86,6 +88,47 @@ Range::Range(Head& request, bool is_searched, int& far_ranges)
   }
   // Only this form suits every server. Some refuse an end or a suffix that reaches past the body.
   value = "bytes=0-";
+  if (asked_->first.value_or(kMaxOffset) <= kFarBytes || request.method != "GET" ||
+      !viewer.request_body.empty())
+    return;
+  file_ = far_ranges.file_for(hider, viewer);
+  ask_for_clean_piece();
+}
+
+// If the file has changed, all of it comes. The piece has margins and is searched all the same, in case its
+// validator is wrong.
+void Range::ask_for_clean_piece() {
+  const auto [begin, end] = asked_->within(file_->size);
+  const std::string* condition = request_.find("If-Range");
+  if (begin <= kFarBytes || end > file_->clean_bytes || !file_->honours_if_range ||
+      (condition != nullptr && *condition != file_->validator))
+    return;
+  sent_from_ = begin - kMarginBytes;
+  std::ranges::find_if(request_.fields, asks_for_bytes)->value =
+      absl::StrCat("bytes=", sent_from_, "-", std::min(end + kMarginBytes, file_->size) - 1);
+  adds_if_range_ = condition == nullptr;
+  if (adds_if_range_) request_.set("If-Range", file_->validator);
+}
+
+bool Range::is_same_file(const Head& answer) const {
+  const std::string* validator = strong_validator(answer);
+  return validator != nullptr && *validator == file_->validator && total_ == file_->size &&
+         codings_of(answer).empty();
+}
+
+void Range::follow_file(const Head& answer) {
+  if (!file_ || !is_counted_ || !is_whole_ || !file_->honours_if_range || !codings_of(answer).empty()) return;
+  const std::string* validator = strong_validator(answer);
+  if (validator == nullptr) return;
+  if (!is_same_file(answer)) *file_ = {*validator, *total_};
+  validator_ = *validator;
+  // Each search goes twice as far as the last, so that together they take linear time.
+  searches_to_ = 2 * file_->clean_bytes;
+}
+
+void Range::note_clean() {
+  if (!validator_.empty() && validator_ == file_->validator && total_ == file_->size)
+    file_->clean_bytes = std::max(file_->clean_bytes, at_);
 }
 
 Range::~Range() {
@@ -101,7 +144,7 @@ void Range::tidy(Head& answer, std::optional<std::uint64_t> length) const {
     answer.set("Content-Range",
                "bytes " + field->substr(std::min(field->find_first_not_of("= ", 5), field->size())));
   } else if (length > 0U && codings_of(answer).empty()) {
-    const std::string measured = absl::StrCat("0-", *length - 1, "/");
+    const std::string measured = absl::StrCat(sent_from_, "-", sent_from_ + *length - 1, "/");
     if (field == nullptr || field->starts_with(measured))
       answer.set("Content-Range", "bytes " + (field == nullptr ? measured + "*" : *field));
   }
@@ -114,23 +157,34 @@ bool Range::needs_length(const Head& answer) const {
 }
 
 bool Range::on_head(Head& answer, std::optional<std::uint64_t> length) {
+  if (adds_if_range_) request_.remove("If-Range");
   if (answer.status == 200) on_whole_body(answer, length.value_or(0));
+  if (answer.status == 206 && !on_piece(answer, length)) {
+    if (sent_from_ > 0) file_->honours_if_range = false;
+    return false;
+  }
+  follow_file(answer);
+  return true;
+}
+
+bool Range::on_piece(Head& answer, std::optional<std::uint64_t> length) {
   constexpr std::string_view kUnit = "bytes ";
   const std::string* field = answer.find("Content-Range");
-  if (answer.status != 206) return true;
-  if (is_searched_ && begins_midway(answer)) return false;
+  if (is_searched_ && sent_from_ == 0 && begins_midway(answer)) return false;
   if (!asked_) return allows_range_ || !is_byte_range(answer);
   if (field == nullptr) return false;  // it is not the client's range, and cannot be cut to that
-  if (!starts_ignoring_case(*field, kUnit)) return on_unknown_unit(answer, *field);
+  if (!starts_ignoring_case(*field, kUnit)) return sent_from_ == 0 && on_unknown_unit(answer, *field);
   const std::string_view value = std::string_view(*field).substr(kUnit.size());
   const size_t slash = value.find('/');
   const std::optional<Asked> sent = parse(value.substr(0, slash));
   if (!sent || !sent->first || !sent->last) return false;
   total_ = read_offset(value.substr(slash + 1));
+  at_ = *sent->first;
+  if (at_ > 0 && (at_ != sent_from_ || !is_same_file(answer))) return false;
   // Some state the end, and not the last byte.
-  const bool states_end = sent->last == total_ && length != *sent->last + 1;
+  const bool states_end = sent->last == total_ && length != *sent->last + 1 - at_;
   sent_bytes_ = *sent->last + (states_end ? 0 : 1);
-  is_whole_ = *sent_bytes_ == total_;
+  is_whole_ = at_ == 0 && *sent_bytes_ == total_;
   const bool has_doubtful_offsets = !length && needs_length(answer);
   must_decode_ = !codings_of(answer).empty() && length != *sent_bytes_;
   if (is_whole_ || must_decode_) {
@@ -172,14 +226,15 @@ void Range::on_whole_body(const Head& answer, std::uint64_t length) {
 }
 
 bool Range::begin_skipping() {
-  if (wanted().begin <= kFarBytes) return true;
-  is_counted_ = far_ranges_ < kMaxFarRanges;
-  if (is_counted_) ++far_ranges_;
+  if (wanted().begin <= at_ + kFarBytes) return true;
+  is_counted_ = far_ranges_.skipping < kMaxFarRanges &&
+                wanted().begin <= kMaxSkippedBytes + (file_ ? file_->clean_bytes : 0);
+  if (is_counted_) ++far_ranges_.skipping;
   return is_counted_;
 }
 
 void Range::end_skipping() {
-  if (std::exchange(is_counted_, false)) --far_ranges_;
+  if (std::exchange(is_counted_, false)) --far_ranges_.skipping;
 }
 
 void Range::give_up() {
@@ -188,14 +243,16 @@ void Range::give_up() {
 }
 
 bool Range::can_stop_after(size_t bytes) const {
-  return ends_within(bytes) && at_ + bytes + kTailBytes < *sent_bytes_;
+  return ends_within(bytes) && at_ + bytes >= searches_to_ && at_ + bytes + kTailBytes < *sent_bytes_;
+}
+
+Range::Span Range::Asked::within(std::uint64_t size) const {
+  if (!first) return {size - std::min(size, *last), size};
+  return {std::min(*first, size), std::min(last.value_or(kMaxOffset) + 1, size)};
 }
 
 Range::Span Range::wanted() const {
-  const auto [first, last] = *asked_;
-  const std::uint64_t size = total_.value_or(*sent_bytes_);
-  const Span span =
-      first ? Span{*first, last.value_or(kMaxOffset) + 1} : Span{size - std::min(size, *last), size};
+  const Span span = asked_->within(asked_->first ? *sent_bytes_ : total_.value_or(*sent_bytes_));
   const std::uint64_t end = std::min(span.end, *sent_bytes_);
   return {std::min(span.begin, end), end};
 }

@@ -1,17 +1,17 @@
 // A range of a body cannot be searched alone: an address may lie across either end, and a coding or an
 // archive can be undone only from the start. So the application is asked for all of the body, and
-// the client's range is cut out after the search.
+// the client's range is cut out after the search. Only a file that is known to be clean so far is spared
+// that.
 #pragma once
 
-#include "proxy/http/message.hpp"
+#include "proxy/hiding/far_ranges.hpp"
 
 namespace seawall::proxy {
 
 class Range {
  public:
-  /// If `is_searched`, the request asks for the wider range for as long as this lives. `far_ranges` counts
-  /// those of a worker that are reading through much of a body to reach their start.
-  Range(Head& request, bool is_searched, int& far_ranges);
+  /// While hiding is on, the viewer's request asks for the wider range for as long as this lives.
+  Range(Head& request, const Hider& hider, const Viewer& viewer, FarRanges& far_ranges);
   Range(const Range&) = delete;
   Range& operator=(const Range&) = delete;
   ~Range();
@@ -38,6 +38,8 @@ class Range {
   std::uint64_t describe(Head& answer) const;
   /// For each part of the searched body in turn.
   void cut(std::string& part);
+  /// The search has changed none of the parts so far.
+  void note_clean();
   /// For an answer that leaves in one piece. `is_all` unless the search ended early, behind the client's
   /// range.
   void cut(Answer& answer, bool is_all);
@@ -51,19 +53,30 @@ class Range {
   struct Asked {
     std::optional<std::uint64_t> first;
     std::optional<std::uint64_t> last;
+
+    [[nodiscard]] Span within(std::uint64_t size) const;
   };
 
   static std::optional<Asked> parse(std::string_view bounds);
+  void ask_for_clean_piece();
+  [[nodiscard]] bool is_same_file(const Head& answer) const;
+  void follow_file(const Head& answer);
+  [[nodiscard]] bool on_piece(Head& answer, std::optional<std::uint64_t> length);
   [[nodiscard]] bool on_unknown_unit(Head& answer, std::string_view field) const;
   void on_whole_body(const Head& answer, std::uint64_t length);
   [[nodiscard]] Span wanted() const;
-  /// False if the client's range begins far in, and too many others do.
+  /// False if the client's range begins too far in, or far in like too many others.
   [[nodiscard]] bool begin_skipping();
   void end_skipping();
 
   Head& request_;
-  int& far_ranges_;
-  bool is_counted_ = false;  // among those
+  FarRanges& far_ranges_;
+  bool is_counted_ = false;  // among those that are skipping
+  std::shared_ptr<SearchedFile> file_;
+  std::string validator_;          // of the answer, if its search adds to what is known of the file
+  std::uint64_t sent_from_ = 0;    // what the application is asked for
+  std::uint64_t searches_to_ = 0;  // at least, though the client's range ends sooner
+  bool adds_if_range_ = false;
   bool is_searched_;
   std::optional<std::vector<Field>> own_fields_;  // the request's, if they were changed
   std::optional<Asked> asked_;

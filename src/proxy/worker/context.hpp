@@ -7,6 +7,7 @@
 
 #include "base/random.hpp"
 #include "detour/pipes.hpp"
+#include "proxy/hiding/far_ranges.hpp"
 #include "proxy/hiding/hider.hpp"
 #include "proxy/io/alarm.hpp"
 #include "proxy/keys/policy.hpp"
@@ -53,7 +54,7 @@ struct Context {
   BodyMemory bodies;
   SocketMemory sockets;
   absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source.
-  int far_ranges = 0;                                 ///< See Range.
+  FarRanges far_ranges;
 };
 
 }  // namespace seawall::proxy

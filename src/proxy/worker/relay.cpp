@@ -53,7 +53,7 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       reply_(reply),
       viewer_{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home},
       field_masker_(service.hider, viewer_),
-      range_(request.head(), service.hider.is_on(), context.far_ranges),
+      range_(request.head(), service.hider, viewer_, context.far_ranges),
       call_(context, fiber, lease.stream(), searchable(request, context, service),
             service.pool.expects_continue() && !request.is_long() && !asks_for_websocket(request.head())),
       held_(context, request.address()),
@@ -256,6 +256,7 @@ Task<std::optional<Trouble>> Relay::relay_in_parts() {
        flow = co_await advance(give_up_at)) {
     std::string part = std::exchange(body_->output(), {});
     if (range_.cuts()) range_.cut(part);
+    if (!body_->has_changed()) range_.note_clean();
     const bool is_last = flow == Flow::whole;
     keeps_copy_ = keeps_copy_ && copy.body.size() + part.size() <= ledger::kMaxAnswerBytes;
     copy.body = keeps_copy_ ? std::move(copy.body) + part : std::string();
