@@ -11,6 +11,7 @@ A 503 was stored, so a payment that met a maintenance page failed for a whole re
 | Store it, and let whoever refuses say so in `Seawall-Not-Run` | Chosen. It works with any status and needs no setting |
 
 The prototype took the header's presence for a yes, so `Seawall-Not-Run: false` freed the key. Now every value must be true. The header reaches the client, which learns that a retry is safe.
+It is removed from requests, since a model tester had an application that echoes headers run a key twice.
 401, 407, 421 and 425 still free a key, since their definitions say that the request was not processed, and SDKs retry a 401 with a new token.
 
 **Cost.** Behind a limiter that does not send the header, every retry gets the stored 429. Nothing runs twice, but the payment fails, so `seawall status` reports such replays and names the header.

@@ -1,6 +1,7 @@
 """How an application says that it did not run a request, and what the operator sees if it does not say so."""
 from pathlib import Path
 
+from rig.application import pay
 from rig.mesh import Mesh
 from rig.shell import require, spawn, until
 
@@ -38,3 +39,28 @@ def test_status_names_the_remedy_while_a_429_or_503_is_replayed():
         assert until(lambda: f"a1 replayed a stored {status}" in mesh.must("status"), 10)
         assert mesh.metrics("a1")[f'proxy_futile_retries_total{{status="{status}"}}'] == 1
     assert "Seawall-Not-Run: true" in mesh.must("status --wait 10")
+
+
+def test_a_client_cannot_free_its_key_through_an_application_that_echoes_headers():
+    def echo(request):
+        request.read_body()
+        request.answer(200, b"", {name.replace("_", "-"): value for name, value in request.headers.items() if name != "Content-Length"})
+    mesh = Mesh().up()
+    mesh.handle_with(echo)
+    for name in ("Seawall-Not-Run", "seawall_not_run"):
+        assert [mesh.ask(key=name, headers={name: "true"}).label for _ in range(2)] == ["200", "200 replay"]
+
+
+def test_the_header_frees_only_its_own_step_behind_a_redirect_and_over_a_detour():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    client = mesh.client_of("a1")
+    mesh.application("a").stop()
+    require(until(lambda: client.ask().status == 200, 10), "no request takes a detour")
+    for value, retry in {"true": "200", "TRUE, 1": "200", "true, false": "429 replay", '"true"': "429 replay", "2": "429 replay"}.items():
+        require(client.ask("/old?status=307", value + "!").status == 307, "no redirect came")
+        mesh.handle_with(lambda request: (request.read_body(), request.answer(429 if request.key else 200, b"", {"Seawall-Not-Run": value})))
+        assert client.ask(key=value + "!").label == "429"
+        mesh.handle_with(pay)
+        assert client.ask("/old?status=307", value + "!").label == "307 replay"
+        assert until(lambda: client.ask(key=value + "!").label == retry, 5), value
+        assert mesh.runs(value + "!") == (3 if retry == "200" else 2)

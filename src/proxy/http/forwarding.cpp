@@ -40,14 +40,14 @@ bool describes_client(const Field& field) {
                                                        "x-url-scheme",
                                                        "x-vercel-ip-"});
   // CGI and its heirs read any punctuation in a name as '-', and make of Proxy the variable that redirects
-  // their own calls.
+  // their own calls. An application that echoed Seawall-Not-Run would free the key of a request that ran.
   std::array<char, 64> letters;
   const Text name(
       letters.begin(),
       std::ranges::transform(Text(field.name).substr(0, letters.size()), letters.begin(), [](char c) {
         return absl::ascii_isalnum(c) ? absl::ascii_tolower(c) : '-';
       }).out);
-  return name == "proxy" || name == "x-scheme" || name == "x-original-for" ||
+  return name == "proxy" || name == "x-scheme" || name == "x-original-for" || name == "seawall-not-run" ||
          std::ranges::any_of(kStarts, [&](Text start) { return name.starts_with(start); }) ||
          std::ranges::any_of(kParts, [&](Text part) { return name.find(part) != Text::npos; });
 }
