@@ -47,6 +47,14 @@ Some of those that fail may well skip bodies. They lose reuse because nothing te
 **A wrong guess.** The first version sent the late body and the second request in two writes. gunicorn with threads then passed in one run and failed in the next. It seems to read the next request into
 its buffer while it skips a body, and then waits on the socket until its idle timeout. A payment could meet that race too, so the two now go in one write, and gunicorn failed four runs of four.
 
+## A proxy passes for its server
+
+At first a pass replaced the guesses of 0.3.0. A model tester then put HAProxy before `http.server`, which says 501 to OPTIONS and closes. HAProxy hid the closing and gave the 400 itself, so the pair passed.
+Of 60 payments behind unread bodies, 7 got a 400, 414, 501 or 502, all of them behind a 401.
+
+So a 5xx no longer passes, even from a sound server, and the guesses apply again after a pass. Only 402 and 422 keep their connection, since they judge the body.
+A server of another name behind such a proxy is still trusted wrongly if it closes after the trial's 404, and says 2xx, 402 or 422 without reading.
+
 ## Not changed
 
 A 5xx still ends its connection, since a server may close after a handler's crash without saying so. So does a 204 without a length of 0, behind which some servers let a handler write a body.

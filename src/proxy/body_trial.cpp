@@ -16,7 +16,7 @@ struct Wording {
 };
 constexpr auto kWordings = std::to_array<Wording>({
     {"passed", "skips unread bodies"},
-    {"unanswered", "could not be asked, or did not answer in time"},
+    {"unanswered", "could not be asked, gave a 5xx, or did not answer in time"},
     {"closes", "closed the connection"},
     {"keeps_body", "gave another status behind an unread body"},
     {"ignores_length", "did not say 400 to two different lengths"},
@@ -29,6 +29,8 @@ struct Trial {
     if (!co_await connection.connect()) co_return false;
     if (!co_await send_body(delays_body)) co_return false;
     const int usual = status();
+    // Servers close after such an error, which drops the body, and a proxy in front of them hides that.
+    if (usual >= 500) co_return fail(TrialResult::unanswered);
 
     if (!co_await ask(unsent_body + request({}))) co_return false;
     if (status() != usual) co_return fail(TrialResult::keeps_body);

@@ -8,6 +8,7 @@ import pytest
 from rig.application import Application, Request, pay
 from rig.client import tally
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
 from rig.shell import paced, require, sh, spawn, until
 
 ONE_WORKER = "[gateway]\nworkers = 1\nmax_connections = 10000\n"
@@ -120,3 +121,25 @@ def test_a_sound_server_keeps_its_connection_after_accepted_and_declined_posts(k
     post_until(mesh, lambda: mesh.ask().status == 200 and trial_result(mesh) == "passed")
     assert trial_result(mesh) == "passed"
     assert post_until(mesh, lambda: reuses(mesh) and reuses(mesh, "/decline"))
+
+
+@pytest.mark.parametrize("trial_status, status", [(501, 200), (404, 401), pytest.param(404, 200, marks=pytest.mark.open_bug(
+    "the proxy passes the trial, and nothing shows that the handler has not read the body"))])
+def test_an_unread_body_spoils_no_payment_behind_a_proxy_that_hides_its_servers_closing(trial_status, status, monkeypatch):
+    monkeypatch.setattr(Request, "skips_bodies", False)
+    monkeypatch.setattr(Request, "do_OPTIONS", lambda request: (request.read_body(), request.send_error(trial_status)))
+    mesh = Mesh(own_applications=True, extra=ONE_WORKER)
+    mesh.start_application(port=8081)
+    mesh.handle_with(ignores_body_at_one_path(status))
+    Path("haproxy.cfg").write_text(HAPROXY.replace("127.0.0.1", mesh.address["app-a"]))
+    spawn("haproxy", SOUND_SERVERS["haproxy"][0], "app-a")
+    mesh.up()
+    require(post_until(mesh, lambda: reuses(mesh) or trial_result(mesh) == "unanswered"), "no trial ran")
+    client, labels = mesh.client(), set()
+    for key in map("pay-{}".format, range(20)):
+        client.ask("/unread", body=b"{}")
+        answer = client.ask(key=key)
+        assert (key.encode() in answer.body, mesh.runs(key)) == ((True, 1) if answer.status == 200 else (False, 0))
+        labels.add(answer.label)
+    with excused_if(labels <= {"200", "501"}):
+        assert labels == {"200"}

@@ -136,8 +136,15 @@ TEST_F(Pools, ACutUploadEndsInAResetWhichNoServerTakesForItsEnd) {
   }
 }
 
+TEST_F(Pools, NoneIsReusedWhoseHandlerLikelyLeftTheBodyUnread) {
+  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(401, "")));
+  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(307, "")));
+  EXPECT_FALSE(is_reused_after(request("DELETE", "body"), answer_text(200, "")));
+  EXPECT_FALSE(is_reused_after(request("POST", "body"), answer_text(200, "", "Server: BaseHTTP/0.6\r\n")));
+}
+
 TEST_F(Pools, OneIsReusedAfterABodyOnlyWhileItsServerPassesTheTrial) {
-  for (const int status : {200, 307, 401, 402}) {
+  for (const int status : {200, 402, 422}) {
     for (const bool passes : {true, false}) {
       passes_trials = passes;
       EXPECT_EQ(is_reused_after(request("POST", "body"), answer_text(status, "")), passes) << status;

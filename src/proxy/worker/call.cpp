@@ -25,6 +25,16 @@ bool may_have_stray_body(const Head& request, const Head& answer) {
   return length == nullptr || *length != "0" || answer.find("Transfer-Encoding") != nullptr;
 }
 
+/// A proxy passes the trial for the server behind it, so a pass does not outweigh these signs. A 402 or 422
+/// judges the body, and Python's http.server skips none.
+bool likely_left_body(const Head& request, const Head& answer, bool has_continued) {
+  const std::string* server = answer.find("Server");
+  if (server != nullptr && (server->starts_with("BaseHTTP/") || server->starts_with("SimpleHTTP/")))
+    return true;
+  const bool turns_away = answer.status >= 300 && answer.status != 402 && answer.status != 422;
+  return !has_continued && (turns_away || request.method == "DELETE" || request.method == "OPTIONS");
+}
+
 std::optional<Duration> announced_idle_timeout(const Head& head) {
   const std::string* keep_alive = head.find("Keep-Alive");
   if (keep_alive == nullptr) return std::nullopt;
@@ -128,9 +138,11 @@ void Call::on_final_head() {
   idle_timeout_ = announced_idle_timeout(head);
   const bool had_body = framing_.kind == Framing::Kind::chunked || !request_.start_of_body().empty();
   const bool may_keep = on_answer && on_answer(answered_, had_body);
+  const bool risks_body =
+      had_body && (!is_body_safe_to_leave() || likely_left_body(request_.head(), head, has_continued_));
   // A server that fails, or refuses an upgrade, may close without saying so.
   may_reuse_ = may_keep && head.status >= 200 && head.status < 500 && !asks_for_websocket(request_.head()) &&
-               (!had_body || is_body_safe_to_leave()) && !may_have_stray_body(request_.head(), head);
+               !risks_body && !may_have_stray_body(request_.head(), head);
   if (sent_whole_) choose_ending();
 }
 
