@@ -28,7 +28,8 @@ The two mistakes are not equal. An account that is too wide refuses a payment, a
 | --- | --- |
 | The public key, or the whole certificate | A retry after a renewal runs twice |
 | The subject and all alternative names | The same whenever a renewal adds a host name |
-| The subject and any SPIFFE ID, and with neither, the names of one kind, sorted | Chosen. Equal subjects that differ in other names still share their keys, as do certificates without a name. They cannot read each other's answers |
+| The subject and any SPIFFE ID, and with neither, the names of one kind as one account | Built first. A model tester renewed `DNS:b` as `DNS:a,DNS:b`, and the retry ran again |
+| The same, with an account for each of those names, and a lookup under names of later kinds | Chosen. A retry runs again only if a renewal keeps none of them, which looks like another client (`wholly_renamed`). Certificates with one such name in common share their keys, as do equal subjects that differ in other names, and certificates without a name. They cannot read each other's answers |
 
 **Stored keys.** Claiming each key under the old account too, as for a `former_` line, would keep the clash. So the old account is only looked up, beside the claim, and claimed as well if the key is in use there.
 Claiming it there alone was dropped on paper: if the key is freed between the lookup and that claim, two retries can each win under another account.

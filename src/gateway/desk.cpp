@@ -15,8 +15,8 @@ ledger::KeyedRequest keyed_request(const wire::Question& question) {
   const wire::Question::Keyed& keyed = question.keyed();
   std::vector<ledger::Scope> shared_scopes;
   for (const wire::Question::Scope& scope : keyed.shared_scopes())
-    shared_scopes.push_back(
-        {scope.service().empty() ? question.service() : scope.service(), scope.account()});
+    shared_scopes.push_back({scope.service().empty() ? question.service() : scope.service(), scope.account(),
+                             scope.always_claims()});
   return {.service = question.service(),
           .key = keyed.key(),
           .account = keyed.account(),

@@ -126,7 +126,6 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
     if (!scope.service.empty() && std::ranges::count(scopes, scope) == 0) scopes.push_back(scope);
   };
   add_scope({request.former_service, request.former_account});
-  const size_t own_scopes = scopes.size();
   std::ranges::for_each(request.shared_scopes, add_scope);
 
   // All at once, so that they cost no round trip.
@@ -137,7 +136,7 @@ void Ledger::claim(const KeyedRequest& request, std::function<void(Decision)> on
     scoped.service = scopes[i].service;
     scoped.account = scopes[i].account;
     const auto gather = std::bind_front(&Decisions::add, decisions, i);
-    i < own_scopes ? claim_one(scoped, gather) : claim_if_used(scoped, gather);
+    scopes[i].always_claims ? claim_one(scoped, gather) : claim_if_used(scoped, gather);
   }
 }
 

@@ -18,8 +18,9 @@ constexpr size_t kMaxAnswerBytes = size_t{1} << 20;
 struct Scope {
   std::string_view service;
   std::string_view account;
+  bool always_claims = true;  ///< Otherwise a key is claimed here only if it is in use here.
 
-  bool operator==(const Scope&) const = default;
+  bool operator==(const Scope& other) const { return service == other.service && account == other.account; }
 };
 
 /// The views need only last for the call. None of this is stored in the clear.
@@ -49,8 +50,7 @@ struct KeyedRequest {
   bool may_seek_challenge = false;
   /// It claims nothing. Its verdict is `mismatch` only if nothing holds the key.
   bool only_looks = false;
-  /// Where releases up to 0.3.0 stored this client's keys among other clients'. The key is claimed in such a
-  /// scope only if it is in use there.
+  /// Those of the certificate's further names, and of its subject alone, which releases up to 0.3.0 used.
   std::vector<Scope> shared_scopes;
 
   bool operator==(const KeyedRequest&) const = default;

@@ -4,7 +4,8 @@ import pytest
 from rig.certificates import certificate
 from rig.client import ANONYMOUS
 from rig.mesh import Mesh, Service
-from rig.shell import require, sh, until
+from rig.open_bug import excused_if
+from rig.shell import require, sh, together, until
 
 HOME, ELSEWHERE = "100.80.0.71", "100.80.0.72"
 
@@ -70,7 +71,8 @@ def test_clients_that_are_named_only_by_a_uri_have_keys_of_their_own(subject):
 
 def test_any_kind_of_name_stands_for_a_missing_subject():
     mesh = with_client_certificates().up()
-    for names in ("DNS:pay.example,DNS:shop{}.example", "email:{}@pay.example", "IP:192.0.2.{}", "URI:urn:shop:{}", "otherName:msUPN;UTF8:{}@pay"):
+    for names in ("DNS:api.shop{0}.example,DNS:shop{0}.example,IP:127.0.0.1", "URI:urn:till:{},DNS:pay.example",
+                  "email:{}@pay.example", "IP:192.0.2.{}", "URI:urn:shop:{}", "otherName:msUPN;UTF8:{}@pay"):
         assert [holder_of(mesh, "/", names.format(n)).ask(key=names).label for n in (1, 2)] == ["200", "200"], names
     assert "answered" in mesh.must("ledger show 'URI:urn:shop:{}' --service payments --account URI=urn:shop:2")
 
@@ -80,8 +82,33 @@ def test_a_retry_under_a_renewed_certificate_does_not_run():
     for n, (subject, *versions) in enumerate([("/", "URI:spiffe://a/b,DNS:pod1", "DNS:pod2,URI:spiffe://a/b"),
                                               ("/", "DNS:a,DNS:b,IP:192.0.2.1", "DNS:B,DNS:a,IP:192.0.2.2"),
                                               ("/CN=shop", "DNS:a,URI:urn:host:1", "DNS:b,URI:urn:host:2"),
+                                              ("/", "DNS:b", "DNS:a,DNS:b"),
+                                              ("/", "DNS:a,DNS:b", "DNS:b"),
+                                              ("/", "DNS:a,DNS:c", "DNS:b,DNS:c"),
+                                              ("/", "DNS:a", "DNS:a,email:a@pay.example"),
+                                              ("/", "DNS:a", "DNS:a,URI:spiffe://a/b"),
                                               ("/", "", "")]):
         assert [holder_of(mesh, subject, names).ask(key=f"pay-{n}").status for names in versions] == [200, 409], versions
+
+
+@pytest.mark.open_bug("a certificate that keeps none of its names looks like another client's")
+def test_a_retry_under_a_wholly_renamed_certificate_does_not_run():
+    mesh = with_client_certificates().up()
+    for names in ("DNS:old", "DNS:new", "DNS:new"):
+        assert holder_of(mesh, "/", names).ask(key="pay").label != "200 replay"
+    with excused_if(mesh.runs("pay") == 2):
+        assert mesh.runs("pay") == 1
+
+
+def test_certificates_that_share_their_keys_share_no_answer():
+    mesh = with_client_certificates().up()
+    for subject in ("/CN=shop", "/"):
+        first, second = (holder_of(mesh, subject, f"DNS:{name},DNS:pay.example") for name in "ab")
+        assert [client.ask(key=subject).label for client in (first, second, first)] == ["200", "409 key_answer_withheld", "200 replay"]
+        assert [first.ask("/pay?status=401", subject + "no").label, second.ask(key=subject + "no").label] == ["401", "200"]
+        for key in (f"{subject}{n}" for n in range(20)):
+            together(lambda client: client.ask(key=key), (first, second))
+            assert mesh.runs(key) <= 1
 
 
 def test_a_key_that_is_stored_under_a_subject_alone_is_found():

@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 #include <openssl/x509v3.h>
 
-#include <map>
 #include <memory>
 #include <set>
 
@@ -15,8 +14,11 @@
 namespace seawall::proxy {
 namespace {
 
-/// Only the first kind that a certificate has counts, so that a renewal may change the others.
+/// The later kinds are the likelier to be common to several clients.
 enum class Kind : std::uint8_t { spiffe_id, uri, email, dns, other, ip };
+/// Each costs a request one more claim or lookup.
+constexpr size_t kMostNames = 8;
+constexpr std::string_view kSpiffeStart = "URI=spiffe://";
 
 std::string_view bytes_of(const ASN1_STRING* text) {
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
@@ -35,8 +37,8 @@ std::string escaped(const ASN1_STRING* name) {
 
 std::pair<Kind, std::string> describe(const GENERAL_NAME* name) {
   if (name->type == GEN_URI) {
-    const std::string uri = escaped(name->d.uniformResourceIdentifier);
-    return {uri.starts_with("spiffe://") ? Kind::spiffe_id : Kind::uri, "URI=" + uri};
+    const std::string uri = "URI=" + escaped(name->d.uniformResourceIdentifier);
+    return {uri.starts_with(kSpiffeStart) ? Kind::spiffe_id : Kind::uri, uri};
   }
   if (name->type == GEN_EMAIL) return {Kind::email, "email=" + escaped(name->d.rfc822Name)};
   if (name->type == GEN_DNS) return {Kind::dns, "DNS=" + absl::AsciiStrToLower(escaped(name->d.dNSName))};
@@ -57,12 +59,18 @@ std::string identifying_names(const X509* certificate) {
       static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)),
       GENERAL_NAMES_free);
   const bool has_subject = X509_NAME_entry_count(X509_get_subject_name(certificate)) > 0;
-  std::map<Kind, std::set<std::string>> by_kind;
+  std::set<std::pair<Kind, std::string>> sorted;
   for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
-    auto [kind, text] = describe(sk_GENERAL_NAME_value(names.get(), i));
-    if (!has_subject || kind == Kind::spiffe_id) by_kind[kind].insert(std::move(text));
+    auto name = describe(sk_GENERAL_NAME_value(names.get(), i));
+    if (!has_subject || name.first == Kind::spiffe_id) sorted.insert(std::move(name));
+    if (sorted.size() > kMostNames) sorted.erase(std::prev(sorted.end()));
   }
-  return by_kind.empty() ? "" : absl::StrJoin(by_kind.begin()->second, ",");
+  return absl::StrJoin(sorted, ",", [](std::string* out, const auto& name) { *out += name.second; });
+}
+
+bool are_of_one_kind(std::string_view name, std::string_view other) {
+  return other.starts_with(name.substr(0, name.find('='))) &&
+         name.starts_with(kSpiffeStart) == other.starts_with(kSpiffeStart);
 }
 
 }  // namespace seawall::proxy

@@ -8,7 +8,10 @@
 namespace seawall::proxy {
 
 /// Such as "URI=spiffe://pay.example/shop" or "DNS=a.example,DNS=b.example". Beside a subject only a SPIFFE
-/// ID counts. Stored keys are hashes of this text, so its form must stay.
+/// ID counts. Stored keys are hashes of these names, so their form must stay.
 std::string identifying_names(const X509* certificate);
+
+/// For two of those names. A SPIFFE ID is of another kind than other URIs.
+bool are_of_one_kind(std::string_view name, std::string_view other);
 
 }  // namespace seawall::proxy

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <array>
 #include <ranges>
@@ -11,6 +12,7 @@
 #include "config/gateway_settings.hpp"
 #include "ledger/key_account.hpp"
 #include "ledger/request.hpp"
+#include "proxy/io/client_names.hpp"
 #include "proxy/keys/credentials.hpp"
 #include "proxy/keys/digests.hpp"
 #include "proxy/keys/redirect.hpp"
@@ -142,19 +144,31 @@ wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sen
 void KeyPolicy::set_accounts(wire::Question::Keyed& keyed, const Head& request, const Sender& sender) const {
   static const ClientCertificate no_certificate;
   const ClientCertificate& certificate = sender.certificate ? *sender.certificate : no_certificate;
-  const bool has_both = !certificate.subject.empty() && !certificate.names.empty();
-  const std::string holder = absl::StrCat(certificate.subject, has_both ? "," : "", certificate.names);
-  keyed.set_account(account_.of(request, holder));
-  if (!former_service_.empty()) {
+  const auto set_holder = [&](const std::string& holder) {
+    keyed.set_account(account_.of(request, holder));
+    if (former_service_.empty()) return;
     keyed.set_former_service(former_service_);
     keyed.set_former_account(former_account_.of(request, holder));
-  }
-  if (certificate.names.empty()) return;
-  keyed.add_shared_scopes()->set_account(account_.of(request, certificate.subject));
-  if (former_service_.empty()) return;
-  wire::Question::Scope& former = *keyed.add_shared_scopes();
-  former.set_service(former_service_);
-  former.set_account(former_account_.of(request, certificate.subject));
+  };
+  if (certificate.names.empty()) return set_holder(certificate.subject);
+
+  const auto share_with = [&](const std::string& holder, bool always_claims) {
+    wire::Question::Scope& present = *keyed.add_shared_scopes();
+    present.set_account(account_.of(request, holder));
+    present.set_always_claims(always_claims);
+    if (former_service_.empty()) return;
+    wire::Question::Scope& former = *keyed.add_shared_scopes();
+    former.set_service(former_service_);
+    former.set_account(former_account_.of(request, holder));
+    former.set_always_claims(always_claims);
+  };
+  // Each name is an account, so that a retry is known after a renewal has added or dropped some.
+  const std::vector<std::string> each = absl::StrSplit(certificate.names, ',');
+  const std::string prefix = certificate.subject.empty() ? "" : certificate.subject + ",";
+  set_holder(prefix + each.front());
+  for (const std::string& name : std::span(each).subspan(1))
+    share_with(prefix + name, are_of_one_kind(name, each.front()));
+  share_with(certificate.subject, false);
 }
 
 // Where nothing else says who the client is, its address must be equal too.
