@@ -43,8 +43,8 @@ of founding and term on its disk. If a forced store is thrown away after a site 
 
 ## Left
 
-- A snapshot of the operator's file system from before the founding brings the permit back, and `init` into an empty folder makes a new one. Either matters only if every node's disk is lost too.
-- Nodes that all come back from snapshots need no founding, and nothing shows that they are old. Nor does anything show it for gateways, if all other disks are blank.
+- A snapshot of the operator's file system from before the founding brings the permit back, and `init` into an empty folder makes a new one. The snapshot matters only if every node's disk is lost too. After a new `init`, the controllers' disks are enough, since the gateways take their own for another mesh's (`lost_its_profiles_too`).
+- Nodes that all come back from snapshots need no founding, and nothing shows that they are old. Gateways on snapshots, with all other disks blank, are [refused](bug-blank-keepers-vouch-for-a-snapshot.md).
 - A lone controller that has lost its disk now leads nothing until the operator acts. Running sites and gateways go on serving.
 
 **Tests.** tests/faults/test_founding.py, `restarted_alone`, `sites_are_new_too`, `SiteEndTest.KeepsItsPlanAgainstAReplacedStore...` and `ObeysTheLaterFounding...`.

@@ -40,9 +40,9 @@ void Keeper::receive(config::NodeId voter, std::string_view body) {
   reach->set_voter(voter.value);
   reach->set_unix_s(std::time(nullptr));
   if (reach->wants_receipt()) owed_[voter] = reach->serial();
-  reaches_[voter.value] = std::move(*reach);
+  const bool is_first = reaches_.insert_or_assign(voter.value, std::move(*reach)).second;
   has_news_ = true;
-  if (!owed_.empty()) save();
+  if (is_first || !owed_.empty()) save();
 }
 
 std::string Keeper::message() const {

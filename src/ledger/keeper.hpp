@@ -17,8 +17,8 @@ class Keeper {
   explicit Keeper(node::Node& node);
   ~Keeper();
 
-  /// Takes the body of a Kind::reach. One that wants a receipt is stored at once, and any other within a
-  /// second.
+  /// Takes the body of a Kind::reach. A voter's first, or one that wants a receipt, is stored at once, and
+  /// any other within a second.
   void receive(config::NodeId voter, std::string_view body);
   [[nodiscard]] Reaches all() const;
   /// The same, wrapped.

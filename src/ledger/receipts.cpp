@@ -103,7 +103,7 @@ void Receipts::handle_session(NodeId peer) {
 }
 
 void Receipts::tick(const Voter::Status& voter, Instant now) {
-  if (voter.run != 0 && voter.run != checked_run_ && awaited(voter).empty()) {
+  if (voter.run != 0 && voter.run != checked_run_ && awaited(voter).empty() && !is_forgotten(voter)) {
     checked_run_ = voter.run;
     ++serial_;
   }
@@ -150,13 +150,21 @@ void Receipts::give_up_first() {
   links_.send(reply.peer, failure);
 }
 
-bool Receipts::is_seated(std::uint64_t run) const {
-  return has_term(layout_, [&](const Term& term) { return term.has({self_, run}); });
+// A run has a seat only if its disk has been checked, was not needed, or has been done without.
+bool Receipts::needs_check(std::uint64_t run) const {
+  return run != 0 && run != checked_run_ &&
+         !has_term(layout_, [&](const Term& term) { return term.has({self_, run}); });
 }
 
-// A run has a seat only if its disk has been checked, was not needed, or has been done without.
+bool Receipts::is_forgotten(const Voter::Status& voter) const {
+  const auto remembers = [this](const auto& kept) {
+    return !nodes_.local.contains(kept.first) && !kept.second.runs().empty();
+  };
+  return expects_reach_ && needs_check(voter.run) && std::ranges::none_of(voter.kept, remembers);
+}
+
 std::set<NodeId> Receipts::awaited(const Voter::Status& voter) const {
-  if (voter.run == 0 || voter.run == checked_run_ || is_seated(voter.run)) return {};
+  if (!needs_check(voter.run)) return {};
   std::set<NodeId> awaited = are_needed_ && !can_controllers_confirm() ? sites_ : std::set<NodeId>();
   for (const auto& [keeper, reach] : voter.kept) {
     for (const std::uint32_t site : reach.sites()) awaited.insert({site});

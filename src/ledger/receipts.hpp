@@ -33,6 +33,8 @@ class Receipts {
   Receipts(NodeId self, std::uint64_t seed, Links links);
 
   void configure(Nodes nodes, Layout layout);
+  /// The disk has voted before, so some keeper should know of it.
+  void expect_reach() { expects_reach_ = true; }
   /// Sends the letters of one of the voter's steps, now or once they have their receipt.
   void send(Letters letters, Instant now);
   void handle_receipt(NodeId keeper, std::string_view body);
@@ -47,6 +49,8 @@ class Receipts {
   }
   /// The keepers that may yet show the disk of the voter's present run to be old.
   [[nodiscard]] std::set<NodeId> awaited(const Voter::Status& voter) const;
+  /// Whether every keeper that has been heard has lost what it knew of this disk, and so proves nothing.
+  [[nodiscard]] bool is_forgotten(const Voter::Status& voter) const;
 
  private:
   using Serial = std::uint64_t;
@@ -62,7 +66,7 @@ class Receipts {
   [[nodiscard]] bool counts(NodeId site) const {
     return named_.contains(site) && named_.at(site) <= confirmed_;
   }
-  [[nodiscard]] bool is_seated(std::uint64_t run) const;
+  [[nodiscard]] bool needs_check(std::uint64_t run) const;
   void name_sites(Instant now);
   void want_receipt(Instant now);
   void tell(const std::set<NodeId>& keepers, bool wants_receipt);
@@ -73,6 +77,7 @@ class Receipts {
   Nodes nodes_;
   Layout layout_;
   bool are_needed_ = false;
+  bool expects_reach_ = false;
   std::set<NodeId> keepers_;
   std::map<NodeId, Serial> controllers_;  ///< On other hosts, with the last receipt of each.
   std::set<NodeId> sites_;                ///< On other hosts.

@@ -109,6 +109,7 @@ void Station::load_roster() {
   const std::string bytes = std::filesystem::exists(file) ? read_file(file) : "";
   roster_ = decode_from_disk(bytes, authority_).value_or(Roster());
   unproven_ = decode_stored(bytes).value_or(Roster());
+  if (Layout(roster_).all_voters().contains(node_.self().id)) receipts_.expect_reach();
 }
 
 bool Station::reachable(NodeId id) const {
@@ -214,6 +215,8 @@ void Station::report(Instant now) {
     if (const config::Member* member = node_.config().find_member(keeper))
       fields.add_awaited_keepers(member->name);
   }
+  if (fields.awaited_keepers().empty() && receipts_.is_forgotten(voter))
+    fields.add_awaited_keepers("a controller or site that remembers it");
   if (has_resigned_) fields.clear_is_stopping();
   if (handlers_.on_report) handlers_.on_report(fields);
   std::string health = wrap(Kind::health, fields);
