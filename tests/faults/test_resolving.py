@@ -3,6 +3,7 @@ import csv
 import json
 import os
 import signal
+import time
 from pathlib import Path
 
 from rig.mesh import Mesh, Service
@@ -65,6 +66,40 @@ def test_the_manuals_script_resolves_each_key_of_its_own_account():
     sh("python3 fill.py > filled.csv")
     mesh.must("ledger resolve-all filled.csv")
     assert [states(mesh, ["order-1", "order-2"], headers={"Account": account}) for account in "AB"] == [["done", "lost"], ["freed", "done"]]
+
+
+def test_a_key_that_two_services_use_gets_an_outcome_at_each():
+    mesh = Mesh(services=[Service(), Service("refunds", 81)]).up()
+    mesh.lose(["order-17"])
+    require(mesh.client(service=1).ask("/pay?hang_up=1", "order-17").status == 502, "the outcome was not lost")
+    save([row for row in lost_list(mesh) if row["service"] == "payments"], {"order-17": "not-run"}.get)
+    mesh.must("ledger resolve-all filled.csv")
+    assert states(mesh, ["order-17"]) == ["freed"]
+    assert mesh.client(service=1).ask("/pay?hang_up=1", "order-17").label == "409 key_outcome_lost"
+
+
+def test_the_list_warns_of_a_service_that_took_anothers_name():
+    mesh = Mesh(services=[Service("api")]).up()
+    mesh.lose(["charged-at-v1"])
+    mesh.services, mesh.extra = [Service("api-v1"), Service("api", 81)], '[gateway.service.api-v1]\nformer_name = "api"\n'
+    mesh.init()
+    mesh.reload()
+    mesh.await_service()
+    assert "look in both" in lost_list(mesh)[0]["note"]
+
+
+def test_an_old_list_does_not_free_a_retry_that_is_running():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
+    keys, clients = ["near", "far"], [mesh.client_of(name) for name in ("a1", "c1")]
+    mesh.lose(keys)
+    require(resolve_all(mesh, dict.fromkeys(keys, "not-run")).code == 0, "the keys were not freed")
+    mesh.handle_with(lambda request: (request.read_body(), time.sleep(60 if request.key else 0), request.answer()))
+    for client, key in zip(clients, keys):
+        background(client.ask, "/pay", key)
+    require(until(lambda: list(map(mesh.runs, keys)) == [2, 2], 10), "the retries did not arrive")
+    assert lost_list(mesh) == []
+    assert mesh.ctl("ledger resolve-all filled.csv").text.count("still running") == 2
+    assert states(mesh, keys) == ["409 key_running"] * 2
 
 
 def test_a_bad_list_changes_nothing():

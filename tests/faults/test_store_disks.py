@@ -223,6 +223,39 @@ def test_a_command_to_an_empty_store_is_refused_or_kept_when_the_former_returns(
     assert answers[-1].code != 0 or "frozen" in mesh.must("steering")
 
 
+def test_a_blank_controller_that_restarts_and_hears_no_gateway_takes_no_command():
+    def freeze_unheard(mesh):
+        mesh.kill("a1")
+        mesh.restart("c-2")
+        require(until(lambda: mesh.local("c-2"), 30), "it does not start")
+        assert mesh.ctl("found").code == 2
+        assert not until(lambda: mesh.ctl("steering freeze").code == 0, 8)
+        mesh.start("a1")
+        require(until(lambda: mesh.local("a1"), 30), "the gateway does not start")
+    assert "192.0.2.1" in listed(replace_the_controller_and_bring_it_back(freeze_unheard))
+
+
+def test_a_forced_store_that_is_thrown_away_gives_way_once_the_former_is_forced():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 192.0.2.1")
+    mesh.stop("c-1")
+    run_in_place_of_the_controller(mesh, ["c-2"])
+    obeyed = mesh.log("s1").count("obeying orders")
+    mesh.reload("a1", "s1")
+    mesh.found_again()
+    require(until(lambda: mesh.log("s1").count("obeying orders") > obeyed, 30), "the site does not hear the forced store")
+    mesh.kill("c-2", wipe=True)
+
+    mesh.controllers = ["c-1"]
+    mesh.init()
+    mesh.reload("a1", "s1")
+    mesh.install("c-1")
+    mesh.start("c-1", words="--force-store")
+    assert until(lambda: "192.0.2.1" in mesh.ctl("rules list").text, 40)
+    assert until(lambda: mesh.ctl("steering pin withdraw s1 --force").code == 0, 30)
+    assert until(lambda: not mesh.router.routes(), 20)
+
+
 def test_a_controller_that_was_replaced_by_mistake_keeps_a_store_that_can_be_forced():
     def freeze(mesh):
         mesh.found_again()
