@@ -6,6 +6,12 @@ The README lists the open bugs that have a test. Model testers and the developer
 
 | Part | Bug |
 | --- | --- |
+| Keys | A retry runs again if every disk is lost and the operator [founds the mesh as a new one](founding.md), after `init` into an empty folder or from an early snapshot of their own files |
+| Keys | A retry runs again if containers or virtual machines that make a majority are restored together, if a lone gateway is restored with every node that knew of its later keys, or if an upgrade from before 0.3.0 both replaces `ledger.key` and adds another mesh's disk |
+| Keys | A client that has paid behind a declining redirect, and starts again, [gets 422](bug-chain-advises-a-new-key.md) if a fault lost that redirect's trace alone |
+| Applications | If servers of different kinds answer at one address at once, [the trial](trial-of-unread-bodies.md) may see only the sound one. A payment behind an unread body can then get the other's error |
+| Hiding and security | `nft flush ruleset` on a site removes the table that keeps the mesh's addresses off its uplinks. A running daemon puts it back in about 0.2 s |
+| Hiding and security | An archive that changes, and keeps its size and strong validator, can escape the search of a far range. A client can keep eight reads of up to 1 GiB going at each worker by asking for far ranges |
 | Store | One panic of etcd is unexplained, and has not come again |
 | Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. On full cores, [resets came late](bug-recovery-on-full-cores.md) after an outage |
 | Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, and more |
@@ -25,6 +31,8 @@ The README lists the open bugs that have a test. Model testers and the developer
 | In an upgrade, a retired origin's gateway gets no clients until a voting one is upgraded | It has nothing to try its `ledger.key` on, and a wrong one runs every key again |
 | `key_held` during a partition | The other side cannot tell a sent claim from an unsent one |
 | A repeat under another token gets 409 | The stored answer may be another user's |
+| Anonymous clients at one address can read each other's answers | Their requests are equal in all that a gateway or an application can see |
+| Certificates with one subject and no SPIFFE ID share their keys, as do those with no subject and a name in common. Neither reads the other's answer | Their other names may change at a renewal, and a retry would then run twice |
 | A dead gateway's share of the cap stays unused | It may be only frozen |
 | A dead gateway's connections are reset | Their TCP and TLS state died with it |
 | A plain list that is cut between entries looks whole | The format has no end mark |
