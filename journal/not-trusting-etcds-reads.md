@@ -35,6 +35,18 @@ Three controllers, 80 ms apart, on three cores; 0.3.0 and this change in turn, t
 gateways killed as well, it lapsed again and again at a delay of 0.3 s. 0.3.0 held at 0.3 s, and lapsed at 0.6 s. Each is one run of 15 s. A lapse withdraws the site, and we take that over a wrong lease.
 Asking a majority of members directly who leads would need no disk. That was not built: it would be a quorum read of our own, with a proof to match.
 
+**Spacing the reads helps, and does not mend it.** Four reads may be in flight. Slow ones that begin 75 ms apart end together, so they are now a quarter of the last one's time apart.
+With two of three gateways killed and syncs delayed by 0.3 s, both ran side by side on three cores of a busy machine, three times for 20 s:
+
+| | 75 ms apart | Spaced |
+| --- | --- | --- |
+| Time with a lease | 98%, 76%, 76% | 99%, 100%, 96% |
+| Lapses | 4, 3, 4 | 2, 1, 3 |
+| Median of the lease that was left | 0.56 to 0.64 s | 0.71 to 0.73 s |
+
+0.3.0 had no lapse in a run of 15 s or one of 30 s, with a median of 1.5 s left. Our first spaced run had none either, and we wrongly took that for a cure.
+tests/faults/test_slow_controllers.py keeps the bug open.
+
 **Defragmenting** served only to get a file back under the quota. Doing it at the leader alone is not safe, since that may be deposed meanwhile, and doing it offline needs another program.
 So there is no quota. Old revisions go every 10 s and their pages are reused, so the file stays at its largest size, as it did below 8 GiB before. An alarm from an earlier release is still cleared.
 

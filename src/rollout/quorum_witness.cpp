@@ -9,13 +9,16 @@ constexpr int kMaxReadsInFlight = 4;
 }  // namespace
 
 void QuorumWitness::tick(store::Term term, const Claims& claims, Instant now) {
+  now_ = now;
   if (waiting_.empty() || now < next_read_ || reads_in_flight_ >= kMaxReadsInFlight) return;
-  next_read_ = now + kReadPeriod;
+  // Slow reads that began together would end together, and a lease would have to last through two of them.
+  next_read_ = now + std::clamp(last_read_took_ / kMaxReadsInFlight, kReadPeriod, kLease / kMaxReadsInFlight);
   ++reads_in_flight_;
-  read_state(store_, lifetime_.guard([this, term, claims,
+  read_state(store_, lifetime_.guard([this, term, claims, began = now,
                                       answers = std::exchange(waiting_, {})](const auto& state) mutable {
     --reads_in_flight_;
     if (!state) return;
+    last_read_took_ = now_ - began;
     const bool is_known = is_checked(*state, store_.first_term()) || claims.are_enough();
     const bool vouches = is_known && !state->on_hold() && !claims.show_loss(*state);
     for (auto& [to, answer] : answers) {

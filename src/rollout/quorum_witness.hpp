@@ -23,7 +23,9 @@ class QuorumWitness {
   mesh::Mesh& mesh_;
   store::Store& store_;
   std::map<NodeId, wire::Answer> waiting_;
+  Instant now_;
   Instant next_read_;
+  Duration last_read_took_{};
   int reads_in_flight_ = 0;
   Lifetime lifetime_;
 };
